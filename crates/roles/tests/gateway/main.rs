@@ -2,6 +2,7 @@
 
 mod admission;
 mod budgets;
+mod harness;
 mod heavy;
 mod hedges;
 mod isolation;

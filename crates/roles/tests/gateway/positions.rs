@@ -1,90 +1,44 @@
 //! Which position a read is answered at.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_model::api::{At, Call, CallRequest, Code, PageToken, Reply};
+use meridian_model::api::{At, Call, Code, PageToken, Reply};
 use meridian_model::cluster::{ClusterFile, NodeConfig};
 use meridian_model::query::{KeyFilter, Ordinal, Query, QueryAnswer, QueryError, Search};
-use meridian_model::{
-    BlockId, Bookmark, Changes, Cluster, ClusterId, Epoch, FoldNumber, Instant, Lane, Peer,
-    Position, Region, Selection, Shard, StoreKind, Write,
-};
-use meridian_protocol::records::Watermark;
-use meridian_protocol::{
-    BootId, CertifierProgress, DiskPressure, Effect, Input, Message, QueryRequest, RegionHealth,
-    RegionMetadata, Role,
-};
-use meridian_roles::gateway::{CallId, Gateway};
+use meridian_model::*;
+use meridian_protocol::{Message, RegionHealth, RegionMetadata};
 
-const REGION: Region = Region(0);
+use crate::harness::*;
+
 const STORE: Peer = Peer::Store { region: REGION, kind: StoreKind::Kv, shard: Shard(0), copy: 0 };
 
-/// A gateway that heard of positions 10, 20 and 30 at 0, 100 and 101 ms.
-fn gateway(health: RegionHealth, applied: u64) -> Gateway {
-    let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 1, 1);
-    gateway_of(file, health, applied)
+fn gateway(health: RegionHealth, applied: u64) -> TestGateway {
+    gateway_of(cluster(3, 1, 1), health, applied)
 }
 
-fn gateway_of(file: ClusterFile, health: RegionHealth, applied: u64) -> Gateway {
-    let cluster = Cluster::new(file).unwrap();
-    let me = Peer::Gateway { region: REGION, number: 0 };
-    let mut gateway = Gateway::new(Arc::new(cluster), me, BootId(1), at(0));
-    let mut hear = |millis, from, message| {
-        gateway.step(at(millis), Input::Message { from, message }, &mut Vec::new());
-    };
-    let hub = Peer::Hub { region: REGION, lane: Lane(0) };
-    for (millis, fold) in [(0, 1), (100, 2), (101, 3)] {
-        let head = Watermark { fold: FoldNumber(fold), position: Position(10 * fold) };
-        let progress = CertifierProgress {
-            head,
-            folded: vec![BlockId::default()],
-            ..CertifierProgress::default()
-        };
-        hear(millis, hub, Message::Progress(progress));
+/// A gateway that heard of positions 10, 20 and 30 at 0, 100 and 101 ms. It is now 102 ms.
+fn gateway_of(file: ClusterFile, health: RegionHealth, applied: u64) -> TestGateway {
+    let mut gateway = TestGateway::new(file);
+    for (ms, fold) in [(0, 1), (100, 2), (1, 3)] {
+        gateway.wait(ms);
+        gateway.hear(HUB, Message::Progress(progress(fold, 10 * fold)));
     }
-    let region_metadata = RegionMetadata {
-        revision: (BootId(0), 0),
-        round_trip: Duration::ZERO,
-        epoch: Epoch(0),
-        health,
-        sequencer: None,
-        stripes: vec![None],
-        disk_pressure: DiskPressure::Normal,
-        stripe_disk_pressure: Vec::new(),
-    };
-    hear(101, hub, Message::RegionMetadata(region_metadata));
-    hear(101, STORE, Message::Answers { applied: Position(applied), answers: Vec::new() });
+    gateway.hear(HUB, Message::RegionMetadata(RegionMetadata { health, ..metadata(None) }));
+    gateway.hear(STORE, Message::Answers { applied: Position(applied), answers: Vec::new() });
+    gateway.wait(1);
     gateway
 }
 
-fn at(millis: u64) -> Instant {
-    Instant::from_micros(1_000 * millis)
+fn read_at(mut gateway: TestGateway, ms: u64, bookmark: Option<u64>) -> Result<u64, Code> {
+    gateway.wait(ms - gateway.ms());
+    let position = start(&mut gateway, read(["slot/7"]), bookmark).map(|(_, query)| query.at.0);
+    position.ok_or_else(|| gateway.result().unwrap().unwrap_err().code)
 }
 
-fn read(mut gateway: Gateway, millis: u64, bookmark: Option<u64>) -> Result<u64, Code> {
-    let asked = start_read(&mut gateway, millis, bookmark).map(|asked| asked.at.0);
-    asked.ok_or_else(|| gateway.finished().next().unwrap().1.unwrap_err().code)
-}
-
-fn start_read(gateway: &mut Gateway, millis: u64, bookmark: Option<u64>) -> Option<QueryRequest> {
-    let call = Call::Read { entities: vec![("slot/7".into(), Selection::All)], at: At::Recent };
-    let bookmark = bookmark.map(|position| Bookmark::at(ClusterId(1), Position(position)));
-    gateway.call(
-        at(millis),
-        CallId(1),
-        CallRequest { call, bookmark, timeout: Duration::from_secs(5) },
-    );
-    next_query(gateway, millis)
-}
-
-fn next_query(gateway: &mut Gateway, millis: u64) -> Option<QueryRequest> {
-    let mut effects = Vec::new();
-    gateway.step(at(millis), Input::Tick, &mut effects);
-    effects.into_iter().find_map(|effect| match effect {
-        Effect::Send { message: Message::Queries(mut asked), .. } => asked.pop(),
-        _ => None,
-    })
+fn start(gateway: &mut TestGateway, call: Call, bookmark: Option<u64>) -> Option<Asked> {
+    gateway.bookmark = bookmark.map(|position| Bookmark::at(ClusterId(1), Position(position)));
+    gateway.call(call);
+    gateway.tick().queries.pop()
 }
 
 #[test]
@@ -92,14 +46,10 @@ fn a_search_with_a_bookmark_does_not_wait_for_the_index_to_reach_the_head() {
     let position = |bookmark: Option<u64>| {
         let mut gateway = gateway(RegionHealth::Open, 0);
         let from = Peer::Store { region: REGION, kind: StoreKind::Index, shard: Shard(0), copy: 0 };
-        let message = Message::Answers { applied: Position(15), answers: Vec::new() };
-        gateway.step(at(101), Input::Message { from, message }, &mut Vec::new());
+        gateway.hear(from, Message::Answers { applied: Position(15), answers: Vec::new() });
         let search = Search { text: "fish".into(), ..Search::default() };
         let call = Call::Search { search, limit: 1, page: None, at: At::Recent };
-        let bookmark = bookmark.map(|position| Bookmark::at(ClusterId(1), Position(position)));
-        let timeout = Duration::from_secs(5);
-        gateway.call(at(102), CallId(1), CallRequest { call, bookmark, timeout });
-        next_query(&mut gateway, 102).unwrap().at.0
+        start(&mut gateway, call, bookmark).unwrap().1.at.0
     };
     assert_eq!([Some(5), Some(20), None].map(position), [15, 20, 30]);
 }
@@ -107,87 +57,63 @@ fn a_search_with_a_bookmark_does_not_wait_for_the_index_to_reach_the_head() {
 #[test]
 fn once_a_position_is_gone_it_is_the_newest_that_the_store_has() {
     let mut gateway = gateway(RegionHealth::Open, 20);
-    let QueryRequest { correlation_id, at: first, .. } =
-        start_read(&mut gateway, 102, Some(5)).unwrap();
-    assert_eq!(first, Position(20));
+    let first = start(&mut gateway, read(["slot/7"]), Some(5)).unwrap();
+    assert_eq!(first.1.at, Position(20));
     let gone = QueryError::TooOld { oldest: Position(25), newest: Position(30) };
     // What the gateway has heard of one copy or shard may be behind what another keeps.
-    let message =
-        Message::Answers { applied: Position(20), answers: vec![(correlation_id, Err(gone))] };
-    gateway.step(at(103), Input::Message { from: STORE, message }, &mut Vec::new());
-    assert_eq!(next_query(&mut gateway, 105).unwrap().at, Position(30));
+    gateway.answer(&first, 20, Err(gone));
+    assert_eq!(gateway.tick().queries[0].1.at, Position(30));
 }
 
 #[test]
 fn it_is_what_the_store_has_if_that_is_recent_and_covers_the_bookmark() {
     let open = |applied| gateway(RegionHealth::Open, applied);
-    assert_eq!(read(open(20), 102, Some(5)), Ok(20));
-    assert_eq!(read(open(20), 102, Some(25)), Ok(25));
-    assert_eq!(read(open(20), 102, None), Ok(30));
-    assert_eq!(read(open(7), 102, Some(5)), Ok(10));
-    assert_eq!(read(open(7), 130, Some(5)), Ok(30));
-    assert_eq!(read(open(40), 102, Some(5)), Ok(30));
+    assert_eq!(read_at(open(20), 102, Some(5)), Ok(20));
+    assert_eq!(read_at(open(20), 102, Some(25)), Ok(25));
+    assert_eq!(read_at(open(20), 102, None), Ok(30));
+    assert_eq!(read_at(open(7), 102, Some(5)), Ok(10));
+    assert_eq!(read_at(open(7), 130, Some(5)), Ok(30));
+    assert_eq!(read_at(open(40), 102, Some(5)), Ok(30));
 }
 
 #[test]
 fn a_copy_in_postgresql_holds_no_read_back_and_is_asked_last() {
-    let mut file = ClusterFile::example(ClusterId(1), &["east"], 1, 1);
+    let (mut file, roles) = (cluster(1, 1, 1), vec![STORE.into()]);
     let (name, region, postgres) = ("sql".into(), "east".into(), Some(String::new()));
-    file.nodes.push(NodeConfig {
-        name,
-        region,
-        roles: vec![STORE.into()],
-        postgres,
-        ..NodeConfig::default()
-    });
+    file.nodes.push(NodeConfig { name, region, roles, postgres, ..NodeConfig::default() });
     let mut gateway = gateway_of(file, RegionHealth::Open, 20);
-    let mut asked = |millis, call: Option<u64>| {
-        if let Some(id) = call {
-            let call = Call::Read { entities: vec![("a".into(), Selection::All)], at: At::Recent };
-            let bookmark = Some(Bookmark::at(ClusterId(1), Position(5)));
-            let request = CallRequest { call, bookmark, timeout: Duration::from_secs(5) };
-            gateway.call(at(millis), CallId(id), request);
-        }
-        let mut effects = Vec::new();
-        gateway.step(at(millis), Input::Tick, &mut effects);
-        effects.into_iter().find_map(|effect| match effect {
-            Effect::Send { to: Peer::Store { copy, .. }, message: Message::Queries(asked) } => {
-                Some((copy, asked[0].at.0))
-            }
-            _ => None,
-        })
-    };
-    assert_eq!([asked(102, Some(1)), asked(103, Some(2))], [Some((0, 20)); 2]);
-    assert_eq!(asked(170, None), Some((1, 20)));
+    for _ in 0..2 {
+        let (store, query) = start(&mut gateway, read(["a"]), Some(5)).unwrap();
+        assert_eq!((store, query.at), (STORE, Position(20)));
+        gateway.wait(1);
+    }
+    gateway.wait(66);
+    let (store, query) = &gateway.tick().queries[0];
+    assert!(matches!(store, Peer::Store { copy: 1, .. }) && query.at == Position(20));
 }
 
 #[test]
 fn a_cut_off_region_refuses_at_once_a_bookmark_from_after_the_cut() {
-    assert_eq!(read(gateway(RegionHealth::CutOff, 30), 102, Some(30)), Ok(30));
-    assert_eq!(read(gateway(RegionHealth::CutOff, 30), 102, Some(31)), Err(Code::Unavailable));
-    assert_eq!(read(gateway(RegionHealth::Open, 30), 102, Some(31)), Ok(31));
+    assert_eq!(read_at(gateway(RegionHealth::CutOff, 30), 102, Some(30)), Ok(30));
+    assert_eq!(read_at(gateway(RegionHealth::CutOff, 30), 102, Some(31)), Err(Code::Unavailable));
+    assert_eq!(read_at(gateway(RegionHealth::Open, 30), 102, Some(31)), Ok(31));
 }
 
 #[test]
 fn a_bookmark_from_the_future_sends_nobody_elses_read_remote() {
     for (bookmark, refuses) in [(30, false), (30, true), (1 << 40, false), (1 << 40, true)] {
         let mut gateway = gateway(RegionHealth::Open, 30);
-        let QueryRequest { correlation_id, .. } =
-            start_read(&mut gateway, 102, Some(bookmark)).unwrap();
+        let first = start(&mut gateway, read(["slot/7"]), Some(bookmark)).unwrap();
         if refuses {
-            let answers = vec![(correlation_id, Err(QueryError::Unavailable))];
-            let message = Message::Answers { applied: Position(30), answers };
-            gateway.step(at(103), Input::Message { from: STORE, message }, &mut Vec::new());
+            gateway.answer(&first, 30, Err(QueryError::Unavailable));
         }
-        assert!(next_query(&mut gateway, 200).is_some(), "another copy is asked");
+        gateway.wait(98);
+        assert!(!gateway.tick().queries.is_empty(), "another copy is asked");
 
-        let call = Call::Read { entities: vec![("slot/8".into(), Selection::All)], at: At::Recent };
-        let (timeout, mut effects) = (Duration::from_secs(5), Vec::new());
-        gateway.call(at(201), CallId(2), CallRequest { call, bookmark: None, timeout });
-        gateway.step(at(201), Input::Tick, &mut effects);
-        let goes_remote = effects.iter().any(|effect| {
-            matches!(effect, Effect::Send { to, message: Message::Queries(_) } if *to != STORE)
-        });
+        gateway.wait(1);
+        gateway.bookmark = None;
+        gateway.call(read(["slot/8"]));
+        let goes_remote = gateway.tick().queries.iter().any(|(store, _)| *store != STORE);
         assert_eq!(goes_remote, bookmark == 30, "after a read at {bookmark}");
     }
 }
@@ -204,14 +130,10 @@ fn turn_page(call: Call) -> Result<(u64, PageToken), Code> {
             QueryAnswer::History { changes: vec![(Position(1), write)], more: true }
         }
     };
-    let request = CallRequest { call, bookmark: None, timeout: Duration::from_secs(5) };
-    gateway.call(at(102), CallId(1), request);
-    if let Some(QueryRequest { correlation_id, .. }) = next_query(&mut gateway, 102) {
-        let message =
-            Message::Answers { applied: Position(30), answers: vec![(correlation_id, Ok(answer))] };
-        gateway.step(at(103), Input::Message { from: STORE, message }, &mut Vec::new());
+    if let Some(asked) = start(&mut gateway, call, None) {
+        gateway.answer(&asked, 30, Ok(answer));
     }
-    match gateway.finished().next().unwrap().1.map_err(|error| error.code)?.reply {
+    match gateway.result().unwrap().map_err(|error| error.code)?.reply {
         Reply::Search { position, next_page, .. } | Reply::History { position, next_page, .. } => {
             Ok((position.0, next_page.unwrap()))
         }
@@ -248,7 +170,7 @@ fn a_later_page_is_refused_if_its_request_asks_for_another_snapshot() {
 }
 
 #[test]
-fn a_page_token_continues_only_its_own_question_however_that_is_spelled() {
+fn a_page_token_continues_only_its_own_query_however_that_is_spelled() {
     let token = |call| Some(turn_page(call).unwrap().1);
     let (of_history, of_search) =
         (token(history("a", None, At::Recent)), token(search(HELD, None, At::Recent)));
@@ -267,27 +189,15 @@ fn a_page_token_continues_only_its_own_question_however_that_is_spelled() {
 #[test]
 fn each_shard_gives_its_share_of_a_page_of_events_which_says_whether_there_are_more() {
     for (reached, more) in [(20, true), (30, false)] {
-        let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 1, 8);
-        let (mut gateway, mut effects) = (gateway_of(file, RegionHealth::Open, 30), Vec::new());
-        let call =
-            Call::Events { filter: KeyFilter::default(), after: Some(Position(5)), limit: 800 };
-        let request = CallRequest { call, bookmark: None, timeout: Duration::from_secs(1) };
-        gateway.call(at(102), CallId(1), request);
-        gateway.step(at(102), Input::Tick, &mut effects);
-        let through = Position(reached);
-        for effect in effects {
-            let Effect::Send { to: from, message: Message::Queries(asked) } = effect else {
-                continue;
-            };
-            assert!(matches!(asked[0].query, Query::Events { limit: 100, .. }));
-            let answers = vec![(
-                asked[0].correlation_id,
-                Ok(QueryAnswer::Events { entries: vec![], through }),
-            )];
-            let message = Message::Answers { applied: Position(30), answers };
-            gateway.step(at(103), Input::Message { from, message }, &mut Vec::new());
+        let mut gateway = gateway_of(cluster(3, 1, 8), RegionHealth::Open, 30);
+        let (filter, after, through) = (KeyFilter::default(), Some(Position(5)), Position(reached));
+        gateway.timeout = Duration::from_secs(1);
+        gateway.call(Call::Events { filter, after, limit: 800 });
+        for asked in &gateway.tick().queries {
+            assert!(matches!(asked.1.query, Query::Events { limit: 100, .. }));
+            gateway.answer(asked, 30, Ok(QueryAnswer::Events { entries: vec![], through }));
         }
-        let reply = gateway.finished().next().unwrap().1.unwrap().reply;
+        let reply = gateway.result().unwrap().unwrap().reply;
         assert_eq!(reply, Reply::Events { entries: vec![], through, more });
     }
 }

@@ -1,64 +1,29 @@
 //! A write is told that it was refused for its quota only if no copy of it can still run.
 
-use std::sync::Arc;
-use std::time::Duration;
+use meridian_model::api::{Ack, Code};
+use meridian_model::{Lane, Peer, Stripe};
+use meridian_protocol::{AppendResult, DenialReason, Message};
 
-use meridian_model::api::{Ack, Call, CallRequest, Code};
-use meridian_model::cluster::ClusterFile;
-use meridian_model::{Cluster, ClusterId, Epoch, Instant, Lane, Peer, Region, Stripe, ValueRef};
-use meridian_protocol::{
-    AppendResult, BootId, DenialReason, DiskPressure, Effect, Input, LeaderHint, Message,
-    RegionHealth, RegionMetadata, Role,
-};
-use meridian_roles::gateway::{CallId, Gateway};
-
-const REGION: Region = Region(0);
+use crate::harness::*;
 
 /// What the caller is told, if the stripe is led in each of these terms and then denies its write.
 fn told_after(terms: &[u64]) -> Code {
-    let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 3, 1)).unwrap();
-    let me = Peer::Gateway { region: REGION, number: 0 };
-    let mut gateway = Gateway::new(Arc::new(cluster), me, BootId(1), Instant::ZERO);
-    let changes = [("a", Some(ValueRef::Integer(1)))].into_iter().collect();
-    let call =
-        Call::Write { idempotency_key: None, entity: "e".into(), changes, ack: Ack::Regional };
-    let request = CallRequest { call, bookmark: None, timeout: Duration::from_secs(5) };
-    gateway.call(Instant::ZERO, CallId(1), request);
-
-    let (mut now, mut effects) = (Instant::ZERO, Vec::new());
+    let (mut gateway, mut copies) = (TestGateway::new(cluster(1, 3, 1)), Vec::new());
+    gateway.call(write("e", 1, Ack::Regional));
     for &term in terms {
-        now = now + Duration::from_millis(50);
-        let region_metadata = RegionMetadata {
-            revision: (BootId(0), term),
-            epoch: Epoch(0),
-            health: RegionHealth::Open,
-            round_trip: Duration::ZERO,
-            sequencer: None,
-            stripes: vec![Some(LeaderHint { term, lane: Lane(0) })],
-            disk_pressure: DiskPressure::Normal,
-            stripe_disk_pressure: Vec::new(),
-        };
-        let (from, message) =
-            (Peer::Hub { region: REGION, lane: Lane(0) }, Message::RegionMetadata(region_metadata));
-        gateway.step(now, Input::Message { from, message }, &mut effects);
-        gateway.step(now, Input::Tick, &mut effects);
+        gateway.wait(50);
+        gateway.hear(HUB, Message::RegionMetadata(metadata(Some(term))));
+        copies.extend(gateway.tick().all.into_iter().filter_map(|(_, message)| match message {
+            Message::Append { term, writes, .. } => Some((term, writes[0].0)),
+            _ => None,
+        }));
     }
-    let copies = effects.iter().filter_map(|effect| match effect {
-        Effect::Send { message: Message::Append { term, writes, .. }, .. } => {
-            Some((*term, writes[0].0))
-        }
-        _ => None,
-    });
-    let (sent_to, correlation_ids): (Vec<_>, Vec<_>) = copies.unzip();
-    assert_eq!(sent_to, terms);
+    assert!(copies.iter().map(|(term, _)| term).eq(terms));
 
-    let from = Peer::Stripe { region: REGION, stripe: Stripe(0), lane: Lane(0) };
-    let message = Message::Appended(vec![AppendResult {
-        correlation_id: correlation_ids[0],
-        result: Err(DenialReason::OverQuota),
-    }]);
-    gateway.step(now, Input::Message { from, message }, &mut Vec::new());
-    gateway.finished().next().unwrap().1.unwrap_err().code
+    let leader = Peer::Stripe { region: REGION, stripe: Stripe(0), lane: Lane(0) };
+    let denial = AppendResult { correlation_id: copies[0].1, result: Err(DenialReason::OverQuota) };
+    gateway.hear(leader, Message::Appended(vec![denial]));
+    gateway.result().unwrap().unwrap_err().code
 }
 
 #[test]
