@@ -64,7 +64,8 @@ runs on a machine whose host took one to five cores. The later build has some ot
 | 3 | 80,000 | 7,100; 14,000, in east alone | 13,000; 58 | 2.4; 0.8 |
 
 At 120,000 the hubs ruled on 75,000 a second, with their threads 51 to 78% busy. **At 180,000 commits still collapse.** Reads then wait 1.5 s, and the gateways' threads are full, we suppose with reads and refusals.
-A transaction that waits for a store keeps its place, so a shard with no copy can hold up transactions that do not need it.
+At first a transaction kept its slot while it waited for a store, so a shard with no live copy could hold up transactions that did not need it. It now takes the slot when it is ready
+to send, and waits for one with its pre-read in hand. So in a flood a transaction with conditions may queue twice, and be refused after its pre-read. The flood was not run again.
 
 ## Checkpoints
 

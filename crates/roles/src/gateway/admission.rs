@@ -15,7 +15,7 @@ use std::time::Duration;
 use meridian_model::api::{Call, Error};
 use meridian_model::{Attributes, Instant, Key, Position, cost, limits};
 use meridian_protocol::credit::{self, Credit};
-use meridian_protocol::records::Proposal;
+use meridian_protocol::records::{PreRead, Proposal};
 use meridian_protocol::timing::HEARTBEAT;
 
 use super::fair_queue::{FairQueue, FlowId};
@@ -38,8 +38,8 @@ const BYTES_PER_PLACE: usize = 8 << 10;
 const RUNNING_COST: usize = 1 << 20;
 /// Light writes may hold one part in so many of the gateway's memory for calls: a megabyte for each core.
 const PARTS_FOR_WRITES: usize = 64;
-/// The light transactions that may run at once: in the whole cluster, and at one gateway whatever its
-/// share. No stage reports the queue on the way to the sequencer, and this keeps it short of a resend.
+/// Slots for light transactions that are with the sequencer: in the whole cluster, and at least at
+/// each gateway. No stage reports the queue on the way there, and this keeps it short of a resend.
 const RUNNING_TRANSACTIONS: (usize, usize) = (24_000, 2_000);
 /// So much of each call is not counted, which leaves usual writes to credit alone.
 const USUAL_BYTES: usize = 256;
@@ -71,7 +71,7 @@ impl HeavyCost {
             (Call::Transact { .. } | Call::Write { .. }, Some(size)) => {
                 (Priority::Heavy as usize + size, cost, cost)
             }
-            (Call::Transact { .. }, None) => (Priority::Transaction as usize, 1, 1),
+            (Call::Transact { .. }, None) => (Priority::Transaction as usize, 1, 0),
             (Call::Write { .. }, None) => (Priority::Write as usize, 1, bytes),
             _ => (Priority::Read as usize, 1, bytes),
         };
@@ -185,15 +185,6 @@ impl Admission {
         }
     }
 
-    /// A light transaction that waits for its turn, or for its bookmark, keeps no other from running.
-    pub(super) fn set_aside(&mut self, task: &mut Task) {
-        if let Some(claim) =
-            task.claim.as_mut().filter(|it| it.line == Priority::Transaction as usize)
-        {
-            self.queues[claim.line].running -= std::mem::take(&mut claim.weight);
-        }
-    }
-
     /// Call it every heartbeat.
     pub(super) fn renew(&mut self, now: Instant, queue: Duration, head: Position) {
         let last = std::mem::replace(&mut self.head, head);
@@ -257,15 +248,47 @@ impl Gateway {
         let is_unpaid = |claim: &HeavyCost| task.claim.is_none_or(|paid| paid.line < claim.line);
         let Some(claim) = HeavyCost::of(task).filter(is_unpaid) else { return Ok(false) };
         self.admission.release(task);
-        let is_heavy = claim.line >= Priority::Heavy as usize;
-        task.is_slow |= is_heavy;
+        task.is_slow |= claim.line >= Priority::Heavy as usize;
+        let line = &mut self.admission.queues[claim.line];
+        if line.waiting.is_empty() && line.opens_at() <= now {
+            self.admission.start(now, claim, task);
+            return Ok(false);
+        }
+        self.enqueue(now, task, claim, None).and(Ok(true))
+    }
+
+    /// Gives a light transaction a sequencer slot, or returns true if it must wait for one. Call it
+    /// only when the transaction is ready to send: if slots were held during pre-reads, a shard with
+    /// no live copy would block transactions that do not need it.
+    ///
+    /// A pre-read is kept during the wait, which is much shorter than the certifier's window.
+    pub(super) fn queue_for_slot(
+        &mut self,
+        now: Instant,
+        task: &mut Task,
+        pre_read: &mut Option<PreRead>,
+    ) -> Result<bool, Error> {
+        let is_light = |claim: &&mut HeavyCost| claim.line == Priority::Transaction as usize;
+        let Some(claim) = task.claim.as_mut().filter(is_light) else { return Ok(false) };
+        let line = &mut self.admission.queues[claim.line];
+        if line.running < line.most_running {
+            (line.running, claim.weight) = (line.running + 1, 1);
+            return Ok(false);
+        }
+        let paid = HeavyCost { price: 0, ..*claim };
+        self.enqueue(now, task, paid, pre_read.take().map(Box::new)).and(Ok(true))
+    }
+
+    fn enqueue(
+        &mut self,
+        now: Instant,
+        task: &mut Task,
+        claim: HeavyCost,
+        pre_read: Option<Box<PreRead>>,
+    ) -> Result<(), Error> {
         let line = &mut self.admission.queues[claim.line];
         if line.waiting.is_empty() {
             line.was_empty = now;
-            if line.opens_at() <= now {
-                self.admission.start(now, claim, task);
-                return Ok(false);
-            }
         }
         let client = task
             .call
@@ -283,21 +306,26 @@ impl Gateway {
         let timeout = TIMEOUT.0 - (TIMEOUT.0 - TIMEOUT.1).mul_f64(stood);
         // Or a long queue would start each call just in time for it to end as `unknown`.
         let half = (task.deadline - now) / 2;
+        let is_heavy = claim.line >= Priority::Heavy as usize;
         let until = now + if is_heavy { half } else { half.min(timeout) };
         self.abandon(task);
-        task.stage = TaskStage::Admitting { claim, flow, until };
-        Ok(true)
+        task.stage = TaskStage::Admitting { claim, flow, until, pre_read };
+        Ok(())
     }
 
     /// Starts the calls that there is now credit for.
     pub(super) fn start_admitted_calls(&mut self, now: Instant) {
         while let Some(id) = self.admission.next(now) {
             self.resume(now, id, |gateway, task| {
-                if let TaskStage::Admitting { claim, .. } = task.stage {
-                    gateway.admission.start(now, claim, task);
-                }
-                task.stage = TaskStage::Waiting(Freshness::Unknown);
-                gateway.start(now, task)
+                let stage =
+                    std::mem::replace(&mut task.stage, TaskStage::Waiting(Freshness::Unknown));
+                let TaskStage::Admitting { claim, pre_read, .. } = stage else {
+                    unreachable!("it was queued")
+                };
+                gateway.admission.start(now, claim, task);
+                let Some(pre_read) = pre_read else { return gateway.start(now, task) };
+                gateway.view.require_open()?;
+                gateway.send_proposal(now, task, Some(*pre_read))
             });
         }
     }

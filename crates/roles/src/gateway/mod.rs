@@ -29,6 +29,7 @@ use meridian_model::api::{Call, CallRequest, CallResponse, Code, Error, Reply};
 use meridian_model::query::QueryAnswer;
 use meridian_model::{Bookmark, Cluster, Epoch, Instant, Key, Peer, Position, codec, cost, limits};
 use meridian_protocol::hop::Hop;
+use meridian_protocol::records::PreRead;
 use meridian_protocol::status::{GatewayStatus, Status};
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{
@@ -107,11 +108,13 @@ impl Task {
 enum TaskStage {
     /// For the region to catch up.
     Waiting(Freshness),
-    /// For credit. It is refused if it has none by that time.
+    /// For credit or a sequencer slot. The task is refused if it has none by `until`.
     Admitting {
         claim: HeavyCost,
         flow: FlowId,
         until: Instant,
+        /// What a transaction has fetched, if only a slot is missing.
+        pre_read: Option<Box<PreRead>>,
     },
     Querying(PendingRead),
     Logging(CorrelationId),
@@ -314,9 +317,6 @@ impl Gateway {
             self.waiting.insert(task.id);
         }
         let Some(ending) = ending else {
-            if matches!(task.stage, TaskStage::Waiting(_) | TaskStage::Paused(_)) {
-                self.admission.set_aside(&mut task);
-            }
             self.first_deadline = self.first_deadline.min(task.due());
             self.tasks.insert(task.id, task);
             return;

@@ -350,6 +350,18 @@ impl Gateway {
             }
         }
         self.charge(task, &pre_read)?;
+        self.send_proposal(now, task, pre_read)
+    }
+
+    pub(super) fn send_proposal(
+        &mut self,
+        now: Instant,
+        task: &mut Task,
+        mut pre_read: Option<PreRead>,
+    ) -> TaskResult {
+        if self.queue_for_slot(now, task, &mut pre_read)? {
+            return Ok(None);
+        }
         let (idempotency_key, command) = match &mut task.call {
             // One with an id may be the resend of one that committed, which only a certifier knows.
             Call::Transact { idempotency_key: None, transaction }

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use meridian_model::api::{Ack, Code};
+use meridian_model::query::EntityState;
 use meridian_model::*;
-use meridian_protocol::records::Proposal;
+use meridian_protocol::records::{Command, Proposal};
 use meridian_protocol::{AppendResult, CertifierProgress, Message, WriteAck};
 
 use crate::harness::*;
@@ -19,15 +20,17 @@ struct AdmissionHarness {
     /// The entities of the writes that it has sent.
     sent: Vec<Key>,
     proposals: Vec<Proposal>,
+    /// No store answers unless the test does.
+    queries: Vec<Asked>,
     /// When each caller that was refused is to come back.
     hints: Vec<Instant>,
 }
 
 impl AdmissionHarness {
     fn with_queue(queue: Duration) -> Self {
-        let (sent, proposals, hints) = Default::default();
-        let mut rig =
-            Self { gateway: TestGateway::new(cluster(1, 1, 1)), queue, sent, proposals, hints };
+        let gateway = TestGateway::new(cluster(1, 1, 1));
+        let (sent, proposals, queries, hints) = Default::default();
+        let mut rig = Self { gateway, queue, sent, proposals, queries, hints };
         rig.pass(200);
         rig
     }
@@ -53,6 +56,7 @@ impl AdmissionHarness {
                 .hear_hub(CertifierProgress { queue: *queue, ..progress(1, 1) }, metadata(Some(1)));
             let sent = gateway.tick();
             self.proposals.extend(sent.proposals);
+            self.queries.extend(sent.queries);
             for (to, message) in sent.all {
                 let Message::Append { writes, .. } = message else { continue };
                 for (correlation_id, _, write) in writes {
@@ -181,4 +185,42 @@ fn a_flood_of_transactions_is_refused_before_it_reaches_a_log_that_reports_no_qu
     let sent = rig.proposals.len();
     rig.pass(2_000);
     assert!(sent < 30_000 && sent + rig.hints.len() == 30_000);
+}
+
+/// A gateway that has started 30,000 transactions, all waiting for the key-value store.
+fn with_unanswered_pre_reads() -> AdmissionHarness {
+    let mut rig = AdmissionHarness::with_queue(Duration::ZERO);
+    let conditions = vec![Condition::Test(Field::new("e", "a"), Test::Present)];
+    rig.transact(30_000, &Transaction { conditions, ..set(1) });
+    rig.pass(10);
+    rig
+}
+
+#[test]
+fn transactions_that_wait_for_a_dead_shard_hold_up_no_other() {
+    let mut rig = with_unanswered_pre_reads();
+    rig.transact(1, &set(1));
+    rig.pass(10);
+    assert_eq!(rig.proposals.len(), 1);
+}
+
+#[test]
+fn a_transaction_waits_for_a_slot_after_its_pre_read_and_does_not_read_again() {
+    let mut rig = with_unanswered_pre_reads();
+    for asked in &std::mem::take(&mut rig.queries) {
+        rig.gateway.answer(asked, 1, found(asked, &EntityState::default(), 0));
+    }
+    rig.pass(100);
+    assert_eq!(rig.proposals.len(), 24_000);
+
+    let committed = Ok(Outcome::Committed { position: Position(1) });
+    let decided = rig.proposals.drain(..).take(1_000);
+    let verdicts = decided.map(|it| (it.caller.correlation_id, committed.clone())).collect();
+    rig.gateway.hear(HUB, Message::Progress(CertifierProgress { verdicts, ..progress(1, 1) }));
+    rig.pass(100);
+    assert_eq!((rig.proposals.len(), rig.queries.len()), (1_000, 0));
+    assert!(matches!(rig.proposals[0].command, Command::Transact { pre_read: Some(_), .. }));
+
+    rig.pass(2_000);
+    assert_eq!(rig.hints.len(), 5_000, "the rest are refused, and not left in doubt");
 }
