@@ -41,8 +41,8 @@ pub(crate) fn prefault(bytes: usize) {
     allow_huge_pages(false);
     let Some(arena) = Arena::from_static_memory(memory, false) else { return };
 
-    // The allocator prefers the arena that it made before `main`, which is not resident. Blocks that
-    // are never touched fill that one, and cost only address space.
+    // The allocator prefers the arena that it made before `main`, which is not resident. Blocks
+    // that are never touched fill that one, and cost only address space.
     let fillers = (0..MOST_FILLERS).map(|_| Vec::<u8>::with_capacity(FILLER_BYTES));
     fillers.take_while(|block| !arena.contains(block.as_ptr())).for_each(std::mem::forget);
 }

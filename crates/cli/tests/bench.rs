@@ -50,6 +50,13 @@ fn finish(dir: &Path, bench: Child) -> (Option<i32>, Value) {
     (output.status.code(), serde_json::from_slice(&report).unwrap_or_default())
 }
 
+fn assert_fully_checked(report: &Value) {
+    for (kind, count) in report["checker"]["checked"].as_object().unwrap() {
+        assert!(count.as_u64() > Some(0), "no {kind} were checked");
+        assert_eq!(report["checker"]["unchecked"][kind], 0, "{kind}");
+    }
+}
+
 #[test]
 fn regional_acks_in_other_regions_are_checked_even_with_no_subscribers() {
     let changes = [
@@ -63,10 +70,7 @@ fn regional_acks_in_other_regions_are_checked_even_with_no_subscribers() {
     let (code, report) = finish(dir.path(), bench(dir.path(), &workload, &[]));
     assert_eq!(code, Some(0));
     assert!(report["transactions"]["cold"]["p99_ms"]["eu-north"].is_number());
-    for (kind, count) in report["checker"]["checked"].as_object().unwrap() {
-        assert!(count.as_u64() > Some(0), "no {kind} were checked");
-        assert_eq!(report["checker"]["unchecked"][kind], 0, "{kind}");
-    }
+    assert_fully_checked(&report);
 }
 
 #[test]
@@ -75,9 +79,7 @@ fn a_secured_and_watched_local_cluster_passes_every_check() {
     let (code, report) =
         finish(dir.path(), bench(dir.path(), WORKLOAD, &["--secure", "--watched"]));
     assert_eq!(code, Some(0));
-    for (kind, count) in report["checker"]["checked"].as_object().unwrap() {
-        assert!(count.as_u64() > Some(0) && report["checker"]["unchecked"][kind] == 0, "{kind}");
-    }
+    assert_fully_checked(&report);
 }
 
 #[test]
@@ -93,11 +95,9 @@ fn a_local_cluster_with_hubs_on_nodes_of_their_own_and_many_writes_a_call_passes
 async fn cluster(dir: &Path) -> LocalCluster {
     let layout = LocalLayout::light(&["west", "east", "central"], 3).plan().unwrap();
     let options = LocalOptions {
-        binary: BINARY.into(),
-        dir: dir.join("cluster"),
         round_trips: vec![Duration::from_millis(10); 3],
         relay_within_regions: false,
-        seed: 0,
+        ..LocalOptions::new(BINARY, &dir.join("cluster"))
     };
     LocalCluster::start(layout, options).await.unwrap()
 }
@@ -140,9 +140,7 @@ async fn machines_share_one_schedule_and_make_one_report() {
     let writes = Schedule::new(&plan).filter(|it| it.operation == Operation::Write).count();
     assert_eq!(report["checker"]["checked"]["writes"], writes);
     assert_eq!(report["checker"]["sampled_share"], 0.5);
-    for (kind, count) in report["checker"]["checked"].as_object().unwrap() {
-        assert!(count.as_u64() > Some(0) && report["checker"]["unchecked"][kind] == 0, "{kind}");
-    }
+    assert_fully_checked(report);
     for node in report["nodes"].as_array().unwrap() {
         assert!(node["cores"].as_f64() > Some(0.0), "nobody watched {node}");
     }

@@ -16,7 +16,8 @@ use crate::PlanInput;
 const MICROS: f64 = 1e-6;
 /// A log may keep this share of its disk for readers that are away.
 const RETAINED_SHARE: f64 = 0.4;
-/// What the key-value store keeps of every write, besides a second copy of its data before a compaction.
+/// What the key-value store keeps of every write, besides a second copy of its data before a
+/// compaction.
 const KV_VERSIONS: Duration = Duration::from_secs(5 * 60);
 /// Hubs and streams trim to what they are given; this much serves them.
 const HUB_DISK: f64 = 1.5e9;

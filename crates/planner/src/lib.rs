@@ -1,9 +1,9 @@
 //! Turns a load and a list of machines into a cluster file.
 //!
 //! Every region stores and applies the writes of all regions, so each is planned for all the data.
-//! [`Costs`] has the measurements, `demand` what follows from them for each role, and `ring` how many
-//! of each there are and where they run. A plan is the smallest ring that has no [`Shortage`]. The same
-//! input gives the same plan.
+//! [`Costs`] has the measurements, `demand` what follows from them for each role, and `ring` how
+//! many of each there are and where they run. A plan is the smallest ring that has no [`Shortage`].
+//! The same input gives the same plan.
 
 mod costs;
 mod demand;

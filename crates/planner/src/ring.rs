@@ -58,7 +58,8 @@ impl<'a> Ring<'a> {
         self.dedicated_hubs > 0
     }
 
-    /// The fewest stripes and shards that divide evenly among the workers, and leave no thread too busy.
+    /// The fewest stripes and shards that divide evenly among the workers, and leave no thread too
+    /// busy.
     pub(crate) fn shape(&self) -> RoleCounts {
         let stride = self.stride();
         // In the smallest region every machine has a replica of every stripe, however few there are.

@@ -1,4 +1,4 @@
-//! What no one share can judge. Each such fact is sent to the slice of the log that it is about.
+//! What no one partition can check. Each such fact is sent to the slice of the log that it is about.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -57,8 +57,8 @@ pub(crate) enum Fact {
     /// A transaction got its verdict here.
     Case(Box<VerdictCase>),
     Observations(Observations),
-    /// A share believes that the transaction here made this write. If it knows nothing else of
-    /// that transaction, it has only the word of an event or a history.
+    /// A partition assumes that the transaction here made this write. If it knows nothing else of
+    /// that transaction, its only evidence is the event or history in `reported_by`.
     Taken {
         write: Write,
         reported_by: Option<ReportedBy>,
@@ -92,33 +92,33 @@ pub(crate) struct Slicing {
     pub top: Position,
 }
 
-/// One thread's way to the slices.
+/// One thread's writer of facts, which routes each to its slice.
 pub(crate) struct FactWriter<'a> {
-    post: ShuffleWriter<'a>,
+    writer: ShuffleWriter<'a>,
     slicing: Slicing,
 }
 
 impl<'a> FactWriter<'a> {
     pub(crate) fn new(slices: &'a ShuffleFiles<'a>, slicing: Slicing) -> Self {
-        Self { post: ShuffleWriter::new(slices, ShuffleStage::Slices), slicing }
+        Self { writer: ShuffleWriter::new(slices, ShuffleStage::Slices), slicing }
     }
 
-    pub(crate) fn tell(&mut self, position: Position, who: impl Into<SendId>, fact: &Fact) {
+    pub(crate) fn emit(&mut self, position: Position, who: impl Into<SendId>, fact: &Fact) {
         let (count, top) = (u64::from(self.slicing.count), self.slicing.top.0);
         let slice = match fact {
             Fact::Held { value, .. } => codec::fingerprint(value) % count,
             _ => (position.0 / (top / count).saturating_add(1)).min(count - 1),
         };
         let told = (position, who.into(), fact);
-        self.post.add(slice as u16, |block| codec::encode_into(&told, block));
+        self.writer.add(slice as u16, |block| codec::encode_into(&told, block));
     }
 
     pub(crate) fn finish(self) -> io::Result<()> {
-        self.post.finish()
+        self.writer.finish()
     }
 }
 
-/// What one share knows of the state just before the verdict's position.
+/// What one partition knows of the state just before the verdict's position.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Observations {
     /// How many of the entities that the transaction names it speaks for.

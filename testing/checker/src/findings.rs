@@ -1,4 +1,4 @@
-//! Gathers the breaches and counts of one block, share or slice.
+//! Gathers the breaches and counts of one block, partition or slice.
 
 use std::cell::RefCell;
 
@@ -28,13 +28,13 @@ impl<E: Copy> BreachCollector<E> {
         }
     }
 
-    /// Counts an answer. Its parts may be judged elsewhere.
+    /// Counts an answer. Its parts may be checked elsewhere.
     pub(crate) fn answer(&self, class: fn(&mut CheckCounts) -> &mut u64) {
         self.count(|report| class(&mut report.checked));
     }
 
     /// Unless it is `sure`, a write in doubt bears on an answer, or on a part of one.
-    pub(crate) fn judged(&self, sure: bool, class: fn(&mut CheckCounts) -> &mut u64) {
+    pub(crate) fn note_certainty(&self, sure: bool, class: fn(&mut CheckCounts) -> &mut u64) {
         if !sure {
             self.count(|report| class(&mut report.unchecked));
         }

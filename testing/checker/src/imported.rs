@@ -1,7 +1,8 @@
-//! Which imported entities lie in each of this machine's shares.
+//! Which imported entities lie in each of this machine's partitions.
 //!
 //! Only hashing its key tells where an entity lies. So all the keys are walked once, for all the
-//! shares together, and each share is left a list that takes about two bytes for each of its own.
+//! partitions together, and each partition is left a list that takes about two bytes for each of
+//! its own.
 
 use std::ops::Range;
 
@@ -10,7 +11,7 @@ use meridian_model::codec::encode_into;
 
 use crate::Setup;
 
-/// The numbers of one share's sampled entities in `S(0)`.
+/// The numbers of one partition's sampled entities in `S(0)`.
 #[derive(Default)]
 pub(crate) struct ImportedEntities {
     /// Each has the steps from one number to the next, starting at 0.
@@ -18,14 +19,14 @@ pub(crate) struct ImportedEntities {
 }
 
 impl ImportedEntities {
-    /// One for each share, with those of `numbers` that lie in it if it `is_own`.
+    /// One for each partition, with those of `numbers` that lie in it if it `is_own`.
     pub(crate) fn list(setup: &Setup<'_>, numbers: Range<u64>, is_own: &[bool]) -> Vec<Self> {
         let mut parts = vec![(0, Vec::new()); is_own.len()];
         for number in numbers {
             let bucket = Bucket::of(&setup.imported.key(number));
-            let share = usize::from(bucket.part(is_own.len() as u16));
-            if is_own[share] && setup.sample.contains(bucket) {
-                let (last, steps) = &mut parts[share];
+            let partition = usize::from(bucket.part(is_own.len() as u16));
+            if is_own[partition] && setup.sample.contains(bucket) {
+                let (last, steps) = &mut parts[partition];
                 encode_into(&(number - std::mem::replace(last, number)), steps);
             }
         }

@@ -1,10 +1,10 @@
-//! The machines that share one run, each with a connection to every other.
+//! The load machines of one run, each with a connection to every other.
 //!
 //! They all take the same steps in the same order, so a message needs no name. Only data crosses:
 //! nothing that a machine is sent tells it what to do. Nothing is sent between steps, so a network
-//! that is cut and mended while the load runs breaks no connection.
+//! that is cut and healed while the load runs breaks no connection.
 
-#![allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "a crew has sockets")]
+#![allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "a mesh has sockets")]
 
 use std::io::{self, BufReader, ErrorKind};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
@@ -20,7 +20,7 @@ use crate::lock;
 use crate::record::CompressedBlock;
 
 /// Starts every connection. Its number rises when anything that crosses changes shape.
-const GREETING: &str = "meridian-crew/1";
+const GREETING: &str = "meridian-mesh/1";
 /// For all the machines to turn up.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(300);
 /// For one that has connected to say who it is.
@@ -31,11 +31,11 @@ const STEP: Duration = Duration::from_secs(2 * 3_600);
 const CLOCK_SAMPLES: usize = 8;
 const POLL: Duration = Duration::from_millis(20);
 
-/// A check has two sets of piles.
+/// A check has two sets of shuffle files.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum ShuffleStage {
     /// Frames, by the buckets of their entities.
-    Shares,
+    Partitions,
     /// Facts, by position.
     Slices,
 }
@@ -62,12 +62,15 @@ impl Mesh {
         let (mut connections, mut addresses) = (vec![None], Vec::new());
         let deadline = Instant::now() + JOIN_TIMEOUT;
         while connections.len() < machines {
-            let (line, port): (MeshConnection, u16) = MeshConnection::accept(listener, deadline)?;
-            addresses.push(SocketAddr::new(line.socket.peer_addr()?.ip(), port));
-            connections.push(Some(line));
+            let (connection, port): (MeshConnection, u16) =
+                MeshConnection::accept(listener, deadline)?;
+            addresses.push(SocketAddr::new(connection.socket.peer_addr()?.ip(), port));
+            connections.push(Some(connection));
         }
-        for (number, line) in connections.iter().enumerate().skip(1) {
-            line.iter().try_for_each(|line| line.say(&(number, &addresses)))?;
+        for (number, connection) in connections.iter().enumerate().skip(1) {
+            connection
+                .iter()
+                .try_for_each(|connection| connection.send_message(&(number, &addresses)))?;
         }
         Ok(Self { number: 0, connections })
     }
@@ -83,22 +86,23 @@ impl Mesh {
             }
         };
         let listener = TcpListener::bind((first.socket.local_addr()?.ip(), 0))?;
-        first.say(&(GREETING, listener.local_addr()?.port()))?;
-        let (number, addresses): (usize, Vec<SocketAddr>) = first.hear()?;
+        first.send_message(&(GREETING, listener.local_addr()?.port()))?;
+        let (number, addresses): (usize, Vec<SocketAddr>) = first.receive_message()?;
 
         let mut connections = vec![Some(first)];
         for earlier in addresses.iter().take(number.saturating_sub(1)) {
-            let line = MeshConnection::new(TcpStream::connect(earlier)?)?;
-            line.say(&(GREETING, number))?;
-            connections.push(Some(line));
+            let connection = MeshConnection::new(TcpStream::connect(earlier)?)?;
+            connection.send_message(&(GREETING, number))?;
+            connections.push(Some(connection));
         }
         connections.resize_with(addresses.len() + 1, || None);
         for _ in number..addresses.len() {
-            let (line, later): (MeshConnection, usize) =
+            let (connection, later): (MeshConnection, usize) =
                 MeshConnection::accept(&listener, Instant::now() + JOIN_TIMEOUT)?;
             let place =
                 connections.get_mut(later).filter(|place| later > number && place.is_none());
-            *place.ok_or_else(|| io::Error::other("a machine of another run called"))? = Some(line);
+            *place.ok_or_else(|| io::Error::other("a machine of another run called"))? =
+                Some(connection);
         }
         Ok(Self { number, connections })
     }
@@ -112,33 +116,36 @@ impl Mesh {
         self.connections.len()
     }
 
-    /// Tells every machine `own`, and waits for what each has to tell, in order of their numbers.
+    /// All-gather: sends `own` to every machine, and returns each machine's value, in order.
     pub fn gather<T: Serialize + DeserializeOwned>(&self, own: &T) -> io::Result<Vec<T>> {
         let own = CompressedBlock::of(&codec::encode(own));
-        let hear = |line: &Option<MeshConnection>| {
-            line.as_ref().map_or_else(|| decode(&own), MeshConnection::hear)
+        let receive_message = |connection: &Option<MeshConnection>| {
+            connection.as_ref().map_or_else(|| decode(&own), MeshConnection::receive_message)
         };
         let own = &own;
-        let tell = |line: &MeshConnection| line.write(&[own]);
-        self.beside(tell, || self.each(|number| hear(&self.connections[number])))
+        let send_own = |connection: &MeshConnection| connection.write(&[own]);
+        self.beside(send_own, || self.each(|number| receive_message(&self.connections[number])))
     }
 
-    /// A moment just past, which is the same on every machine, whatever their calendars say. It is
-    /// out by half the difference between the way to the first machine and the way back.
+    /// A moment just past, which is the same on every machine, whatever their wall clocks say. It
+    /// is out by half the difference between the way to the first machine and the way back.
     pub fn common_moment(&self) -> io::Result<Instant> {
         self.gather(&())?;
         let zero = Instant::now();
         let Some(first) = &self.connections[0] else {
-            let tell_time = |line: &MeshConnection| {
-                (0..CLOCK_SAMPLES)
-                    .try_for_each(|_| line.hear().and_then(|()| line.say(&zero.elapsed())))
+            let send_time = |connection: &MeshConnection| {
+                (0..CLOCK_SAMPLES).try_for_each(|_| {
+                    connection
+                        .receive_message()
+                        .and_then(|()| connection.send_message(&zero.elapsed()))
+                })
             };
-            return self.beside(tell_time, || Ok(zero));
+            return self.beside(send_time, || Ok(zero));
         };
         let mut best = (Duration::MAX, zero);
         for _ in 0..CLOCK_SAMPLES {
             let asked = Instant::now();
-            let told = first.say(&()).and_then(|()| first.hear::<Duration>());
+            let told = first.send_message(&()).and_then(|()| first.receive_message::<Duration>());
             let (told, round_trip) = (told.map_err(|error| blame(0, &error))?, asked.elapsed());
             best =
                 best.min((round_trip, (asked + round_trip / 2).checked_sub(told).unwrap_or(zero)));
@@ -153,59 +160,68 @@ impl Mesh {
         store: impl Fn(ShuffleStage, u16, &CompressedBlock) -> io::Result<()> + Sync,
         work: impl FnOnce() -> io::Result<T>,
     ) -> io::Result<T> {
-        let receive = |line: &MeshConnection| {
-            while let Some((set, pile)) = line.hear::<Option<(ShuffleStage, u16)>>()? {
-                store(set, pile, &line.read()?)?;
+        let receive = |connection: &MeshConnection| {
+            while let Some((stage, file_number)) =
+                connection.receive_message::<Option<(ShuffleStage, u16)>>()?
+            {
+                store(stage, file_number, &connection.read()?)?;
             }
             Ok(())
         };
         self.beside(receive, || {
             let done = work()?;
-            self.connections.iter().flatten().try_for_each(|line| line.say(&None::<()>))?;
+            self.connections
+                .iter()
+                .flatten()
+                .try_for_each(|connection| connection.send_message(&None::<()>))?;
             Ok(done)
         })
     }
 
-    pub(crate) fn owner(&self, pile: u16) -> usize {
-        usize::from(pile) % self.machines()
+    pub(crate) fn owner(&self, file_number: u16) -> usize {
+        usize::from(file_number) % self.machines()
     }
 
     pub(crate) fn send(
         &self,
-        set: ShuffleStage,
-        pile: u16,
+        stage: ShuffleStage,
+        file_number: u16,
         block: &CompressedBlock,
     ) -> io::Result<()> {
-        let (owner, label) =
-            (self.owner(pile), CompressedBlock::of(&codec::encode(&Some((set, pile)))));
-        let line = self.connections[owner].as_ref().expect("a machine sends itself nothing");
-        line.write(&[&label, block]).map_err(|error| blame(owner, &error))
+        let (owner, label) = (
+            self.owner(file_number),
+            CompressedBlock::of(&codec::encode(&Some((stage, file_number)))),
+        );
+        let connection = self.connections[owner].as_ref().expect("a machine sends itself nothing");
+        connection.write(&[&label, block]).map_err(|error| blame(owner, &error))
     }
 
     fn each<T>(&self, ask: impl Fn(usize) -> io::Result<T>) -> io::Result<Vec<T>> {
         (0..self.machines()).map(|it| ask(it).map_err(|error| blame(it, &error))).collect()
     }
 
-    /// Runs `chore` on a thread for each line, beside `work`. Whichever fails hangs up, so that
-    /// nobody, here or elsewhere, is left waiting.
+    /// Runs `task` on a thread for each connection, beside `work`. A failure closes every
+    /// connection, so that no machine is left waiting.
     fn beside<T>(
         &self,
-        chore: impl Fn(&MeshConnection) -> io::Result<()> + Sync,
+        task: impl Fn(&MeshConnection) -> io::Result<()> + Sync,
         work: impl FnOnce() -> io::Result<T>,
     ) -> io::Result<T> {
         thread::scope(|scope| {
-            let lines = self.connections.iter().enumerate();
-            let chores = lines.filter_map(|(number, line)| {
-                let (line, chore) = (line.as_ref()?, &chore);
-                let chore = move || chore(line).map_err(|error| blame(number, &error));
-                Some(scope.spawn(move || self.or_hang_up(chore)))
+            let connections = self.connections.iter().enumerate();
+            let tasks = connections.filter_map(|(number, connection)| {
+                let (connection, task) = (connection.as_ref()?, &task);
+                let task = move || task(connection).map_err(|error| blame(number, &error));
+                Some(scope.spawn(move || self.or_hang_up(task)))
             });
-            let chores: Vec<_> = chores.collect();
+            let tasks: Vec<_> = tasks.collect();
             let done = self.or_hang_up(work);
-            let chores = chores.into_iter().try_for_each(|it| it.join().expect("a line panicked"));
-            match (done, chores) {
+            let tasks = tasks
+                .into_iter()
+                .try_for_each(|it| it.join().expect("a connection's thread panicked"));
+            match (done, tasks) {
                 (Err(one), Err(other)) => Err(io::Error::other(format!("{one}; {other}"))),
-                (done, chores) => chores.and(done),
+                (done, tasks) => tasks.and(done),
             }
         })
     }
@@ -216,7 +232,10 @@ impl Mesh {
 
         impl Drop for HangUp<'_> {
             fn drop(&mut self) {
-                self.0.iter().flatten().for_each(|line| _ = line.socket.shutdown(Shutdown::Both));
+                self.0
+                    .iter()
+                    .flatten()
+                    .for_each(|connection| _ = connection.socket.shutdown(Shutdown::Both));
             }
         }
 
@@ -246,20 +265,20 @@ impl MeshConnection {
                 thread::sleep(POLL);
                 continue;
             };
-            let line = Self::new(socket)?;
-            line.socket.set_read_timeout(Some(HELLO))?;
-            if let Ok((greeting, more)) = line.hear::<(String, T)>()
+            let connection = Self::new(socket)?;
+            connection.socket.set_read_timeout(Some(HELLO))?;
+            if let Ok((greeting, more)) = connection.receive_message::<(String, T)>()
                 && greeting == GREETING
             {
-                line.socket.set_read_timeout(Some(STEP))?;
-                return Ok((line, more));
+                connection.socket.set_read_timeout(Some(STEP))?;
+                return Ok((connection, more));
             }
         }
         Err(io::Error::other(format!("not all the machines had joined after {JOIN_TIMEOUT:?}")))
     }
 
     fn write(&self, blocks: &[&CompressedBlock]) -> io::Result<()> {
-        let _turn = lock(&self.writing);
+        let _guard = lock(&self.writing);
         blocks.iter().try_for_each(|block| block.write(&mut &self.socket))
     }
 
@@ -268,11 +287,11 @@ impl MeshConnection {
             .ok_or_else(|| ErrorKind::InvalidData.into())
     }
 
-    fn say(&self, message: &impl Serialize) -> io::Result<()> {
+    fn send_message(&self, message: &impl Serialize) -> io::Result<()> {
         self.write(&[&CompressedBlock::of(&codec::encode(message))])
     }
 
-    fn hear<T: DeserializeOwned>(&self) -> io::Result<T> {
+    fn receive_message<T: DeserializeOwned>(&self) -> io::Result<T> {
         decode(&self.read()?)
     }
 }

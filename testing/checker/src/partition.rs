@@ -18,24 +18,24 @@ use crate::rebuild::frame_index::FrameIndex;
 use crate::rebuild::log::{RebuiltLog, Timelines};
 use crate::rebuild::placing::{Placer, Placings};
 use crate::rebuild::timeline::Timeline;
-use crate::rebuild::transactions::{RebuiltTransactions, check_sighting};
+use crate::rebuild::transactions::{RebuiltTransactions, check_observed};
 use crate::record::RecordedHistory;
 use crate::setup::Partition;
 use crate::{CheckReport, Setup};
 
-/// What the shares find out that every slice needs.
+/// What the partitions find out that every slice needs.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct PartitionSummary {
     /// The least positions that regional acks can have, by the block that each one's bookmark names.
     pub blocks: BTreeMap<Origin, PrefixMax>,
-    /// The ids of the transactions that some share could not place.
+    /// The ids of the transactions that some partition could not place.
     pub open: BTreeSet<Option<RequestId>>,
 }
 
 impl PartitionSummary {
     pub(crate) fn sum(all: Vec<Self>) -> Self {
         let mut sum = Self::default();
-        all.into_iter().for_each(|gleanings| sum.add(gleanings));
+        all.into_iter().for_each(|summary| sum.add(summary));
         sum
     }
 
@@ -55,27 +55,34 @@ impl PartitionSummary {
 
 pub(crate) fn check(
     record: RecordedHistory,
-    share: Partition,
+    partition: Partition,
     imported: ImportedEntities,
     setup: &Setup<'_>,
     overview: &RunOverview,
     facts: &mut FactWriter<'_>,
 ) -> (CheckReport, PartitionSummary) {
     let findings = BreachCollector::new();
-    let survey = FrameIndex::of(&record);
-    let mut coverage = Coverage::new(&overview.watches, share.buckets());
-    histories::add_coverage(&record, &survey.histories, &mut coverage);
-    let scans = Scans::of(&record, &survey.scans);
-    let transactions = RebuiltTransactions::of(&record, &survey, &findings);
-    final_state::tell_held(&record, &survey.closing, setup, facts);
-    order::tell_import(&record, &survey.imports, &findings, facts);
+    let frame_index = FrameIndex::of(&record);
+    let mut coverage = Coverage::new(&overview.watches, partition.buckets());
+    histories::add_coverage(&record, &frame_index.histories, &mut coverage);
+    let scans = Scans::of(&record, &frame_index.scans);
+    let transactions = RebuiltTransactions::of(&record, &frame_index, &findings);
+    final_state::emit_held(&record, &frame_index.closing, setup, facts);
+    order::emit_import(&record, &frame_index.imports, &findings, facts);
 
-    // One share has every entity, and so resolves every target by itself.
-    let wild = || if share.of > 1 { overview.wild() } else { Timeline::default() };
-    let mut timelines = Timelines::new(share, wild());
-    let open = transactions.cast_doubts(&record, &mut timelines, &findings);
-    let auditor =
-        FinalStateCheck::new(&record, setup, &findings, &scans, &transactions, share, wild());
+    // One partition has every entity, and so resolves every target by itself.
+    let untargeted = || if partition.of > 1 { overview.untargeted() } else { Timeline::default() };
+    let mut timelines = Timelines::new(partition, untargeted());
+    let open = transactions.add_unsettled(&record, &mut timelines, &findings);
+    let final_check = FinalStateCheck::new(
+        &record,
+        setup,
+        &findings,
+        &scans,
+        &transactions,
+        partition,
+        untargeted(),
+    );
     let placer = Placer {
         record: &record,
         setup,
@@ -83,34 +90,34 @@ pub(crate) fn check(
         coverage: &coverage,
         transactions: &transactions,
         anywhere: &timelines.anywhere,
-        elsewhere: &wild(),
+        elsewhere: &untargeted(),
         end: overview.end,
     };
     let mut placings = Placings { facts, blocks: BTreeMap::new(), of_transactions: Vec::new() };
-    let mut ledger = auditor.final_state(&survey.closing);
-    for (key, mut dossier) in placer.by_entity(&survey) {
-        placer.place(key, &mut dossier, &mut timelines.entities, &mut placings);
-        auditor.audit(key, &dossier.writes, &mut ledger);
+    let mut final_state = final_check.final_state(&frame_index.closing);
+    for (key, mut observations) in placer.by_entity(&frame_index) {
+        placer.place(key, &mut observations, &mut timelines.entities, &mut placings);
+        final_check.check_entity(key, &observations.writes, &mut final_state);
     }
-    auditor.audit_rest(ledger);
+    final_check.check_rest(final_state);
 
     let Placings { facts, mut blocks, of_transactions: mut shown } = placings;
     blocks.values_mut().for_each(PrefixMax::settle);
-    shown.sort_unstable_by_key(|(position, sighting)| (*position, sighting.write));
+    shown.sort_unstable_by_key(|(position, observed)| (*position, observed.write));
     let mut log = RebuiltLog { record, setup, coverage, timelines, imported };
     transactions.replay(&mut log, &shown, facts);
-    for (position, sighting) in shown {
+    for (position, observed) in shown {
         let attempt = transactions.at(position).expect("it was set aside for this transaction");
-        check_sighting(&log, attempt, sighting, &findings);
+        check_observed(&log, attempt, observed, &findings);
     }
     observations::give(&log, &transactions, &findings, facts);
-    reads::check(&log, &survey.reads, &findings);
+    reads::check(&log, &frame_index.reads, &findings);
     scans.check(&log, &findings);
-    searches::check(&log, &survey.searches, &findings);
-    histories::check(&log, &survey.histories, &findings);
-    events::check(&log, &survey.sightings, &findings);
+    searches::check(&log, &frame_index.searches, &findings);
+    histories::check(&log, &frame_index.histories, &findings);
+    events::check(&log, &frame_index.observed_writes, &findings);
     (
-        findings.into_report(|spot| log.record.describe(spot, None)),
+        findings.into_report(|offset| log.record.describe(offset, None)),
         PartitionSummary { blocks, open },
     )
 }

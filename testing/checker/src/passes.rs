@@ -1,5 +1,5 @@
 //! The four passes of a check. All machines take each together, and none holds more than a block
-//! of the record, a share or a slice for each of its threads.
+//! of the record, a partition or a slice for each of its threads.
 
 #![allow(clippy::disallowed_methods, reason = "the passes run on threads")]
 
@@ -20,12 +20,12 @@ use crate::shuffle::ShuffleFiles;
 use crate::slices::{self, Edges};
 use crate::{CheckReport, CheckResources, Mesh, Setup, lock};
 
-/// A share takes about twice this much memory while it is checked.
-const SHARE_BYTES: u64 = 96 << 20;
+/// A partition takes about twice this much memory while it is checked.
+const PARTITION_BYTES: u64 = 96 << 20;
 /// A record is not split finer than this merely to keep threads busy.
-const SMALL_SHARE_BYTES: u64 = 8 << 20;
+const SMALL_PARTITION_BYTES: u64 = 8 << 20;
 
-/// Holds the spools of all the `mesh`'s machines against every promise. Each machine calls this
+/// Checks the spools of all the `mesh`'s machines against every promise. Each machine calls this
 /// with its own finished spool, and all get the same report.
 pub fn check(
     spool: &Path,
@@ -34,23 +34,23 @@ pub fn check(
     resources: &CheckResources<'_>,
 ) -> io::Result<CheckReport> {
     let checker = Checker { setup, mesh, resources };
-    let mut reel = SpoolReader::open(spool, resources.consumes_spool)?;
-    let mut sketch = checker.sketch(&mut reel)?;
+    let mut reader = SpoolReader::open(spool, resources.consumes_spool)?;
+    let mut sketch = checker.sketch(&mut reader)?;
     let overview = RunOverview::sum(mesh.gather(&sketch.overview(resources.threads))?);
-    let count = resources.shares.unwrap_or_else(|| shares_for(&overview));
+    let count = resources.partitions.unwrap_or_else(|| partitions_for(&overview));
 
-    let [shares, slices] = [(); 2].map(|()| ShuffleFiles::new(count, mesh, resources.folder));
-    let (shares, slices) = (shares?, slices?);
+    let [partitions, slices] = [(); 2].map(|()| ShuffleFiles::new(count, mesh, resources.folder));
+    let (partitions, slices) = (partitions?, slices?);
     let slicing = Slicing { count, top: overview.top };
-    let piles = [&shares, &slices];
-    let store = |set, pile, block: &_| piles[set as usize].store(pile, block);
-    let mut report = mesh.deliver(store, || checker.partition(reel, sketch, piles, slicing))?;
-    let (found, gleanings) =
-        mesh.deliver(store, || checker.check_shares(&overview, piles, slicing))?;
+    let files = [&partitions, &slices];
+    let store = |set, file_number, block: &_| files[set as usize].store(file_number, block);
+    let mut report = mesh.deliver(store, || checker.partition(reader, sketch, files, slicing))?;
+    let (found, summary) =
+        mesh.deliver(store, || checker.check_partitions(&overview, files, slicing))?;
     report.add(found);
 
-    let gleanings = PartitionSummary::sum(mesh.gather(&gleanings)?);
-    let (found, edges) = checker.check_slices(&slices, &overview, &gleanings)?;
+    let summary = PartitionSummary::sum(mesh.gather(&summary)?);
+    let (found, edges) = checker.check_slices(&slices, &overview, &summary)?;
     report.add(found);
 
     let (mut whole, mut all_edges) = (CheckReport::default(), BTreeMap::new());
@@ -62,9 +62,9 @@ pub fn check(
     Ok(whole.finish())
 }
 
-fn shares_for(overview: &RunOverview) -> u16 {
-    let busy = overview.threads.min(overview.bytes / SMALL_SHARE_BYTES);
-    overview.bytes.div_ceil(SHARE_BYTES).max(busy).clamp(1, Bucket::COUNT.into()) as u16
+fn partitions_for(overview: &RunOverview) -> u16 {
+    let busy = overview.threads.min(overview.bytes / SMALL_PARTITION_BYTES);
+    overview.bytes.div_ceil(PARTITION_BYTES).max(busy).clamp(1, Bucket::COUNT.into()) as u16
 }
 
 struct Checker<'a> {
@@ -74,8 +74,8 @@ struct Checker<'a> {
 }
 
 impl Checker<'_> {
-    fn sketch(&self, reel: &mut SpoolReader) -> io::Result<Sketch> {
-        let blocks = Mutex::new(reel.forwards());
+    fn sketch(&self, reader: &mut SpoolReader) -> io::Result<Sketch> {
+        let blocks = Mutex::new(reader.forwards());
         let sketches = self.on_every_thread(|| {
             let mut sketch = Sketch::default();
             while let Some(block) = next(&blocks) {
@@ -88,24 +88,30 @@ impl Checker<'_> {
 
     fn partition(
         &self,
-        reel: SpoolReader,
+        reader: SpoolReader,
         sketch: Sketch,
-        [shares, slices]: [&ShuffleFiles<'_>; 2],
+        [partitions, slices]: [&ShuffleFiles<'_>; 2],
         slicing: Slicing,
     ) -> io::Result<CheckReport> {
         let clock = self.mesh.number() as u16;
-        let dealer = || {
-            Partitioner::new(self.setup, &sketch, clock, shares, FactWriter::new(slices, slicing))
+        let partitioner = || {
+            Partitioner::new(
+                self.setup,
+                &sketch,
+                clock,
+                partitions,
+                FactWriter::new(slices, slicing),
+            )
         };
-        let blocks = Mutex::new(reel.backwards());
+        let blocks = Mutex::new(reader.backwards());
         let reports = self.on_every_thread(|| {
-            let mut dealer = dealer();
+            let mut partitioner = partitioner();
             while let Some(block) = next(&blocks) {
-                dealer.route(&RecordedHistory::unpack([block])?)?;
+                partitioner.route(&RecordedHistory::unpack([block])?)?;
             }
-            dealer.finish()
+            partitioner.finish()
         });
-        let mut last = dealer();
+        let mut last = partitioner();
         last.route_searches()?;
         last.check_invalids();
         let mut report = last.finish()?;
@@ -113,9 +119,9 @@ impl Checker<'_> {
         Ok(report)
     }
 
-    fn list_imported(&self, shares: u16) -> io::Result<Vec<ImportedEntities>> {
+    fn list_imported(&self, partitions: u16) -> io::Result<Vec<ImportedEntities>> {
         let is_own =
-            Vec::from_iter((0..shares).map(|it| self.mesh.owner(it) == self.mesh.number()));
+            Vec::from_iter((0..partitions).map(|it| self.mesh.owner(it) == self.mesh.number()));
         let count = self.setup.imported.count();
         let each = count.div_ceil(self.resources.threads.max(1) as u64);
         let starts = Mutex::new((0..).map(|nth| nth * each));
@@ -123,33 +129,38 @@ impl Checker<'_> {
             let start = next(&starts).expect("they never end");
             Ok(ImportedEntities::list(self.setup, start..count.min(start + each), &is_own))
         });
-        let mut rolls = Vec::from_iter((0..shares).map(|_| ImportedEntities::default()));
+        let mut imported_by_partition =
+            Vec::from_iter((0..partitions).map(|_| ImportedEntities::default()));
         for part in parts? {
-            rolls.iter_mut().zip(part).for_each(|(roll, more)| roll.add(more));
+            imported_by_partition
+                .iter_mut()
+                .zip(part)
+                .for_each(|(imported, more)| imported.add(more));
         }
-        Ok(rolls)
+        Ok(imported_by_partition)
     }
 
-    fn check_shares(
+    fn check_partitions(
         &self,
         overview: &RunOverview,
-        [shares, slices]: [&ShuffleFiles<'_>; 2],
+        [partitions, slices]: [&ShuffleFiles<'_>; 2],
         slicing: Slicing,
     ) -> io::Result<(CheckReport, PartitionSummary)> {
-        let mut rolls = self.list_imported(slicing.count)?;
-        let with_roll = |number: u16| (number, std::mem::take(&mut rolls[usize::from(number)]));
-        let numbers = Mutex::new(shares.own_by_size().into_iter().map(with_roll));
+        let mut imported_by_partition = self.list_imported(slicing.count)?;
+        let with_imported =
+            |number: u16| (number, std::mem::take(&mut imported_by_partition[usize::from(number)]));
+        let numbers = Mutex::new(partitions.own_by_size().into_iter().map(with_imported));
         let sum = Mutex::new((CheckReport::default(), PartitionSummary::default()));
         self.on_every_thread(|| {
             let mut facts = FactWriter::new(slices, slicing);
-            while let Some((number, roll)) = next(&numbers) {
-                let share = Partition { number, of: slicing.count };
-                let record = RecordedHistory::unpack(shares.take(number)?)?;
-                let (report, gleanings) =
-                    partition::check(record, share, roll, self.setup, overview, &mut facts);
+            while let Some((number, imported)) = next(&numbers) {
+                let partition = Partition { number, of: slicing.count };
+                let record = RecordedHistory::unpack(partitions.take(number)?)?;
+                let (report, summary) =
+                    partition::check(record, partition, imported, self.setup, overview, &mut facts);
                 let mut sum = lock(&sum);
                 sum.0.add(report);
-                sum.1.add(gleanings);
+                sum.1.add(summary);
             }
             facts.finish()
         })?;
@@ -160,13 +171,13 @@ impl Checker<'_> {
         &self,
         slices: &ShuffleFiles<'_>,
         overview: &RunOverview,
-        gleanings: &PartitionSummary,
+        summary: &PartitionSummary,
     ) -> io::Result<(CheckReport, Vec<(u16, Edges)>)> {
         let numbers = Mutex::new(slices.own_by_size().into_iter());
         let sum = Mutex::new((CheckReport::default(), Vec::new()));
         self.on_every_thread(|| {
             while let Some(number) = next(&numbers) {
-                let (report, edges) = slices::check(slices.take(number)?, overview, gleanings)?;
+                let (report, edges) = slices::check(slices.take(number)?, overview, summary)?;
                 let mut sum = lock(&sum);
                 sum.0.add(report);
                 sum.1.push((number, edges));

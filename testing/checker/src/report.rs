@@ -14,15 +14,15 @@ pub struct CheckReport {
     pub breaches: Vec<Breach>,
     /// How many there were of each kind.
     pub breach_counts: BTreeMap<BreachKind, u64>,
-    /// Answers that were held against the log in full.
+    /// Answers that were checked against the log in full.
     pub checked: CheckCounts,
     /// Answers that depend on a write whose position the record does not show. Whatever in them
-    /// does not depend on it was still checked. One whose entities lie in several shares may be
+    /// does not depend on it was still checked. One whose entities lie in several partitions may be
     /// counted for each, so this errs high.
     pub unchecked: CheckCounts,
     /// Requests whose outcome is still unknown: no resend, event or history settled them.
     pub unsettled: u64,
-    /// Entities in the closing reads. If 0, nothing was checked without trusting positions.
+    /// Entities in the final reads. If 0, nothing was checked without trusting positions.
     pub closing_entities: u64,
 }
 

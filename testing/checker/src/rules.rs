@@ -1,7 +1,7 @@
 //! What a transaction means, written from "Transact" in `docs/guide/api.md` and from nothing else.
 //!
-//! It goes another way round than a judge would, so that the two are unlikely to share a mistake:
-//! every test is marked before any group is read, numbers are compared by their whole and
+//! It deliberately works differently from the certifier, so that the two are unlikely to share a
+//! mistake: every test is evaluated before any group, numbers are compared by their whole and
 //! fractional parts, and writes are resolved from the last to the first.
 
 use std::cell::Cell;
@@ -127,7 +127,7 @@ impl<'a> StateBefore<'a> {
         let resolved =
             transaction.writes.iter().map(|intent| self.resolve(intent, &transaction.key_scope));
         let resolved: Vec<_> = resolved.collect::<Result<_, _>>()?;
-        // Going backwards, the first word on an attribute stands, and a removal ends the search.
+        // Going backwards, the first write to an attribute wins, and a removal ends the search.
         let mut entities = BTreeMap::<Key, (bool, BTreeMap<&Name, Option<Value>>)>::new();
         for (intent, resolved) in transaction.writes.iter().zip(resolved).rev() {
             let Some((key, values)) = resolved else { continue };

@@ -29,7 +29,7 @@ impl EntitySample {
     const RUN: u16 = 64;
     pub const ALL: Self = Self(Self::RUN);
 
-    /// At least this share, and at least a sixty-fourth.
+    /// At least this fraction, and at least a sixty-fourth.
     pub fn of(share: f64) -> Self {
         Self(((share * f64::from(Self::RUN)).ceil() as u16).clamp(1, Self::RUN))
     }
@@ -64,9 +64,9 @@ pub struct CheckResources<'a> {
     pub threads: usize,
     /// Whether to empty the spool while it is read, so that the disk need not hold it twice.
     pub consumes_spool: bool,
-    /// How many shares to cut the entities into, if not as many as the record's size calls for.
+    /// How many partitions to cut the entities into, if not as many as the record's size calls for.
     /// Every machine must give the same.
-    pub shares: Option<u16>,
+    pub partitions: Option<u16>,
 }
 
 /// `S(0)`, as a function. It is asked again whenever it is needed, and never stored.

@@ -1,8 +1,9 @@
-//! Numbered heaps of blocks on disk, which all machines add to. Each belongs to one machine.
+//! The shuffle between passes, as in MapReduce: numbered files of blocks, which all machines append
+//! to. Each file belongs to one machine.
 //!
-//! Blocks lie in no order. A pile's file has no name, so it is gone as soon as it has been read.
+//! Blocks are unordered. A file is unlinked from the start, so it is gone once it has been read.
 
-#![allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "a pile is a file")]
+#![allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "the shuffle is on disk")]
 
 use std::cmp::Reverse;
 use std::fs::File;
@@ -14,9 +15,9 @@ use crate::mesh::ShuffleStage;
 use crate::record::CompressedBlock;
 use crate::{Mesh, lock};
 
-/// What one thread may hold back, for all the piles together.
-const POSTED_BYTES: usize = 16 << 20;
-/// What it gathers for one pile, where there are few. LZ4 looks no further back than this.
+/// What one thread may hold back, for all the shuffle files together.
+const BUFFERED_BYTES: usize = 16 << 20;
+/// What it gathers for one shuffle file, where there are few. LZ4 looks no further back than this.
 const BLOCK_BYTES: usize = 64 << 10;
 
 pub(crate) struct ShuffleFiles<'a> {
@@ -27,8 +28,9 @@ pub(crate) struct ShuffleFiles<'a> {
 
 impl<'a> ShuffleFiles<'a> {
     pub(crate) fn new(count: u16, mesh: &'a Mesh, folder: &Path) -> io::Result<Self> {
-        let file = |pile| {
-            let file = (mesh.owner(pile) == mesh.number()).then(|| tempfile::tempfile_in(folder));
+        let file = |file_number| {
+            let file =
+                (mesh.owner(file_number) == mesh.number()).then(|| tempfile::tempfile_in(folder));
             Ok(Mutex::new(file.transpose()?.map(|file| (file, 0))))
         };
         Ok(Self { mesh, files: (0..count).map(file).collect::<io::Result<_>>()? })
@@ -38,9 +40,9 @@ impl<'a> ShuffleFiles<'a> {
         self.files.len() as u16
     }
 
-    /// Adds a block to one of this machine's piles.
-    pub(crate) fn store(&self, pile: u16, block: &CompressedBlock) -> io::Result<()> {
-        let mut file = self.files.get(usize::from(pile)).map(lock);
+    /// Adds a block to one of this machine's shuffle files.
+    pub(crate) fn store(&self, file_number: u16, block: &CompressedBlock) -> io::Result<()> {
+        let mut file = self.files.get(usize::from(file_number)).map(lock);
         let Some((file, length)) = file.as_mut().and_then(|file| file.as_mut()) else {
             return Err(io::Error::other("a block came to the wrong machine"));
         };
@@ -48,19 +50,24 @@ impl<'a> ShuffleFiles<'a> {
         block.write(file)
     }
 
-    /// This machine's piles, largest first, so that no thread is left with a large one at the end.
+    /// This machine's shuffle files, largest first, so that no thread is left with a large one at
+    /// the end.
     pub(crate) fn own_by_size(&self) -> Vec<u16> {
-        let length = |pile: &u16| lock(&self.files[usize::from(*pile)]).as_ref().map(|it| it.1);
-        let mut own: Vec<u16> = (0..self.count()).filter(|pile| length(pile).is_some()).collect();
-        own.sort_by_key(|pile| Reverse(length(pile)));
+        let length = |file_number: &u16| {
+            lock(&self.files[usize::from(*file_number)]).as_ref().map(|it| it.1)
+        };
+        let mut own: Vec<u16> =
+            (0..self.count()).filter(|file_number| length(file_number).is_some()).collect();
+        own.sort_by_key(|file_number| Reverse(length(file_number)));
         own
     }
 
     pub(crate) fn take(
         &self,
-        pile: u16,
+        file_number: u16,
     ) -> io::Result<impl Iterator<Item = io::Result<CompressedBlock>> + use<>> {
-        let (mut file, _) = lock(&self.files[usize::from(pile)]).take().expect("it is taken once");
+        let (mut file, _) =
+            lock(&self.files[usize::from(file_number)]).take().expect("it is taken once");
         CompressedBlock::END.write(&mut file)?;
         file.rewind()?;
         let mut file = BufReader::new(file);
@@ -68,27 +75,27 @@ impl<'a> ShuffleFiles<'a> {
     }
 }
 
-/// One thread's way into some piles.
+/// One thread's buffered writer to the shuffle files.
 pub(crate) struct ShuffleWriter<'a> {
-    piles: &'a ShuffleFiles<'a>,
-    set: ShuffleStage,
+    files: &'a ShuffleFiles<'a>,
+    stage: ShuffleStage,
     blocks: Vec<Vec<u8>>,
     /// The first, after which all is thrown away.
     failure: Option<io::Error>,
 }
 
 impl<'a> ShuffleWriter<'a> {
-    pub(crate) fn new(piles: &'a ShuffleFiles<'a>, set: ShuffleStage) -> Self {
-        Self { piles, set, blocks: vec![Vec::new(); piles.files.len()], failure: None }
+    pub(crate) fn new(files: &'a ShuffleFiles<'a>, stage: ShuffleStage) -> Self {
+        Self { files, stage, blocks: vec![Vec::new(); files.files.len()], failure: None }
     }
 
     /// What `append` adds stays in one block.
-    pub(crate) fn add(&mut self, pile: u16, append: impl FnOnce(&mut Vec<u8>)) {
-        let full = BLOCK_BYTES.min(POSTED_BYTES / self.blocks.len());
-        let block = &mut self.blocks[usize::from(pile)];
+    pub(crate) fn add(&mut self, file_number: u16, append: impl FnOnce(&mut Vec<u8>)) {
+        let full = BLOCK_BYTES.min(BUFFERED_BYTES / self.blocks.len());
+        let block = &mut self.blocks[usize::from(file_number)];
         append(block);
         if block.len() >= full {
-            self.send(pile);
+            self.send(file_number);
         }
     }
 
@@ -98,17 +105,17 @@ impl<'a> ShuffleWriter<'a> {
     }
 
     pub(crate) fn finish(mut self) -> io::Result<()> {
-        (0..self.piles.count()).for_each(|pile| self.send(pile));
+        (0..self.files.count()).for_each(|file_number| self.send(file_number));
         self.health()
     }
 
-    fn send(&mut self, pile: u16) {
-        let (block, crew) = (&mut self.blocks[usize::from(pile)], self.piles.mesh);
+    fn send(&mut self, file_number: u16) {
+        let (block, mesh) = (&mut self.blocks[usize::from(file_number)], self.files.mesh);
         if !block.is_empty() && self.failure.is_none() {
-            let packed = CompressedBlock::of(block);
-            self.failure = match crew.owner(pile) == crew.number() {
-                true => self.piles.store(pile, &packed).err(),
-                false => crew.send(self.set, pile, &packed).err(),
+            let compressed = CompressedBlock::of(block);
+            self.failure = match mesh.owner(file_number) == mesh.number() {
+                true => self.files.store(file_number, &compressed).err(),
+                false => mesh.send(self.stage, file_number, &compressed).err(),
             };
         }
         block.clear();

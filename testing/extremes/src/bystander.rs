@@ -21,9 +21,9 @@ use crate::subjects::plain_write;
 use crate::wire::{ANSWERED, GatewayEndpoint, RawSession, ReadBehaviour, WireProtocol};
 
 /// Promise 23.
-pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(1);
+pub(crate) const MAX_LATENCY: Duration = Duration::from_secs(1);
 /// All that their token may read and write.
-pub(crate) const PREFIX: &str = "innocent/";
+pub(crate) const PREFIX: &str = "bystander/";
 const PAUSE: Duration = Duration::from_millis(20);
 
 /// What the clients have seen.
@@ -32,7 +32,7 @@ pub(crate) struct BystanderRecord {
     head: AtomicU64,
     /// For each client, when the last round that it finished began.
     rounds: Mutex<Vec<Option<Instant>>>,
-    longest_wait: Mutex<Duration>,
+    max_latency: Mutex<Duration>,
     breach: Mutex<Option<BystanderError>>,
     is_stopping: AtomicBool,
 }
@@ -53,8 +53,8 @@ impl BystanderRecord {
     }
 
     /// Since this was last asked.
-    pub(crate) fn take_longest_wait(&self) -> Duration {
-        std::mem::take(&mut self.longest_wait.lock().unwrap())
+    pub(crate) fn take_max_latency(&self) -> Duration {
+        std::mem::take(&mut self.max_latency.lock().unwrap())
     }
 
     /// Waits until every client has done a whole round from now. By then all the stores have
@@ -145,7 +145,7 @@ impl<'a> Bystander<'a> {
                 BystanderAction::Transacts => self.count(round).await,
                 BystanderAction::Arrives => self.arrive(round).await,
             };
-            let who = || format!("an innocent client at {}", self.to.name);
+            let who = || format!("a bystander at {}", self.to.name);
             done.with_context(who)
                 .map_err(|error| BystanderError { error, since: self.sent_at })?;
             self.record.rounds.lock().unwrap()[number] = Some(began);
@@ -227,7 +227,7 @@ impl<'a> Bystander<'a> {
         }
     }
 
-    /// A new connection for each call, in each spelling; with a name never seen before, or none.
+    /// A new connection for each call, in each wire protocol; with a name never seen before, or none.
     async fn arrive(&mut self, round: i64) -> Result<()> {
         let (round, entity) = (round as usize, self.entity.clone());
         let id = RequestId { client: format!("{}r{round}", self.name).into(), sequence: 1 };
@@ -246,12 +246,12 @@ impl<'a> Bystander<'a> {
                 transaction: Transaction { writes, ..Transaction::default() },
             }
         };
-        let (spelling, to) = (WireProtocol::ALL[round % WireProtocol::ALL.len()], self.to.clone());
-        let encoded = spelling.encode(&[self.request(call)])?;
-        let what = format!("first call, as {spelling:?},");
+        let (protocol, to) = (WireProtocol::ALL[round % WireProtocol::ALL.len()], self.to.clone());
+        let encoded = protocol.encode(&[self.request(call)])?;
+        let what = format!("first call, as {protocol:?},");
         self.sent_at = Instant::now();
-        let endings = self.record.timed(&what, encoded.send(&to, ReadBehaviour::Prompt)).await?;
-        ensure!(endings == [ANSWERED], "its {what} was {}", endings[0]);
+        let outcomes = self.record.timed(&what, encoded.send(&to, ReadBehaviour::Prompt)).await?;
+        ensure!(outcomes == [ANSWERED], "its {what} was {}", outcomes[0]);
         Ok(())
     }
 
@@ -306,13 +306,13 @@ impl<'a> Bystander<'a> {
 impl BystanderRecord {
     /// A wait that is too long is seen out, up to a point, since its length is a clue.
     async fn timed<T>(&self, what: &str, call: impl Future<Output = Result<T>>) -> Result<T> {
-        let (sent_at, patience) = (Instant::now(), 3 * LONGEST_WAIT);
-        let answer = timeout(patience, call).await;
-        let answer = answer.map_err(|_| anyhow!("its {what} waited more than {patience:?}"))?;
+        let (sent_at, limit) = (Instant::now(), 3 * MAX_LATENCY);
+        let answer = timeout(limit, call).await;
+        let answer = answer.map_err(|_| anyhow!("its {what} waited more than {limit:?}"))?;
         let wait = sent_at.elapsed();
-        let mut longest = self.longest_wait.lock().unwrap();
+        let mut longest = self.max_latency.lock().unwrap();
         *longest = wait.max(*longest);
-        ensure!(wait <= LONGEST_WAIT, "its {what} waited {wait:.2?}");
+        ensure!(wait <= MAX_LATENCY, "its {what} waited {wait:.2?}");
         answer.with_context(|| format!("its {what} failed"))
     }
 }

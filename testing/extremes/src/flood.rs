@@ -1,6 +1,6 @@
 //! Sends a plan's requests: one alone, or from many connections at once and without a pause.
 //!
-//! A crowd starts as a burst, and goes on in a closed loop. It stops at its time, or once it has
+//! A flood starts as a burst, and goes on in a closed loop. It stops at its time, or once it has
 //! used its share of the disk, where each byte of the log is held some twenty times.
 
 use std::collections::BTreeMap;
@@ -27,7 +27,7 @@ use crate::wire::{
 };
 
 const DISK_BYTES_PER_S: f64 = 500e6;
-/// With more in progress than this, a connection carries several if its spelling can.
+/// With more in progress than this, a connection carries several if its wire protocol can.
 const CONNECTIONS: usize = 64;
 /// Far less than a refusal asks for.
 const PAUSE_IF_REFUSED: Duration = Duration::from_millis(10);
@@ -39,19 +39,19 @@ const GROWTH_ATTEMPTS: usize = 200;
 /// A caller by itself that only waits, or makes the gateway wait, gives up after this long.
 const LONE_DELAY: Duration = Duration::from_millis(300);
 
-/// How many requests came to each ending.
+/// How many requests came to each outcome.
 #[derive(Default)]
 pub(crate) struct OutcomeCounts(BTreeMap<RequestOutcome, usize>);
 
 impl Extend<RequestOutcome> for OutcomeCounts {
-    fn extend<I: IntoIterator<Item = RequestOutcome>>(&mut self, endings: I) {
-        endings.into_iter().for_each(|ending| *self.0.entry(ending).or_default() += 1);
+    fn extend<I: IntoIterator<Item = RequestOutcome>>(&mut self, outcomes: I) {
+        outcomes.into_iter().for_each(|outcome| *self.0.entry(outcome).or_default() += 1);
     }
 }
 
 impl fmt::Display for OutcomeCounts {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let parts = self.0.iter().map(|(ending, count)| format!("{count} {ending}"));
+        let parts = self.0.iter().map(|(outcome, count)| format!("{count} {outcome}"));
         f.write_str(&Vec::from_iter(parts).join(", "))
     }
 }
@@ -85,40 +85,40 @@ impl RequestSender {
     pub(crate) async fn grow(&self, subject: TargetEntity) -> Result<OutcomeCounts> {
         let timeout = limits::DEFAULT_TIMEOUT;
         let request = |nth| CallRequest { call: subject.write(nth), bookmark: None, timeout };
-        let (mut tally, session) = (OutcomeCounts::default(), WireProtocol::Session);
+        let (mut counts, session) = (OutcomeCounts::default(), WireProtocol::Session);
         let writes = Vec::from_iter((0..subject.writes()).map(request));
         let bytes = session.encode(&[request(0)])?.bytes();
         for writes in writes.chunks((GROWTH_BYTES / bytes).clamp(1, session.depth())) {
             let mut left = writes.to_vec();
             for attempt in 1.. {
                 let encoded = session.encode(&left)?;
-                let endings =
+                let outcomes =
                     send(&encoded, &self.gateways[0], ReadBehaviour::Prompt, timeout).await?;
-                let mut is_over = endings.iter().map(|it| [ANSWERED, "invalid"].contains(it));
+                let mut is_over = outcomes.iter().map(|it| [ANSWERED, "invalid"].contains(it));
                 left.retain(|_| is_over.next() == Some(false));
-                tally.extend(endings);
+                counts.extend(outcomes);
                 if left.is_empty() {
                     break;
                 }
-                ensure!(attempt < GROWTH_ATTEMPTS, "some writes were never taken: {tally}");
+                ensure!(attempt < GROWTH_ATTEMPTS, "some writes were never taken: {counts}");
                 sleep(10 * PAUSE_IF_REFUSED).await;
             }
         }
-        Ok(tally)
+        Ok(counts)
     }
 
-    /// A request by itself may be turned down, but must not be left in doubt.
+    /// A request by itself may be refused, but must not be left in doubt.
     pub(crate) async fn send_one(&self, plan: &RequestPlan) -> Result<OutcomeCounts> {
         let is_prompt = plan.behaviour == ClientBehaviour::Prompt;
         let timeout = if is_prompt { limits::DEFAULT_TIMEOUT } else { LONE_DELAY };
-        let (encoded, mut tally) = (self.encode(plan, 0..1, timeout)?, OutcomeCounts::default());
-        let manner = manner(plan, Instant::now() + timeout);
-        let endings = send(&encoded, self.gateway(plan, 0), manner, timeout).await?;
-        if ["unknown", "forbidden", "unauthenticated", HUNG_UP].contains(&endings[0]) {
-            bail!("the request was {}", endings[0]);
+        let (encoded, mut counts) = (self.encode(plan, 0..1, timeout)?, OutcomeCounts::default());
+        let read_behaviour = read_behaviour(plan, Instant::now() + timeout);
+        let outcomes = send(&encoded, self.gateway(plan, 0), read_behaviour, timeout).await?;
+        if ["unknown", "forbidden", "unauthenticated", HUNG_UP].contains(&outcomes[0]) {
+            bail!("the request was {}", outcomes[0]);
         }
-        tally.extend(endings);
-        Ok(tally)
+        counts.extend(outcomes);
+        Ok(counts)
     }
 
     /// All the plans at once.
@@ -133,7 +133,7 @@ impl RequestSender {
         let most_disk_bytes = self.monitor.disk_bytes() + (DISK_BYTES_PER_S * seconds) as u64;
         for plan in plans {
             let alike = plan.is_alike.then(|| self.encode(plan, 0..depth(plan), lasts));
-            let crowd = Arc::new(RequestFlood {
+            let flood = Arc::new(RequestFlood {
                 sender: self.clone(),
                 plan: Arc::clone(plan),
                 lasts,
@@ -142,15 +142,15 @@ impl RequestSender {
                 made: AtomicUsize::new(1),
             });
             for nth in 0..connections(plan) {
-                let (crowd, start) = (Arc::clone(&crowd), Arc::clone(&start));
-                callers.spawn(async move { crowd.call(nth, &start).await });
+                let (flood, start) = (Arc::clone(&flood), Arc::clone(&start));
+                callers.spawn(async move { flood.call(nth, &start).await });
             }
         }
-        let mut tally = OutcomeCounts::default();
-        while let Some(endings) = callers.join_next().await {
-            tally.extend(endings??);
+        let mut counts = OutcomeCounts::default();
+        while let Some(outcomes) = callers.join_next().await {
+            counts.extend(outcomes??);
         }
-        Ok(tally)
+        Ok(counts)
     }
 
     fn gateway(&self, plan: &RequestPlan, nth: usize) -> &GatewayEndpoint {
@@ -165,12 +165,13 @@ impl RequestSender {
         timeout: Duration,
     ) -> Result<EncodedRequests> {
         if let Some(page) = plan.page {
-            return Ok(plan.spelling.get(page, numbers.len()));
+            return Ok(plan.protocol.get(page, numbers.len()));
         }
         let (head, grown, cluster) = (self.bystanders.head(), self.grown, self.cluster);
-        let turn =
+        let context =
             |nth| RequestContext { nth: if plan.is_alike { 0 } else { nth }, head, grown, cluster };
-        plan.spelling.encode(&Vec::from_iter(numbers.map(|nth| plan.request(turn(nth), timeout))))
+        plan.protocol
+            .encode(&Vec::from_iter(numbers.map(|nth| plan.request(context(nth), timeout))))
     }
 }
 
@@ -180,11 +181,12 @@ impl RequestFlood {
         let first = self.next_requests();
         start.wait().await;
         let (mut requests, mut all, end) = (first?, Vec::new(), Instant::now() + self.lasts);
-        let (to, manner) = (self.sender.gateway(&self.plan, nth), manner(&self.plan, end));
+        let (to, read_behaviour) =
+            (self.sender.gateway(&self.plan, nth), read_behaviour(&self.plan, end));
         loop {
-            let endings = send(&requests, to, manner, self.lasts).await?;
-            let is_refused = endings.iter().all(|ending| ["refused", HUNG_UP].contains(ending));
-            all.extend(endings);
+            let outcomes = send(&requests, to, read_behaviour, self.lasts).await?;
+            let is_refused = outcomes.iter().all(|outcome| ["refused", HUNG_UP].contains(outcome));
+            all.extend(outcomes);
             if Instant::now() >= end || self.sender.monitor.disk_bytes() > self.most_disk_bytes {
                 return Ok(all);
             } else if is_refused {
@@ -205,10 +207,10 @@ impl RequestFlood {
 
 /// How many requests each connection has in progress.
 fn depth(plan: &RequestPlan) -> usize {
-    plan.in_flight.div_ceil(CONNECTIONS).min(plan.spelling.depth())
+    plan.in_flight.div_ceil(CONNECTIONS).min(plan.protocol.depth())
 }
 
-fn manner(plan: &RequestPlan, until: Instant) -> ReadBehaviour {
+fn read_behaviour(plan: &RequestPlan, until: Instant) -> ReadBehaviour {
     match plan.behaviour {
         ClientBehaviour::Prompt
         | ClientBehaviour::WaitsAtStore
@@ -222,11 +224,11 @@ fn manner(plan: &RequestPlan, until: Instant) -> ReadBehaviour {
 async fn send(
     requests: &EncodedRequests,
     to: &GatewayEndpoint,
-    manner: ReadBehaviour,
-    patience: Duration,
+    read_behaviour: ReadBehaviour,
+    limit: Duration,
 ) -> Result<Vec<RequestOutcome>> {
-    let Ok(endings) = timeout(patience + GRACE, requests.send(to, manner)).await else {
+    let Ok(outcomes) = timeout(limit + GRACE, requests.send(to, read_behaviour)).await else {
         bail!("{} had given no answer {GRACE:?} after a call's timeout", to.name);
     };
-    Ok(endings.unwrap_or_else(|_| vec![HUNG_UP; requests.requests]))
+    Ok(outcomes.unwrap_or_else(|_| vec![HUNG_UP; requests.requests]))
 }

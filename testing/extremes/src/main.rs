@@ -24,13 +24,13 @@ use clap::{Parser, ValueEnum};
 use crate::kinds::{KINDS, RequestKind};
 use crate::trial::Trial;
 
-/// Send valid but extreme requests to a local cluster, beside innocent clients.
+/// Send valid but extreme requests to a local cluster, beside bystanders.
 #[derive(Parser)]
 struct ExtremesArgs {
     /// The `meridian` to test
     #[arg(long, default_value = "target/release/meridian")]
     binary: PathBuf,
-    /// It decides every request, its spelling, and where and how many are sent
+    /// It decides every request, its wire protocol, and where and how many are sent
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// Go on to this many seeds in all
@@ -39,28 +39,28 @@ struct ExtremesArgs {
     /// Only these kinds of request. The default is all that take no longer than a few seconds
     #[arg(long, value_delimiter = ',', value_parser = PossibleValuesParser::new(KINDS.iter().map(|it| it.name)))]
     kind: Vec<String>,
-    /// Only this sort of cluster. By default the kinds are dealt out between the two
+    /// Only this sort of cluster. By default the kinds are divided between the two
     #[arg(long)]
     cluster: Option<Security>,
     /// A fresh cluster for each kind, so that none hides another's failure or its use of memory
     #[arg(long)]
     apart: bool,
-    /// How long a crowd keeps sending
+    /// How long a flood keeps sending
     #[arg(long, default_value_t = 1.5)]
     seconds: f64,
     /// The cores that each node plans on. With one, all its roles share a thread, as in the demo
     #[arg(long, default_value_t = 1)]
     cores: u16,
-    /// Of the value that an innocent client writes and reads
+    /// Of the value that a bystander writes and reads
     #[arg(long, default_value_t = 3_000)]
-    innocent_bytes: usize,
+    bystander_bytes: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 enum Security {
     /// No TLS and no tokens, so that nothing tells one caller from another
     Plain,
-    /// The extreme requests have one token, and the innocent clients another
+    /// The extreme requests have one token, and the bystanders another
     Tokens,
 }
 
@@ -71,16 +71,18 @@ impl ExtremesArgs {
             names => names.iter().any(|name| name == kind.name),
         };
         // A kind has the same sort of cluster whichever others are chosen.
-        let dealt = |place: u64| [Security::Plain, Security::Tokens][((seed ^ place) % 2) as usize];
+        let alternate =
+            |place: u64| [Security::Plain, Security::Tokens][((seed ^ place) % 2) as usize];
         let mut trials = Vec::new();
         for security in [Security::Plain, Security::Tokens] {
-            let here =
-                (0..).zip(KINDS).filter(|(at, _)| self.cluster.unwrap_or(dealt(*at)) == security);
+            let here = (0..)
+                .zip(KINDS)
+                .filter(|(at, _)| self.cluster.unwrap_or(alternate(*at)) == security);
             let kinds: Vec<&RequestKind> = here.map(|(_, kind)| kind).filter(is_chosen).collect();
             trials.extend(kinds.chunks(if self.apart { 1 } else { KINDS.len() }).map(|kinds| {
-                let &Self { seconds, cores, innocent_bytes, .. } = self;
+                let &Self { seconds, cores, bystander_bytes, .. } = self;
                 let (binary, kinds) = (self.binary.clone(), kinds.into());
-                Trial { binary, seed, security, kinds, seconds, cores, innocent_bytes }
+                Trial { binary, seed, security, kinds, seconds, cores, bystander_bytes }
             }));
         }
         trials
@@ -90,9 +92,9 @@ impl ExtremesArgs {
 fn main() -> ExitCode {
     let args = ExtremesArgs::parse();
     let trials = (args.seed..args.seed + args.seeds).flat_map(|seed| args.trials(seed));
-    let endings: Vec<_> = trials.map(|trial| trial.run()).collect();
-    let failures: Vec<_> = endings.iter().filter_map(|ending| ending.as_ref().err()).collect();
+    let outcomes: Vec<_> = trials.map(|trial| trial.run()).collect();
+    let failures: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
     failures.iter().for_each(|failure| println!("\n{failure}"));
-    println!("\n{} passed, {} failed", endings.len() - failures.len(), failures.len());
+    println!("\n{} passed, {} failed", outcomes.len() - failures.len(), failures.len());
     if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -1,27 +1,27 @@
-//! One cluster's life: subjects are grown, each kind is sent alone and then by a crowd, and all the
+//! One cluster's life: subjects are grown, each kind is sent alone and then by a flood, and all the
 //! nodes are killed and started again. It ends at the first breach of any of these.
 //!
-//! - An innocent client is never refused, never wronged, and never waits more than a second.
+//! - A bystander is never refused, never given a wrong answer, and never waits more than a second.
 //! - No node gains more than [`GAIN_BYTES`] from one request, or from the restart.
 //! - No node passes the memory that it plans on, and none dies.
 //! - After the restart the cluster is healthy, and its stores agree.
 //!
 //! A node keeps freed memory for a while, which would hide a later request's gain. So requests are
-//! sent alone before any crowd is, and `--apart` gives each kind a cluster to itself.
+//! sent alone before any flood is, and `--apart` gives each kind a cluster to itself.
 
 use std::collections::BTreeSet;
 use std::fmt;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::FutureExt;
 use meridian_admin::new_cluster_id;
-use meridian_api::trust::{Authority, Quota, Rights, Secrets};
+use meridian_api::trust::Quota;
 use meridian_client::{Client, Config};
-use meridian_lab::local::{FaultKind, FaultSpec, LocalCluster, LocalOptions};
+use meridian_lab::local::{FaultKind, FaultSpec, LocalCluster, LocalOptions, REGIONS};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Credentials, Key, Position, Region};
 use tokio::time::{sleep, timeout};
@@ -40,9 +40,6 @@ const MACHINE_BYTES: u64 = 12_000_000_000;
 /// From the restart until every store has been read through.
 const RECOVERY: Duration = Duration::from_secs(60);
 const CHECK_EVERY: Duration = Duration::from_millis(10);
-/// As in the demo.
-const REGIONS: [&str; 3] = ["east", "central", "west"];
-const ROUND_TRIPS_MS: [u64; 3] = [40, 120, 80];
 /// The threads that make and send extreme requests.
 const SENDING_THREADS: usize = 4;
 /// After this long, the gateways take a read from the start of the log to be stale.
@@ -55,7 +52,7 @@ pub(crate) struct Trial {
     pub kinds: Vec<&'static RequestKind>,
     pub seconds: f64,
     pub cores: u16,
-    pub innocent_bytes: usize,
+    pub bystander_bytes: usize,
 }
 
 pub(crate) struct TrialFailure {
@@ -88,11 +85,11 @@ impl fmt::Display for TrialFailure {
 
 impl Trial {
     pub(crate) fn run(&self) -> Result<(), Box<TrialFailure>> {
-        let Self { seed, seconds, cores, innocent_bytes, .. } = self;
+        let Self { seed, seconds, cores, bystander_bytes, .. } = self;
         let cluster = format!("{:?}", self.security).to_lowercase();
         let arguments = format!(
             "--seed {seed} --cluster {cluster} --seconds {seconds} --cores {cores} \
-             --innocent-bytes {innocent_bytes}"
+             --bystander-bytes {bystander_bytes}"
         );
         println!("== {arguments}");
         let mut step = TrialStep { name: "starting the cluster".into(), ..TrialStep::default() };
@@ -100,7 +97,7 @@ impl Trial {
             let dir = tempfile::Builder::new().prefix("meridian-extremes-").tempdir()?;
             let mut runtime = tokio::runtime::Builder::new_multi_thread();
             runtime.worker_threads(SENDING_THREADS).enable_all();
-            runtime.build()?.block_on(self.conduct(dir.path(), &mut step))
+            runtime.build()?.block_on(self.execute(dir.path(), &mut step))
         };
         attempt().map_err(|error| {
             println!("{:<34} FAILED: {error:#}", step.name);
@@ -109,19 +106,19 @@ impl Trial {
         })
     }
 
-    async fn conduct(&self, dir: &Path, step: &mut TrialStep) -> Result<()> {
+    async fn execute(&self, dir: &Path, step: &mut TrialStep) -> Result<()> {
         let drawn = self.kinds.iter().map(|kind| {
             (kind.name, kind.plans(self.seed).into_iter().map(Arc::new).collect::<Vec<_>>())
         });
         let drawn: Vec<(_, Vec<Arc<RequestPlan>>)> = drawn.collect();
         let local = self.start(dir).await?;
-        let watched = MonitoredCluster::start(&local, dir, self, 0).await?;
+        let monitored = MonitoredCluster::start(&local, dir, self, 0).await?;
         let mut sender = RequestSender {
             cluster: local.cluster().id(),
             gateways: gateways(&local, token(&local, "extreme", kinds::prefixes())?),
             as_admin: gateways(&local, local.cluster().credentials().cloned()),
-            bystanders: Arc::clone(&watched.bystanders.record),
-            monitor: Arc::clone(&watched.monitor),
+            bystanders: Arc::clone(&monitored.bystanders.record),
+            monitor: Arc::clone(&monitored.monitor),
             grown: Position::ZERO,
         };
 
@@ -134,39 +131,34 @@ impl Trial {
                     kind: Some(kind),
                     requests: Vec::new(),
                 };
-                watched.step(step, None, sender.grow(*subject)).await?;
+                monitored.step(step, None, sender.grow(*subject)).await?;
             }
         }
         sender.grown = sender.bystanders.head();
         let rest = if grown.contains(&TargetEntity::Aged) { AGE } else { STALE_AFTER };
-        watched.during(sleep(rest).map(Ok)).await?;
+        monitored.during(sleep(rest).map(Ok)).await?;
 
         for (kind, plans) in &drawn {
             for plan in plans {
                 *step = TrialStep::of(kind, "alone", std::slice::from_ref(plan));
-                watched.step(step, Some(GAIN_BYTES), sender.send_one(plan)).await?;
+                monitored.step(step, Some(GAIN_BYTES), sender.send_one(plan)).await?;
             }
         }
         for (kind, plans) in &drawn {
-            *step = TrialStep::of(kind, "in a crowd", plans);
-            watched.step(step, None, sender.send_many(plans, self.seconds)).await?;
+            *step = TrialStep::of(kind, "in a flood", plans);
+            monitored.step(step, None, sender.send_many(plans, self.seconds)).await?;
         }
         *step = TrialStep { name: "the restart".into(), ..TrialStep::default() };
         drop(sender);
-        self.restart(&local, dir, watched).await
+        self.restart(&local, dir, monitored).await
     }
 
     async fn start(&self, dir: &Path) -> Result<LocalCluster> {
         let mut layout = ClusterFile::example(new_cluster_id(), &REGIONS, 3, 2);
         layout.secure = self.security == Security::Tokens;
         layout.nodes.iter_mut().for_each(|node| node.cores = Some(self.cores));
-        let options = LocalOptions {
-            binary: self.binary.clone(),
-            dir: dir.into(),
-            round_trips: ROUND_TRIPS_MS.map(Duration::from_millis).into(),
-            relay_within_regions: false,
-            seed: self.seed,
-        };
+        let options = LocalOptions::new(&self.binary, dir);
+        let options = LocalOptions { relay_within_regions: false, seed: self.seed, ..options };
         LocalCluster::start(layout, options).await
     }
 
@@ -175,19 +167,19 @@ impl Trial {
         &self,
         local: &LocalCluster,
         dir: &Path,
-        watched: MonitoredCluster<'_>,
+        monitored: MonitoredCluster<'_>,
     ) -> Result<()> {
-        let (before, began) = (watched.monitor.memory(), Instant::now());
-        drop(watched);
+        let (before, began) = (monitored.monitor.memory(), Instant::now());
+        drop(monitored);
         let kill = FaultSpec { kind: FaultKind::Kill, target: "all".into(), ms: None };
         local.undo(&local.inject(&kill).await?).await?;
         let (monitor, budget) = (monitor(local, dir)?, budget(self.cores));
         let recovery = timeout(RECOVERY, recover(local));
         let recovered = recovery.map(|it| it.context("it was not healthy and verified in time")?);
         guarded(|| check_nodes(local, &monitor, budget), recovered).await?;
-        let watched = MonitoredCluster::start(local, dir, self, 1).await?;
-        let (gain, node) = watched.largest_gain(&before);
-        let largest = watched.monitor.peaks().into_iter().max().unwrap_or_default() >> 20;
+        let monitored = MonitoredCluster::start(local, dir, self, 1).await?;
+        let (gain, node) = monitored.largest_gain(&before);
+        let largest = monitored.monitor.peaks().into_iter().max().unwrap_or_default() >> 20;
         ensure!(gain <= GAIN_BYTES, "{node} came back {} MiB larger", gain >> 20);
         println!(
             "{:<34} healthy after {:.1?}; largest node {largest} MiB",
@@ -205,7 +197,7 @@ impl TrialStep {
     }
 }
 
-/// A running cluster, with its innocent clients.
+/// A running cluster, with its bystanders.
 struct MonitoredCluster<'a> {
     local: &'a LocalCluster,
     monitor: Arc<ProcessMonitor>,
@@ -220,13 +212,13 @@ impl<'a> MonitoredCluster<'a> {
         trial: &Trial,
         generation: usize,
     ) -> Result<Self> {
-        let credentials = token(local, "innocent", vec![bystander::PREFIX.into()])?;
+        let credentials = token(local, "bystander", vec![bystander::PREFIX.into()])?;
         let (monitor, budget) = (monitor(local, dir)?, budget(trial.cores));
         let bystanders =
-            Bystanders::start(&gateways(local, credentials), generation, trial.innocent_bytes)?;
-        let watched = Self { local, monitor: monitor.into(), budget, bystanders };
-        watched.during(async { Ok(()) }).await?;
-        Ok(watched)
+            Bystanders::start(&gateways(local, credentials), generation, trial.bystander_bytes)?;
+        let monitored = Self { local, monitor: monitor.into(), budget, bystanders };
+        monitored.during(async { Ok(()) }).await?;
+        Ok(monitored)
     }
 
     /// Does `work` and prints how it went. No node may gain more than `most_gain` meanwhile.
@@ -243,12 +235,12 @@ impl<'a> MonitoredCluster<'a> {
             ensure!(most_gain.is_none_or(|most| gain <= most), "{node} gained {} MiB", gain >> 20);
             Ok(())
         };
-        let tally = self.during(work).await.and_then(|tally| check_gain().map(|()| tally))?;
-        let wait = self.bystanders.record.take_longest_wait().as_millis();
+        let counts = self.during(work).await.and_then(|counts| check_gain().map(|()| counts))?;
+        let wait = self.bystanders.record.take_max_latency().as_millis();
         let gain = self.largest_gain(&before).0 >> 20;
         let largest = self.monitor.peaks().into_iter().max().unwrap_or_default() >> 20;
         println!(
-            "{:<34} longest wait {wait:>4} ms; gain {gain:>4} MiB, to {largest:>4}; {tally}",
+            "{:<34} max latency {wait:>4} ms; gain {gain:>4} MiB, to {largest:>4}; {counts}",
             step.name
         );
         Ok(())
@@ -339,12 +331,6 @@ fn gateways(local: &LocalCluster, credentials: Option<Credentials>) -> Vec<Gatew
 
 /// With the quota that `meridian token` gives by default. `None` if the cluster has no tokens.
 fn token(local: &LocalCluster, holder: &str, prefixes: Vec<Key>) -> Result<Option<Credentials>> {
-    let Some(operator) = local.cluster().credentials() else { return Ok(None) };
-    let rights = Rights { read: prefixes.clone(), write: prefixes, ..Rights::default() };
     let quota = Quota { connections: NonZeroU32::new(1_000), ..Quota::default() };
-    let secrets = Secrets::beside(local.cluster_file());
-    let expires = SystemTime::now() + Duration::from_secs(24 * 3_600);
-    let token =
-        Authority::open(local.cluster(), &secrets)?.token(holder, rights, quota, expires)?;
-    Ok(Some(Credentials { token, ..operator.clone() }))
+    local.token(holder, &prefixes, quota)
 }

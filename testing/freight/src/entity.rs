@@ -27,6 +27,12 @@ impl EntityKind {
     pub fn numbered(self, number: u64) -> FreightEntity {
         FreightEntity { kind: self, number }
     }
+
+    /// The entities numbered below `count`.
+    pub(crate) fn in_key_order(self, count: u64) -> impl Iterator<Item = FreightEntity> {
+        let next = move |number: &u64| next_lexicographic(*number, count);
+        std::iter::successors((count > 0).then_some(0), next).map(move |it| self.numbered(it))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,26 +43,26 @@ pub struct FreightEntity {
 
 impl FreightEntity {
     pub fn key(self) -> Key {
-        Key::from_utf8(self.spell(&mut [0; KEY_BYTES])).expect("a key is ASCII")
+        Key::from_utf8(self.write_key(&mut [0; KEY_BYTES])).expect("a key is ASCII")
     }
 
-    /// Every shard asks this of every entity, so it makes no key.
+    /// Every shard calls this for every entity, so it avoids building a key.
     pub(crate) fn bucket(self) -> Bucket {
-        Bucket::of_bytes(self.spell(&mut [0; KEY_BYTES]))
+        Bucket::of_bytes(self.write_key(&mut [0; KEY_BYTES]))
     }
 
     #[inline]
-    fn spell(self, room: &mut [u8; KEY_BYTES]) -> &[u8] {
+    fn write_key(self, buffer: &mut [u8; KEY_BYTES]) -> &[u8] {
         let (prefix, mut number) = (self.kind.prefix().as_bytes(), self.number);
         let end = prefix.len() + number.checked_ilog10().unwrap_or(0) as usize + 1;
-        room[..prefix.len()].copy_from_slice(prefix);
-        for digit in room[prefix.len()..end].iter_mut().rev() {
+        buffer[..prefix.len()].copy_from_slice(prefix);
+        for digit in buffer[prefix.len()..end].iter_mut().rev() {
             (*digit, number) = (b'0' + (number % 10) as u8, number / 10);
         }
-        &room[..end]
+        &buffer[..end]
     }
 
-    /// The inverse of [`FreightEntity::key`]: `slot/07` is no spelling of `slot/7`.
+    /// The inverse of [`FreightEntity::key`], so `slot/07` is refused.
     pub fn parse(key: &str) -> Option<Self> {
         let (kind, digits) = EntityKind::ALL
             .into_iter()
@@ -64,28 +70,10 @@ impl FreightEntity {
         let plain = digits == "0" || !digits.starts_with(['0', '+']);
         Some(kind.numbered(digits.parse().ok().filter(|_| plain)?))
     }
-
-    /// Every entity behind `after` whose number is below its kind's `count`.
-    pub(crate) fn in_key_order(
-        after: Option<Self>,
-        count: impl Fn(EntityKind) -> u64,
-    ) -> impl Iterator<Item = Self> {
-        let kinds =
-            EntityKind::ALL.into_iter().filter(move |kind| Some(*kind) >= after.map(|e| e.kind));
-        kinds.flat_map(move |kind| {
-            let count = count(kind);
-            let first = match after {
-                Some(after) if after.kind == kind => next_spelling(after.number, count),
-                _ => (count > 0).then_some(0),
-            };
-            std::iter::successors(first, move |number| next_spelling(*number, count))
-                .map(move |number| kind.numbered(number))
-        })
-    }
 }
 
-/// The next number below `count` in the order of decimal spellings: 0, 1, 10, 100, 11, 2.
-fn next_spelling(mut number: u64, count: u64) -> Option<u64> {
+/// The next number below `count` in lexicographic order: 0, 1, 10, 100, 11, 2.
+fn next_lexicographic(mut number: u64, count: u64) -> Option<u64> {
     if number == 0 {
         return (count > 1).then_some(1);
     }

@@ -1,14 +1,14 @@
-//! Freight-like data, made new from a seed: the starting state of the demo and the benchmark.
+//! Generated freight data: the initial state, `S(0)`, of the demo and the benchmark.
 //!
 //! Nothing is stored. Any entity can be made from its key alone, so every store shard builds its
-//! own share of `S(0)`, and the checker needs only the entities that a run touched.
+//! own part of `S(0)`, and the checker needs only the entities that a run touched.
 //!
 //! - `shipment/N` has the recipe's number of attributes, and no `truck` yet.
 //! - `container/N` has a `slot`, and a few attributes that plain writes may set.
 //! - `slot/N` has a `holder` if a container is in it, and is otherwise absent.
 //!
 //! The data is a pure function of the recipe. Copies of a shard must agree on it for ever, so a
-//! change to what a recipe makes needs a new name in [`Recipe`]'s spelling.
+//! change to what a recipe makes needs a new name in [`Recipe`]'s text form.
 
 mod entity;
 mod popularity;
@@ -33,7 +33,7 @@ pub const SLOTS_PER_CONTAINER: u64 = 16;
 #[derive(Clone, Debug)]
 pub struct Freight {
     recipe: Recipe,
-    /// The seed, stirred so that neighbouring seeds share no entities.
+    /// The seed, hashed so that adjacent seeds give unrelated entities.
     salt: u64,
     values: ValueGenerator,
     shipment: Vec<FreightAttribute>,
@@ -82,26 +82,11 @@ impl Freight {
     }
 
     /// The entities of `S(0)` that lie in `buckets`, in key order, as [`Freight::get`] gives them.
-    /// `after` resumes behind a key that an earlier pass gave.
-    pub fn entities(
-        &self,
-        buckets: Buckets,
-        after: Option<&str>,
-    ) -> impl Iterator<Item = (Key, Changes)> + Send + use<'_> {
-        self.keys(buckets, after).map(|(entity, key)| (key, self.make(entity)))
-    }
-
-    /// [`Freight::entities`] without the cost of making their attributes.
-    pub fn keys(
-        &self,
-        buckets: Buckets,
-        after: Option<&str>,
-    ) -> impl Iterator<Item = (FreightEntity, Key)> + Send + use<'_> {
-        let after = after.and_then(FreightEntity::parse);
-        FreightEntity::in_key_order(after, |kind| self.count(kind))
+    pub fn entities(&self, buckets: Buckets) -> impl Iterator<Item = (Key, Changes)> + Send {
+        (EntityKind::ALL.into_iter().flat_map(|kind| kind.in_key_order(self.count(kind))))
             .filter(|entity| self.exists(*entity))
             .filter(move |entity| buckets == Buckets::ALL || buckets.contains(entity.bucket()))
-            .map(|entity| (entity, entity.key()))
+            .map(|entity| (entity.key(), self.make(entity)))
     }
 
     /// The slot that a container starts in.

@@ -1,4 +1,4 @@
-//! The few numbers that decide all of the data, and their spelling in an import.
+//! The few numbers that decide all of the data, and their text form in an import.
 
 use std::fmt;
 use std::str::FromStr;
@@ -9,7 +9,7 @@ const MOST_ENTITIES: u64 = 10_000_000_000;
 /// Leaves room for names and keys in a request that writes a whole shipment.
 const MOST_SHIPMENT_BYTES: usize = limits::REQUEST_BYTES / 2;
 
-/// Spelled `freight:seed=1,shipments=1000,containers=50,attributes=12,value_bytes=8-40`.
+/// Written `freight:seed=1,shipments=1000,containers=50,attributes=12,value_bytes=8-40`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Recipe {
     pub seed: u64,

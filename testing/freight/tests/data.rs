@@ -20,13 +20,13 @@ fn text<'a>(changes: &'a Changes, attribute: &str) -> &'a str {
 }
 
 #[test]
-fn a_recipe_survives_its_spelling_and_nonsense_is_refused() {
+fn a_recipe_round_trips_and_nonsense_is_refused() {
     let recipe = Recipe::new(u64::MAX, 420_000_000, 20_000_000);
-    let spelled = recipe.to_string();
-    assert_eq!(spelled.parse(), Ok(recipe));
-    let spoiled = [("=12", "=0"), ("8-40", "9-8"), ("-40", "-999999"), ("=42", "=42000")];
-    for (good, bad) in spoiled.into_iter().chain([("seed", "weed"), ("-40", "-40,")]) {
-        assert!(spelled.replace(good, bad).parse::<Recipe>().is_err(), "{bad}");
+    let written = recipe.to_string();
+    assert_eq!(written.parse(), Ok(recipe));
+    let corrupted = [("=12", "=0"), ("8-40", "9-8"), ("-40", "-999999"), ("=42", "=42000")];
+    for (good, bad) in corrupted.into_iter().chain([("seed", "weed"), ("-40", "-40,")]) {
+        assert!(written.replace(good, bad).parse::<Recipe>().is_err(), "{bad}");
     }
 }
 
@@ -40,11 +40,9 @@ fn enumeration_equals_looking_up_every_key_and_sorting() {
             keys.filter_map(|key| Some((key.clone(), freight.get(&key)?))).collect();
         assert_eq!(all.len() as u64, freight.total());
         for buckets in [Buckets::ALL, Buckets::part(1, 3)] {
-            let share: Vec<_> = all.clone().into_iter().filter(|e| buckets.holds(&e.0)).collect();
-            assert_eq!(freight.entities(buckets, None).collect::<Vec<_>>(), share);
-            for (at, (key, _)) in share.iter().enumerate() {
-                assert_eq!(freight.entities(buckets, Some(key)).next().as_ref(), share.get(at + 1));
-            }
+            let expected: Vec<_> =
+                all.clone().into_iter().filter(|e| buckets.holds(&e.0)).collect();
+            assert_eq!(freight.entities(buckets).collect::<Vec<_>>(), expected);
         }
     }
     assert_eq!(freight(10, 1).get("shipment/07"), None);
@@ -53,7 +51,7 @@ fn enumeration_equals_looking_up_every_key_and_sorting() {
 #[test]
 fn every_container_is_in_a_slot_that_holds_it() {
     let freight = freight(0, 500);
-    for (key, changes) in freight.entities(Buckets::ALL, None) {
+    for (key, changes) in freight.entities(Buckets::ALL) {
         let (there, back) =
             if key.starts_with("slot/") { ("holder", "slot") } else { ("slot", "holder") };
         assert_eq!(text(&freight.get(text(&changes, there)).unwrap(), back), key);
@@ -64,7 +62,7 @@ fn every_container_is_in_a_slot_that_holds_it() {
 #[test]
 fn shipments_have_the_stated_variety_and_sizes() {
     let mut seen: BTreeMap<String, BTreeSet<String>> = BTreeMap::new();
-    for (_, changes) in freight(60_000, 0).entities(Buckets::ALL, None) {
+    for (_, changes) in freight(60_000, 0).entities(Buckets::ALL) {
         assert_eq!(changes.iter().count(), 12);
         for (name, _) in changes.iter() {
             let value = text(&changes, name);
@@ -118,7 +116,7 @@ fn popularity_is_skewed_and_reaches_every_number() {
 fn what_a_recipe_makes_never_changes() {
     let made = |value_bytes| {
         let freight = Freight::new(Recipe { value_bytes, ..Recipe::new(7, 1_000, 50) }).unwrap();
-        meridian_model::codec::fingerprint(&Vec::from_iter(freight.entities(Buckets::ALL, None)))
+        meridian_model::codec::fingerprint(&Vec::from_iter(freight.entities(Buckets::ALL)))
     };
     assert_eq!([(8, 40), (1, 300)].map(made), [1882711918475258191, 13686880860229716766]);
 }

@@ -12,7 +12,7 @@ pub(crate) const RECIPE: FuzzTarget = FuzzTarget {
     seeds: || vec![Recipe::new(1, 1_000, 50).to_string().into()],
     run: |input| {
         let Ok(freight) = Freight::parse(&String::from_utf8_lossy(input)) else { return false };
-        freight.entities(Buckets::ALL, None).take(3).for_each(drop);
+        freight.entities(Buckets::ALL).take(3).for_each(drop);
         true
     },
     rounds: 20_000,

@@ -13,7 +13,7 @@ struct Import(Freight);
 
 impl Dataset for Import {
     fn entities(&self, buckets: Buckets) -> Box<dyn Iterator<Item = (Key, Changes)> + '_> {
-        Box::new(self.0.entities(buckets, None))
+        Box::new(self.0.entities(buckets))
     }
 
     fn estimate(&self, buckets: Buckets) -> u64 {

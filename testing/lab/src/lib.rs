@@ -10,4 +10,11 @@ mod import;
 pub mod local;
 pub mod traffic;
 
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
 pub use import::recipes;
+
+/// Ignores poisoning: a panic under a lock ends the run anyway, with its own message.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -28,7 +28,7 @@ pub fn start(cluster: &Cluster, freight: &Arc<Freight>) {
         tokio::spawn(depot(client("depot"), Arc::clone(freight)));
         tokio::spawn(tracker(client("tracker"), Arc::clone(freight)));
         tokio::spawn(dispatcher(client("dispatcher"), Arc::clone(freight)));
-        tokio::spawn(contender(client("rival"), Arc::clone(freight)));
+        tokio::spawn(contender(client("contender"), Arc::clone(freight)));
     }
 }
 

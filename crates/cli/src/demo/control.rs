@@ -9,12 +9,12 @@ use crate::context::{Exit, GlobalArgs};
 
 #[derive(clap::Args)]
 pub(crate) struct FaultArgs {
-    /// cut, cut_link, mute, deafen, bar_out, bar_in, kill, pause, power_loss, wipe, old_disk or lag;
-    /// or, with --ms, slow_link, round_trip or slow_disk
+    /// cut, cut_link, mute, deafen, bar_out, bar_in, kill, pause, power_loss, wipe, old_disk or
+    /// lag; or, with --ms, slow_link, round_trip or slow_disk
     kind: FaultKind,
-    /// A region, a node, all; or one of any, log, stripe, merger, certifier,
-    /// kv, index, archive, stream and gateway, optionally in one region (west/kv). Or a link: east-west,
-    /// or any two targets as east-1:merger
+    /// A region, a node, all; or one of any, log, stripe, merger, certifier, kv, index, archive,
+    /// stream and gateway, optionally in one region (west/kv). Or a link: east-west, or any two
+    /// targets as east-1:merger
     target: String,
     /// What slow_link adds each way, or slow_disk to each sync; or the new round trip
     #[arg(long)]

@@ -14,9 +14,8 @@ use meridian_admin::ClusterStatus;
 use meridian_client::{Client, Config, Error};
 use meridian_freight::{Freight, Recipe};
 use meridian_lab::local::control::DemoControl;
-use meridian_lab::local::{FEWEST_NODES, LocalCluster, LocalLayout, LocalOptions};
+use meridian_lab::local::{FEWEST_NODES, LocalCluster, LocalLayout, LocalOptions, REGIONS};
 use meridian_lab::traffic;
-use meridian_model::api::Code;
 use meridian_model::cluster::{ClusterFile, NodeConfig, RoleName};
 use meridian_model::{Cluster, Peer, Position, Region, Shard, StoreKind};
 use serde_json::json;
@@ -24,8 +23,6 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::context::{DEMO_DIR, Exit, GlobalArgs, read_cluster};
 
-const REGIONS: [&str; 3] = ["east", "central", "west"];
-const ROUND_TRIPS_MS: [u64; 3] = [40, 120, 80];
 /// More than one, so that its calls cross stripes and shards as a large cluster's do.
 const STRIPES: u16 = 2;
 const SHIPMENTS: u64 = 20_000;
@@ -78,13 +75,8 @@ async fn serve(context: &GlobalArgs, args: DemoArgs) -> Result<Infallible> {
     let layout = layout(&args)?;
     check_database(&layout).await?;
     eprintln!("Starting {} nodes in {}", layout.nodes.len(), args.dir.display());
-    let options = LocalOptions {
-        binary: std::env::current_exe()?,
-        dir: args.dir.clone(),
-        round_trips: ROUND_TRIPS_MS.map(Duration::from_millis).into(),
-        relay_within_regions: true,
-        seed: rand::random(),
-    };
+    let options = LocalOptions::new(std::env::current_exe()?, &args.dir);
+    let options = LocalOptions { seed: rand::random(), ..options };
     let layout = ClusterFile { secure: args.secure, ..layout };
     let local = Arc::new(LocalCluster::start(layout, options).await?);
     let freight = Arc::new(Freight::new(Recipe::new(1, SHIPMENTS, CONTAINERS))?);
@@ -165,17 +157,14 @@ async fn load(local: &LocalCluster, freight: &Freight) -> Result<()> {
     local.wait_for(is_ready).await.map(drop)
 }
 
-/// An import has no request id, so the client does not resend it. But only an empty log accepts
-/// one: if a retry is refused as invalid, an earlier attempt committed.
+/// An import has no request id, so the client does not resend it. But repeating the same recipe is
+/// idempotent, so it is safe to retry here when a busy gateway times out.
 async fn import(client: &Client, freight: &Freight) -> Result<Position, Error> {
     let mut attempts = 0;
     loop {
         attempts += 1;
         match client.import(freight.recipe().to_string()).await {
             Err(Error::Unknown { .. }) if attempts < IMPORT_ATTEMPTS => {}
-            Err(error) if attempts > 1 && error.code() == Some(Code::Invalid) => {
-                return Ok(Position(1));
-            }
             outcome => return outcome,
         }
     }

@@ -40,7 +40,8 @@ pub(super) struct LoadArgs {
     /// Replicas of each Raft group in each region: 3, or 1 for testing
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=3))]
     replicas: u8,
-    /// Copies of each key-value shard in each region. By default 2, on six machines or more whose disks hold them
+    /// Copies of each key-value shard in each region. By default 2, on six machines or more whose
+    /// disks hold them
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=8))]
     copies: Option<u8>,
     /// Use every machine, whatever the load. Of six or more in a region, three are only hubs

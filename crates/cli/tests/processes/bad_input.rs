@@ -1,9 +1,7 @@
 //! Bad input gets a clear error, and changes nothing.
 
-use std::collections::BTreeMap;
 use std::io::Write;
 use std::net::{TcpListener, TcpStream};
-use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
@@ -16,7 +14,8 @@ use rand::RngExt;
 use serde_json::json;
 
 use crate::harness::{
-    DemoProcess, FREIGHT, HttpGateway, RunningCommand, TIMEOUT, eventually, meridian, run, swap,
+    DemoProcess, FREIGHT, HttpGateway, RunningCommand, TIMEOUT, contents, eventually, meridian,
+    run, swap,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -91,7 +90,7 @@ async fn idle_connections_cannot_take_the_files_that_a_node_needs_for_its_disk()
         format!("ulimit -n {FILES} && exec \"$0\" start --listen 127.0.0.1:0 {FREIGHT} --json");
     command.args(["-c", &script, env!("CARGO_BIN_EXE_meridian")]).current_dir(&root);
     let (mut node, said) = RunningCommand::when_ready(command);
-    let gateway = HttpGateway(said["http"].as_str().unwrap().replace("http://", ""));
+    let gateway = HttpGateway::of(&said);
     let client = Client::new(Config::new([&gateway.0]).timeout(TIMEOUT));
     client.get("a").await.unwrap();
 
@@ -110,17 +109,6 @@ async fn idle_connections_cannot_take_the_files_that_a_node_needs_for_its_disk()
         (saved.count() == 4).then_some(())
     };
     eventually("every store has saved", is_saved).await;
-}
-
-fn contents(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
-    let mut found = BTreeMap::new();
-    for path in std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()) {
-        if path.is_dir() {
-            found.extend(contents(&path));
-        }
-        found.insert(path.clone(), std::fs::read(path).unwrap_or_default());
-    }
-    found
 }
 
 #[tokio::test]
@@ -145,7 +133,7 @@ async fn a_node_refuses_a_wrong_file_folder_or_port_and_changes_nothing() {
     std::fs::write(root.join("broken.toml"), "id = 1\nregions = 3").unwrap();
 
     let before = contents(&demo.path("east-1"));
-    for (file, node, dir, complaint) in [
+    for (file, node, dir, message) in [
         ("absent", "east-1", "new", "cannot read the cluster file"),
         ("broken", "east-1", "new", "bad cluster file"),
         ("same", "north-1", "new", "no node named \"north-1\""),
@@ -159,23 +147,23 @@ async fn a_node_refuses_a_wrong_file_folder_or_port_and_changes_nothing() {
     ] {
         let (code, printed) =
             run(root, &format!("start --cluster {file}.toml --node {node} --dir {dir}"));
-        assert!(code == 1 && printed.contains(complaint), "{complaint}: {code}, {printed}");
+        assert!(code == 1 && printed.contains(message), "{message}: {code}, {printed}");
     }
     assert!(before == contents(&demo.path("east-1")) && !root.join("new").exists());
 
     // A node from another cluster's file can start on a new folder, but nobody will talk to it.
-    let stranger = meridian(root, "start --cluster other.toml --node east-1 --dir new").spawn();
-    let stranger = RunningCommand(stranger.unwrap());
+    let outsider = meridian(root, "start --cluster other.toml --node east-1 --dir new").spawn();
+    let outsider = RunningCommand(outsider.unwrap());
     let told = async || demo.logged("cluster file with another id").pop();
     eventually("its peers say why they refuse it", told).await;
-    drop(stranger);
+    drop(outsider);
     demo.heal().await;
 }
 
 #[tokio::test]
 async fn commands_say_what_is_wrong_with_their_arguments() {
     let demo = DemoProcess::start();
-    for (arguments, exit, complaint) in [
+    for (arguments, exit, message) in [
         ("fault melt west", 2, "old_disk"),
         ("fault kill north", 2, "east, central, west"),
         ("fault kill east-west", 1, "a link can only be cut"),
@@ -187,7 +175,7 @@ async fn commands_say_what_is_wrong_with_their_arguments() {
         ("demo", 1, "already running"),
     ] {
         let (code, printed) = run(demo.root.path(), arguments);
-        assert!(code == exit && printed.contains(complaint), "{arguments}: {code}, {printed}");
+        assert!(code == exit && printed.contains(message), "{arguments}: {code}, {printed}");
     }
     assert_eq!(demo.command("status")["healthy"], true);
     demo.is_unharmed().await;

@@ -1,4 +1,5 @@
-//! A small transaction can stand for a great deal of work. It must get an answer, and cost little memory.
+//! A small transaction can stand for a great deal of work. It must get an answer, and cost little
+//! memory.
 
 use futures_util::future::join_all;
 use serde_json::{Map, Value, json};
@@ -24,12 +25,12 @@ impl SingleNode {
             _root.path(),
             &format!("start --listen 127.0.0.1:0 {FREIGHT}"),
         );
-        let gateway = HttpGateway(said["http"].as_str().unwrap().replace("http://", ""));
+        let gateway = HttpGateway::of(&said);
         gateway.commit_something().await;
         Self { started_with: peak_mib(&process), process, gateway, _root }
     }
 
-    /// Everything before this has been judged and applied, and within the limit.
+    /// Everything before this has been certified and applied, and within the limit.
     async fn is_unharmed(&self) {
         self.gateway.commit_something().await;
         let gained = peak_mib(&self.process) - self.started_with;

@@ -11,7 +11,7 @@ use meridian_protocol::status::Status;
 use serde_json::json;
 
 use crate::faults::{BackgroundLoad, others_commit};
-use crate::harness::{DemoProcess, eventually, noise};
+use crate::harness::{DemoProcess, eventually, noise, paths_in};
 
 const ROLES: [&str; 6] = ["hub", "stripe/0", "kv/0", "index/0", "archive/0", "stream/0"];
 
@@ -22,8 +22,7 @@ enum Corruption {
 }
 
 fn files_in(dir: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
-    paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
+    paths_in(dir).into_iter().filter(|path| path.is_file()).collect()
 }
 
 /// The role's node in this region, and its folder.
@@ -33,10 +32,10 @@ fn find(demo: &DemoProcess, region: &str, role: &str) -> (String, PathBuf) {
     (node.name.clone(), demo.path(&node.name).join(role.replace('/', "-")))
 }
 
-/// Spoils the largest of a role's files: a log at its latest write, and a store a third of the way in.
-/// A running log writes its last block again from memory, which would undo the harm; so it is spoiled
-/// at the latest write that is a block further back.
-fn spoil(dir: &Path, harm: Corruption, while_running: bool) {
+/// Corrupts the largest of a role's files: a log at its latest write, and a store a third of the
+/// way in. A running log writes its last block again from memory, which would undo the damage; so
+/// it is corrupted at the latest write that is a block further back.
+fn corrupt(dir: &Path, corruption: Corruption, while_running: bool) {
     let read = |path: PathBuf| fs::read(&path).ok().map(|bytes| (bytes.len(), path, bytes));
     let (length, path, bytes) = files_in(dir).into_iter().filter_map(read).max().unwrap();
     let last_write = |end: usize| bytes[..end].windows(5).rposition(|it| it == b"load/").unwrap();
@@ -45,9 +44,9 @@ fn spoil(dir: &Path, harm: Corruption, while_running: bool) {
         true => last_write(length),
         false => length / 3,
     };
-    eprintln!("{harm:?} at {at} of {}", path.display());
+    eprintln!("{corruption:?} at {at} of {}", path.display());
     let file = File::options().write(true).open(&path).unwrap();
-    match harm {
+    match corruption {
         Corruption::FlipBit => file.write_all_at(&[bytes[at] ^ 0x10], at as u64).unwrap(),
         Corruption::Truncate => file.set_len(at as u64).unwrap(),
     }
@@ -76,19 +75,19 @@ async fn saved(demo: &DemoProcess, region: &str) {
         is_here && matches!(status, Status::Store(store) if store.saved.position < written)
     };
     let all_saved = async || {
-        let survey = ClusterStatus::take(&demo.cluster).await;
-        (survey.is_complete() && !survey.roles().any(is_unsaved)).then_some(())
+        let cluster_status = ClusterStatus::take(&demo.cluster).await;
+        (cluster_status.is_complete() && !cluster_status.roles().any(is_unsaved)).then_some(())
     };
     eventually("those saves have finished", all_saved).await;
 }
 
-/// Harms one replica or copy of every role in the west.
-async fn survive(harm: Corruption, while_running: bool) {
+/// Corrupts one replica or copy of every role in the west.
+async fn survive(corruption: Corruption, while_running: bool) {
     let demo = DemoProcess::start();
     let load = BackgroundLoad::new(&demo);
     let victims = ROLES.map(|role| find(&demo, "west", role));
     let nodes: BTreeSet<&String> = victims.iter().map(|(node, _)| node).collect();
-    let story = async {
+    let scenario = async {
         add_ballast(&demo).await;
         saved(&demo, "west").await;
         if while_running {
@@ -97,7 +96,7 @@ async fn survive(harm: Corruption, while_running: bool) {
         } else {
             nodes.iter().for_each(|node| drop(demo.fault(&format!("kill {node}"))));
         }
-        victims.iter().for_each(|(_, dir)| spoil(dir, harm, while_running));
+        victims.iter().for_each(|(_, dir)| corrupt(dir, corruption, while_running));
         if !while_running {
             demo.command("heal");
         }
@@ -112,10 +111,10 @@ async fn survive(harm: Corruption, while_running: bool) {
         others_commit(&demo, &demo.fault("kill west-2")).await;
         demo.heal().await;
     };
-    load.during(story).await;
+    load.during(scenario).await;
     load.check(&demo).await;
     demo.command("verify");
-    assert!(demo.logged("starts empty").len() <= ROLES.len(), "sound folders are left alone");
+    assert!(demo.logged("starts empty").len() <= ROLES.len(), "intact folders are left alone");
 }
 
 #[tokio::test]
@@ -139,26 +138,28 @@ async fn every_role_repairs_a_file_that_is_truncated_under_it() {
 }
 
 #[tokio::test]
-async fn a_node_whose_idempotency_key_is_damaged_trusts_none_of_its_folders() {
+async fn a_node_whose_owner_file_is_damaged_trusts_none_of_its_folders() {
     let demo = DemoProcess::start();
     let load = BackgroundLoad::new(&demo);
-    let story = async {
-        for (node, harm) in [("west-1", Corruption::FlipBit), ("east-1", Corruption::Truncate)] {
+    let scenario = async {
+        for (node, corruption) in
+            [("west-1", Corruption::FlipBit), ("east-1", Corruption::Truncate)]
+        {
             demo.fault(&format!("kill {node}"));
-            let (idempotency_key, witness) =
+            let (owner_file, marker) =
                 (demo.path(node).join("node.stamp"), demo.path(node).join("hub/old"));
-            let mut bytes = fs::read(&idempotency_key).unwrap();
-            match harm {
+            let mut bytes = fs::read(&owner_file).unwrap();
+            match corruption {
                 Corruption::FlipBit => bytes[0] ^= 1,
                 Corruption::Truncate => bytes.clear(),
             }
-            fs::write(&idempotency_key, bytes).unwrap();
-            fs::write(&witness, "").unwrap();
+            fs::write(&owner_file, bytes).unwrap();
+            fs::write(&marker, "").unwrap();
             demo.heal().await;
-            assert!(!witness.exists(), "{node} kept a folder that may be another's");
+            assert!(!marker.exists(), "{node} kept a folder that may be another's");
         }
     };
-    load.during(story).await;
+    load.during(scenario).await;
     load.check(&demo).await;
     demo.command("verify");
 }

@@ -32,12 +32,12 @@ impl BackgroundLoad {
         Self { gateways, acks: RefCell::default(), sent: Cell::new(0) }
     }
 
-    pub(crate) async fn during(&self, story: impl Future<Output = ()>) {
+    pub(crate) async fn during(&self, scenario: impl Future<Output = ()>) {
         let callers =
             self.gateways.iter().flat_map(|gateway| (0..3).map(|way| self.call(gateway, way)));
         tokio::select! {
             _ = join_all(callers) => {}
-            () = story => {}
+            () = scenario => {}
         }
     }
 
@@ -100,7 +100,7 @@ pub(crate) async fn others_commit(demo: &DemoProcess, hit: &[String]) {
 /// Each fault in turn, under load.
 async fn survive(demo: &DemoProcess, faults: impl IntoIterator<Item = String>) {
     let load = BackgroundLoad::new(demo);
-    let story = async {
+    let scenario = async {
         for fault in faults {
             eprintln!("{fault}");
             load.more_acks(50).await;
@@ -109,7 +109,7 @@ async fn survive(demo: &DemoProcess, faults: impl IntoIterator<Item = String>) {
             demo.heal().await;
         }
     };
-    load.during(story).await;
+    load.during(scenario).await;
     load.check(demo).await;
 }
 
@@ -197,14 +197,15 @@ async fn a_lagging_store_stops_no_commit_and_catches_up_through_a_crash() {
     let hit = demo.fault("lag east/archive");
     others_commit(&demo, &[]).await;
     assert!(lag() > Some(0));
-    let survey = ClusterStatus::take_settled(&demo.cluster).await;
-    let problems = survey.problems();
+    let cluster_status = ClusterStatus::take_settled(&demo.cluster).await;
+    let problems = cluster_status.problems();
     assert_eq!(problems.len(), 2, "both shards are held: {problems:?}");
     assert!(problems.iter().all(|problem| problem.starts_with("archive")), "{problems:?}");
 
     demo.fault(&format!("kill {}", hit[0]));
     demo.heal().await;
-    let current = |now: &ClusterStatus| (0..9).all(|node| now.is_current(node, survey.head()));
+    let current =
+        |now: &ClusterStatus| (0..9).all(|node| now.is_current(node, cluster_status.head()));
     wait_for(&demo.cluster, TIMEOUT, current).await.unwrap();
 }
 
@@ -212,7 +213,7 @@ async fn a_lagging_store_stops_no_commit_and_catches_up_through_a_crash() {
 async fn a_damaged_log_is_set_aside_and_refilled() {
     let demo = DemoProcess::start();
     let load = BackgroundLoad::new(&demo);
-    let story = async {
+    let scenario = async {
         load.more_acks(100).await;
         demo.fault("kill west-2");
         // As if the file after the newest had been lost, and the one after that found.
@@ -220,7 +221,7 @@ async fn a_damaged_log_is_set_aside_and_refilled() {
         std::fs::write(demo.path(&format!("west-2/hub/{:016}.raftlog", files + 100)), "").unwrap();
         demo.heal().await;
     };
-    load.during(story).await;
+    load.during(scenario).await;
     assert!(demo.path("west-2/hub.damaged").exists());
     assert_eq!(demo.logged("starts empty").len(), 1);
     // With another replica gone, the refilled one has to vote.
@@ -233,14 +234,14 @@ async fn a_damaged_log_is_set_aside_and_refilled() {
 async fn killing_every_process_under_load_loses_no_ack() {
     let demo = DemoProcess::start();
     let load = BackgroundLoad::new(&demo);
-    let story = async {
+    let scenario = async {
         for _ in 0..3 {
             load.more_acks(500).await;
             demo.fault("kill all");
             demo.heal().await;
         }
     };
-    load.during(story).await;
+    load.during(scenario).await;
     load.check(&demo).await;
 }
 
@@ -248,11 +249,11 @@ async fn killing_every_process_under_load_loses_no_ack() {
 async fn a_demo_that_is_killed_leaves_no_node_behind_and_resumes_with_every_ack() {
     let mut demo = DemoProcess::start();
     let load = BackgroundLoad::new(&demo);
-    let story = async {
+    let scenario = async {
         join(load.more_acks(300), async { demo.fault("pause west-3") }).await;
         demo.process.stop(Signal::KILL);
     };
-    load.during(story).await;
+    load.during(scenario).await;
     let is_up = |node: &meridian_model::cluster::NodeConfig| TcpStream::connect(&node.peer).is_ok();
     let all_gone = async || (!demo.cluster.nodes().iter().any(is_up)).then_some(());
     eventually("every node has gone, even the paused one", all_gone).await;

@@ -82,8 +82,9 @@ async fn small_disks_in_the_west(demo: &DemoProcess) -> [SmallDisk; 3] {
 }
 
 async fn status_says(demo: &DemoProcess, words: &str) {
-    let says =
-        |survey: &ClusterStatus| survey.problems().iter().any(|problem| problem.contains(words));
+    let says = |cluster_status: &ClusterStatus| {
+        cluster_status.problems().iter().any(|problem| problem.contains(words))
+    };
     wait_for(&demo.cluster, TIMEOUT, says).await.unwrap();
 }
 
@@ -118,7 +119,7 @@ async fn one_full_disk_stops_nobody_and_two_give_refusals_until_there_is_room() 
     let demo = DemoProcess::start();
     let disks = small_disks_in_the_west(&demo).await;
     let (load, [east, _, west]) = (BackgroundLoad::new(&demo), demo.gateways());
-    let story = async {
+    let scenario = async {
         // Each in turn, so that every group's leader is among them.
         for (disk, node) in disks.iter().zip(WEST) {
             disk.fill();
@@ -140,7 +141,7 @@ async fn one_full_disk_stops_nobody_and_two_give_refusals_until_there_is_room() 
         others_commit(&demo, &[]).await;
         demo.heal().await;
     };
-    load.during(story).await;
+    load.during(scenario).await;
     load.check(&demo).await;
     assert_eq!(demo.logged("starts empty"), [] as [String; 0]);
     demo.command("verify");
@@ -151,7 +152,7 @@ async fn nodes_that_start_on_full_disks_wait_for_room() {
     let demo = DemoProcess::start();
     let disks = small_disks_in_the_west(&demo).await;
     let load = BackgroundLoad::new(&demo);
-    let story = async {
+    let scenario = async {
         load.more_acks(200).await;
         WEST.iter().for_each(|node| drop(demo.fault(&format!("kill {node}"))));
         disks.iter().for_each(SmallDisk::fill);
@@ -168,7 +169,7 @@ async fn nodes_that_start_on_full_disks_wait_for_room() {
         assert!(healing.wait().unwrap().success());
         demo.heal().await;
     };
-    load.during(story).await;
+    load.during(scenario).await;
     load.check(&demo).await;
     assert_eq!(demo.logged("starts empty"), [] as [String; 0]);
     demo.command("verify");

@@ -1,75 +1,21 @@
 //! Runs the binary, and calls gateways.
 
-use std::io::{BufRead, BufReader};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use meridian_admin::{ClusterStatus, http, wait_for};
+pub(crate) use meridian_lab::local::REGIONS;
 use meridian_model::Cluster;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-/// Only a test that is going to fail waits this long.
-pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) use crate::support::*;
+
 /// What a bare `start` needs, to have the same attributes as a demo.
 pub(crate) const FREIGHT: &str =
     "--indexed status,destination,carrier --text description --transactional slot,truck,holder";
-pub(crate) const REGIONS: [&str; 3] = ["east", "central", "west"];
-
-pub(crate) fn meridian(dir: &Path, arguments: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_meridian"));
-    command.args(arguments.split_whitespace()).current_dir(dir).env_remove("MERIDIAN_CLUSTER");
-    command
-}
-
-/// The exit code, and everything that was printed.
-pub(crate) fn run(dir: &Path, arguments: &str) -> (i32, String) {
-    let output = meridian(dir, arguments).output().unwrap();
-    let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-    (output.status.code().expect("it exits by itself"), printed)
-}
-
-#[track_caller]
-pub(crate) fn succeed(dir: &Path, arguments: &str) -> Value {
-    let (code, printed) = run(dir, &format!("{arguments} --json"));
-    assert_eq!(code, 0, "{arguments}: {printed}");
-    serde_json::from_str(&printed).unwrap()
-}
-
-/// A process that is killed when it is dropped.
-pub(crate) struct RunningCommand(pub(crate) Child);
-
-impl RunningCommand {
-    /// Gives the line in which it says that it is ready.
-    pub(crate) fn until_ready(dir: &Path, arguments: &str) -> (Self, Value) {
-        Self::when_ready(meridian(dir, &format!("{arguments} --json")))
-    }
-
-    pub(crate) fn when_ready(mut command: Command) -> (Self, Value) {
-        let mut running = Self(command.stdout(Stdio::piped()).spawn().unwrap());
-        let mut line = String::new();
-        BufReader::new(running.0.stdout.take().unwrap()).read_line(&mut line).unwrap();
-        let said: Value = serde_json::from_str(&line).unwrap();
-        assert_eq!(said["status"], "ready", "{line}");
-        (running, said)
-    }
-
-    /// Whether it then exited with success.
-    pub(crate) fn stop(&mut self, signal: Signal) -> bool {
-        kill_process(Pid::from_child(&self.0), signal).unwrap();
-        self.0.wait().unwrap().success()
-    }
-}
-
-impl Drop for RunningCommand {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
-}
 
 pub(crate) struct DemoProcess {
     pub(crate) process: RunningCommand,
@@ -171,6 +117,11 @@ pub(crate) fn read_cluster(path: &Path) -> Arc<Cluster> {
 pub(crate) struct HttpGateway(pub(crate) String);
 
 impl HttpGateway {
+    /// From the JSON of `start` or `status`, which has its URL under `http`.
+    pub(crate) fn of(json: &Value) -> Self {
+        Self(json["http"].as_str().unwrap().replace("http://", ""))
+    }
+
     /// The status code is 0 if there was no answer.
     pub(crate) async fn send(&self, call: &str, body: Vec<u8>) -> (u16, Value) {
         match http::request(&self.0, &format!("/v1/{call}"), Some(body), TIMEOUT).await {
@@ -188,10 +139,18 @@ impl HttpGateway {
         if matches!(call, "write" | "transact") {
             body["id"] = json!({"client": rand::random::<u64>().to_string(), "sequence": 1});
         }
-        eventually(&format!("{call} {body} is answered by {}", self.0), async || {
-            Some(self.call(call, &body).await)
-                .filter(|(code, _)| ![0, 429, 503, 504].contains(code))
-        })
+        self.resend(call, &body).await
+    }
+
+    /// Resends `body` as it is, until the answer is final.
+    pub(crate) async fn resend(&self, call: &str, body: &Value) -> (u16, Value) {
+        eventually(
+            &format!("{call} {body:.200} is answered by {}", self.0, body = body.to_string()),
+            async || {
+                Some(self.call(call, body).await)
+                    .filter(|(code, _)| ![0, 429, 503, 504].contains(code))
+            },
+        )
         .await
     }
 
@@ -233,13 +192,14 @@ pub(crate) fn noise(bytes: usize) -> String {
     letters.take(bytes * 8 / 6).collect()
 }
 
-pub(crate) async fn eventually<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) -> T {
-    let started = Instant::now();
-    loop {
-        if let Some(found) = check().await {
-            return found;
-        }
-        assert!(started.elapsed() < TIMEOUT, "it never came about that {what}");
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    }
+/// Every file and folder under `dir`.
+pub(crate) fn paths_in(dir: &Path) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
+    paths.flat_map(|path| [paths_in(&path), vec![path]].concat()).collect()
+}
+
+/// What is under `dir`, by paths relative to it. A folder has `None`.
+pub(crate) fn contents(dir: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {
+    let read = |path: PathBuf| (path.strip_prefix(dir).unwrap().into(), std::fs::read(path).ok());
+    paths_in(dir).into_iter().map(read).collect()
 }

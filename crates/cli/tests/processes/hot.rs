@@ -36,7 +36,7 @@ async fn increment(gateway: &HttpGateway, name: &str, attempts: &Cell<u64>) {
 }
 
 /// Gives the attempts that it took, once the counter has been checked.
-async fn fight(demo: &DemoProcess) -> u64 {
+async fn contend(demo: &DemoProcess) -> u64 {
     let (gateways, attempts) = (demo.gateways(), Cell::new(0));
     join_all((0..CALLERS).map(async |caller| {
         for _ in 0..EACH {
@@ -49,7 +49,7 @@ async fn fight(demo: &DemoProcess) -> u64 {
 }
 
 #[tokio::test]
-async fn a_counter_that_a_crowd_fights_over_is_exact_and_is_named_as_hot() {
+async fn a_contended_counter_is_exact_and_is_reported_as_hot() {
     let demo = DemoProcess::start();
     let [east, ..] = demo.gateways();
     let in_metrics = eventually("the metrics name the counter", async || {
@@ -58,17 +58,17 @@ async fn a_counter_that_a_crowd_fights_over_is_exact_and_is_named_as_hot() {
             r#"hot_conflicts_per_second{role="hub",entity="counter/\"busy\"",attribute="count"}"#;
         String::from_utf8_lossy(&text).contains(line).then(|| demo.command("status"))
     });
-    let (_, status) = join(fight(&demo), in_metrics).await;
+    let (_, status) = join(contend(&demo), in_metrics).await;
 
-    let is_counter = |spot: &&Value| spot["entity"] == COUNTER && spot["attribute"] == "count";
-    let spot = status["hottest"].as_array().unwrap().iter().find(is_counter);
-    assert!(spot.is_some_and(|spot| spot["conflicts_per_s"].as_f64() > Some(0.0)), "{status}");
+    let is_counter = |field: &&Value| field["entity"] == COUNTER && field["attribute"] == "count";
+    let field = status["hottest"].as_array().unwrap().iter().find(is_counter);
+    assert!(field.is_some_and(|field| field["conflicts_per_s"].as_f64() > Some(0.0)), "{status}");
 }
 
 /// With no turns it takes about ten attempts for each; with them, two once it is known as hot.
 #[tokio::test]
 #[ignore = "it goes by the clock: a caller who is kept from its core loses its turn"]
-async fn the_crowd_takes_turns() {
-    let attempts = fight(&DemoProcess::start()).await;
+async fn contending_callers_take_turns() {
+    let attempts = contend(&DemoProcess::start()).await;
     assert!(attempts <= 5 * COMMITS, "{attempts} attempts");
 }

@@ -15,5 +15,7 @@ mod readme;
 mod rebuilding;
 mod restoring;
 mod stalls;
+#[path = "../support/mod.rs"]
+mod support;
 mod verdicts;
 mod versions;

@@ -1,4 +1,4 @@
-//! Starting, founding, watching and stopping.
+//! Starting, bootstrapping, watching and stopping.
 
 use meridian_admin::{ClusterStatus, http, wait_for};
 use meridian_lab::local::Port;
@@ -16,12 +16,12 @@ async fn get(address: &str, path: &str) -> (u16, String) {
 }
 
 #[tokio::test]
-async fn a_bare_start_founds_itself_serves_and_resumes() {
+async fn a_bare_start_bootstraps_itself_serves_and_resumes() {
     let root = tempfile::tempdir().unwrap();
     let start = || {
         let (node, said) = RunningCommand::until_ready(root.path(), "start --listen 127.0.0.1:0");
         assert_eq!(succeed(root.path(), "status")["regions"][0]["http"], said["http"]);
-        (node, HttpGateway(said["http"].as_str().unwrap().replace("http://", "")))
+        (node, HttpGateway::of(&said))
     };
     let (mut node, gateway) = start();
     gateway.ok("write", json!({"entity": "shipment/1", "set": {"status": "loaded"}})).await;
@@ -71,7 +71,7 @@ async fn a_bare_start_has_only_the_attributes_that_it_was_first_given() {
     let root = root.path();
     for flags in ["--indexed colour,size --transactional owner", ""] {
         let (_node, said) = RunningCommand::until_ready(root, &format!("{start} {flags}"));
-        let gateway = HttpGateway(said["http"].as_str().unwrap().replace("http://", ""));
+        let gateway = HttpGateway::of(&said);
         let write = |set| gateway.settle("write", json!({"entity": "a", "set": set}));
         assert_eq!(write(json!({"colour": "red", "holder": 1})).await.0, 200);
         assert_eq!(write(json!({"owner": 1})).await.0, 400);
@@ -97,7 +97,7 @@ fn init_gives_a_cluster_only_the_attributes_of_its_flags_and_its_workload() {
     assert_eq!(attributes("--workload small.toml"), Attributes::freight());
 }
 
-/// That is how a crash leaves a folder that has just been stamped.
+/// That is how a crash leaves a folder that has only its owner file.
 #[test]
 fn a_bare_start_goes_on_from_a_folder_with_no_cluster_file() {
     let (root, start) = (tempfile::tempdir().unwrap(), "start --dir data --listen 127.0.0.1:0");
@@ -162,7 +162,5 @@ async fn a_cluster_from_init_serves_once_bootstrapped_and_after_its_leader_is_st
         status["findings"][0]["runbook"], "docs/operations/runbook.md#a-node-is-down",
         "{status}"
     );
-    HttpGateway(status["regions"][0]["http"].as_str().unwrap().replace("http://", ""))
-        .commit_something()
-        .await;
+    HttpGateway::of(&status["regions"][0]).commit_something().await;
 }

@@ -29,7 +29,7 @@ async fn write(gateway: &HttpGateway, sequence: u64, entity: &str, ack: &str) ->
 async fn a_region_destroyed_twice_under_load_loses_no_global_ack() {
     let demo = DemoProcess::start();
     let load = BackgroundLoad::new(&demo);
-    let story = async {
+    let scenario = async {
         for epoch in 1..=2 {
             load.more_acks(200).await;
             others_commit(&demo, &demo.fault("wipe west")).await;
@@ -42,7 +42,7 @@ async fn a_region_destroyed_twice_under_load_loses_no_global_ack() {
         demo.fault("kill all");
         demo.heal().await;
     };
-    load.during(story).await;
+    load.during(scenario).await;
     load.check(&demo).await;
 }
 

@@ -10,19 +10,19 @@ use serde_json::json;
 
 use crate::harness::{DemoProcess, RunningCommand, TIMEOUT, eventually, meridian};
 
-/// Starts one node of a stopped demo. Gives the standing of each of its replicas.
+/// Starts one node of a stopped demo. Returns the state of each of its replicas.
 async fn replica_states_alone(demo: &DemoProcess, node: &str, flag: &str) -> Vec<ReplicaState> {
     let arguments = format!("start --cluster cluster.toml --node {node} --dir {node} {flag}");
     let mut command = meridian(&demo.path(""), &arguments);
     let _running = RunningCommand(command.stderr(Stdio::null()).spawn().unwrap());
     let roles = demo.cluster.hosted_by(demo.cluster.node_named(node).unwrap()).count();
     let replica_states = async || {
-        let survey = ClusterStatus::take(&demo.cluster).await;
-        let groups = survey.roles().flat_map(|(_, status)| status.groups());
+        let cluster_status = ClusterStatus::take(&demo.cluster).await;
+        let groups = cluster_status.roles().flat_map(|(_, status)| status.groups());
         let mut replica_states: Vec<ReplicaState> =
             groups.map(|group| group.replica_state).collect();
         replica_states.dedup();
-        (survey.roles().count() == roles).then_some(replica_states)
+        (cluster_status.roles().count() == roles).then_some(replica_states)
     };
     eventually("the node answers", replica_states).await
 }

@@ -1,4 +1,5 @@
-//! `status` and the metrics tell of a stall whose cause they know nothing of, before any client has met it.
+//! `status` and the metrics tell of a stall whose cause they know nothing of, before any client has
+//! met it.
 
 use meridian_admin::http;
 use meridian_protocol::timing::PROBE_INTERVAL;

@@ -10,33 +10,18 @@ use std::process::Stdio;
 
 use rustix::process::Signal;
 
-use crate::harness::{RunningCommand, eventually, meridian};
+use crate::harness::{RunningCommand, contents, eventually, meridian};
 
 const START: &str = "start --dir data --listen 127.0.0.1:0";
-
-/// By their paths inside a folder.
-type FolderContents = BTreeMap<PathBuf, Vec<u8>>;
 
 fn fixture() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/folder-3")
 }
 
-fn files(dir: &Path) -> FolderContents {
-    let mut found = FolderContents::new();
-    for entry in fs::read_dir(dir).unwrap().map(Result::unwrap) {
-        let name = PathBuf::from(entry.file_name());
-        match fs::read(entry.path()) {
-            Ok(bytes) => drop(found.insert(name, bytes)),
-            Err(_) => found
-                .extend(files(&entry.path()).into_iter().map(|(it, bytes)| (name.join(it), bytes))),
-        }
-    }
-    found
-}
-
-fn put(dir: &Path, files: &FolderContents) {
+fn put(dir: &Path, from: &BTreeMap<PathBuf, Option<Vec<u8>>>) {
     let _ = fs::remove_dir_all(dir);
-    for (path, bytes) in files {
+    for (path, bytes) in from {
+        let Some(bytes) = bytes else { continue };
         fs::create_dir_all(dir.join(path).with_file_name("")).unwrap();
         fs::write(dir.join(path), bytes).unwrap();
     }
@@ -58,19 +43,19 @@ async fn assert_refuses(root: &Path, format: &str) {
 #[tokio::test]
 async fn a_folder_of_another_release_is_refused_and_left_as_it_is() {
     let root = tempfile::tempdir().unwrap();
-    let (data, old) = (root.path().join("data"), files(&fixture()));
+    let (data, old) = (root.path().join("data"), contents(&fixture()));
     put(&data, &old);
     assert_refuses(root.path(), "folder").await;
-    assert_eq!(files(&data), old);
+    assert_eq!(contents(&data), old);
 }
 
-/// Here the stamp gives no warning, as when an operator moves one role's folder by hand.
+/// Here the folder's owner file gives no warning, as when an operator moves one role's folder by hand.
 #[tokio::test]
 async fn nor_is_one_roles_folder_of_another_release_taken_for_damaged() {
     let root = tempfile::tempdir().unwrap();
     let data = root.path().join("data");
     assert!(RunningCommand::until_ready(root.path(), START).0.stop(Signal::TERM));
-    let new = files(&data);
+    let new = contents(&data);
     for (role, format) in [
         ("hub", "log"),
         ("stripe-0", "log"),
@@ -79,10 +64,10 @@ async fn nor_is_one_roles_folder_of_another_release_taken_for_damaged() {
         ("stream-0", "tables"),
         ("archive-0", "archive"),
     ] {
-        let old = files(&fixture().join(role));
+        let old = contents(&fixture().join(role));
         put(&data, &new);
         put(&data.join(role), &old);
         assert_refuses(root.path(), format).await;
-        assert_eq!(files(&data.join(role)), old, "{role}");
+        assert_eq!(contents(&data.join(role)), old, "{role}");
     }
 }

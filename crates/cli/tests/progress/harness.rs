@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::{join, join_all};
 use meridian_admin::{ClusterStatus, diagnose, send_command};
 use meridian_client::{Client, Config, update, when};
-use meridian_lab::local::{FaultSpec, LocalCluster, LocalLayout, LocalOptions};
+use meridian_lab::local::{FaultSpec, LocalCluster, LocalLayout, LocalOptions, REGIONS};
 use meridian_model::api::{Ack, Call, Reply};
 use meridian_model::cluster::{ClusterFile, NodeConfig, RoleName};
 use meridian_model::{
@@ -14,8 +14,7 @@ use meridian_model::{
 use meridian_protocol::AdminCommand;
 use tempfile::TempDir;
 
-const ROUND_TRIPS_MS: [u64; 3] = [40, USUAL_ROUND_TRIP_MS, 80];
-/// The longest of them.
+/// The longest round trip of [`LocalOptions::new`].
 pub(crate) const USUAL_ROUND_TRIP_MS: u64 = 120;
 const NODES: u16 = 6;
 const RESIGNATIONS: usize = 30;
@@ -27,15 +26,15 @@ const LASTING: Duration = Duration::from_secs(2);
 pub(crate) struct ProgressHarness {
     local: LocalCluster,
     /// Who led what before the faults.
-    survey: ClusterStatus,
+    status: ClusterStatus,
     dir: TempDir,
 }
 
 /// What became of one call. Times are since the faults began.
-struct Expectation {
+struct CallOutcome {
     what: String,
     sent: Duration,
-    wait: Duration,
+    latency: Duration,
     /// Why it was neither acked nor committed.
     failure: Option<String>,
 }
@@ -51,21 +50,15 @@ impl ProgressHarness {
 
     async fn launch(secure: bool) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let layout = LocalLayout::light(&["east", "central", "west"], NODES).plan().unwrap();
-        let options = LocalOptions {
-            binary: env!("CARGO_BIN_EXE_meridian").into(),
-            dir: dir.path().into(),
-            round_trips: ROUND_TRIPS_MS.map(Duration::from_millis).into(),
-            relay_within_regions: true,
-            seed: 0,
-        };
+        let layout = LocalLayout::light(&REGIONS, NODES).plan().unwrap();
+        let options = LocalOptions::new(env!("CARGO_BIN_EXE_meridian"), dir.path());
         let local = LocalCluster::start(ClusterFile { secure, ..layout }, options).await.unwrap();
-        let mut trial = Self { survey: local.status().await, local, dir };
-        for fate in trial.call(&trial.all(), Duration::ZERO, Duration::from_secs(60)).await {
-            assert_eq!(fate.failure, None);
+        let mut harness = Self { status: local.status().await, local, dir };
+        for outcome in harness.call(&harness.all(), Duration::ZERO, Duration::from_secs(60)).await {
+            assert_eq!(outcome.failure, None);
         }
-        trial.survey = trial.local.wait_for(is_settled).await.unwrap();
-        trial
+        harness.status = harness.local.wait_for(is_settled).await.unwrap();
+        harness
     }
 
     /// Has the merger's leader lead its region's sequencer too, so that more depends on it.
@@ -79,9 +72,9 @@ impl ProgressHarness {
             let has_moved = |now: &ClusterStatus| {
                 is_settled(now) && now.leader_beside(sequencer) != Some(sequencer)
             };
-            self.survey = self.local.wait_for(has_moved).await.unwrap();
+            self.status = self.local.wait_for(has_moved).await.unwrap();
         }
-        panic!("the sequencer's lead never came to the merger's leader");
+        panic!("the sequencer's leadership never came to the merger's leader");
     }
 
     fn cluster(&self) -> &Cluster {
@@ -97,11 +90,11 @@ impl ProgressHarness {
     }
 
     pub(crate) fn merger_leader(&self) -> Peer {
-        self.survey.merger_leader().unwrap()
+        self.status.merger_leader().unwrap()
     }
 
     pub(crate) fn leader_beside(&self, replica: Peer) -> Peer {
-        self.survey.leader_beside(replica).unwrap()
+        self.status.leader_beside(replica).unwrap()
     }
 
     /// The other replicas of its group in its region.
@@ -114,15 +107,15 @@ impl ProgressHarness {
 
     /// Of the node that runs it.
     pub(crate) fn name(&self, peer: Peer) -> &str {
-        self.survey.host_name(peer)
+        self.status.host_name(peer)
     }
 
-    /// Each fault is `KIND TARGET [MS]`. No call to any gateway of the `owed` regions may wait longer
-    /// than the bound, and once that has passed none may be refused.
+    /// Each fault is `KIND TARGET [MS]`. No call to any gateway of the `served` regions may wait
+    /// longer than the bound, and once that has passed none may be refused.
     pub(crate) async fn expect_progress(
         &self,
         faults: &[String],
-        owed: &[Region],
+        served: &[Region],
         round_trip_ms: u64,
     ) {
         let bound = Duration::from_millis(3_000 + 5 * round_trip_ms);
@@ -135,50 +128,51 @@ impl ProgressHarness {
         }
         let refused_in_time = async {
             tokio::time::sleep(bound).await;
-            self.refusals(owed).await
+            self.refusals(served).await
         };
-        let calls = self.call(owed, bound + LASTING, bound + LASTING);
-        let (fates, refused_in_time) = join(calls, refused_in_time).await;
-        let refused_late = self.refusals(owed).await - refused_in_time;
-        let longest = fates.iter().max_by_key(|fate| fate.wait).unwrap();
+        let calls = self.call(served, bound + LASTING, bound + LASTING);
+        let (outcomes, refused_in_time) = join(calls, refused_in_time).await;
+        let refused_late = self.refusals(served).await - refused_in_time;
+        let longest = outcomes.iter().max_by_key(|outcome| outcome.latency).unwrap();
         println!(
             "\n{}: recovered in {:.2?}, of {bound:?} allowed",
             faults.join(", "),
-            longest.wait
+            longest.latency
         );
 
-        let is_breach = |fate: &&Expectation| fate.wait > bound || fate.failure.is_some();
-        let breaches: Vec<&Expectation> = fates.iter().filter(is_breach).collect();
-        for Expectation { what, sent, wait, failure } in
+        let is_breach =
+            |outcome: &&CallOutcome| outcome.latency > bound || outcome.failure.is_some();
+        let breaches: Vec<&CallOutcome> = outcomes.iter().filter(is_breach).collect();
+        for CallOutcome { what, sent, latency, failure } in
             breaches.iter().step_by(breaches.len() / 20 + 1)
         {
-            println!("  {what} at {sent:.1?} waited {wait:.1?}: {failure:?}");
+            println!("  {what} at {sent:.1?} waited {latency:.1?}: {failure:?}");
         }
-        let survey = self.local.status().await;
+        let status = self.local.status().await;
         assert!(
             breaches.is_empty() && refused_late == 0,
             "{} of {} calls failed or were late, and {refused_late} were refused late\n{:#?}\n{}",
             breaches.len(),
-            fates.len(),
-            survey.problems(),
+            outcomes.len(),
+            status.problems(),
             self.logs_since(&logged).join("\n"),
         );
         assert_eq!(self.local.crashes(), [] as [String; 0]);
-        for region in owed {
+        for region in served {
             let alarm = format!("decided in {}", self.cluster().region_name(*region));
-            let findings = diagnose(self.cluster(), survey.symptoms());
+            let findings = diagnose(self.cluster(), status.symptoms());
             assert!(!findings.iter().any(|it| it.headline.ends_with(&alarm)), "{findings:#?}");
         }
     }
 
     /// By the gateways of these regions, since they started.
     async fn refusals(&self, regions: &[Region]) -> u64 {
-        let (cluster, mut survey) = (self.cluster(), self.survey.clone());
+        let (cluster, mut status) = (self.cluster(), self.status.clone());
         let gateways = regions.iter().flat_map(|region| cluster.gateways(*region));
         let nodes: Vec<usize> = gateways.filter_map(|gateway| cluster.host(gateway)).collect();
-        survey.refresh(&nodes, cluster.credentials()).await;
+        status.refresh(&nodes, cluster.credentials()).await;
         let tallies =
-            nodes.iter().map(|node| survey.nodes[*node].clone().unwrap().tallies.unwrap());
+            nodes.iter().map(|node| status.nodes[*node].clone().unwrap().tallies.unwrap());
         tallies.map(|tallies| tallies.refusals).sum()
     }
 
@@ -194,15 +188,15 @@ impl ProgressHarness {
         lines
     }
 
-    /// At every gateway of these regions, for as long as `span`: both kinds of write to each stripe, and a
-    /// transaction that needs each stripe's screen and a key-value store.
+    /// At every gateway of these regions, for as long as `span`: both kinds of write to each
+    /// stripe, and a transaction that needs each stripe's screen and a key-value store.
     async fn call(
         &self,
         regions: &[Region],
         span: Duration,
         timeout: Duration,
-    ) -> Vec<Expectation> {
-        let (cluster, began, position) = (self.cluster(), Instant::now(), self.survey.head());
+    ) -> Vec<CallOutcome> {
+        let (cluster, began, position) = (self.cluster(), Instant::now(), self.status.head());
         let gateways = regions.iter().flat_map(|region| cluster.gateways(*region));
         let mut calls = Vec::new();
         for node in gateways.map(|gateway| &cluster.nodes()[cluster.host(gateway).unwrap()]) {
@@ -223,9 +217,9 @@ impl ProgressHarness {
     }
 }
 
-/// The merger's lead moves to the region in the middle, and must not escape a fault by doing so.
-fn is_settled(survey: &ClusterStatus) -> bool {
-    survey.is_healthy() && survey.merger_leader().map(Peer::region) == Some(Region(1))
+/// The merger's leadership moves to the region in the middle, and must not escape a fault by doing so.
+fn is_settled(status: &ClusterStatus) -> bool {
+    status.is_healthy() && status.merger_leader().map(Peer::region) == Some(Region(1))
 }
 
 async fn settle(
@@ -234,13 +228,13 @@ async fn settle(
     call: Call,
     began: Instant,
     sent: Duration,
-) -> Expectation {
+) -> CallOutcome {
     tokio::time::sleep_until((began + sent).into()).await;
     let failure = match client.call(call).await.map(|response| response.reply) {
         Ok(Reply::Write { .. } | Reply::Transact(Outcome::Committed { .. })) => None,
         other => Some(format!("{other:?}")),
     };
-    Expectation { what, sent, wait: began.elapsed() - sent, failure }
+    CallOutcome { what, sent, latency: began.elapsed() - sent, failure }
 }
 
 /// On entities that no other call touches.

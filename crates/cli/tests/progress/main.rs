@@ -1,5 +1,5 @@
-//! Promise 19 on real processes: whatever is sick, the regions that are owed progress have it again
-//! within 3 s plus five round trips.
+//! Promise 19 on real processes: whatever the fault, every region that should still be served makes
+//! progress again within 3 s plus five round trips.
 //!
 //! The hubs have nodes of their own, since a hub that shares one with its lane's stripes can never
 //! lose them. These tests go by the clock, so they are ignored unless asked for, and
@@ -16,38 +16,38 @@ use self::harness::{ProgressHarness, USUAL_ROUND_TRIP_MS};
 #[tokio::test]
 #[ignore = "it goes by the clock"]
 async fn the_mergers_leader_has_one_worker_paused_and_cannot_reach_another() {
-    let trial = ProgressHarness::start().await;
-    let (region, leader) = (trial.merger_leader().region(), trial.merger_leader());
-    let [paused, lost] = two_workers(&trial, leader);
-    let faults = [format!("pause {paused}"), format!("cut_link {}:{lost}", trial.name(leader))];
-    trial.expect_progress(&faults, &trial.all_but(region), USUAL_ROUND_TRIP_MS).await;
+    let harness = ProgressHarness::start().await;
+    let (region, leader) = (harness.merger_leader().region(), harness.merger_leader());
+    let [paused, lost] = two_workers(&harness, leader);
+    let faults = [format!("pause {paused}"), format!("cut_link {}:{lost}", harness.name(leader))];
+    harness.expect_progress(&faults, &harness.all_but(region), USUAL_ROUND_TRIP_MS).await;
 }
 
 #[tokio::test]
 #[ignore = "it goes by the clock"]
 async fn a_sequencers_leader_cannot_reach_two_replicas_of_a_stripe() {
-    let trial = ProgressHarness::start().await;
-    let region = trial.all_but(trial.merger_leader().region())[0];
-    let leader = trial.leader_beside(Peer::Hub { region, lane: Lane(0) });
-    part_from_two_workers(&trial, leader).await;
+    let harness = ProgressHarness::start().await;
+    let region = harness.all_but(harness.merger_leader().region())[0];
+    let leader = harness.leader_beside(Peer::Hub { region, lane: Lane(0) });
+    part_from_two_workers(&harness, leader).await;
 }
 
 #[tokio::test]
 #[ignore = "it goes by the clock"]
 async fn the_leader_of_a_sequencer_and_the_merger_cannot_reach_two_replicas_of_a_stripe() {
-    let trial = ProgressHarness::start().await.with_one_hub_leading_both().await;
-    part_from_two_workers(&trial, trial.merger_leader()).await;
+    let harness = ProgressHarness::start().await.with_one_hub_leading_both().await;
+    part_from_two_workers(&harness, harness.merger_leader()).await;
 }
 
-async fn part_from_two_workers(trial: &ProgressHarness, hub: Peer) {
-    let faults = two_workers(trial, hub).map(|it| format!("cut_link {}:{it}", trial.name(hub)));
-    trial.expect_progress(&faults, &trial.all(), USUAL_ROUND_TRIP_MS).await;
+async fn part_from_two_workers(harness: &ProgressHarness, hub: Peer) {
+    let faults = two_workers(harness, hub).map(|it| format!("cut_link {}:{it}", harness.name(hub)));
+    harness.expect_progress(&faults, &harness.all(), USUAL_ROUND_TRIP_MS).await;
 }
 
 /// The one in the hub's own lane, and another.
-fn two_workers(trial: &ProgressHarness, hub: Peer) -> [&str; 2] {
+fn two_workers(harness: &ProgressHarness, hub: Peer) -> [&str; 2] {
     let own = Peer::Stripe { region: hub.region(), stripe: Stripe(0), lane: hub.lane().unwrap() };
-    [own, trial.neighbours(own)[0]].map(|replica| trial.name(replica))
+    [own, harness.neighbours(own)[0]].map(|replica| harness.name(replica))
 }
 
 #[tokio::test]
@@ -60,18 +60,18 @@ async fn one_region_is_away_and_the_others_are_640_ms_apart() {
 #[tokio::test]
 #[ignore = "it goes by the clock"]
 async fn the_mergers_leader_alone_is_334_ms_further_from_everyone() {
-    let trial = ProgressHarness::start().await.with_one_hub_leading_both().await;
-    let faults = [format!("slow_link {} 334", trial.name(trial.merger_leader()))];
-    trial.expect_progress(&faults, &trial.all(), USUAL_ROUND_TRIP_MS).await;
+    let harness = ProgressHarness::start().await.with_one_hub_leading_both().await;
+    let faults = [format!("slow_link {} 334", harness.name(harness.merger_leader()))];
+    harness.expect_progress(&faults, &harness.all(), USUAL_ROUND_TRIP_MS).await;
 }
 
 #[tokio::test]
 #[ignore = "it goes by the clock"]
 async fn every_round_trip_becomes_two_seconds() {
-    let trial = ProgressHarness::start().await;
+    let harness = ProgressHarness::start().await;
     let links = ["east-central", "east-west", "central-west"];
     let faults = links.map(|link| format!("round_trip {link} 2000"));
-    trial.expect_progress(&faults, &trial.all(), 2_000).await;
+    harness.expect_progress(&faults, &harness.all(), 2_000).await;
 }
 
 /// Whoever takes over has connections to make, each with a TLS handshake.

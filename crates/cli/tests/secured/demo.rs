@@ -1,9 +1,7 @@
 //! What `demo --secure` adds to a cluster: a port that makes faults, and copies of nodes' disks.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
 use std::os::unix::fs::MetadataExt;
-use std::process::{Child, Command, Stdio};
 
 use meridian_admin::http::{self, HttpEndpoint};
 use meridian_api::trust::Secrets;
@@ -11,10 +9,10 @@ use meridian_model::{Cluster, Credentials};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::{BINARY, TIMEOUT, eventually, run};
+use crate::{RunningCommand, TIMEOUT, eventually, run};
 
 struct SecuredDemo {
-    process: Child,
+    _process: RunningCommand,
     cluster: Cluster,
     operator: Credentials,
     control: String,
@@ -24,15 +22,11 @@ struct SecuredDemo {
 impl SecuredDemo {
     fn start() -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let mut command = Command::new(BINARY);
-        command.args(["demo", "--secure", "--idle", "--dir", "."]).current_dir(&dir);
-        let mut process = command.env_clear().stdout(Stdio::piped()).spawn().unwrap();
-        let mut said = BufReader::new(process.stdout.as_mut().unwrap()).lines();
-        assert!(said.any(|line| line.unwrap().contains("ready")));
+        let (_process, _) = RunningCommand::until_ready(dir.path(), "demo --secure --idle --dir .");
         let read = |file| fs::read_to_string(dir.path().join(file)).unwrap();
         let (cluster, control) = (Cluster::parse(&read("cluster.toml")).unwrap(), read("control"));
         let operator = Secrets::at(dir.path().join("secrets")).credentials(None).unwrap();
-        Self { process, cluster, operator, control, dir }
+        Self { _process, cluster, operator, control, dir }
     }
 
     fn token(&self, arguments: &str) -> Credentials {
@@ -40,22 +34,16 @@ impl SecuredDemo {
         Credentials { token: token.parse().unwrap(), ..self.operator.clone() }
     }
 
-    /// The status of an order to heal, unless the port would not even talk.
+    /// The HTTP status of a request to heal, or `None` if the connection was refused.
     async fn heal(&self, credentials: Option<&Credentials>) -> Option<u16> {
-        let order = json!({"cluster": self.cluster.id(), "fault": null}).to_string();
+        let request = json!({"cluster": self.cluster.id(), "fault": null}).to_string();
         let control = HttpEndpoint { address: &self.control, credentials };
-        let answer = http::request(control, "/control", Some(order.into()), TIMEOUT).await;
+        let answer = http::request(control, "/control", Some(request.into()), TIMEOUT).await;
         answer.ok().map(|(status, _)| status)
     }
 
     fn console<'a>(&'a self, credentials: &'a Credentials) -> HttpEndpoint<'a> {
         HttpEndpoint { address: &self.cluster.nodes()[0].api, credentials: Some(credentials) }
-    }
-}
-
-impl Drop for SecuredDemo {
-    fn drop(&mut self) {
-        let _ = self.process.kill().and_then(|()| self.process.wait());
     }
 }
 

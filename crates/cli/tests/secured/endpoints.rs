@@ -1,4 +1,4 @@
-//! Every way in, tried with no credentials, wrong ones, expired ones and weak ones.
+//! Every endpoint, tried with no credentials, wrong ones, expired ones and insufficient ones.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -35,19 +35,19 @@ impl SecuredCluster {
         TokioIo::new(dialler.secure(self.address(), socket).await.unwrap())
     }
 
-    /// `door` is a method and a path.
-    async fn turn_request(&self, door: &str, token: Option<&Token>) -> Response<Incoming> {
+    /// `route` is a method and a path.
+    async fn http(&self, route: &str, token: Option<&Token>) -> Response<Incoming> {
         let (mut sender, connection) = http1::handshake(self.connect().await).await.unwrap();
         tokio::spawn(connection);
-        sender.send_request(request(door, token, b"")).await.unwrap()
+        sender.send_request(request(route, token, b"")).await.unwrap()
     }
 
     async fn grpc(&self, method: &str, token: Option<&Token>, body: &[u8]) -> Response<Incoming> {
         let handshake = http2::handshake(TokioExecutor::new(), self.connect().await);
         let (mut sender, connection) = handshake.await.unwrap();
         tokio::spawn(connection);
-        let door = format!("POST https://{}/meridian.v1.Meridian/{method}", self.address());
-        let mut request = request(&door, token, body);
+        let route = format!("POST https://{}/meridian.v1.Meridian/{method}", self.address());
+        let mut request = request(&route, token, body);
         request.headers_mut().insert("content-type", "application/grpc".parse().unwrap());
         sender.send_request(request).await.unwrap()
     }
@@ -62,8 +62,8 @@ impl SecuredCluster {
     }
 }
 
-fn request(door: &str, token: Option<&Token>, body: &[u8]) -> Request<Full<Bytes>> {
-    let (method, path) = door.split_once(' ').unwrap();
+fn request(route: &str, token: Option<&Token>, body: &[u8]) -> Request<Full<Bytes>> {
+    let (method, path) = route.split_once(' ').unwrap();
     let mut request = Request::builder().method(method).uri(path);
     if let Some(token) = token {
         request = request.header("authorization", format!("Bearer {}", token.reveal()));
@@ -89,100 +89,101 @@ fn grpc_methods() -> Vec<&'static str> {
 }
 
 #[tokio::test]
-async fn no_door_opens_without_a_good_token_and_no_log_shows_one() {
-    let site = SecuredCluster::start().await;
-    let (bad, good) = (site.bad_credentials(), Some(&site.operator().token));
+async fn every_endpoint_needs_a_valid_token_and_no_log_shows_one() {
+    let secured = SecuredCluster::start().await;
+    let (bad, good) = (secured.bad_credentials(), Some(&secured.operator().token));
     let tokens = || bad.iter().map(|it| Some(&it.token)).chain([None]);
     let calls = Endpoint::PATHS.map(|(path, _)| format!("POST {path}"));
     let others = ["GET /v1/watch", "GET /v1/session", "GET /metrics", "GET /admin/status"];
     let sly = ["POST /admin/order", "GET /livez/../metrics", "GET //metrics", "GET /unlisted"];
-    for door in calls.iter().map(String::as_str).chain(others).chain(sly) {
+    for route in calls.iter().map(String::as_str).chain(others).chain(sly) {
         for token in tokens() {
-            let answer = site.turn_request(door, token).await;
-            assert_eq!(answer.status(), 401, "{door}");
+            let answer = secured.http(route, token).await;
+            assert_eq!(answer.status(), 401, "{route}");
             assert_eq!(answer.headers()["www-authenticate"], "Bearer");
             let (text, _) = whole(answer).await;
             assert!(text.contains("unauthenticated"), "{text}");
             assert!(token.is_none_or(|token| !text.contains(token.reveal())));
         }
         assert!(
-            ![401, 403].contains(&site.turn_request(door, good).await.status().as_u16()),
-            "{door}"
+            ![401, 403].contains(&secured.http(route, good).await.status().as_u16()),
+            "{route}"
         );
     }
     assert!(grpc_methods().len() > 10);
     for method in grpc_methods() {
         for token in tokens() {
-            let (_, status) = whole(site.grpc(method, token, &EMPTY).await).await;
+            let (_, status) = whole(secured.grpc(method, token, &EMPTY).await).await;
             assert_eq!(status.unwrap(), GRPC_UNAUTHENTICATED, "{method}");
         }
-        let answer = site.grpc(method, good, &EMPTY).await;
+        let answer = secured.grpc(method, good, &EMPTY).await;
         assert!(answer.headers().get("grpc-status").is_none_or(|it| it != GRPC_UNAUTHENTICATED));
     }
-    for door in ["GET /livez", "GET /readyz", "GET /v1/openapi.yaml"] {
-        assert_eq!(site.turn_request(door, None).await.status(), 200);
+    for route in ["GET /livez", "GET /readyz", "GET /v1/openapi.yaml"] {
+        assert_eq!(secured.http(route, None).await.status(), 200);
     }
-    assert!(http::request(site.address(), "/livez", None, TIMEOUT).await.is_err());
+    assert!(http::request(secured.address(), "/livez", None, TIMEOUT).await.is_err());
 
-    let shown = bad.iter().chain([site.operator()]).map(|it| it.token.reveal().to_owned());
-    let key = fs::read_to_string(site.secrets.node("east-1")).unwrap()[30..90].to_owned();
-    let log = fs::read_to_string(site.dir.path().join("east-1.log")).unwrap();
+    let shown = bad.iter().chain([secured.operator()]).map(|it| it.token.reveal().to_owned());
+    let key = fs::read_to_string(secured.secrets.node("east-1")).unwrap()[30..90].to_owned();
+    let log = fs::read_to_string(secured.dir.path().join("east-1.log")).unwrap();
     assert!(log.contains("serves clients") && shown.chain([key]).all(|it| !log.contains(&it)));
 }
 
 #[tokio::test]
-async fn the_rust_client_and_the_commands_say_why_they_were_turned_away() {
-    let site = SecuredCluster::start().await;
-    let bare = Client::new(Config::new([format!("https://{}", site.address())]));
+async fn the_rust_client_and_the_commands_say_why_they_were_refused() {
+    let secured = SecuredCluster::start().await;
+    let bare = Client::new(Config::new([format!("https://{}", secured.address())]));
     assert_eq!(bare.get("a").await.unwrap_err().code(), Some(Code::Unauthenticated));
     let reasons = ["not one of this cluster's", "has expired", "not one of this cluster's"];
-    for (credentials, why) in site.bad_credentials().iter().zip(reasons) {
-        let client = site.client(credentials);
+    for (credentials, why) in secured.bad_credentials().iter().zip(reasons) {
+        let client = secured.client(credentials);
         let error = client.write(update("a").set("n", 1)).await.unwrap_err();
         assert_eq!(error.code(), Some(Code::Unauthenticated));
         assert!(error.to_string().contains(why), "{error}");
         assert!(client.ready().await.is_err());
-        client.set_credentials(site.operator());
+        client.set_credentials(secured.operator());
         assert_eq!(client.get("a").await.unwrap().value("n"), None);
 
-        fs::write(site.dir.path().join("token"), credentials.token.reveal()).unwrap();
+        fs::write(secured.dir.path().join("token"), credentials.token.reveal()).unwrap();
         for command in ["read a", "status", "verify", "watch"] {
-            let (code, printed) = site.run(&format!("{command} --token-file token"));
+            let (code, printed) = secured.run(&format!("{command} --token-file token"));
             assert!(code == 1 && printed.contains(why), "{command}: {printed}");
             assert!(!printed.contains(credentials.token.reveal()));
         }
     }
     for command in ["write a n=1", "read a", "status", "verify", "secrets confirm"] {
-        assert_eq!(site.run(command).0, 0, "{command}");
+        assert_eq!(secured.run(command).0, 0, "{command}");
     }
-    let (code, printed) = site.run("status --secrets rogue");
+    let (code, printed) = secured.run("status --secrets rogue");
     assert!(code == 1 && printed.contains("certificate"), "{printed}");
 }
 
 #[tokio::test]
-async fn status_and_metrics_need_their_own_right_and_orders_an_administrator() {
-    let site = SecuredCluster::start().await;
-    let (user, monitor) = (site.token("user --read= --write="), site.token("probe --monitor"));
-    for (door, for_monitor) in [
+async fn status_and_metrics_need_the_monitor_right_and_commands_an_administrator() {
+    let secured = SecuredCluster::start().await;
+    let (user, monitor) =
+        (secured.token("user --read= --write="), secured.token("probe --monitor"));
+    for (route, for_monitor) in [
         ("GET /metrics", 200),
         ("GET /admin/status", 200),
         ("POST /admin/order", 403),
         ("GET /unlisted", 403),
     ] {
-        assert_eq!(site.turn_request(door, Some(&user.token)).await.status(), 403, "{door}");
+        assert_eq!(secured.http(route, Some(&user.token)).await.status(), 403, "{route}");
         assert_eq!(
-            site.turn_request(door, Some(&monitor.token)).await.status(),
+            secured.http(route, Some(&monitor.token)).await.status(),
             for_monitor,
-            "{door}"
+            "{route}"
         );
     }
-    assert_eq!(site.turn_request("GET /v1/watch", Some(&monitor.token)).await.status(), 403);
+    assert_eq!(secured.http("GET /v1/watch", Some(&monitor.token)).await.status(), 403);
     for method in ["Verify", "Import", "Watch", "Scan", "Events", "Search"] {
-        let (_, status) = whole(site.grpc(method, Some(&monitor.token), &EMPTY).await).await;
+        let (_, status) = whole(secured.grpc(method, Some(&monitor.token), &EMPTY).await).await;
         assert_eq!(status.unwrap(), GRPC_DENIED, "{method}");
     }
     // A session with one request, which is to verify.
-    let session = site.grpc("Session", Some(&user.token), &verify_in_a_session()).await;
+    let session = secured.grpc("Session", Some(&user.token), &verify_in_a_session()).await;
     assert!(whole(session).await.0.contains("may not make an administrator's calls"));
 }
 
@@ -196,20 +197,21 @@ fn verify_in_a_session() -> Vec<u8> {
 
 #[tokio::test]
 async fn a_token_that_lapses_ends_the_watches_and_sessions_that_it_opened() {
-    let site = SecuredCluster::start().await;
-    let revoked = site.token("depot --read=");
-    let expiring = site.admin_until(&site.secrets, SystemTime::now() + Duration::from_secs(10));
+    let secured = SecuredCluster::start().await;
+    let revoked = secured.token("depot --read=");
+    let expiring =
+        secured.admin_until(&secured.secrets, SystemTime::now() + Duration::from_secs(10));
     let mut open = Vec::new();
     for (credentials, why) in [(&revoked, "has been revoked"), (&expiring, "has expired")] {
-        let events = site.turn_request("GET /v1/watch", Some(&credentials.token)).await;
-        let stream = site.grpc("Watch", Some(&credentials.token), &EMPTY).await;
+        let events = secured.http("GET /v1/watch", Some(&credentials.token)).await;
+        let stream = secured.grpc("Watch", Some(&credentials.token), &EMPTY).await;
         assert!(events.status() == 200 && !stream.headers().contains_key("grpc-status"));
-        let client = site.client(credentials);
+        let client = secured.client(credentials);
         let mut watch = client.watch(KeyFilter::default(), Start::Now);
         watch.next().await.unwrap();
         open.push((why, events, stream, watch, client));
     }
-    assert_eq!(site.run("secrets revoke depot").0, 0);
+    assert_eq!(secured.run("secrets revoke depot").0, 0);
     for (why, events, stream, mut watch, client) in open {
         assert!(whole(events).await.0.contains(why));
         assert_eq!(whole(stream).await.1.unwrap(), GRPC_UNAUTHENTICATED);
@@ -221,8 +223,8 @@ async fn a_token_that_lapses_ends_the_watches_and_sessions_that_it_opened() {
 
 #[tokio::test]
 async fn no_other_user_of_the_machine_can_read_a_key_or_a_nodes_data() {
-    let site = SecuredCluster::start().await;
-    let SecuredCluster { secrets, dir, .. } = &site;
+    let secured = SecuredCluster::start().await;
+    let SecuredCluster { secrets, dir, .. } = &secured;
     let keys = [secrets.authority(), secrets.admin_token(), secrets.node("east-1")];
     for path in keys.into_iter().chain([dir.path().join("east-1")]) {
         assert_eq!(fs::metadata(&path).unwrap().mode() & 0o077, 0, "{}", path.display());
@@ -233,12 +235,8 @@ async fn no_other_user_of_the_machine_can_read_a_key_or_a_nodes_data() {
 fn a_node_without_tls_stays_on_loopback_unless_it_is_told() {
     let dir = tempfile::tempdir().unwrap();
     // The address is reserved for documents, so a node that gets as far as binding it fails.
-    let start = |more: &[&str]| {
-        let mut command = std::process::Command::new(crate::BINARY);
-        command.args(["start", "--listen", "192.0.2.1:7400"]).args(more).current_dir(&dir);
-        String::from_utf8(command.env_clear().output().unwrap().stderr).unwrap()
-    };
-    assert!(start(&[]).contains("pass --insecure"));
-    let told = start(&["--insecure"]);
-    assert!(told.contains("cannot listen") && !told.contains("--insecure"), "{told}");
+    let start = |flag| crate::run(dir.path(), &format!("start --listen 192.0.2.1:7400 {flag}")).1;
+    assert!(start("").contains("pass --insecure"));
+    let insecure = start("--insecure");
+    assert!(insecure.contains("cannot listen") && !insecure.contains("--insecure"), "{insecure}");
 }

@@ -6,10 +6,10 @@ mod demo;
 mod endpoints;
 mod quotas;
 mod rights;
+#[path = "../support/mod.rs"]
+mod support;
 
-use std::path::Path;
-use std::process::Command;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::SystemTime;
 
 use meridian_admin::http::{self, HttpEndpoint};
 use meridian_admin::new_cluster_id;
@@ -21,9 +21,7 @@ use meridian_model::{Credentials, Region};
 use serde_json::Value;
 use tempfile::TempDir;
 
-/// Only a test that is going to fail waits this long.
-const TIMEOUT: Duration = Duration::from_secs(60);
-const BINARY: &str = env!("CARGO_BIN_EXE_meridian");
+use crate::support::{BINARY, RunningCommand, TIMEOUT, eventually, run};
 
 struct SecuredCluster {
     local: LocalCluster,
@@ -37,13 +35,7 @@ impl SecuredCluster {
         let mut layout = ClusterFile::example(new_cluster_id(), &["east"], 3, 2);
         layout.nodes.iter_mut().for_each(|node| node.cores = Some(1));
         let dir = tempfile::tempdir().unwrap();
-        let options = LocalOptions {
-            binary: BINARY.into(),
-            dir: dir.path().into(),
-            round_trips: Vec::new(),
-            relay_within_regions: true,
-            seed: 0,
-        };
+        let options = LocalOptions::new(BINARY, dir.path());
         let local = LocalCluster::start(ClusterFile { secure: true, ..layout }, options).await;
         let local = local.unwrap();
         Self { secrets: Secrets::beside(local.cluster_file()), local, dir }
@@ -89,25 +81,5 @@ impl SecuredCluster {
             is_final.then(|| (code, serde_json::from_slice(&answer).unwrap_or_default()))
         })
         .await
-    }
-}
-
-/// The exit code, and everything that was printed.
-fn run(dir: &Path, arguments: &str) -> (i32, String) {
-    let mut command = Command::new(BINARY);
-    command.args(arguments.split(' ')).current_dir(dir).env_clear();
-    let output = command.output().unwrap();
-    let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-    (output.status.code().unwrap(), printed)
-}
-
-async fn eventually<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) -> T {
-    let started = Instant::now();
-    loop {
-        if let Some(found) = check().await {
-            return found;
-        }
-        assert!(started.elapsed() < TIMEOUT, "it never came about: {what}");
-        tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }

@@ -47,31 +47,31 @@ fn is_about_quota(answer: &Value) -> bool {
 
 #[tokio::test]
 async fn past_its_quota_of_ids_only_that_token_is_refused_and_status_names_it() {
-    let site = SecuredCluster::start().await;
+    let secured = SecuredCluster::start().await;
     let [greedy, modest] =
-        ["greedy", "modest"].map(|it| site.token(&format!("{it} --write= --ids-mib 1")));
+        ["greedy", "modest"].map(|it| secured.token(&format!("{it} --write= --ids-mib 1")));
     for call in CALLS {
-        let first = site.decided(&greedy, call, &request(call, "careful", 1)).await.1;
-        let refused = site.fill(&greedy, call).await;
+        let first = secured.decided(&greedy, call, &request(call, "careful", 1)).await.1;
+        let refused = secured.fill(&greedy, call).await;
 
         let read = json!({"entities": ["counter"], "attributes": [refused], "latest": true});
-        let found = site.decided(site.operator(), "/v1/read", &read).await.1;
+        let found = secured.decided(secured.operator(), "/v1/read", &read).await.1;
         assert_eq!(found["entities"]["counter"], json!({}), "a refusal has no effect");
-        assert_eq!(site.decided(&modest, call, &request(call, &refused, 1)).await.0, 200);
+        assert_eq!(secured.decided(&modest, call, &request(call, &refused, 1)).await.0, 200);
 
         // Its own resends are still answered, and its clients that keep their names go on.
-        let resent = site.decided(&greedy, call, &request(call, "careful", 1)).await.1;
+        let resent = secured.decided(&greedy, call, &request(call, "careful", 1)).await.1;
         assert_eq!(resent["position"], first["position"]);
-        assert_eq!(site.decided(&greedy, call, &request(call, "careful", 2)).await.0, 200);
+        assert_eq!(secured.decided(&greedy, call, &request(call, "careful", 2)).await.0, 200);
     }
 
     let is_named = |(_, printed): &(i32, String)| printed.contains("! Request ids");
     let (_, status) =
-        eventually("status", async || Some(site.run("status")).filter(is_named)).await;
+        eventually("status", async || Some(secured.run("status")).filter(is_named)).await;
     assert!(status.contains("greedy") && !status.contains("modest"), "{status}");
-    let is_serving = wait_for(site.local.cluster(), TIMEOUT, ClusterStatus::is_healthy).await;
+    let is_serving = wait_for(secured.local.cluster(), TIMEOUT, ClusterStatus::is_healthy).await;
     assert!(is_serving.is_ok(), "a cluster in this state must be able to start");
-    let server = HttpEndpoint { address: site.address(), credentials: Some(site.operator()) };
+    let server = HttpEndpoint { address: secured.address(), credentials: Some(secured.operator()) };
     let (_, metrics) = http::request(server, "/metrics", None, TIMEOUT).await.unwrap();
     let metrics = String::from_utf8_lossy(&metrics);
     let mut gauges = metrics.lines().filter(|line| line.starts_with("meridian_ids_used_ratio{"));

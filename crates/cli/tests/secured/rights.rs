@@ -11,16 +11,18 @@ use crate::SecuredCluster;
 const SECRET: &str = "plutonium";
 
 /// Five of ours lie among fifty of theirs, and all match the same search.
-async fn stocked() -> (SecuredCluster, Credentials) {
-    let site = SecuredCluster::start().await;
+async fn populated() -> (SecuredCluster, Credentials) {
+    let secured = SecuredCluster::start().await;
     let write = |n: u32| match n % 11 {
         5 => json!({"entity": format!("ours/{n}"), "set": {"status": "loaded"}}),
         _ => json!({"entity": format!("theirs/{n}"),
                     "set": {"status": "loaded", "description": SECRET, "next": "ours/5"}}),
     };
-    site.commit(site.operator(), json!({"writes": (0..55).map(write).collect::<Vec<_>>()})).await;
-    let ours = site.token("us --read ours/ --write ours/ --write inbox/");
-    (site, ours)
+    secured
+        .commit(secured.operator(), json!({"writes": (0..55).map(write).collect::<Vec<_>>()}))
+        .await;
+    let ours = secured.token("us --read ours/ --write ours/ --write inbox/");
+    (secured, ours)
 }
 
 impl SecuredCluster {
@@ -46,7 +48,7 @@ impl SecuredCluster {
 
 #[tokio::test]
 async fn a_call_that_names_their_keys_anywhere_is_forbidden() {
-    let (site, ours) = stocked().await;
+    let (secured, ours) = populated().await;
     let calls = |key: &str| {
         let field = json!({"entity": key, "attribute": "next"});
         let test = json!({"entity": key, "attribute": "description", "equals": "x"});
@@ -75,35 +77,36 @@ async fn a_call_that_names_their_keys_anywhere_is_forbidden() {
         let (reads, writes) = calls(key);
         for (is_allowed, calls) in [(may_read, &reads[..]), (may_write, &writes[..])] {
             for (call, body) in calls {
-                let (code, answer) = site.post(&ours, &format!("/v1/{call}"), body).await;
+                let (code, answer) = secured.post(&ours, &format!("/v1/{call}"), body).await;
                 assert_eq!(code == 403, !is_allowed, "{body}: {answer}");
                 assert!(code != 400 && !answer.to_string().contains(SECRET), "{body}: {answer}");
             }
         }
     }
     for (call, body) in [("verify", json!({})), ("import", json!({"recipe": "x"}))] {
-        assert_eq!(site.post(&ours, &format!("/v1/{call}"), &body).await.0, 403);
+        assert_eq!(secured.post(&ours, &format!("/v1/{call}"), &body).await.0, 403);
     }
-    assert_eq!(site.value("theirs/1", "description").await, SECRET);
+    assert_eq!(secured.value("theirs/1", "description").await, SECRET);
 }
 
 #[tokio::test]
 async fn a_pointer_of_ours_cannot_aim_a_write_at_theirs() {
-    let (site, ours) = stocked().await;
+    let (secured, ours) = populated().await;
     let pointer = json!({"from": {"entity": "ours/5", "attribute": "next"}});
     for (target, code, left) in [("theirs/1", 409, json!(SECRET)), ("ours/16", 200, json!("x"))] {
-        site.commit(&ours, json!({"writes": [{"entity": "ours/5", "set": {"next": target}}]}))
+        secured
+            .commit(&ours, json!({"writes": [{"entity": "ours/5", "set": {"next": target}}]}))
             .await;
         let body = json!({"writes": [{"entity": pointer, "set": {"description": "x"}}]});
-        assert_eq!(site.transact(&ours, body).await.0, code);
-        assert_eq!(site.value(target, "description").await, left);
+        assert_eq!(secured.transact(&ours, body).await.0, code);
+        assert_eq!(secured.value(target, "description").await, left);
     }
 }
 
 #[tokio::test]
 async fn a_search_and_its_pages_are_as_if_theirs_did_not_exist() {
-    let (site, ours) = stocked().await;
-    let search = async |who, body: Value| site.post(who, "/v1/search", &body).await;
+    let (secured, ours) = populated().await;
+    let search = async |who, body: Value| secured.post(who, "/v1/search", &body).await;
     let (_, guess) = search(&ours, json!({"text": SECRET, "limit": 1, "latest": true})).await;
     assert_eq!((&guess["entities"], &guess["next_page"]), (&json!([]), &Value::Null));
 
@@ -115,14 +118,14 @@ async fn a_search_and_its_pages_are_as_if_theirs_did_not_exist() {
         page = answer["next_page"].take();
         assert_eq!(page.is_null(), left == 0);
     }
-    let (_, wider) = search(site.operator(), loaded(&Value::Null)).await;
+    let (_, wider) = search(secured.operator(), loaded(&Value::Null)).await;
     assert_eq!(search(&ours, loaded(&wider["next_page"])).await.0, 400);
 }
 
 #[tokio::test]
 async fn a_watch_shows_only_our_part_of_a_transaction() {
-    let (site, ours) = stocked().await;
-    let client = site.client(&ours);
+    let (secured, ours) = populated().await;
+    let client = secured.client(&ours);
     // Another client wrote them, so only a bookmark promises that the snapshot has them.
     client.read([("ours/5", Selection::All)], At::Latest).await.unwrap();
     let prefix = |prefix: &str| KeyFilter { prefix: prefix.into(), ..KeyFilter::default() };
@@ -151,29 +154,29 @@ async fn a_watch_shows_only_our_part_of_a_transaction() {
 
 #[tokio::test]
 async fn request_ids_belong_to_their_holder() {
-    let (site, ours) = stocked().await;
-    let theirs = site.token("them --read= --write=");
+    let (secured, ours) = populated().await;
+    let theirs = secured.token("them --read= --write=");
     let count = |sequence: u32| {
         json!({"id": {"client": "desk", "sequence": sequence, "settled_below": sequence},
                "writes": [{"entity": "ours/5", "add": {"n": 1}}]})
     };
-    let first = site.commit(&ours, count(1)).await;
-    assert_ne!(site.commit(&theirs, count(1)).await, first);
-    site.commit(&theirs, count(100)).await;
-    let renewed = site.token("us --read ours/ --write ours/");
-    assert_eq!(site.commit(&renewed, count(1)).await, first);
-    assert_eq!(site.value("ours/5", "n").await, 3);
+    let first = secured.commit(&ours, count(1)).await;
+    assert_ne!(secured.commit(&theirs, count(1)).await, first);
+    secured.commit(&theirs, count(100)).await;
+    let renewed = secured.token("us --read ours/ --write ours/");
+    assert_eq!(secured.commit(&renewed, count(1)).await, first);
+    assert_eq!(secured.value("ours/5", "n").await, 3);
 
     let write =
         json!({"id": {"client": "desk", "sequence": 200}, "entity": "ours/5", "set": {"m": 1}});
-    let position = async |who| site.post(who, "/v1/write", &write).await.1["position"].take();
+    let position = async |who| secured.post(who, "/v1/write", &write).await.1["position"].take();
     let written = position(&ours).await;
     assert_ne!(position(&theirs).await, written);
     assert_eq!(position(&renewed).await, written);
 
     let filter = KeyFilter { prefix: "ours/".into(), ..KeyFilter::default() };
     let after = Position(first.as_u64().unwrap() - 1);
-    let (mut watch, mut names) = (site.client(&ours).watch(filter, Start::After(after)), vec![]);
+    let (mut watch, mut names) = (secured.client(&ours).watch(filter, Start::After(after)), vec![]);
     while names.len() < 2 {
         if let Event::Entry(entry) = watch.next().await.unwrap() {
             names.push(entry.id.unwrap().client);
@@ -184,34 +187,34 @@ async fn request_ids_belong_to_their_holder() {
 
 #[tokio::test]
 async fn a_weaker_token_cannot_fetch_the_values_in_a_stronger_ones_outcome() {
-    let (site, weak) = stocked().await;
-    let strong = site.token("us --read= --write=");
+    let (secured, weak) = populated().await;
+    let strong = secured.token("us --read= --write=");
     let id = json!({"client": "desk", "sequence": 1});
     let test = json!({"entity": "theirs/1", "attribute": "description", "equals": null});
     let first = json!({"id": id, "conditions": [test]});
-    let (_, declined) = site.transact(&strong, first.clone()).await;
+    let (_, declined) = secured.transact(&strong, first.clone()).await;
     assert!(declined.to_string().contains(SECRET));
     let another = json!({"id": id, "writes": [{"entity": "ours/5", "set": {"n": 1}}]});
     for (request, due) in [(first, 403), (another, 400)] {
-        let (code, answer) = site.transact(&weak, request).await;
+        let (code, answer) = secured.transact(&weak, request).await;
         assert!(code == due && !answer.to_string().contains(SECRET), "{answer}");
     }
 }
 
 #[tokio::test]
 async fn each_of_many_writes_is_held_to_the_token_and_has_its_holders_id() {
-    let (site, ours) = stocked().await;
+    let (secured, ours) = populated().await;
     let write = |key: &str, sequence: u64, n: u64| json!({"entity": key, "set": {"n": n}, "id": {"client": "depot", "sequence": sequence}});
     let body = json!({"writes": [write("theirs/1", 1, 1), write("ours/5", 2, 1)]});
-    let (code, first) = site.post(&ours, "/v1/writes", &body).await;
+    let (code, first) = secured.post(&ours, "/v1/writes", &body).await;
     assert_eq!((code, &first["results"][0]["error"]["code"]), (200, &json!("forbidden")));
-    assert_eq!(site.post(&ours, "/v1/writes", &body).await.1["results"], first["results"]);
-    assert_eq!(site.value("theirs/1", "n").await, Value::Null);
+    assert_eq!(secured.post(&ours, "/v1/writes", &body).await.1["results"], first["results"]);
+    assert_eq!(secured.value("theirs/1", "n").await, Value::Null);
 
     let other = json!({"writes": [write("ours/5", 2, 2)]});
-    let reused = site.post(&ours, "/v1/writes", &other).await.1;
+    let reused = secured.post(&ours, "/v1/writes", &other).await.1;
     assert_eq!(reused["results"][0]["error"]["code"], "invalid");
-    assert_eq!(site.value("ours/5", "n").await, 1);
-    site.post(site.operator(), "/v1/writes", &other).await;
-    assert_eq!(site.value("ours/5", "n").await, 2);
+    assert_eq!(secured.value("ours/5", "n").await, 1);
+    secured.post(secured.operator(), "/v1/writes", &other).await;
+    assert_eq!(secured.value("ours/5", "n").await, 2);
 }

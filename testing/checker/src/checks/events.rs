@@ -1,7 +1,7 @@
-//! Each write is in every delivery whose filter and stretch of the log it falls in.
+//! Each write is in every delivery whose filter and range of the log it falls in.
 //!
-//! The dealer saw to it that no delivery has a write twice, or one that it should not have. So it
-//! is enough to count: a write must have been shown as often as it was due.
+//! The partitioner saw to it that no delivery has a write twice, or one that it should not have. So
+//! it is enough to count: a write must have been shown as often as it was due.
 
 use meridian_model::{Bucket, Position};
 
@@ -10,12 +10,16 @@ use crate::rebuild::frame_index::ObservedWrite;
 use crate::rebuild::log::RebuiltLog;
 use crate::record::EntryHead;
 
-pub(crate) fn check(log: &RebuiltLog<'_>, sightings: &[ObservedWrite], findings: &BreachCollector) {
+pub(crate) fn check(
+    log: &RebuiltLog<'_>,
+    observed_writes: &[ObservedWrite],
+    findings: &BreachCollector,
+) {
     let mut shown = foldhash::HashMap::<&str, Vec<Position>>::default();
-    for sighting in sightings {
-        let entry: EntryHead<'_> = log.record.read(sighting.entry);
+    for observed in observed_writes {
+        let entry: EntryHead<'_> = log.record.read(observed.entry);
         if entry.origin.is_some() {
-            shown.entry(log.record.read(sighting.write)).or_default().push(entry.position);
+            shown.entry(log.record.read(observed.write)).or_default().push(entry.position);
         }
     }
     shown.values_mut().for_each(|positions| positions.sort_unstable());

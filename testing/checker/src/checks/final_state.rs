@@ -39,7 +39,7 @@ pub(crate) struct FinalState<'a>(HashMap<&'a str, (Vec<FinalRead>, Vec<LogicalRe
 /// When a request was sent, and acked.
 #[derive(Clone, Copy)]
 struct RequestTiming {
-    spot: FrameOffset,
+    offset: FrameOffset,
     clock: u16,
     region: Option<Region>,
     sent: Instant,
@@ -60,14 +60,14 @@ impl RequestTiming {
 type AttributeWrite<'a> = (WrittenValue<'a>, RequestTiming);
 
 impl<'a> FinalStateCheck<'a> {
-    /// `anywhere` has what other shares' transactions wrote to entities that they did not name.
+    /// `anywhere` has what other partitions' transactions wrote to entities that they did not name.
     pub(crate) fn new(
         record: &'a RecordedHistory,
         setup: &'a Setup<'a>,
         findings: &'a BreachCollector,
         scans: &'a Scans,
         transactions: &RebuiltTransactions,
-        share: Partition,
+        partition: Partition,
         mut anywhere: Timeline,
     ) -> Self {
         let mut targets = Vec::new();
@@ -78,10 +78,10 @@ impl<'a> FinalStateCheck<'a> {
         for request in live.map(|attempt| attempt.request) {
             for intent in &transaction_of(&record.frame(request.first)).writes {
                 match &intent.target {
-                    WriteTarget::Key(key) if !share.holds(key) => {}
+                    WriteTarget::Key(key) if !partition.holds(key) => {}
                     WriteTarget::Key(key) => targets.push((key.clone(), request)),
                     WriteTarget::From(_) => WrittenValue::by(intent)
-                        .for_each(|(name, left)| anywhere.add_doubt(name, left, Position::ZERO)),
+                        .for_each(|(name, left)| anywhere.add_unplaced(name, left, Position::ZERO)),
                 }
             }
         }
@@ -89,33 +89,33 @@ impl<'a> FinalStateCheck<'a> {
     }
 
     pub(crate) fn final_state(&self, closing: &[FinalRead]) -> FinalState<'_> {
-        let mut ledger = FinalState(HashMap::default());
+        let mut final_state = FinalState(HashMap::default());
         for closing in closing {
-            ledger.0.entry(self.record.read(closing.state)).or_default().0.push(*closing);
+            final_state.0.entry(self.record.read(closing.state)).or_default().0.push(*closing);
             self.findings.count(|report| &mut report.closing_entities);
         }
         for (key, request) in &self.targets {
-            ledger.0.entry(key).or_default().1.push(*request);
+            final_state.0.entry(key).or_default().1.push(*request);
         }
-        ledger
+        final_state
     }
 
-    /// Audits the entities that are left in the ledger, which have no plain writes.
-    pub(crate) fn audit_rest(&self, mut ledger: FinalState<'_>) {
-        let written = ledger.0.iter().filter(|(_, (_, requests))| !requests.is_empty());
+    /// Checks the entities that are left in the final state, which have no plain writes.
+    pub(crate) fn check_rest(&self, mut final_state: FinalState<'_>) {
+        let written = final_state.0.iter().filter(|(_, (_, requests))| !requests.is_empty());
         for key in written.map(|(key, _)| *key).collect::<Vec<_>>() {
-            self.audit(key, &[], &mut ledger);
+            self.check_entity(key, &[], &mut final_state);
         }
     }
 
-    /// Audits one entity, and takes it out of the ledger.
-    pub(crate) fn audit(
+    /// Checks one entity, and takes it out of the final state.
+    pub(crate) fn check_entity(
         &self,
         key: &str,
         writes: &[ObservedPlainWrite<'_>],
-        ledger: &mut FinalState<'_>,
+        final_state: &mut FinalState<'_>,
     ) {
-        let (closing, requests) = ledger.0.remove(key).unwrap_or_default();
+        let (closing, requests) = final_state.0.remove(key).unwrap_or_default();
         let views = self.views(key, &closing);
         if views.is_empty() {
             return;
@@ -139,7 +139,7 @@ impl<'a> FinalStateCheck<'a> {
             intents.flat_map(WrittenValue::by).for_each(|(name, left)| claim(name, left, *timing));
         }
         let removals = claims.remove(WHOLE).unwrap_or_default();
-        for (spot, selection, state) in &views {
+        for (offset, selection, state) in &views {
             // A removal is a write to the attributes that nothing else wrote, too.
             let mut names: Vec<&str> = claims.keys().copied().collect();
             let others = state.cells.iter().map(|cell| cell.attribute.as_str());
@@ -148,7 +148,7 @@ impl<'a> FinalStateCheck<'a> {
                 let value = state.value(name).map(Value::as_ref);
                 let claims = claims.get(name).into_iter().flatten().chain(&removals);
                 if let Some(lost) = self.lost(name, value, claims) {
-                    breach!(self.findings, LostAck, [lost, *spot], "{key}.{name} is {value:?}");
+                    breach!(self.findings, LostAck, [lost, *offset], "{key}.{name} is {value:?}");
                 }
             }
         }
@@ -165,14 +165,16 @@ impl<'a> FinalStateCheck<'a> {
             (*state, asked.unwrap_or(Selection::All), found)
         });
         let omitted = self.scans.omitting(key).filter(|scan| scan.closing);
-        listed.chain(omitted.map(|it| (it.spot, Selection::All, EntityState::default()))).collect()
+        listed
+            .chain(omitted.map(|it| (it.offset, Selection::All, EntityState::default())))
+            .collect()
     }
 
     fn timing(&self, request: &LogicalRequest) -> RequestTiming {
         let first = self.record.frame(request.first);
         let ack = request.answer.map(|answer| self.record.frame(answer));
         RequestTiming {
-            spot: request.answer.unwrap_or(request.first),
+            offset: request.answer.unwrap_or(request.first),
             clock: first.head.clock,
             region: request.region,
             sent: first.head.sent,
@@ -202,14 +204,14 @@ impl<'a> FinalStateCheck<'a> {
             [WrittenValue::Anything, WrittenValue::Value(value)].contains(&claim.0)
         });
         let stands = sources.any(|(_, timing)| !last.iter().any(|it| timing.precedes(it)));
-        let mut unnamed = [name, WHOLE].into_iter().filter_map(|name| self.anywhere.doubt(name));
-        let explained = stands || unnamed.any(|doubt| doubt.admits(value));
-        last.iter().max_by_key(|timing| timing.sent).filter(|_| !explained).map(|it| it.spot)
+        let mut unnamed = [name, WHOLE].into_iter().filter_map(|name| self.anywhere.unplaced(name));
+        let explained = stands || unnamed.any(|unplaced| unplaced.admits(value));
+        last.iter().max_by_key(|timing| timing.sent).filter(|_| !explained).map(|it| it.offset)
     }
 }
 
-/// Two entities with the same value may be in different shares, so a slice compares them.
-pub(crate) fn tell_held(
+/// Two entities with the same value may be in different partitions, so a slice compares them.
+pub(crate) fn emit_held(
     record: &RecordedHistory,
     closing: &[FinalRead],
     setup: &Setup<'_>,
@@ -221,7 +223,7 @@ pub(crate) fn tell_held(
             if let Some(value) = value.filter(|_| setup.exclusive.iter().any(|it| it == name)) {
                 let (name, value, entity) = (name.into(), value.to_owned(), key.into());
                 let head = record.frame(closing.frame).head;
-                facts.tell(Position::ZERO, &head, &Fact::Held { name, value, entity });
+                facts.emit(Position::ZERO, &head, &Fact::Held { name, value, entity });
             }
         }
     }

@@ -10,7 +10,7 @@ use crate::rebuild::log::RebuiltLog;
 use crate::rebuild::pages::{LinkedPage, PageFill, UNSEEN_BYTES, change_bytes, link};
 use crate::record::{FrameOffset, RecordedHistory, WriteRef};
 
-/// One page, and the stretch of the log that it claims to show.
+/// One page, and the range of the log that it claims to show.
 struct HistoryPage<'r> {
     key: &'r str,
     entries: Vec<(Position, WriteRef<'r>)>,
@@ -39,12 +39,17 @@ impl<'r> HistoryPage<'r> {
         Self { key, entries, after, through }
     }
 
-    fn check(&self, spot: FrameOffset, log: &RebuiltLog<'_>, findings: &BreachCollector) {
+    fn check(&self, offset: FrameOffset, log: &RebuiltLog<'_>, findings: &BreachCollector) {
         let entity = log.entity(self.key);
         let mut previous = self.after;
         for (at, written) in &self.entries {
             if Some(*at) <= previous || *at > self.through || written.entity != self.key {
-                breach!(findings, WrongHistory, [spot], "{at} does not belong after {previous:?}");
+                breach!(
+                    findings,
+                    WrongHistory,
+                    [offset],
+                    "{at} does not belong after {previous:?}"
+                );
             }
             previous = Some(*at);
         }
@@ -53,7 +58,7 @@ impl<'r> HistoryPage<'r> {
             let due = due.map(|changes| WriteRef { entity: self.key, removed: false, changes });
             let got = self.entries.iter().find(|(at, _)| *at == Position::ZERO).map(|it| it.1);
             if due.map(WriteRef::content) != got.map(WriteRef::content) {
-                breach!(findings, WrongHistory, [spot], "the import is {due:?}, not {got:?}");
+                breach!(findings, WrongHistory, [offset], "the import is {due:?}, not {got:?}");
             }
         }
         let mut shown: Vec<Position> = self.entries.iter().map(|(at, _)| *at).collect();
@@ -62,21 +67,21 @@ impl<'r> HistoryPage<'r> {
         let due = &changes[changes.partition_point(|it| Some(it.position) <= self.after)..];
         let mut due = due.iter().take_while(|change| change.position <= self.through);
         if let Some(missed) = due.find(|change| shown.binary_search(&change.position).is_err()) {
-            breach!(findings, WrongHistory, [spot, missed.by], "it lacks {}", missed.position);
+            breach!(findings, WrongHistory, [offset, missed.by], "it lacks {}", missed.position);
         }
     }
 }
 
-fn linked<'r>(record: &'r RecordedHistory, spots: &[FrameOffset]) -> Vec<LinkedPage<'r>> {
-    link(spots.iter().map(|spot| record.frame(*spot)).collect())
+fn linked<'r>(record: &'r RecordedHistory, offsets: &[FrameOffset]) -> Vec<LinkedPage<'r>> {
+    link(offsets.iter().map(|offset| record.frame(*offset)).collect())
 }
 
 pub(crate) fn add_coverage(
     record: &RecordedHistory,
-    spots: &[FrameOffset],
+    offsets: &[FrameOffset],
     coverage: &mut Coverage,
 ) {
-    let pages = linked(record, spots);
+    let pages = linked(record, offsets);
     for HistoryPage { key, after, through, .. } in
         pages.iter().map(|page| HistoryPage::of(page, &pages))
     {
@@ -84,8 +89,8 @@ pub(crate) fn add_coverage(
     }
 }
 
-pub(crate) fn check(log: &RebuiltLog<'_>, spots: &[FrameOffset], findings: &BreachCollector) {
-    let pages = linked(&log.record, spots);
+pub(crate) fn check(log: &RebuiltLog<'_>, offsets: &[FrameOffset], findings: &BreachCollector) {
+    let pages = linked(&log.record, offsets);
     let mut next_bytes = vec![UNSEEN_BYTES; pages.len()];
     for (page, previous) in pages.iter().filter_map(|page| Some((page, page.previous?))) {
         next_bytes[previous] = entries(page).1.first().map_or(0, |(_, it)| change_bytes(*it));
@@ -95,8 +100,8 @@ pub(crate) fn check(log: &RebuiltLog<'_>, spots: &[FrameOffset], findings: &Brea
         let filled: usize = history.entries.iter().map(|(_, it)| change_bytes(*it)).sum();
         let fill = PageFill { items: history.entries.len(), bytes: filled + next };
         page.check_shape(fill, &pages, findings);
-        history.check(page.frame.spot, log, findings);
+        history.check(page.frame.offset, log, findings);
         let start_is_known = page.page.token.is_none() || page.previous.is_some();
-        findings.judged(start_is_known, |tally| &mut tally.histories);
+        findings.note_certainty(start_is_known, |tally| &mut tally.histories);
     }
 }

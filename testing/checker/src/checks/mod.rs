@@ -1,4 +1,4 @@
-//! The promises that one share can judge, each held against its rebuilt log.
+//! The promises that one partition can check, against its rebuilt log.
 
 pub(crate) mod events;
 pub(crate) mod final_state;

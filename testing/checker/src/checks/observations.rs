@@ -1,4 +1,5 @@
-//! What a share knows that bears on a verdict. The slice hears every share, and judges.
+//! What one partition knows that bears on a verdict. The slice combines all partitions' and checks
+//! it.
 
 use meridian_model::{Conflict, Field, Outcome, Position, Selection, Transaction, Value};
 
@@ -16,27 +17,28 @@ pub(crate) fn give(
     findings: &BreachCollector,
     facts: &mut FactWriter<'_>,
 ) {
-    let share = log.timelines.share;
+    let partition = log.timelines.partition;
     for (position, attempt) in &transactions.decided {
         let first = log.record.frame(attempt.request.first);
         let outcome = attempt.request.answer.and_then(|it| outcome_of(&log.record.frame(it)));
         let transaction = transaction_of(&first);
         let entities = rules::entities(&transaction);
 
-        let witness =
+        let observer =
             ObservationSource { log, last: position.previous(), transaction: &transaction };
-        let mut observations = witness.observe(outcome.as_ref());
-        observations.entities = entities.iter().filter(|key| share.holds(key)).count();
-        facts.tell(*position, &first.head, &Fact::Observations(observations));
+        let mut observations = observer.observe(outcome.as_ref());
+        observations.entities = entities.iter().filter(|key| partition.holds(key)).count();
+        facts.emit(*position, &first.head, &Fact::Observations(observations));
 
-        // Its home may not have seen the event that placed it, so then each share that did speaks.
-        if share.holds(&entities[0]) || outcome.is_none() {
+        // Its home partition may not have seen the event that placed it, so every partition that
+        // did reports.
+        if partition.holds(&entities[0]) || outcome.is_none() {
             let mut placed = attempt.request.placed().expect("it was decided");
             placed.is_repeated = outcome.is_none();
             placed.check(&log.record, findings, facts);
-            let id = id_of(&log.record, first.spot).map(RequestIdRef::to_owned);
+            let id = id_of(&log.record, first.offset).map(RequestIdRef::to_owned);
             let case = Box::new(VerdictCase { id, transaction, outcome });
-            facts.tell(*position, &first.head, &Fact::Case(case));
+            facts.emit(*position, &first.head, &Fact::Case(case));
         }
     }
 }
@@ -50,8 +52,8 @@ struct ObservationSource<'a> {
 
 impl ObservationSource<'_> {
     fn observe(&self, outcome: Option<&Outcome>) -> Observations {
-        let (share, mut observations) = (self.log.timelines.share, Observations::default());
-        for read in self.transaction.reads.iter().filter(|read| share.holds(&read.entity)) {
+        let (partition, mut observations) = (self.log.timelines.partition, Observations::default());
+        for read in self.transaction.reads.iter().filter(|read| partition.holds(&read.entity)) {
             let entity = self.log.entity(&read.entity);
             let names = match &read.attributes {
                 Selection::All => [entity.names(), vec![WHOLE]].concat(),
@@ -63,11 +65,13 @@ impl ObservationSource<'_> {
                     let value = entity.cell(name, self.last).1.map(|value| value.to_owned());
                     observations.overtaken.insert(Field::new(entity.key, name), (version, value));
                 }
-                let mut doubts = entity.doubts_in(name, version.max(read.position), self.last);
-                observations.is_in_doubt |= doubts.next().is_some();
+                let mut unplaced_writes =
+                    entity.unplaced_in(name, version.max(read.position), self.last);
+                observations.is_in_doubt |= unplaced_writes.next().is_some();
             }
         }
-        for field in rules::needs(self.transaction).into_iter().filter(|it| share.holds(&it.entity))
+        for field in
+            rules::needs(self.transaction).into_iter().filter(|it| partition.holds(&it.entity))
         {
             observations.needed.insert(field.clone(), self.log.look(&field, self.last));
         }
@@ -85,9 +89,11 @@ impl ObservationSource<'_> {
         let name = conflict.attribute.as_deref().unwrap_or(WHOLE);
         let mut reads = self.transaction.reads.iter().filter(|read| read.entity == entity.key);
         let value = conflict.value.as_ref().map(Value::as_ref);
-        self.log.timelines.share.holds(entity.key)
+        self.log.timelines.partition.holds(entity.key)
             && reads.any(|read| read.position < at && read.attributes.contains(name))
             && (entity.version(name, self.last).next()..=self.last).contains(&at)
-            && entity.doubts_in(name, at.previous(), at).any(|doubt| omitted || doubt.admits(value))
+            && entity
+                .unplaced_in(name, at.previous(), at)
+                .any(|unplaced| omitted || unplaced.admits(value))
     }
 }

@@ -16,7 +16,7 @@ impl Placed {
     ) {
         let Self { position, first, region, is_repeated } = *self;
         let Frame { head, .. } = record.frame(first);
-        facts.tell(position, &head, &Fact::Placed { region, is_repeated });
+        facts.emit(position, &head, &Fact::Placed { region, is_repeated });
         if position <= head.seen {
             let seen = head.seen;
             breach!(findings, RealTime, [first], "it is at {position}, but {seen} had been seen");
@@ -27,20 +27,20 @@ impl Placed {
         }
         for &block in &mark.unmerged {
             let covers = Fact::Covers { block, or_else: BreachKind::BeforeBookmark };
-            facts.tell(position.previous(), &head, &covers);
+            facts.emit(position.previous(), &head, &covers);
         }
     }
 }
 
 /// However often the import was asked for, it has one position.
-pub(crate) fn tell_import(
+pub(crate) fn emit_import(
     record: &RecordedHistory,
     answers: &[FrameOffset],
     findings: &BreachCollector,
     facts: &mut FactWriter<'_>,
 ) {
-    let first = answers.iter().map(|spot| record.frame(*spot)).min_by_key(|it| it.head.sent);
-    if let Some((position, first)) = first.and_then(|it| Some((it.position()?, it.spot))) {
+    let first = answers.iter().map(|offset| record.frame(*offset)).min_by_key(|it| it.head.sent);
+    if let Some((position, first)) = first.and_then(|it| Some((it.position()?, it.offset))) {
         Placed { position, first, region: None, is_repeated: false }.check(record, findings, facts);
     }
 }

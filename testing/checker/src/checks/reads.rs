@@ -9,21 +9,21 @@ use crate::rebuild::timeline::WHOLE;
 use crate::record::FrameOffset;
 
 pub(crate) fn check(log: &RebuiltLog<'_>, reads: &[FrameOffset], findings: &BreachCollector) {
-    for &spot in reads {
-        let frame = log.record.frame(spot);
+    for &offset in reads {
+        let frame = log.record.frame(offset);
         let (mut body, at) = (frame.body, frame.position().expect("it was answered"));
         let asked: Vec<(&str, Selection)> = body.take();
-        let (read, mut sure) = (ReadCheck { spot, at, findings }, true);
+        let (read, mut sure) = (ReadCheck { offset, at, findings }, true);
         for ((key, selection), (_, given)) in asked.iter().zip(body.items::<(&str, EntityState)>())
         {
             sure &= read.check(&log.entity(key), selection, &given.1);
         }
-        findings.judged(sure, |tally| &mut tally.reads);
+        findings.note_certainty(sure, |tally| &mut tally.reads);
     }
 }
 
 pub(crate) struct ReadCheck<'a> {
-    pub spot: FrameOffset,
+    pub offset: FrameOffset,
     pub at: Position,
     pub findings: &'a BreachCollector,
 }
@@ -44,7 +44,7 @@ impl ReadCheck<'_> {
         for (index, cell) in got.cells.iter().enumerate() {
             let repeated = got.cells[..index].iter().any(|it| it.attribute == cell.attribute);
             if repeated || !names.contains(&cell.attribute.as_str()) {
-                breach!(findings, WrongRead, [self.spot], "{key} should not have {cell:?}");
+                breach!(findings, WrongRead, [self.offset], "{key} should not have {cell:?}");
             }
         }
         if let Some(removed_at) = got.removed_at {
@@ -73,12 +73,12 @@ impl ReadCheck<'_> {
         let (after, through) = got_version.map_or((version, self.at), |it| (it.previous(), it));
         let excused = version <= after
             && through <= self.at
-            && entity.doubts_in(name, after, through).any(|doubt| doubt.admits(got_value));
+            && entity.unplaced_in(name, after, through).any(|unplaced| unplaced.admits(got_value));
         if !excused {
             breach!(
                 self.findings,
                 WrongRead,
-                entity.involving(self.spot, version),
+                entity.involving(self.offset, version),
                 "{}.{name} is {value:?} since {version}, but read as {got:?}",
                 entity.key
             );

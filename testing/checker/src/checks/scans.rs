@@ -12,7 +12,7 @@ use crate::rebuild::log::{EntityHistory, RebuiltLog};
 use crate::record::{FrameOffset, RecordedHistory, StateRef};
 
 pub(crate) struct ScanPage {
-    pub spot: FrameOffset,
+    pub offset: FrameOffset,
     pub closing: bool,
     at: Position,
     filter: KeyFilter,
@@ -24,14 +24,14 @@ pub(crate) struct ScanPage {
     in_doubt: Cell<bool>,
 }
 
-/// Pages in lanes. Those in one lane are in order and do not overlap, so a key is looked up once
-/// for each whole scan, and not once for each page.
+/// Pages in sorted runs. Those in one run do not overlap, so a key is looked up once for each whole
+/// scan, and not once for each page.
 pub(crate) struct Scans(Vec<Vec<ScanPage>>);
 
 impl Scans {
-    pub(crate) fn of(record: &RecordedHistory, spots: &[FrameOffset]) -> Self {
+    pub(crate) fn of(record: &RecordedHistory, offsets: &[FrameOffset]) -> Self {
         let mut pages: Vec<ScanPage> =
-            spots.iter().map(|spot| ScanPage::of(record, *spot)).collect();
+            offsets.iter().map(|offset| ScanPage::of(record, *offset)).collect();
         pages.sort_by(|a, b| a.after.cmp(&b.after));
         let mut lanes: Vec<Vec<ScanPage>> = Vec::new();
         for page in pages {
@@ -70,14 +70,14 @@ impl Scans {
 }
 
 impl ScanPage {
-    fn of(record: &RecordedHistory, spot: FrameOffset) -> Self {
-        let frame = record.frame(spot);
+    fn of(record: &RecordedHistory, offset: FrameOffset) -> Self {
+        let frame = record.frame(offset);
         let mut body = frame.body;
         let (filter, after, through) = body.take();
         let keys = body.items::<(Key, StateRef<'_>)>().map(|(_, (key, _))| key).collect();
         let at = frame.position().expect("only answered scans are listed");
         let in_doubt = Cell::new(false);
-        Self { spot, closing: frame.head.closing, at, filter, after, through, keys, in_doubt }
+        Self { offset, closing: frame.head.closing, at, filter, after, through, keys, in_doubt }
     }
 
     fn check_omitted(&self, entity: &EntityHistory<'_>, findings: &BreachCollector) {
@@ -85,20 +85,20 @@ impl ScanPage {
             if !entity.is_sure(name, self.at) {
                 self.in_doubt.set(true);
             } else if let (version, Some(_)) = entity.cell(name, self.at) {
-                let involved = entity.involving(self.spot, version);
+                let involved = entity.involving(self.offset, version);
                 return breach!(findings, WrongScan, involved, "it omits {}", entity.key);
             }
         }
     }
 
     fn check_listed(&self, log: &RebuiltLog<'_>, findings: &BreachCollector) {
-        let mut body = log.record.frame(self.spot).body;
+        let mut body = log.record.frame(self.offset).body;
         body.take::<(KeyFilter, Option<&str>, Option<&str>)>();
-        let read = ReadCheck { spot: self.spot, at: self.at, findings };
+        let read = ReadCheck { offset: self.offset, at: self.at, findings };
         let mut sure = !self.in_doubt.get();
         for (_, (key, state)) in body.items::<(&str, EntityState)>() {
             sure &= read.check(&log.entity(key), &Selection::All, &state);
         }
-        findings.judged(sure, |tally| &mut tally.reads);
+        findings.note_certainty(sure, |tally| &mut tally.reads);
     }
 }

@@ -20,9 +20,9 @@ use crate::rules;
 /// The hash of a word, or of an attribute with its value. It finds candidates, and decides nothing.
 type TermHash = u64;
 
-/// This share's part of one search, from its first page as far as it was followed.
+/// This partition's part of one search, from its first page as far as it was followed.
 struct SearchChain<'r> {
-    spot: FrameOffset,
+    offset: FrameOffset,
     at: Position,
     search: Search,
     words: Vec<String>,
@@ -35,9 +35,10 @@ struct SearchChain<'r> {
     in_doubt: Cell<bool>,
 }
 
-pub(crate) fn check(log: &RebuiltLog<'_>, spots: &[FrameOffset], findings: &BreachCollector) {
+pub(crate) fn check(log: &RebuiltLog<'_>, offsets: &[FrameOffset], findings: &BreachCollector) {
     let attributes = log.setup.attributes;
-    let chains = Vec::from_iter(spots.iter().map(|spot| SearchChain::of(&log.record.frame(*spot))));
+    let chains =
+        Vec::from_iter(offsets.iter().map(|offset| SearchChain::of(&log.record.frame(*offset))));
     chains.iter().for_each(|chain| chain.check_hits(log, attributes, findings));
     let index = SearchIndex::of(&chains, attributes, log);
     if !index.positions.is_empty() {
@@ -45,7 +46,7 @@ pub(crate) fn check(log: &RebuiltLog<'_>, spots: &[FrameOffset], findings: &Brea
         log.for_each_entity(|entity| index.show(entity, &mut terms, findings));
     }
     for chain in &chains {
-        findings.judged(!chain.in_doubt.get(), |tally| &mut tally.searches);
+        findings.note_certainty(!chain.in_doubt.get(), |tally| &mut tally.searches);
     }
 }
 
@@ -58,7 +59,7 @@ impl<'r> SearchChain<'r> {
         let terms = values.chain(words.iter().map(|word| word_term(word))).collect();
         let start_is_known = page.token.is_none();
         Self {
-            spot: frame.spot,
+            offset: frame.offset,
             at: frame.position().expect("it was answered"),
             search,
             words,
@@ -77,7 +78,7 @@ impl<'r> SearchChain<'r> {
     ) {
         for key in &self.hits {
             if self.matches(&log.entity(key), attributes) == Some(false) {
-                breach!(findings, StaleHit, [self.spot], "{key} does not match");
+                breach!(findings, StaleHit, [self.offset], "{key} does not match");
             }
         }
     }
@@ -125,7 +126,7 @@ struct SearchIndex<'a> {
     searchable: Vec<Searchable<'a>>,
 }
 
-/// With enough of its search that most entities are turned away without going there.
+/// With enough of its search that most entities are ruled out without loading it.
 struct IndexedSearch<'a> {
     at: Position,
     signature: u64,
@@ -158,8 +159,10 @@ impl<'a> SearchIndex<'a> {
             .for_each(|term| *uses.entry(*term).or_default() += 1);
         let mut by_term = HashMap::<TermHash, Vec<_>>::default();
         // A write with no known target could make any entity match, even one that is in no list.
-        let wild = searchable.iter().filter_map(|it| log.timelines.anywhere.doubt(it.name));
-        let wild = wild.map(|doubt| log.coverage.reach_everywhere(doubt.after)).min();
+        let untargeted =
+            searchable.iter().filter_map(|it| log.timelines.anywhere.unplaced(it.name));
+        let untargeted =
+            untargeted.map(|unplaced| log.coverage.reach_everywhere(unplaced.after)).min();
         for chain in whole() {
             let rarest = chain.terms.iter().min_by_key(|term| uses[term]);
             if let Some(term) = rarest {
@@ -167,7 +170,7 @@ impl<'a> SearchIndex<'a> {
                     IndexedSearch { at: chain.at, signature: signature(&chain.terms), chain };
                 by_term.entry(*term).or_default().push(filed);
             }
-            chain.in_doubt.update(|it| it || wild.is_some_and(|after| after < chain.at));
+            chain.in_doubt.update(|it| it || untargeted.is_some_and(|after| after < chain.at));
         }
         by_term.values_mut().for_each(|list| list.sort_by_key(|filed| filed.at));
         let mut positions: Vec<Position> = whole().map(|chain| chain.at).collect();
@@ -233,7 +236,7 @@ impl<'a> SearchIndex<'a> {
         if chain.hits.binary_search(&entity.key).is_err()
             && chain.matches(entity, self.attributes) == Some(true)
         {
-            breach!(findings, MissingHit, [chain.spot], "{} matches too", entity.key);
+            breach!(findings, MissingHit, [chain.offset], "{} matches too", entity.key);
         }
     }
 
@@ -242,8 +245,8 @@ impl<'a> SearchIndex<'a> {
         let mut terms = Vec::new();
         let end = self.positions[self.positions.len() - 1];
         for attribute in &self.searchable {
-            for doubt in entity.doubts_in(attribute.name, Position::ZERO, end) {
-                doubt.values()?.for_each(|value| attribute.add_terms(Some(value), &mut terms));
+            for unplaced in entity.unplaced_in(attribute.name, Position::ZERO, end) {
+                unplaced.values()?.for_each(|value| attribute.add_terms(Some(value), &mut terms));
             }
         }
         Some(terms)

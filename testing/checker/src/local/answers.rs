@@ -25,7 +25,7 @@ pub(super) fn check(
         && let SnapshotChoice::Exactly(asked) = frame.head.snapshot
         && kept.is_none_or(|(oldest, newest)| oldest <= asked && asked <= newest)
     {
-        breach!(findings, WrongSnapshot, [frame.spot], "too old, but the range kept is {kept:?}");
+        breach!(findings, WrongSnapshot, [frame.offset], "too old, but the range kept is {kept:?}");
     }
     if let Some(position) = frame.position() {
         check_snapshot(frame, position, acked, findings, facts);
@@ -36,7 +36,7 @@ pub(super) fn check(
 }
 
 fn check_snapshot(
-    Frame { spot, head, .. }: &Frame<'_>,
+    Frame { offset, head, .. }: &Frame<'_>,
     position: Position,
     acked: &PrefixMax,
     findings: &BreachCollector,
@@ -48,21 +48,21 @@ fn check_snapshot(
         SnapshotChoice::Recent => {}
         SnapshotChoice::AtLeast(asked) if position >= asked => {}
         SnapshotChoice::Exactly(asked) | SnapshotChoice::AtLeast(asked) => {
-            return breach!(findings, WrongSnapshot, [*spot], "it asked for {asked}");
+            return breach!(findings, WrongSnapshot, [*offset], "it asked for {asked}");
         }
         SnapshotChoice::Latest => {
             let acked = acked.before(head.sent.as_micros());
             if position < acked {
-                breach!(findings, StaleLatest, [*spot], "it lacks {acked}, which had been acked");
+                breach!(findings, StaleLatest, [*offset], "it lacks {acked}, which had been acked");
             }
         }
     }
     let Some(mark) = &head.carried else { return };
     if position < mark.position {
-        return breach!(findings, WentBack, [*spot], "its bookmark covers {}", mark.position);
+        return breach!(findings, WentBack, [*offset], "its bookmark covers {}", mark.position);
     }
     for &block in &mark.unmerged {
-        facts.tell(position, head, &Fact::Covers { block, or_else: BreachKind::MissedOwnWrite });
+        facts.emit(position, head, &Fact::Covers { block, or_else: BreachKind::MissedOwnWrite });
     }
 }
 
@@ -77,16 +77,16 @@ fn check_bookmark(
         frame.position().filter(|_| !matches!(head.kind, FrameKind::Events | FrameKind::Verify));
     let due = reply.max(carried.map(|mark| mark.position)).unwrap_or_default();
     if head.foreign {
-        breach!(findings, WrongBookmark, [frame.spot], "it carried another cluster's bookmark");
+        breach!(findings, WrongBookmark, [frame.offset], "it carried another cluster's bookmark");
     } else if returned.position < due {
-        breach!(findings, WrongBookmark, [frame.spot], "{returned:?} does not cover {due}");
+        breach!(findings, WrongBookmark, [frame.offset], "{returned:?} does not cover {due}");
     }
     let dropped = carried.iter().flat_map(|mark| &mark.unmerged).filter(|block| {
         !returned.unmerged.iter().any(|it| it.origin == block.origin && it.number >= block.number)
     });
     for &block in dropped {
         let covers = Fact::Covers { block, or_else: BreachKind::WrongBookmark };
-        facts.tell(returned.position, head, &covers);
+        facts.emit(returned.position, head, &covers);
     }
 }
 
@@ -97,6 +97,6 @@ pub(super) fn check_digests(frame: &Frame<'_>, findings: &BreachCollector) {
         digests.iter().filter_map(sum).min() == digests.iter().filter_map(sum).max()
     };
     if !(agree(|it| it.state) && agree(|it| it.terms) && agree(|it| it.changes)) {
-        breach!(findings, StoresDisagree, [frame.spot], "{digests:?}");
+        breach!(findings, StoresDisagree, [frame.offset], "{digests:?}");
     }
 }

@@ -1,5 +1,5 @@
 //! The first two passes, which each machine makes over its own spool: it sketches the run, and
-//! then deals each exchange out to the shares, judging on the way all that needs no other.
+//! then routes each exchange to the partitions, checking on the way all that needs no other.
 
 mod answers;
 mod partitioner;

@@ -1,7 +1,7 @@
 //! An `invalid` is also deserved if a different request was sent under the same id.
 //!
 //! No one exchange shows that. So the sketch keeps the few that were called invalid,
-//! the dealers note what else was sent under those ids, and they are judged last.
+//! the partitioners note what else was sent under those ids, and they are checked last.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;

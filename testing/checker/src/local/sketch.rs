@@ -1,4 +1,4 @@
-//! What must be known of a run as a whole before any of it is judged. All of it is small.
+//! What must be known of a run as a whole before any of it is checked. All of it is small.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,7 @@ use crate::rebuild::timeline::{Timeline, WrittenValue};
 use crate::rebuild::transactions::transaction_of;
 use crate::record::{Frame, FrameCursor, FrameKind, RecordedHistory, RequestIdRef};
 
-/// Of one machine's spool. Its staircases rise with each fold, and not with each answer.
+/// Of one machine's spool. Its prefix maxima rise with each fold, and not with each answer.
 #[derive(Default)]
 pub(crate) struct Sketch {
     /// Positions named by any answer, by the time on this machine's clock.
@@ -27,7 +27,7 @@ pub(crate) struct Sketch {
     /// The size of the largest entity that scans have listed, for each position that has had one.
     largest_scanned: BTreeMap<Position, usize>,
     /// Writes with a `from` target, encoded without it, and when each was first sent.
-    wild: BTreeMap<Vec<u8>, Instant>,
+    untargeted: BTreeMap<Vec<u8>, Instant>,
     overview: RunOverview,
 }
 
@@ -38,11 +38,11 @@ pub(crate) struct RunOverview {
     pub threads: u64,
     /// The furthest position that any answer named.
     pub top: Position,
-    /// The position of the closing reads.
+    /// The position of the final reads.
     pub end: Option<Position>,
     pub watches: Watches,
     /// Writes that may have gone to any entity, somewhere after a position.
-    wild: Vec<(WriteIntent, Position)>,
+    untargeted: Vec<(WriteIntent, Position)>,
 }
 
 impl Sketch {
@@ -110,14 +110,14 @@ impl Sketch {
             let writes = transaction_of(frame).writes.into_iter();
             for intent in writes.filter(|intent| matches!(intent.target, WriteTarget::From(_))) {
                 let intent = WriteIntent { target: WriteTarget::Key("".into()), ..intent };
-                self.note_wild(codec::encode(&intent).into(), frame.head.sent);
+                self.note_untargeted(codec::encode(&intent).into(), frame.head.sent);
             }
         }
         committed
     }
 
-    fn note_wild(&mut self, intent: Vec<u8>, sent: Instant) {
-        let first = self.wild.entry(intent).or_insert(sent);
+    fn note_untargeted(&mut self, intent: Vec<u8>, sent: Instant) {
+        let first = self.untargeted.entry(intent).or_insert(sent);
         *first = sent.min(*first);
     }
 
@@ -128,7 +128,10 @@ impl Sketch {
             sum.acked.add(sketch.acked);
             sketch.searches.frames().for_each(|frame| sum.searches.copy(&frame));
             sketch.suspects.invalid.frames().for_each(|frame| sum.suspects.add(&frame));
-            sketch.wild.into_iter().for_each(|(intent, sent)| sum.note_wild(intent, sent));
+            sketch
+                .untargeted
+                .into_iter()
+                .for_each(|(intent, sent)| sum.note_untargeted(intent, sent));
             sketch.largest_scanned.into_iter().for_each(|(at, bytes)| sum.note_scanned(at, bytes));
             sum.overview.add(sketch.overview);
         }
@@ -137,15 +140,15 @@ impl Sketch {
 
     /// Takes out what the other machines need to know.
     pub(crate) fn overview(&mut self, threads: usize) -> RunOverview {
-        let wild = self.wild.iter().map(|(intent, sent)| {
+        let untargeted = self.untargeted.iter().map(|(intent, sent)| {
             (
                 codec::decode(intent).expect("it was encoded here"),
                 self.seen.before(sent.as_micros()),
             )
         });
-        let (wild, threads) = (wild.collect(), threads as u64);
+        let (untargeted, threads) = (untargeted.collect(), threads as u64);
         self.overview.watches.chain();
-        RunOverview { wild, threads, ..std::mem::take(&mut self.overview) }
+        RunOverview { untargeted, threads, ..std::mem::take(&mut self.overview) }
     }
 }
 
@@ -161,16 +164,18 @@ impl RunOverview {
         self.threads += other.threads;
         (self.top, self.end) = (self.top.max(other.top), self.end.max(other.end));
         self.watches.extend(other.watches);
-        self.wild.extend(other.wild);
+        self.untargeted.extend(other.untargeted);
     }
 
-    /// The doubts that writes with a `from` target cast on a share that cannot resolve them.
-    pub(crate) fn wild(&self) -> Timeline {
-        let mut wild = Timeline::default();
-        for (intent, after) in &self.wild {
-            WrittenValue::by(intent).for_each(|(name, left)| wild.add_doubt(name, left, *after));
+    /// The writes with a `from` target, as unplaced writes for a partition that cannot resolve
+    /// them.
+    pub(crate) fn untargeted(&self) -> Timeline {
+        let mut untargeted = Timeline::default();
+        for (intent, after) in &self.untargeted {
+            WrittenValue::by(intent)
+                .for_each(|(name, left)| untargeted.add_unplaced(name, left, *after));
         }
-        wild
+        untargeted
     }
 }
 

@@ -1,6 +1,6 @@
 //! Whether an `invalid` was deserved, written from `docs/guide/api.md` and the limits in the README.
 //!
-//! It must be explained by something in the request. Otherwise a cluster could turn away whatever
+//! It must be explained by something in the request. Otherwise a cluster could refuse whatever
 //! it found hard, and pass.
 
 use std::collections::BTreeSet;

@@ -1,6 +1,6 @@
-//! The stretches of the log in which every write to an entity was shown to somebody.
+//! The ranges of the log in which every write to an entity was shown to somebody.
 //!
-//! A write whose position is not known cannot lie in such a stretch, or it would have been seen.
+//! A write whose position is not known cannot lie in such a range, or it would have been seen.
 
 use foldhash::HashMap;
 use meridian_model::query::KeyFilter;
@@ -14,12 +14,12 @@ pub(crate) fn admits(filter: &KeyFilter, key: &str, bucket: Bucket) -> bool {
         && filter.entity.iter().all(|only| only == key)
 }
 
-/// Stretches `(after, through]`, which may overlap.
+/// Ranges `(after, through]`, which may overlap.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Intervals(Vec<(Position, Position)>);
 
 impl Intervals {
-    /// Makes one stretch of each run in which one begins where another ended. Every position then
+    /// Makes one range of each run in which one begins where another ended. Every position then
     /// lies in as many as it did before.
     fn chain(&mut self) {
         self.0.sort_unstable();

@@ -1,4 +1,4 @@
-//! Reads every frame of a share once, and sorts spots into lists for the later steps.
+//! Reads every frame of a partition once, and sorts offsets into lists for the later steps.
 
 use meridian_model::query::KeyFilter;
 use meridian_model::{Position, Selection};
@@ -14,7 +14,7 @@ pub(crate) struct ObservedWrite {
     pub write: FrameOffset,
 }
 
-/// One entity, as a closing read showed it.
+/// One entity, as a final read showed it.
 #[derive(Clone, Copy)]
 pub(crate) struct FinalRead {
     pub frame: FrameOffset,
@@ -32,64 +32,64 @@ pub(crate) struct FrameIndex {
     pub scans: Vec<FrameOffset>,
     pub searches: Vec<FrameOffset>,
     pub histories: Vec<FrameOffset>,
-    pub sightings: Vec<ObservedWrite>,
+    pub observed_writes: Vec<ObservedWrite>,
     pub closing: Vec<FinalRead>,
 }
 
 impl FrameIndex {
     pub(crate) fn of(record: &RecordedHistory) -> Self {
-        let mut survey = Self::default();
-        record.frames().for_each(|frame| survey.add(&frame));
-        survey
+        let mut frame_index = Self::default();
+        record.frames().for_each(|frame| frame_index.add(&frame));
+        frame_index
     }
 
     fn add(&mut self, frame: &Frame<'_>) {
-        let (spot, mut body) = (frame.spot, frame.body);
+        let (offset, mut body) = (frame.offset, frame.body);
         match frame.head.kind {
-            FrameKind::GlobalWrite | FrameKind::RegionalWrite => self.writes.push(spot),
-            FrameKind::Transact => self.transactions.push(spot),
-            FrameKind::Import => self.imports.push(spot),
-            FrameKind::Search => self.searches.push(spot),
-            FrameKind::Read => self.reads.push(spot),
-            FrameKind::Scan => self.scans.push(spot),
+            FrameKind::GlobalWrite | FrameKind::RegionalWrite => self.writes.push(offset),
+            FrameKind::Transact => self.transactions.push(offset),
+            FrameKind::Import => self.imports.push(offset),
+            FrameKind::Search => self.searches.push(offset),
+            FrameKind::Read => self.reads.push(offset),
+            FrameKind::Scan => self.scans.push(offset),
             FrameKind::History => {
-                self.histories.push(spot);
+                self.histories.push(offset);
                 body.take::<(RecordedPage<'_>, &str)>();
-                self.add_sightings(body);
+                self.add_observed_writes(body);
             }
             FrameKind::Events => {
                 body.take::<(KeyFilter, Option<Position>)>();
-                self.add_sightings(body);
+                self.add_observed_writes(body);
             }
             FrameKind::Verify | FrameKind::Garbled | FrameKind::Invalid => {
                 unreachable!("these are not dealt")
             }
         }
         if frame.head.closing && matches!(frame.head.kind, FrameKind::Read | FrameKind::Scan) {
-            self.add_closing(frame);
+            self.add_final_reads(frame);
         }
     }
 
-    fn add_sightings(&mut self, body: FrameCursor<'_>) {
+    fn add_observed_writes(&mut self, body: FrameCursor<'_>) {
         for (entry, _, writes) in body.entries().filter(|entry| entry.1.position > Position::ZERO) {
-            self.sightings
+            self.observed_writes
                 .extend(writes.into_iter().map(|(write, _)| ObservedWrite { entry, write }));
         }
     }
 
-    fn add_closing(&mut self, frame: &Frame<'_>) {
+    fn add_final_reads(&mut self, frame: &Frame<'_>) {
         let (mut body, mut asked) = (frame.body, Vec::new());
         if frame.head.kind == FrameKind::Scan {
             body.take::<(KeyFilter, Option<&str>, Option<&str>)>();
         } else {
             for _ in 0..body.take::<usize>() {
-                asked.push(body.spot());
+                asked.push(body.offset());
                 body.take::<(&str, Selection)>();
             }
         }
         for (index, (state, _)) in body.items::<(&str, StateRef<'_>)>().enumerate() {
             self.closing.push(FinalRead {
-                frame: frame.spot,
+                frame: frame.offset,
                 asked: asked.get(index).copied(),
                 state,
             });

@@ -1,4 +1,4 @@
-//! One share of the log as the checker rebuilt it, and its entities at any position.
+//! One partition of the log as the checker rebuilt it, and its entities at any position.
 //!
 //! No state is stored. A value is found by looking up the last write to it, or else by asking
 //! for the entity in `S(0)`.
@@ -25,15 +25,15 @@ pub(crate) struct RebuiltLog<'a> {
 }
 
 pub(crate) struct Timelines {
-    pub share: Partition,
+    pub partition: Partition,
     pub entities: HashMap<Key, Timeline>,
-    /// Doubts about writes whose target is not known, and so could be any entity.
+    /// Unplaced writes whose target is not known, and so could be any entity.
     pub anywhere: Timeline,
 }
 
 impl Timelines {
-    pub(crate) fn new(share: Partition, anywhere: Timeline) -> Self {
-        Self { share, entities: HashMap::default(), anywhere }
+    pub(crate) fn new(partition: Partition, anywhere: Timeline) -> Self {
+        Self { partition, entities: HashMap::default(), anywhere }
     }
 
     pub(crate) fn get(&self, key: &str) -> Option<&Timeline> {
@@ -45,14 +45,15 @@ impl Timelines {
     }
 
     /// Notes that `transaction` may have written, somewhere after `after`.
-    pub(crate) fn add_doubts(&mut self, transaction: &Transaction, after: Position) {
+    pub(crate) fn add_unplaced_writes(&mut self, transaction: &Transaction, after: Position) {
         for intent in &transaction.writes {
             let timeline = match &intent.target {
-                WriteTarget::Key(key) if self.share.holds(key) => self.get_mut(key),
+                WriteTarget::Key(key) if self.partition.holds(key) => self.get_mut(key),
                 WriteTarget::Key(_) => continue,
                 WriteTarget::From(_) => &mut self.anywhere,
             };
-            WrittenValue::by(intent).for_each(|(name, left)| timeline.add_doubt(name, left, after));
+            WrittenValue::by(intent)
+                .for_each(|(name, left)| timeline.add_unplaced(name, left, after));
         }
     }
 }
@@ -67,9 +68,9 @@ impl RebuiltLog<'_> {
         }
     }
 
-    /// A field in `S(at)`. It is never sure of another share's.
+    /// A field in `S(at)`. It is never sure of another partition's.
     pub(crate) fn look(&self, field: &Field, at: Position) -> KnownValue {
-        if !self.timelines.share.holds(&field.entity) {
+        if !self.timelines.partition.holds(&field.entity) {
             return (None, false);
         }
         let (entity, name) = (self.entity(&field.entity), &field.attribute);
@@ -91,7 +92,8 @@ impl RebuiltLog<'_> {
     }
 }
 
-/// One entity through time. Its values take no account of doubts: ask [`EntityHistory::is_sure`].
+/// One entity through time. Its values take no account of unplaced writes: ask
+/// [`EntityHistory::is_sure`].
 pub(crate) struct EntityHistory<'e> {
     log: &'e RebuiltLog<'e>,
     pub key: &'e str,
@@ -157,26 +159,27 @@ impl<'e> EntityHistory<'e> {
         self.timeline.into_iter().chain([&self.log.timelines.anywhere])
     }
 
-    pub(crate) fn doubts(&self, name: &str) -> impl Iterator<Item = &'e UnplacedWrites> {
-        let both = move |timeline: &'e Timeline| [timeline.doubt(name), timeline.doubt(WHOLE)];
+    pub(crate) fn unplaced_writes(&self, name: &str) -> impl Iterator<Item = &'e UnplacedWrites> {
+        let both =
+            move |timeline: &'e Timeline| [timeline.unplaced(name), timeline.unplaced(WHOLE)];
         self.timelines().flat_map(both).flatten()
     }
 
-    /// The doubts about the attribute that could lie after `after`, through `through`.
-    pub(crate) fn doubts_in(
+    /// The unplaced writes to the attribute that could lie after `after`, through `through`.
+    pub(crate) fn unplaced_in(
         &self,
         name: &str,
         after: Position,
         through: Position,
     ) -> impl Iterator<Item = &'e UnplacedWrites> {
-        self.doubts(name).filter(move |doubt| {
-            self.log.coverage.reach(self.key, after.max(doubt.after)) < through
+        self.unplaced_writes(name).filter(move |unplaced| {
+            self.log.coverage.reach(self.key, after.max(unplaced.after)) < through
         })
     }
 
     /// Whether [`EntityHistory::cell`] is right, wherever the writes in doubt lie.
     pub(crate) fn is_sure(&self, name: &str, at: Position) -> bool {
-        self.doubts(name).next().is_none()
-            || self.doubts_in(name, self.version(name, at), at).next().is_none()
+        self.unplaced_writes(name).next().is_none()
+            || self.unplaced_in(name, self.version(name, at), at).next().is_none()
     }
 }

@@ -1,4 +1,4 @@
-//! Rebuilds one share of the log, and reports whatever cannot be part of any one log.
+//! Rebuilds one partition of the log, and reports whatever cannot be part of any one log.
 
 pub(crate) mod coverage;
 pub(crate) mod frame_index;

@@ -7,8 +7,8 @@ use meridian_model::{Position, codec, limits};
 use crate::findings::{BreachCollector, breach};
 use crate::record::{Frame, FrameCursor, FrameKind, RecordedPage, StateRef, WriteRef};
 
-/// What a page counts for each attribute of a scan, each hit and each change, beside its bytes. These
-/// are from the documentation, and not from the stores' code.
+/// What a page counts for each attribute of a scan, each hit and each change, beside its bytes.
+/// These are from the documentation, and not from the stores' code.
 const ATTRIBUTE_BYTES: usize = 96;
 const HIT_BYTES: usize = 32;
 const CHANGE_BYTES: usize = 64;
@@ -75,7 +75,7 @@ impl LinkedPage<'_> {
         if let Some(previous) = self.previous.map(|index| &all[index])
             && previous.position != self.position
         {
-            let involved = [previous.frame.spot, self.frame.spot];
+            let involved = [previous.frame.offset, self.frame.offset];
             breach!(findings, WrongPage, involved, "a later page is at another position");
         }
     }
@@ -91,6 +91,6 @@ pub(crate) fn check_length(
     let short = more && items < limit as usize && bytes < limits::PAGE_BYTES;
     if short || items > limit as usize {
         let rest = if more { "is not the last" } else { "is the last" };
-        breach!(findings, WrongPage, [page.spot], "it has {items} of {limit}, and {rest}");
+        breach!(findings, WrongPage, [page.offset], "it has {items} of {limit}, and {rest}");
     }
 }

@@ -1,8 +1,8 @@
 //! Gives plain writes their positions, one entity at a time, and builds its timeline.
 //!
-//! A write is placed by its ack, by a resend's, by an event with its id, or by a history entry
-//! that nothing else could have written. What is left over on either side is a doubt (a request
-//! that nobody saw) or a breach (a sighting that nobody asked for).
+//! A write is placed by its ack, by a resend's, by an event with its id, or by a history entry that
+//! nothing else could have written. What is left over on either side is an unplaced write (a
+//! request that nobody saw) or a breach (an observed write that nobody asked for).
 
 use std::collections::BTreeMap;
 
@@ -30,9 +30,10 @@ pub(crate) struct Placer<'a> {
     pub coverage: &'a Coverage,
     pub transactions: &'a RebuiltTransactions,
     pub anywhere: &'a Timeline,
-    /// Of those doubts, the ones from transactions that this share may never have been dealt.
+    /// Of those unplaced writes, the ones from transactions that may not have been routed to this
+    /// partition.
     pub elsewhere: &'a Timeline,
-    /// The position of the closing reads.
+    /// The position of the final reads.
     pub end: Option<Position>,
 }
 
@@ -40,7 +41,7 @@ pub(crate) struct Placings<'a, 'f> {
     pub facts: &'a mut FactWriter<'f>,
     /// The least positions of regional acks, by block.
     pub blocks: BTreeMap<Origin, PrefixMax>,
-    /// Sightings at the positions of committed transactions, which have yet to be replayed.
+    /// Observed writes at the positions of committed transactions, which have yet to be replayed.
     pub of_transactions: Vec<(Position, ObservedWrite)>,
 }
 
@@ -49,60 +50,61 @@ pub(crate) struct ObservedPlainWrite<'r> {
     pub written: WriteRef<'r>,
     write: FrameOffset,
     id: Option<RequestIdRef<'r>>,
-    /// It is still open, but a sighting with no id could be its write.
+    /// It is still open, but an observed write with no id could be its write.
     maybe_seen: bool,
 }
 
 #[derive(Clone, Copy)]
 struct ShownWrite<'r> {
-    sighting: ObservedWrite,
+    observed: ObservedWrite,
     entry: EntryHead<'r>,
     written: WriteRef<'r>,
 }
 
-/// One entity's plain writes, in order of id, and its sightings.
+/// One entity's plain writes, in order of id, and its observed writes.
 #[derive(Default)]
 pub(crate) struct EntityObservations<'r> {
     pub writes: Vec<ObservedPlainWrite<'r>>,
     sends: Vec<(Option<RequestIdRef<'r>>, FrameOffset)>,
-    sightings: Vec<ObservedWrite>,
+    observed_writes: Vec<ObservedWrite>,
 }
 
 impl<'r> Placer<'r> {
     pub(crate) fn by_entity(
         &self,
-        survey: &FrameIndex,
+        frame_index: &FrameIndex,
     ) -> HashMap<&'r str, EntityObservations<'r>> {
-        let mut dossiers = HashMap::<&str, EntityObservations<'_>>::default();
-        for send in &survey.writes {
+        let mut by_entity = HashMap::<&str, EntityObservations<'_>>::default();
+        for send in &frame_index.writes {
             let (id, entity) = self.record.frame(*send).body.take();
-            dossiers.entry(entity).or_default().sends.push((id, *send));
+            by_entity.entry(entity).or_default().sends.push((id, *send));
         }
-        for sighting in &survey.sightings {
-            let entity = self.record.read(sighting.write);
-            dossiers.entry(entity).or_default().sightings.push(*sighting);
+        for observed in &frame_index.observed_writes {
+            let entity = self.record.read(observed.write);
+            by_entity.entry(entity).or_default().observed_writes.push(*observed);
         }
-        dossiers
+        by_entity
     }
 
-    /// `timelines` already has the doubts that unsettled transactions cast on the entity.
+    /// `timelines` already has the unplaced writes of unsettled transactions to the entity.
     pub(crate) fn place(
         &self,
         key: &str,
-        dossier: &mut EntityObservations<'r>,
+        observations: &mut EntityObservations<'r>,
         timelines: &mut HashMap<Key, Timeline>,
         out: &mut Placings<'_, '_>,
     ) {
-        let EntityObservations { writes, sends, sightings } = dossier;
+        let EntityObservations { writes, sends, observed_writes } = observations;
         sends.sort_unstable();
         let groups = sends.chunk_by(|a, b| a.0.is_some() && a.0 == b.0);
         *writes = groups.map(|group| self.plain(group)).collect();
-        let mut shown: Vec<ShownWrite<'r>> = sightings.iter().map(|it| self.shown(*it)).collect();
-        shown.sort_unstable_by_key(|shown| (shown.entry.position, shown.sighting.write));
+        let mut shown: Vec<ShownWrite<'r>> =
+            observed_writes.iter().map(|it| self.shown(*it)).collect();
+        shown.sort_unstable_by_key(|shown| (shown.entry.position, shown.observed.write));
 
         place_by_id(writes, &shown);
         let mut changes = Vec::new();
-        let nameless = self.match_sightings(writes, &shown, &mut changes, out);
+        let nameless = self.match_observed(writes, &shown, &mut changes, out);
         let timeline = timelines.entry(key.into()).or_default();
         changes.extend(self.place_by_content(writes, &nameless, timeline, out.facts));
         for plain in writes.iter() {
@@ -120,18 +122,18 @@ impl<'r> Placer<'r> {
         let frames: Vec<_> = sends.iter().map(|(_, send)| self.record.frame(*send)).collect();
         let request = LogicalRequest::of(&frames, self.findings);
         let mut body = self.record.frame(request.first).body;
-        let (id, write, written) = (body.take(), body.spot(), body.take());
+        let (id, write, written) = (body.take(), body.offset(), body.take());
         ObservedPlainWrite { request, written, write, id, maybe_seen: false }
     }
 
-    fn shown(&self, sighting: ObservedWrite) -> ShownWrite<'r> {
-        let (entry, written) = (self.record.read(sighting.entry), self.record.read(sighting.write));
-        ShownWrite { sighting, entry, written }
+    fn shown(&self, observed: ObservedWrite) -> ShownWrite<'r> {
+        let (entry, written) = (self.record.read(observed.entry), self.record.read(observed.write));
+        ShownWrite { observed, entry, written }
     }
 
-    /// Holds each sighting against the request at its position. Returns those that have neither
-    /// such a request nor an id.
-    fn match_sightings(
+    /// Checks each observed write against the request at its position. Returns those that have
+    /// neither such a request nor an id.
+    fn match_observed(
         &self,
         writes: &[ObservedPlainWrite<'r>],
         shown: &[ShownWrite<'r>],
@@ -142,22 +144,25 @@ impl<'r> Placer<'r> {
         let placed: HashMap<Position, &ObservedPlainWrite<'r>> = placed.collect();
         let mut nameless = Vec::new();
         for shown in shown {
-            let (position, spot) = (shown.entry.position, shown.sighting.write);
+            let (position, offset) = (shown.entry.position, shown.observed.write);
             if let Some(plain) = placed.get(&position) {
                 self.compare(plain, shown);
             } else if let Some(attempt) = self.transactions.at(position) {
                 if attempt.committed {
-                    out.of_transactions.push((position, shown.sighting));
+                    out.of_transactions.push((position, shown.observed));
                 } else {
-                    let involved = [spot, attempt.request.answer.unwrap_or(attempt.request.first)];
+                    let involved =
+                        [offset, attempt.request.answer.unwrap_or(attempt.request.first)];
                     breach!(self.findings, RefusalTookEffect, involved, "{position} has a write");
                 }
             } else if let Some(id) = shown.entry.id {
                 let plain = named(writes, id).map(|index| writes[index].request);
                 match plain.or_else(|| Some(self.transactions.named(self.record, id)?.request)) {
                     None if self.refer(shown, out.facts) => {
-                        believed
-                            .push((PlacedWrite { position, write: spot, by: spot }, shown.written));
+                        believed.push((
+                            PlacedWrite { position, write: offset, by: offset },
+                            shown.written,
+                        ));
                     }
                     request => self.report_stray(request, shown),
                 }
@@ -170,7 +175,7 @@ impl<'r> Placer<'r> {
 
     fn compare(&self, plain: &ObservedPlainWrite<'_>, shown: &ShownWrite<'_>) {
         let EntryHead { position, origin, id, .. } = shown.entry;
-        let involved = [shown.sighting.write, plain.request.first];
+        let involved = [shown.observed.write, plain.request.first];
         if !plain.written.same_as(shown.written) {
             let (due, found) = (plain.written, shown.written);
             breach!(self.findings, AlteredWrite, involved, "{position} is {due:?}, not {found:?}");
@@ -182,39 +187,40 @@ impl<'r> Placer<'r> {
         }
     }
 
-    /// If another share's transaction could have made this write, leaves it to the slice to say
+    /// If another partition's transaction could have made this write, leaves it to the slice to say
     /// whether it did.
     fn refer(&self, shown: &ShownWrite<'_>, facts: &mut FactWriter<'_>) -> bool {
-        let ShownWrite { sighting, entry, written } = *shown;
+        let ShownWrite { observed, entry, written } = *shown;
         let could_have = could_explain([self.elsewhere; 2], written, entry.position);
         if could_have {
-            let hearsay = match entry.origin {
+            let reported_by = match entry.origin {
                 Some(_) => ReportedBy::Event(entry.id.map(RequestIdRef::to_owned)),
                 None => ReportedBy::History,
             };
-            let taken = Fact::Taken { write: written.to_owned(), reported_by: Some(hearsay) };
-            facts.tell(entry.position, &self.record.frame_around(sighting.write).head, &taken);
+            let taken = Fact::Taken { write: written.to_owned(), reported_by: Some(reported_by) };
+            facts.emit(entry.position, &self.record.frame_around(observed.write).head, &taken);
         }
         could_have
     }
 
     /// An event has an id, but no request with that id is at its position.
     fn report_stray(&self, request: Option<LogicalRequest>, shown: &ShownWrite<'_>) {
-        let (position, spot, written) = (shown.entry.position, shown.sighting.write, shown.written);
+        let (position, offset, written) =
+            (shown.entry.position, shown.observed.write, shown.written);
         match request {
             Some(LogicalRequest { fate: RequestFate::Refused, first, .. }) => {
-                breach!(self.findings, RefusalTookEffect, [spot, first], "it is at {position}");
+                breach!(self.findings, RefusalTookEffect, [offset, first], "it is at {position}");
             }
             Some(LogicalRequest { fate: RequestFate::At(own), first, .. }) => {
-                let involved = [spot, first];
+                let involved = [offset, first];
                 breach!(self.findings, RepeatedRequest, involved, "it is at {own} and {position}");
             }
-            _ => breach!(self.findings, InventedWrite, [spot], "{written:?} at {position}"),
+            _ => breach!(self.findings, InventedWrite, [offset], "{written:?} at {position}"),
         }
     }
 
-    /// Matches sightings without ids to open requests. Where several requests could be the one,
-    /// the write is believed but none of them is placed; such changes are returned.
+    /// Matches observed writes without ids to open requests. Where several requests could be the
+    /// one, the write is believed but none of them is placed; such changes are returned.
     fn place_by_content(
         &self,
         writes: &mut [ObservedPlainWrite<'r>],
@@ -234,10 +240,10 @@ impl<'r> Placer<'r> {
         }
         let mut believed = Vec::new();
         for same in nameless.chunk_by(|a, b| a.entry.position == b.entry.position) {
-            let ShownWrite { sighting: ObservedWrite { write, .. }, entry, written } = same[0];
+            let ShownWrite { observed: ObservedWrite { write, .. }, entry, written } = same[0];
             let position = entry.position;
             if let Some(other) = same.iter().find(|other| !other.written.same_as(written)) {
-                let involved = [write, other.sighting.write];
+                let involved = [write, other.observed.write];
                 breach!(self.findings, AlteredWrite, involved, "two versions of {position}");
             }
             let (candidates, uses) = alike.entry(written.content()).or_default();
@@ -259,7 +265,7 @@ impl<'r> Placer<'r> {
         believed
     }
 
-    /// Counts a request, casts its doubt if it is open, and follows up its regional ack.
+    /// Counts a request, records it as unplaced if it is open, and follows up its regional ack.
     fn account_for(
         &self,
         plain: &ObservedPlainWrite<'_>,
@@ -273,7 +279,7 @@ impl<'r> Placer<'r> {
             RequestFate::Open => {
                 let after = self.record.frame(first).head.sent_after();
                 for (name, value) in plain.written.changes() {
-                    timeline.add_doubt(name, WrittenValue::Value(value), after);
+                    timeline.add_unplaced(name, WrittenValue::Value(value), after);
                 }
                 let unseen_through = self.coverage.reach(plain.written.entity, after);
                 if plain.maybe_seen { after.next() } else { unseen_through.next() }
@@ -286,12 +292,12 @@ impl<'r> Placer<'r> {
             return;
         };
         self.findings.answer(|tally| &mut tally.writes);
-        self.findings.judged(fate != RequestFate::Open, |tally| &mut tally.writes);
+        self.findings.note_certainty(fate != RequestFate::Open, |tally| &mut tally.writes);
         if fate == RequestFate::Open && may_be_lost(&ack, self.setup) {
             return;
         }
         if let Some(end) = self.end.filter(|end| *end < least) {
-            breach!(self.findings, LostAck, [ack.spot], "it is not in the log through {end}");
+            breach!(self.findings, LostAck, [ack.offset], "it is not in the log through {end}");
         }
         if ack.head.kind == FrameKind::RegionalWrite {
             self.follow_up(&ack, least, out);
@@ -301,13 +307,13 @@ impl<'r> Placer<'r> {
     /// `least` is the write's position, or a bound below it.
     fn follow_up(&self, ack: &Frame<'_>, least: Position, out: &mut Placings<'_, '_>) {
         let (region, answered) = (ack.head.region, ack.head.answered);
-        out.facts.tell(least, &ack.head, &Fact::Acked { region, answered });
+        out.facts.emit(least, &ack.head, &Fact::Acked { region, answered });
         let Some(mark) = ack.head.returned.as_ref().filter(|it| it.position < least) else {
             return;
         };
         match mark.unmerged.iter().filter(|block| block.origin.region == region).max() {
             Some(block) => out.blocks.entry(block.origin).or_default().raise(block.number.0, least),
-            None => breach!(self.findings, WrongBookmark, [ack.spot], "{mark:?} omits the write"),
+            None => breach!(self.findings, WrongBookmark, [ack.offset], "{mark:?} omits the write"),
         }
     }
 }

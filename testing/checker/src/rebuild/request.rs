@@ -8,7 +8,7 @@ use crate::record::{Frame, FrameKind, FrameOffset, RequestIdRef, WriteRef};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum RequestFate {
-    /// Every send was turned away.
+    /// Every send was refused.
     Refused,
     /// It may be in the log, and must be if it got a regional ack, but its position is not known.
     Open,
@@ -34,7 +34,7 @@ impl LogicalRequest {
         let Some(first) = live.clone().min_by_key(|send| send.head.sent) else {
             return Self {
                 fate: RequestFate::Refused,
-                first: sends[0].spot,
+                first: sends[0].offset,
                 answer: None,
                 region: None,
             };
@@ -45,14 +45,14 @@ impl LogicalRequest {
         if let Some((send, position)) = earliest
             && let Some((resend, other)) = placed.clone().find(|(_, other)| *other != position)
         {
-            let involved = [send.spot, resend.spot];
+            let involved = [send.offset, resend.offset];
             breach!(findings, RepeatedRequest, involved, "one id got {position}, and then {other}");
         }
         let region = first.head.region;
         Self {
             fate: earliest.map_or(RequestFate::Open, |(_, position)| RequestFate::At(position)),
-            first: first.spot,
-            answer: answers.min_by_key(|send| send.head.answered).map(|send| send.spot),
+            first: first.offset,
+            answer: answers.min_by_key(|send| send.head.answered).map(|send| send.offset),
             region: live.clone().all(|send| send.head.region == region).then_some(region),
         }
     }
@@ -68,7 +68,7 @@ pub(crate) struct Placed {
     pub position: Position,
     pub first: FrameOffset,
     pub region: Option<Region>,
-    /// Other shares may tell of it too.
+    /// Other partitions may tell of it too.
     pub is_repeated: bool,
 }
 
@@ -90,7 +90,7 @@ fn same_request<'a, 'r>(
     sends.retain(|send| {
         let is_same = content(send) == asked;
         if !is_same && send.head.answer.is_ok() {
-            breach!(findings, ReusedId, [first.spot, send.spot], "both were answered");
+            breach!(findings, ReusedId, [first.offset, send.offset], "both were answered");
         }
         is_same
     });

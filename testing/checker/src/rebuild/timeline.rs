@@ -1,4 +1,5 @@
-//! The writes to one entity: those with a position, and doubts about those without.
+//! The writes to one entity. A write is *placed* if its position is known. Otherwise it is
+//! *unplaced*, or in doubt: it may lie anywhere after some position, or nowhere.
 
 use foldhash::HashSet;
 use meridian_model::{Edit, Name, Position, ValueRef, WriteIntent, codec};
@@ -55,7 +56,7 @@ impl UnplacedWrites {
 struct AttributeTimeline {
     name: Name,
     versions: Vec<Position>,
-    doubt: Option<Box<UnplacedWrites>>,
+    unplaced: Option<Box<UnplacedWrites>>,
 }
 
 #[derive(Default)]
@@ -89,15 +90,15 @@ impl Timeline {
         }
     }
 
-    pub(crate) fn add_doubt(&mut self, name: &str, left: WrittenValue<'_>, after: Position) {
+    pub(crate) fn add_unplaced(&mut self, name: &str, left: WrittenValue<'_>, after: Position) {
         let fresh = || Box::new(UnplacedWrites { after, values: Some(HashSet::default()) });
-        let doubt = self.attribute_mut(name).doubt.get_or_insert_with(fresh);
-        doubt.after = doubt.after.min(after);
-        match (left, &mut doubt.values) {
+        let unplaced = self.attribute_mut(name).unplaced.get_or_insert_with(fresh);
+        unplaced.after = unplaced.after.min(after);
+        match (left, &mut unplaced.values) {
             (WrittenValue::Value(value), Some(values)) => {
                 values.insert((*codec::encode(&value)).into());
             }
-            _ => doubt.values = None,
+            _ => unplaced.values = None,
         }
     }
 
@@ -111,7 +112,7 @@ impl Timeline {
             self.attributes.push(AttributeTimeline {
                 name: name.into(),
                 versions: Vec::new(),
-                doubt: None,
+                unplaced: None,
             });
             self.attributes.len() - 1
         });
@@ -135,8 +136,8 @@ impl Timeline {
         self.attribute(name).map_or(&[], |attribute| &attribute.versions)
     }
 
-    pub(crate) fn doubt(&self, name: &str) -> Option<&UnplacedWrites> {
-        self.attribute(name)?.doubt.as_deref()
+    pub(crate) fn unplaced(&self, name: &str) -> Option<&UnplacedWrites> {
+        self.attribute(name)?.unplaced.as_deref()
     }
 }
 
@@ -149,9 +150,14 @@ fn place<T>(sorted: &[T], position: Position, of: fn(&T) -> Position) -> Option<
 }
 
 /// Whether the writes in doubt on these timelines could account for `written`, at `position`.
-pub(crate) fn could_explain(doubts: [&Timeline; 2], written: WriteRef<'_>, at: Position) -> bool {
+pub(crate) fn could_explain(
+    unplaced_writes: [&Timeline; 2],
+    written: WriteRef<'_>,
+    at: Position,
+) -> bool {
     written.changes().chain(written.removed.then_some((WHOLE, None))).all(|(name, value)| {
-        let mut doubts = doubts.iter().filter_map(|timeline| timeline.doubt(name));
-        doubts.any(|doubt| doubt.after < at && doubt.admits(value))
+        let mut unplaced_writes =
+            unplaced_writes.iter().filter_map(|timeline| timeline.unplaced(name));
+        unplaced_writes.any(|unplaced| unplaced.after < at && unplaced.admits(value))
     })
 }

@@ -43,10 +43,10 @@ pub(crate) fn transaction_of(send: &Frame<'_>) -> Transaction {
 impl RebuiltTransactions {
     pub(crate) fn of(
         record: &RecordedHistory,
-        survey: &FrameIndex,
+        frame_index: &FrameIndex,
         findings: &BreachCollector,
     ) -> Self {
-        let sends = survey.transactions.iter().map(|send| (id_of(record, *send), *send));
+        let sends = frame_index.transactions.iter().map(|send| (id_of(record, *send), *send));
         let mut sends: Vec<_> = sends.collect();
         sends.sort_unstable();
         let all = sends.chunk_by(|a, b| a.0.is_some() && a.0 == b.0).map(|group| {
@@ -54,14 +54,14 @@ impl RebuiltTransactions {
             TransactionAttempt::of(&sends, findings)
         });
         let mut this = Self { all: all.collect(), decided: Vec::new() };
-        this.settle_from_events(record, &survey.sightings);
+        this.settle_from_events(record, &frame_index.observed_writes);
         let decided = |it: &TransactionAttempt| Some((it.request.placed()?.position, *it));
         this.decided = this.all.iter().filter_map(decided).collect();
         this.decided.sort_by_key(|(position, _)| *position);
         this
     }
 
-    fn settle_from_events(&mut self, record: &RecordedHistory, sightings: &[ObservedWrite]) {
+    fn settle_from_events(&mut self, record: &RecordedHistory, observed_writes: &[ObservedWrite]) {
         let open =
             self.all.iter().enumerate().filter(|(_, it)| it.request.fate == RequestFate::Open);
         let open: foldhash::HashMap<RequestIdRef<'_>, usize> = open
@@ -70,8 +70,8 @@ impl RebuiltTransactions {
         if open.is_empty() {
             return;
         }
-        let shown = sightings.iter().filter_map(|sighting| {
-            let entry: EntryHead<'_> = record.read(sighting.entry);
+        let shown = observed_writes.iter().filter_map(|observed| {
+            let entry: EntryHead<'_> = record.read(observed.entry);
             Some((*open.get(&entry.id?)?, entry.position))
         });
         let mut shown: Vec<_> = shown.collect();
@@ -97,8 +97,8 @@ impl RebuiltTransactions {
         Some(&self.all[self.all.binary_search_by(order).ok()?])
     }
 
-    /// Adds the doubts that unsettled transactions cast, and returns their ids.
-    pub(crate) fn cast_doubts(
+    /// Adds the unplaced writes of unsettled transactions, and returns their ids.
+    pub(crate) fn add_unsettled(
         &self,
         record: &RecordedHistory,
         timelines: &mut Timelines,
@@ -108,18 +108,18 @@ impl RebuiltTransactions {
         for open in self.all.iter().filter(|it| it.request.fate == RequestFate::Open) {
             let first = record.frame(open.request.first);
             let transaction = transaction_of(&first);
-            timelines.add_doubts(&transaction, first.head.sent_after());
-            if timelines.share.holds(&rules::entities(&transaction)[0]) {
+            timelines.add_unplaced_writes(&transaction, first.head.sent_after());
+            if timelines.partition.holds(&rules::entities(&transaction)[0]) {
                 findings.count(|report| &mut report.unsettled);
             }
-            ids.insert(id_of(record, first.spot).map(RequestIdRef::to_owned));
+            ids.insert(id_of(record, first.offset).map(RequestIdRef::to_owned));
         }
         ids
     }
 
     /// Adds the writes of committed transactions to a log that has all the plain writes, in order:
     /// what a transaction writes may depend on what any earlier one wrote. `shown` has the
-    /// sightings at their positions, in that order.
+    /// observed writes at their positions, in that order.
     pub(crate) fn replay(
         &self,
         log: &mut RebuiltLog<'_>,
@@ -139,7 +139,7 @@ impl RebuiltTransactions {
                 log.timelines.get_mut(written.entity).insert(change, written);
                 if may_differ {
                     let taken = Fact::Taken { write: written.to_owned(), reported_by: None };
-                    facts.tell(position, who, &taken);
+                    facts.emit(position, who, &taken);
                 }
             }
         }
@@ -149,20 +149,21 @@ impl RebuiltTransactions {
 impl TransactionAttempt {
     fn of(sends: &[Frame<'_>], findings: &BreachCollector) -> Self {
         let request = LogicalRequest::of(sends, findings);
-        let answer = sends.iter().find(|send| Some(send.spot) == request.answer);
-        let Some((answer, outcome)) = answer.and_then(|it| Some((it.spot, outcome_of(it)?))) else {
+        let answer = sends.iter().find(|send| Some(send.offset) == request.answer);
+        let Some((answer, outcome)) = answer.and_then(|it| Some((it.offset, outcome_of(it)?)))
+        else {
             return Self { request, committed: false };
         };
-        for resend in sends.iter().filter(|send| send.spot != answer) {
+        for resend in sends.iter().filter(|send| send.offset != answer) {
             if outcome_of(resend).is_some_and(|it| discriminant(&it) != discriminant(&outcome)) {
-                breach!(findings, RepeatedRequest, [answer, resend.spot], "one id, two outcomes");
+                breach!(findings, RepeatedRequest, [answer, resend.offset], "one id, two outcomes");
             }
         }
         Self { request, committed: matches!(outcome, Outcome::Committed { .. }) }
     }
 }
 
-/// What a committed transaction wrote to this share's entities.
+/// What a committed transaction wrote to this partition's entities.
 fn writes_of(
     log: &mut RebuiltLog<'_>,
     position: Position,
@@ -170,14 +171,14 @@ fn writes_of(
     shown: &[(Position, ObservedWrite)],
 ) -> Vec<FrameOffset> {
     let look = |field: &Field| log.look(field, position.previous());
-    let (before, share) = (StateBefore::new(&look), log.timelines.share);
+    let (before, partition) = (StateBefore::new(&look), log.timelines.partition);
     if let Some(writes) = before.writes(transaction).ok().filter(|_| before.is_sure()) {
-        let own = writes.iter().filter(|write| share.holds(&write.entity));
+        let own = writes.iter().filter(|write| partition.holds(&write.entity));
         return own.map(|write| log.record.keep(write)).collect();
     }
-    // Its inputs are in doubt or in another share, so its writes are in doubt, except for those
+    // Its inputs are in doubt or in another partition, so its writes are in doubt, except for those
     // that somebody saw.
-    log.timelines.add_doubts(transaction, position.previous());
+    log.timelines.add_unplaced_writes(transaction, position.previous());
     let from = shown.partition_point(|(at, _)| *at < position);
     let seen = shown[from..].iter().take_while(|(at, _)| *at == position);
     let is_explained = |write: &FrameOffset| {
@@ -185,19 +186,19 @@ fn writes_of(
         let own = log.timelines.get(written.entity).unwrap_or(&blank);
         could_explain([own, &log.timelines.anywhere], written, position)
     };
-    seen.map(|(_, sighting)| sighting.write).filter(is_explained).collect()
+    seen.map(|(_, observed)| observed.write).filter(is_explained).collect()
 }
 
-/// Holds a write that was shown at a committed transaction's position against the replay.
-pub(crate) fn check_sighting(
+/// Checks a write that was shown at a committed transaction's position against the replay.
+pub(crate) fn check_observed(
     log: &RebuiltLog<'_>,
     attempt: &TransactionAttempt,
-    sighting: ObservedWrite,
+    observed: ObservedWrite,
     findings: &BreachCollector,
 ) {
-    let entry: EntryHead<'_> = log.record.read(sighting.entry);
-    let shown: WriteRef<'_> = log.record.read(sighting.write);
-    let (position, involved) = (entry.position, [sighting.write, attempt.request.first]);
+    let entry: EntryHead<'_> = log.record.read(observed.entry);
+    let shown: WriteRef<'_> = log.record.read(observed.write);
+    let (position, involved) = (entry.position, [observed.write, attempt.request.first]);
     let change = log.entity(shown.entity).change(position);
     match change.map(|change| log.record.read::<WriteRef<'_>>(change.write)) {
         None => breach!(findings, InventedWrite, involved, "{shown:?} is not part of {position}"),

@@ -14,7 +14,7 @@
 //! | `Invalid` | `Call`, `Option<Bookmark>` |
 //!
 //! An entry is an [`EntryHead`] and its [`WriteRef`]s. A query that failed has no body, and nor has
-//! a read that is not sampled. In a share, a scan has its last key in place of its limit and
+//! a read that is not sampled. In a partition, a scan has its last key in place of its limit and
 //! `more`.
 
 use std::fmt;
@@ -52,7 +52,7 @@ pub(crate) enum FrameKind {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct FrameHeader {
     pub kind: FrameKind,
-    /// The dealer fills in these two: the machine, and the furthest position that any of its
+    /// The partitioner fills in these two: the machine, and the furthest position that any of its
     /// clients had been told of before this was sent.
     pub clock: u16,
     pub seen: Position,

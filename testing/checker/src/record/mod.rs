@@ -1,10 +1,10 @@
 //! The record: what clients sent and got, as compact frames in append-only blocks.
 //!
-//! The frames of a share are never decoded as a whole. The checker keeps their blocks, and its
+//! The frames of a partition are never decoded as a whole. The checker keeps their blocks, and its
 //! tables point into them with eight-byte `FrameOffset`s: a few words for each write.
 
+mod compressed;
 mod frame;
-mod packed;
 mod reader;
 mod spool;
 
@@ -14,11 +14,11 @@ use meridian_model::api::{Call, CallResponse, Error};
 use meridian_model::query::KeyFilter;
 use meridian_model::{Bookmark, Entry, Instant, Position, Region};
 
+pub(crate) use compressed::CompressedBlock;
 pub(crate) use frame::{
     EntryHead, FrameHeader, FrameKind, RecordedBookmark, RecordedError, RecordedPage, RequestIdRef,
     SnapshotChoice, StateRef, WriteRef, put_frame,
 };
-pub(crate) use packed::CompressedBlock;
 pub(crate) use reader::{Frame, FrameCursor, FrameOffset};
 pub(crate) use spool::SpoolReader;
 pub use spool::{Recorder, Spool};

@@ -20,13 +20,13 @@ pub(crate) struct FrameOffset {
 
 #[derive(Clone, Copy)]
 pub(crate) struct FrameCursor<'r> {
-    spot: FrameOffset,
+    offset: FrameOffset,
     rest: &'r [u8],
 }
 
 impl<'r> FrameCursor<'r> {
-    pub(crate) fn spot(&self) -> FrameOffset {
-        self.spot
+    pub(crate) fn offset(&self) -> FrameOffset {
+        self.offset
     }
 
     /// From here to the end of the frame.
@@ -36,7 +36,7 @@ impl<'r> FrameCursor<'r> {
 
     pub(crate) fn take<T: Deserialize<'r>>(&mut self) -> T {
         let (value, rest) = postcard::take_from_bytes(self.rest).expect("frames are well formed");
-        self.spot.offset += (self.rest.len() - rest.len()) as u32;
+        self.offset.offset += (self.rest.len() - rest.len()) as u32;
         self.rest = rest;
         value
     }
@@ -53,7 +53,7 @@ impl<'r> FrameCursor<'r> {
 
     /// The values from here to the end of the frame.
     pub(crate) fn items<T: Deserialize<'r>>(mut self) -> impl Iterator<Item = (FrameOffset, T)> {
-        std::iter::from_fn(move || (!self.rest.is_empty()).then(|| (self.spot, self.take())))
+        std::iter::from_fn(move || (!self.rest.is_empty()).then(|| (self.offset, self.take())))
     }
 
     /// The entries from here to the end of the frame, each with its writes.
@@ -61,15 +61,15 @@ impl<'r> FrameCursor<'r> {
         mut self,
     ) -> impl Iterator<Item = (FrameOffset, EntryHead<'r>, Vec<(FrameOffset, WriteRef<'r>)>)> {
         std::iter::from_fn(move || {
-            let spot = (!self.rest.is_empty()).then_some(self.spot)?;
+            let offset = (!self.rest.is_empty()).then_some(self.offset)?;
             let head: EntryHead<'r> = self.take();
-            Some((spot, head, (0..head.writes).map(|_| (self.spot, self.take())).collect()))
+            Some((offset, head, (0..head.writes).map(|_| (self.offset, self.take())).collect()))
         })
     }
 }
 
 pub(crate) struct Frame<'r> {
-    pub spot: FrameOffset,
+    pub offset: FrameOffset,
     pub head: FrameHeader,
     pub body: FrameCursor<'r>,
 }
@@ -81,7 +81,7 @@ impl Frame<'_> {
     }
 
     fn end(&self) -> FrameOffset {
-        FrameOffset { offset: self.body.spot.offset + self.body.rest.len() as u32, ..self.spot }
+        FrameOffset { offset: self.body.offset.offset + self.body.rest.len() as u32, ..self.offset }
     }
 }
 
@@ -98,37 +98,38 @@ impl RecordedHistory {
         })
     }
 
-    pub(crate) fn frame(&self, spot: FrameOffset) -> Frame<'_> {
-        let (length, rest) = self.bytes_from(spot).split_first_chunk().expect("a frame's length");
+    pub(crate) fn frame(&self, offset: FrameOffset) -> Frame<'_> {
+        let (length, rest) = self.bytes_from(offset).split_first_chunk().expect("a frame's length");
         let rest = &rest[..u32::from_le_bytes(*length) as usize];
-        let mut body = FrameCursor { spot: FrameOffset { offset: spot.offset + 4, ..spot }, rest };
-        Frame { spot, head: body.take(), body }
+        let mut body =
+            FrameCursor { offset: FrameOffset { offset: offset.offset + 4, ..offset }, rest };
+        Frame { offset, head: body.take(), body }
     }
 
-    /// The frame that holds `spot`.
-    pub(crate) fn frame_around(&self, spot: FrameOffset) -> Frame<'_> {
-        let mut start = FrameOffset { offset: 0, ..spot };
+    /// The frame that holds `offset`.
+    pub(crate) fn frame_around(&self, offset: FrameOffset) -> Frame<'_> {
+        let mut start = FrameOffset { offset: 0, ..offset };
         loop {
             let length = self.bytes_from(start).first_chunk().expect("a spot lies in a frame");
             let end =
-                FrameOffset { offset: start.offset + 4 + u32::from_le_bytes(*length), ..spot };
-            if spot < end {
+                FrameOffset { offset: start.offset + 4 + u32::from_le_bytes(*length), ..offset };
+            if offset < end {
                 return self.frame(start);
             }
             start = end;
         }
     }
 
-    pub(crate) fn read<'r, T: Deserialize<'r>>(&'r self, spot: FrameOffset) -> T {
-        FrameCursor { spot, rest: self.bytes_from(spot) }.take()
+    pub(crate) fn read<'r, T: Deserialize<'r>>(&'r self, offset: FrameOffset) -> T {
+        FrameCursor { offset, rest: self.bytes_from(offset) }.take()
     }
 
-    fn bytes_from(&self, spot: FrameOffset) -> &[u8] {
-        let block = match (spot.block as usize).checked_sub(self.blocks.len()) {
+    fn bytes_from(&self, offset: FrameOffset) -> &[u8] {
+        let block = match (offset.block as usize).checked_sub(self.blocks.len()) {
             Some(kept) => &self.kept[kept],
-            None => &self.blocks[spot.block as usize],
+            None => &self.blocks[offset.block as usize],
         };
-        &block[spot.offset as usize..]
+        &block[offset.offset as usize..]
     }
 
     /// Stores a write that the checker worked out, where it can be [read](Self::read) like any
@@ -143,10 +144,10 @@ impl RecordedHistory {
         }
     }
 
-    /// Describes the exchange that holds `spot`, for a person. A frame that has yet to be dealt
+    /// Describes the exchange that holds `offset`, for a person. A frame that has yet to be routed
     /// must be told its `clock`.
-    pub(crate) fn describe(&self, spot: FrameOffset, clock: Option<u16>) -> String {
-        let Frame { head, body, .. } = self.frame_around(spot);
+    pub(crate) fn describe(&self, offset: FrameOffset, clock: Option<u16>) -> String {
+        let Frame { head, body, .. } = self.frame_around(offset);
         let clock = clock.unwrap_or(head.clock);
         let FrameHeader { kind, client, region, snapshot, .. } = head;
         let (sent, answered) = (head.sent.as_micros(), head.answered.as_micros());

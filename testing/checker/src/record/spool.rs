@@ -29,12 +29,12 @@ const TRIM_BYTES: u64 = 64 << 20;
 
 /// The record of one machine. All the times in it must be readings of one monotonic clock.
 pub struct Spool {
-    intake: Arc<SpoolQueue>,
+    queue: Arc<SpoolQueue>,
     writer: JoinHandle<io::Result<()>>,
 }
 
 struct SpoolQueue {
-    queue: SyncSender<Vec<u8>>,
+    sender: SyncSender<Vec<u8>>,
     /// Buffers that have been written out. A fresh one would cost a page fault every few calls.
     spares: Mutex<Receiver<Vec<u8>>>,
     sample: EntitySample,
@@ -49,28 +49,31 @@ impl Spool {
         let (used, spares) = mpsc::sync_channel(SPARE_BLOCKS);
         let writer = thread::Builder::new().name("spool".into());
         let writer = writer.spawn(move || write(file, &blocks, &used))?;
-        Ok(Self { intake: Arc::new(SpoolQueue { queue, spares: spares.into(), sample }), writer })
+        Ok(Self {
+            queue: Arc::new(SpoolQueue { sender: queue, spares: spares.into(), sample }),
+            writer,
+        })
     }
 
     /// Each holds a buffer of about 256 KiB, so make one for each thread, not for each client.
     pub fn recorder(&self) -> Recorder {
-        Recorder { block: Vec::new(), intake: Arc::clone(&self.intake) }
+        Recorder { block: Vec::new(), queue: Arc::clone(&self.queue) }
     }
 
     /// Completes the file. Every recorder must have been dropped.
     pub fn finish(self) -> io::Result<()> {
-        let intake = Arc::into_inner(self.intake)
+        let queue = Arc::into_inner(self.queue)
             .ok_or_else(|| io::Error::other("a recorder is still in use; drop it first"))?;
         // If this fails the writer has stopped, and will say why.
-        let _ = intake.queue.send(Vec::new());
+        let _ = queue.sender.send(Vec::new());
         self.writer.join().map_err(|_| io::Error::other("the spool's thread panicked"))?
     }
 }
 
-/// One thread's way into a [`Spool`]. Dropping it hands over what it still holds.
+/// One thread's writer to a [`Spool`]. Dropping it hands over what it still holds.
 pub struct Recorder {
     block: Vec<u8>,
-    intake: Arc<SpoolQueue>,
+    queue: Arc<SpoolQueue>,
 }
 
 impl Recorder {
@@ -78,7 +81,7 @@ impl Recorder {
         if let Call::Writes { writes, ack } = exchange.call {
             return self.each_write(exchange, writes, *ack);
         }
-        frame::put_exchange(exchange, self.intake.sample, &mut self.block);
+        frame::put_exchange(exchange, self.queue.sample, &mut self.block);
         self.spill_past(BLOCK_BYTES);
     }
 
@@ -107,10 +110,10 @@ impl Recorder {
 
     fn spill_past(&mut self, bytes: usize) {
         if self.block.len() > bytes {
-            let spare = lock(&self.intake.spares).try_recv();
+            let spare = lock(&self.queue.spares).try_recv();
             let fresh = spare.unwrap_or_else(|_| Vec::with_capacity(bytes + bytes / 8));
             // If this fails the writer has stopped, and `Spool::finish` will say why.
-            let _ = self.intake.queue.send(std::mem::replace(&mut self.block, fresh));
+            let _ = self.queue.sender.send(std::mem::replace(&mut self.block, fresh));
         }
     }
 }
@@ -133,11 +136,11 @@ fn write(mut file: File, blocks: &Receiver<Vec<u8>>, used: &SyncSender<Vec<u8>>)
         if block.is_empty() {
             return CompressedBlock::END.write(&mut file);
         }
-        let packed = CompressedBlock::of(&block);
+        let compressed = CompressedBlock::of(&block);
         block.clear();
         let _ = used.try_send(block);
-        packed.write(&mut file)?;
-        unsynced += packed.len();
+        compressed.write(&mut file)?;
+        unsynced += compressed.len();
         // A writer that is behind syncs less often, so that a slow disk does not hold up the load.
         if unsynced >= SYNC_BYTES && is_idle {
             file.sync_data()?;

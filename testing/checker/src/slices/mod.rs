@@ -21,11 +21,11 @@ use verdicts::PositionFacts;
 pub(crate) fn check(
     blocks: impl Iterator<Item = io::Result<CompressedBlock>>,
     overview: &RunOverview,
-    gleanings: &PartitionSummary,
+    summary: &PartitionSummary,
 ) -> io::Result<(CheckReport, Edges)> {
     let findings = BreachCollector::new();
     let (mut order, mut held) = (OrderCheck::default(), Vec::new());
-    let mut dockets = BTreeMap::<Position, PositionFacts>::new();
+    let mut by_position = BTreeMap::<Position, PositionFacts>::new();
     for block in blocks {
         let block = block?.unpack()?;
         let mut rest = &block[..];
@@ -36,18 +36,18 @@ pub(crate) fn check(
                 Fact::Placed { region, is_repeated } => order.place(at, who, region, is_repeated),
                 Fact::Acked { region, answered } => order.ack(at, who, region, answered),
                 Fact::Covers { block, or_else } => {
-                    let least = gleanings.through(block);
+                    let least = summary.through(block);
                     if at < least {
                         let say = || format!("{block:?} reaches {least}, and it covers only {at}");
                         findings.breach(or_else, &[who], say);
                     }
                 }
-                Fact::Case(case) => dockets.entry(at).or_default().open(who, case),
+                Fact::Case(case) => by_position.entry(at).or_default().open(who, case),
                 Fact::Observations(observations) => {
-                    dockets.entry(at).or_default().add(who, observations)
+                    by_position.entry(at).or_default().add(who, observations)
                 }
                 Fact::Taken { write, reported_by } => {
-                    dockets.entry(at).or_default().taken.push((who, write, reported_by));
+                    by_position.entry(at).or_default().taken.push((who, write, reported_by));
                 }
                 Fact::Held { name, value, entity } => {
                     held.push((name, codec::encode(&value).into(), entity, who));
@@ -56,8 +56,8 @@ pub(crate) fn check(
         }
     }
     let edges = order.check(&findings);
-    for (position, docket) in dockets {
-        docket.check(position, &overview.watches, &gleanings.open, &findings);
+    for (position, facts) in by_position {
+        facts.check(position, &overview.watches, &summary.open, &findings);
     }
     check_exclusive(held, &findings);
     Ok((findings.into_report(|who| who.to_string()), edges))

@@ -1,7 +1,7 @@
 //! Each request has a position of its own, after every regional ack that its region had given.
 //!
-//! This is what shows that a backlog was merged in order. Every ack is held against every request:
-//! inside a slice by a staircase, and between slices by their edges.
+//! This is what shows that a backlog was merged in order. Every ack is checked against every
+//! request: inside a slice by a prefix maximum, and between slices by their edges.
 
 use std::collections::BTreeMap;
 

@@ -1,7 +1,7 @@
 //! Each verdict is the one that a serial scan of the log gives, and each commit wrote what it must.
 //!
-//! A share believes the stream about a write that it cannot work out. That belief is tested here,
-//! against the state before it; so by induction along the log, every share's state is right.
+//! A partition believes the stream about a write that it cannot work out. That belief is tested here,
+//! against the state before it; so by induction along the log, every partition's state is right.
 
 use std::collections::BTreeSet;
 
@@ -17,7 +17,7 @@ use crate::rebuild::timeline::WHOLE;
 use crate::record::WriteRef;
 use crate::rules::{self, StateBefore};
 
-/// All that the shares said about one position. It has one case, unless there is a breach.
+/// All that the partitions said about one position. It has one case, unless there is a breach.
 #[derive(Default)]
 pub(super) struct PositionFacts {
     cases: Vec<(SendId, Option<Box<VerdictCase>>, Observations)>,
@@ -52,12 +52,12 @@ impl PositionFacts {
     ) {
         for (who, case, observations) in &self.cases {
             let Some(case) = case else { continue };
-            let hearing = VerdictCheck { position, who: *who, case, observations, findings };
+            let check = VerdictCheck { position, who: *who, case, observations, findings };
             findings.answer(|tally| &mut tally.verdicts);
-            findings.judged(hearing.check(&self.taken, watches), |tally| &mut tally.verdicts);
+            findings.note_certainty(check.check(&self.taken, watches), |tally| &mut tally.verdicts);
         }
-        for (who, write, hearsay) in self.taken.iter().filter(|_| self.cases.is_empty()) {
-            let is_excused = match hearsay {
+        for (who, write, reported_by) in self.taken.iter().filter(|_| self.cases.is_empty()) {
+            let is_excused = match reported_by {
                 Some(ReportedBy::Event(id)) => open.contains(id),
                 _ => !open.is_empty(),
             };
@@ -128,12 +128,12 @@ impl VerdictCheck<'_> {
         }
     }
 
-    /// The shares tell of a commit's writes only if they may disagree about them.
+    /// The partitions tell of a commit's writes only if they may disagree about them.
     fn check_writes(&self, before: &StateBefore<'_>, taken: &[Taken], watches: &Watches) {
         let VerdictCase { id, transaction, outcome } = self.case;
         let due = before.writes(transaction).ok().filter(|_| before.is_sure());
-        for (_, write, hearsay) in taken {
-            if matches!(hearsay, Some(ReportedBy::Event(shown)) if shown != id) {
+        for (_, write, reported_by) in taken {
+            if matches!(reported_by, Some(ReportedBy::Event(shown)) if shown != id) {
                 self.fail(WrongEvent, || format!("an event with another id has {write:?}"));
             }
             match due.as_ref().map(|due| due.iter().find(|it| it.entity == write.entity)) {
@@ -144,8 +144,8 @@ impl VerdictCheck<'_> {
                 _ => {}
             }
         }
-        let were_told = outcome.is_none() || rules::writes_depend_on_state(transaction);
-        for Write { entity, .. } in due.iter().flatten().filter(|_| were_told) {
+        let were_reported = outcome.is_none() || rules::writes_depend_on_state(transaction);
+        for Write { entity, .. } in due.iter().flatten().filter(|_| were_reported) {
             if !taken.iter().any(|(_, write, _)| write.entity == *entity)
                 && watches.due(entity, Bucket::of(entity), self.position) > 0
             {

@@ -2,9 +2,9 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "records are files")]
 
+mod partitions;
 mod planted;
 mod random;
 mod reference;
-mod shares;
 mod spool;
 mod world;

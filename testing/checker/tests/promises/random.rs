@@ -24,22 +24,27 @@ pub(crate) enum Observer {
 struct RandomRun {
     world: CheckerWorld,
     rng: Pcg64Mcg,
-    witness: Observer,
+    observer: Observer,
     /// Requests with ids, which may be sent again.
     resendable: Vec<Op>,
     /// Sends that the network holds back.
     delayed: Vec<Op>,
 }
 
-pub(crate) fn run(seed: u64, witness: Observer) -> CheckerWorld {
+pub(crate) fn run(seed: u64, observer: Observer) -> CheckerWorld {
     let rng = Pcg64Mcg::seed_from_u64(seed);
-    let mut run =
-        RandomRun { world: CheckerWorld::new(), rng, witness, resendable: vec![], delayed: vec![] };
+    let mut run = RandomRun {
+        world: CheckerWorld::new(),
+        rng,
+        observer,
+        resendable: vec![],
+        delayed: vec![],
+    };
     run.world.exclusive.clear();
     (0..250).for_each(|_| run.step());
     run.world.system.lag = 0;
     run.world.close();
-    if witness == Observer::Fully {
+    if observer == Observer::Fully {
         run.world.watch();
     }
     run.world
@@ -133,7 +138,7 @@ impl RandomRun {
     }
 
     fn request(&mut self) -> Call {
-        let named = self.witness == Observer::Fully || self.rng.random_bool(0.8);
+        let named = self.observer == Observer::Fully || self.rng.random_bool(0.8);
         let idempotency_key = self.world.idempotency_key().filter(|_| named);
         if self.rng.random() {
             let values = [Some(self.value()), Some(self.value()), None];
@@ -165,7 +170,7 @@ impl RandomRun {
                 let after = self.rng.random::<bool>().then(|| self.key());
                 Call::Scan { filter: self.filter(), after, after_attribute: None, limit, at }
             }
-            2 | 3 if self.witness != Observer::Nobody => {
+            2 | 3 if self.observer != Observer::Nobody => {
                 let after = self.rng.random_bool(0.9).then_some(past);
                 Call::Events { filter: self.filter(), after, limit: 999 }
             }
@@ -187,7 +192,7 @@ impl RandomRun {
     fn attempt(&mut self, client: u8, call: Call) {
         match self.rng.random_range(0..20) {
             0 => _ = self.world.fail(client, call, Code::Unavailable),
-            1 => self.world.send_unheard(client, call, Code::Unknown),
+            1 => self.world.send_lost(client, call, Code::Unknown),
             2 => self.delayed.push(self.world.fail(client, call, Code::Unknown).clone()),
             _ => _ = self.world.send(client, call),
         }
@@ -235,10 +240,10 @@ impl RandomRun {
 
 #[test]
 fn valid_records_pass_however_little_they_show() {
-    for witness in [Observer::Nobody, Observer::Partly] {
+    for observer in [Observer::Nobody, Observer::Partly] {
         let (mut checked, mut unchecked) = (0, 0);
         for seed in 0..150 {
-            let world = run(seed, witness);
+            let world = run(seed, observer);
             let (report, split) = (world.report(), world.report_on(1, 2 + seed as u16 % 9));
             assert!(report.breaches.is_empty(), "seed {seed}: {report}");
             assert!(split.breaches.is_empty(), "seed {seed}: {split}");
@@ -264,7 +269,7 @@ fn several_machines_check_as_much_as_one() {
         let world = run(seed, Observer::Fully);
         let (whole, split) = (world.report(), world.report_on(3, 7));
         assert!(split.breaches.is_empty(), "seed {seed}: {split}");
-        // A transaction that was never answered is placed only by the shares that it names and
+        // A transaction that was never answered is placed only by the partitions that it names and
         // writes to. If there are none, it is left unsettled.
         let unanswered = world.ops.iter().filter(|op| op.result.is_err()).count() as u64;
         let verdicts = split.unchecked.verdicts;

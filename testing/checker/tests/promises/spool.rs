@@ -32,9 +32,9 @@ fn a_machine_that_leaves_fails_the_others_at_once() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let deserter = thread::spawn(move || drop(Mesh::join(&address).unwrap()));
-    let crew = Mesh::lead(&listener, 2).unwrap();
+    let mesh = Mesh::lead(&listener, 2).unwrap();
     deserter.join().unwrap();
-    let error = world.check(&path, &crew, 2).unwrap_err();
+    let error = world.check(&path, &mesh, 2).unwrap_err();
     assert!(error.to_string().contains("machine 1"), "{error}");
 }
 

@@ -130,7 +130,7 @@ impl CheckerWorld {
     }
 
     /// The system runs it, but the client is told `code`.
-    pub(crate) fn send_unheard(&mut self, client: u8, call: Call, code: Code) {
+    pub(crate) fn send_lost(&mut self, client: u8, call: Call, code: Code) {
         self.system.call(Region(client % 3), &call, &self.bookmarks[usize::from(client)]);
         self.fail(client, call, code);
     }
@@ -248,7 +248,12 @@ impl CheckerWorld {
         }
     }
 
-    pub(crate) fn check(&self, spool: &Path, crew: &Mesh, shares: u16) -> io::Result<CheckReport> {
+    pub(crate) fn check(
+        &self,
+        spool: &Path,
+        mesh: &Mesh,
+        partitions: u16,
+    ) -> io::Result<CheckReport> {
         let Self { imported, exclusive, destroyed, sample, .. } = self;
         let setup = Setup {
             cluster: CLUSTER,
@@ -260,23 +265,27 @@ impl CheckerWorld {
             entity_bytes: 1_000,
         };
         let folder = spool.parent().unwrap();
-        let room =
-            CheckResources { folder, threads: 2, consumes_spool: true, shares: Some(shares) };
-        check(spool, &setup, crew, &room)
+        let room = CheckResources {
+            folder,
+            threads: 2,
+            consumes_spool: true,
+            partitions: Some(partitions),
+        };
+        check(spool, &setup, mesh, &room)
     }
 
-    /// In one share, which has everything at hand.
+    /// In one partition, which has everything at hand.
     pub(crate) fn report(&self) -> CheckReport {
         self.report_on(1, 1)
     }
 
-    pub(crate) fn report_on(&self, machines: usize, shares: u16) -> CheckReport {
+    pub(crate) fn report_on(&self, machines: usize, partitions: u16) -> CheckReport {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let work = |crew: io::Result<Mesh>| {
-            let (crew, folder) = (crew.unwrap(), tempfile::tempdir().unwrap());
-            let own = self.ops.iter().filter(|op| op.machine(machines) == crew.number());
-            self.check(&spool(folder.path(), self.sample, own), &crew, shares).unwrap()
+        let work = |mesh: io::Result<Mesh>| {
+            let (mesh, folder) = (mesh.unwrap(), tempfile::tempdir().unwrap());
+            let own = self.ops.iter().filter(|op| op.machine(machines) == mesh.number());
+            self.check(&spool(folder.path(), self.sample, own), &mesh, partitions).unwrap()
         };
         thread::scope(|scope| {
             let join = |_| scope.spawn(|| work(Mesh::join(&address)));
@@ -289,8 +298,9 @@ impl CheckerWorld {
         })
     }
 
-    /// Requires exactly these kinds of breach from one share. Several must believe a subscriber about
-    /// `from`, so without one they may say that they could not check it. They must then, with one.
+    /// Requires exactly these kinds of breach from one partition. Several must believe a subscriber
+    /// about `from`, so without one they may say that they could not check it. They must then, with
+    /// one.
     #[track_caller]
     pub(crate) fn shows(&mut self, kinds: &[BreachKind]) -> CheckReport {
         let (report, mut split) = (self.report(), self.report_on(1, 5));

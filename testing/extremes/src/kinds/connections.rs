@@ -29,15 +29,15 @@ pub(super) fn slow_senders(rng: &mut EdgeRng) -> RequestPlan {
 pub(super) fn idle(rng: &mut EdgeRng) -> RequestPlan {
     let behaviour = rng.pick(&[ClientBehaviour::NeverReads, ClientBehaviour::NeverFinishes]);
     let plan = small_read(format!("a connection for each small read, which {behaviour:?}"));
-    RequestPlan { behaviour, spellings: &[WireProtocol::Json], in_flight: CONNECTIONS, ..plan }
+    RequestPlan { behaviour, protocols: &[WireProtocol::Json], in_flight: CONNECTIONS, ..plan }
 }
 
 /// What a node serves besides calls. Anybody may ask whether it is ready.
 pub(super) fn probes(rng: &mut EdgeRng) -> RequestPlan {
     let page = rng.pick(&["/readyz", "/metrics", "/admin/status?tallies", "/v1/openapi.yaml"]);
     let plan = small_read(format!("GET {page}, on many streams of HTTP/2"));
-    let (spellings, in_flight) = (&[WireProtocol::Grpc], 16_384);
-    RequestPlan { page: Some(page), is_for_admin: true, spellings, in_flight, ..plan }
+    let (protocols, in_flight) = (&[WireProtocol::Grpc], 16_384);
+    RequestPlan { page: Some(page), is_for_admin: true, protocols, in_flight, ..plan }
 }
 
 fn small_read(about: String) -> RequestPlan {

@@ -23,7 +23,7 @@ use crate::rng::{EdgeRng, PREFIX, name};
 use crate::subjects::TargetEntity;
 use crate::wire::WireProtocol;
 
-/// How many are in progress at once in a crowd: of requests that cost much, and that cost little.
+/// How many are in progress at once in a flood: of requests that cost much, and that cost little.
 const HEAVY: usize = 64;
 const LIGHT: usize = 2_048;
 /// The shapes that a kind with several has.
@@ -84,7 +84,7 @@ impl RequestKind {
         let mut rng = EdgeRng::new(seed, self.name);
         let draw = |_| {
             let mut plan = (self.draw)(&mut rng);
-            plan.spelling = rng.pick(plan.spellings);
+            plan.protocol = rng.pick(plan.protocols);
             plan.in_flight = plan.in_flight.div_ceil(self.shapes);
             plan.gateways = rng.pick(&[1, 1, 3, 9]);
             plan.first_gateway = rng.below(9);
@@ -169,8 +169,8 @@ pub(crate) struct RequestPlan {
     divisor: usize,
     pub subjects: Vec<TargetEntity>,
     /// Those that it may have, and the one that it has.
-    spellings: &'static [WireProtocol],
-    pub spelling: WireProtocol,
+    protocols: &'static [WireProtocol],
+    pub protocol: WireProtocol,
     /// It is fetched, in place of any call.
     pub page: Option<&'static str>,
     pub behaviour: ClientBehaviour,
@@ -196,8 +196,8 @@ impl RequestPlan {
             count: most,
             divisor: 1,
             subjects: Vec::new(),
-            spellings: &WireProtocol::ALL,
-            spelling: WireProtocol::Session,
+            protocols: &WireProtocol::ALL,
+            protocol: WireProtocol::Session,
             page: None,
             behaviour: ClientBehaviour::Prompt,
             is_alike: false,
@@ -217,12 +217,12 @@ impl RequestPlan {
         Self { is_alike: true, ..self }
     }
 
-    pub(crate) fn request(&self, turn: RequestContext, timeout: Duration) -> CallRequest {
+    pub(crate) fn request(&self, context: RequestContext, timeout: Duration) -> CallRequest {
         let never = |region| BlockId {
             origin: Origin { region: Region(region), epoch: Epoch(0) },
             number: BlockNumber(u64::MAX / 2),
         };
-        let start = Bookmark::at(turn.cluster, Position::ZERO);
+        let start = Bookmark::at(context.cluster, Position::ZERO);
         let bookmark = match self.behaviour {
             ClientBehaviour::WaitsAtStore => {
                 Some(Bookmark { position: Position(u64::MAX / 2), ..start })
@@ -234,16 +234,17 @@ impl RequestPlan {
             | ClientBehaviour::NeverReads
             | ClientBehaviour::NeverFinishes => None,
         };
-        CallRequest { call: (self.shape)(self.count, turn), bookmark, timeout }
+        CallRequest { call: (self.shape)(self.count, context), bookmark, timeout }
     }
 
     fn fit(mut self) -> Self {
-        let turn = if self.is_alike {
+        let context = if self.is_alike {
             RequestContext { nth: 0, ..RequestContext::LAST }
         } else {
             RequestContext::LAST
         };
-        while let Err(error) = check(self.spelling, &self.request(turn, limits::DEFAULT_TIMEOUT)) {
+        while let Err(error) = check(self.protocol, &self.request(context, limits::DEFAULT_TIMEOUT))
+        {
             assert!(self.count > 1, "no request is valid with {}: {error}", self.about);
             self.count = self.count * 4 / 5;
         }
@@ -254,10 +255,10 @@ impl RequestPlan {
 impl std::fmt::Display for RequestPlan {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let about = self.about.replace("{}", &self.count.to_string());
-        let Self { spelling, in_flight, gateways, .. } = self;
+        let Self { protocol, in_flight, gateways, .. } = self;
         write!(
             f,
-            "{about}; as {spelling:?}, up to {in_flight} at once at {gateways} of the gateways"
+            "{about}; as {protocol:?}, up to {in_flight} at once at {gateways} of the gateways"
         )
     }
 }
@@ -269,7 +270,7 @@ pub(crate) fn prefixes() -> Vec<Key> {
 }
 
 /// Whether a gateway would take the request, even with its token's prefixes added.
-fn check(spelling: WireProtocol, request: &CallRequest) -> anyhow::Result<()> {
+fn check(protocol: WireProtocol, request: &CallRequest) -> anyhow::Result<()> {
     let validate = |mut call: Call| {
         match &mut call {
             Call::Transact { transaction, .. } => {
@@ -282,7 +283,7 @@ fn check(spelling: WireProtocol, request: &CallRequest) -> anyhow::Result<()> {
     };
     // The first is far cheaper, and turns down most.
     validate(request.call.clone())?;
-    Ok(validate(spelling.round_trip(request)?.call)?)
+    Ok(validate(protocol.round_trip(request)?.call)?)
 }
 
 /// Ways to number requests, each of which makes the cluster remember as much as it can.

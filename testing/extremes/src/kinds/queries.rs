@@ -66,8 +66,8 @@ pub(super) fn archived_reads(rng: &mut EdgeRng) -> RequestPlan {
     ]);
     let (selection, about) = if rng.flip() { names(rng) } else { (Selection::All, "all".into()) };
     let about = format!("a read of {subject:?} {{}} times, for {about}, from the archive");
-    let shape = move |count, turn: RequestContext| {
-        read(subject, count, &selection, At::Exactly(turn.grown))
+    let shape = move |count, context: RequestContext| {
+        read(subject, count, &selection, At::Exactly(context.grown))
     };
     RequestPlan::new(about, limits::ENTITIES, shape).on(subject).on(TargetEntity::Aged).alike()
 }

@@ -2,16 +2,16 @@ use super::*;
 
 const TURN: RequestContext = RequestContext { nth: 0, ..RequestContext::LAST };
 
-/// A request that its spelling had changed, or that was too large, would test nothing.
+/// A request that its wire protocol had changed, or that was too large, would test nothing.
 #[test]
 fn every_kind_arrives_valid_and_as_it_was_drawn() {
     for kind in KINDS {
         for plan in kind.plans(1) {
             let mut request = plan.request(TURN, limits::DEFAULT_TIMEOUT);
-            let arrived = plan.spelling.round_trip(&request).unwrap();
+            let arrived = plan.protocol.round_trip(&request).unwrap();
             // A read in JSON has each entity once, however often it is named.
             if let (Call::Read { entities, .. }, WireProtocol::Json) =
-                (&mut request.call, plan.spelling)
+                (&mut request.call, plan.protocol)
             {
                 let mut seen = std::collections::BTreeSet::new();
                 entities.retain(|(key, _)| seen.insert(key.clone()));

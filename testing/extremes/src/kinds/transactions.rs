@@ -36,10 +36,10 @@ fn plan(rng: &mut EdgeRng, parts: Vec<TransactionPart>) -> RequestPlan {
     let abouts: Vec<&str> = parts.iter().map(|part| &*part.about).collect();
     let about = format!("{}; ids: {ids:?}", abouts.join(", and "));
     let subjects = parts.iter().flat_map(|part| part.subjects.clone()).collect();
-    let plan = RequestPlan::new(about, limits::ENTITIES, move |count, turn| {
+    let plan = RequestPlan::new(about, limits::ENTITIES, move |count, context| {
         let mut transaction = Transaction::default();
-        parts.iter().for_each(|part| (part.fill)(count, turn, &mut transaction));
-        Call::Transact { idempotency_key: ids.idempotency_key(family, turn), transaction }
+        parts.iter().for_each(|part| (part.fill)(count, context, &mut transaction));
+        Call::Transact { idempotency_key: ids.idempotency_key(family, context), transaction }
     });
     RequestPlan { subjects, is_alike, ..plan }
 }
@@ -69,8 +69,8 @@ fn reads(rng: &mut EdgeRng, subject: TargetEntity, is_fresh: bool) -> Transactio
     };
     let age = if is_fresh { "fresh" } else { "stale" };
     let about = format!("{{}} {age} reads of {subject:?} ({what})");
-    let part = part(about, &[subject], move |count, turn, transaction| {
-        let position = if is_fresh { turn.head } else { Position(1) };
+    let part = part(about, &[subject], move |count, context, transaction| {
+        let position = if is_fresh { context.head } else { Position(1) };
         let read = |nth| Read { entity: subject.key(nth), attributes: selection.clone(), position };
         transaction.reads.extend((0..count).map(read));
     });
@@ -115,10 +115,10 @@ fn copying(rng: &mut EdgeRng) -> TransactionPart {
         "up to {} writes of {each} copies of {bytes} bytes, as text: {is_text}, to new entities: {are_new}",
         if most < limits::ENTITIES { most.to_string() } else { "{}".into() }
     );
-    let part = part(about, &[TargetEntity::Source], move |count, turn, transaction| {
+    let part = part(about, &[TargetEntity::Source], move |count, context, transaction| {
         let from = Field::new(TargetEntity::Source.key(0), name(source, 1));
         let attribute = |at| if is_text { "description".into() } else { name(at, 1) };
-        let first = if are_new { turn.nth * count } else { 0 };
+        let first = if are_new { context.nth * count } else { 0 };
         transaction.writes.extend((first..first + count.min(most)).map(|nth| {
             let edits = (0..each).map(|at| (attribute(at), Edit::Copy(from.clone())));
             intent(WriteTarget::Key(key('c', nth, 1)), edits)
@@ -143,9 +143,9 @@ fn pointing(rng: &mut EdgeRng) -> TransactionPart {
 fn removals(rng: &mut EdgeRng) -> TransactionPart {
     let key_bytes = rng.key_bytes();
     let about = format!("{{}} removals of new keys of {key_bytes}+ bytes");
-    let part = part(about, &[], move |count, turn, transaction| {
+    let part = part(about, &[], move |count, context, transaction| {
         transaction.writes.extend((0..count).map(|nth| {
-            let target = WriteTarget::Key(key('r', turn.nth * count + nth, key_bytes));
+            let target = WriteTarget::Key(key('r', context.nth * count + nth, key_bytes));
             WriteIntent { target, remove: true, edits: Vec::new() }
         }));
     });
@@ -220,12 +220,12 @@ pub(super) fn conditions(rng: &mut EdgeRng) -> RequestPlan {
 pub(super) fn contention(rng: &mut EdgeRng) -> RequestPlan {
     let (fields, one_in) = (rng.up_to(512), rng.pick(&[64, 512]));
     let about = format!("a fight over {fields} fields; one in {one_in} has {{}} reads and writes");
-    let plan = RequestPlan::new(about, limits::ENTITIES, move |count, turn| {
-        let (entity, position) = (key('f', 0, 1), turn.head);
-        let (count, attributes, written) = match turn.nth % one_in {
+    let plan = RequestPlan::new(about, limits::ENTITIES, move |count, context| {
+        let (entity, position) = (key('f', 0, 1), context.head);
+        let (count, attributes, written) = match context.nth % one_in {
             0 => (count, Selection::All, fields..fields + 32),
             _ => {
-                let at = turn.nth / 4 % fields;
+                let at = context.nth / 4 % fields;
                 (1, Selection::only([name(at, 1)]), at..at + 1)
             }
         };

@@ -14,10 +14,10 @@ pub(super) fn large(rng: &mut EdgeRng) -> RequestPlan {
     let place = if entities == 1 { "one entity" } else { "new entities" };
     let about =
         format!("2 values of {{}} bytes of {filling:?} to {place}, new names: {grows}, {ack:?}");
-    RequestPlan::new(about, limits::VALUE_BYTES, move |bytes, turn| {
-        let first = if grows { 2 * turn.nth } else { 0 };
-        let change = |at| (name(first + at, 1), Some(filling.value(bytes, 2 * turn.nth + at)));
-        let mut call = plain_write(key('l', turn.nth % entities, 1), &[change(0), change(1)]);
+    RequestPlan::new(about, limits::VALUE_BYTES, move |bytes, context| {
+        let first = if grows { 2 * context.nth } else { 0 };
+        let change = |at| (name(first + at, 1), Some(filling.value(bytes, 2 * context.nth + at)));
+        let mut call = plain_write(key('l', context.nth % entities, 1), &[change(0), change(1)]);
         if let Call::Write { ack: wanted, .. } = &mut call {
             *wanted = ack;
         }
@@ -31,10 +31,10 @@ pub(super) fn wide(rng: &mut EdgeRng) -> RequestPlan {
     let value = rng.pick(&[None, Some(Value::Boolean(true))]);
     let about =
         format!("{{}} new names of {name_bytes}+ bytes, set to {value:?}, in {entities} entities");
-    let plan = RequestPlan::new(about, limits::ATTRIBUTES, move |count, turn| {
-        let change = |at| (name(turn.nth * count + at, name_bytes), value.clone());
+    let plan = RequestPlan::new(about, limits::ATTRIBUTES, move |count, context| {
+        let change = |at| (name(context.nth * count + at, name_bytes), value.clone());
         plain_write(
-            key('w', turn.nth % entities, key_bytes),
+            key('w', context.nth % entities, key_bytes),
             &Vec::from_iter((0..count).map(change)),
         )
     });
@@ -49,10 +49,10 @@ pub(super) fn words(rng: &mut EdgeRng) -> RequestPlan {
     let about = format!(
         "text of {{}} bytes of {filling:?}, in {entities} entities, as a status too: {is_exact_too}"
     );
-    RequestPlan::new(about, bytes, move |bytes, turn| {
+    RequestPlan::new(about, bytes, move |bytes, context| {
         let attributes = ["description", "status"].into_iter().take(1 + usize::from(is_exact_too));
-        let change = |attribute: &str| (attribute.into(), Some(filling.value(bytes, turn.nth)));
-        plain_write(key('t', turn.nth % entities, 1), &Vec::from_iter(attributes.map(change)))
+        let change = |attribute: &str| (attribute.into(), Some(filling.value(bytes, context.nth)));
+        plain_write(key('t', context.nth % entities, 1), &Vec::from_iter(attributes.map(change)))
     })
 }
 
@@ -68,14 +68,14 @@ pub(super) fn many(rng: &mut EdgeRng) -> RequestPlan {
         "{{}} writes of {names} values of {bytes} bytes, to one entity: {}, with ids of {ids:?}, {ack:?}",
         entities == 1
     );
-    RequestPlan::new(about, limits::ENTITIES, move |count, turn| {
+    RequestPlan::new(about, limits::ENTITIES, move |count, context| {
         let write = |nth: usize| {
             let value = filling.value(bytes, nth);
             let changes = (0..names).map(|at| (name(at, 1), Some(value.as_ref()))).collect();
-            let idempotency_key = ids.idempotency_key(family, RequestContext { nth, ..turn });
+            let idempotency_key = ids.idempotency_key(family, RequestContext { nth, ..context });
             PlainWrite { idempotency_key, entity: key('m', nth % entities, 1), changes }
         };
-        Call::Writes { writes: (turn.nth * count..).take(count).map(write).collect(), ack }
+        Call::Writes { writes: (context.nth * count..).take(count).map(write).collect(), ack }
     })
 }
 
@@ -84,8 +84,8 @@ pub(super) fn client_ids(rng: &mut EdgeRng) -> RequestPlan {
     let (ids, family, transacts) = (rng.pick(&IdPattern::NEW), rng.below(1 << 32), rng.flip());
     let calls = if transacts { "transactions" } else { "writes" };
     let plan =
-        RequestPlan::new(format!("small {calls}, with ids of {ids:?}"), 1, move |_, turn| {
-            let (idempotency_key, entity) = (ids.idempotency_key(family, turn), key('i', 0, 1));
+        RequestPlan::new(format!("small {calls}, with ids of {ids:?}"), 1, move |_, context| {
+            let (idempotency_key, entity) = (ids.idempotency_key(family, context), key('i', 0, 1));
             if !transacts {
                 let changes = [("a", None)].into_iter().collect();
                 return Call::Write { idempotency_key, entity, changes, ack: Ack::Global };

@@ -83,7 +83,7 @@ pub(super) fn round_trip(request: &CallRequest) -> Result<CallRequest> {
 pub(super) async fn exchange(
     to: &GatewayEndpoint,
     encoded: &EncodedRequests,
-    manner: ReadBehaviour,
+    read_behaviour: ReadBehaviour,
 ) -> Result<Vec<RequestOutcome>> {
     let stream = TokioIo::new(to.connect().await?);
     let (sender, connection) =
@@ -91,15 +91,16 @@ pub(super) async fn exchange(
     let calls = encoded.messages.iter().map(async |(path, body)| {
         let request = to.request(encoded.method, &format!("http://{}{path}", to.address));
         let request = request.header("content-type", "application/grpc").header("te", "trailers");
-        let response = sender.clone().send_request(request.body(manner.body(body))?).await?;
-        manner.before_reading().await;
+        let response =
+            sender.clone().send_request(request.body(read_behaviour.body(body))?).await?;
+        read_behaviour.before_reading().await;
         let (mut failure, mut answers) = (failure_in(response.headers()), BytesMut::new());
-        let is_session = encoded.spelling == WireProtocol::GrpcSession;
-        let mut endings = Vec::new();
+        let is_session = encoded.protocol == WireProtocol::GrpcSession;
+        let mut outcomes = Vec::new();
         drain(response.into_body(), encoded.is_watch, |frame| match frame.data_ref() {
             Some(data) if is_session => {
                 answers.extend_from_slice(data);
-                take_answers(&mut answers, &mut endings);
+                take_answers(&mut answers, &mut outcomes);
             }
             Some(_) => {}
             None => failure = failure.or(frame.trailers_ref().and_then(failure_in)),
@@ -108,8 +109,8 @@ pub(super) async fn exchange(
         .context("the gateway hung up")?;
         let (requests, unsaid) =
             if is_session { (encoded.requests, HUNG_UP) } else { (1, ANSWERED) };
-        endings.resize(requests, failure.unwrap_or(unsaid));
-        anyhow::Ok(endings)
+        outcomes.resize(requests, failure.unwrap_or(unsaid));
+        anyhow::Ok(outcomes)
     });
     Ok(over(connection, try_join_all(calls)).await?.concat())
 }
@@ -120,7 +121,7 @@ fn failure_in(headers: &HeaderMap) -> Option<RequestOutcome> {
 }
 
 /// Takes the whole messages from the start of a session's responses.
-fn take_answers(bytes: &mut BytesMut, endings: &mut Vec<RequestOutcome>) {
+fn take_answers(bytes: &mut BytesMut, outcomes: &mut Vec<RequestOutcome>) {
     while let Some([_, length @ ..]) = bytes.first_chunk::<5>()
         && let length = u32::from_be_bytes(*length) as usize
         && bytes.len() >= 5 + length
@@ -128,7 +129,7 @@ fn take_answers(bytes: &mut BytesMut, endings: &mut Vec<RequestOutcome>) {
         bytes.advance(5);
         let message = v1::SessionResponse::decode(bytes.split_to(length).freeze());
         let replies = message.into_iter().flat_map(|it| it.responses).map(|it| it.reply);
-        endings.extend(replies.map(|reply| match reply {
+        outcomes.extend(replies.map(|reply| match reply {
             Some(Reply::Error(_)) | None => {
                 proto::decode_response(reply).map_or_else(|error| error.code.name(), |_| ANSWERED)
             }

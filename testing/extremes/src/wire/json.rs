@@ -155,7 +155,7 @@ pub(super) fn round_trip(request: &CallRequest) -> Result<CallRequest> {
 pub(super) async fn exchange(
     to: &GatewayEndpoint,
     encoded: &EncodedRequests,
-    manner: ReadBehaviour,
+    read_behaviour: ReadBehaviour,
 ) -> Result<Vec<RequestOutcome>> {
     let stream = TokioIo::new(to.connect().await?);
     let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
@@ -163,8 +163,8 @@ pub(super) async fn exchange(
     let request = to.request(encoded.method, path);
     let request = request.header("host", &to.address).header("content-length", body.len());
     let call = async {
-        let response = sender.send_request(request.body(manner.body(body))?).await?;
-        manner.before_reading().await;
+        let response = sender.send_request(request.body(read_behaviour.body(body))?).await?;
+        read_behaviour.before_reading().await;
         let status = response.status().as_u16();
         drain(response.into_body(), encoded.is_watch, drop).await.context("the gateway hung up")?;
         Ok(vec![match status {

@@ -1,7 +1,7 @@
-//! Sends requests in each of the API's spellings, once and with no manners.
+//! Sends requests in each of the API's wire protocols, once each, with no retries or backoff.
 //!
-//! The Rust client resends, waits as it is told and goes round trouble. That would hide what an
-//! innocent client is there to see, and is more than can be expected of the others.
+//! The Rust client resends, waits as it is told and routes around trouble. That would hide what a
+//! bystander is there to see, and is more than can be expected of the others.
 
 mod grpc;
 mod json;
@@ -57,7 +57,7 @@ pub(crate) enum ReadBehaviour {
 /// Some requests as they cross one connection: each message, with its path.
 #[derive(Clone)]
 pub(crate) struct EncodedRequests {
-    spelling: WireProtocol,
+    protocol: WireProtocol,
     method: &'static str,
     messages: Vec<(String, Bytes)>,
     pub requests: usize,
@@ -82,7 +82,7 @@ impl WireProtocol {
         }
     }
 
-    /// What a gateway would make of the request, if it arrived in this spelling.
+    /// What a gateway would make of the request, if it arrived in this wire protocol.
     pub(crate) fn round_trip(self, request: &CallRequest) -> Result<CallRequest> {
         match self {
             Self::Json => json::round_trip(request),
@@ -101,13 +101,13 @@ impl WireProtocol {
         let is_watch = matches!(self, Self::Json | Self::Grpc)
             && matches!(requests[0].call, Call::Events { .. } | Call::Scan { .. });
         let method = if is_watch && self == Self::Json { "GET" } else { "POST" };
-        Ok(EncodedRequests { spelling: self, method, messages, requests: requests.len(), is_watch })
+        Ok(EncodedRequests { protocol: self, method, messages, requests: requests.len(), is_watch })
     }
 
     /// Requests for a page that is no call. Only [`Self::Json`] and [`Self::Grpc`] can make them.
     pub(crate) fn get(self, path: &str, requests: usize) -> EncodedRequests {
         let messages = vec![(path.into(), Bytes::new()); requests];
-        EncodedRequests { spelling: self, method: "GET", messages, requests, is_watch: false }
+        EncodedRequests { protocol: self, method: "GET", messages, requests, is_watch: false }
     }
 }
 
@@ -116,23 +116,25 @@ impl EncodedRequests {
         self.messages.iter().map(|(_, body)| body.len()).sum()
     }
 
-    /// On a connection of their own. Gives an ending for each request; over a [`RawSession`], in
+    /// On a connection of their own. Gives an outcome for each request; over a [`RawSession`], in
     /// their order.
     pub(crate) async fn send(
         &self,
         to: &GatewayEndpoint,
-        manner: ReadBehaviour,
+        read_behaviour: ReadBehaviour,
     ) -> Result<Vec<RequestOutcome>> {
         let exchange = async {
-            match self.spelling {
-                WireProtocol::Json => json::exchange(to, self, manner).await,
+            match self.protocol {
+                WireProtocol::Json => json::exchange(to, self, read_behaviour).await,
                 WireProtocol::Grpc | WireProtocol::GrpcSession => {
-                    grpc::exchange(to, self, manner).await
+                    grpc::exchange(to, self, read_behaviour).await
                 }
-                WireProtocol::Session => RawSession::open(to).await?.exchange(self, manner).await,
+                WireProtocol::Session => {
+                    RawSession::open(to).await?.exchange(self, read_behaviour).await
+                }
             }
         };
-        match manner {
+        match read_behaviour {
             ReadBehaviour::Prompt => exchange.await,
             ReadBehaviour::NeverReads(until) | ReadBehaviour::NeverFinishes(until) => {
                 timeout_at(until, exchange).await.unwrap_or(Ok(vec![ABANDONED; self.requests]))
@@ -205,7 +207,7 @@ async fn over<T>(connection: impl Future, exchange: impl Future<Output = T>) -> 
         std::future::pending().await
     };
     tokio::select! {
-        ending = exchange => ending,
+        outcome = exchange => outcome,
         never = connection => never,
     }
 }

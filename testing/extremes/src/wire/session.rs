@@ -47,21 +47,21 @@ impl RawSession {
     pub(super) async fn exchange(
         self,
         encoded: &EncodedRequests,
-        manner: ReadBehaviour,
+        read_behaviour: ReadBehaviour,
     ) -> Result<Vec<RequestOutcome>> {
         let (mut reader, mut writer) = tokio::io::split(self.0);
         let send = async {
-            writer.write_all(&manner.split(&encoded.messages[0].1).0).await?;
+            writer.write_all(&read_behaviour.split(&encoded.messages[0].1).0).await?;
             anyhow::Ok(writer.flush().await?)
         };
         let receive = async {
-            manner.before_reading().await;
-            let mut endings = BTreeMap::new();
-            while endings.len() < encoded.requests {
+            read_behaviour.before_reading().await;
+            let mut outcomes = BTreeMap::new();
+            while outcomes.len() < encoded.requests {
                 let (tag, answer) = next_answer(&mut reader).await?;
-                endings.insert(tag, answer.map_or_else(|error| error.code.name(), |_| ANSWERED));
+                outcomes.insert(tag, answer.map_or_else(|error| error.code.name(), |_| ANSWERED));
             }
-            Ok(endings.into_values().collect())
+            Ok(outcomes.into_values().collect())
         };
         Ok(tokio::try_join!(send, receive)?.1)
     }

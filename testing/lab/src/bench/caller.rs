@@ -10,7 +10,7 @@ use meridian_model::api::{Call, CallResponse, Code, Error, Reply};
 use meridian_model::cluster::{NodeConfig, RoleName};
 use meridian_model::{Cluster, Region};
 
-use super::lock;
+use crate::lock;
 
 /// For connecting, and for the calls that are not measured.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
@@ -113,10 +113,10 @@ impl RecordingClient {
         self.client.prepare(call).with_timeout(deadline.saturating_duration_since(Instant::now()))
     }
 
-    pub(crate) async fn send(&self, ticket: &mut PreparedRequest) -> Result<CallResponse, Error> {
-        let answer = self.exchange(ticket, false).await;
+    pub(crate) async fn send(&self, request: &mut PreparedRequest) -> Result<CallResponse, Error> {
+        let answer = self.exchange(request, false).await;
         if answer.as_ref().is_err_and(|error| error.code == Code::Invalid)
-            && self.may_have_lost(ticket)
+            && self.may_have_lost(request)
         {
             self.client.forget_bookmark();
         }
@@ -125,8 +125,8 @@ impl RecordingClient {
 
     /// Whether its bookmark covers a regional ack from a region that is to be destroyed. No other
     /// bookmark may be refused, so no other is ever given up.
-    pub(crate) fn may_have_lost(&self, ticket: &PreparedRequest) -> bool {
-        let mut blocks = ticket.request().bookmark.iter().flat_map(|bookmark| &bookmark.unmerged);
+    pub(crate) fn may_have_lost(&self, request: &PreparedRequest) -> bool {
+        let mut blocks = request.request().bookmark.iter().flat_map(|bookmark| &bookmark.unmerged);
         blocks.any(|block| self.factory.doomed.contains(&block.origin.region))
     }
 
@@ -142,18 +142,18 @@ impl RecordingClient {
 
     async fn exchange(
         &self,
-        ticket: &mut PreparedRequest,
+        request: &mut PreparedRequest,
         closing: bool,
     ) -> Result<CallResponse, Error> {
         let sent = self.factory.now();
-        let result = self.client.send(ticket).await;
+        let result = self.client.send(request).await;
         lock(&self.factory.recorder).exchange(&Exchange {
             client: self.number,
             region: self.region,
             sent,
             answered: self.factory.now(),
-            call: &ticket.request().call,
-            bookmark: ticket.request().bookmark.as_ref(),
+            call: &request.request().call,
+            bookmark: request.request().bookmark.as_ref(),
             result: result.as_ref(),
             closing,
         });

@@ -20,7 +20,7 @@ pub(crate) struct FaultEpisode {
     pub kind: FaultKind,
     pub target: String,
     pub span: Range<Duration>,
-    /// When its undoing was complete. A sweep begun earlier may have seen a node's previous life.
+    /// When its undoing was complete. A sample begun earlier may have seen a node before its restart.
     pub undone: Duration,
     /// The nodes that it hit, or may have.
     pub nodes: Vec<usize>,

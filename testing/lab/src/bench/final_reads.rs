@@ -1,6 +1,6 @@
 //! The last pass: reads back the final state, and has the stores compare their digests.
 //!
-//! It judges nothing itself. Its answers go into the record, for the checker.
+//! It checks nothing itself. Its answers go into the record, for the checker.
 
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -32,7 +32,7 @@ pub(crate) async fn position(caller: &RecordingClient) -> Result<Position> {
 /// a write. Its regions take turns.
 pub(crate) async fn read_back(
     plan: &RunPlan,
-    notes: &SharedStats,
+    stats: &SharedStats,
     team: &Team,
     sample: EntitySample,
     callers: &[RecordingClient],
@@ -42,7 +42,7 @@ pub(crate) async fn read_back(
     let entity_bytes = usize::from(data.attributes).max(4) * data.value_bytes.1 as usize;
     let batch = (BATCH_BYTES / entity_bytes).clamp(1, limits::ENTITIES);
     let at = At::Exactly(position);
-    let keys = notes.touched().map(|n| (EntityKind::Shipment.numbered(n).key(), Selection::All));
+    let keys = stats.touched().map(|n| (EntityKind::Shipment.numbered(n).key(), Selection::All));
     let keys = keys.filter(|(key, _)| sample.holds(key));
     let shipments = (stream::iter(keys).chunks(batch).zip(stream::iter(callers.iter().cycle())))
         .map(|(entities, caller)| caller.read_back(Call::Read { entities, at }))
@@ -94,8 +94,8 @@ pub(crate) async fn verify(caller: &RecordingClient) -> Result<()> {
     let mut resume = None;
     loop {
         let deadline = std::time::Instant::now() + limits::TIMEOUT;
-        let mut ticket = caller.prepare(Call::Verify { resume }, deadline);
-        match caller.send(&mut ticket).await.context("verify")?.reply {
+        let mut request = caller.prepare(Call::Verify { resume }, deadline);
+        match caller.send(&mut request).await.context("verify")?.reply {
             Reply::Verifying { resume: next, .. } => resume = Some(next),
             _ => return Ok(()),
         }

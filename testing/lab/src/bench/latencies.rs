@@ -1,11 +1,11 @@
-//! A distribution of waits, some of which never ended.
+//! A latency histogram that also counts failures, as infinite latencies.
 
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
-/// Waits from different threads, machines, regions or seconds add up without loss.
+/// Latencies from different threads, machines, regions or seconds add up without loss.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "EncodedLatencies", into = "EncodedLatencies")]
 pub(crate) struct Latencies {
@@ -29,10 +29,12 @@ impl Latencies {
         Self { micros: Histogram::new(digits).expect("up to five digits are allowed"), infinite: 0 }
     }
 
-    /// `None` is an infinite wait.
-    pub(crate) fn record(&mut self, wait: Option<Duration>) {
-        match wait {
-            Some(wait) => self.micros.record(wait.as_micros() as u64).expect("the histogram grows"),
+    /// `None` is an infinite latency.
+    pub(crate) fn record(&mut self, latency: Option<Duration>) {
+        match latency {
+            Some(latency) => {
+                self.micros.record(latency.as_micros() as u64).expect("the histogram grows")
+            }
             None => self.infinite += 1,
         }
     }
@@ -50,8 +52,8 @@ impl Latencies {
         self.infinite
     }
 
-    /// The wait that this share of all waits kept within: infinite if a failure decides it, and 0
-    /// if there were none. JSON spells the infinite as `null`.
+    /// The latency at this quantile: infinite if a failure decides it, and 0 if nothing was
+    /// recorded. JSON writes the infinite as `null`.
     pub(crate) fn quantile_ms(&self, share: f64) -> f64 {
         let rank = (share * self.count() as f64 - 1e-9).ceil();
         let finite = self.micros.len() as f64;
@@ -66,7 +68,7 @@ impl Latencies {
     }
 }
 
-/// Its digits, the count in each bucket that has any, and the infinite waits.
+/// Its digits, the count in each bucket that has any, and the infinite latencies.
 #[derive(Serialize, Deserialize)]
 struct EncodedLatencies(u8, Vec<(u64, u64)>, u64);
 
@@ -79,11 +81,11 @@ impl From<Latencies> for EncodedLatencies {
 
 impl From<EncodedLatencies> for Latencies {
     fn from(EncodedLatencies(digits, counts, infinite): EncodedLatencies) -> Self {
-        let mut waits = Self { infinite, ..Self::with_digits(digits) };
+        let mut latencies = Self { infinite, ..Self::with_digits(digits) };
         for (micros, count) in counts {
-            waits.micros.record_n(micros, count).expect("the histogram grows");
+            latencies.micros.record_n(micros, count).expect("the histogram grows");
         }
-        waits
+        latencies
     }
 }
 
@@ -100,13 +102,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn waits_from_other_machines_add_up_to_what_one_would_have_had() {
+    fn latencies_from_several_machines_merge_without_loss() {
         use meridian_model::codec::{decode, encode};
         let (mut whole, mut parts) = (Latencies::fine(), [Latencies::fine(), Latencies::fine()]);
         for step in 0..3_000 {
-            let wait = (step % 500 > 0).then(|| Duration::from_micros(step * step));
-            whole.record(wait);
-            parts[usize::from(step % 3 == 0)].record(wait);
+            let latency = (step % 500 > 0).then(|| Duration::from_micros(step * step));
+            whole.record(latency);
+            parts[usize::from(step % 3 == 0)].record(latency);
         }
         let sum: Latencies = parts.map(|part| decode(&encode(&part)).unwrap()).iter().collect();
         let figures = |it: &Latencies| [0.01, 0.5, 0.99, 0.998, 1.0].map(|q| it.quantile_ms(q));
@@ -114,14 +116,14 @@ mod tests {
     }
 
     #[test]
-    fn failures_count_as_the_longest_waits() {
-        let mut waits = Latencies::fine();
-        assert_eq!(waits.quantile_ms(0.99), 0.0);
-        (1..=99).for_each(|step| waits.record(Some(Duration::from_micros(10 * step))));
-        waits.record(None);
-        assert_eq!([0.5, 0.99, 1.0].map(|q| waits.quantile_ms(q)), [0.5, 0.99, f64::INFINITY]);
-        waits.record(None);
-        assert_eq!(waits.quantile_ms(0.99), f64::INFINITY);
-        assert_eq!(serde_json::json!(waits.quantile_ms(0.99)), serde_json::Value::Null);
+    fn failures_count_as_the_highest_latencies() {
+        let mut latencies = Latencies::fine();
+        assert_eq!(latencies.quantile_ms(0.99), 0.0);
+        (1..=99).for_each(|step| latencies.record(Some(Duration::from_micros(10 * step))));
+        latencies.record(None);
+        assert_eq!([0.5, 0.99, 1.0].map(|q| latencies.quantile_ms(q)), [0.5, 0.99, f64::INFINITY]);
+        latencies.record(None);
+        assert_eq!(latencies.quantile_ms(0.99), f64::INFINITY);
+        assert_eq!(serde_json::json!(latencies.quantile_ms(0.99)), serde_json::Value::Null);
     }
 }

@@ -1,4 +1,4 @@
-//! Those who watch a real cluster while it works, so that a run can show what they cost.
+//! Scrapes metrics and keeps a console open during a run, to measure what monitoring costs.
 
 use std::time::{Duration, Instant};
 

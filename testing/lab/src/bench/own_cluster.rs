@@ -135,8 +135,9 @@ mod tests {
 
     #[test]
     fn a_fault_that_cannot_be_applied_is_refused_before_anything_starts() {
-        let spoiled = [("central-west", "central"), ("east/kv", "east-west"), ("east/", "north/")];
-        for (good, bad) in spoiled.into_iter().chain([("\"pause\"", "\"lag\"")]) {
+        let corrupted =
+            [("central-west", "central"), ("east/kv", "east-west"), ("east/", "north/")];
+        for (good, bad) in corrupted.into_iter().chain([("\"pause\"", "\"lag\"")]) {
             assert!(lay_out(&FAILURES.replace(good, bad), None).is_err(), "{bad}");
         }
     }

@@ -10,7 +10,7 @@ use meridian_model::{Cluster, Position};
 use meridian_protocol::status::{Status, StoreActivity};
 
 const POLL: Duration = Duration::from_millis(200);
-/// A cluster that is not well, and has come no further for this long, is taken to be stuck.
+/// A cluster that is not healthy, and has come no further for this long, is taken to be stuck.
 const STUCK: Duration = Duration::from_secs(120);
 const STEPS: u64 = 1_000;
 
@@ -37,40 +37,41 @@ impl RunStage {
         }
     }
 
-    /// Waits, for as long as it makes headway, until every role is well and at or past `position`,
+    /// Waits, for as long as it makes progress, until every role is healthy and at or past `position`,
     /// and every backlog is merged. The bar shows how much of the import the stores have built.
     pub(crate) async fn wait_for(&self, cluster: &Arc<Cluster>, position: Position) -> Result<()> {
         let (mut furthest, mut advanced) = (0.0, Instant::now());
         loop {
-            let survey = ClusterStatus::take(cluster).await;
-            let problems = shortfalls(&survey, position);
+            let cluster_status = ClusterStatus::take(cluster).await;
+            let problems = shortfalls(&cluster_status, position);
             if problems.is_empty() {
                 return Ok(());
             }
-            let built = built(&survey, position);
+            let built = built(&cluster_status, position);
             self.show(built);
-            let headway = built + survey.roles().map(|(_, it)| it.position().0 as f64).sum::<f64>();
-            if headway > furthest {
-                (furthest, advanced) = (headway, Instant::now());
+            let progress =
+                built + cluster_status.roles().map(|(_, it)| it.position().0 as f64).sum::<f64>();
+            if progress > furthest {
+                (furthest, advanced) = (progress, Instant::now());
             } else if advanced.elapsed() > STUCK {
-                bail!("the cluster made no headway in {STUCK:?}: {}", problems.join("; "));
+                bail!("the cluster made no progress in {STUCK:?}: {}", problems.join("; "));
             }
             tokio::time::sleep(POLL).await;
         }
     }
 }
 
-fn shortfalls(survey: &ClusterStatus, position: Position) -> Vec<String> {
-    let behind = survey.roles().filter_map(|(peer, status)| match status {
+fn shortfalls(cluster_status: &ClusterStatus, position: Position) -> Vec<String> {
+    let behind = cluster_status.roles().filter_map(|(peer, status)| match status {
         Status::Hub(hub) if hub.backlog > 0 => Some(format!("{peer} has a backlog")),
         _ if status.position() < position => Some(format!("{peer} is short of {position}")),
         _ => None,
     });
-    survey.problems().into_iter().chain(behind).collect()
+    cluster_status.problems().into_iter().chain(behind).collect()
 }
 
 /// The mean over the stores, from 0 to 1.
-fn built(survey: &ClusterStatus, position: Position) -> f64 {
+fn built(cluster_status: &ClusterStatus, position: Position) -> f64 {
     let share = |(_, status): (_, &Status)| match status {
         Status::Store(store) => Some(match store.activity {
             StoreActivity::Importing { done, of } => done as f64 / of.max(1) as f64,
@@ -78,6 +79,6 @@ fn built(survey: &ClusterStatus, position: Position) -> f64 {
         }),
         _ => None,
     };
-    let shares: Vec<f64> = survey.roles().filter_map(share).collect();
+    let shares: Vec<f64> = cluster_status.roles().filter_map(share).collect();
     shares.iter().sum::<f64>() / shares.len().max(1) as f64
 }

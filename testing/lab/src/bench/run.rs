@@ -24,11 +24,11 @@ const OTHER_FILES: u64 = 256;
 /// That is about 4 GB, however many cores there are.
 const MOST_CHECKERS: usize = 16;
 const RECORD: &str = "record";
-const IN_MEMORY: &str = "the nodes' disks were in memory, where a sync costs nothing: every wait \
-    is shorter than it would be on a real disk";
+const IN_MEMORY: &str = "the nodes' disks were in memory, where a sync costs nothing: every latency \
+    is lower than it would be on a real disk";
 
 pub struct BenchOptions {
-    /// A founded, empty cluster to use. Without one, the run starts its own.
+    /// A bootstrapped, empty cluster to use. Without one, the run starts its own.
     pub cluster: Option<Cluster>,
     /// The `meridian` binary, for that cluster's nodes.
     pub binary: PathBuf,
@@ -86,12 +86,12 @@ pub async fn run(plan: RunPlan, options: BenchOptions) -> Result<BenchReport> {
     let team = Team::form(rendezvous, region.as_deref(), &plan, &cluster, sample).await?;
     let most_workers =
         if local.is_some() { crate::bench::cores().div_ceil(2) } else { crate::bench::cores() };
-    let roster = ClientAssignment::new(&plan, &team, most_workers);
-    check_open_files(roster.own.len() as u64 + plan.subscribers)?;
+    let assignment = ClientAssignment::new(&plan, &team, most_workers);
+    check_open_files(assignment.own.len() as u64 + plan.subscribers)?;
 
     let spool = Spool::create(&dir.path().join(RECORD), sample);
     let spool = spool.context("cannot create the record")?;
-    let trial = BenchRun {
+    let run = BenchRun {
         plan: &plan,
         cluster: &cluster,
         local: local.as_ref(),
@@ -103,12 +103,12 @@ pub async fn run(plan: RunPlan, options: BenchOptions) -> Result<BenchReport> {
         epoch: Instant::now(),
         stats: Arc::new(SharedStats::new(plan.freight.count(EntityKind::Shipment))),
     };
-    let measured = trial.measure(roster, start_at).await.map_err(|error| {
+    let measured = run.measure(assignment, start_at).await.map_err(|error| {
         let crashes = local.iter().flat_map(LocalCluster::crashes);
         crashes.fold(error, anyhow::Error::context)
     })?;
     spool.finish().context("cannot write the record")?;
-    let flattered = local.is_some() && own_cluster::is_memory(dir.path());
+    let is_in_memory = local.is_some() && own_cluster::is_memory(dir.path());
     drop(local);
 
     RunStage::announce("checking every answer");
@@ -116,7 +116,7 @@ pub async fn run(plan: RunPlan, options: BenchOptions) -> Result<BenchReport> {
     let checking = tokio::task::spawn_blocking(move || {
         let checked = check(&plan, &cluster, &measured, sample, &team.mesh, &folder, keep)?;
         let mut report = BenchReport::new(&plan, &cluster, measured, checked, sample);
-        report.notes.extend(flattered.then(|| IN_MEMORY.into()));
+        report.notes.extend(is_in_memory.then(|| IN_MEMORY.into()));
         Ok(report)
     });
     checking.await?
@@ -127,7 +127,7 @@ fn check(
     cluster: &Cluster,
     measured: &Measured,
     sample: EntitySample,
-    crew: &Mesh,
+    mesh: &Mesh,
     folder: &Path,
     keep: bool,
 ) -> Result<meridian_checker::CheckReport> {
@@ -146,8 +146,9 @@ fn check(
         entity_bytes: (usize::from(data.attributes) + 4) * attribute_bytes,
     };
     let threads = crate::bench::cores().min(MOST_CHECKERS);
-    let room = CheckResources { folder, threads, consumes_spool: !keep, shares: None };
-    meridian_checker::check(&folder.join(RECORD), &setup, crew, &room).context("checking failed")
+    let resources = CheckResources { folder, threads, consumes_spool: !keep, partitions: None };
+    meridian_checker::check(&folder.join(RECORD), &setup, mesh, &resources)
+        .context("checking failed")
 }
 
 fn check_open_files(clients: u64) -> Result<()> {

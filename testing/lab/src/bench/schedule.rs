@@ -1,8 +1,8 @@
 //! When each operation is due. The schedule depends on the plan alone, and never on how the
 //! cluster answers: that is what makes the load open loop.
 //!
-//! Each client has a Poisson process and dice of its own. So a thread draws only its own clients'
-//! operations, and the load is the same however many threads and machines share it.
+//! Each client has a Poisson process and a random generator of its own. So a thread draws only its
+//! own clients' operations, and the load is the same however many threads and machines share it.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

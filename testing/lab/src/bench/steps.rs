@@ -15,9 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use super::caller::{CallerFactory, PreferredGateway, RecordingClient};
 use super::load::{ClientAssignment, LoadGenerator, SharedStats};
-use super::monitor::{self, PartialSample, Sampler};
 use super::progress::RunStage;
 use super::report::Measured;
+use super::sampler::{self, PartialSample, Sampler};
 use super::subscribers::Subscribers;
 use super::tally::LoadTally;
 use super::team::Team;
@@ -57,25 +57,25 @@ impl BenchRun<'_> {
     /// report, and the record is still checked.
     pub(crate) async fn measure(
         &self,
-        roster: ClientAssignment,
+        assignment: ClientAssignment,
         at: Option<SystemTime>,
     ) -> Result<Measured> {
         let Self { plan, cluster, stats, team, .. } = self;
         let (imported, import_s) = team.once(self.import()).await??;
 
-        RunStage::announce(format_args!("connecting {} clients", roster.own.len()));
+        RunStage::announce(format_args!("connecting {} clients", assignment.own.len()));
         // A token with prefixes costs more to enforce than the operator's, and is the usual kind.
         let kinds = ["shipment/", "container/", "slot/"].map(Into::into);
         let confined = self.local.map(|local| local.confined_to(&kinds)).transpose()?;
-        let desk = || self.caller_factory_at(confined.as_ref().unwrap_or(self.cluster));
-        let generator = LoadGenerator::connect(plan, roster, stats, desk).await?;
+        let factory = || self.caller_factory_at(confined.as_ref().unwrap_or(self.cluster));
+        let generator = LoadGenerator::connect(plan, assignment, stats, factory).await?;
         let mut subscribers = Some(self.subscribe(plan.subscribers, imported).await?);
 
         let began = team.start(at).await?;
         let began_unix_s = unix_seconds(began);
         stats.begin(began);
         generator.start(began);
-        let (duration, monitor) = (plan.duration, Sampler::start(cluster, team, began));
+        let (duration, sampler) = (plan.duration, Sampler::start(cluster, team, began));
         let stage = format!("offering the load for {duration:?}, from Unix time {began_unix_s:.3}");
         let watching = async {
             if self.watched {
@@ -91,7 +91,7 @@ impl BenchRun<'_> {
         )?;
 
         let mut outcome = self.settle(generator).await?;
-        let samples = monitor.stop(team.once(async { Ok(began.elapsed()) }).await??).await;
+        let samples = sampler.stop(team.once(async { Ok(began.elapsed()) }).await??).await;
         if outcome.is_ok() {
             outcome = self.close(imported, &mut subscribers).await?;
         }
@@ -120,8 +120,8 @@ impl BenchRun<'_> {
 
     /// A caller in each of this machine's regions, for the calls that are not part of the load.
     async fn inspectors(&self) -> Result<Vec<RecordingClient>> {
-        let desk = self.caller_factory();
-        try_join_all(self.team.regions().map(|it| desk.connect("bench", u32::MAX, it))).await
+        let factory = self.caller_factory();
+        try_join_all(self.team.regions().map(|it| factory.connect("bench", u32::MAX, it))).await
     }
 
     /// Gives its position, and the seconds that it took.
@@ -221,7 +221,7 @@ impl BenchRun<'_> {
 
     /// The parts are decoded one at a time, since a histogram is far larger than its encoding.
     async fn add_up(&self, own: &MachineResults) -> Result<Measured> {
-        let (mut sum, mut glimpses) = (Measured::default(), Vec::new());
+        let (mut sum, mut partial_samples) = (Measured::default(), Vec::new());
         for part in self.team.gather(codec::encode(own)).await? {
             let mut part: MachineResults = codec::decode(&part)?;
             sum.tally.add(&part.tally);
@@ -229,9 +229,9 @@ impl BenchRun<'_> {
             sum.generator_cores += part.generator_cores;
             part.errors.retain(|error| !sum.errors.contains(error));
             sum.errors.extend(part.errors);
-            glimpses.push(part.samples);
+            partial_samples.push(part.samples);
         }
-        Ok(Measured { sweeps: monitor::join(glimpses, self.cluster.nodes().len()), ..sum })
+        Ok(Measured { samples: sampler::join(partial_samples, self.cluster.nodes().len()), ..sum })
     }
 }
 
@@ -249,7 +249,7 @@ fn unix_seconds(moment: Instant) -> f64 {
     (now + moment.saturating_duration_since(Instant::now())).as_secs_f64()
 }
 
-/// A busy gateway may be slow to answer, and sending the same recipe again is harmless.
+/// Retries if a busy gateway times out. Importing the same recipe again is idempotent.
 async fn send_import(caller: &RecordingClient, freight: &Freight) -> Result<Position> {
     for _ in 0..IMPORT_ATTEMPTS {
         match caller.ask(Call::Import { recipe: freight.recipe().to_string() }).await {

@@ -33,8 +33,8 @@ impl Subscribers {
         after: Position,
         plan: &RunPlan,
         team: &Team,
-        notes: &Arc<SharedStats>,
-        new_desk: impl Fn() -> CallerFactory,
+        stats: &Arc<SharedStats>,
+        new_factory: impl Fn() -> CallerFactory,
     ) -> Result<Self> {
         let (end, mut tasks) = (Arc::new(OnceLock::new()), JoinSet::new());
         let parts = count.min(Bucket::COUNT.into());
@@ -45,9 +45,9 @@ impl Subscribers {
             let (number, region) = (plan.clients() + nth, nth as usize % regions);
             let buckets = Buckets::part((nth % parts) as u16, parts as u16);
             let subscriber = Subscriber {
-                caller: new_desk().connect("subscriber", number as u32, region).await?,
+                caller: new_factory().connect("subscriber", number as u32, region).await?,
                 filter: KeyFilter { buckets, ..KeyFilter::default() },
-                stats: Arc::clone(notes),
+                stats: Arc::clone(stats),
                 end: Arc::clone(&end),
             };
             tasks.spawn(subscriber.follow(after));
@@ -87,8 +87,8 @@ impl Subscriber {
                 let stuck = asked.saturating_duration_since(advanced.max(*since)) > TIMEOUT;
                 anyhow::ensure!(!stuck, "a subscriber is stuck at {before:?}, short of {end}");
             }
-            let mut ticket = self.caller.prepare(cursor.next_call(), asked + 2 * PROGRESS);
-            match self.caller.send(&mut ticket).await.map(|response| response.reply) {
+            let mut request = self.caller.prepare(cursor.next_call(), asked + 2 * PROGRESS);
+            match self.caller.send(&mut request).await.map(|response| response.reply) {
                 Ok(reply) => {
                     let pause = cursor.advance(&reply)?;
                     if let Reply::Events { entries, .. } = reply {

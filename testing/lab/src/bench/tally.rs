@@ -1,7 +1,7 @@
 //! What the load's operations came to, over the whole run and second by second.
 //!
-//! A wait belongs to the second in which its operation was due; a completion, to the second in
-//! which it came. So a stall shows both as long waits and as a gap in the rates.
+//! A latency belongs to the second in which its operation was due; a completion, to the second in
+//! which it came. So a stall shows both as high latencies and as a gap in the rates.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::latencies::Latencies;
 
-/// Operations whose waits are reported together.
+/// Operations whose latencies are reported together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum LatencyClass {
     Update,
@@ -42,7 +42,7 @@ pub(crate) struct OperationSample {
     pub class: LatencyClass,
     pub region: usize,
     pub due: Duration,
-    /// How long after `due` the generator got round to it. This is part of the wait.
+    /// How long after `due` the generator started it. This is part of the latency.
     pub late: Duration,
     pub ended: Duration,
     /// Why it got no final answer.
@@ -84,8 +84,8 @@ impl std::ops::AddAssign for WorkCounts {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Second {
-    pub waits: BTreeMap<(LatencyClass, usize), Latencies>,
-    /// For each region, the longest wait in ms of a cold transaction that was never rejected.
+    pub latencies: BTreeMap<(LatencyClass, usize), Latencies>,
+    /// For each region, the longest latency in ms of a cold transaction that was never rejected.
     pub longest_unrejected_ms: BTreeMap<usize, f64>,
     /// Of the operations that ended in this second.
     pub done: WorkCounts,
@@ -95,8 +95,8 @@ pub(crate) struct Second {
 
 impl Second {
     fn add(&mut self, other: &Self) {
-        for (group, waits) in &other.waits {
-            self.waits.entry(*group).or_insert_with(Latencies::coarse).add(waits);
+        for (group, latencies) in &other.latencies {
+            self.latencies.entry(*group).or_insert_with(Latencies::coarse).add(latencies);
         }
         for (region, ms) in &other.longest_unrejected_ms {
             let longest = self.longest_unrejected_ms.entry(*region).or_default();
@@ -126,9 +126,9 @@ impl Default for LoadTally {
 impl LoadTally {
     pub(crate) fn record(&mut self, sample: &OperationSample) {
         let OperationSample { class, region, due, late, ended, failure, work } = *sample;
-        let wait = failure.is_none().then(|| ended.saturating_sub(due));
-        let (waits, total) = self.total(class, region);
-        waits.record(wait);
+        let latency = failure.is_none().then(|| ended.saturating_sub(due));
+        let (latencies, total) = self.total(class, region);
+        latencies.record(latency);
         *total += work;
         self.lateness.record(Some(late));
         if let Some(failure) = failure {
@@ -136,10 +136,10 @@ impl LoadTally {
         }
 
         let second = self.second(due);
-        second.waits.entry((class, region)).or_insert_with(Latencies::coarse).record(wait);
+        second.latencies.entry((class, region)).or_insert_with(Latencies::coarse).record(latency);
         if class == LatencyClass::Cold && work.rejections == 0 {
             let longest = second.longest_unrejected_ms.entry(region).or_default();
-            *longest = longest.max(wait.map_or(f64::INFINITY, |it| it.as_micros() as f64 / 1e3));
+            *longest = longest.max(latency.map_or(f64::INFINITY, |it| it.as_micros() as f64 / 1e3));
         }
         second.latest_start = second.latest_start.max(late);
         let second = self.second(ended);
@@ -149,9 +149,9 @@ impl LoadTally {
 
     /// The sum is what one tally of both would have been.
     pub(crate) fn add(&mut self, other: &Self) {
-        for ((class, region), (waits, work)) in &other.totals {
+        for ((class, region), (latencies, work)) in &other.totals {
             let total = self.total(*class, *region);
-            total.0.add(waits);
+            total.0.add(latencies);
             total.1 += *work;
         }
         for (at, second) in (0..).zip(&other.seconds) {
@@ -164,8 +164,8 @@ impl LoadTally {
     }
 
     /// Of one region, or of all.
-    pub(crate) fn waits(&self, class: LatencyClass, region: Option<usize>) -> Latencies {
-        self.of(class, region).map(|(waits, _)| waits).collect()
+    pub(crate) fn latencies(&self, class: LatencyClass, region: Option<usize>) -> Latencies {
+        self.of(class, region).map(|(latencies, _)| latencies).collect()
     }
 
     /// Of one region, or of all.

@@ -18,7 +18,7 @@ use tokio::task::spawn_blocking;
 use super::progress::RunStage;
 use super::workload::RunPlan;
 
-/// Between agreeing on the start and starting, for the word to reach the furthest machine.
+/// Between agreeing on the start and starting, for the message to reach the furthest machine.
 const NOTICE: Duration = Duration::from_secs(1);
 
 /// How this machine finds the others.
@@ -45,7 +45,7 @@ pub(crate) struct Team {
 impl Team {
     /// Given a `region`, this machine loads and watches no other.
     pub(crate) async fn form(
-        muster: Rendezvous,
+        rendezvous: Rendezvous,
         region: Option<&str>,
         plan: &RunPlan,
         cluster: &Cluster,
@@ -53,7 +53,7 @@ impl Team {
     ) -> Result<Self> {
         let place = |name| cluster.region_named(name).with_context(|| format!("no region {name}"));
         let region = region.map(place).transpose()?.map(|region| region.index());
-        let mesh = Arc::new(spawn_blocking(move || assemble(muster)).await??);
+        let mesh = Arc::new(spawn_blocking(move || assemble(rendezvous)).await??);
         let team = Self { mesh, members: Vec::new() };
 
         let RunPlan { workload, scale, data_scale, duration, .. } = plan;
@@ -64,13 +64,13 @@ impl Team {
             all.iter().all(|(theirs, _)| *theirs == run),
             "every machine must be given the same cluster, workload, scales, duration and share"
         );
-        let hands = cluster.regions().map(|region| {
+        let members = cluster.regions().map(|region| {
             let loads = |machine: &usize| all[*machine].1.is_none_or(|it| it == region.index());
-            let hands: Vec<usize> = (0..all.len()).filter(loads).collect();
-            ensure!(!hands.is_empty(), "no machine loads {}", cluster.region_name(region));
-            Ok(hands)
+            let machines: Vec<usize> = (0..all.len()).filter(loads).collect();
+            ensure!(!machines.is_empty(), "no machine loads {}", cluster.region_name(region));
+            Ok(machines)
         });
-        Ok(Self { members: hands.collect::<Result<_>>()?, ..team })
+        Ok(Self { members: members.collect::<Result<_>>()?, ..team })
     }
 
     pub(crate) fn is_first(&self) -> bool {
@@ -84,18 +84,19 @@ impl Team {
 
     /// Whether a region's `nth` client, subscriber or node falls to this machine.
     pub(crate) fn has(&self, region: usize, nth: usize) -> bool {
-        let hands = &self.members[region];
-        // Turns start at a different machine in each region, in case there are few to deal.
-        hands[(nth + region) % hands.len()] == self.mesh.number()
+        let machines = &self.members[region];
+        // The round robin starts at a different machine in each region, in case there are few
+        // items.
+        machines[(nth + region) % machines.len()] == self.mesh.number()
     }
 
-    /// Waits for all the machines, and gives what each brought.
+    /// A barrier: waits for all the machines, and returns the value that each gave.
     pub(crate) async fn gather<T>(&self, own: T) -> Result<Vec<T>>
     where
         T: Serialize + DeserializeOwned + Send + 'static,
     {
-        let crew = Arc::clone(&self.mesh);
-        Ok(spawn_blocking(move || crew.gather(&own)).await??)
+        let mesh = Arc::clone(&self.mesh);
+        Ok(spawn_blocking(move || mesh.gather(&own)).await??)
     }
 
     /// Only the first machine does `step`, and all learn what came of it. The outer error is the
@@ -114,8 +115,8 @@ impl Team {
     /// Once all are ready, the same moment on every machine: soon, or else `at` by the first
     /// machine's calendar.
     pub(crate) async fn start(&self, at: Option<SystemTime>) -> Result<Instant> {
-        let crew = Arc::clone(&self.mesh);
-        let zero = spawn_blocking(move || crew.common_moment()).await??;
+        let mesh = Arc::clone(&self.mesh);
+        let zero = spawn_blocking(move || mesh.common_moment()).await??;
         let notice = if self.mesh.machines() > 1 { NOTICE } else { NOTICE / 10 };
         let after = self.once(async {
             let wait = at.map_or(Ok(notice), |at| at.duration_since(SystemTime::now()));
@@ -126,8 +127,8 @@ impl Team {
     }
 }
 
-fn assemble(muster: Rendezvous) -> Result<Mesh> {
-    Ok(match muster {
+fn assemble(rendezvous: Rendezvous) -> Result<Mesh> {
+    Ok(match rendezvous {
         Rendezvous::Alone => Mesh::alone(),
         Rendezvous::Lead { address, machines } => {
             let listener = TcpListener::bind(&address);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -19,9 +19,12 @@ use super::port::Port;
 use super::process::NodeProcess;
 use super::relay::{Direction, RelayRoute, WanRelay};
 use super::{FaultKind, InjectedFault, folder_copy};
+use crate::lock;
 
+/// The demo's regions. [`LocalOptions::new`] has their round trips.
+pub const REGIONS: [&str; 3] = ["east", "central", "west"];
 pub(crate) const START_TIMEOUT: Duration = Duration::from_secs(120);
-const TOKEN_LIFE: Duration = Duration::from_secs(30 * 24 * 3_600);
+const TOKEN_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3_600);
 
 #[derive(Clone, Debug)]
 pub struct LocalOptions {
@@ -38,14 +41,23 @@ pub struct LocalOptions {
     pub seed: u64,
 }
 
+impl LocalOptions {
+    /// With the demo's network.
+    pub fn new(binary: impl Into<PathBuf>, dir: &Path) -> Self {
+        let (binary, dir) = (binary.into(), dir.into());
+        let round_trips = [40, 120, 80].map(Duration::from_millis).into();
+        Self { binary, dir, round_trips, relay_within_regions: true, seed: 0 }
+    }
+}
+
 pub struct LocalCluster {
     cluster: Arc<Cluster>,
     file: PathBuf,
     processes: Vec<Arc<Mutex<NodeProcess>>>,
     relays: Vec<WanRelay>,
     state: Mutex<FaultState>,
-    /// Faults start and end one at a time.
-    pub(crate) turn: tokio::sync::Mutex<()>,
+    /// Held while a fault starts or ends, so that they do so one at a time.
+    pub(crate) fault_lock: tokio::sync::Mutex<()>,
     _ports: Vec<Port>,
     _lock: File,
 }
@@ -59,13 +71,13 @@ pub(crate) struct FaultState {
 }
 
 impl LocalCluster {
-    /// Returns once the cluster is founded and nothing is wrong with it. It fills in the layout's
+    /// Returns once the cluster is bootstrapped and nothing is wrong with it. It fills in the layout's
     /// addresses, keeping any that are free. Given the layout that a folder holds, it resumes.
     /// A secured layout is given its secrets, and [`LocalCluster::cluster`] the operator's token.
     pub async fn start(layout: ClusterFile, options: LocalOptions) -> Result<Self> {
         meridian_server::raise_open_file_limit();
         let local = Self::prepare(layout, &options)?;
-        // Nobody has used a cluster whose founding was interrupted, so it is begun again.
+        // Nobody has used a cluster whose bootstrap was interrupted, so it is begun again.
         let unfinished = options.dir.join("founding");
         let all: Vec<usize> = (0..local.processes.len()).collect();
         if unfinished.exists() {
@@ -93,13 +105,24 @@ impl LocalCluster {
     /// The cluster as an application has it: if it is secured, with a token for only these keys.
     /// Its holder is the operator, so that both see the same request ids.
     pub fn confined_to(&self, prefixes: &[Key]) -> Result<Arc<Cluster>> {
-        let Some(operator) = self.cluster.credentials() else { return Ok(self.cluster.clone()) };
+        let cluster = (*self.cluster).clone();
+        let credentials = self.token(Authority::OPERATOR, prefixes, Quota::default())?;
+        Ok(Arc::new(credentials.into_iter().fold(cluster, Cluster::with_credentials)))
+    }
+
+    /// A token that may read and write these keys. `None` if the cluster is not secured.
+    pub fn token(
+        &self,
+        holder: &str,
+        prefixes: &[Key],
+        quota: Quota,
+    ) -> Result<Option<Credentials>> {
+        let Some(operator) = self.cluster.credentials() else { return Ok(None) };
         let rights = Rights { read: prefixes.into(), write: prefixes.into(), ..Rights::default() };
-        let (secrets, expires) = (Secrets::beside(&self.file), SystemTime::now() + TOKEN_LIFE);
-        let authority = Authority::open(&self.cluster, &secrets)?;
-        let token = authority.token(Authority::OPERATOR, rights, Quota::default(), expires)?;
-        let credentials = Credentials { token, ..operator.clone() };
-        Ok(Arc::new((*self.cluster).clone().with_credentials(credentials)))
+        let (secrets, expires) = (Secrets::beside(&self.file), SystemTime::now() + TOKEN_LIFETIME);
+        let token =
+            Authority::open(&self.cluster, &secrets)?.token(holder, rights, quota, expires)?;
+        Ok(Some(Credentials { token, ..operator.clone() }))
     }
 
     /// With the secrets as they are now, since they may have been replaced while it ran.
@@ -138,7 +161,7 @@ impl LocalCluster {
                 ))
             });
         // A node that is being restarted from an old disk is dead for a moment, on purpose.
-        self.turn.try_lock().map(|_turn| crashes.collect()).unwrap_or_default()
+        self.fault_lock.try_lock().map(|_guard| crashes.collect()).unwrap_or_default()
     }
 
     fn prepare(mut layout: ClusterFile, options: &LocalOptions) -> Result<Self> {
@@ -180,22 +203,22 @@ impl LocalCluster {
         let rng = Pcg64Mcg::seed_from_u64(options.seed);
         let state =
             FaultState { faults: Vec::new(), injected: 0, held: BTreeSet::new(), rng }.into();
-        let turn = tokio::sync::Mutex::new(());
-        Ok(Self { cluster, file, processes, relays, state, turn, _ports: ports, _lock: lock })
+        let fault_lock = tokio::sync::Mutex::new(());
+        Ok(Self { cluster, file, processes, relays, state, fault_lock, _ports: ports, _lock: lock })
     }
 
-    /// Surveys the cluster until it is `done`, and gives up at once if a node crashes.
+    /// Polls the cluster until it is `done`, and gives up at once if a node crashes.
     pub async fn wait_for(&self, done: impl Fn(&ClusterStatus) -> bool) -> Result<ClusterStatus> {
         let started = Instant::now();
         loop {
-            let survey = self.status().await;
-            if done(&survey) {
-                return Ok(survey);
+            let status = self.status().await;
+            if done(&status) {
+                return Ok(status);
             }
             if let Some(crash) = self.crashes().first() {
                 bail!("{crash}");
             }
-            survey.give_up_after(started, START_TIMEOUT)?;
+            status.give_up_after(started, START_TIMEOUT)?;
             tokio::time::sleep(POLL).await;
         }
     }
@@ -222,19 +245,20 @@ impl LocalCluster {
         join_all(jobs).await.into_iter().try_for_each(|job| job?)
     }
 
-    /// The ways from the first of each pair of nodes to the second: one for each that may dial.
-    /// For a bar, they are the two ways of what the first has dialled.
+    /// The relay routes that carry traffic from the first node of each pair to the second: one for
+    /// each node that may dial. For `bar_in` and `bar_out`, both directions of the first node's
+    /// connections.
     pub(crate) fn routes(
         &self,
         kind: FaultKind,
         pairs: &[(usize, usize)],
     ) -> impl Iterator<Item = (&RelayRoute, Direction)> {
-        let ways = pairs.iter().flat_map(move |&(from, to)| {
+        let directions = pairs.iter().flat_map(move |&(from, to)| {
             let (dialler, host) = if kind.bars() { (from, to) } else { (to, from) };
             [(from, to, Direction::FromDialler), (dialler, host, Direction::ToDialler)]
         });
-        ways.filter_map(|(dialler, host, way)| {
-            Some((&**self.relays[host].routes.get(&self.cluster.nodes()[dialler].name)?, way))
+        directions.filter_map(|(dialler, host, direction)| {
+            Some((&**self.relays[host].routes.get(&self.cluster.nodes()[dialler].name)?, direction))
         })
     }
 }
@@ -253,10 +277,6 @@ fn secure(cluster: Cluster, secrets: &Secrets) -> Result<Cluster> {
         Authority::create(&cluster, secrets)?;
     }
     Ok(cluster.with_credentials(secrets.credentials(None)?))
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// `None` if the two nodes talk with no relay.

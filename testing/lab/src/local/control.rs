@@ -1,8 +1,8 @@
-//! How commands and consoles have a demo break and heal its cluster.
+//! The demo's control endpoint, through which commands and the console inject and heal faults.
 //!
-//! The demo owns the nodes and the links, so it is the demo that is asked. It leaves its address
-//! in a file beside the cluster file. That port is behind a gate like any node's: in a secured
-//! cluster it speaks TLS, and only an administrator may make or heal a fault.
+//! The demo owns the node processes and the relays, so faults go through it. It writes its address
+//! to a file beside the cluster file. The endpoint is authenticated like any node's: in a secured
+//! cluster it uses TLS, and only an administrator may inject or heal a fault.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -39,7 +39,7 @@ struct ControlRequest {
     fault: Option<FaultSpec>,
 }
 
-/// The way to the demo that runs a cluster, if one does.
+/// A client of the demo that runs a cluster, if one does.
 pub struct DemoControl {
     cluster: ClusterId,
     address_file: PathBuf,
@@ -57,13 +57,13 @@ impl DemoControl {
         let control = Self::beside(local.cluster_file(), local.cluster().id());
         std::fs::write(control.address_file, &address)?;
         let list = async |local: State<Arc<LocalCluster>>| Json(local.faults());
-        let gate = gate(&local, &address)?;
-        // The gate lets a monitor ask for a status, and keeps other paths for administrators.
+        let authenticator = authenticator(&local, &address)?;
+        // The authenticator lets a monitor ask for a status, and keeps other paths for administrators.
         let routes = Router::new().route(PATH, post(handle)).route(STATUS_PATH, get(list));
         tokio::spawn(meridian_server::front::serve(
             listener,
             routes.with_state(local),
-            gate,
+            authenticator,
             CONNECTIONS,
         ));
         Ok(())
@@ -114,16 +114,17 @@ impl Demo for DemoControl {
 }
 
 /// A secured demo shows its first node's certificate, which is for the same host.
-fn gate(local: &LocalCluster, address: &str) -> Result<Authenticator> {
+fn authenticator(local: &LocalCluster, address: &str) -> Result<Authenticator> {
     let cluster = local.cluster();
     if !cluster.is_secure() {
         return Ok(Authenticator::plain(address));
     }
     let secrets = Secrets::beside(local.cluster_file());
     let keyring = Keyring::open(secrets, cluster.id(), &cluster.nodes()[0].name)?;
-    let gate = Authenticator::secured(Arc::clone(&keyring), tokio::runtime::Handle::current());
+    let authenticator =
+        Authenticator::secured(Arc::clone(&keyring), tokio::runtime::Handle::current());
     std::thread::Builder::new().name("keyring".into()).spawn(move || keyring.keep_fresh())?;
-    Ok(gate)
+    Ok(authenticator)
 }
 
 async fn handle(

@@ -56,7 +56,7 @@ impl InjectedFault {
 impl LocalCluster {
     /// Starts a fault, which lasts until it is undone. Targets are those of a workload file.
     pub async fn inject(&self, fault_spec: &FaultSpec) -> Result<InjectedFault> {
-        let _turn = self.turn.lock().await;
+        let _guard = self.fault_lock.lock().await;
         let fault = self.aim(fault_spec).await?;
         self.state().faults.push(fault.clone());
         match fault.kind {
@@ -66,7 +66,8 @@ impl LocalCluster {
             | FaultKind::Deafen
             | FaultKind::BarOut
             | FaultKind::BarIn => {
-                self.routes(fault.kind, &fault.links).for_each(|(route, way)| route.cut(way));
+                self.routes(fault.kind, &fault.links)
+                    .for_each(|(route, direction)| route.cut(direction));
             }
             FaultKind::SlowLink | FaultKind::RoundTrip => self.set_delays(&fault),
             FaultKind::Kill | FaultKind::PowerLoss => self.kill(&fault.nodes).await?,
@@ -92,12 +93,13 @@ impl LocalCluster {
 
     /// Ends a fault, unless it has ended already. It does not wait for anything to catch up.
     pub async fn undo(&self, fault: &InjectedFault) -> Result<()> {
-        let _turn = self.turn.lock().await;
+        let _guard = self.fault_lock.lock().await;
         if self.state().faults.extract_if(.., |active| active.id == fault.id).count() == 0 {
             return Ok(());
         }
         if fault.kind.cuts() {
-            self.routes(fault.kind, &fault.links).for_each(|(route, way)| route.heal(way));
+            self.routes(fault.kind, &fault.links)
+                .for_each(|(route, direction)| route.heal(direction));
         } else {
             self.set_delays(fault);
         }
@@ -124,7 +126,7 @@ impl LocalCluster {
 
     /// Starts again every node that has ended though no fault killed it.
     pub async fn restart_crashed(&self) -> Result<()> {
-        let _turn = self.turn.lock().await;
+        let _guard = self.fault_lock.lock().await;
         let nodes = 0..self.cluster().nodes().len();
         let crashed: Vec<_> = nodes.filter(|at| self.process(*at).log_tail().is_some()).collect();
         self.kill(&crashed).await?;
@@ -143,9 +145,9 @@ impl LocalCluster {
     async fn aim(&self, fault_spec: &FaultSpec) -> Result<InjectedFault> {
         let (cluster, kind) = (self.cluster(), fault_spec.kind);
         let target = fault_spec.aim(cluster)?;
-        let survey =
+        let status =
             ClusterStatus::take_of(&self.as_operator()?, |node| self.is_running(node)).await;
-        let resolve = |target: &FaultTarget| target.resolve(&survey, &mut self.state().rng);
+        let resolve = |target: &FaultTarget| target.resolve(&status, &mut self.state().rng);
         let (mut links, mut held) = (Vec::new(), Vec::new());
         let mut nodes = match &target {
             FaultTarget::Link(ends) => {
@@ -190,8 +192,8 @@ impl LocalCluster {
         Ok(InjectedFault { id: state.injected, kind, target, ms, nodes, regions, links, held })
     }
 
-    /// Gives each way that `fault` acts on the delay that the active faults call for. The latest
-    /// round trip replaces the usual one, and slowness adds to that.
+    /// Gives each direction that `fault` acts on the delay that the active faults call for. The
+    /// latest round trip replaces the usual one, and slowness adds to that.
     fn set_delays(&self, fault: &InjectedFault) {
         let faults = self.faults();
         for link in &fault.links {
@@ -199,9 +201,10 @@ impl LocalCluster {
                 let active = faults.iter().filter(move |it| it.kind == kind && it.acts_on(link));
                 active.map(InjectedFault::delay)
             };
-            for (route, way) in self.routes(fault.kind, &[*link]) {
+            for (route, direction) in self.routes(fault.kind, &[*link]) {
                 let trip = delays(FaultKind::RoundTrip).next_back().unwrap_or(route.round_trip);
-                route.set_delay(way, trip / 2 + delays(FaultKind::SlowLink).sum::<Duration>());
+                route
+                    .set_delay(direction, trip / 2 + delays(FaultKind::SlowLink).sum::<Duration>());
             }
         }
     }

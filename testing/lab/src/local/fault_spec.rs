@@ -16,12 +16,13 @@ const MOST_MS: u32 = 60_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FaultKind {
-    /// The nodes hit hear only each other. Their clients still reach them.
+    /// A network partition around the target nodes. Their clients still reach them.
     Cut,
     CutLink,
-    /// Half a cut: nobody outside hears the nodes hit. On a link, the first end is not heard.
+    /// A one-way partition: what the target nodes send is lost. On a link, what the first end
+    /// sends.
     Mute,
-    /// The other half: they hear nobody outside.
+    /// The opposite one-way partition: what is sent to them is lost.
     Deafen,
     /// As by a firewall: the connections that they dial are lost, and those dialled to them work.
     BarOut,

@@ -10,8 +10,8 @@ use meridian_planner::{ExpectedLoad, MachineSize, PlanInput, RoleKind, plan};
 /// node talk without a socket.
 pub const FEWEST_NODES: u16 = 3;
 
-/// A node plans on enough cores for its roles' work, without their rounds, to keep each this busy. It
-/// has no more: on one core they share a thread, and wake no other.
+/// A node is given enough cores that its roles' work, without their fixed overhead, keeps each this
+/// busy. It gets no more, since roles that share a core share a thread and need no wake-ups.
 const BUSIEST_CORE: f64 = 0.16;
 /// Where the hubs have nodes of their own, no vote waits for a worker's thread, so it may be busier.
 const BUSIEST_CORE_OF_A_WORKER: f64 = 0.25;
@@ -20,8 +20,8 @@ const BUSIEST_CORE_OF_A_WORKER: f64 = 0.25;
 #[derive(Clone, Copy, Debug)]
 pub struct LocalLayout<'a> {
     pub regions: &'a [&'a str],
-    /// In each region. They are named `REGION-1` and so on; of six or more, the first three are hubs
-    /// and nothing else.
+    /// In each region. They are named `REGION-1` and so on; of six or more, the first three are
+    /// hubs and nothing else.
     pub nodes: u16,
     pub fewest_stripes: u16,
     pub load: ExpectedLoad,

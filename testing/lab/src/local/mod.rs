@@ -1,8 +1,8 @@
 //! A cluster of processes on this machine, for the demo, the tests and the benchmark.
 //!
-//! Every node is a real `meridian start` with its own sockets and folder. Latency, cuts and
-//! crashes are applied from outside, with no privileges, so a node cannot tell that it is on trial.
-//! Only a slow disk takes the node's help, and that is given below its roles and stores.
+//! Every node is a real `meridian start` with its own sockets and folder. Latency, partitions and
+//! crashes are applied from outside, with no privileges, so a node cannot tell that it is being
+//! tested. Only a slow disk needs the node's help, which is given at its file-system layer.
 
 mod cluster;
 pub mod control;
@@ -15,7 +15,7 @@ mod process;
 mod relay;
 mod target;
 
-pub use cluster::{LocalCluster, LocalOptions};
+pub use cluster::{LocalCluster, LocalOptions, REGIONS};
 pub use fault::InjectedFault;
 pub use fault_spec::{FaultKind, FaultSpec};
 pub use layout::{FEWEST_NODES, LocalLayout};

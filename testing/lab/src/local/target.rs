@@ -83,16 +83,16 @@ impl FaultTarget {
         }
     }
 
-    /// The nodes that it names. Only those that answered `survey` can be picked.
-    pub(crate) fn resolve(&self, survey: &ClusterStatus, rng: &mut impl Rng) -> Result<Vec<usize>> {
-        let nodes = survey.cluster.nodes();
+    /// The nodes that it names. Only those that answered `status` can be picked.
+    pub(crate) fn resolve(&self, status: &ClusterStatus, rng: &mut impl Rng) -> Result<Vec<usize>> {
+        let nodes = status.cluster.nodes();
         Ok(match *self {
             Self::All => (0..nodes.len()).collect(),
-            Self::Region(region) => nodes_of(&survey.cluster, region),
+            Self::Region(region) => nodes_of(&status.cluster, region),
             Self::Link(_) => bail!("a link is not a set of nodes"),
             Self::Node(node) => vec![node],
             Self::One(region, part) => {
-                vec![part.pick(region, survey, rng).context("no such node is running")?]
+                vec![part.pick(region, status, rng).context("no such node is running")?]
             }
         })
     }
@@ -131,23 +131,23 @@ impl TargetRole {
     fn pick(
         self,
         region: Option<Region>,
-        survey: &ClusterStatus,
+        status: &ClusterStatus,
         rng: &mut impl Rng,
     ) -> Option<usize> {
         let leads = |peer| match self {
-            Self::Merger => survey.merger_leader() == Some(peer),
+            Self::Merger => status.merger_leader() == Some(peer),
             // Every certifier is active, but verdicts come soonest from beside the sequencer's
             // leader.
             Self::Sequencer | Self::Stripe | Self::Certifier => {
-                survey.leader_beside(peer) == Some(peer)
+                status.leader_beside(peer) == Some(peer)
             }
             _ => false,
         };
-        let mut candidates: Vec<(bool, f64, usize)> = (survey.roles().map(|(peer, _)| peer))
+        let mut candidates: Vec<(bool, f64, usize)> = (status.roles().map(|(peer, _)| peer))
             .filter(|peer| self.includes(*peer) && region.is_none_or(|only| peer.region() == only))
             .filter_map(|peer| {
-                let host = survey.cluster.host(peer)?;
-                Some((leads(peer), survey.nodes[host].as_ref().ok()?.usage.cpu_seconds, host))
+                let host = status.cluster.host(peer)?;
+                Some((leads(peer), status.nodes[host].as_ref().ok()?.usage.cpu_seconds, host))
             })
             .collect();
         candidates.dedup();

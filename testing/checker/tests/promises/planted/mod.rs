@@ -29,15 +29,15 @@ fn busy() -> CheckerWorld {
     world
 }
 
-/// Runs `story` on a busy world, which must pass; then `plant` must cause exactly `kind`.
+/// Runs `scenario` on a busy world, which must pass; then `plant` must cause exactly `kind`.
 #[track_caller]
 fn planted(
     kind: BreachKind,
-    story: impl FnOnce(&mut CheckerWorld),
+    scenario: impl FnOnce(&mut CheckerWorld),
     plant: impl FnOnce(&mut CheckerWorld),
 ) {
     let mut world = busy();
-    story(&mut world);
+    scenario(&mut world);
     world.shows(&[]);
     plant(&mut world);
     world.shows(&[kind]);
@@ -105,7 +105,7 @@ fn a_write_is_altered() {
 fn a_refusal_or_a_rejection_takes_effect() {
     let refuse = |world: &mut CheckerWorld| {
         let call = world.set_status(2, "held", Global);
-        world.send_unheard(0, call, Code::Overloaded);
+        world.send_lost(0, call, Code::Overloaded);
     };
     planted(RefusalTookEffect, refuse, |world| _ = world.watch());
     let expire = |world: &mut CheckerWorld| {
@@ -126,7 +126,7 @@ fn a_transaction_that_nests_too_deeply_takes_effect() {
             }
             match code {
                 Code::Unknown => _ = world.fail(0, call, code),
-                _ => world.send_unheard(0, call, code),
+                _ => world.send_lost(0, call, code),
             }
             world.watch();
         }
@@ -135,7 +135,7 @@ fn a_transaction_that_nests_too_deeply_takes_effect() {
 }
 
 #[test]
-fn a_sound_request_is_called_invalid() {
+fn a_valid_request_is_called_invalid() {
     fn read(key: &str, at: At) -> Call {
         Call::Read { entities: vec![(key.into(), Selection::All)], at }
     }
@@ -163,14 +163,14 @@ fn a_sound_request_is_called_invalid() {
         (search("colour"), search("status")),
         (reassign(6), reassign(5)),
     ];
-    for (mut unsound, mut sound) in pairs {
-        for call in [&mut unsound, &mut sound] {
+    for (mut invalid, mut valid) in pairs {
+        for call in [&mut invalid, &mut valid] {
             if let Call::Transact { idempotency_key, .. } = call {
                 *idempotency_key = None;
             }
         }
         let refuse = |call| |world: &mut CheckerWorld| _ = world.fail(3, call, Code::Invalid);
-        planted(NeedlessInvalid, refuse(unsound), refuse(sound));
+        planted(NeedlessInvalid, refuse(invalid), refuse(valid));
     }
     let lost = |world: &mut CheckerWorld| {
         world.destroyed.push(Region(1));
@@ -195,7 +195,7 @@ fn a_transaction_is_half_applied() {
 fn a_write_in_doubt_is_counted_and_excuses_only_its_own_value() {
     let mut world = busy();
     let call = world.set_status(0, "maybe", Global);
-    world.send_unheard(0, call.clone(), Code::Unknown);
+    world.send_lost(0, call.clone(), Code::Unknown);
     world.read(0, "shipment/0", At::Latest);
     world.read(0, "shipment/1", At::Latest);
     let report = world.shows(&[]);
@@ -278,13 +278,13 @@ fn a_rejection_names_the_wrong_write() {
 
 #[test]
 fn a_write_in_doubt_excuses_only_a_conflict_with_its_own_value() {
-    let story = |world: &mut CheckerWorld| {
+    let scenario = |world: &mut CheckerWorld| {
         let call = world.reassign(2, 4, None);
-        world.send_unheard(2, call, Code::Unknown);
+        world.send_lost(2, call, Code::Unknown);
         world.transact(1, 4, Some(Position(5)));
         assert_eq!(world.report().unchecked.verdicts, 1);
     };
-    planted(WrongConflict, story, |world| {
+    planted(WrongConflict, scenario, |world| {
         let op = world.last();
         let conflicts =
             part!(op, Reply::Transact(Outcome::Rejected { conflicts, .. }) => conflicts);

@@ -144,7 +144,7 @@ fn too_old_names_a_range_that_has_the_position() {
 
 #[test]
 fn a_bookmark_with_a_regional_ack_is_ignored() {
-    let story = |call: fn(&mut CheckerWorld)| {
+    let scenario = |call: fn(&mut CheckerWorld)| {
         move |world: &mut CheckerWorld| {
             world.write(1, 2, "held", Regional);
             call(world);
@@ -159,8 +159,8 @@ fn a_bookmark_with_a_regional_ack_is_ignored() {
         world.ops[ack + 1].response().bookmark.join(&bookmark);
         world.ops[ack + 1].bookmark = bookmark;
     };
-    planted(MissedOwnWrite, story(|it| _ = it.read(3, "shipment/2", At::Recent)), hand_over);
-    planted(BeforeBookmark, story(|it| _ = it.write(3, 3, "held", Global)), hand_over);
+    planted(MissedOwnWrite, scenario(|it| _ = it.read(3, "shipment/2", At::Recent)), hand_over);
+    planted(BeforeBookmark, scenario(|it| _ = it.write(3, 3, "held", Global)), hand_over);
 }
 
 #[test]

@@ -1,6 +1,6 @@
-//! Numbers the clients, depots region by region and then dispatchers, and deals this machine's out
-//! among its workers. Where there are enough, dispatchers have their own: no real one queues behind
-//! a depot.
+//! Numbers the clients (depots, which write and read, region by region; then dispatchers, which run
+//! transactions), and divides this machine's among its workers. With enough workers the dispatchers
+//! get their own, since a real one never queues behind a depot.
 
 use crate::bench::caller::DISPATCHER;
 use crate::bench::schedule::Operation;
@@ -31,10 +31,10 @@ impl ClientAssignment {
                 total += *count as usize;
             }
         }
-        let surge = plan.workload.highest_burst();
+        let burst = plan.workload.highest_burst();
         let share = own.len() as f64 / total as f64;
         let transactions = plan.rate(Operation::Cold) + plan.rate(Operation::Hot);
-        let needs = |calls: f64| (calls * share * surge / WORKER_CALLS).ceil() as usize;
+        let needs = |calls: f64| (calls * share * burst / WORKER_CALLS).ceil() as usize;
         let dispatching = needs(2.0 * transactions);
         let others = needs(plan.total_rate() - transactions).max(1);
         let workers = (dispatching + others).min(most_workers);

@@ -35,19 +35,19 @@ pub(crate) struct LoadGenerator {
 impl LoadGenerator {
     pub(crate) async fn connect(
         plan: &Arc<RunPlan>,
-        roster: ClientAssignment,
-        notes: &Arc<SharedStats>,
-        new_desk: impl Fn() -> CallerFactory,
+        assignment: ClientAssignment,
+        stats: &Arc<SharedStats>,
+        new_factory: impl Fn() -> CallerFactory,
     ) -> Result<Self> {
-        let (roster, start) = (Arc::new(roster), watch::Sender::new(None));
+        let (assignment, start) = (Arc::new(assignment), watch::Sender::new(None));
         let (mut finished, mut readiness) = (Vec::new(), Vec::new());
-        for number in 0..roster.workers {
+        for number in 0..assignment.workers {
             let ((ready, is_ready), (mut done, is_done)) = (oneshot::channel(), oneshot::channel());
-            let (roster, mix, desk) =
-                (Arc::clone(&roster), WorkerContext::new(plan, notes), new_desk());
+            let (assignment, context, factory) =
+                (Arc::clone(&assignment), WorkerContext::new(plan, stats), new_factory());
             let (runtime, start) = (worker::runtime()?, start.subscribe());
             let work = move || {
-                let connecting = Worker::connect(number, roster, mix, desk);
+                let connecting = Worker::connect(number, assignment, context, factory);
                 runtime.block_on(async {
                     tokio::select! {
                         () = work(connecting, ready, start) => {}

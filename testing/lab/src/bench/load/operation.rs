@@ -13,10 +13,10 @@ use tokio::time::{sleep, sleep_until};
 
 use super::{SHED, SharedStats};
 use crate::bench::caller::RecordingClient;
-use crate::bench::lock;
 use crate::bench::schedule::{Operation, ScheduledOperation};
 use crate::bench::tally::{LatencyClass, LoadTally, OperationSample, WorkCounts};
 use crate::bench::workload::{RunPlan, UpdatesSpec};
+use crate::lock;
 
 const OWN_WRITE_SHARE: f64 = 0.1;
 /// The hot containers whose commits are also counted apart.
@@ -41,7 +41,7 @@ pub(super) struct WorkerContext {
     pending_stats: Mutex<PendingStats>,
 }
 
-/// Noting one of these at a time waits for memory. Noting many lets those waits overlap.
+/// Recording one sample stalls on cache misses. Recording a batch lets those misses overlap.
 #[derive(Default)]
 struct PendingStats {
     samples: Vec<OperationSample>,
@@ -50,18 +50,18 @@ struct PendingStats {
 }
 
 impl PendingStats {
-    fn flush(&mut self, notes: &SharedStats) {
+    fn flush(&mut self, stats: &SharedStats) {
         self.samples.drain(..).for_each(|sample| self.tally.record(&sample));
-        notes.touch(&mut self.touched);
+        stats.touch(&mut self.touched);
     }
 }
 
 impl WorkerContext {
-    pub(super) fn new(plan: &Arc<RunPlan>, notes: &Arc<SharedStats>) -> Self {
+    pub(super) fn new(plan: &Arc<RunPlan>, stats: &Arc<SharedStats>) -> Self {
         let popularity = |count, zipf| Zipfian::new(count, zipf).expect("the plan was checked");
         Self {
             plan: Arc::clone(plan),
-            stats: Arc::clone(notes),
+            stats: Arc::clone(stats),
             shipments: popularity(
                 plan.freight.count(EntityKind::Shipment),
                 plan.workload.updates.zipf,
@@ -103,8 +103,8 @@ impl WorkloadClient {
 }
 
 pub(super) struct RunningOperation {
-    pub(super) mix: Arc<WorkerContext>,
-    member: Arc<WorkloadClient>,
+    pub(super) context: Arc<WorkerContext>,
+    client: Arc<WorkloadClient>,
     pub(super) arrival: ScheduledOperation,
     pub(super) rng: Pcg64Mcg,
     pub(super) due: Instant,
@@ -120,22 +120,22 @@ pub(super) struct RunningOperation {
 
 impl RunningOperation {
     pub(super) fn new(
-        mix: &Arc<WorkerContext>,
-        member: &Arc<WorkloadClient>,
+        context: &Arc<WorkerContext>,
+        client: &Arc<WorkloadClient>,
         arrival: ScheduledOperation,
     ) -> Self {
-        let due = mix.stats.began() + arrival.due;
+        let due = context.stats.began() + arrival.due;
         let (class, timeout) = match arrival.operation {
             Operation::Write => (LatencyClass::Update, limits::DEFAULT_TIMEOUT),
-            Operation::Cold => (LatencyClass::Cold, mix.plan.deadline()),
-            Operation::Hot => (LatencyClass::Hot, mix.plan.deadline()),
+            Operation::Cold => (LatencyClass::Cold, context.plan.deadline()),
+            Operation::Hot => (LatencyClass::Hot, context.plan.deadline()),
             Operation::Get => (LatencyClass::Get, limits::DEFAULT_TIMEOUT),
             Operation::Search => (LatencyClass::Search, limits::DEFAULT_TIMEOUT),
             Operation::History => (LatencyClass::History, limits::DEFAULT_TIMEOUT),
         };
         Self {
-            mix: Arc::clone(mix),
-            member: Arc::clone(member),
+            context: Arc::clone(context),
+            client: Arc::clone(client),
             arrival,
             rng: Pcg64Mcg::seed_from_u64(arrival.seed),
             due,
@@ -160,7 +160,7 @@ impl RunningOperation {
             Operation::Cold | Operation::Hot => self.reassign().await,
             Operation::Get | Operation::Search | Operation::History => self.query().await,
         };
-        self.mix.record(OperationSample {
+        self.context.record(OperationSample {
             class: self.class,
             region: self.arrival.region,
             due: self.arrival.due,
@@ -173,53 +173,53 @@ impl RunningOperation {
 
     /// If its outcome is unknown, the work of settling that.
     pub(super) fn into_settling(mut self) -> Option<impl Future<Output = ()>> {
-        let ticket = self.unknown.take()?;
-        Some(async move { self.settle(*ticket).await })
+        let request = self.unknown.take()?;
+        Some(async move { self.settle(*request).await })
     }
 
     pub(super) fn hot_container(&mut self) -> FreightEntity {
-        let nth = self.mix.hot_containers.draw(&mut self.rng);
-        EntityKind::Container.numbered(self.mix.plan.container(self.arrival.due, nth))
+        let nth = self.context.hot_containers.draw(&mut self.rng);
+        EntityKind::Container.numbered(self.context.plan.container(self.arrival.due, nth))
     }
 
     pub(super) fn is_busiest(&self, container: FreightEntity) -> bool {
-        let mut busiest = (1..=BUSIEST).map(|rank| self.mix.hot_containers.ranked(rank));
-        busiest.any(|nth| self.mix.plan.container(self.arrival.due, nth) == container.number)
+        let mut busiest = (1..=BUSIEST).map(|rank| self.context.hot_containers.ranked(rank));
+        busiest.any(|nth| self.context.plan.container(self.arrival.due, nth) == container.number)
     }
 
     pub(super) fn any(&mut self, kind: EntityKind) -> FreightEntity {
-        kind.numbered(self.rng.random_range(0..self.mix.plan.freight.count(kind)))
+        kind.numbered(self.rng.random_range(0..self.context.plan.freight.count(kind)))
     }
 
     fn popular_shipment(&mut self) -> FreightEntity {
-        EntityKind::Shipment.numbered(self.mix.shipments.draw(&mut self.rng))
+        EntityKind::Shipment.numbered(self.context.shipments.draw(&mut self.rng))
     }
 
     /// Sends a call with the client's bookmark.
     pub(super) async fn call(&mut self, call: Call) -> Result<Reply, OperationFailure> {
-        self.send(self.member.caller.prepare(call, self.deadline)).await
+        self.send(self.client.caller.prepare(call, self.deadline)).await
     }
 
-    async fn send(&mut self, mut ticket: PreparedRequest) -> Result<Reply, OperationFailure> {
-        if ticket.request().timeout.is_zero() {
+    async fn send(&mut self, mut request: PreparedRequest) -> Result<Reply, OperationFailure> {
+        if request.request().timeout.is_zero() {
             return Err("gave up");
         }
-        match self.member.caller.send(&mut ticket).await {
+        match self.client.caller.send(&mut request).await {
             Ok(response) => {
                 self.must_read_again = response.says_read_again();
-                self.follow_regional_ack(&ticket, &response.reply);
-                self.unknown = leaves_unknown(&response.reply).then(|| Box::new(ticket));
+                self.follow_regional_ack(&request, &response.reply);
+                self.unknown = leaves_unknown(&response.reply).then(|| Box::new(request));
                 Ok(response.reply)
             }
             Err(error) => {
-                self.unknown = (error.code == Code::Unknown).then(|| Box::new(ticket));
+                self.unknown = (error.code == Code::Unknown).then(|| Box::new(request));
                 Err(error.code.name())
             }
         }
     }
 
-    fn follow_regional_ack(&self, ticket: &PreparedRequest, reply: &Reply) {
-        let idempotency_key = match (&ticket.request().call, reply) {
+    fn follow_regional_ack(&self, request: &PreparedRequest, reply: &Reply) {
+        let idempotency_key = match (&request.request().call, reply) {
             (Call::Write { idempotency_key, .. }, Reply::Write { position: None }) => {
                 idempotency_key
             }
@@ -230,7 +230,7 @@ impl RunningOperation {
         };
         idempotency_key
             .iter()
-            .for_each(|idempotency_key| self.mix.stats.acked_regionally(&idempotency_key.id));
+            .for_each(|idempotency_key| self.context.stats.acked_regionally(&idempotency_key.id));
     }
 
     pub(super) fn outcome_is_unknown(&self) -> bool {
@@ -239,7 +239,7 @@ impl RunningOperation {
 
     /// Many writes count as one operation, which fails if any of them does.
     async fn write(&mut self) -> Result<(), OperationFailure> {
-        let UpdatesSpec { ack, writes_per_call, .. } = self.mix.plan.workload.updates;
+        let UpdatesSpec { ack, writes_per_call, .. } = self.context.plan.workload.updates;
         if writes_per_call == 1 {
             let (write, drawn) = self.draw_write();
             let reply = self.call(write.into_call(ack)).await?;
@@ -250,25 +250,25 @@ impl RunningOperation {
         let (writes, drawn): (_, Vec<_>) = (0..writes_per_call).map(|_| self.draw_write()).unzip();
         let reply = self.call(Call::Writes { writes, ack }).await?;
         let Reply::Writes(results) = reply else { return Err(WRONG_REPLY) };
-        let mut ending = Ok(());
+        let mut outcome = Ok(());
         for (drawn, result) in drawn.into_iter().zip(results) {
             match result {
                 Ok(position) => self.note_ack(drawn, position),
-                Err(error) => ending = Err(error.code.name()),
+                Err(error) => outcome = Err(error.code.name()),
             }
         }
-        ending
+        outcome
     }
 
     /// With its entity, and how many attributes it sets.
     fn draw_write(&mut self) -> (PlainWrite, (FreightEntity, u64)) {
-        let updates = self.mix.plan.workload.updates;
+        let updates = self.context.plan.workload.updates;
         let on_container = self.rng.random_bool(updates.on_hot_containers);
         let entity = if on_container { self.hot_container() } else { self.popular_shipment() };
         if !on_container {
-            self.mix.touch(entity.number);
+            self.context.touch(entity.number);
         }
-        let freight = &self.mix.plan.freight;
+        let freight = &self.context.plan.freight;
         let (least, most) = updates.attributes_per_write;
         let count = self.rng.random_range(least..=most).min(freight.plain_attributes(entity.kind));
         let changes = freight.update(entity.kind, count, &mut self.rng);
@@ -280,20 +280,20 @@ impl RunningOperation {
     }
 
     fn note_ack(&mut self, (entity, attributes): (FreightEntity, u64), position: Option<Position>) {
-        position.into_iter().for_each(|position| self.mix.stats.acked(position));
+        position.into_iter().for_each(|position| self.context.stats.acked(position));
         self.work.attributes_acked += attributes;
-        *lock(&self.member.last_written) = Some(entity);
+        *lock(&self.client.last_written) = Some(entity);
     }
 
     /// A plain get carries no bookmark, so that it never waits for the client's own write. Nor
     /// does a search or a history when that would mean waiting for a regional ack to be merged.
     async fn query(&mut self) -> Result<(), OperationFailure> {
-        let global = self.mix.plan.workload.updates.ack == Ack::Global;
+        let global = self.context.plan.workload.updates.ack == Ack::Global;
         let (limit, page, at) = (PAGE, None, At::Recent);
         let (call, with_bookmark) = match self.arrival.operation {
             Operation::Search => {
                 let shipment = self.any(EntityKind::Shipment).number;
-                let search = self.mix.plan.freight.search_for(shipment, &mut self.rng);
+                let search = self.context.plan.freight.search_for(shipment, &mut self.rng);
                 (Call::Search { search, limit, page, at }, global)
             }
             Operation::History => {
@@ -301,26 +301,26 @@ impl RunningOperation {
             }
             _ => {
                 let follows = self.rng.random_bool(OWN_WRITE_SHARE);
-                let own = lock(&self.member.last_written).filter(|_| follows);
+                let own = lock(&self.client.last_written).filter(|_| follows);
                 self.class = if own.is_some() { LatencyClass::OwnGet } else { LatencyClass::Get };
                 let entity = own.unwrap_or_else(|| self.popular_shipment());
                 (Call::Read { entities: vec![(entity.key(), Selection::All)], at }, own.is_some())
             }
         };
-        let ticket = self.member.caller.prepare(call, self.deadline);
-        self.send(if with_bookmark { ticket } else { ticket.with_bookmark(None) }).await.map(drop)
+        let request = self.client.caller.prepare(call, self.deadline);
+        self.send(if with_bookmark { request } else { request.with_bookmark(None) }).await.map(drop)
     }
 
     /// Resends until the outcome is known, but never during a fault or a burst.
-    async fn settle(&mut self, ticket: PreparedRequest) {
-        let is_at_risk = self.member.caller.may_have_lost(&ticket);
-        let ticket = if is_at_risk { ticket.with_bookmark(None) } else { ticket };
-        let mut ticket = ticket.with_timeout(limits::DEFAULT_TIMEOUT);
-        let WorkerContext { plan, stats, .. } = &*self.mix;
+    async fn settle(&mut self, request: PreparedRequest) {
+        let is_at_risk = self.client.caller.may_have_lost(&request);
+        let request = if is_at_risk { request.with_bookmark(None) } else { request };
+        let mut request = request.with_timeout(limits::DEFAULT_TIMEOUT);
+        let WorkerContext { plan, stats, .. } = &*self.context;
         while !stats.has_given_up() {
             sleep_until((stats.began() + plan.calm_from(stats.began().elapsed())).into()).await;
             sleep(self.rng.random_range(RESEND_PAUSE)).await;
-            let is_unknown = match self.member.caller.send(&mut ticket).await {
+            let is_unknown = match self.client.caller.send(&mut request).await {
                 Ok(response) => leaves_unknown(&response.reply),
                 Err(error) => error.code == Code::Unknown,
             };

@@ -96,7 +96,7 @@ impl RunningOperation {
         let wanted = self.draw_move();
         // One that fails before it learns of its slot counts against the share that committed.
         self.work.slot_free = 1;
-        if self.rng.random_bool(self.mix.plan.workload.transactions.conditional_share) {
+        if self.rng.random_bool(self.context.plan.workload.transactions.conditional_share) {
             self.by_conditions(&wanted).await?;
         } else {
             self.by_reading(&wanted).await?;
@@ -109,18 +109,18 @@ impl RunningOperation {
         let container = if self.arrival.operation == Operation::Hot {
             self.hot_container()
         } else {
-            let plan = &self.mix.plan;
+            let plan = &self.context.plan;
             let cold = plan.hot_containers..plan.freight.count(EntityKind::Container);
             EntityKind::Container
                 .numbered(plan.container(self.arrival.due, self.rng.random_range(cold)))
         };
-        let (least, most) = self.mix.plan.workload.transactions.entities;
+        let (least, most) = self.context.plan.workload.transactions.entities;
         let count = self.rng.random_range(least..=most) - 2;
         let mut shipments: Vec<u64> =
             (0..count).map(|_| self.any(EntityKind::Shipment).number).collect();
         shipments.sort_unstable();
         shipments.dedup();
-        shipments.iter().for_each(|shipment| self.mix.touch(*shipment));
+        shipments.iter().for_each(|shipment| self.context.touch(*shipment));
         Move {
             container: container.key(),
             is_busiest: self.is_busiest(container),
@@ -144,7 +144,7 @@ impl RunningOperation {
     }
 
     async fn by_reading(&mut self, wanted: &Move) -> Result<(), OperationFailure> {
-        let think = Duration::from_secs_f64(self.mix.plan.workload.transactions.think_ms / 1e3);
+        let think = Duration::from_secs_f64(self.context.plan.workload.transactions.think_ms / 1e3);
         let mut view = self.look(wanted).await?;
         while view.holder.is_none() {
             if !think.is_zero() {
@@ -173,7 +173,8 @@ impl RunningOperation {
 
     /// Returns whether the workload has callers back off.
     async fn back_off(&mut self) -> bool {
-        let first = Duration::from_secs_f64(self.mix.plan.workload.transactions.backoff_ms / 1e3);
+        let first =
+            Duration::from_secs_f64(self.context.plan.workload.transactions.backoff_ms / 1e3);
         if !first.is_zero() {
             let most = first * (1 << (self.work.rejections - 1).min(10));
             let rested = tokio::time::Instant::now() + most.mul_f64(self.rng.random());
@@ -204,7 +205,7 @@ impl RunningOperation {
         let Reply::Transact(outcome) = reply? else { return Err(WRONG_REPLY) };
         self.work.rejections += u64::from(matches!(outcome, Outcome::Rejected { .. }));
         if let Outcome::Committed { position } = outcome {
-            self.mix.stats.acked(position);
+            self.context.stats.acked(position);
             self.work.commits = 1;
             self.work.commits_within_1s = u64::from(self.due.elapsed() <= Duration::from_secs(1));
         }

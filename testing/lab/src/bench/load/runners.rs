@@ -1,7 +1,7 @@
 //! The tasks that carry out one worker's operations, one after another.
 //!
-//! A task for each operation is built in memory that has gone cold, and linked to others that have
-//! too. The runner that has just finished is still in the cache, so it gets the next.
+//! A pool of reused tasks, taken last in, first out. A new task for each operation would be built
+//! in cold memory, whereas the runner that has just finished is still in the cache.
 
 use std::future::poll_fn;
 use std::sync::{Arc, Mutex};
@@ -10,7 +10,7 @@ use std::task::{Poll, Waker};
 use tokio::task::JoinSet;
 
 use super::operation::RunningOperation;
-use crate::bench::lock;
+use crate::lock;
 
 /// Operations in progress. At a worker's full rate, that is a deadline's worth.
 const MOST_RUNNING: usize = 100_000;
@@ -41,20 +41,20 @@ struct RunnerSlot {
 
 impl Runners {
     pub(super) fn start(&mut self, mut operation: RunningOperation) {
-        let mut board = lock(&self.pool);
-        while let Some(ended) = board.settling.try_join_next() {
+        let mut pool = lock(&self.pool);
+        while let Some(ended) = pool.settling.try_join_next() {
             ended.expect("a resend does not panic");
         }
-        let running = self.tasks.len() - board.idle.len();
-        if running >= MOST_RUNNING || board.settling.len() >= MOST_SETTLING {
+        let running = self.tasks.len() - pool.idle.len();
+        if running >= MOST_RUNNING || pool.settling.len() >= MOST_SETTLING {
             operation.shed();
         }
-        let Some(number) = board.idle.pop() else {
-            self.tasks.spawn(run(board.slots.len(), Arc::clone(&self.pool)));
-            return board.slots.push(RunnerSlot { next: Some(operation), runner: None });
+        let Some(number) = pool.idle.pop() else {
+            self.tasks.spawn(run(pool.slots.len(), Arc::clone(&self.pool)));
+            return pool.slots.push(RunnerSlot { next: Some(operation), runner: None });
         };
-        board.slots[number].next = Some(operation);
-        board.slots[number].wake();
+        pool.slots[number].next = Some(operation);
+        pool.slots[number].wake();
     }
 
     /// Waits until every operation has ended and been settled.
@@ -67,23 +67,23 @@ impl Runners {
     }
 }
 
-async fn run(number: usize, board: Arc<Mutex<RunnerPool>>) {
-    while let Some(mut operation) = poll_fn(|it| lock(&board).next(number, it.waker())).await {
+async fn run(number: usize, pool: Arc<Mutex<RunnerPool>>) {
+    while let Some(mut operation) = poll_fn(|it| lock(&pool).next(number, it.waker())).await {
         operation.perform().await;
-        let mut board = lock(&board);
-        board.settling.extend(operation.into_settling());
-        board.idle.push(number);
+        let mut pool = lock(&pool);
+        pool.settling.extend(operation.into_settling());
+        pool.idle.push(number);
     }
 }
 
 impl RunnerPool {
     fn next(&mut self, number: usize, runner: &Waker) -> Poll<Option<RunningOperation>> {
-        let tray = &mut self.slots[number];
-        if tray.next.is_none() && !self.is_closed {
-            tray.runner = Some(runner.clone());
+        let slot = &mut self.slots[number];
+        if slot.next.is_none() && !self.is_closed {
+            slot.runner = Some(runner.clone());
             return Poll::Pending;
         }
-        Poll::Ready(tray.next.take())
+        Poll::Ready(slot.next.take())
     }
 }
 

@@ -1,4 +1,4 @@
-//! What the load's threads note down together, beside the record.
+//! Statistics that the load's threads share, kept beside the record.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use meridian_model::{Entry, Position, RequestId};
 
-use crate::bench::lock;
 use crate::bench::tally::LoadTally;
+use crate::lock;
 
 /// Regional acks are followed into the global log this far apart, to learn when they are visible.
 const FOLLOW_EVERY: Duration = Duration::from_millis(2);

@@ -20,7 +20,7 @@ use crate::bench::caller::CallerFactory;
 use crate::bench::schedule::Schedule;
 
 /// With the kernel's slack of 50 µs, the most that a worker with time to spare is late in starting
-/// an operation, or in seeing an answer. Both count in the wait.
+/// an operation, or in seeing an answer. Both count in the measured latency.
 const ROUND: Duration = Duration::from_micros(150);
 /// For a worker that has only depots, whose calls are many and wait for it only twice.
 const DEPOTS_ROUND: Duration = Duration::from_millis(2);
@@ -37,35 +37,35 @@ pub(super) fn runtime() -> io::Result<Runtime> {
 }
 
 pub(super) struct Worker {
-    mix: Arc<WorkerContext>,
+    context: Arc<WorkerContext>,
     round: Duration,
     /// By number; `None` for the clients of other workers.
-    members: Vec<Option<Arc<WorkloadClient>>>,
+    clients: Vec<Option<Arc<WorkloadClient>>>,
 }
 
 impl Worker {
     pub(super) async fn connect(
         number: usize,
-        roster: Arc<ClientAssignment>,
-        mix: WorkerContext,
-        desk: CallerFactory,
+        assignment: Arc<ClientAssignment>,
+        context: WorkerContext,
+        factory: CallerFactory,
     ) -> Result<Self> {
-        let mut members = vec![None; roster.count];
-        let connecting = stream::iter(roster.clients(number))
-            .map(|(label, number, region)| desk.connect(label, number, region))
+        let mut clients = vec![None; assignment.count];
+        let connecting = stream::iter(assignment.clients(number))
+            .map(|(label, number, region)| factory.connect(label, number, region))
             .buffer_unordered(CONNECTING);
         for caller in connecting.try_collect::<Vec<_>>().await? {
             let number = caller.number() as usize;
-            members[number] = Some(Arc::new(WorkloadClient::new(caller)));
+            clients[number] = Some(Arc::new(WorkloadClient::new(caller)));
         }
-        let round = if roster.has_dispatchers(number) { ROUND } else { DEPOTS_ROUND };
-        Ok(Self { mix: Arc::new(mix), round, members })
+        let round = if assignment.has_dispatchers(number) { ROUND } else { DEPOTS_ROUND };
+        Ok(Self { context: Arc::new(context), round, clients })
     }
 
     /// Returns once every operation has ended and been settled.
     pub(super) async fn offer(self, began: Instant) {
-        let member = |number: u32| self.members[number as usize].as_ref();
-        let mut arrivals = Schedule::of(&self.mix.plan, |it| member(it).is_some()).peekable();
+        let client = |number: u32| self.clients[number as usize].as_ref();
+        let mut arrivals = Schedule::of(&self.context.plan, |it| client(it).is_some()).peekable();
         let mut runners = Runners::default();
         while let Some(next) = arrivals.peek() {
             if began + next.due > Instant::now() + TIMER_ERROR {
@@ -75,8 +75,8 @@ impl Worker {
             let due = std::iter::from_fn(|| arrivals.next_if(|it| began + it.due <= round));
             let mut starts = 0;
             for arrival in due.take(STARTS) {
-                let member = member(arrival.client).expect("only its own are scheduled");
-                runners.start(RunningOperation::new(&self.mix, member, arrival));
+                let client = client(arrival.client).expect("only its own are scheduled");
+                runners.start(RunningOperation::new(&self.context, client, arrival));
                 starts += 1;
             }
             // The first yield sends those and polls the sockets; the second takes the answers.
@@ -87,6 +87,6 @@ impl Worker {
             }
         }
         runners.finish().await;
-        self.mix.flush_tally();
+        self.context.flush_tally();
     }
 }

@@ -1,7 +1,7 @@
 //! What a run came to. The JSON report is [`BenchReport`] as it stands; the summary is its
 //! `Display`.
 //!
-//! An infinite figure is spelled `null`. A percentile of no operations at all is 0.
+//! An infinite figure is written `null`. A percentile of no operations at all is 0.
 
 mod recovery;
 mod series;
@@ -22,25 +22,25 @@ pub use series::{BurstFigures, NodeUse, SecondFigures};
 
 use super::faults::FaultEpisode;
 use super::latencies::Latencies;
-use super::monitor::ClusterSample;
+use super::sampler::ClusterSample;
 use super::tally::{LatencyClass, LoadTally, WorkCounts};
 use super::workload::RunPlan;
 use crate::local::FaultKind;
 
 /// If more than a hundredth of the operations start later than this, the generator is to blame
-/// for a noticeable part of the waits.
+/// for a noticeable part of the latencies.
 const TOLERABLE_LATENESS_MS: f64 = 5.0;
 
 /// A figure for each region, by name.
 pub type ByRegion = BTreeMap<String, f64>;
 
-/// Everything that was measured, before it is boiled down.
+/// Everything that was measured, before it is summarized.
 #[derive(Default)]
 pub(crate) struct Measured {
     pub(crate) tally: LoadTally,
     /// Acks with their positions. One may be left out if an earlier ack had a later position.
     pub(crate) acks: Vec<(Duration, Position)>,
-    pub(crate) sweeps: Vec<ClusterSample>,
+    pub(crate) samples: Vec<ClusterSample>,
     pub(crate) episodes: Vec<FaultEpisode>,
     pub(crate) generator_cores: f64,
     pub(crate) import_s: f64,
@@ -143,7 +143,7 @@ pub struct RunInfo {
 #[derive(Clone, Debug, Serialize)]
 pub struct GeneratorFigures {
     pub kept_up: bool,
-    /// How long after their scheduled starts operations were begun. The waits include this.
+    /// How long after their scheduled starts operations were begun. The latencies include this.
     pub late_p50_ms: f64,
     pub late_p99_ms: f64,
     pub late_p999_ms: f64,
@@ -172,10 +172,10 @@ impl BenchReport {
         sample: EntitySample,
     ) -> Self {
         let run = run(plan, &measured);
-        let Measured { tally, acks, sweeps, episodes, errors, .. } = measured;
+        let Measured { tally, acks, samples, episodes, errors, .. } = measured;
         let figures = ReportBuilder { plan, tally: &tally };
         let acks = visibility::AckTimes::new(acks);
-        let loaded = &sweeps[..sweeps.partition_point(|sweep| sweep.at < plan.duration)];
+        let loaded = &samples[..samples.partition_point(|sample| sample.at < plan.duration)];
         let lags =
             StoreKind::ALL.map(|kind| (kind, visibility::lags(cluster, kind, loaded, &acks)));
         let nodes = series::node_use(cluster, loaded);
@@ -189,12 +189,12 @@ impl BenchReport {
             transactions: figures.transactions(),
             reads: figures.reads(),
             visible_p99_ms: lags.iter().map(|(kind, lags)| (*kind, p99_ms(lags))).collect(),
-            faults: recovery::assess(&episodes, &sweeps, &tally),
+            faults: recovery::assess(&episodes, &samples, &tally),
             bursts: series::burst_figures(plan, &tally),
             run,
             generator,
             nodes,
-            series: series::moments(plan, &tally, loaded, &lags),
+            series: series::second_figures(plan, &tally, loaded, &lags),
             unanswered: figures.unanswered(),
             failures: tally.failures,
             breaches: checked.breaches,
@@ -234,7 +234,7 @@ impl ReportBuilder<'_> {
     fn transactions(&self) -> TransactionFigures {
         let classes = [LatencyClass::Cold, LatencyClass::Hot];
         let [cold, hot] = classes.map(|class| self.tally.work(class, None));
-        let offered = classes.map(|class| self.tally.waits(class, None).count());
+        let offered = classes.map(|class| self.tally.latencies(class, None).count());
         let hot_share = |count: fn(WorkCounts) -> u64| {
             by_region(self.plan, |at| {
                 ratio(count(self.tally.work(LatencyClass::Hot, Some(at))), count(hot))
@@ -265,10 +265,11 @@ impl ReportBuilder<'_> {
     fn reads(&self) -> ReadFigures {
         let classes =
             [LatencyClass::Get, LatencyClass::OwnGet, LatencyClass::Search, LatencyClass::History];
-        let waits = classes.map(|class| self.tally.waits(class, None));
-        let answered = waits.iter().map(|waits| waits.count() - waits.failed()).sum();
+        let latencies = classes.map(|class| self.tally.latencies(class, None));
+        let answered =
+            latencies.iter().map(|latencies| latencies.count() - latencies.failed()).sum();
         let [get_p99_ms, own_write_get_p99_ms, search_p99_ms, history_p99_ms] =
-            waits.map(|waits| waits.quantile_ms(0.99));
+            latencies.map(|latencies| latencies.quantile_ms(0.99));
         let answered_per_s = self.per_s(answered);
         ReadFigures {
             answered_per_s,
@@ -280,8 +281,8 @@ impl ReportBuilder<'_> {
     }
 
     fn unanswered(&self) -> BTreeMap<&'static str, u64> {
-        let failed =
-            LatencyClass::NAMED.map(|(class, name)| (name, self.tally.waits(class, None).failed()));
+        let failed = LatencyClass::NAMED
+            .map(|(class, name)| (name, self.tally.latencies(class, None).failed()));
         failed.into_iter().filter(|(_, count)| *count > 0).collect()
     }
 
@@ -294,7 +295,7 @@ impl ReportBuilder<'_> {
     }
 
     fn quantiles(&self, class: LatencyClass, share: f64) -> ByRegion {
-        by_region(self.plan, |region| self.tally.waits(class, Some(region)).quantile_ms(share))
+        by_region(self.plan, |region| self.tally.latencies(class, Some(region)).quantile_ms(share))
     }
 
     fn per_s(&self, count: u64) -> f64 {
@@ -327,7 +328,7 @@ fn notes(
     if !generator.kept_up {
         notes.push(format!(
             "the load generator could not keep up: a hundredth of the operations began over \
-             {:.1} ms late, and the waits include that",
+             {:.1} ms late, and the latencies include that",
             generator.late_p99_ms
         ));
     }
@@ -359,7 +360,7 @@ fn ratio(part: u64, whole: u64) -> f64 {
 }
 
 fn p99_ms(lags: &[Duration]) -> f64 {
-    let mut waits = Latencies::fine();
-    lags.iter().for_each(|lag| waits.record(Some(*lag)));
-    waits.quantile_ms(0.99)
+    let mut latencies = Latencies::fine();
+    lags.iter().for_each(|lag| latencies.record(Some(*lag)));
+    latencies.quantile_ms(0.99)
 }

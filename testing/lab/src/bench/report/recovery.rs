@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::bench::faults::FaultEpisode;
 use crate::bench::latencies::Latencies;
-use crate::bench::monitor::ClusterSample;
+use crate::bench::sampler::ClusterSample;
 use crate::bench::tally::{LatencyClass, LoadTally};
 use crate::local::FaultKind;
 
@@ -45,10 +45,10 @@ pub struct FaultRecovery {
 
 pub(super) fn assess(
     episodes: &[FaultEpisode],
-    sweeps: &[ClusterSample],
+    samples: &[ClusterSample],
     tally: &LoadTally,
 ) -> Vec<FaultRecovery> {
-    let current: Vec<Option<Duration>> = episodes.iter().map(|e| current_at(e, sweeps)).collect();
+    let current: Vec<Option<Duration>> = episodes.iter().map(|e| current_at(e, samples)).collect();
     let outages = || episodes.iter().zip(&current).map(|(e, at)| (e, at.unwrap_or(Duration::MAX)));
     let is_out = |region: usize, second: usize| {
         outages().any(|(episode, over)| {
@@ -67,22 +67,23 @@ pub(super) fn assess(
             .filter(|(at, (region, _))| !is_out(**region, *at))
             .fold(0.0, |longest, (_, (_, ms))| ms.max(longest));
         let stalls: Latencies = seconds
-            .flat_map(|(at, second)| second.waits.iter().map(move |waits| (at, waits)))
+            .flat_map(|(at, second)| second.latencies.iter().map(move |latencies| (at, latencies)))
             .filter(|(at, ((class, region), _))| {
                 *class == LatencyClass::Cold && !is_out(*region, *at)
             })
-            .map(|(_, (_, waits))| waits)
+            .map(|(_, (_, latencies))| latencies)
             .collect();
         let spared_p99 = |span: Range<Duration>| {
             let (first, end) = (span.start.as_secs() as usize, span.end.as_secs() as usize);
-            let waits = tally.seconds.iter().take(end).skip(first).flat_map(|second| &second.waits);
+            let latencies =
+                tally.seconds.iter().take(end).skip(first).flat_map(|second| &second.latencies);
             let is_spared = |region: usize| !episode.regions.contains(&Region(region as u8));
-            let cold = waits
+            let cold = latencies
                 .filter(|((class, region), _)| *class == LatencyClass::Cold && is_spared(*region));
-            cold.map(|(_, waits)| waits).collect::<Latencies>().quantile_ms(0.99)
+            cold.map(|(_, latencies)| latencies).collect::<Latencies>().quantile_ms(0.99)
         };
         let first_fault = episodes.iter().map(|it| it.span.start).min().unwrap_or_default();
-        let (unmerged, entries_behind) = count_entries_behind(episode, sweeps);
+        let (unmerged, entries_behind) = count_entries_behind(episode, samples);
         let cut_off = episode.kind.cuts() && !episode.regions.is_empty();
         FaultRecovery {
             kind: episode.kind,
@@ -108,26 +109,30 @@ fn seconds(span: Range<Duration>) -> Range<usize> {
     span.start.as_secs().saturating_sub(1) as usize..span.end.as_secs().saturating_add(1) as usize
 }
 
-/// The first sweep after the fault's end that finds everything it hit well and current.
-fn current_at(episode: &FaultEpisode, sweeps: &[ClusterSample]) -> Option<Duration> {
+/// The first sample after the fault's end that finds everything it hit healthy and current.
+fn current_at(episode: &FaultEpisode, samples: &[ClusterSample]) -> Option<Duration> {
     let head_at = |at: Duration| {
-        let before = sweeps.partition_point(|sweep| sweep.at <= at);
-        sweeps[..before].last().map(ClusterSample::head).unwrap_or_default()
+        let before = samples.partition_point(|sample| sample.at <= at);
+        samples[..before].last().map(ClusterSample::head).unwrap_or_default()
     };
-    let is_current = |sweep: &&ClusterSample| {
-        let wanted = head_at(episode.span.end.max(sweep.at.saturating_sub(CURRENT)));
-        let mut hit = episode.nodes.iter().map(|node| sweep.nodes[*node].as_ref());
+    let is_current = |sample: &&ClusterSample| {
+        let wanted = head_at(episode.span.end.max(sample.at.saturating_sub(CURRENT)));
+        let mut hit = episode.nodes.iter().map(|node| sample.nodes[*node].as_ref());
         hit.all(|node| node.is_some_and(|node| node.is_healthy && node.position() >= wanted))
     };
-    sweeps.iter().filter(|sweep| sweep.at > episode.undone).find(is_current).map(|sweep| sweep.at)
+    samples
+        .iter()
+        .filter(|sample| sample.at > episode.undone)
+        .find(is_current)
+        .map(|sample| sample.at)
 }
 
 /// The most that any node it hit had yet to merge, and to apply, as last seen before its end.
-fn count_entries_behind(episode: &FaultEpisode, sweeps: &[ClusterSample]) -> (u64, u64) {
-    let before = &sweeps[..sweeps.partition_point(|sweep| sweep.at <= episode.span.end)];
+fn count_entries_behind(episode: &FaultEpisode, samples: &[ClusterSample]) -> (u64, u64) {
+    let before = &samples[..samples.partition_point(|sample| sample.at <= episode.span.end)];
     let head = before.last().map(ClusterSample::head).unwrap_or_default();
     let last_seen =
-        |node: &usize| before.iter().rev().find_map(|sweep| sweep.nodes[*node].as_ref());
+        |node: &usize| before.iter().rev().find_map(|sample| sample.nodes[*node].as_ref());
     let hit = episode.nodes.iter().filter_map(last_seen);
     hit.fold((0, 0), |(unmerged, behind), node| {
         (node.backlog.max(unmerged), (head - node.position()).max(behind))

@@ -9,13 +9,13 @@ use serde::Serialize;
 
 use super::{ByRegion, by_region};
 use crate::bench::latencies::Latencies;
-use crate::bench::monitor::{ClusterSample, NodeSample};
+use crate::bench::sampler::{ClusterSample, NodeSample};
 use crate::bench::tally::{LatencyClass, LoadTally, Second};
 use crate::bench::workload::{Burst, RunPlan};
 
 const MIB: f64 = (1 << 20) as f64;
 
-/// One second. Counts are of what ended in it, and waits of what was due in it.
+/// One second. Counts are of what ended in it, and latencies of what was due in it.
 #[derive(Clone, Debug, Serialize)]
 pub struct SecondFigures {
     pub t_s: usize,
@@ -59,12 +59,12 @@ pub struct NodeUse {
 }
 
 pub(super) fn burst_figures(plan: &RunPlan, tally: &LoadTally) -> Vec<BurstFigures> {
-    let surge = |&Burst { at_s, for_s, .. }: &Burst| {
+    let burst = |&Burst { at_s, for_s, .. }: &Burst| {
         let seconds = tally.seconds.iter().take((at_s + for_s).ceil() as usize).skip(at_s as usize);
         let cold = |region| -> Latencies {
             seconds
                 .clone()
-                .filter_map(|second| second.waits.get(&(LatencyClass::Cold, region)))
+                .filter_map(|second| second.latencies.get(&(LatencyClass::Cold, region)))
                 .collect()
         };
         BurstFigures {
@@ -74,49 +74,52 @@ pub(super) fn burst_figures(plan: &RunPlan, tally: &LoadTally) -> Vec<BurstFigur
             cold_failed: (0..plan.regions().len()).map(|region| cold(region).failed()).sum(),
         }
     };
-    plan.workload.bursts.iter().map(surge).collect()
+    plan.workload.bursts.iter().map(burst).collect()
 }
 
-pub(super) fn node_use(cluster: &Cluster, sweeps: &[ClusterSample]) -> Vec<NodeUse> {
+pub(super) fn node_use(cluster: &Cluster, samples: &[ClusterSample]) -> Vec<NodeUse> {
     let nodes = cluster.nodes().iter().enumerate().map(|(index, node)| NodeUse {
         name: node.name.clone(),
         roles: node.roles.clone(),
-        cores: cores(sweeps, index),
-        peak_rss_mib: peak_rss_mib(sweeps, index),
+        cores: cores(samples, index),
+        peak_rss_mib: peak_rss_mib(samples, index),
     });
     nodes.collect()
 }
 
-/// `lags` has each store's lag at each of the sweeps.
-pub(super) fn moments(
+/// `lags` has each store's lag at each of the samples.
+pub(super) fn second_figures(
     plan: &RunPlan,
     tally: &LoadTally,
-    sweeps: &[ClusterSample],
+    samples: &[ClusterSample],
     lags: &[(StoreKind, Vec<Duration>)],
 ) -> Vec<SecondFigures> {
     let idle = Second::default();
-    let nodes = 0..sweeps.first().map_or(0, |sweep| sweep.nodes.len());
-    let before = |t_s| sweeps.partition_point(|sweep| (sweep.at.as_secs() as usize) < t_s);
+    let nodes = 0..samples.first().map_or(0, |sample| sample.nodes.len());
+    let before = |t_s| samples.partition_point(|sample| (sample.at.as_secs() as usize) < t_s);
     let moment = |t_s: usize| {
         let second = tally.seconds.get(t_s).unwrap_or(&idle);
         let quantiles = |class, share| {
-            let waits = |region| second.waits.get(&(class, region));
-            by_region(plan, |region| waits(region).map_or(0.0, |waits| waits.quantile_ms(share)))
+            let latencies = |region| second.latencies.get(&(class, region));
+            by_region(plan, |region| {
+                latencies(region).map_or(0.0, |latencies| latencies.quantile_ms(share))
+            })
         };
         let (from, to) = (before(t_s), before(t_s + 1));
         let longest = |lags: &[Duration]| ms(lags[from..to].iter().copied().max());
-        let sightings = sweeps[from..to].iter().flat_map(|sweep| sweep.nodes.iter().flatten());
-        let spanning = &sweeps[from.saturating_sub(1)..to];
+        let node_samples =
+            samples[from..to].iter().flat_map(|sample| sample.nodes.iter().flatten());
+        let spanning = &samples[from.saturating_sub(1)..to];
         SecondFigures {
             t_s,
             attributes_acked: second.done.attributes_acked,
             updates_acked: by_region(plan, |region| {
-                let waits = second.waits.get(&(LatencyClass::Update, region));
-                waits.map_or(0, |waits| waits.count() - waits.failed()) as f64
+                let latencies = second.latencies.get(&(LatencyClass::Update, region));
+                latencies.map_or(0, |latencies| latencies.count() - latencies.failed()) as f64
             }),
             commits: second.done.commits,
             reads_answered: second.reads_answered,
-            failed: second.waits.values().map(|waits| waits.failed()).sum(),
+            failed: second.latencies.values().map(|latencies| latencies.failed()).sum(),
             cold_p50_ms: quantiles(LatencyClass::Cold, 0.5),
             cold_p99_ms: quantiles(LatencyClass::Cold, 0.99),
             cold_max_ms: quantiles(LatencyClass::Cold, 1.0),
@@ -125,9 +128,9 @@ pub(super) fn moments(
             update_p99_ms: quantiles(LatencyClass::Update, 0.99),
             get_p99_ms: quantiles(LatencyClass::Get, 0.99),
             store_lag_ms: lags.iter().map(|(kind, lags)| (*kind, longest(lags))).collect(),
-            backlog_entries: sightings.map(|node| node.backlog).max().unwrap_or(0),
+            backlog_entries: node_samples.map(|node| node.backlog).max().unwrap_or(0),
             server_cores: nodes.clone().map(|node| cores(spanning, node)).sum(),
-            server_rss_mib: nodes.clone().map(|node| peak_rss_mib(&sweeps[from..to], node)).sum(),
+            server_rss_mib: nodes.clone().map(|node| peak_rss_mib(&samples[from..to], node)).sum(),
             generator_late_max_ms: ms(Some(second.latest_start)),
         }
     };
@@ -135,30 +138,31 @@ pub(super) fn moments(
 }
 
 fn node_samples(
-    sweeps: &[ClusterSample],
+    samples: &[ClusterSample],
     node: usize,
 ) -> impl Iterator<Item = &NodeSample> + Clone {
-    sweeps.iter().filter_map(move |sweep| sweep.nodes[node].as_ref())
+    samples.iter().filter_map(move |sample| sample.nodes[node].as_ref())
 }
 
-/// CPU time over wall time, from the first sweep to the last.
-pub(super) fn cores(sweeps: &[ClusterSample], node: usize) -> f64 {
-    // Sweeps overlap, so a node may answer them out of order.
-    let mut seen: Vec<&NodeSample> = node_samples(sweeps, node).collect();
-    seen.sort_by_key(|sighting| sighting.at);
+/// CPU time over wall time, from the first sample to the last.
+pub(super) fn cores(samples: &[ClusterSample], node: usize) -> f64 {
+    // Samples overlap, so a node may answer them out of order.
+    let mut seen: Vec<&NodeSample> = node_samples(samples, node).collect();
+    seen.sort_by_key(|node_sample| node_sample.at);
     let spent = seen.array_windows().map(|[earlier, later]| {
-        let [earlier, later] = [earlier, later].map(|sighting| sighting.usage.cpu_seconds);
+        let [earlier, later] = [earlier, later].map(|node_sample| node_sample.usage.cpu_seconds);
         // A count that has more than halved began again, with a new process.
         if later < earlier / 2.0 { later } else { later - earlier }
     });
-    match sweeps {
+    match samples {
         [first, .., last] => spent.sum::<f64>().max(0.0) / (last.at - first.at).as_secs_f64(),
         _ => 0.0,
     }
 }
 
-fn peak_rss_mib(sweeps: &[ClusterSample], node: usize) -> f64 {
-    let bytes = node_samples(sweeps, node).map(|sighting| sighting.usage.resident_bytes).max();
+fn peak_rss_mib(samples: &[ClusterSample], node: usize) -> f64 {
+    let bytes =
+        node_samples(samples, node).map(|node_sample| node_sample.usage.resident_bytes).max();
     (bytes.unwrap_or(0) as f64 / MIB).round()
 }
 

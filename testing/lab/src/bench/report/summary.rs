@@ -16,7 +16,7 @@ impl Display for Figure {
 impl Display for BenchReport {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         self.write_rates(f)?;
-        self.write_waits(f)?;
+        self.write_latencies(f)?;
         self.write_faults(f)?;
         self.write_checks(f)?;
         self.write_figures(f)
@@ -43,7 +43,7 @@ impl BenchReport {
         )?;
         writeln!(
             f,
-            "hot ones      {:.1}% committed within 1 s, {:.2} attempts for each commit",
+            "hot keys      {:.1}% committed within 1 s, {:.2} attempts for each commit",
             100.0 * transactions.hot.committed_within_1s,
             transactions.hot.attempts_per_commit
         )?;
@@ -61,13 +61,13 @@ impl BenchReport {
         let (p50, p99) = (generator.late_p50_ms, generator.late_p99_ms);
         writeln!(
             f,
-            "started late  by {p50:.2} ms at p50 and {p99:.2} at p99, which the waits include"
+            "started late  by {p50:.2} ms at p50 and {p99:.2} at p99, which the latencies include"
         )?;
         let (servers, generator) = (self.server_cores, generator.cores);
         writeln!(f, "cores         {servers:.2} for the nodes, {generator:.2} for the generator\n")
     }
 
-    fn write_waits(&self, f: &mut Formatter<'_>) -> fmt::Result {
+    fn write_latencies(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Self { updates, transactions, reads, .. } = self;
         let regions = &self.run.regions;
         let width = regions.iter().map(String::len).fold(8, usize::max) + 2;
@@ -80,7 +80,7 @@ impl BenchReport {
             ("update p50", &updates.p50_ms),
             ("update p99", &updates.p99_ms),
         ];
-        write!(f, "{:14}", "waits, in ms")?;
+        write!(f, "{:14}", "latency, ms")?;
         regions.iter().try_for_each(|region| write!(f, "{region:>width$}"))?;
         for (title, figures) in rows {
             write!(f, "\n{title:14}")?;

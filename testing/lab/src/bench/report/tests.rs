@@ -6,7 +6,7 @@ use meridian_server::Usage;
 use serde_json::{Value, json};
 
 use super::*;
-use crate::bench::monitor::NodeSample;
+use crate::bench::sampler::NodeSample;
 use crate::bench::tally::{OperationSample, WorkCounts};
 use crate::bench::workload::{Scale, Workload};
 
@@ -28,34 +28,34 @@ impl MadeUpRun {
     fn new(applied: impl Fn(Peer, u64) -> u64) -> Self {
         let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 1);
         let cluster = Cluster::new(file).unwrap();
-        let sighting = |node, now| NodeSample {
+        let node_sample = |node, now| NodeSample {
             at: ms(now),
             usage: Usage { cpu_seconds: now as f64 / 2e3, resident_bytes: 1 << 20 },
             is_healthy: true,
             backlog: 0,
             positions: cluster.hosted_by(node).map(|it| (it, Position(applied(it, now)))).collect(),
         };
-        let sweep = |now| ClusterSample {
+        let sample = |now| ClusterSample {
             at: ms(now),
-            nodes: (0..9).map(|n| Some(sighting(n, now))).collect(),
+            nodes: (0..9).map(|n| Some(node_sample(n, now))).collect(),
         };
         let measured = Measured {
             acks: (1..=SECONDS * 1_000).map(|n| (ms(n), Position(n))).collect(),
-            sweeps: (0..SECONDS * 1_000).step_by(97).map(sweep).collect(),
+            samples: (0..SECONDS * 1_000).step_by(97).map(sample).collect(),
             ..Measured::default()
         };
         Self { cluster, measured }
     }
 
     /// A wait of `None` is a failure.
-    fn cold(&mut self, region: usize, due_ms: u64, wait_ms: Option<u64>, late_ms: u64) {
+    fn cold(&mut self, region: usize, due_ms: u64, latency_ms: Option<u64>, late_ms: u64) {
         self.measured.tally.record(&OperationSample {
             class: LatencyClass::Cold,
             region,
             due: ms(due_ms),
             late: ms(late_ms),
-            ended: ms(due_ms + wait_ms.unwrap_or(5_000)),
-            failure: wait_ms.is_none().then_some("refused"),
+            ended: ms(due_ms + latency_ms.unwrap_or(5_000)),
+            failure: latency_ms.is_none().then_some("refused"),
             work: WorkCounts::default(),
         });
     }
@@ -93,9 +93,9 @@ fn assert_near(found: &Value, expected: f64, within: f64) {
 
 #[test]
 fn every_key_that_outside_tools_read_is_there() {
-    let mut story = MadeUpRun::new(|_, now| now);
-    story.cut_west(1_000, 2_000);
-    let report = story.report();
+    let mut scenario = MadeUpRun::new(|_, now| now);
+    scenario.cut_west(1_000, 2_000);
+    let report = scenario.report();
     let keys = "answers_checked server_cores updates/offered_per_s updates/acked_per_s \
         updates/p99_ms/east transactions/offered_per_s transactions/commits_per_s \
         transactions/cold/p50_ms/central transactions/cold/p99_ms/west transactions/hot/p99_ms/east \
@@ -117,7 +117,7 @@ fn visibility_is_that_of_the_slowest_region_however_the_store_applies() {
         Peer::Store { kind: StoreKind::Kv, region: WEST, .. } => now.saturating_sub(30),
         // Wiped for a second. What it had already shown does not count as unseen.
         Peer::Store { kind: StoreKind::Stream, .. } if now / 1_000 == 30 => 0,
-        // Once every two seconds, so that waits are spread evenly up to that.
+        // Once every two seconds, so that latencies are spread evenly up to that.
         Peer::Store { kind: StoreKind::Archive, .. } => now - now % 2_000,
         _ => now,
     })
@@ -130,19 +130,19 @@ fn visibility_is_that_of_the_slowest_region_however_the_store_applies() {
 
 #[test]
 fn a_cut_is_charged_with_the_other_regions_stalls_until_it_has_caught_up() {
-    let mut story = MadeUpRun::new(|peer, now| match now {
+    let mut scenario = MadeUpRun::new(|peer, now| match now {
         10_000..23_000 if peer.region() == WEST => 10_000,
         _ => now,
     });
-    story.cut_west(10_000, 20_000);
-    let west = story.measured.sweeps.iter_mut().filter_map(|sweep| sweep.nodes[6].as_mut());
+    scenario.cut_west(10_000, 20_000);
+    let west = scenario.measured.samples.iter_mut().filter_map(|sample| sample.nodes[6].as_mut());
     west.filter(|node| node.at > ms(15_000)).for_each(|node| node.backlog = 123);
-    story.cold(2, 15_000, None, 0);
-    story.cold(2, 22_000, Some(4_000), 0);
-    story.cold(0, 22_500, Some(700), 0);
-    story.cold(0, 2_000, Some(3_000), 0);
-    story.cold(0, 35_000, Some(3_000), 0);
-    let report = story.report();
+    scenario.cold(2, 15_000, None, 0);
+    scenario.cold(2, 22_000, Some(4_000), 0);
+    scenario.cold(0, 22_500, Some(700), 0);
+    scenario.cold(0, 2_000, Some(3_000), 0);
+    scenario.cold(0, 35_000, Some(3_000), 0);
+    let report = scenario.report();
     let fault = &report["faults"][0];
     assert_near(&fault["longest_stall_ms"], 700.0, 7.0);
     assert_near(&fault["caught_up_s"], 3.0, 0.1);
@@ -153,10 +153,10 @@ fn a_cut_is_charged_with_the_other_regions_stalls_until_it_has_caught_up() {
 
 #[test]
 fn a_run_of_lost_races_is_told_apart_from_a_stall() {
-    let mut story = MadeUpRun::new(|_, now| now);
-    story.cut_west(10_000, 20_000);
-    story.cold(0, 15_000, Some(300), 0);
-    story.measured.tally.record(&OperationSample {
+    let mut scenario = MadeUpRun::new(|_, now| now);
+    scenario.cut_west(10_000, 20_000);
+    scenario.cold(0, 15_000, Some(300), 0);
+    scenario.measured.tally.record(&OperationSample {
         class: LatencyClass::Cold,
         region: 0,
         due: ms(15_000),
@@ -165,26 +165,26 @@ fn a_run_of_lost_races_is_told_apart_from_a_stall() {
         failure: None,
         work: WorkCounts { rejections: 40, ..WorkCounts::default() },
     });
-    let fault = &story.report()["faults"][0];
+    let fault = &scenario.report()["faults"][0];
     assert_near(&fault["longest_stall_ms"], 4_000.0, 40.0);
     assert_near(&fault["longest_unrejected_ms"], 300.0, 0.0);
 }
 
 #[test]
 fn a_failure_outside_the_cut_is_an_infinite_stall() {
-    let mut story = MadeUpRun::new(|peer, now| if peer.region() == WEST { 0 } else { now });
-    story.cut_west(10_000, 20_000);
-    story.cold(1, 15_000, None, 0);
-    let fault = &story.report()["faults"][0];
+    let mut scenario = MadeUpRun::new(|peer, now| if peer.region() == WEST { 0 } else { now });
+    scenario.cut_west(10_000, 20_000);
+    scenario.cold(1, 15_000, None, 0);
+    let fault = &scenario.report()["faults"][0];
     assert_eq!((&fault["longest_stall_ms"], &fault["caught_up_s"]), (&Value::Null, &Value::Null));
 }
 
 #[test]
 fn it_says_so_when_the_generator_was_late() {
     for (late_ms, kept_up) in [(1, true), (50, false)] {
-        let mut story = MadeUpRun::new(|_, now| now);
-        story.cold(0, 0, Some(100), late_ms);
-        let report = story.report();
+        let mut scenario = MadeUpRun::new(|_, now| now);
+        scenario.cold(0, 0, Some(100), late_ms);
+        let report = scenario.report();
         assert_eq!(report["generator"]["kept_up"], kept_up);
         assert_eq!(report["notes"].to_string().contains("could not keep up"), !kept_up);
     }

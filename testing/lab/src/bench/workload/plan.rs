@@ -173,14 +173,14 @@ fn count(figure: u64, scale: f64) -> u64 {
 
 /// Shares clients out among the regions, with at least one in each.
 fn apportion(clients: u64, shares: &[f64]) -> Vec<u64> {
-    let (mut covered, mut dealt) = (0.0, 0);
-    let hand = |share: &f64| {
+    let (mut covered, mut assigned) = (0.0, 0);
+    let portion = |share: &f64| {
         covered += share;
-        let hand = ((covered * clients as f64).round() as u64).saturating_sub(dealt).max(1);
-        dealt += hand;
-        hand
+        let portion = ((covered * clients as f64).round() as u64).saturating_sub(assigned).max(1);
+        assigned += portion;
+        portion
     };
-    shares.iter().map(hand).collect()
+    shares.iter().map(portion).collect()
 }
 
 /// The mean, allowing for containers having fewer attributes than a write may ask for.

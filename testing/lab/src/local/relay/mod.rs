@@ -1,8 +1,8 @@
 //! The wide-area network: a relay in front of each node, which delays bytes or loses them.
 //!
-//! A relay learns who is dialling from the hello that opens a connection. A cut is silence: what
-//! is sent during one vanishes, nobody is told, and that connection never works again, as if TCP
-//! had backed off for ever. Nodes must notice by themselves, and dial again.
+//! A relay learns who is dialling from the hello that opens a connection. A cut drops packets
+//! silently: neither end is told, and that connection never works again, as if TCP had backed off
+//! for ever. Nodes must detect that by themselves, and reconnect.
 
 mod pipe;
 #[cfg(test)]
@@ -30,7 +30,7 @@ const READ_BYTES: usize = 256 << 10;
 /// A busy relay may be this late in taking bytes, and again in passing them on. It is never early.
 const ROUND: Duration = Duration::from_micros(300);
 
-/// The way from one node to the node behind a relay.
+/// The route from one node to the node behind a relay.
 #[derive(Debug, Default)]
 pub(crate) struct RelayRoute {
     /// When no fault has changed it.
@@ -55,21 +55,23 @@ impl Direction {
 impl RelayRoute {
     pub(crate) fn new(round_trip: Duration) -> Arc<Self> {
         let route = Self { round_trip, ..Self::default() };
-        Direction::BOTH.into_iter().for_each(|way| route.set_delay(way, round_trip / 2));
+        Direction::BOTH
+            .into_iter()
+            .for_each(|direction| route.set_delay(direction, round_trip / 2));
         Arc::new(route)
     }
 
     /// Bytes that are on their way keep their delay, and are not overtaken.
-    pub(crate) fn set_delay(&self, way: Direction, delay: Duration) {
-        self.delays[way as usize].store(delay.as_micros() as u64, Ordering::Relaxed);
+    pub(crate) fn set_delay(&self, direction: Direction, delay: Duration) {
+        self.delays[direction as usize].store(delay.as_micros() as u64, Ordering::Relaxed);
     }
 
-    pub(crate) fn cut(&self, way: Direction) {
-        self.cuts[way as usize].fetch_add(1, Ordering::Relaxed);
+    pub(crate) fn cut(&self, direction: Direction) {
+        self.cuts[direction as usize].fetch_add(1, Ordering::Relaxed);
     }
 
-    pub(crate) fn heal(&self, way: Direction) {
-        self.cuts[way as usize].fetch_sub(1, Ordering::Relaxed);
+    pub(crate) fn heal(&self, direction: Direction) {
+        self.cuts[direction as usize].fetch_sub(1, Ordering::Relaxed);
     }
 
     /// For what is sent from this side of a pipe.
@@ -144,11 +146,11 @@ struct Pump {
 impl Pump {
     fn run(mut self, stop: &AtomicBool) {
         let mut events = Events::with_capacity(256);
-        let mut interval = WakeCoalescer::new(ROUND);
+        let mut coalescer = WakeCoalescer::new(ROUND);
         while !stop.load(Ordering::SeqCst) {
-            interval.before_waiting();
+            coalescer.before_waiting();
             self.wait(&mut events);
-            interval.after_waiting();
+            coalescer.after_waiting();
             for event in &events {
                 match event.token() {
                     LISTENER => self.accept(),

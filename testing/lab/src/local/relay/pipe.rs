@@ -25,7 +25,7 @@ pub(super) struct Pipe {
     /// Unknown until the dialler's hello has arrived.
     route: Option<Arc<RelayRoute>>,
     hello: Vec<u8>,
-    /// Nothing sets out before this.
+    /// Nothing is forwarded before this, to model the TCP handshake.
     connected: Instant,
     /// Which sides have lost bytes to a cut. Nothing more may pass from those.
     broken: [bool; 2],
@@ -66,7 +66,7 @@ impl Pipe {
         end.writable |= event.is_writable() || end.closing;
     }
 
-    /// Moves whatever can move, and says when to call again if no socket stirs first.
+    /// Moves whatever can move, and says when to call again if no socket is ready first.
     pub(super) fn serve(
         &mut self,
         routes: &RelayRoutes,
@@ -133,7 +133,7 @@ impl Pipe {
             let bytes = std::mem::take(&mut self.hello);
             return self.launch(side, &bytes, routes);
         };
-        // The open way of a half cut works for as long as that lasts, and no longer.
+        // The open direction of a one-way cut works only for as long as that cut lasts.
         self.broken[side] |=
             route.is_cut(side) || (self.broken[1 - side] && !route.is_cut(1 - side));
         if !self.broken[side] {

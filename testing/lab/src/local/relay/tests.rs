@@ -80,12 +80,12 @@ fn a_cut_is_silence_for_one_dialler_until_it_dials_again() {
     let silent = |result: io::Result<()>| result.unwrap_err().kind() == ErrorKind::WouldBlock;
     let (mut east, mut west) = (dial(&relay, "east").unwrap(), dial(&relay, "west").unwrap());
 
-    Direction::BOTH.into_iter().for_each(|way| relay.routes["east"].cut(way));
+    Direction::BOTH.into_iter().for_each(|direction| relay.routes["east"].cut(direction));
     assert!(silent(echo(&mut east, b"lost")));
     assert!(silent(dial(&relay, "east").map(drop)));
     echo(&mut west, b"heard").unwrap();
 
-    Direction::BOTH.into_iter().for_each(|way| relay.routes["east"].heal(way));
+    Direction::BOTH.into_iter().for_each(|direction| relay.routes["east"].heal(direction));
     assert!(silent(echo(&mut east, b"after a gap")));
     dial(&relay, "east").unwrap();
 }

@@ -1,4 +1,4 @@
-//! Breaches that no one share, slice or machine can see.
+//! Breaches that no one partition, slice or machine can see.
 
 use meridian_checker::BreachKind::{self, *};
 use meridian_checker::EntitySample;
@@ -22,8 +22,8 @@ fn shows(world: &CheckerWorld, kinds: &[BreachKind]) {
 
 /// The transaction frees slot 0, which it names only by `from`. Its writes are in order of key.
 fn moved(tamper: impl FnOnce(&mut Vec<Write>)) -> CheckerWorld {
-    let share = |key| Bucket::of(key).part(APART);
-    assert!(["container/0", "slot/3"].iter().all(|named| share(named) != share("slot/0")));
+    let partition = |key| Bucket::of(key).part(APART);
+    assert!(["container/0", "slot/3"].iter().all(|named| partition(named) != partition("slot/0")));
     let mut world = CheckerWorld::new();
     world.transact(0, 3, None);
     tamper(&mut world.watch()[0].writes);

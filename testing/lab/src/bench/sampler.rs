@@ -1,7 +1,7 @@
-//! Asks every node how it is, at random moments throughout a run. All the machines draw the same
-//! moments, and each asks some of the nodes in the regions that it loads.
+//! Samples every node's status, at random moments throughout a run. All the load machines draw the
+//! same moments, and each polls some of the nodes in the regions that it loads.
 //!
-//! Visibility, catching up, cores and memory are all worked out afterwards from these sweeps, in
+//! Visibility, catching up, cores and memory are all worked out afterwards from these samples, in
 //! the same way for a local cluster as for any other.
 
 use std::collections::BTreeMap;
@@ -18,12 +18,12 @@ use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
-use super::lock;
 use super::team::Team;
+use crate::lock;
 
-/// The gaps are random, so that sweeps cannot fall in step with a store's own rhythm.
+/// The gaps are random, so that samples cannot fall in step with a store's own rhythm.
 const GAP: std::ops::Range<Duration> = Duration::from_millis(20)..Duration::from_millis(180);
-/// With more nodes than this the gaps grow in proportion, so that the sweeps fit in memory.
+/// With more nodes than this the gaps grow in proportion, so that the samples fit in memory.
 const NODES: usize = 250;
 const TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -35,7 +35,7 @@ pub(crate) struct ClusterSample {
     pub nodes: Vec<Option<NodeSample>>,
 }
 
-/// One machine's part of a sweep: when it was due, and the nodes that answered.
+/// One machine's part of a sample: when it was due, and the nodes that answered.
 pub(crate) type PartialSample = (Duration, Vec<(usize, NodeSample)>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,19 +82,19 @@ impl NodeSample {
     }
 }
 
-/// The sweeps that every machine completed, in order.
+/// The samples that every machine completed, in order.
 pub(crate) fn join(machines: Vec<Vec<PartialSample>>, nodes: usize) -> Vec<ClusterSample> {
-    let (count, mut sweeps) = (machines.len(), BTreeMap::new());
-    for (at, sightings) in machines.into_iter().flatten() {
-        let (parts, nodes) = sweeps.entry(at).or_insert_with(|| (0, vec![None; nodes]));
+    let (count, mut samples) = (machines.len(), BTreeMap::new());
+    for (at, node_samples) in machines.into_iter().flatten() {
+        let (parts, nodes) = samples.entry(at).or_insert_with(|| (0, vec![None; nodes]));
         *parts += 1;
-        sightings.into_iter().for_each(|(node, sighting)| nodes[node] = Some(sighting));
+        node_samples.into_iter().for_each(|(node, node_sample)| nodes[node] = Some(node_sample));
     }
-    let whole = sweeps.into_iter().filter(|(_, (parts, _))| *parts == count);
+    let whole = samples.into_iter().filter(|(_, (parts, _))| *parts == count);
     whole.map(|(at, (_, nodes))| ClusterSample { at, nodes }).collect()
 }
 
-/// Sweeps until it is stopped or dropped.
+/// Takes samples until it is stopped or dropped.
 pub(crate) struct Sampler {
     state: Arc<SamplerState>,
     task: JoinSet<()>,
@@ -120,32 +120,32 @@ impl Sampler {
         let samples = Mutex::default();
         let state = Arc::new(SamplerState { cluster: Arc::clone(cluster), nodes, began, samples });
         let mut task = JoinSet::new();
-        task.spawn(Arc::clone(&state).keep_sweeping());
+        task.spawn(Arc::clone(&state).keep_sampling());
         Self { state, task }
     }
 
-    /// Ends with one more sweep, which is dated `at`.
+    /// Ends with one more sample, which is dated `at`.
     pub(crate) async fn stop(mut self, at: Duration) -> Vec<PartialSample> {
         self.task.shutdown().await;
-        Arc::clone(&self.state).sweep(at).await;
+        Arc::clone(&self.state).sample(at).await;
         std::mem::take(&mut lock(&self.state.samples))
     }
 }
 
 impl SamplerState {
-    /// Sweeps overlap, so that a paused node does not thin them out just when they matter.
-    async fn keep_sweeping(self: Arc<Self>) {
+    /// Samples overlap, so that a paused node does not thin them out just when they matter.
+    async fn keep_sampling(self: Arc<Self>) {
         let (mut rng, mut at) = (Pcg64Mcg::seed_from_u64(0), Duration::ZERO);
         let mut running = JoinSet::new();
         loop {
             tokio::time::sleep_until((self.began + at).into()).await;
-            running.spawn(Arc::clone(&self).sweep(at));
+            running.spawn(Arc::clone(&self).sample(at));
             while running.try_join_next().is_some() {}
             at += rng.random_range(GAP) * self.cluster.nodes().len().div_ceil(NODES) as u32;
         }
     }
 
-    async fn sweep(self: Arc<Self>, at: Duration) {
+    async fn sample(self: Arc<Self>, at: Duration) {
         let ask = async |node: usize, kept: &Mutex<AdminConnection>| {
             let server = HttpEndpoint::of(&self.cluster, &self.cluster.nodes()[node]);
             let mut connection = std::mem::take(&mut *lock(kept));
@@ -154,7 +154,7 @@ impl SamplerState {
             Some((node, NodeSample::new(&status.ok()?, self.began.elapsed())))
         };
         let asks: Vec<_> = self.nodes.iter().map(|(node, kept)| ask(*node, kept)).collect();
-        let sightings = join_all(asks).await.into_iter().flatten().collect();
-        lock(&self.samples).push((at, sightings));
+        let node_samples = join_all(asks).await.into_iter().flatten().collect();
+        lock(&self.samples).push((at, node_samples));
     }
 }
