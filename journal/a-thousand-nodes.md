@@ -1,7 +1,7 @@
 # A thousand nodes: wider paces and express gateways, and no relays
 
 **The problem.** On a small machine a message costs about 80 µs to send or to receive, so a core carries 12,500 a
-second. We had only ever run nine nodes. So we built a **census** (`cargo run --release -p meridian-sim --example census`):
+second. We had only ever run nine nodes. So we built a **census** (now `cargo test -p meridian-sim --test census -- --nocapture`):
 the real roles under the whole peak, on simulated machines 2.5 ms apart that charge for messages, bytes and syncs, and
 for nothing else. Every figure here is from it, over 0.3 s of simulated time, unless it says otherwise. Its transactions
 are all cold, and its stores hold no data.

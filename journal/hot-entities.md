@@ -16,7 +16,7 @@ round trip inside its region. A cold one pays a hash lookup for each read.
 ## Three answers
 
 The simulator runs the real roles on this traffic, with no noise and no shortage of CPU
-(`cargo run --release -p meridian-sim --example rush`: 10 s, every slot free).
+(10 s, every slot free; the example that printed these tables is last in 985303b).
 
 | | within 1 s | attempts per commit | refusals/s | west on the ten busiest | at five times the rate: commits/s, attempts, refusals/s |
 |---|---|---|---|---|---|

@@ -2,7 +2,7 @@
 
 **The problem.** The same load took 9 cores on three nodes a region and 19 on eleven, where an update's ack took over 130 ms at p99.
 A packet costs about 20 µs of kernel and a wake-up as much again, so we counted those. The census now adds up a whole cluster:
-`cargo run --release -p meridian-sim --example census -- --nodes 11 --scale 0.1 --charge 0.1 --round-trip-us 200`.
+`cargo run --release -p meridian-sim --example census -- --nodes 11 --scale 0.1 --charge 0.1 --round-trip-us 200` (that example is last in 985303b).
 
 | thousands of packets a second, 11 nodes | a tenth of peak: before | after | whole peak: before | after | idle: before | after |
 |---|---|---|---|---|---|---|

@@ -5,11 +5,11 @@
 use std::sync::LazyLock;
 
 use libfuzzer_sys::{fuzz_mutator, fuzz_target, fuzzer_mutate};
-use meridian_fuzz::{TARGETS, Target, mutate};
+use meridian_fuzz::{FuzzTarget, TARGETS, mutate};
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 
-static TARGET: LazyLock<&Target> = LazyLock::new(|| {
+static TARGET: LazyLock<&FuzzTarget> = LazyLock::new(|| {
     let name = std::env::var("FUZZ_TARGET").unwrap_or_default();
     let names: Vec<&str> = TARGETS.iter().map(|target| target.name).collect();
     let target = TARGETS.iter().find(|target| target.name == name);

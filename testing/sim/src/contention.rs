@@ -12,19 +12,22 @@ use meridian_model::api::{
 };
 use meridian_model::{
     Bookmark, Key, Outcome, Peer, Position, Read, Region, RequestId, Selection, Transaction, Value,
-    ValueRef, WriteTarget,
+    WriteTarget,
 };
 
 use crate::clients::set;
 use crate::faults::{FaultScope, Nemesis, SimFault};
+use crate::load::serial_write;
 use crate::oracle::{CallContext, SERIAL};
 use crate::rng::SimRng;
 use crate::scenario::CONVERGENCE;
-use crate::tasks::{Sim, TaskHandle};
+use crate::tasks::Sim;
 
 /// A commit counts if it comes this soon.
 const PROMPT: Duration = Duration::from_secs(1);
 const CLIENTS_PER_REGION: usize = 150;
+/// The skew of `testing/workloads/hot.toml`.
+const ZIPF: f64 = 0.99;
 const BUSIEST: usize = 10;
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const FAULT: Duration = Duration::from_secs(2);
@@ -33,40 +36,14 @@ const FAULT: Duration = Duration::from_secs(2);
 pub struct Contention {
     pub per_s: f64,
     pub containers: usize,
-    pub zipf: f64,
     pub length: Duration,
     pub retry_policy: RetryPolicy,
-    /// Between a read, or a rejection, and the commit.
-    pub think: Duration,
-    pub deadline: Duration,
     pub gateways_per_region: usize,
     pub moves_every: Duration,
     /// Plain writes to the same containers' other attributes, for each transaction.
     pub reports: usize,
-    /// The share of the transactions that write the container's slot without reading it.
-    pub blind: f64,
     /// It comes a third of the way through, and lasts two seconds.
     pub fault: Option<ContentionFault>,
-}
-
-/// The storm of `testing/workloads/hot.toml`.
-impl Default for Contention {
-    fn default() -> Self {
-        Self {
-            per_s: 2_000.0,
-            containers: 10_000,
-            zipf: 0.99,
-            length: Duration::from_secs(10),
-            retry_policy: RetryPolicy::Library,
-            think: Duration::ZERO,
-            deadline: PROMPT,
-            gateways_per_region: 3,
-            moves_every: Duration::MAX,
-            reports: 0,
-            blind: 0.0,
-            fault: None,
-        }
-    }
 }
 
 /// How callers try again.
@@ -74,16 +51,8 @@ impl Default for Contention {
 pub enum RetryPolicy {
     /// As the client library does: at once after a rejection, and by the hint after a refusal.
     Library,
-    /// The same, but after a rejection it waits, with jitter, and reads again.
-    Backoff,
     /// No id, no bookmark and any gateway. Whatever it is told, it reads and tries again at once.
     Plain,
-    /// As the library does, but under a new name each time.
-    Renamed,
-    /// It never reads again, and resends at once whatever is refused.
-    Stubborn,
-    /// As the library does, but half of those who are rejected walk away.
-    Fickle,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,21 +74,11 @@ pub struct ContentionResult {
     pub busiest_commits: [u64; 3],
     /// For each second of the run, the commits on the ten busiest.
     pub busiest_by_second: Vec<u64>,
-    /// How long each blind write to the ten busiest took. No other figure counts blind writes.
-    pub blind_waits: Vec<Duration>,
 }
 
 impl ContentionResult {
     pub fn committed(&self) -> u64 {
         self.commits.iter().sum()
-    }
-
-    pub fn committed_share(&self) -> f64 {
-        self.committed() as f64 / self.offered as f64
-    }
-
-    pub fn attempts_per_commit(&self) -> f64 {
-        self.attempts as f64 / self.committed() as f64
     }
 
     pub fn shares(commits: [u64; 3]) -> [f64; 3] {
@@ -136,7 +95,6 @@ struct Dispatcher {
     /// Among its region's.
     client: usize,
     container: Key,
-    think: Duration,
     deadline: Duration,
     bookmark: Option<Bookmark>,
     figures: Rc<RefCell<ContentionResult>>,
@@ -144,14 +102,11 @@ struct Dispatcher {
     sequence: Rc<RefCell<u64>>,
 }
 
-pub(crate) async fn run(
-    sim: &Sim,
-    rush: Contention,
-    figures: Rc<RefCell<ContentionResult>>,
-) -> Vec<TaskHandle> {
+pub(crate) async fn run(sim: &Sim, rush: Contention) -> ContentionResult {
+    let figures: Rc<RefCell<ContentionResult>> = Rc::default();
     sim.world().await_within("the rush to end", rush.length + CONVERGENCE);
     let (mut rng, start, sequence) = (sim.rng(), sim.now(), Rc::default());
-    let weights = (1..=rush.containers).map(|rank| (rank as f64).powf(-rush.zipf));
+    let weights = (1..=rush.containers).map(|rank| (rank as f64).powf(-ZIPF));
     let sums: Vec<f64> = weights.scan(0.0, |sum, it| Some((*sum += it, *sum).1)).collect();
     let mut tasks =
         Vec::from_iter(rush.fault.map(|it| sim.spawn(inject_fault(sim.clone(), it, rush))));
@@ -167,21 +122,17 @@ pub(crate) async fn run(
             region: Region(rng.below(3) as u8),
             client: rng.below(CLIENTS_PER_REGION),
             container: format!("container/{}", moves * rush.containers + rank).into(),
-            think: rush.think,
-            deadline: sim.now() + rush.deadline,
+            deadline: sim.now() + PROMPT,
             bookmark: None,
             figures: Rc::clone(&figures),
             sequence: Rc::clone(&sequence),
         };
         (0..rush.reports).for_each(|_| dispatcher.report_position());
-        tasks.push(if rush.blind > 0.0 && rng.chance(rush.blind) {
-            sim.spawn(dispatcher.write_blindly(rank < BUSIEST))
-        } else {
-            sim.spawn(dispatcher.run(start, rank < BUSIEST))
-        });
+        tasks.push(sim.spawn(dispatcher.run(start, rank < BUSIEST)));
         sim.sleep(Duration::from_secs_f64(-(1.0 - rng.fraction()).ln() / rush.per_s)).await;
     }
-    tasks
+    sim.join(&tasks).await;
+    figures.take()
 }
 
 async fn inject_fault(sim: Sim, mishap: ContentionFault, rush: Contention) {
@@ -210,50 +161,20 @@ impl Dispatcher {
         }
     }
 
-    async fn write_blindly(mut self, is_busiest: bool) {
-        let (start, sequence) = (self.sim.now(), self.next());
-        self.call(Call::Transact { idempotency_key: None, transaction: self.move_to(sequence) })
-            .await;
-        self.figures.borrow_mut().blind_waits.extend(is_busiest.then(|| self.sim.now() - start));
-    }
-
-    fn move_to(&self, sequence: u64) -> Transaction {
-        let (container, slot) = (self.container.clone(), Key::from(format!("slot/{sequence}")));
-        let writes = vec![
-            set(WriteTarget::Key(container), "slot", Some(slot.clone().into())),
-            set(WriteTarget::Key(slot), SERIAL, Some(serial(sequence))),
-        ];
-        Transaction { writes, ..Default::default() }
-    }
-
-    /// Its slot is its own, and so is always free.
+    /// Moves the container to a slot of its own, which is therefore always free.
     async fn reassign(&mut self) -> Option<()> {
-        let (mut position, mut rejections) = (self.look().await?, 0);
+        let mut position = self.look().await?;
         loop {
-            self.sim.sleep(self.think).await;
-            let Ok(response) = self.attempt(position).await? else {
-                position = self.look().await?;
-                continue;
-            };
-            let read_again = response.says_read_again();
-            let Reply::Transact(outcome) = response.reply else { unreachable!() };
-            position = match (outcome, self.retry_policy) {
-                (Outcome::Committed { .. }, _) => return Some(()),
-                (_, RetryPolicy::Fickle) if self.rng.chance(0.5) => return None,
-                (_, RetryPolicy::Backoff) => {
-                    let most = FIRST_BACKOFF * (1 << rejections);
-                    self.sim.sleep(most.mul_f64(self.rng.fraction())).await;
-                    self.look().await?
-                }
-                (outcome, RetryPolicy::Stubborn) => outcome.position(),
-                (outcome, RetryPolicy::Library | RetryPolicy::Renamed | RetryPolicy::Fickle)
-                    if !read_again =>
-                {
-                    outcome.position()
-                }
+            // Lets the other callers that are due at this instant go first.
+            self.sim.sleep(Duration::ZERO).await;
+            let response = self.attempt(position).await?.ok();
+            let may_retry = self.retry_policy == RetryPolicy::Library
+                && response.as_ref().is_some_and(|it| !it.says_read_again());
+            position = match response.map(|it| it.reply) {
+                Some(Reply::Transact(Outcome::Committed { .. })) => return Some(()),
+                Some(Reply::Transact(outcome)) if may_retry => outcome.position(),
                 _ => self.look().await?,
             };
-            rejections += 1;
         }
     }
 
@@ -272,10 +193,13 @@ impl Dispatcher {
     async fn attempt(&mut self, position: Position) -> Option<Result<CallResponse, Error>> {
         let (entity, attributes) = (self.container.clone(), Selection::only(["slot"]));
         let (sequence, reads) = (self.next(), vec![Read { entity, attributes, position }]);
-        let transaction = Transaction { reads, ..self.move_to(sequence) };
-        let name =
-            if self.retry_policy == RetryPolicy::Renamed { sequence } else { self.client as u64 };
-        let client = format!("r{}-desk-{name}", self.region).into();
+        let slot = Key::from(format!("slot/{sequence}"));
+        let writes = vec![
+            set(WriteTarget::Key(self.container.clone()), "slot", Some(slot.clone().into())),
+            set(WriteTarget::Key(slot), SERIAL, Some(Value::Integer(sequence as i64))),
+        ];
+        let transaction = Transaction { reads, writes, ..Default::default() };
+        let client = format!("r{}-desk-{}", self.region, self.client).into();
         let idempotency_key = IdempotencyKey::new(RequestId { client, sequence }, 0);
         let idempotency_key = (self.retry_policy != RetryPolicy::Plain).then_some(idempotency_key);
         let call = Call::Transact { idempotency_key, transaction };
@@ -288,7 +212,6 @@ impl Dispatcher {
             match (self.retry_policy, answer) {
                 (RetryPolicy::Plain, Err(error)) if error.code == Code::Unknown => return None,
                 (RetryPolicy::Plain, answer) | (_, answer @ Ok(_)) => return Some(answer),
-                (RetryPolicy::Stubborn, _) => {}
                 _ => {
                     let jitter = 1.0 + self.rng.fraction() / 4.0;
                     let wait = hint.mul_f64(jitter) * (1 << refusals.min(4));
@@ -315,12 +238,9 @@ impl Dispatcher {
     }
 
     fn report_position(&mut self) {
-        let changes = [(SERIAL, Some(ValueRef::Integer(self.next() as i64)))].into_iter().collect();
-        let entity = self.container.clone();
-        let call = Call::Write { idempotency_key: None, entity, changes, ack: Ack::Global };
-        let (request, gateway) =
-            (CallRequest { call, bookmark: None, timeout: PROMPT }, self.gateway());
-        self.sim.world().call(gateway, request, CallContext::default(), None);
+        let call = serial_write(self.container.clone(), self.next() as i64, None, Ack::Global);
+        let gateway = self.gateway();
+        self.sim.fire(gateway, call, PROMPT);
     }
 
     fn gateway(&mut self) -> Peer {
@@ -336,8 +256,4 @@ impl Dispatcher {
     fn next(&self) -> u64 {
         self.sequence.replace_with(|last| *last + 1)
     }
-}
-
-fn serial(number: u64) -> Value {
-    Value::Integer(number as i64)
 }

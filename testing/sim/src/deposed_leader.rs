@@ -29,7 +29,7 @@ pub(crate) async fn run(sim: &Sim, nemesis: &Nemesis) {
     let writes_from = sim.now() + rng.millis(0..=200);
     let (mut end, aftermath) = (sim.now() + LONGEST, rng.millis(0..=150));
 
-    links.iter().for_each(|(from, to)| sim.world().network.cut(*from, *to));
+    sim.world().network.cut(&links);
     while sim.now() < end {
         for (region, partisan) in &mut partisans {
             partisan.fire_transaction();
@@ -42,7 +42,7 @@ pub(crate) async fn run(sim: &Sim, nemesis: &Nemesis) {
             end = end.min(sim.now() + aftermath);
         }
     }
-    links.iter().for_each(|(from, to)| sim.world().network.heal(*from, *to));
+    sim.world().network.heal(&links);
 }
 
 /// Of those who say that they lead the merger, the one with the latest term.

@@ -2,7 +2,6 @@
 //!
 //! Gateways go on meanwhile: going round one is the client's business, and that is not simulated.
 
-use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -12,7 +11,7 @@ use meridian_protocol::AdminCommand;
 use meridian_protocol::status::Status;
 
 use crate::load::SteadyLoad;
-use crate::tasks::{Sim, TaskHandle};
+use crate::tasks::Sim;
 use crate::world::World;
 
 /// The merger's lead takes a moment to find the best region.
@@ -51,11 +50,7 @@ pub struct FailoverResult {
     pub elections: u64,
 }
 
-pub(crate) async fn run(
-    sim: &Sim,
-    outage: Outage,
-    found: &RefCell<FailoverResult>,
-) -> Vec<TaskHandle> {
+pub(crate) async fn run(sim: &Sim, outage: Outage) -> FailoverResult {
     let (cluster, load) = (&sim.plan.cluster, SteadyLoad::new(sim));
     sim.world().await_within("the outage to end", 4 * (WARM_UP + AFTERMATH));
     sim.sleep(WARM_UP).await;
@@ -97,8 +92,7 @@ pub(crate) async fn run(
 
     let longest_wait = load.waits(Duration::ZERO..sim.now()).pop().unwrap_or_default();
     let elections = leaders_before.difference(&leaders(sim)).count() as u64;
-    found.replace(FailoverResult { longest_wait, elections });
-    Vec::new()
+    FailoverResult { longest_wait, elections }
 }
 
 /// The machines that run a hub, or those that do not.

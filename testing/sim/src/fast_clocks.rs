@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use meridian_model::api::{Ack, Call, CallRequest, IdempotencyKey};
+use meridian_model::api::{Ack, Call, IdempotencyKey};
 use meridian_model::{
     Lane, Peer, Region, RequestId, Transaction, Value, ValueRef, WriteTarget, limits,
 };
@@ -16,9 +16,10 @@ use meridian_protocol::status::Status;
 
 use crate::clients::set;
 use crate::faults::{FaultScope, Nemesis, SimFault};
-use crate::oracle::{CallContext, SERIAL};
+use crate::load::{TIMEOUT, serial_write, shipment};
+use crate::oracle::SERIAL;
 use crate::scenario::CONVERGENCE;
-use crate::tasks::{Sim, TaskHandle};
+use crate::tasks::Sim;
 use crate::world::regions_of_nodes;
 
 const RATE: u32 = 10;
@@ -28,7 +29,7 @@ const SWEEPS: Duration = Duration::from_secs(3 * 60);
 const INTERVAL: Duration = Duration::from_millis(100);
 const SILENT_CLIENTS: i64 = 8;
 
-pub(crate) async fn run(sim: &Sim, is_scattered: bool) -> Vec<TaskHandle> {
+pub(crate) async fn run(sim: &Sim, is_scattered: bool) {
     let (nemesis, mut rng, cluster) = (Nemesis::new(sim), sim.rng(), &sim.plan.cluster);
     let span = (limits::RESEND_HORIZON + SWEEPS) / RATE;
     sim.world().await_within("old requests to be resent", span + 2 * CONVERGENCE);
@@ -52,8 +53,8 @@ pub(crate) async fn run(sim: &Sim, is_scattered: bool) -> Vec<TaskHandle> {
     let (end, mut serial) = (sim.now() + span, SILENT_CLIENTS);
     while sim.now() < end {
         serial += 1;
-        let (gateway, call) = (rng.pick(&cluster.gateways(region)), write(None, serial));
-        sim.world().call(gateway, request(call), CallContext::default(), None);
+        let call = serial_write(shipment(serial % SILENT_CLIENTS), serial, None, Ack::Regional);
+        sim.fire(rng.pick(&cluster.gateways(region)), call, TIMEOUT);
         // A racing machine finds itself late, and hands the lead over. It is given it back.
         if let Some(other) = merger_leader(sim).filter(|it| is_alone && !peers.contains(it)) {
             sim.world().order(other, AdminCommand::StepDown);
@@ -63,7 +64,6 @@ pub(crate) async fn run(sim: &Sim, is_scattered: bool) -> Vec<TaskHandle> {
     peers.iter().for_each(|peer| sim.world().race_clock(*peer, 1));
     sim.join(cut.as_slice()).await;
     send_all(sim, region).await;
-    Vec::new()
 }
 
 fn merger_leader(sim: &Sim) -> Option<Peer> {
@@ -79,33 +79,17 @@ async fn send_all(sim: &Sim, region: Region) {
     let gateway = sim.plan.cluster.gateways(region)[0];
     for client in 0..SILENT_CLIENTS {
         let id = RequestId { client: format!("silent-{client}").into(), sequence: 1 };
-        let idempotency_key = Some(IdempotencyKey::new(id, 0));
+        let (idempotency_key, entity) = (Some(IdempotencyKey::new(id, 0)), shipment(client));
         let call = if client % 2 == 0 {
-            transact(idempotency_key, client)
+            let writes = vec![set(WriteTarget::Key(entity), SERIAL, Some(Value::Integer(client)))];
+            let transaction = Transaction { writes, ..Transaction::default() };
+            Call::Transact { idempotency_key, transaction }
         } else {
-            write(idempotency_key, client)
+            let changes = [(SERIAL, Some(ValueRef::Integer(client)))].into_iter().collect();
+            Call::Write { idempotency_key, entity, changes, ack: Ack::Regional }
         };
-        while sim.call(gateway, request(call.clone()), CallContext::default()).await.1.is_err() {
+        while sim.ask(gateway, call.clone(), TIMEOUT).await.is_none() {
             sim.sleep(INTERVAL).await;
         }
     }
-}
-
-fn write(idempotency_key: Option<IdempotencyKey>, serial: i64) -> Call {
-    let changes = [(SERIAL, Some(ValueRef::Integer(serial)))].into_iter().collect();
-    let entity = format!("shipment/{}", serial % SILENT_CLIENTS).into();
-    Call::Write { idempotency_key, entity, changes, ack: Ack::Regional }
-}
-
-fn transact(idempotency_key: Option<IdempotencyKey>, serial: i64) -> Call {
-    let target = WriteTarget::Key(format!("shipment/{serial}").into());
-    let writes = vec![set(target, SERIAL, Some(Value::Integer(serial)))];
-    Call::Transact {
-        idempotency_key,
-        transaction: Transaction { writes, ..Transaction::default() },
-    }
-}
-
-fn request(call: Call) -> CallRequest {
-    CallRequest { call, bookmark: None, timeout: Duration::from_secs(2) }
 }

@@ -265,9 +265,9 @@ impl Nemesis {
         let (backups, nap) = (self.copy_disks(forgetful, true), rng.millis(1_000..=2_000));
         // It sleeps through the election, and what it is sent meanwhile is lost.
         let links = self.links(SimFault::Isolate(FaultScope::Node), sleeper, rng);
-        links.iter().for_each(|(from, to)| self.sim.world().network.cut(*from, *to));
+        self.sim.world().network.cut(&links);
         self.hold(&self.peers(FaultScope::Node, sleeper), nap, World::pause, World::resume).await;
-        links.iter().for_each(|(from, to)| self.sim.world().network.heal(*from, *to));
+        self.sim.world().network.heal(&links);
         let silence =
             self.inject(SimFault::Isolate(FaultScope::Node), successor, rng.millis(500..=1_500));
         self.damage_disk(backups, Duration::ZERO).await;
@@ -294,9 +294,9 @@ impl Nemesis {
             links.iter().for_each(|(from, to)| self.sim.world().network.jam(*from, *to, end));
             return self.sim.sleep(span).await;
         }
-        links.iter().for_each(|(from, to)| self.sim.world().network.cut(*from, *to));
+        self.sim.world().network.cut(links);
         self.sim.sleep(span).await;
-        links.iter().for_each(|(from, to)| self.sim.world().network.heal(*from, *to));
+        self.sim.world().network.heal(links);
     }
 
     /// The links that a fault in the network takes down, each from one node to another.

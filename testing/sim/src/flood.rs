@@ -5,17 +5,17 @@
 
 use std::time::Duration;
 
-use meridian_model::api::{Ack, Call, CallRequest};
-use meridian_model::{Peer, Region, Transaction, Value, ValueRef, WriteTarget};
+use meridian_model::api::{Ack, Call};
+use meridian_model::{Peer, Region, Transaction, Value, WriteTarget};
 use meridian_protocol::DiskPressure;
 use meridian_protocol::status::Status;
 use meridian_roles::{RoleBudget, WindowSize};
 
 use crate::clients::set;
-use crate::load::TIMEOUT;
-use crate::oracle::{CallContext, SERIAL};
+use crate::load::{TIMEOUT, serial_write, shipment};
+use crate::oracle::SERIAL;
 use crate::scenario::CONVERGENCE;
-use crate::tasks::{Sim, TaskHandle};
+use crate::tasks::Sim;
 
 const VALUE_BYTES: u64 = 16 << 10;
 const VALUES_PER_S: u32 = 20;
@@ -47,33 +47,27 @@ impl Flood {
     }
 
     fn call(self, serial: i64, value: Vec<u8>) -> Call {
-        let entity = format!("shipment/{}", serial % 64).into();
-        if self == Self::Transactions {
-            let values = [("photo", Value::Bytes(value.into())), (SERIAL, Value::Integer(serial))];
-            let write =
-                |(name, value)| set(WriteTarget::Key(Clone::clone(&entity)), name, Some(value));
-            let writes = values.map(write).into();
-            let transaction = Transaction { writes, ..Transaction::default() };
-            return Call::Transact { idempotency_key: None, transaction };
+        let entity = shipment(serial % 64);
+        if self != Self::Transactions {
+            return serial_write(entity, serial, Some(&value), Ack::Global);
         }
-        let changes = [("photo", ValueRef::Bytes(&value)), (SERIAL, ValueRef::Integer(serial))];
-        let changes = changes.into_iter().map(|(name, value)| (name, Some(value))).collect();
-        Call::Write { idempotency_key: None, entity, changes, ack: Ack::Global }
+        let values = [("photo", Value::Bytes(value.into())), (SERIAL, Value::Integer(serial))];
+        let write = |(name, value)| set(WriteTarget::Key(entity.clone()), name, Some(value));
+        let transaction = Transaction { writes: values.map(write).into(), ..Default::default() };
+        Call::Transact { idempotency_key: None, transaction }
     }
 }
 
-pub(crate) async fn run(sim: &Sim, flood: Flood) -> Vec<TaskHandle> {
+pub(crate) async fn run(sim: &Sim, flood: Flood) {
     let (cluster, mut rng) = (&sim.plan.cluster, sim.rng());
     sim.world().await_within("the flood to end", LENGTH + CONVERGENCE);
     for serial in 0..LENGTH.as_secs() as i64 * i64::from(VALUES_PER_S) {
         let call = flood.call(serial, (0..VALUE_BYTES).map(|_| rng.any() as u8).collect());
         let gateway = cluster.gateways(Region((serial % 3) as u8))[0];
-        let request = CallRequest { call, bookmark: None, timeout: TIMEOUT };
-        sim.world().call(gateway, request, CallContext::default(), None);
+        sim.fire(gateway, call, TIMEOUT);
         sim.sleep(Duration::from_secs(1) / VALUES_PER_S).await;
         cluster.peers().for_each(|peer| assert_has_room(sim, peer));
     }
-    Vec::new()
 }
 
 fn assert_has_room(sim: &Sim, peer: Peer) {

@@ -60,7 +60,7 @@ pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
     keep_writing(sim, region, rng.millis(300..=1_500)).await;
     late.iter().for_each(|peer| sim.world().crash(*peer));
     let links = nemesis.links(SimFault::Isolate(FaultScope::Region), victim, &mut rng);
-    links.iter().for_each(|(from, to)| sim.world().network.cut(*from, *to));
+    sim.world().network.cut(&links);
     sim.sleep(RESTORING).await;
 
     {
@@ -76,7 +76,7 @@ pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
         peers.iter().for_each(|peer| sim.world().crash(*peer));
         peers.iter().for_each(|peer| sim.world().restart(*peer));
     }
-    links.iter().for_each(|(from, to)| sim.world().network.heal(*from, *to));
+    sim.world().network.heal(&links);
     keep_writing(sim, region, REJOINING).await;
 
     let trouble = |peer: &Peer| sim.world().status(*peer).and_then(Status::trouble);

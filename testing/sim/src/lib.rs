@@ -45,12 +45,11 @@ pub use failover::{FailedMachine, FailoverResult, Outage, OutageKind};
 pub use flood::Flood;
 pub use grey::Incident;
 pub use overload::{Hiccup, Overload, OverloadResult};
-use plan::SimPlan;
+use plan::{Scenario, SimPlan};
 pub use rejoin::{Bottleneck, RejoinResult};
 use rng::SimRng;
-use scenario::Measurements;
 pub use stalls::RegionLatencies;
-pub use sweep::{SeedSweep, sweep};
+pub use sweep::{SeedSweep, assert_sweep, sweep};
 use tasks::Sim;
 pub use trace::Detail;
 use world::World;
@@ -81,7 +80,7 @@ pub const SCATTERED_FAST_CLOCKS: u64 = 3_500_000_000;
 pub struct SimReport {
     /// A hash of what happened and when.
     pub trace: u64,
-    pub tally: PathCoverage,
+    pub coverage: PathCoverage,
 }
 
 /// A broken promise, or a panic in a role.
@@ -112,112 +111,97 @@ pub fn run(seed: u64, detail: Detail) -> Result<SimReport, SimFailure> {
         FAST_CLOCKS..SCATTERED_FAST_CLOCKS => SimPlan::draw_fast_clocks(&mut rng),
         SCATTERED_FAST_CLOCKS.. => SimPlan::draw_scattered_fast_clocks(&mut rng),
     };
-    run_plan(seed, plan, rng, detail, Measurements::default())
+    Ok(simulate(seed, plan, rng, detail, scenario::run)?.1)
 }
 
-/// Runs a storm on hot containers, on this thread.
-pub fn contention(seed: u64, rush: Contention) -> Result<ContentionResult, SimFailure> {
-    let findings = Measurements::default();
-    run_plan(
-        seed,
-        SimPlan::for_contention(rush),
-        SimRng::new(seed),
-        Detail::Quiet,
-        findings.clone(),
-    )?;
-    Ok(findings.contention.take())
+/// Runs contended transactions on hot containers.
+pub fn contention(seed: u64, load: Contention) -> Result<ContentionResult, SimFailure> {
+    let plan = SimPlan::with_gateways(load.gateways_per_region);
+    measure(seed, plan, async move |sim| contention::run(sim, load).await)
 }
 
-/// Runs a long cut and the merge of its backlog, on this thread.
-pub fn rejoin(seed: u64, hindrance: Bottleneck) -> Result<RejoinResult, SimFailure> {
-    let findings = Measurements::default();
-    run_plan(
-        seed,
-        SimPlan::for_rejoin(hindrance),
-        SimRng::new(seed),
-        Detail::Quiet,
-        findings.clone(),
-    )?;
-    Ok(findings.rejoin.take())
+/// Runs a long cut, and the merge of its backlog.
+pub fn rejoin(seed: u64, bottleneck: Bottleneck) -> Result<RejoinResult, SimFailure> {
+    measure(seed, SimPlan::demo(), async move |sim| rejoin::run(sim, bottleneck).await)
 }
 
-/// Runs large values onto small disks, on this thread.
+/// Writes large values to small disks.
 pub fn flood(seed: u64, flood: Flood) -> Result<(), SimFailure> {
-    run_plan(
-        seed,
-        SimPlan::for_flood(flood),
-        SimRng::new(seed),
-        Detail::Quiet,
-        Measurements::default(),
-    )
-    .map(drop)
+    measure(seed, SimPlan::demo().with_scenario(Scenario::Flood(flood)), scenario::run)
 }
 
-/// Runs plain writes at or past the stores' capacity, on this thread.
+/// Offers plain writes at or past the stores' capacity.
 pub fn overload(seed: u64, overload: Overload) -> Result<OverloadResult, SimFailure> {
-    let findings = Measurements::default();
-    run_plan(
-        seed,
-        SimPlan::for_overload(overload),
-        SimRng::new(seed),
-        Detail::Quiet,
-        findings.clone(),
-    )?;
-    Ok(findings.overload.take())
+    measure(seed, SimPlan::demo(), async move |sim| overload::run(sim, overload).await)
 }
 
-/// Runs one named pattern of grey failures, on this thread.
+/// Runs one named pattern of grey failures.
 pub fn incident(seed: u64, incident: Incident) -> Result<(), SimFailure> {
     let mut rng = SimRng::new(seed);
     let plan = SimPlan::for_incident(incident, &mut rng);
-    run_plan(seed, plan, rng, Detail::Quiet, Measurements::default()).map(drop)
+    simulate(seed, plan, rng, Detail::Quiet, scenario::run).map(drop)
 }
 
-/// Runs the loss of one machine, on this thread.
+/// Runs the loss of one machine.
 pub fn failover(seed: u64, outage: Outage) -> Result<FailoverResult, SimFailure> {
-    let findings = Measurements::default();
-    run_plan(
-        seed,
-        SimPlan::for_failover(outage),
-        SimRng::new(seed),
-        Detail::Quiet,
-        findings.clone(),
-    )?;
-    Ok(findings.failover.take())
+    let plan = match outage.machine {
+        FailedMachine::Lane(_) => SimPlan::machine_per_lane(),
+        FailedMachine::Worker(_) => SimPlan::eleven_per_region(),
+    };
+    measure(seed, plan, async move |sim| failover::run(sim, outage).await)
 }
 
-/// Runs eleven machines a region that all stall at random, on this thread. Gives each region's waits.
+/// Runs eleven machines a region that all stall at random. Returns each region's latencies.
 pub fn stalls(seed: u64) -> Result<Vec<RegionLatencies>, SimFailure> {
-    let findings = Measurements::default();
-    run_plan(seed, SimPlan::for_stalls(), SimRng::new(seed), Detail::Quiet, findings.clone())?;
-    Ok(findings.waits.take())
+    measure(seed, SimPlan::eleven_per_region(), stalls::run)
 }
 
-fn run_plan(
+/// The value at this percentile of a sorted list.
+pub fn percentile(sorted: &[Duration], percent: usize) -> Duration {
+    sorted[(sorted.len() - 1) * percent / 100]
+}
+
+fn measure<T: 'static>(
+    seed: u64,
+    plan: SimPlan,
+    body: impl AsyncFnOnce(&Sim) -> T + 'static,
+) -> Result<T, SimFailure> {
+    Ok(simulate(seed, plan, SimRng::new(seed), Detail::Quiet, body)?.0)
+}
+
+/// Bootstraps the cluster, runs `body`, and checks that the cluster converges, all on this thread.
+fn simulate<T: 'static>(
     seed: u64,
     plan: SimPlan,
     rng: SimRng,
     detail: Detail,
-    findings: Measurements,
-) -> Result<SimReport, SimFailure> {
+    body: impl AsyncFnOnce(&Sim) -> T + 'static,
+) -> Result<(T, SimReport), SimFailure> {
     let plan = Arc::new(plan);
     let sim = Sim::new(plan.clone(), World::new(plan, rng, detail));
-    let ending = catch(detail, || sim.run(scenario::run(sim.clone(), findings)));
+    let result = catch(detail, || {
+        sim.run(async move |sim| {
+            scenario::bootstrap(sim).await;
+            let output = body(sim).await;
+            scenario::converge(sim).await;
+            output
+        })
+    });
     let mut world = sim.world();
-    if let Err(message) = ending {
-        world.statuses();
-        return Err(SimFailure { seed, at: world.now(), message });
-    }
-    let mut tally = std::mem::take(&mut world.coverage);
-    tally.add("world: events", world.events().into());
-    tally.add("world: milliseconds", world.now().as_millis() as u64);
-    tally.add("log: positions", world.oracle.head().0);
-    Ok(SimReport { trace: world.trace.hash(), tally })
+    let output = result.map_err(|message| {
+        world.print_statuses();
+        SimFailure { seed, at: world.now(), message }
+    })?;
+    let mut coverage = std::mem::take(&mut world.coverage);
+    coverage.add("world: events", world.events().into());
+    coverage.add("world: milliseconds", world.now().as_millis() as u64);
+    coverage.add("log: positions", world.oracle.head().0);
+    Ok((output, SimReport { trace: world.trace.hash(), coverage }))
 }
 
 /// Turns a panic into its message and place, so that a sweep can report it with its seed. A run
 /// that is being traced also prints it as usual, with a backtrace if the environment asks for one.
-fn catch(detail: Detail, body: impl FnOnce()) -> Result<(), String> {
+fn catch<T>(detail: Detail, body: impl FnOnce() -> T) -> Result<T, String> {
     thread_local! {
         static QUIET: Cell<bool> = const { Cell::new(false) };
         static CAUGHT: Cell<String> = const { Cell::new(String::new()) };

@@ -5,19 +5,30 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use meridian_model::api::{Ack, At, Call, CallRequest, Reply};
+use meridian_model::api::{Ack, At, Call, Reply};
 use meridian_model::{
     Key, Outcome, Peer, Read, Region, Selection, Transaction, Value, ValueRef, WriteTarget,
 };
 
 use crate::clients::set;
-use crate::oracle::{CallContext, SERIAL};
+use crate::oracle::SERIAL;
 use crate::tasks::Sim;
 
 /// Each in one region.
 pub(crate) const WRITES_PER_S: u32 = 100;
 pub(crate) const TRANSACTIONS_PER_S: u32 = 40;
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) fn shipment(number: i64) -> Key {
+    format!("shipment/{number}").into()
+}
+
+/// A plain write with no id, which the oracle recognises by its serial number.
+pub(crate) fn serial_write(entity: Key, serial: i64, filler: Option<&[u8]>, ack: Ack) -> Call {
+    let filler = filler.map(|bytes| ("photo", Some(ValueRef::Bytes(bytes))));
+    let changes = filler.into_iter().chain([(SERIAL, Some(ValueRef::Integer(serial)))]).collect();
+    Call::Write { idempotency_key: None, entity, changes, ack }
+}
 
 /// Transactions and writes, offered open loop for as long as `is_on`.
 #[derive(Clone)]
@@ -66,13 +77,8 @@ impl SteadyLoad {
         while self.is_on.get() {
             let filler: Vec<u8> = (0..bytes).map(|_| rng.any() as u8).collect();
             let serial = self.next();
-            let changes =
-                [("photo", ValueRef::Bytes(&filler)), (SERIAL, ValueRef::Integer(serial))];
-            let changes = changes.into_iter().map(|(name, value)| (name, Some(value))).collect();
-            let entity = format!("shipment/{}", serial % 64).into();
-            let call = Call::Write { idempotency_key: None, entity, changes, ack };
-            let request = CallRequest { call, bookmark: None, timeout: TIMEOUT };
-            self.sim.world().call(self.gateway(region), request, CallContext::default(), None);
+            let call = serial_write(shipment(serial % 64), serial, Some(&filler), ack);
+            self.sim.fire(self.gateway(region), call, TIMEOUT);
             self.sim.sleep(Duration::from_secs(1) / WRITES_PER_S).await;
         }
     }
@@ -112,10 +118,7 @@ impl SteadyLoad {
     }
 
     async fn call(&self, region: Region, call: Call) -> Option<Reply> {
-        let request = CallRequest { call, bookmark: None, timeout: TIMEOUT };
-        let (_, answer) =
-            self.sim.call(self.gateway(region), request, CallContext::default()).await;
-        answer.ok().map(|response| response.reply)
+        self.sim.ask(self.gateway(region), call, TIMEOUT).await
     }
 
     fn gateway(&self, region: Region) -> Peer {

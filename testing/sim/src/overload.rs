@@ -8,13 +8,12 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use meridian_model::api::{Ack, Call, CallRequest};
-use meridian_model::{Lane, Peer, Region, StoreKind, ValueRef};
+use meridian_model::api::Ack;
+use meridian_model::{Lane, Peer, Region, StoreKind};
 
-use crate::load::{SteadyLoad, TRANSACTIONS_PER_S};
-use crate::oracle::{CallContext, SERIAL};
+use crate::load::{SteadyLoad, TRANSACTIONS_PER_S, serial_write, shipment};
 use crate::scenario::CONVERGENCE;
-use crate::tasks::{Sim, TaskHandle};
+use crate::tasks::Sim;
 
 /// The plain writes that every key-value store can apply in a second, besides the transactions.
 const CAPACITY: u32 = 1_200;
@@ -57,11 +56,7 @@ pub struct OverloadResult {
 /// A write's region, when it was sent, and when it was acked.
 type WriteTimes = Rc<RefCell<Vec<(Region, Duration, Option<Duration>)>>>;
 
-pub(crate) async fn run(
-    sim: &Sim,
-    overload: Overload,
-    found: &RefCell<OverloadResult>,
-) -> Vec<TaskHandle> {
+pub(crate) async fn run(sim: &Sim, overload: Overload) -> OverloadResult {
     let (cluster, load, writes) = (&sim.plan.cluster, SteadyLoad::new(sim), WriteTimes::default());
     sim.world().await_within("the overload to end", overload.length + CONVERGENCE);
     cluster.regions().for_each(|region| limit_stores(sim, region, Some(1)));
@@ -84,8 +79,7 @@ pub(crate) async fn run(
     load.stop();
     sim.join(&tasks).await;
     cluster.regions().for_each(|region| limit_stores(sim, region, None));
-    found.replace(assess(&load, &writes, during, after));
-    Vec::new()
+    assess(&load, &writes, during, after)
 }
 
 fn assess(
@@ -123,14 +117,11 @@ async fn write(
             let gap = 2.0 * rng.fraction() / (share * f64::from(CAPACITY));
             sim.sleep(Duration::from_secs_f64(gap.min(left.as_secs_f64() + 1e-3))).await;
             let (serial, gateway) = (load.next(), rng.pick(&gateways));
-            let changes = [(SERIAL, Some(ValueRef::Integer(serial)))].into_iter().collect();
-            let entity = format!("shipment/{serial}").into();
-            let call = Call::Write { idempotency_key: None, entity, changes, ack: Ack::Global };
-            let request = CallRequest { call, bookmark: None, timeout: TIMEOUT };
+            let call = serial_write(shipment(serial), serial, None, Ack::Global);
             let (caller, log, sent) = (sim.clone(), log.clone(), sim.now());
             calls.push(sim.spawn(async move {
-                let (_, answer) = caller.call(gateway, request, CallContext::default()).await;
-                log.borrow_mut().push((region, sent, answer.is_ok().then(|| caller.now())));
+                let answer = caller.ask(gateway, call, TIMEOUT).await;
+                log.borrow_mut().push((region, sent, answer.map(|_| caller.now())));
             }));
         }
     }

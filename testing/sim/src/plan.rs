@@ -15,15 +15,14 @@ use meridian_roles::RoleBudget;
 use meridian_stores::Tuning;
 
 use crate::clients::ClientAction;
-use crate::contention::Contention;
-use crate::failover::{FailedMachine, Outage};
 use crate::faults::{FaultScope, SimFault};
 use crate::flood::Flood;
 use crate::grey::Incident;
 use crate::lagging_copies::LaggingCopies;
-use crate::overload::Overload;
-use crate::rejoin::Bottleneck;
 use crate::rng::SimRng;
+
+pub(crate) const REGIONS: [&str; 3] = ["east", "central", "west"];
+const DEMO_ROUND_TRIPS_MS: [u64; 3] = [80, 120, 40];
 
 #[derive(Debug)]
 pub(crate) struct SimPlan {
@@ -69,18 +68,10 @@ pub(crate) enum Scenario {
     Single(SimFault),
     /// Faults of these kinds overlap, about `gap` apart. Only safety is promised until they end.
     Storm { faults: Vec<SimFault>, gap: Duration, length: Duration },
-    /// Thousands of transactions a second on hot containers, to measure what commits.
-    Contention(Contention),
-    /// A busy region returns from a long cut, to measure what its backlog costs the others.
-    Rejoin(Bottleneck),
-    /// Large values go to small disks, which may not run out of room.
+    /// The caller of [`crate::measure`] supplies the script.
+    Measurement,
+    /// Large values go to small disks, which must not fill.
     Flood(Flood),
-    /// Plain writes at or past what the stores can apply, to measure who is served.
-    Overload(Overload),
-    /// One machine dies or freezes, to measure what transactions wait.
-    Failover(Outage),
-    /// Every machine freezes briefly and often, to measure the same.
-    Stalls,
     /// A region is destroyed and rebuilt. With no other faults, the other regions may not stall.
     Disaster { faults: Vec<SimFault> },
     /// The same, just after the only other copies of its log have been wiped in turn.
@@ -109,7 +100,7 @@ impl SimPlan {
                 length: rng.millis(2_000..=7_000),
             },
         };
-        let usual = [80, 120, 40].map(Duration::from_millis);
+        let usual = DEMO_ROUND_TRIPS_MS.map(Duration::from_millis);
         let far = if rng.chance(0.5) { usual } else { usual.map(|_| rng.millis(2..=150)) };
         let stormy = matches!(scenario, Scenario::Storm { .. });
         Self {
@@ -129,29 +120,13 @@ impl SimPlan {
         }
     }
 
-    /// The demo's distances and a small machine's network, with no clients and nothing wrong.
-    pub(crate) fn calm(cluster: Arc<Cluster>) -> Self {
-        Self {
-            cluster,
-            round_trips: (Duration::from_micros(2_500), [80, 120, 40].map(Duration::from_millis)),
-            tiny: false,
-            small_disks: false,
-            network_conditions: NetworkConditions::default(),
-            sync: Duration::ZERO,
-            drift: 0,
-            import: false,
-            tokens: false,
-            actions: Vec::new(),
-            clients_per_region: 0,
-            interval: Duration::ZERO,
-            scenario: Scenario::Calm,
-        }
-    }
-
     /// Some plan of three regions and three lanes.
     fn draw_full(rng: &mut SimRng) -> Self {
-        let is_full = |plan: &Self| plan.cluster.regions().len() * plan.cluster.lanes().len() == 9;
-        std::iter::repeat_with(|| Self::draw(rng)).find(is_full).expect("it is endless")
+        Self::draw_until(rng, |it| it.cluster.regions().len() * it.cluster.lanes().len() == 9)
+    }
+
+    fn draw_until(rng: &mut SimRng, suits: fn(&Self) -> bool) -> Self {
+        std::iter::repeat_with(|| Self::draw(rng)).find(suits).expect("it is endless")
     }
 
     /// Brisk clients whose transactions need the screens, and faults that leave a leader proposing.
@@ -211,13 +186,7 @@ impl SimPlan {
     }
 
     pub(crate) fn draw_rollback(rng: &mut SimRng) -> Self {
-        let plan = Self::draw_full(rng);
-        Self {
-            scenario: Scenario::Rollback,
-            network_conditions: draw_network_conditions(rng, false),
-            small_disks: false,
-            ..plan
-        }
+        Self::draw_full(rng).with_mild_conditions(rng).with_scenario(Scenario::Rollback)
     }
 
     /// With many more stripes and gateways.
@@ -236,7 +205,7 @@ impl SimPlan {
             nodes.extend((0..more).map(numbered));
             file.nodes.extend(nodes);
         }
-        Self { cluster: Arc::new(Cluster::new(file).expect("it is complete")), ..plan }
+        Self { cluster: Arc::new(complete(file)), ..plan }
     }
 
     /// Any layout on a fair network, whose regions may be as far apart as promise 19 allows.
@@ -246,7 +215,7 @@ impl SimPlan {
         if rng.chance(0.5) {
             let mut file = plan.cluster.file().clone();
             file.nodes = file.regions.iter().flat_map(|it| scatter(&file, it, rng)).collect();
-            plan.cluster = Arc::new(Cluster::new(file).expect("every role has been placed"));
+            plan.cluster = Arc::new(complete(file));
         }
         if rng.chance(0.3) {
             let most = rng.pick(&[400, 1_000, 2_000]);
@@ -263,25 +232,15 @@ impl SimPlan {
             faults.extend(vec![SimFault::Grey; faults.len().div_ceil(2)]);
             return Self { small_disks: false, ..plan };
         }
-        Self {
-            scenario: Scenario::Grey(None),
-            network_conditions: draw_network_conditions(rng, false),
-            small_disks: false,
-            clients_per_region: 2,
-            interval: rng.millis(200..=1_500),
-            ..plan
-        }
+        let plan = plan.with_mild_conditions(rng).with_scenario(Scenario::Grey(None));
+        Self { clients_per_region: 2, interval: rng.millis(200..=1_500), ..plan }
     }
 
     /// The demo's regions, with each replica on a node of its own.
     pub(crate) fn for_incident(incident: Incident, rng: &mut SimRng) -> Self {
-        let mut file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 1);
+        let mut file = demo_file(1);
         file.nodes = file.regions.iter().flat_map(|it| spread(&file, it, rng)).collect();
-        let mut plan = Self {
-            cluster: Arc::new(Cluster::new(file).expect("the layout is complete")),
-            scenario: Scenario::Grey(Some(incident)),
-            ..Self::for_contention(Contention::default())
-        };
+        let mut plan = Self::quiet(complete(file)).with_scenario(Scenario::Grey(Some(incident)));
         if matches!(
             incident,
             Incident::DistantStripeCutOff { .. } | Incident::DistantSuccessorStarved
@@ -293,9 +252,8 @@ impl SimPlan {
 
     /// Some plan of three regions, with a disaster for its scenario.
     pub(crate) fn draw_disaster(rng: &mut SimRng) -> Self {
-        let mut plans = std::iter::repeat_with(|| Self::draw(rng));
-        let mut plan = plans.find(|plan| plan.cluster.regions().len() > 1).expect("it is endless");
-        let faults = match plan.scenario {
+        let mut plan = Self::draw_until(rng, |plan| plan.cluster.regions().len() > 1);
+        let faults = match plan.scenario.clone() {
             // A group has one bad disk at a time, or one whole region of them.
             Scenario::Storm { faults, .. } if rng.chance(0.5) => {
                 faults.into_iter().filter(|fault| !fault.damages_disks()).collect()
@@ -303,8 +261,7 @@ impl SimPlan {
             _ => Vec::new(),
         };
         if faults.is_empty() {
-            (plan.network_conditions, plan.small_disks) =
-                (draw_network_conditions(rng, false), false);
+            plan = plan.with_mild_conditions(rng);
         }
         plan.actions.extend([
             ClientAction::Write(Ack::Regional),
@@ -336,49 +293,25 @@ impl SimPlan {
     /// Some plan of one stripe and more than one clock, on a fair network.
     pub(crate) fn draw_fast_clocks(rng: &mut SimRng) -> Self {
         let suits = |it: &Self| it.cluster.stripes().len() == 1 && it.cluster.lanes().len() > 1;
-        let plan = std::iter::repeat_with(|| Self::draw(rng)).find(suits).expect("it is endless");
-        let network_conditions = draw_network_conditions(rng, false);
-        Self {
-            scenario: Scenario::FastClocks { is_scattered: false },
-            network_conditions,
-            tiny: false,
-            small_disks: false,
-            ..plan
-        }
+        let plan = Self::draw_until(rng, suits).with_mild_conditions(rng);
+        Self { scenario: Scenario::FastClocks { is_scattered: false }, tiny: false, ..plan }
     }
 
-    /// The same with scattered clocks, on three machines in each of three regions.
+    /// The same with scattered clocks, on the demo's layout.
     pub(crate) fn draw_scattered_fast_clocks(rng: &mut SimRng) -> Self {
-        let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 1);
-        let cluster = Arc::new(Cluster::new(file).expect("the layout is complete"));
-        Self {
-            cluster,
-            scenario: Scenario::FastClocks { is_scattered: true },
-            ..Self::draw_fast_clocks(rng)
-        }
+        let plan = Self { cluster: Self::demo().cluster, ..Self::draw_fast_clocks(rng) };
+        plan.with_scenario(Scenario::FastClocks { is_scattered: true })
     }
 
-    /// The demo's regions, on a good network.
-    pub(crate) fn for_contention(rush: Contention) -> Self {
-        let mut file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 1);
-        for region in file.regions.clone() {
-            let first = file.nodes.iter().find(|node| node.region == region).cloned();
-            let first = first.expect("every region has nodes");
-            file.nodes.extend((3..rush.gateways_per_region).map(|number| NodeConfig {
-                name: format!("{region}-gateway-{number}"),
-                roles: vec![RoleName::Gateway],
-                ..first.clone()
-            }));
-        }
+    /// The demo's distances on a good network, with no clients and no faults.
+    pub(crate) fn quiet(cluster: Cluster) -> Self {
+        let jitter = Duration::from_micros(500);
         Self {
-            cluster: Arc::new(Cluster::new(file).expect("the layout is complete")),
-            round_trips: (Duration::from_millis(1), [80, 120, 40].map(Duration::from_millis)),
+            cluster: Arc::new(cluster),
+            round_trips: (Duration::from_millis(1), DEMO_ROUND_TRIPS_MS.map(Duration::from_millis)),
             tiny: false,
             small_disks: false,
-            network_conditions: NetworkConditions {
-                jitter: Duration::from_micros(500),
-                ..NetworkConditions::default()
-            },
+            network_conditions: NetworkConditions { jitter, ..NetworkConditions::default() },
             sync: Duration::from_millis(3),
             drift: 1,
             import: false,
@@ -386,59 +319,51 @@ impl SimPlan {
             actions: Vec::new(),
             clients_per_region: 0,
             interval: Duration::ZERO,
-            scenario: Scenario::Contention(rush),
+            scenario: Scenario::Measurement,
         }
     }
 
-    /// The same regions and network as for a rush.
-    pub(crate) fn for_rejoin(hindrance: Bottleneck) -> Self {
-        Self {
-            scenario: Scenario::Rejoin(hindrance),
-            ..Self::for_contention(Contention::default())
-        }
+    /// Three machines in each region, which each run one lane and a gateway.
+    pub(crate) fn demo() -> Self {
+        Self::with_gateways(3)
     }
 
-    pub(crate) fn for_flood(flood: Flood) -> Self {
-        Self { scenario: Scenario::Flood(flood), ..Self::for_contention(Contention::default()) }
+    /// The demo's layout, with more machines for any gateways past three.
+    pub(crate) fn with_gateways(per_region: usize) -> Self {
+        let mut file = demo_file(1);
+        for region in REGIONS {
+            let first = file.nodes.iter().find(|node| node.region == region).cloned();
+            let first = first.expect("every region has nodes");
+            file.nodes.extend((3..per_region).map(|number| NodeConfig {
+                name: format!("{region}-gateway-{number}"),
+                roles: vec![RoleName::Gateway],
+                ..first.clone()
+            }));
+        }
+        Self::quiet(complete(file))
     }
 
-    pub(crate) fn for_overload(overload: Overload) -> Self {
-        Self {
-            scenario: Scenario::Overload(overload),
-            ..Self::for_contention(Contention::default())
-        }
-    }
-
-    /// The same again, with a machine for each lane, and the stores and gateway on a fourth.
-    pub(crate) fn for_failover(outage: Outage) -> Self {
-        if let FailedMachine::Worker(_) = outage.machine {
-            return Self { scenario: Scenario::Failover(outage), ..Self::for_stalls() };
-        }
-        let mut file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 2);
+    /// A machine for each lane, and a fourth for the stores and the gateway.
+    pub(crate) fn machine_per_lane() -> Self {
         let lane = vec![RoleName::Hub, RoleName::Stripe(Stripe(0)), RoleName::Stripe(Stripe(1))];
         let stores = StoreKind::ALL.map(|kind| [0, 1].map(|it| RoleName::Store(kind, Shard(it))));
         let rest = stores.into_iter().flatten().chain([RoleName::Gateway]).collect();
         let hosted = vec![lane.clone(), lane.clone(), lane, rest];
-        file.nodes = file.regions.iter().flat_map(|it| nodes(it, hosted.clone())).collect();
-        Self {
-            cluster: Arc::new(Cluster::new(file).expect("the layout is complete")),
-            scenario: Scenario::Failover(outage),
-            ..Self::for_contention(Contention::default())
-        }
+        let nodes = REGIONS.iter().flat_map(|it| nodes(it, hosted.clone())).collect();
+        Self::quiet(complete(ClusterFile { nodes, ..demo_file(2) }))
     }
 
-    /// The same again, laid out as the benchmark lays out a tenth of the peak on eleven nodes a region.
-    pub(crate) fn for_stalls() -> Self {
-        let size = MachineSize { cores: 3, disk_gb: u32::MAX };
-        let machines = ["east", "central", "west"].map(|it| nodes(it, vec![Vec::new(); 11]));
-        let machines: Vec<_> = machines.into_iter().flatten().map(|node| (node, size)).collect();
-        let brief = PlanInput { spread: true, ..PlanInput::new(ExpectedLoad::PEAK.scaled(0.1)) };
-        let planned = meridian_planner::plan(ClusterId(1), &brief, &machines).expect("it fits");
-        Self {
-            cluster: Arc::new(planned.with_attributes(Attributes::freight()).cluster),
-            scenario: Scenario::Stalls,
-            ..Self::for_contention(Contention::default())
-        }
+    pub(crate) fn eleven_per_region() -> Self {
+        Self::quiet(eleven_per_region())
+    }
+
+    pub(crate) fn with_scenario(self, scenario: Scenario) -> Self {
+        Self { scenario, ..self }
+    }
+
+    /// For a scenario that requires progress: few messages are lost, and no disk fills.
+    fn with_mild_conditions(self, rng: &mut SimRng) -> Self {
+        Self { network_conditions: draw_network_conditions(rng, false), small_disks: false, ..self }
     }
 
     pub(crate) fn round_trip(&self, from: Region, to: Region) -> Duration {
@@ -471,6 +396,25 @@ impl SimPlan {
     }
 }
 
+/// A tenth of the peak on eleven machines a region, as the benchmark lays it out.
+pub fn eleven_per_region() -> Cluster {
+    let size = MachineSize { cores: 3, disk_gb: u32::MAX };
+    let machines = REGIONS.map(|it| nodes(it, vec![Vec::new(); 11]));
+    let machine = |node| (NodeConfig { cores: Some(size.cores), ..node }, size);
+    let machines: Vec<_> = machines.into_iter().flatten().map(machine).collect();
+    let input = PlanInput { spread: true, ..PlanInput::new(ExpectedLoad::PEAK.scaled(0.1)) };
+    let planned = meridian_planner::plan(ClusterId(1), &input, &machines).expect("it fits");
+    planned.with_attributes(Attributes::freight()).cluster
+}
+
+pub(crate) fn demo_file(stripes: u16) -> ClusterFile {
+    ClusterFile::example(ClusterId(1), &REGIONS, 3, stripes)
+}
+
+pub(crate) fn complete(file: ClusterFile) -> Cluster {
+    Cluster::new(file).expect("the layout places every role")
+}
+
 fn draw_network_conditions(rng: &mut SimRng, stormy: bool) -> NetworkConditions {
     let rates: &[f64] = if stormy { &[0.0, 0.0, 0.002, 0.01, 0.05] } else { &[0.0, 0.0, 0.002] };
     NetworkConditions {
@@ -485,7 +429,7 @@ fn draw_network_conditions(rng: &mut SimRng, stormy: bool) -> NetworkConditions 
 fn draw_cluster(rng: &mut SimRng) -> Cluster {
     let (regions, replicas) = rng.pick(&[(3, 3), (3, 3), (3, 3), (3, 3), (3, 1), (1, 3), (1, 3)]);
     let (regions, replicas) = if rng.chance(0.03) { (1, 1) } else { (regions, replicas) };
-    let regions = &["east", "central", "west"][..regions];
+    let regions = &REGIONS[..regions];
     let stripes = rng.pick(&[1, 1, 1, 2, 2, 3]);
     let id = ClusterId((rng.any() >> 1) as i64);
     let mut file = ClusterFile::example(id, regions, replicas, stripes);
@@ -494,7 +438,7 @@ fn draw_cluster(rng: &mut SimRng) -> Cluster {
         file.shards = Shards { kv, index, archive, stream };
         file.nodes = regions.iter().flat_map(|region| spread(&file, region, rng)).collect();
     }
-    Cluster::new(file).expect("every drawn layout is complete")
+    complete(file)
 }
 
 /// One region with each replica and gateway on a node of its own, and each copy of each store.
@@ -542,32 +486,19 @@ fn nodes(region: &str, hosted: Vec<Vec<RoleName>>) -> Vec<NodeConfig> {
 
 impl fmt::Display for SimPlan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self {
-            cluster,
-            round_trips,
-            network_conditions,
-            sync,
-            drift,
-            import,
-            tokens,
-            actions,
-            ..
-        } = self;
+        let Self { cluster, round_trips, network_conditions, sync, drift, import, tokens, .. } =
+            self;
         for (node, host) in cluster.nodes().iter().zip(0..) {
             let peers: Vec<String> = cluster.hosted_by(host).map(|p| p.to_string()).collect();
             writeln!(f, "node {host} ({}): {}", node.name, peers.join(" "))?;
         }
+        let Self { clients_per_region, interval, actions, scenario, .. } = self;
+        let budget = self.budget();
         writeln!(f, "round trips {round_trips:?}, {network_conditions:?}")?;
-        writeln!(
+        writeln!(f, "{budget:?}, sync {sync:?}, drift {drift}, import {import}, tokens {tokens}")?;
+        write!(
             f,
-            "{:?}, sync {sync:?}, drift {drift}, import {import}, tokens {tokens}",
-            self.budget()
-        )?;
-        writeln!(
-            f,
-            "{} clients a region, at {:?}: {actions:?}",
-            self.clients_per_region, self.interval
-        )?;
-        write!(f, "{:?}", self.scenario)
+            "{clients_per_region} clients a region, at {interval:?}: {actions:?}\n{scenario:?}"
+        )
     }
 }

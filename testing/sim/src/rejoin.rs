@@ -4,7 +4,6 @@
 //! longer than they did, and the backlog must still be merged. The oracle checks every answer, as
 //! in any other run.
 
-use std::cell::RefCell;
 use std::time::Duration;
 
 use meridian_model::api::Ack;
@@ -52,17 +51,7 @@ pub struct RejoinResult {
     pub merged_in: Duration,
 }
 
-impl RejoinResult {
-    pub fn percentile(waits: &[Duration], percent: usize) -> Duration {
-        waits[(waits.len() - 1) * percent / 100]
-    }
-}
-
-pub(crate) async fn run(
-    sim: &Sim,
-    hindrance: Bottleneck,
-    toll: &RefCell<RejoinResult>,
-) -> Vec<TaskHandle> {
+pub(crate) async fn run(sim: &Sim, hindrance: Bottleneck) -> RejoinResult {
     let load = SteadyLoad::new(sim);
     let bytes = |region| if region == WEST { WRITE_BYTES } else { 8 };
     let write = |region| sim.spawn(load.clone().write(region, bytes(region), Ack::Regional));
@@ -90,8 +79,7 @@ pub(crate) async fn run(
     sim.join(&tasks).await;
 
     let [before, waits] = [calm, merging.clone()].map(|span| load.waits(span));
-    toll.replace(RejoinResult { before, merging: waits, merged_in: merging.end - rejoined });
-    Vec::new()
+    RejoinResult { before, merging: waits, merged_in: merging.end - rejoined }
 }
 
 async fn cut_off_west(sim: &Sim) {
@@ -99,9 +87,9 @@ async fn cut_off_west(sim: &Sim) {
     let pairs = (0..regions.len()).flat_map(|from| (0..regions.len()).map(move |to| (from, to)));
     let links: Vec<_> =
         pairs.filter(|(from, to)| (regions[*from] == WEST) != (regions[*to] == WEST)).collect();
-    links.iter().for_each(|(from, to)| sim.world().network.cut(*from, *to));
+    sim.world().network.cut(&links);
     sim.sleep(CUT).await;
-    links.iter().for_each(|(from, to)| sim.world().network.heal(*from, *to));
+    sim.world().network.heal(&links);
 }
 
 /// Returns once the machines have had time to recover.

@@ -14,7 +14,7 @@ use crate::disaster::{self, LOAD};
 use crate::faults::{FaultScope, Nemesis, SimFault};
 use crate::fork::keep_writing;
 use crate::scenario::CONVERGENCE;
-use crate::tasks::{Sim, TaskHandle};
+use crate::tasks::Sim;
 use crate::world::{World, regions_of_nodes};
 
 /// Longer than anything is on its way.
@@ -22,7 +22,7 @@ const RESTORING: Duration = Duration::from_secs(1);
 /// Time for a replica to give up on the holders that do not answer, and then for an election.
 const HAZARD_WINDOW: Duration = Duration::from_secs(5);
 
-pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
+pub(crate) async fn run(sim: &Sim) {
     let (nemesis, mut rng, cluster) = (Nemesis::new(sim), sim.rng(), &sim.plan.cluster);
     sim.world().await_within("a region to be restored", LOAD * 2 + CONVERGENCE);
     let victim = nemesis.choose_victim();
@@ -37,11 +37,11 @@ pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
     let peers = nemesis.peers(FaultScope::Region, victim);
 
     sim.sleep(RESTORING).await;
-    laggards_links.iter().for_each(|(from, to)| sim.world().network.cut(*from, *to));
+    sim.world().network.cut(&laggards_links);
     let backups: Vec<_> = peers.iter().map(|peer| (*peer, sim.world().back_up(*peer))).collect();
     keep_writing(sim, rng.pick(&[partner, restored]), rng.millis(2_000..=3_000)).await;
     peers.iter().for_each(|peer| sim.world().crash(*peer));
-    partners_links.iter().for_each(|(from, to)| sim.world().network.cut(*from, *to));
+    sim.world().network.cut(&partners_links);
     sim.sleep(RESTORING).await;
 
     sim.world().narrate(format_args!("RESTORED r{restored}"));
@@ -49,9 +49,9 @@ pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
         sim.world().swap_disk(peer, backup.declared(&mut rng));
         sim.world().restart(peer);
     }
-    laggards_links.iter().for_each(|(from, to)| sim.world().network.heal(*from, *to));
+    sim.world().network.heal(&laggards_links);
     keep_writing(sim, restored, HAZARD_WINDOW).await;
-    partners_links.iter().for_each(|(from, to)| sim.world().network.heal(*from, *to));
+    sim.world().network.heal(&partners_links);
 
     let trouble = |world: &World, peer: &Peer| world.status(*peer).and_then(Status::trouble);
     let is_well = |world: &World| peers.iter().all(|peer| trouble(world, peer).is_none());
@@ -64,5 +64,4 @@ pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
         sim.world().coverage.note("rollback: rebuilt");
         disaster::start_over(sim, victim).await;
     }
-    Vec::new()
 }

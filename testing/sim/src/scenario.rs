@@ -1,23 +1,15 @@
 //! The course of every run: found the cluster, put it through its scenario, and see it converge.
 
-use std::cell::RefCell;
-use std::rc::Rc;
 use std::time::Duration;
 
-use meridian_model::api::{Call, CallRequest};
+use meridian_model::api::Call;
 use meridian_model::{Peer, Shard, StoreKind};
 use meridian_protocol::status::Status;
 use meridian_protocol::{AdminCommand, RegionHealth};
 
 use crate::clients::{self, probe};
-use crate::contention::{self, ContentionResult};
-use crate::failover::{self, FailoverResult};
 use crate::faults::{FaultScope, Nemesis, SimFault};
-use crate::oracle::CallContext;
-use crate::overload::{self, OverloadResult};
 use crate::plan::{NetworkConditions, Scenario};
-use crate::rejoin::{self, RejoinResult};
-use crate::stalls::{self, RegionLatencies};
 use crate::tasks::{Sim, TaskHandle};
 use crate::world::{World, regions_of_nodes};
 use crate::{disaster, fast_clocks, flood, fork, grey, rollback};
@@ -30,48 +22,38 @@ const LONG_FAULT: Duration = Duration::from_secs(5);
 /// How long the probes go on after that, to see that the return stalls nobody either.
 const RETURN: Duration = Duration::from_secs(2);
 
-/// What the scenarios that measure something have found.
-#[derive(Clone, Default)]
-pub(crate) struct Measurements {
-    pub(crate) contention: Rc<RefCell<ContentionResult>>,
-    pub(crate) failover: Rc<RefCell<FailoverResult>>,
-    pub(crate) overload: Rc<RefCell<OverloadResult>>,
-    pub(crate) rejoin: Rc<RefCell<RejoinResult>>,
-    pub(crate) waits: Rc<RefCell<Vec<RegionLatencies>>>,
-}
-
-pub(crate) async fn run(sim: Sim, findings: Measurements) {
-    sim.world().await_within("the cluster to be founded", CONVERGENCE);
-    bootstrap(&sim).await;
+/// Runs the plan's scenario to its end.
+pub(crate) async fn run(sim: &Sim) {
     let tasks = match sim.plan.scenario.clone() {
-        Scenario::Calm => calm(&sim),
-        Scenario::Single(fault) => single(&sim, fault).await,
-        Scenario::Storm { faults, gap, length } => storm(&sim, &faults, gap, length).await,
-        Scenario::Contention(rush) => contention::run(&sim, rush, findings.contention).await,
-        Scenario::Failover(outage) => failover::run(&sim, outage, &findings.failover).await,
-        Scenario::Stalls => stalls::run(&sim, &findings.waits).await,
-        Scenario::Rejoin(hindrance) => rejoin::run(&sim, hindrance, &findings.rejoin).await,
-        Scenario::Flood(flood) => flood::run(&sim, flood).await,
-        Scenario::Overload(it) => overload::run(&sim, it, &findings.overload).await,
-        Scenario::Disaster { faults } => disaster::run(&sim, &faults).await,
-        Scenario::Erosion => disaster::erosion(&sim).await,
-        Scenario::Restoration => disaster::restoration(&sim).await,
-        Scenario::Fork => fork::run(&sim).await,
-        Scenario::Rollback => rollback::run(&sim).await,
-        Scenario::Grey(incident) => grey::run(&sim, incident).await,
-        Scenario::FastClocks { is_scattered } => fast_clocks::run(&sim, is_scattered).await,
+        Scenario::Calm => calm(sim),
+        Scenario::Single(fault) => single(sim, fault).await,
+        Scenario::Storm { faults, gap, length } => storm(sim, &faults, gap, length).await,
+        Scenario::Measurement => unreachable!("a measurement brings its own script"),
+        Scenario::Flood(flood) => return flood::run(sim, flood).await,
+        Scenario::Disaster { faults } => disaster::run(sim, &faults).await,
+        Scenario::Erosion => disaster::erosion(sim).await,
+        Scenario::Restoration => disaster::restoration(sim).await,
+        Scenario::Fork => fork::run(sim).await,
+        Scenario::Rollback => return rollback::run(sim).await,
+        Scenario::Grey(incident) => grey::run(sim, incident).await,
+        Scenario::FastClocks { is_scattered } => return fast_clocks::run(sim, is_scattered).await,
     };
     sim.join(&tasks).await;
+}
+
+/// With every fault healed, all roles must reach the end of the log and return the right state.
+pub(crate) async fn converge(sim: &Sim) {
     sim.world().network.network_conditions = NetworkConditions::default();
     sim.world().await_within("every role to reach the end of the log", CONVERGENCE);
-    sim.until(|world| has_converged(&sim, world)).await;
+    sim.until(|world| has_converged(sim, world)).await;
     sim.world().await_within("every region to pass its audit", CONVERGENCE);
     let audit = |region| sim.spawn(probe::audit(sim.clone(), region));
     sim.join(&sim.plan.cluster.regions().map(audit).collect::<Vec<_>>()).await;
     sim.until(|world| world.oracle.is_current()).await;
 }
 
-async fn bootstrap(sim: &Sim) {
+pub(crate) async fn bootstrap(sim: &Sim) {
+    sim.world().await_within("the cluster to be bootstrapped", CONVERGENCE);
     for peer in sim.plan.cluster.peers() {
         let mut world = sim.world();
         let boot = world.status(peer).and_then(|status| Some(status.groups().next()?.boot));
@@ -81,12 +63,11 @@ async fn bootstrap(sim: &Sim) {
     if sim.plan.import {
         let call = Call::Import { recipe: sim.rng().any().to_string() };
         let timeout = Duration::from_secs(2) + 2 * sim.plan.longest_round_trip();
-        let request = CallRequest { call, bookmark: None, timeout };
         let gateway = sim.plan.cluster.peers().find(|peer| matches!(peer, Peer::Gateway { .. }));
         let gateway = gateway.expect("every region has a gateway");
         // Its first answer is taken to be lost.
         for _ in 0..2 {
-            while sim.call(gateway, request.clone(), CallContext::default()).await.1.is_err() {
+            while sim.ask(gateway, call.clone(), timeout).await.is_none() {
                 sim.sleep(Duration::from_millis(20)).await;
             }
         }

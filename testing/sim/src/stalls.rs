@@ -3,7 +3,6 @@
 //!
 //! Gateways go on meanwhile: going round one is the client's business, and that is not simulated.
 
-use std::cell::RefCell;
 use std::time::Duration;
 
 use meridian_model::Peer;
@@ -29,7 +28,7 @@ pub struct RegionLatencies {
     pub transactions: Vec<Duration>,
 }
 
-pub(crate) async fn run(sim: &Sim, found: &RefCell<Vec<RegionLatencies>>) -> Vec<TaskHandle> {
+pub(crate) async fn run(sim: &Sim) -> Vec<RegionLatencies> {
     let (cluster, whole) = (&sim.plan.cluster, SteadyLoad::new(sim));
     sim.world().await_within("the stalls to end", 2 * (WARM_UP + LENGTH));
     sim.sleep(WARM_UP).await;
@@ -49,8 +48,7 @@ pub(crate) async fn run(sim: &Sim, found: &RefCell<Vec<RegionLatencies>>) -> Vec
         reads: load.reads(),
         transactions: load.waits(span.clone()),
     };
-    found.replace(loads.iter().map(waits).collect());
-    Vec::new()
+    loads.iter().map(waits).collect()
 }
 
 async fn stall_until(sim: Sim, node: NodeIndex, end: Duration) {

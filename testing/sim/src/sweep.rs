@@ -34,6 +34,15 @@ pub fn sweep(seeds: Range<u64>, threads: NonZeroUsize, detail: Detail) -> SeedSw
     total
 }
 
+/// Runs these seeds on every core. All must pass, and some run must reach each of `paths`.
+#[track_caller]
+pub fn assert_sweep(seeds: Range<u64>, paths: &[&str]) {
+    let threads = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+    let SeedSweep { failures, reached, .. } = sweep(seeds, threads, Detail::Quiet);
+    assert_eq!(failures, []);
+    paths.iter().for_each(|path| assert!(reached.get(path) > 0, "no run reached {path:?}"));
+}
+
 impl SeedSweep {
     fn add(&mut self, ending: Result<crate::SimReport, SimFailure>) {
         let report = match ending {
@@ -42,7 +51,7 @@ impl SeedSweep {
         };
         self.passed += 1;
         self.trace = self.trace.wrapping_add(report.trace);
-        for (what, count) in report.tally.iter() {
+        for (what, count) in report.coverage.iter() {
             self.reached.add(what, count);
             self.runs_reaching.add(what, count.min(1));
         }

@@ -12,7 +12,7 @@ use std::task::{self, Poll, Waker};
 use std::time::Duration;
 
 use meridian_model::Peer;
-use meridian_model::api::{CallRequest, CallResponse, Code, Error};
+use meridian_model::api::{Call, CallRequest, CallResponse, Code, Error, Reply};
 use meridian_roles::gateway::CallId;
 
 use crate::oracle::CallContext;
@@ -58,10 +58,15 @@ impl Sim {
     }
 
     /// Runs the world until `main` ends.
-    pub(crate) fn run(&self, main: impl Future<Output = ()> + 'static) {
-        let main = self.spawn(main);
+    pub(crate) fn run<T: 'static>(&self, main: impl AsyncFnOnce(&Self) -> T + 'static) -> T {
+        let output = Rc::new(Cell::new(None));
+        let (sim, slot) = (self.clone(), output.clone());
+        self.spawn(async move { slot.set(Some(main(&sim).await)) });
         let mut tasks: Vec<Option<(SimTask, WaitId)>> = Vec::new();
-        while !main.0.get() {
+        loop {
+            if let Some(output) = output.take() {
+                return output;
+            }
             for task in self.shared.spawned.take() {
                 let start = WaitId { task: tasks.len(), nth: 0 };
                 self.world().resume_after(Duration::ZERO, start);
@@ -119,6 +124,18 @@ impl Sim {
 
     pub(crate) async fn join(&self, tasks: &[TaskHandle]) {
         self.until(|_| tasks.iter().all(|task| task.0.get())).await;
+    }
+
+    /// Makes a call that has no bookmark, and waits for its answer.
+    pub(crate) async fn ask(&self, gateway: Peer, call: Call, timeout: Duration) -> Option<Reply> {
+        let request = CallRequest { call, bookmark: None, timeout };
+        Some(self.call(gateway, request, CallContext::default()).await.1.ok()?.reply)
+    }
+
+    /// Makes a call that has no bookmark, and leaves its answer to the oracle.
+    pub(crate) fn fire(&self, gateway: Peer, call: Call, timeout: Duration) {
+        let request = CallRequest { call, bookmark: None, timeout };
+        self.world().call(gateway, request, CallContext::default(), None);
     }
 
     pub(crate) async fn call(

@@ -3,11 +3,10 @@
 //! Each storm is the busiest hundred containers of `testing/workloads/hot.toml` at their full rates. They
 //! take half of its traffic and cause nearly all of its conflicts.
 
-use std::thread::available_parallelism;
 use std::time::Duration;
 
 use meridian_sim::{
-    CROWDS, Contention, ContentionFault, ContentionResult, Detail, RetryPolicy, contention, sweep,
+    CROWDS, Contention, ContentionFault, ContentionResult, RetryPolicy, assert_sweep, contention,
 };
 
 fn storm() -> Contention {
@@ -15,7 +14,11 @@ fn storm() -> Contention {
         per_s: 1_030.0,
         containers: 100,
         length: Duration::from_secs(6),
-        ..Contention::default()
+        retry_policy: RetryPolicy::Library,
+        gateways_per_region: 3,
+        moves_every: Duration::MAX,
+        reports: 0,
+        fault: None,
     }
 }
 
@@ -74,9 +77,6 @@ fn turns_go_on_after_a_leader_crashes_and_through_a_cut() {
 
 #[test]
 fn a_crowd_gets_right_answers_through_every_kind_of_fault() {
-    let sweep = sweep(CROWDS..CROWDS + 24, available_parallelism().unwrap(), Detail::Quiet);
-    assert_eq!(sweep.failures, []);
-    for path in ["turn: bid", "turn: taken", "turn: caller told to read again", "turn: refused"] {
-        assert!(sweep.reached.get(path) > 0, "no run reached {path:?}");
-    }
+    let paths = ["turn: bid", "turn: taken", "turn: caller told to read again", "turn: refused"];
+    assert_sweep(CROWDS..CROWDS + 24, &paths);
 }

@@ -1,8 +1,6 @@
 //! Promise 19 under broken and slow links: the patterns that once stalled, and some drawn at random.
 
-use std::thread::available_parallelism;
-
-use meridian_sim::{Detail, GREY, Incident, incident, sweep};
+use meridian_sim::{GREY, Incident, assert_sweep, incident};
 
 fn rides_out(story: Incident) {
     (0..4).for_each(|seed| incident(seed, story).unwrap());
@@ -65,7 +63,5 @@ fn a_distant_merger_whose_leader_pauses_while_the_next_in_line_is_starved() {
 
 #[test]
 fn whoever_is_owed_progress_has_it_under_any_pattern() {
-    let sweep = sweep(GREY..GREY + 24, available_parallelism().unwrap(), Detail::Quiet);
-    assert_eq!(sweep.failures, []);
-    assert!(sweep.reached.get("grey: gateway owed progress") > 0);
+    assert_sweep(GREY..GREY + 24, &["grey: gateway owed progress"]);
 }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use meridian_model::{Lane, Region};
-use meridian_sim::{Hiccup, Overload, OverloadResult, RejoinResult, overload};
+use meridian_sim::{Hiccup, Overload, OverloadResult, overload, percentile};
 
 /// With no overload, a write from the furthest region takes up to 200 ms, and a transaction 130.
 const NORMAL: Duration = Duration::from_millis(250);
@@ -20,7 +20,7 @@ fn run(usual: [f64; 3], during: [f64; 3], seconds: u64, hiccup: Option<Hiccup>) 
     println!(
         "{during:.2?} {hiccup:?}: acked {acked:.2?}, {refused} refused; transactions {:.0?}; \
          then {longest_afterwards:.0?}",
-        [50, 90, 99].map(|percent| RejoinResult::percentile(waits, percent))
+        [50, 90, 99].map(|percent| percentile(waits, percent))
     );
     service
 }
@@ -51,7 +51,7 @@ fn a_burst_keeps_the_stores_busy_and_is_shared_evenly_behind_the_transactions() 
     let service = run(even(0.7), even(2.0), 20, None);
     assert!(service.acked.iter().all(|share| *share > 0.3) && service.longest_afterwards < NORMAL);
     // The slowest are those of the first second, before the gateways have heard of the queue.
-    let [p90, p99] = [90, 99].map(|percent| RejoinResult::percentile(&service.waits, percent));
+    let [p90, p99] = [90, 99].map(|percent| percentile(&service.waits, percent));
     assert!(p90 < NORMAL && p99 < 3 * NORMAL);
 }
 

@@ -1,15 +1,11 @@
 //! A sweep proves something only about the paths that it reaches.
 
-use std::thread::available_parallelism;
-
-use meridian_sim::{DEPOSED_LEADERS, Detail, REPLACEMENTS, ROLLBACKS, WIDE, sweep};
+use meridian_sim::{DEPOSED_LEADERS, REPLACEMENTS, ROLLBACKS, WIDE, assert_sweep};
 
 #[test]
 fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
     // The rarest path is taken by one seed in thirty, and any change to a role deals them anew.
-    let sweep = sweep(0..320, available_parallelism().unwrap(), Detail::Quiet);
-    assert_eq!(sweep.failures, []);
-    for path in [
+    let paths = [
         "answer: import",
         "answer: resend, without its values",
         "answer: search, with more",
@@ -38,41 +34,27 @@ fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
         "verdict: over budget",
         "verdict: rejected",
         "verdict: repeated for a resend",
-    ] {
-        assert!(sweep.reached.get(path) > 0, "no run reached {path:?}");
-    }
+    ];
+    assert_sweep(0..320, &paths);
 }
 
 #[test]
 fn clusters_with_widened_intervals_keep_every_promise_too() {
-    let sweep = sweep(WIDE..WIDE + 6, available_parallelism().unwrap(), Detail::Quiet);
-    assert_eq!(sweep.failures, []);
+    assert_sweep(WIDE..WIDE + 6, &[]);
 }
 
 #[test]
 fn verdicts_stay_exact_while_folds_are_being_replaced() {
-    // Half of them are coups, and half are cuts under plain writes.
-    let sweep = sweep(
-        DEPOSED_LEADERS..DEPOSED_LEADERS + 96,
-        available_parallelism().unwrap(),
-        Detail::Quiet,
-    );
-    assert_eq!(sweep.failures, []);
+    // Half of these runs depose the leader, and half are cuts under plain writes.
+    assert_sweep(DEPOSED_LEADERS..DEPOSED_LEADERS + 96, &[]);
 }
 
 #[test]
 fn replaced_machines_that_run_on_break_no_promise() {
-    let seeds = REPLACEMENTS..REPLACEMENTS + 32;
-    let sweep = sweep(seeds, available_parallelism().unwrap(), Detail::Quiet);
-    assert_eq!(sweep.failures, []);
-    assert!(sweep.reached.get("fault: a replaced machine ran on") > 0);
+    assert_sweep(REPLACEMENTS..REPLACEMENTS + 32, &["fault: a replaced machine ran on"]);
 }
 
 #[test]
 fn a_region_that_is_known_to_be_restored_either_rejoins_or_stands_still() {
-    let sweep = sweep(ROLLBACKS..ROLLBACKS + 16, available_parallelism().unwrap(), Detail::Quiet);
-    assert_eq!(sweep.failures, []);
-    for ending in ["rollback: rejoined by itself", "rollback: rebuilt"] {
-        assert!(sweep.reached.get(ending) > 0, "no run reached {ending:?}");
-    }
+    assert_sweep(ROLLBACKS..ROLLBACKS + 16, &["rollback: rejoined by itself", "rollback: rebuilt"]);
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_sim::{Bottleneck, RejoinResult, rejoin};
+use meridian_sim::{Bottleneck, RejoinResult, percentile, rejoin};
 
 /// A third of the cut. With room to spare, nearly all of that goes on gathering speed.
 const UNHINDERED_S: u64 = 10;
@@ -13,7 +13,7 @@ const SLOWED_S: u64 = 50;
 
 fn assert_merged(hindrance: Bottleneck, within_s: u64) {
     let RejoinResult { before, merging, merged_in } = rejoin(1, hindrance).unwrap();
-    let [before, p99] = [&before, &merging].map(|waits| RejoinResult::percentile(waits, 99));
+    let [before, p99] = [&before, &merging].map(|waits| percentile(waits, 99));
     let failed = merging.iter().filter(|waited| **waited == Duration::MAX).count();
     let figures = format!(
         "{hindrance:?}: merged in {merged_in:.1?}; p99 {before:.0?} and then {p99:.0?}; \

@@ -1,6 +1,5 @@
 //! Runs the roles on machines that take time over each message, and counts the messages.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::api::{Call, CallRequest, CallResponse, Error};
@@ -12,13 +11,21 @@ use meridian_protocol::{AdminCommand, BootId, Effect, Input, Message};
 use meridian_roles::gateway::CallId;
 use meridian_stores::StoreJob;
 
-use super::count::{CLIENTS, Census, RoleCounters, topic};
+use super::count::{Census, RoleCounters, Topic, p99};
 use super::traffic::{CensusOperation, CensusTraffic, POLL};
-use super::{CpuCosts, Topology};
 use crate::plan::SimPlan;
 use crate::rng::SimRng;
 use crate::world::{EventQueue, SimDisk, SimProcess, SimRole};
 
+/// CPU to send or receive a message, to carry a kilobyte, and to sync. These were measured on
+/// one-core virtual machines with a user-space tunnel; a real network card is several times cheaper.
+const MESSAGE_US: f64 = 80.0;
+const KILOBYTE_US: f64 = 9.0;
+const SYNC_US: f64 = 450.0;
+/// The least time between two iterations of a role's loop.
+const LOOP_INTERVAL: Duration = Duration::from_millis(1);
+/// The most that two clocks differ by under NTP.
+const CLOCK_SKEW_US: u64 = 500;
 const SYNC: Duration = Duration::from_micros(800);
 /// A store's job, on a thread of its own.
 const JOB: Duration = Duration::from_micros(100);
@@ -40,7 +47,7 @@ enum CensusEvent {
 enum CensusInput {
     Input(Input),
     /// From another machine, with what its bytes cost. It has no topic if it came with another.
-    Message(Peer, Message, Option<&'static str>, f64),
+    Message(Peer, Message, Option<Topic>, f64),
     Call(Box<(PendingCall, Call)>),
     Job(Box<StoreJob>),
 }
@@ -75,24 +82,31 @@ struct CensusMachine {
 
 pub(super) struct CensusHost {
     plan: SimPlan,
-    costs: CpuCosts,
     event_queue: EventQueue<CensusEvent>,
     roles: Vec<CensusRole>,
     pids: UnorderedMap<Peer, RoleIndex>,
     machines: Vec<CensusMachine>,
-    traffic: Option<(CensusTraffic, f64)>,
+    traffic: CensusTraffic,
+    next_call_s: f64,
     callers: UnorderedMap<u64, PendingCall>,
     calls: u64,
-    census: Census,
+    latencies: Latencies,
+}
+
+/// For each region.
+#[derive(Default)]
+struct Latencies {
+    transactions: [Vec<Duration>; 3],
+    writes: [Vec<Duration>; 3],
 }
 
 impl CensusHost {
-    pub(super) fn new(cluster: Arc<Cluster>, costs: CpuCosts, site: Topology) -> Self {
-        let (mut plan, mut rng) = (SimPlan::calm(cluster), SimRng::new(1));
-        plan.round_trips = (site.round_trip, site.to_other_regions);
+    pub(super) fn new(cluster: Cluster, load: ExpectedLoad, local_round_trip: Duration) -> Self {
+        let (mut plan, mut rng) = (SimPlan::quiet(cluster), SimRng::new(1));
+        plan.round_trips.0 = local_round_trip;
         let machine = |cores: Option<u16>| CensusMachine {
             cores: cores.unwrap_or(1).into(),
-            lead: rng.micros(0..=site.clock_skew.as_micros() as u64),
+            lead: rng.micros(0..=CLOCK_SKEW_US),
             busy_until: Duration::ZERO,
             sent: UnorderedMap::default(),
         };
@@ -117,13 +131,23 @@ impl CensusHost {
         let roles = plan.cluster.peers().map(seat).collect();
         let mut pids = UnorderedMap::default();
         plan.cluster.peers().zip(0..).for_each(|(peer, pid)| _ = pids.insert(peer, pid));
-        let (event_queue, (traffic, callers, calls, census)) =
-            (EventQueue::new(), Default::default());
-        Self { plan, costs, event_queue, roles, pids, machines, traffic, callers, calls, census }
+        let (event_queue, traffic) = (EventQueue::new(), CensusTraffic::new(&plan.cluster, load));
+        let (next_call_s, callers, calls, latencies) = Default::default();
+        Self {
+            plan,
+            event_queue,
+            roles,
+            pids,
+            machines,
+            traffic,
+            next_call_s,
+            callers,
+            calls,
+            latencies,
+        }
     }
 
     pub(super) fn bootstrap(&mut self) {
-        self.start_counting();
         for pid in 0..self.roles.len() {
             let boot = self.status(pid).groups().next().map_or(BootId(0), |group| group.boot);
             self.arrive(pid, CensusInput::Input(Input::Admin(AdminCommand::Bootstrap(boot))));
@@ -135,24 +159,18 @@ impl CensusHost {
         }
     }
 
-    pub(super) fn offer(&mut self, load: ExpectedLoad) {
-        let mut traffic = CensusTraffic::new(&self.plan.cluster, load);
-        for (gateway, operation, call) in traffic.subscribers() {
-            self.call(
-                gateway,
-                PendingCall { operation, started: self.event_queue.now() },
-                call,
-                Duration::ZERO,
-            );
+    pub(super) fn start_load(&mut self) {
+        let started = self.event_queue.now();
+        for (gateway, operation, call) in self.traffic.subscribers() {
+            self.call(gateway, PendingCall { operation, started }, call, Duration::ZERO);
         }
-        self.traffic = Some((traffic, self.event_queue.now().as_secs_f64()));
+        self.next_call_s = started.as_secs_f64();
         self.event_queue.after(Duration::ZERO, CensusEvent::Draw);
     }
 
     pub(super) fn start_counting(&mut self) {
         self.roles.iter_mut().for_each(|seat| seat.count = RoleCounters::default());
-        let waits = vec![Vec::new(); self.plan.cluster.regions().len()];
-        self.census.waits_mut().into_iter().for_each(|it| it.clone_from(&waits));
+        self.latencies = Latencies::default();
     }
 
     pub(super) fn run_for(&mut self, span: Duration) {
@@ -172,20 +190,21 @@ impl CensusHost {
         }
     }
 
-    pub(super) fn finish(self, span: Duration, allocated: impl Fn() -> usize) -> Census {
-        let Self { plan, roles, machines, mut census, event_queue, .. } = self;
+    pub(super) fn finish(self, allocated: impl Fn() -> usize) -> Census {
+        let Self { plan, roles, latencies, event_queue, .. } = self;
         drop(event_queue);
-        for CensusRole { peer, hosted, mut count, disk, .. } in roles {
-            // A role and its disk share records, which are the role's if the disk goes first.
+        let mut census = Census {
+            transactions_p99: latencies.transactions.map(p99),
+            writes_p99: latencies.writes.map(p99),
+            ..Census::default()
+        };
+        for CensusRole { peer, hosted, count, disk, .. } in roles {
+            // A role and its disk share records, which count as the role's if the disk goes first.
             drop(disk);
             let before = allocated();
             drop(hosted);
-            count.memory = before.saturating_sub(allocated());
-            census.add(&plan.cluster, peer, &count, span);
+            census.add(&plan.cluster, peer, &count, before.saturating_sub(allocated()));
         }
-        census.nodes = machines.len();
-        census.cores = machines.iter().map(|machine| machine.cores as u32).sum();
-        census.waits_mut().into_iter().flatten().for_each(|it| it.sort_unstable());
         census
     }
 
@@ -199,12 +218,11 @@ impl CensusHost {
     }
 
     fn draw(&mut self) {
-        let (now, (traffic, due)) =
-            (self.event_queue.now(), self.traffic.as_mut().expect("it is on"));
-        let (gap, (gateway, operation, call)) = traffic.draw();
-        *due += gap;
-        self.event_queue
-            .after(Duration::from_secs_f64(*due).saturating_sub(now), CensusEvent::Draw);
+        let (now, (gap, (gateway, operation, call))) =
+            (self.event_queue.now(), self.traffic.draw());
+        self.next_call_s += gap;
+        let due = Duration::from_secs_f64(self.next_call_s);
+        self.event_queue.after(due.saturating_sub(now), CensusEvent::Draw);
         self.call(gateway, PendingCall { operation, started: now }, call, Duration::ZERO);
     }
 
@@ -223,7 +241,7 @@ impl CensusHost {
     fn wake(&mut self, pid: RoleIndex) {
         let seat = &mut self.roles[pid];
         if !std::mem::replace(&mut seat.has_turn, true) {
-            let rested = seat.last_turn + Duration::from_secs_f64(self.costs.round_ms / 1e3);
+            let rested = seat.last_turn + LOOP_INTERVAL;
             let at = rested.max(self.machines[seat.node].busy_until);
             self.event_queue
                 .after(at.saturating_sub(self.event_queue.now()), CensusEvent::Turn(pid));
@@ -237,7 +255,6 @@ impl CensusHost {
             self.take(pid, now, mail, &mut effects);
         }
         self.roles[pid].hosted.role().step(now, Input::Tick, &mut effects);
-        self.roles[pid].count.turns += 1;
         for effect in effects {
             match effect {
                 Effect::HopTime(..) => {}
@@ -264,7 +281,7 @@ impl CensusHost {
                 self.charge(pid, carrying);
                 topic.into_iter().for_each(|topic| _ = self.charge_for_message(pid, topic));
             }
-            CensusInput::Call(_) => _ = self.charge_for_message(pid, CLIENTS),
+            CensusInput::Call(_) => _ = self.charge_for_message(pid, Topic::Clients),
             _ => {}
         }
         let seat = &mut self.roles[pid];
@@ -305,14 +322,13 @@ impl CensusHost {
             return self.event_queue.after(Duration::ZERO, CensusEvent::Arrive(receiver, mail));
         }
         for (pid, other) in [(pid, there), (receiver, here)] {
-            self.roles[pid].count.bytes += bytes.len() as u64;
             self.roles[pid].count.machines.insert(other);
         }
-        let carrying = bytes.len() as f64 / 1e3 * self.costs.kilobyte_us;
+        let carrying = bytes.len() as f64 / 1e3 * KILOBYTE_US;
         self.charge(pid, carrying);
         let (now, link) = (self.event_queue.now(), (there, message.is_bulk()));
         let is_first = self.machines[here].sent.insert(link, now) != Some(now);
-        let topic = is_first.then(|| topic(&message));
+        let topic = is_first.then(|| Topic::of(&message));
         let queued = match topic {
             Some(topic) => self.charge_for_message(pid, topic),
             None => self.charge(pid, 0.0),
@@ -329,10 +345,9 @@ impl CensusHost {
             SimRole::Log(_) => {
                 if let Some(sync) = seat.disk.wanted().filter(|_| seat.syncing.is_none()) {
                     seat.syncing = Some(sync);
-                    seat.count.syncs += 1;
                     let (mail, queued) =
                         (CensusInput::Input(Input::Synced(sync)), self.charge(pid, 0.0));
-                    self.charge(pid, self.costs.sync_us);
+                    self.charge(pid, SYNC_US);
                     self.event_queue.after(queued + SYNC, CensusEvent::Arrive(pid, mail));
                 }
             }
@@ -353,16 +368,14 @@ impl CensusHost {
 
     fn answer(&mut self, pid: RoleIndex, caller: PendingCall, answer: Result<CallResponse, Error>) {
         let (gateway, PendingCall { operation, started }) = (self.roles[pid].peer, caller);
-        let delay = self.charge_for_message(pid, CLIENTS) + self.transit_time(gateway, gateway);
+        let delay =
+            self.charge_for_message(pid, Topic::Clients) + self.transit_time(gateway, gateway);
         let (now, region) = (self.event_queue.now(), gateway.region().index());
-        let Ok(CallResponse { reply, .. }) = answer else { return self.census.failures += 1 };
-        let (waited, (traffic, _)) =
-            (now + delay - started, self.traffic.as_mut().expect("it is on"));
-        match (operation, traffic.follow(operation, reply)) {
-            (CensusOperation::Write, _) => self.census.writes[region].push(waited),
-            (CensusOperation::Get, _) => self.census.gets[region].push(waited),
-            (CensusOperation::Search, _) => self.census.searches[region].push(waited),
-            (CensusOperation::Commit, _) => self.census.transactions[region].push(waited),
+        let reply = answer.unwrap_or_else(|error| panic!("{operation:?} failed: {error}")).reply;
+        let waited = now + delay - started;
+        match (operation, self.traffic.follow(operation, reply)) {
+            (CensusOperation::Write, _) => self.latencies.writes[region].push(waited),
+            (CensusOperation::Commit, _) => self.latencies.transactions[region].push(waited),
             (CensusOperation::Watch(_), Some((operation, call))) => {
                 let after = delay + POLL.saturating_sub(waited);
                 self.call(gateway, PendingCall { operation, started: now + after }, call, after);
@@ -374,9 +387,9 @@ impl CensusHost {
         }
     }
 
-    fn charge_for_message(&mut self, pid: RoleIndex, topic: &'static str) -> Duration {
-        *self.roles[pid].count.messages.entry(topic).or_default() += 1;
-        self.charge(pid, self.costs.message_us)
+    fn charge_for_message(&mut self, pid: RoleIndex, topic: Topic) -> Duration {
+        self.roles[pid].count.messages[topic as usize] += 1;
+        self.charge(pid, MESSAGE_US)
     }
 
     /// Gives the role's machine some work, and returns how long it is until that is done.

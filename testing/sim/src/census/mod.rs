@@ -1,87 +1,67 @@
 //! Counts what every role of a large cluster sends, receives and holds under a full load.
 //!
-//! Nothing breaks and nothing is checked but that the calls are answered; the seeded runs do the
-//! rest. The roles are the real ones. Their machines charge for messages, bytes and syncs and for
-//! nothing else, so the waits show what messages alone cost, and a real machine can only be slower.
+//! There are no faults and no oracle: the seeded runs cover those. The roles are the real ones.
+//! Their machines charge CPU only for messages, bytes and syncs, so the latencies show what
+//! messaging alone costs, and a real machine can only be slower.
 
 mod count;
 mod host;
-mod layout;
 mod traffic;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 pub use count::{Census, CensusRow};
 use host::CensusHost;
-pub use layout::{as_planned, spread_over, thousand_nodes};
-use meridian_model::Cluster;
+use meridian_model::cluster::{ClusterFile, NodeConfig, RoleName, Shards};
+use meridian_model::{Cluster, Shard, StoreKind, Stripe};
 use meridian_planner::ExpectedLoad;
+
+pub use crate::plan::eleven_per_region;
+use crate::plan::{REGIONS, complete, demo_file};
 
 /// Long enough for the far region's first verdicts, and for the bursts that follow them.
 const WARM_UP: Duration = Duration::from_millis(400);
+/// A whole number of heartbeats, so that periodic messages are counted fairly.
+const SPAN: Duration = Duration::from_millis(200);
 
-/// Where the machines stand.
-#[derive(Clone, Copy, Debug)]
-pub struct Topology {
-    /// Within a region.
-    pub round_trip: Duration,
-    /// Between the two regions other than the first, the second, and the third.
-    pub to_other_regions: [Duration; 3],
-    /// The most that two machines' clocks differ by.
-    pub clock_skew: Duration,
+/// `allocated` gives the bytes that this process holds: a role's memory is what dropping it frees.
+pub fn take(
+    cluster: Cluster,
+    load: ExpectedLoad,
+    local_round_trip: Duration,
+    allocated: impl Fn() -> usize,
+) -> Census {
+    let mut host = CensusHost::new(cluster, load, local_round_trip);
+    host.bootstrap();
+    host.start_load();
+    host.run_for(WARM_UP);
+    host.start_counting();
+    host.run_for(SPAN);
+    host.finish(allocated)
 }
 
-impl Default for Topology {
-    /// Small virtual machines, with clocks set by NTP.
-    fn default() -> Self {
-        Self {
-            round_trip: Duration::from_micros(2_500),
-            to_other_regions: [80, 120, 40].map(Duration::from_millis),
-            clock_skew: Duration::from_micros(500),
-        }
-    }
-}
-
-/// What a machine charges, in microseconds of CPU.
-#[derive(Clone, Copy, Debug)]
-pub struct CpuCosts {
-    /// To send or to receive one.
-    pub message_us: f64,
-    pub kilobyte_us: f64,
-    pub sync_us: f64,
-    /// The least time between a role's turns.
-    pub round_ms: f64,
-}
-
-impl Default for CpuCosts {
-    /// As measured on one-core virtual machines, whose network is a tunnel in user space. A real
-    /// network card is several times cheaper.
-    fn default() -> Self {
-        Self { message_us: 80.0, kilobyte_us: 9.0, sync_us: 450.0, round_ms: 1.0 }
-    }
-}
-
-/// What to count, and for how long.
-#[derive(Clone, Debug)]
-pub struct CensusConfig {
-    pub cluster: Cluster,
-    pub load: ExpectedLoad,
-    pub costs: CpuCosts,
-    pub site: Topology,
-    /// A whole number of heartbeats gives the truest count.
-    pub span: Duration,
-}
-
-impl CensusConfig {
-    /// `allocated` gives the bytes that this process holds; what a role's end frees was its memory.
-    pub fn take(self, allocated: impl Fn() -> usize) -> Census {
-        let mut host = CensusHost::new(Arc::new(self.cluster), self.costs, self.site);
-        host.bootstrap();
-        host.offer(self.load);
-        host.run_for(WARM_UP);
-        host.start_counting();
-        host.run_for(self.span);
-        host.finish(self.span, allocated)
-    }
+/// 1,005 machines with one role each, which is far finer than the peak needs.
+pub fn thousand_nodes() -> Cluster {
+    const STRIPES: u16 = 16;
+    const EXPRESS: usize = 16;
+    const ORDINARY: usize = 60;
+    let shards = Shards { kv: 96, index: 32, archive: 64, stream: 16 };
+    let stripes = (0..STRIPES).flat_map(|stripe| [RoleName::Stripe(Stripe(stripe)); 3]);
+    let stores = StoreKind::ALL
+        .into_iter()
+        .flat_map(|kind| (0..shards.of(kind)).map(move |it| RoleName::Store(kind, Shard(it))));
+    let small = stripes.chain(stores).chain([RoleName::Gateway; ORDINARY]).map(|role| (role, 1));
+    let large = [(RoleName::Hub, 4); 3].into_iter().chain([(RoleName::Gateway, 2); EXPRESS]);
+    let roles: Vec<(RoleName, u16)> = large.chain(small).collect();
+    let nodes = REGIONS.into_iter().flat_map(|region| {
+        (1..).zip(&roles).map(move |(number, (role, cores))| NodeConfig {
+            name: format!("{region}-{number}"),
+            region: region.to_owned(),
+            cores: Some(*cores),
+            roles: vec![*role],
+            express: *role == RoleName::Gateway && *cores > 1,
+            ..NodeConfig::default()
+        })
+    });
+    complete(ClusterFile { shards, nodes: nodes.collect(), ..demo_file(STRIPES) })
 }

@@ -172,8 +172,8 @@ impl GreyPattern {
             let (delay, is_broken) =
                 (self.delay(plan, &regions, link), self.broken.contains(&link));
             match (begins, is_broken) {
-                (true, true) => world.network.cut(from, to),
-                (false, true) => world.network.heal(from, to),
+                (true, true) => world.network.cut(&[link]),
+                (false, true) => world.network.heal(&[link]),
                 (true, false) => world.network.slow(from, to, delay),
                 (false, false) => world.network.speed_up(from, to, delay),
             }

@@ -10,7 +10,7 @@ use meridian_stores::{MemoryDisk, StoreError};
 
 use super::disk::{DiskImage, SimDisk};
 use super::process::ProcessInput;
-use super::{Pid, SimEvent, World};
+use super::{Pid, SimEvent, SimProcess, World};
 use crate::rng::SimRng;
 
 /// A copy of one process's disk. The default is an empty disk.
@@ -40,8 +40,7 @@ impl World {
     }
 
     pub(crate) fn pause(&mut self, peer: Peer) {
-        let pid = self.pid(peer);
-        self.processes[pid].paused += 1;
+        self.process(peer).paused += 1;
     }
 
     pub(crate) fn resume(&mut self, peer: Peer) {
@@ -51,19 +50,16 @@ impl World {
     }
 
     pub(crate) fn slow_disk(&mut self, peer: Peer) {
-        let pid = self.pid(peer);
-        self.processes[pid].slowed += 1;
+        self.process(peer).slowed += 1;
     }
 
     pub(crate) fn restore_disk_speed(&mut self, peer: Peer) {
-        let pid = self.pid(peer);
-        self.processes[pid].slowed -= 1;
+        self.process(peer).slowed -= 1;
     }
 
-    /// See [`super::SimProcess::speed`].
+    /// See [`SimProcess::speed`].
     pub(crate) fn limit_speed(&mut self, peer: Peer, speed: Option<u32>) {
-        let pid = self.pid(peer);
-        self.processes[pid].speed = speed;
+        self.process(peer).speed = speed;
     }
 
     pub(crate) fn fill_disk(&mut self, peer: Peer) {
@@ -79,14 +75,12 @@ impl World {
     /// From now on it gets no records of this region's log; with `None`, it gets everything.
     pub(crate) fn starve(&mut self, peer: Peer, of: Option<Region>) {
         self.narrate(format_args!("{peer} is starved of {of:?}"));
-        let pid = self.pid(peer);
-        self.processes[pid].starved_of = of;
+        self.process(peer).starved_of = of;
     }
 
     /// From now on it gets none of these messages.
     pub(crate) fn deafen(&mut self, peer: Peer, is_lost: fn(&Message) -> bool) {
-        let pid = self.pid(peer);
-        self.processes[pid].is_deaf_to = is_lost;
+        self.process(peer).is_deaf_to = is_lost;
     }
 
     /// Every disk of the region has just been lost. The oracle is shown what is left elsewhere.
@@ -116,8 +110,7 @@ impl World {
     }
 
     pub(crate) fn swap_disk(&mut self, peer: Peer, Backup(image, rows): Backup) {
-        let pid = self.pid(peer);
-        let process = &mut self.processes[pid];
+        let process = self.process(peer);
         assert!(process.life.is_none(), "a disk is swapped only while its process is down");
         (process.tapes, process.rows) = (SimDisk::holding(image), rows);
     }
@@ -138,6 +131,11 @@ impl World {
         let again = self.rng.chance(0.3).then(|| self.rng.within(0..=3));
         self.fail_store_after(peer, again);
         self.event_queue.after(self.rng.up_to(Duration::from_millis(500)), SimEvent::Boot(pid));
+    }
+
+    fn process(&mut self, peer: Peer) -> &mut SimProcess {
+        let pid = self.pid(peer);
+        &mut self.processes[pid]
     }
 
     fn die(&mut self, pid: Pid) {

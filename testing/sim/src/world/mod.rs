@@ -191,7 +191,7 @@ impl World {
     }
 
     /// Prints what every role says of itself.
-    pub(crate) fn statuses(&self) {
+    pub(crate) fn print_statuses(&self) {
         for SimProcess { peer, life, .. } in &self.processes {
             self.narrate(format_args!("{peer}: {:?}", life.as_ref().map(|life| &life.status)));
         }

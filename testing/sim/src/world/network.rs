@@ -39,13 +39,13 @@ impl SimNetwork {
         Self { links: links.collect(), network_conditions: plan.network_conditions, rng }
     }
 
-    /// Drops what `from` sends to `to`, until a matching [`SimNetwork::heal`].
-    pub(crate) fn cut(&mut self, from: NodeIndex, to: NodeIndex) {
-        self.links[from][to].cuts += 1;
+    /// Drops what is sent on these links, until a matching [`SimNetwork::heal`].
+    pub(crate) fn cut(&mut self, links: &[(NodeIndex, NodeIndex)]) {
+        links.iter().for_each(|(from, to)| self.links[*from][*to].cuts += 1);
     }
 
-    pub(crate) fn heal(&mut self, from: NodeIndex, to: NodeIndex) {
-        self.links[from][to].cuts -= 1;
+    pub(crate) fn heal(&mut self, links: &[(NodeIndex, NodeIndex)]) {
+        links.iter().for_each(|(from, to)| self.links[*from][*to].cuts -= 1);
     }
 
     /// Delays what `from` sends to `to` by this much more, until a matching
