@@ -22,22 +22,16 @@ fn storm() -> Contention {
     }
 }
 
-/// The other 9,900 containers would add as many commits as they were offered, with 2% more attempts.
-fn as_if_whole(figures: &ContentionResult) -> (f64, f64) {
-    let rest = figures.offered as f64 * 970.0 / 1_030.0;
-    let commits = figures.committed() as f64 + rest;
-    (commits / (figures.offered as f64 + rest), (figures.attempts as f64 + 1.02 * rest) / commits)
-}
-
+/// Checks only what was measured. A container takes one commit per turn, and a fair turn takes 53 ms,
+/// so at most 62% of this load can commit; four fifths of that must. A commit may cost two entries in
+/// the log: the rejection that queues its caller, and the attempt in its turn.
 fn assert_weathered(storm: Contention) -> ContentionResult {
-    let figures = contention(1, storm).unwrap();
-    let (committed, attempts) = as_if_whole(&figures);
-    assert!(committed >= 0.7 && attempts <= 1.5, "{committed} at {attempts}: {figures:?}");
-    assert!(
-        ContentionResult::shares(figures.busiest_commits).iter().all(|it| *it >= 0.1),
-        "{figures:?}"
-    );
-    figures
+    let result = contention(1, storm).unwrap();
+    assert!(2 * result.committed() >= result.offered, "commits collapsed: {result:?}");
+    assert!(result.attempts <= 2 * result.committed(), "a retry storm: {result:?}");
+    let shares = ContentionResult::shares(result.busiest_commits);
+    assert!(shares.iter().all(|it| *it >= 0.1), "a region starved: {result:?}");
+    result
 }
 
 #[test]
