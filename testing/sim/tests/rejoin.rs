@@ -1,5 +1,6 @@
 //! Promise 19: a rejoining region's backlog holds up nobody else, whatever is too slow for it.
 
+use std::thread;
 use std::time::Duration;
 
 use meridian_sim::{Bottleneck, RejoinResult, percentile, rejoin};
@@ -11,12 +12,23 @@ const STALLED_S: u64 = UNHINDERED_S + 6;
 /// With room for twice what the west writes, using four fifths of that makes up the cut in this long.
 const SLOWED_S: u64 = 50;
 
+/// Credit was tuned on the first, so the second shows that the bounds do not depend on that.
+const SEEDS: [u64; 2] = [1, 2];
+
 fn assert_merged(hindrance: Bottleneck, within_s: u64) {
-    let RejoinResult { before, merging, merged_in } = rejoin(1, hindrance).unwrap();
+    thread::scope(|scope| {
+        for seed in SEEDS {
+            scope.spawn(move || assert_seed_merged(seed, hindrance, within_s));
+        }
+    });
+}
+
+fn assert_seed_merged(seed: u64, hindrance: Bottleneck, within_s: u64) {
+    let RejoinResult { before, merging, merged_in } = rejoin(seed, hindrance).unwrap();
     let [before, p99] = [&before, &merging].map(|waits| percentile(waits, 99));
     let failed = merging.iter().filter(|waited| **waited == Duration::MAX).count();
     let figures = format!(
-        "{hindrance:?}: merged in {merged_in:.1?}; p99 {before:.0?} and then {p99:.0?}; \
+        "{hindrance:?}, seed {seed}: merged in {merged_in:.1?}; p99 {before:.0?} and then {p99:.0?}; \
          {failed} of {} failed",
         merging.len()
     );
