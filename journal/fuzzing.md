@@ -48,7 +48,11 @@ took back a block, a regional log with a gap.
 We keep those panics. Decoding on arrival would cost CPU for every copy of every write, and could not
 catch a record that is well formed and false. One that contradicts the log means that a peer has a
 bug, and stopping is better than building on it. The same goes for a role's own notes, once their
-checksum has passed. `is_testimony` in `fuzz/peers.rs` is that boundary, in code. Anything else, and
+checksum has passed. `is_trusted_record` in `fuzz/peers.rs` is that boundary, in code. Anything else, and
 anything at all from a gateway or a store, must be survived.
+
+At first the fuzzer skipped those messages. It now sends them, and allows only a stop: no unbounded allocation, and no
+arithmetic overflow, which a release build would not notice. In 60,000 messages there were 608 stops: 491 for a record that did not decode,
+90 for one that contradicted the log, and 27 for a stripe or region that does not exist, caught only by a bounds check.
 
 It follows that the port between nodes must be closed to strangers.

@@ -1,7 +1,12 @@
 //! Well-formed messages that make no sense, from peers that are in the cluster file.
 //!
-//! Any role may be sent any message by any peer, at any moment of the recording. The exception is
-//! [`is_trusted_record`], which marks the trust boundary.
+//! Any role may be sent any message by any peer, at any moment of the recording, and must survive.
+//! There is one exception. Nodes are trusted not to lie, so a replica that is given a forged log
+//! record by another replica ([`is_trusted_record`]) may stop rather than build on it.
+
+use std::cell::Cell;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::Once;
 
 use bytes::Bytes;
 use meridian_model::{FoldNumber, Index, Peer, codec};
@@ -51,19 +56,33 @@ fn run(input: &[u8]) -> bool {
     let recording = recording();
     let (to, history) = recording.histories.iter().cycle().nth(to.into()).expect("it cycles");
     let from = recording.cluster.peers().cycle().nth(from.into()).expect("it cycles");
-    if is_trusted_record(from, *to, &message) {
-        return false;
-    }
-    recording.replay(
-        *to,
-        usize::from(at) % history.len(),
-        vec![RecordedEvent::Message(from, message)],
-    );
+    survives(*to, usize::from(at) % history.len(), from, message);
     true
 }
 
-/// Whether it carries the log's own records or checkpoints, from a peer whose job is to hold them.
-/// A role stores those as they come, and panics when it finds that they contradict what it knows.
+/// Returns `false` if the role stops on a forged record, and panics if it fails in any other way.
+fn survives(to: Peer, at: usize, from: Peer, message: Message) -> bool {
+    thread_local!(static MAY_STOP: Cell<bool> = const { Cell::new(false) });
+    // The usual hook would allocate for a backtrace, and libFuzzer's would abort.
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |info| _ = (!MAY_STOP.get()).then(|| usual(info))));
+    });
+    MAY_STOP.set(is_trusted_record(from, to, &message));
+    let events = vec![RecordedEvent::Message(from, message)];
+    let result = panic::catch_unwind(AssertUnwindSafe(|| recording().replay(to, at, events)));
+    let may_stop = MAY_STOP.take();
+    let Err(panic) = result else { return true };
+    assert!(may_stop, "{to} stopped on a message from {from} that carries no log record");
+    // A release build would not stop there: it would wrap around, and go on with a wrong number.
+    let overflowed = panic.downcast_ref::<&str>().is_some_and(|it| it.ends_with("with overflow"));
+    assert!(!overflowed, "a record from {from} overflows in {to}");
+    false
+}
+
+/// Whether the message carries log records or checkpoints from one hub or stripe replica to another.
+/// The receiver stores those unread, and stops if one later fails to decode or contradicts the log.
 fn is_trusted_record(from: Peer, to: Peer, message: &Message) -> bool {
     let holds_tapes = |peer: Peer| peer.lane().is_some();
     let has_records = match message {
@@ -76,4 +95,23 @@ fn is_trusted_record(from: Peer, to: Peer, message: &Message) -> bool {
         _ => false,
     };
     has_records && holds_tapes(from) && holds_tapes(to)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_that_does_not_decode_stops_the_replica_that_needs_it() {
+        let mut stopped = Vec::new();
+        for (to, at, from, message) in recording().samples() {
+            if let Message::Tape(tape, TapeMessage::Records { first, .. }) = *message {
+                let records = vec![Bytes::from_static(&[0xff; 3])];
+                let forged = Message::Tape(tape, TapeMessage::Records { first, records });
+                stopped.extend((!survives(to, at, from, forged)).then_some(tape));
+            }
+        }
+        assert!(stopped.contains(&TapeId::VerdictBatches), "{stopped:?}");
+        assert!(stopped.contains(&TapeId::CommitBatches), "{stopped:?}");
+    }
 }
