@@ -5,9 +5,9 @@ import threading
 import time
 
 from clients import COMMON_ACTIONS, FINAL, HOT, PREFIX, STATUSES, Client
-from wire import Line
+from wire import HttpClient
 
-# Each is written seldom, so a judge that overlooks one plain write has no other reason to ask about it.
+# Each is written seldom, so a certifier that overlooks one plain write has no other reason to ask about it.
 CRATES = [f"{PREFIX}crate/{n}" for n in range(400)]
 DOCKS = [f"{PREFIX}dock/{n}" for n in range(6)]
 # A client with this ending sends different requests under one id. The attribute tells them apart.
@@ -24,7 +24,7 @@ def leaves(part):
 
 
 def nudged(key, value):
-    """The nearest thing that is different."""
+    """The smallest change to a value."""
     if key == "position":
         return value - 1 if value else 1
     if isinstance(value, bool):
@@ -54,8 +54,8 @@ class AdversarialClient(Client):
             values = {self.random.choice([name, name, "c2"]): self.random.getrandbits(40)}
             ack = self.random.choice([*ACKS, "regional"])
             self.submit("write", {"entity": crate, "set": values, "ack": ack})
-        # The longer waits let a judge restart or a leader change in between.
-        self.town.closed.wait(self.random.choice([0] * 12 + [0.02, 0.05, 0.1, 0.2, 0.5, 3]))
+        # The longer waits let a certifier restart or a leader change in between.
+        self.shared.closed.wait(self.random.choice([0] * 12 + [0.02, 0.05, 0.1, 0.2, 0.5, 3]))
         field, read = {"entity": crate, "attribute": name}, {"position": seen["got"]["position"]}
         saw = seen["got"]["entities"][crate].get(name, {}).get("value")
         write = {"entity": self.random.choice(DOCKS), "set": {"seen": self.fresh()}}
@@ -68,13 +68,13 @@ class AdversarialClient(Client):
                 {"writes": [{"entity": crate, "add": {name: 1}}]},
             ]
         )
-        region, self.mark = self.random.choice([self.home, self.anywhere()]), None
+        region, self.bookmark_row = self.random.choice([self.home, self.anywhere()]), None
         self.submit("transact", {"writes": [write], **sent}, region=region)
 
     def mix_acks(self):
         """Each must follow the last, though it goes to another stripe and may be able to leave sooner."""
         for ack in self.random.choices([*ACKS, "regional"], k=4):
-            self.mark, values = None, {"c0": self.random.getrandbits(40)}
+            self.bookmark_row, values = None, {"c0": self.random.getrandbits(40)}
             self.submit("write", {"entity": self.random.choice(DOCKS), "set": values, "ack": ack})
         self.call("read", {"entities": DOCKS, "latest": True}, self.anywhere(), bookmarked=False)
 
@@ -82,8 +82,8 @@ class AdversarialClient(Client):
         firsts = [it for it in self.first_sends[-20:] if self.may_repeat(it)]
         return self.random.choice(firsts) if firsts else None
 
-    def respell(self):
-        """None of this makes it another request."""
+    def resend_reordered(self):
+        """Resends a request with its keys reordered and other options. It is still the same request."""
         if first := self.an_answered_request():
             sent = backwards({**first["sent"], "timeout_ms": self.random.randint(1500, 2500)})
             sent |= {"ack": self.random.choice(ACKS)} if first["kind"] == "write" else {}
@@ -102,7 +102,10 @@ class AdversarialClient(Client):
 
     def send_twins(self):
         """Different requests under one id, at the same moment."""
-        stamp, entity = {**self.stamp(), "client": self.name + TWINS}, self.random.choice(DOCKS)
+        request_id, entity = (
+            {**self.next_id(), "client": self.name + TWINS},
+            self.random.choice(DOCKS),
+        )
         kinds = self.random.choice([["write"] * 3, ["transact"] * 3, ["write", "transact"]])
         threads = []
         for variant, kind in enumerate(kinds):
@@ -112,18 +115,21 @@ class AdversarialClient(Client):
                 test = {"entity": key, "attribute": VARIANT, "not_equals": variant}
                 sent = {"conditions": [test], "writes": [sent]}
             region = self.random.choice([self.home, self.anywhere()])
-            arguments = (kind, {**sent, "id": stamp}, region)
-            threads.append(threading.Thread(target=self.insist, args=arguments))
+            arguments = (kind, {**sent, "id": request_id}, region)
+            threads.append(threading.Thread(target=self.send_until_final, args=arguments))
             threads[-1].start()
         for thread in threads:
             thread.join()
 
-    def insist(self, kind, sent, region):
-        """A story ends in health, so this is answered long before it gives up."""
-        line = Line(self.cluster, self.line.record)
+    def send_until_final(self, kind, sent, region):
+        """A scenario ends in health, so this is answered long before it gives up."""
+        http = HttpClient(self.cluster, self.http.record)
         for _ in range(1000):
             node = self.random.choice(self.cluster.answering(region))
-            if line.call(node, kind, sent, mark=None, is_twin=True)["status"] in (*FINAL, 400):
+            if http.call(node, kind, sent, bookmark_row=None, is_twin=True)["status"] in (
+                *FINAL,
+                400,
+            ):
                 return
             time.sleep(0.3)
 
@@ -149,12 +155,12 @@ class AdversarialClient(Client):
             way = self.random.choice(ways)
             self.call(kind, again | way, self.anywhere(), False, after_page=first["n"], **notes)
 
-    def be_told_nearly_too_much(self):
+    def resend_verdict_near_limit(self):
         """Values on either side of what is remembered for a resend, which goes to every region."""
         field = {"entity": self.random.choice(CRATES), "attribute": "c3"}
         value = "v" * self.random.choice([500, 950, 1000, 1030, 1100, 2500, 5000])
         self.submit("write", {"entity": field["entity"], "set": {"c3": value}})
-        read = {"entity": field["entity"], "attributes": ["c3"], "position": self.town.opened_at}
+        read = {"entity": field["entity"], "attributes": ["c3"], "position": self.shared.opened_at}
         grounds = self.random.choice([{"reads": [read]}, {"conditions": [field | {"equals": 1}]}])
         write = {"entity": DOCKS[0], "set": {"seen": self.fresh()}}
         if self.submit("transact", {**grounds, "writes": [write]})["status"] == 409:
@@ -162,10 +168,10 @@ class AdversarialClient(Client):
                 self.call("transact", self.first_sends[-1]["sent"], region, bookmarked=False)
 
 
-RESENDING = {AdversarialClient.respell: 12, AdversarialClient.change_one_thing: 12}
-SIDELINES = {AdversarialClient.misuse_a_page: 10, AdversarialClient.be_told_nearly_too_much: 4}
+RESENDING = {AdversarialClient.resend_reordered: 12, AdversarialClient.change_one_thing: 12}
+OCCASIONAL = {AdversarialClient.misuse_a_page: 10, AdversarialClient.resend_verdict_near_limit: 4}
 ADVERSARIAL_MIXES = [
     (3, {AdversarialClient.cross_a_write: 100, **RESENDING, **COMMON_ACTIONS}),
-    (1, {AdversarialClient.mix_acks: 20, **RESENDING, **SIDELINES, **COMMON_ACTIONS}),
+    (1, {AdversarialClient.mix_acks: 20, **RESENDING, **OCCASIONAL, **COMMON_ACTIONS}),
     (1, {AdversarialClient.send_twins: 1}),
 ]

@@ -1,5 +1,5 @@
 #!/bin/bash
-# The whole audit on one machine: every story, on both layouts, of which one is secured, and Porcupine.
+# The whole audit on one machine: every scenario, on both layouts, of which one is secured, and Porcupine.
 #
 #   testing/audit/all.sh BINARY FOLDER [SEED]
 #
@@ -26,7 +26,7 @@ verdict=PASSED
 for job in "${jobs[@]}"; do
     wait "$job" || verdict=FAILED
 done
-grep -E "NOT |[0-9] breaches|MISSED|planted|worst stall|a stall of|transactions: |PASSED|FAILED" "$folder"/*.txt
+grep -E "NOT |[0-9] breaches|MISSED|NO PLACE|planted|worst stall|a stall of|transactions: |PASSED|FAILED" "$folder"/*.txt
 python3 "$audit/totals.py" "$folder"/*/record.jsonl.gz
 echo $verdict
 [ $verdict = PASSED ]

@@ -5,9 +5,9 @@ from bisect import bisect_right
 
 from checks import CALLS, QUERIES
 from clients import FINAL
-from semantics import effects
-from replay import id_of, net
 from conformance_clients import LEDGER
+from replay import id_of, net
+from semantics import effects
 
 CODES = {
     400: "invalid",
@@ -22,7 +22,7 @@ SEARCH_SECONDS = 90
 STORES = {"kv", "index", "archive", "stream"}
 
 
-def spelling(value):
+def exact_json(value):
     """Python takes 1, 1.0 and true for the same, and 0.0 for -0.0."""
     return json.dumps(value, sort_keys=True)
 
@@ -31,11 +31,11 @@ def values_keep_their_types(r):
     for position, entry in r.log.items():
         if entry["writes"][0]["entity"].startswith(LEDGER) and id_of(entry) in r.sends:
             meant = effects(r, r.sends[id_of(entry)][0]["sent"], position - 1)
-            if spelling(net(entry["writes"])) != spelling(net(meant)):
+            if exact_json(net(entry["writes"])) != exact_json(net(meant)):
                 yield f"expected {meant}", entry
     for row in r.answered("read"):
         if row["sent"]["entities"][0].startswith(LEDGER):
-            if spelling(row["got"]["entities"]) != spelling(r.read(row)):
+            if exact_json(row["got"]["entities"]) != exact_json(r.read(row)):
                 yield f"expected {r.read(row)}", row
 
 

@@ -1,4 +1,4 @@
-"""Holds a record against the promises: python3 testing/audit/check.py RECORD"""
+"""Checks a record against the promises: python3 testing/audit/check.py RECORD"""
 
 import gc
 import gzip
@@ -6,16 +6,16 @@ import json
 import sys
 from collections import Counter
 
+import api_checks
 import checks
 import planted
-import api_checks
-from replay import Replay, id_of
 from adversarial_clients import CRATES
+from replay import Replay, id_of
 
 SHOWN = 3
 
 
-def judge(rows):
+def check_record(rows):
     """Prints what it finds, and returns whether the record passed."""
     replay = Replay(rows)
     describe(replay)
@@ -35,29 +35,36 @@ def describe(replay):
         print(f"{kind}: {dict(endings.most_common())}")
     acks = Counter(row["sent"].get("ack", "global") for row in replay.answered("write"))
     print(f"acks of plain writes: {dict(acks)}")
+    print(
+        f"of those, through /v1/writes: {sum('in_bulk' in row for row in replay.answered('write'))}"
+    )
     lost = [row for row in replay.answered("write") if replay.loss_of(row)]
     print(f"entries: {len(replay.log)}, in {len(list(replay.of('watch')))} watches")
     print(f"requests sent more than once: {sum(len(sends) > 1 for sends in replay.sends.values())}")
     print(f"regional acks given up with a destroyed region: {len(lost)}")
-    turned_away = [row for row in replay.of(*checks.CALLS) if row["status"] == 400 and row["mark"]]
-    print(f"bookmarks turned away for those: {len(turned_away)}")
+    refused = [
+        row for row in replay.of(*checks.CALLS) if row["status"] == 400 and row["bookmark_row"]
+    ]
+    print(f"bookmarks refused because of those: {sum('bad' not in row for row in refused)}")
     print(
         f"writes resent to a rebuilt region: {sum(map(straddles(replay), replay.sends.values()))}"
     )
     verdicts = [row["got"] for row in replay.of("transact")]
     print(f"rejections held until stale: {sum('read_again' in got for got in verdicts)}")
     errors = [got["error"]["message"] for got in verdicts if "error" in got]
-    print(f"refusals at the door of a line: {sum('waiting to write' in it for it in errors)}")
+    print(f"refusals by a full wait queue: {sum('waiting to write' in it for it in errors)}")
     print(f"verifies: {sum('agree' in row['got'] for row in replay.of('verify'))}")
-    describe_tricks(replay)
-    if waits := [(wait, debt["bound"]) for debt, wait, _ in checks.stalls(replay) if wait]:
+    describe_adversarial(replay)
+    if waits := [
+        (wait, requirement["bound"]) for requirement, wait, _ in checks.stalls(replay) if wait
+    ]:
         wait, bound = max(waits, key=lambda it: it[0] / it[1])
-        print(f"spans of owed progress: {len(waits)}; the worst stall: {wait:.2f} s of {bound}")
+        print(f"spans of required progress: {len(waits)}; the worst stall: {wait:.2f} s of {bound}")
     if faults := Counter(row["fault"] for row in replay.of("fault")):
         print(f"faults: {dict(faults)}")
 
 
-def describe_tricks(replay):
+def describe_adversarial(replay):
     for name, note in (("requests under a used id", "reuses"), ("twins", "is_twin")):
         rows = (row for row in replay.of("write", "transact") if row.get(note))
         print(f"{name}: {dict(Counter(row['status'] for row in rows).most_common())}")
@@ -83,15 +90,16 @@ def straddles(replay):
 
 
 def catches_plants(replay):
+    """A breach that cannot be planted fails too: its check had nothing to check in this record."""
     results = dict(planted.try_all(replay))
     print(f"planted breaches caught: {sum(map(bool, results.values()))} of {len(results)}")
     for name, caught in results.items():
         if not caught:
-            print(f"    {'no place in this record for' if caught is None else 'MISSED'} {name}")
-    return False not in results.values()
+            print(f"    {'NO PLACE in this record for' if caught is None else 'MISSED'} {name}")
+    return all(results.values())
 
 
 if __name__ == "__main__":
     gc.disable()
     with gzip.open(sys.argv[1]) as lines:
-        sys.exit(0 if judge([json.loads(line) for line in lines]) else 1)
+        sys.exit(0 if check_record([json.loads(line) for line in lines]) else 1)

@@ -5,10 +5,10 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from itertools import accumulate
 
-from clients import FINAL
 from authorization_clients import HOLDERS
-from semantics import effects, objections
+from clients import FINAL
 from replay import id_of, net
+from semantics import effects, objections
 from wire import SUFFIX_LETTERS
 
 QUERIES = ("read", "search", "history")
@@ -39,7 +39,7 @@ def entries_are_whole(r):
             yield "these are not the request's writes", (entry, sends[0])
 
 
-def gist(got, without_values):
+def essentials(got, without_values):
     """What every answer to one request must have in common."""
     got = {**got, "bookmark": None, "read_again": None, "values_omitted": None}
     for part in got.keys() & {"conflicts", "found"} if without_values else ():
@@ -57,7 +57,7 @@ def resends_run_once(r):
         # Only a global ack names its position.
         firsts = {}
         for row in answers:
-            outcome = gist(row["got"], omits)
+            outcome = essentials(row["got"], omits)
             if firsts.setdefault(row["sent"].get("ack", "global"), outcome) != outcome:
                 yield "one request had two outcomes", answers
                 break
@@ -80,7 +80,7 @@ def used_ids_are_refused(r):
 
 
 def twins_are_told_apart(r):
-    """The other checks see that each is told only of its own effect. These are the rules between them."""
+    """Twins are different requests sent at once under one id. At most one runs per dedup table."""
     families = defaultdict(list)
     for request, sends in r.sends.items():
         if sends[-1].get("is_twin"):
@@ -335,9 +335,9 @@ def bookmarks_are_honoured(r):
     covers = {None: (0, False, False)}
     for row in r.of(*CALLS, "join"):
         if row["kind"] == "join":
-            covers[row["n"]] = tuple(map(max, *(covers[part] for part in row["parts"])))
+            covers[row["n"]] = tuple(map(max, zip(*(covers[part] for part in row["parts"]))))
             continue
-        floor, at_risk, lost = covers[row["mark"]]
+        floor, at_risk, lost = covers[row["bookmark_row"]]
         if row["status"] == 400 and not (at_risk or row.get("bad") or row.get("is_twin")):
             yield "a good request was called invalid", row
         if row["status"] not in FINAL:
@@ -356,12 +356,12 @@ def bookmarks_are_honoured(r):
         if lost:
             yield "its bookmark covers a write that was lost", row
     for row in r.of("watch"):
-        floor, _, lost = covers[row.get("mark")]
+        floor, _, lost = covers[row.get("bookmark_row")]
         if row["snapshot"] and (lost or row["snapshot"][0]["position"] < floor):
             yield f"its bookmark covers {floor}, or a lost write", {**row, "entries": "..."}
 
 
-def bad_input_is_turned_away(r):
+def bad_input_is_refused(r):
     for row in r.of(*CALLS):
         if row["status"] not in (None, 504, *FINAL, *NO_EFFECT) or (
             row.get("bad") and row["status"] in FINAL
@@ -378,29 +378,32 @@ def progress_is_made(r):
 
 
 def stalls(r):
-    """For each span in which progress was owed, the longest that a beat waited within it."""
-    beats = list(r.of("beat"))
-    for debt in r.of("owed"):
-        since, until = debt["since"], debt["until"] or debt["end"]
+    """For each span in which progress was required, its slowest liveness sample."""
+    samples = list(r.of("sample"))
+    for requirement in r.of("requirement"):
+        since, until = requirement["since"], requirement["until"] or requirement["end"]
         waits = (
             (min(it["end"], until) - max(it["start"], since), it)
-            for it in beats
-            if it["region"] in debt["regions"] and it["end"] > since and it["start"] < until
+            for it in samples
+            if it["region"] in requirement["regions"] and it["end"] > since and it["start"] < until
         )
-        yield debt, *max(waits, key=lambda it: it[0], default=(None, None))
+        yield requirement, *max(waits, key=lambda it: it[0], default=(None, None))
 
 
 def progress_is_prompt(r):
-    for debt, wait, beat in stalls(r):
-        if debt["regions"] and not beat:
-            yield "nobody took the pulse", debt
-        elif beat and wait > debt["bound"]:
-            start = max(beat["start"], debt["since"])
+    for requirement, wait, sample in stalls(r):
+        if requirement["regions"] and not sample:
+            yield "the liveness probe took no sample", requirement
+        elif sample and wait > requirement["bound"]:
+            start = max(sample["start"], requirement["since"])
             seconds = [it for it in r.of("machine") if start < it["end"] < start + wait + 1]
             starved = sum(it["starved"] for it in seconds)
             load = max((it["load"] for it in seconds), default=0)
             machine = f"load {load:.0f}; the worst threads waited {starved:.2f} s for cores"
-            yield f"a stall of {wait:.2f} s, where {debt['bound']} are allowed ({machine})", beat
+            yield (
+                f"a stall of {wait:.2f} s, where {requirement['bound']} are allowed ({machine})",
+                sample,
+            )
 
 
 CHECKS = [
@@ -421,7 +424,7 @@ CHECKS = [
     positions_are_unique,
     order_follows_real_time,
     bookmarks_are_honoured,
-    bad_input_is_turned_away,
+    bad_input_is_refused,
     progress_is_made,
     progress_is_prompt,
 ]

@@ -1,11 +1,11 @@
-"""What the clients do. They share few keys, so that they collide, and no value is written twice."""
+"""The ordinary clients. They share few keys, so that they collide, and never write a value twice."""
 
 import itertools
 import random
 import threading
 import time
 
-from wire import Line
+from wire import HttpClient
 
 PREFIX = "audit/"
 HOT = [f"{PREFIX}hot/{n}" for n in range(6)]
@@ -22,34 +22,36 @@ RESEND_SECONDS = 25 * 60
 
 
 class Client:
-    """Its bookmark is that of the answer `mark`, which the record names so that it can be traced."""
+    """`bookmark_row` is the recorded answer whose bookmark it sends, so the checks know what that covers."""
 
-    def __init__(self, name, home, cluster, record, town, seed):
-        self.name, self.home, self.cluster, self.town = f"audit-{name}", home, cluster, town
-        self.line, self.random = Line(cluster, record), random.Random(f"{seed}/{name}")
+    def __init__(self, name, home, cluster, record, shared, seed):
+        self.name, self.home, self.cluster, self.shared = f"audit-{name}", home, cluster, shared
+        self.http, self.random = HttpClient(cluster, record), random.Random(f"{seed}/{name}")
         self.sequences, self.values = itertools.count(1), itertools.count()
-        self.mark, self.last_written, self.first_sends, self.in_doubt = None, HOT[0], [], []
+        self.bookmark_row, self.last_written, self.first_sends, self.in_doubt = None, HOT[0], [], []
 
     def call(self, kind, sent, region=None, bookmarked=True, **notes):
-        mark = self.mark if bookmarked else None
-        if mark:
-            sent = {**sent, "bookmark": mark["got"]["bookmark"]}
+        bookmark_row = self.bookmark_row if bookmarked else None
+        if bookmark_row:
+            sent = {**sent, "bookmark": bookmark_row["got"]["bookmark"]}
         node = self.random.choice(self.cluster.answering(region or self.home))
-        row = self.line.call(node, kind, sent, mark=mark and mark["n"], **notes)
+        row = self.http.call(
+            node, kind, sent, bookmark_row=bookmark_row and bookmark_row["n"], **notes
+        )
         if row["status"] not in FINAL:
             time.sleep(0.05)
         if bookmarked and row["status"] in (*FINAL, 400):
-            self.mark = row if row["status"] in FINAL else None
+            self.bookmark_row = row if row["status"] in FINAL else None
         return row
 
-    def stamp(self):
+    def next_id(self):
         return {"client": self.name, "sequence": next(self.sequences)}
 
     def submit(self, kind, sent, **notes):
         """Sends a new request. Some race a copy of themselves, and some are sent again later."""
-        sent = {**sent, "id": self.stamp()}
-        if sent.get("ack") == "regional" and self.random.random() >= self.town.regional_share:
-            sent["ack"] = "global"
+        sent = {**sent, "id": self.next_id()}
+        if "ack" in sent:
+            sent["ack"] = self.allowed_ack(sent["ack"])
         twin = self.random.random() < 0.05 and self.race(kind, sent)
         row = self.call(kind, sent, **notes)
         self.first_sends.append({**row, "sent": sent})
@@ -59,10 +61,16 @@ class Client:
             self.in_doubt.append(self.first_sends[-1])
         return row
 
+    def allowed_ack(self, ack):
+        is_dropped = ack == "regional" and self.random.random() >= self.shared.regional_share
+        return "global" if is_dropped else ack
+
     def race(self, kind, sent):
         node = self.random.choice(self.cluster.nodes(self.resend_region(kind)))
-        line = Line(self.cluster, self.line.record)
-        twin = threading.Thread(target=line.call, args=(node, kind, sent), kwargs={"mark": None})
+        http = HttpClient(self.cluster, self.http.record)
+        twin = threading.Thread(
+            target=http.call, args=(node, kind, sent), kwargs={"bookmark_row": None}
+        )
         twin.start()
         return twin
 
@@ -79,20 +87,20 @@ class Client:
             self.in_doubt.pop()
 
     def repeat_one(self):
-        """Any earlier request that was sent in earnest, mostly a recent one."""
+        """Resends an earlier request that got a final answer, usually a recent one."""
         if self.first_sends:
             first = self.random.choice(self.first_sends[-self.random.choice([5, 200, 10**9]) :])
             if self.may_repeat(first) and not self.resend(first):
                 self.in_doubt.append(first)
 
     def may_repeat(self, first):
-        return first["status"] in FINAL and self.line.record.now() < first["start"] + RESEND_SECONDS
+        return first["status"] in FINAL and self.http.record.now() < first["start"] + RESEND_SECONDS
 
     def oldest(self):
         return list(itertools.islice(filter(self.may_repeat, self.first_sends), 2))
 
     def verify(self, request):
-        """One step of it. Gives the answer, and the next step's request if there is one."""
+        """Runs one step of a verify. Returns the answer, and the next step's request if any."""
         got = self.call("verify", request, bookmarked=False, holder="admin")["got"]
         return got, {"resume": got["unfinished"]["resume"]} if "unfinished" in got else {}
 
@@ -121,6 +129,38 @@ class Client:
 
     def write_regionally(self):
         return self.write("regional")
+
+    def write_many(self):
+        """One call to `/v1/writes`. Its writes are later resent alone, and sometimes together."""
+        keys = self.random.choices(SHIPMENTS, k=self.random.randint(2, 12))
+        writes = [{"entity": key, "set": self.shipment(), "id": self.next_id()} for key in keys]
+        options = {"ack": self.allowed_ack(self.random.choice(["global", "regional"]))}
+        # A plain write to a transactional attribute must fail, and take no other with it.
+        bad = [{"entity": SLOTS[0], "set": {"holder": "nobody"}}] * (self.random.random() < 0.2)
+        rows = self.send_many(writes, bad, options, self.bookmark_row)
+        for write, row in zip(writes, rows):
+            self.first_sends.append({**row, "sent": write | options})
+            if row["status"] in (None, 504):
+                self.in_doubt.append(self.first_sends[-1])
+        if acked := [row for row in rows if row["status"] == 200]:
+            parts, self.last_written = [row["n"] for row in acked], acked[-1]["sent"]["entity"]
+            self.bookmark_row = self.http.record.add("join", parts=parts, got=acked[0]["got"])
+        elif rows[0]["status"] == 400:
+            self.bookmark_row = None
+        if len(acked) < len(rows):
+            time.sleep(0.05)
+        elif self.random.random() < 0.2:
+            self.send_many(writes[::-1], [], options, None)
+
+    def send_many(self, writes, bad, options, bookmark_row):
+        options = options | ({"bookmark": bookmark_row["got"]["bookmark"]} if bookmark_row else {})
+        node = self.random.choice(self.cluster.answering(self.home))
+        rows = self.http.write_many(
+            node, writes + bad, options, bookmark_row=bookmark_row and bookmark_row["n"]
+        )
+        for row in rows[len(writes) :]:
+            row["bad"] = True
+        return rows[: len(writes)]
 
     def read_then_commit(self, entities=None):
         entities = entities or self.random.sample(self.random.choice([HOT, SHIPMENTS]), 2)
@@ -165,8 +205,8 @@ class Client:
         return self.submit("transact", {"writes": writes})
 
     def snapshot(self):
-        """Where to ask, and for which position."""
-        known = self.town.position
+        """Picks a region to query, and a snapshot to ask for."""
+        known = self.shared.position
         past = max(0, known - int(self.random.expovariate(1 / self.random.choice([20, 5000]))))
         which = self.random.choice(
             [{}, {}, {}, {"latest": True}, {"at": past}, {"at_least": known}]
@@ -186,13 +226,13 @@ class Client:
         sent = {"where": dict(self.random.sample(list(terms.items()), self.random.randint(1, 2)))}
         if self.random.random() < 0.5:
             sent["text"] = self.random.choice(WORDS)
-        self.turn_pages("search", {**sent, "limit": self.random.choice([7, 30])})
+        self.page_through("search", {**sent, "limit": self.random.choice([7, 30])})
 
     def history(self):
         entity = self.random.choice([self.last_written, self.random.choice(HOT + SLOTS)])
-        self.turn_pages("history", {"entity": entity, "limit": self.random.choice([10, 200])})
+        self.page_through("history", {"entity": entity, "limit": self.random.choice([10, 200])})
 
-    def turn_pages(self, kind, sent):
+    def page_through(self, kind, sent):
         """Each page may come from another region."""
         region, which = self.snapshot()
         row = self.call(kind, {**sent, **which}, region)
@@ -204,11 +244,13 @@ class Client:
                 kind, again, self.random.choice(self.cluster.regions), False, after_page=row["n"]
             )
 
-    def trade_bookmarks(self):
-        if self.mark and self.mark["kind"] != "join":
-            self.town.board[self.name] = self.mark
-            self.town.position = max(self.town.position, self.mark["got"].get("position") or 0)
-        self.mark = self.random.choice([*self.town.board.values(), None])
+    def swap_bookmarks(self):
+        if self.bookmark_row and self.bookmark_row["kind"] != "join":
+            self.shared.bookmarks[self.name] = self.bookmark_row
+            self.shared.position = max(
+                self.shared.position, self.bookmark_row["got"].get("position") or 0
+            )
+        self.bookmark_row = self.random.choice([*self.shared.bookmarks.values(), None])
 
     def misbehave(self):
         key = self.random.choice(SLOTS)
@@ -219,45 +261,50 @@ class Client:
         wrong += [("transact", {"reads": [{"entity": key, "position": 10**15}], "writes": writes})]
         self.call(*self.random.choice(wrong), bookmarked=False, bad=True)
 
-    def work(self, trade):
-        jobs, weights = zip(*trade.items())
-        while not self.town.closed.wait(0.02):
+    def work(self, mix):
+        jobs, weights = zip(*mix.items())
+        while not self.shared.closed.wait(0.02):
             self.random.choices(jobs, weights)[0](self)
 
     def subscribe(self, prefix):
-        """Hangs up every few seconds, and resumes anywhere. Sometimes it begins from a snapshot."""
-        after, record = self.town.opened_at, self.line.record
-        while not self.town.closed.wait(0.05):
+        """Disconnects every few seconds and resumes at any gateway, sometimes from a snapshot."""
+        after, record = self.shared.opened_at, self.http.record
+        while not self.shared.closed.wait(0.05):
             node, until = (
                 self.random.choice(self.cluster.nodes()),
                 record.now() + self.random.uniform(0, 4),
             )
             begin = {"snapshot": "true"} if self.random.random() < 0.1 else {"after": after}
-            row = self.line.watch(node, {**begin, "prefix": prefix}, lambda _: record.now() > until)
+            row = self.http.watch(node, {**begin, "prefix": prefix}, lambda _: record.now() > until)
             after = row["through"] if "after" in begin else after
 
 
-class Town:
+class SharedState:
     """What the clients tell each other outside Meridian."""
 
     def __init__(self, regions, opened_at):
         self.opened_at = self.position = opened_at
-        # Of the writes that would ask for a regional ack, how many do.
+        # The fraction of would-be regional acks that are asked for. The rest become global.
         self.regional_share = 1
-        self.board, self.closed, self.served_at = {}, threading.Event(), dict.fromkeys(regions, 0)
+        self.bookmarks, self.closed, self.served_at = (
+            {},
+            threading.Event(),
+            dict.fromkeys(regions, 0),
+        )
 
 
 COMMON_ACTIONS = {
     Client.settle_one: 8,
     Client.repeat_one: 6,
-    Client.trade_bookmarks: 3,
+    Client.swap_bookmarks: 3,
     Client.misbehave: 0.3,
 }
-TRADES = {
-    "depot": {Client.write_regionally: 80, Client.read: 3},
+ORDINARY_MIXES = {
+    "depot": {Client.write_regionally: 80, Client.write_many: 5, Client.read: 3},
     "scanner": {
         Client.write_regionally: 30,
         Client.write_globally: 30,
+        Client.write_many: 5,
         Client.read: 20,
         Client.history: 4,
     },

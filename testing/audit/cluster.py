@@ -8,7 +8,7 @@ import time
 import tomllib
 from pathlib import Path
 
-SHUN_SECONDS = 5
+AVOID_SECONDS = 5
 SOCKET_TIMEOUT = 4
 ATTRIBUTES = {
     "indexed": {"status", "carrier"},
@@ -35,7 +35,7 @@ class Cluster:
         self.gateways = {it["name"]: it["api"] for it in file["nodes"] if "gateway" in it["roles"]}
         if file.get("secure"):
             self.trust()
-            self.tokens.setdefault("town", self.tokens["admin"])
+            self.tokens.setdefault("workload", self.tokens["admin"])
 
     def trust(self):
         self.tls = ssl.create_default_context(cafile=self.secrets / "ca.pem")
@@ -55,17 +55,17 @@ class Cluster:
 
     def answering(self, region):
         """As a load balancer would, it leaves out gateways that have just failed to answer."""
-        nodes, since = self.nodes(region), time.monotonic() - SHUN_SECONDS
+        nodes, since = self.nodes(region), time.monotonic() - AVOID_SECONDS
         return [node for node in nodes if self.failed_at.get(node, since) <= since] or nodes
 
     def connect(self, node):
         address, timeout = self.gateways[node], self.socket_timeout
         if self.tls:
-            line = http.client.HTTPSConnection(address, timeout=timeout, context=self.tls)
+            connection = http.client.HTTPSConnection(address, timeout=timeout, context=self.tls)
         else:
-            line = http.client.HTTPConnection(address, timeout=timeout)
-        line.connect()
-        return line
+            connection = http.client.HTTPConnection(address, timeout=timeout)
+        connection.connect()
+        return connection
 
     def command(self, *words):
         return [self.binary, "--cluster", self.file, "--json", *words]

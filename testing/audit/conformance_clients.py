@@ -1,8 +1,8 @@
-"""Clients that take the API's documents at their word: every type, test, limit and way to watch."""
+"""Clients that exercise the documented API: every type, condition, limit and way to watch."""
 
 from clients import COMMON_ACTIONS, PREFIX, SHIPMENTS, SLOTS, WORDS, Client
-from semantics import ORDERINGS
 from contention_clients import PALLETS
+from semantics import ORDERINGS
 
 LEDGER = f"{PREFIX}ledger/"
 LEDGERS = [f"{LEDGER}{n}" for n in range(8)]
@@ -15,11 +15,11 @@ MEBIBYTE = 1 << 20
 
 
 class ConformanceClient(Client):
-    def stamp(self):
-        """Says what is settled, and yet sends some of that again."""
-        stamp = super().stamp()
+    def next_id(self):
+        """Sends `settled_below`, though the client still resends some of the ids below it."""
+        request_id = super().next_id()
         doubts = [first["sent"]["id"]["sequence"] for first in self.in_doubt]
-        return {**stamp, "settled_below": min([*doubts, max(0, stamp["sequence"] - 3)])}
+        return {**request_id, "settled_below": min([*doubts, max(0, request_id["sequence"] - 3)])}
 
     def number(self):
         uneven = self.random.uniform(-1, 1) * 10 ** self.random.randint(-20, 20)
@@ -54,13 +54,13 @@ class ConformanceClient(Client):
         }
         return write | ({"remove": True} if self.random.random() < 0.05 else {})
 
-    def post(self):
+    def write_any_value(self):
         values = {self.random.choice(COLUMNS): self.value()}
         values["next"] = self.random.choice([*LEDGERS, None, 7])
         ack = self.random.choice(["global", "regional"])
         self.submit("write", {"entity": self.random.choice(LEDGERS), "set": values, "ack": ack})
 
-    def reckon(self):
+    def compute(self):
         """Its writes may meet on one attribute, and one of them follows a pointer."""
         pointer = {"from": {"entity": self.random.choice(LEDGERS), "attribute": "next"}}
         entities = [*self.random.choices(LEDGERS, k=2), pointer][: self.random.randint(1, 3)]
@@ -81,11 +81,11 @@ class ConformanceClient(Client):
             sent, region = {**first["sent"], **values}, self.resend_region(first["kind"])
             self.call(first["kind"], sent, region, bookmarked=False, bad=True, reuses=first["n"])
 
-    def be_told_too_much(self):
+    def resend_large_verdict(self):
         """A verdict whose values are too large to remember, and its resend."""
         field = {"entity": f"{PREFIX}bulky", "attribute": "c0"}
         self.submit("write", {"entity": field["entity"], "set": {"c0": self.fresh() * 200}})
-        read = {"entity": field["entity"], "position": self.town.opened_at}
+        read = {"entity": field["entity"], "position": self.shared.opened_at}
         write = {"entity": field["entity"], "set": {"c1": self.fresh()}}
         grounds = self.random.choice([{"reads": [read]}, {"conditions": [field | {"equals": 1}]}])
         if self.submit("transact", {**grounds, "writes": [write]})["status"] == 409:
@@ -97,7 +97,7 @@ class ConformanceClient(Client):
         self.call("read", {"entities": LEDGERS, **named, **which}, region)
 
     def long_ago(self):
-        return self.random.randint(self.town.opened_at, self.town.position)
+        return self.random.randint(self.shared.opened_at, self.shared.position)
 
     def look_far_back(self):
         kind, sent = self.random.choice(
@@ -118,14 +118,16 @@ class ConformanceClient(Client):
         )
 
     def join_bookmarks(self):
-        if len(marks := list(self.town.board.values())) > 1:
-            parts = self.random.sample(marks, 2)
+        if len(bookmark_rows := list(self.shared.bookmarks.values())) > 1:
+            parts = self.random.sample(bookmark_rows, 2)
             got = {"bookmark": ",".join(part["got"]["bookmark"] for part in parts)}
-            self.mark = self.line.record.add("join", parts=[it["n"] for it in parts], got=got)
+            self.bookmark_row = self.http.record.add(
+                "join", parts=[it["n"] for it in parts], got=got
+            )
             self.read()
 
     def reach_the_limits(self):
-        if not self.town.closed.wait(self.random.uniform(30, 240)):
+        if not self.shared.closed.wait(self.random.uniform(30, 240)):
             values = {"n" * 128: "v" * MEBIBYTE, "note": self.fresh()}
             self.submit("write", {"entity": LONGEST_KEY, "set": values})
             self.call("read", {"entities": [LONGEST_KEY]}, self.random.choice(self.cluster.regions))
@@ -156,7 +158,10 @@ class ConformanceClient(Client):
 
     def watch_another_way(self):
         """One entity, resumed by the header; the present; or a snapshot with somebody's bookmark."""
-        record, mark = self.line.record, self.random.choice([*self.town.board.values(), None])
+        record, bookmark_row = (
+            self.http.record,
+            self.random.choice([*self.shared.bookmarks.values(), None]),
+        )
         ways = [
             (
                 {"entity": self.random.choice(SHIPMENTS), "after": self.long_ago()},
@@ -164,47 +169,51 @@ class ConformanceClient(Client):
             )
         ]
         ways += [({"prefix": LEDGER}, {})]
-        if mark:
-            sent = {"prefix": LEDGER, "snapshot": "true", "bookmark": mark["got"]["bookmark"]}
-            ways += [(sent, {"mark": mark["n"]})]
+        if bookmark_row:
+            sent = {
+                "prefix": LEDGER,
+                "snapshot": "true",
+                "bookmark": bookmark_row["got"]["bookmark"],
+            }
+            ways += [(sent, {"bookmark_row": bookmark_row["n"]})]
         (sent, notes), until = self.random.choice(ways), record.now() + 1
         node = self.random.choice(self.cluster.nodes())
-        self.line.watch(node, sent, lambda _: record.now() > until, **notes)
-        self.town.closed.wait(1)
+        self.http.watch(node, sent, lambda _: record.now() > until, **notes)
+        self.shared.closed.wait(1)
 
     def watch_without_listening(self):
-        """Asks for the whole log, and leaves it in the gateway's hands for a while."""
+        """Asks for the whole log, and then stops reading for a while."""
         naps = iter([20] + [0] * 500)
 
         def has_had_enough(_):
             nap = next(naps, None)
-            return nap is None or self.town.closed.wait(nap)
+            return nap is None or self.shared.closed.wait(nap)
 
-        sent = {"after": self.town.opened_at, "prefix": PREFIX}
-        self.line.watch(self.random.choice(self.cluster.nodes(self.home)), sent, has_had_enough)
-        self.town.closed.wait(1)
+        sent = {"after": self.shared.opened_at, "prefix": PREFIX}
+        self.http.watch(self.random.choice(self.cluster.nodes(self.home)), sent, has_had_enough)
+        self.shared.closed.wait(1)
 
     def verify_in_passing(self):
-        if not self.town.closed.wait(self.random.uniform(10, 50)):
+        if not self.shared.closed.wait(self.random.uniform(10, 50)):
             _, request = self.verify({})
-            while request and not self.town.closed.is_set():
+            while request and not self.shared.closed.is_set():
                 _, request = self.verify(request)
 
 
-RECKONING = {
-    ConformanceClient.post: 25,
-    ConformanceClient.reckon: 50,
+COMPUTING = {
+    ConformanceClient.write_any_value: 25,
+    ConformanceClient.compute: 50,
     ConformanceClient.read_some_columns: 20,
 }
-REMEMBERING = {ConformanceClient.reuse_an_id: 5, ConformanceClient.be_told_too_much: 2}
-LOOKING = {
+REUSING_IDS = {ConformanceClient.reuse_an_id: 5, ConformanceClient.resend_large_verdict: 2}
+READING_THE_PAST = {
     ConformanceClient.look_far_back: 30,
     ConformanceClient.commit_from_long_ago: 15,
     ConformanceClient.join_bookmarks: 30,
 }
 CONFORMANCE_MIXES = [
-    (2, {**RECKONING, **REMEMBERING, **COMMON_ACTIONS}),
-    (1, {**LOOKING, ConformanceClient.pass_the_limits: 2, **COMMON_ACTIONS}),
+    (2, {**COMPUTING, **REUSING_IDS, **COMMON_ACTIONS}),
+    (1, {**READING_THE_PAST, ConformanceClient.pass_the_limits: 2, **COMMON_ACTIONS}),
     (1, {ConformanceClient.reach_the_limits: 1}),
     (1, {ConformanceClient.watch_another_way: 1}),
     (1, {ConformanceClient.watch_without_listening: 1}),

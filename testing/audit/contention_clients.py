@@ -1,4 +1,4 @@
-"""Clients that aim at the narrow places: turns, screens, fresh bookmarks, and the widest requests.
+"""Clients that aim at race windows: turns, screens, fresh bookmarks, and the widest requests.
 
 They do not pause between the calls of one job, because the gaps that they look for last milliseconds.
 """
@@ -11,24 +11,24 @@ from clients import COMMON_ACTIONS, PREFIX, STATUSES, Client
 # write. So a screen that misses one write, or invents one, changes a verdict.
 YARDS = [f"{PREFIX}yard/{n}" for n in range(20)]
 GAUGES = ["g0", "g1", "g2", "g3"]
-GATE = f"{PREFIX}gate"
+HOTTEST = f"{PREFIX}hottest"
 PALLETS = [f"{PREFIX}pallet/{n}" for n in range(1000)]
-# Only `latest` reads, global writes and transactions change or judge these. See porcupine/.
+# Only `latest` reads, global writes and transactions touch these. See porcupine/.
 PAIRS = [[f"{PREFIX}pair/{n}/{side}" for side in "ab"] for n in range(2)]
 ATTEMPTS = 8
 PAGE_TIMEOUT = 100
 
 
 class ContentionClient(Client):
-    def rain(self):
+    def write_noise(self):
         for _ in range(10):
             entity, name = self.random.choice(YARDS), self.random.choice(GAUGES)
             if self.random.random() < 0.004:
-                entity, name = self.random.choice([GATE, self.random.choice(PALLETS)]), "ticket"
+                entity, name = self.random.choice([HOTTEST, self.random.choice(PALLETS)]), "ticket"
             value = self.fresh() * self.random.choice([1, 1, 1, 20])
             self.submit("write", {"entity": entity, "set": {name: value}, "ack": "regional"})
 
-    def commit_in_the_rain(self):
+    def commit_amid_writes(self):
         """It writes elsewhere, so it takes no turn and only the screens can reject it."""
         yard, name = self.random.choice(YARDS), self.random.choice(GAUGES)
         seen = self.call("read", {"entities": [yard]})
@@ -40,20 +40,20 @@ class ContentionClient(Client):
             write["copy"] = {"copied": {"entity": yard, "attribute": self.random.choice(GAUGES)}}
         self.submit("transact", {"reads": [read], "writes": [write]})
 
-    def queue_at_the_gate(self):
-        """Retries as the documents say. The impatient are refused at the door."""
-        patience, got = self.random.choice([250, 2000, 2000]), {"read_again": True}
+    def contend_for_hottest(self):
+        """Retries as the documents say. With a short timeout, it is refused entry to the queue."""
+        timeout, got = self.random.choice([250, 2000, 2000]), {"read_again": True}
         for _ in range(ATTEMPTS):
             if got.get("read_again"):
-                got = self.call("read", {"entities": [GATE]})["got"]
+                got = self.call("read", {"entities": [HOTTEST]})["got"]
             if "position" not in got:
                 return
-            read = {"entity": GATE, "attributes": ["ticket"], "position": got["position"]}
-            write = {"entity": GATE, "set": {"ticket": self.fresh()}}
-            sent = {"reads": [read], "writes": [write], "timeout_ms": patience}
+            read = {"entity": HOTTEST, "attributes": ["ticket"], "position": got["position"]}
+            write = {"entity": HOTTEST, "set": {"ticket": self.fresh()}}
+            sent = {"reads": [read], "writes": [write], "timeout_ms": timeout}
             got = self.submit("transact", sent)["got"]
             if got.get("outcome") == "committed":
-                self.town.served_at[self.home] = self.line.record.now()
+                self.shared.served_at[self.home] = self.http.record.now()
             if got.get("outcome") != "rejected":
                 return
 
@@ -65,7 +65,7 @@ class ContentionClient(Client):
 
     def commit_at_the_limit(self):
         """A thousand reads and a thousand writes, of which one plain write may overtake one."""
-        self.town.closed.wait(self.random.uniform(0, 20))
+        self.shared.closed.wait(self.random.uniform(0, 20))
         seen = self.call("read", {"entities": PALLETS})
         if seen["status"] == 200:
             reads = [{"entity": key, "position": seen["got"]["position"]} for key in PALLETS]
@@ -103,7 +103,7 @@ class ContentionClient(Client):
         saw = seen["got"]["entities"][first].get("v", {}).get("value")
         writes = [{"entity": key, "set": {"v": value}} for key in pair]
         # A bookmark would order the request after the read, which is what is to be shown without it.
-        self.mark = None
+        self.bookmark_row = None
         if way == "write":
             self.submit("write", {"entity": first, "set": {"v": value}})
         elif way == "reads":
@@ -112,15 +112,15 @@ class ContentionClient(Client):
         else:
             condition = {"entity": first, "attribute": "v", "equals": saw}
             self.submit("transact", {"conditions": [condition], "writes": writes})
-        while self.in_doubt and not self.town.closed.is_set():
+        while self.in_doubt and not self.shared.closed.is_set():
             self.settle_one()
 
 
 # How many of each there are in a region, and how often each does what.
 CONTENTION_MIXES = [
-    (2, {ContentionClient.rain: 30, **COMMON_ACTIONS}),
-    (6, {ContentionClient.commit_in_the_rain: 100, **COMMON_ACTIONS}),
-    (5, {ContentionClient.queue_at_the_gate: 30, **COMMON_ACTIONS}),
+    (2, {ContentionClient.write_noise: 30, **COMMON_ACTIONS}),
+    (6, {ContentionClient.commit_amid_writes: 100, **COMMON_ACTIONS}),
+    (5, {ContentionClient.contend_for_hottest: 30, **COMMON_ACTIONS}),
     (2, {ContentionClient.chase_a_write: 100, **COMMON_ACTIONS}),
     (1, {ContentionClient.commit_at_the_limit: 1, ContentionClient.settle_one: 1}),
     (1, {ContentionClient.page_slowly: 1}),

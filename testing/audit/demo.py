@@ -1,4 +1,4 @@
-"""A running `meridian demo --idle`, and the operator's commands that break and mend it."""
+"""A running `meridian demo --idle`, and the operator's commands that break and heal it."""
 
 import contextlib
 import hashlib
@@ -46,7 +46,7 @@ class Demo(Cluster):
             self.process.wait()
 
     def heal(self):
-        self.shim.mend()
+        self.shim.heal()
         self._kill_revived()
         self.ask("heal")
 
@@ -60,7 +60,7 @@ class Demo(Cluster):
             )
 
     def terminate(self, node, seconds):
-        """Whether a node that was started by hand stops in time when asked to, and says all is well."""
+        """Whether a node that was started by hand stops in time when asked to, and exits with 0."""
         self.revived[node].terminate()
         try:
             return self.revived[node].wait(seconds) == 0

@@ -1,4 +1,4 @@
-"""Stories of overlapping faults. Each begins with a healthy cluster, and stays within the promises."""
+"""Scenarios of overlapping faults. Each begins with a healthy cluster, and stays within the promises."""
 
 import contextlib
 import shutil
@@ -7,52 +7,54 @@ import threading
 import time
 
 from auditor import ANSWER_TIMEOUT, Auditor
-from demo import REGIONS, ROUND_TRIP_MS
 from authorization_clients import HOLDERS
+from demo import REGIONS, ROUND_TRIP_MS
 from liveness import started
 
 REFUSED = (429, 503)
 # Half of a call's timeout.
 PROMPT_SECONDS = 1
 FOR_EVER = 10**6
-# About what a cluster without tokens has. The town settles few ids, and none may be forgotten for want of room.
-TOWN_IDS_MIB = 92
+# About what a cluster without tokens has. The clients settle few ids, and none may be evicted.
+WORKLOAD_IDS_MIB = 92
 # Promise 19: so many seconds, and so many round trips.
 STALL_SECONDS, STALL_TRIPS = 3, 5
 
 
 class Operator(Auditor):
-    """An auditor who makes the faults, and so knows what to expect of each."""
+    """An auditor that injects the faults itself, and so knows what to expect of each."""
 
     def __init__(self, demo, record, seed):
         super().__init__(demo, record, seed)
-        self.demo, self.changed_at, self.debts = demo, 0, []
+        self.demo, self.changed_at, self.requirements = demo, 0, []
 
     @contextlib.contextmanager
     def change(self):
-        """Each fault or repair is new trouble, and may cost a new stall."""
-        while self.debts:
-            self.debts.pop()["until"] = self.record.now()
+        """Each fault or repair may cost a new stall, so it ends the current requirements."""
+        while self.requirements:
+            self.requirements.pop()["until"] = self.record.now()
         yield
         self.changed_at = self.record.now()
 
-    def owe(self, regions, trip_ms=ROUND_TRIP_MS):
-        """From the last change until the next, their pulses are held to the bound, which it gives."""
+    def require_progress(self, regions, trip_ms=ROUND_TRIP_MS):
+        """Bounds these regions' stalls from the last change until the next. Returns the bound."""
         bound = STALL_SECONDS + STALL_TRIPS * trip_ms / 1000
         terms = {"regions": regions, "bound": bound, "since": self.changed_at, "until": None}
-        self.debts.append(
-            self.note(f"owed within {bound} s: {', '.join(regions)}", "owed", **terms)
+        self.requirements.append(
+            self.note(
+                f"progress required within {bound} s: {', '.join(regions)}", "requirement", **terms
+            )
         )
         return bound
 
     def expect_progress(self, *regions):
-        """For when promise 19 applies in full: nobody whom they need is catching up."""
-        self.owe(regions)
+        """For when promise 19 applies in full: no replica that they need is catching up."""
+        self.require_progress(regions)
         self.expect_answers(*regions)
 
     def hold(self, *regions, trip_ms=ROUND_TRIP_MS):
         """Changes nothing for long enough that a stall of theirs would be seen to pass the bound."""
-        time.sleep(self.owe(regions, trip_ms) + 1.5)
+        time.sleep(self.require_progress(regions, trip_ms) + 1.5)
 
     def fault(self, kind, target, ms=None):
         words = [kind, target] + (["--ms", str(ms)] if ms else [])
@@ -66,14 +68,14 @@ class Operator(Auditor):
         with self.change():
             self.demo.heal()
 
-    def strain(self, fault, how, nodes, **fields):
+    def note_shim_fault(self, fault, how, nodes, **fields):
         with self.change():
             text = f"{fault} {how}on {', '.join(nodes)}"
             self.note(text, "fault", fault=fault, nodes=nodes, **fields)
 
     def slow_disks(self, seconds, node):
         self.demo.shim.slow_syncs(node, seconds)
-        self.strain("slow disk", f"by {seconds:.3f} s ", [node])
+        self.note_shim_fault("slow disk", f"by {seconds:.3f} s ", [node])
 
     def hang_disks(self, *nodes):
         for node in nodes:
@@ -82,14 +84,14 @@ class Operator(Auditor):
             kind: {region: len({*self.demo.hosts(role, region)} - {*nodes}) for region in REGIONS}
             for kind, role in (("write", "stripe"), ("transact", "hub"))
         }
-        self.strain("hung disk", "", nodes, spared=spared)
+        self.note_shim_fault("hung disk", "", nodes, spared=spared)
 
     def shift_date(self, seconds, node):
-        self.strain("wrong date", f"by {seconds} s ", [node], is_ahead=seconds > 0)
+        self.note_shim_fault("wrong date", f"by {seconds} s ", [node], is_ahead=seconds > 0)
         self.demo.shim.shift_date(node, seconds)
 
     def leap(self, seconds, *nodes):
-        self.strain("leap", f"of {seconds} s ", nodes)
+        self.note_shim_fault("leap", f"of {seconds} s ", nodes)
         for node in nodes:
             self.demo.shim.leap(node, seconds)
 
@@ -101,7 +103,7 @@ class Operator(Auditor):
             while not is_over.wait(0.01):
                 self.demo.shim.leap(node, 0.09)
 
-        self.strain("racing clock", "", [node])
+        self.note_shim_fault("racing clock", "", [node])
         is_over = threading.Event()
         started(race)
         yield
@@ -119,13 +121,16 @@ class Operator(Auditor):
 
     def mint_all(self):
         for holder in HOLDERS:
-            self.mint(holder, quota=["--ids-mib", str(TOWN_IDS_MIB)] * (holder == "town"))
+            self.mint(holder, quota=["--ids-mib", str(WORKLOAD_IDS_MIB)] * (holder == "workload"))
 
     def mint_bad_tokens(self):
         tokens = self.demo.tokens
-        grant, signature = tokens["admin"].rsplit(".", 1)[0], tokens["lodger"].rsplit(".", 1)[1]
-        tokens["none"], tokens["forged"] = None, f"{grant}.{signature}"
-        self.mint("expired", rights="town", valid="1s")
+        claims, signature = (
+            tokens["admin"].rsplit(".", 1)[0],
+            tokens["restricted"].rsplit(".", 1)[1],
+        )
+        tokens["none"], tokens["forged"] = None, f"{claims}.{signature}"
+        self.mint("expired", rights="workload", valid="1s")
         time.sleep(1)
 
     def change_secrets(self, *words):
@@ -169,17 +174,17 @@ class Operator(Auditor):
         self.fault("wipe", region)
         return self.record.now()
 
-    def rebuild(self, region, destroyed_at, witness, interrupted=False):
+    def rebuild(self, region, destroyed_at, survivor, interrupted=False):
         """First notes how far the log had come: what the region acked beyond that may be lost."""
-        probe, heard = self.probe(witness), []
+        probe, reads = self.probe(survivor), []
         latest = {"entities": ["audit/hot/0"], "latest": True}
 
-        def hears():
-            heard.append(probe.call("read", latest))
-            return heard[-1]["status"] == 200
+        def reads_latest():
+            reads.append(probe.call("read", latest))
+            return reads[-1]["status"] == 200
 
-        self.expect(f"{witness} answers", 19, hears)
-        head = heard[-1]["got"].get("position", 0)
+        self.expect(f"{survivor} answers", 19, reads_latest)
+        head = reads[-1]["got"].get("position", 0)
         self.note(f"rebuild {region}", "destruction", region=region, at=destroyed_at, head=head)
         if interrupted:
             first = subprocess.Popen(
@@ -191,13 +196,13 @@ class Operator(Auditor):
         start = self.record.now()
         self.demo.ask("rebuild", region)
         took = self.record.now() - start
-        self.insist(f"{region} opened soon, in {took:.1f} s", 22, took < ANSWER_TIMEOUT)
+        self.require(f"{region} opened soon, in {took:.1f} s", 22, took < ANSWER_TIMEOUT)
 
 
 def crashes_during_a_cut(op):
     a, b, c = op.regions()
     op.fault("cut", a)
-    op.owe([b, c])
+    op.require_progress([b, c])
     op.expect_cut_off(a)
     outside = op.fault("kill", op.random.choice([f"{b}/log", f"{c}/stripe", f"{b}/merger"]))
     inside = op.fault("kill", f"{a}/log")
@@ -305,13 +310,13 @@ def a_region_is_destroyed(op):
 
 
 def a_rebuild_is_missed(op):
-    """One neighbour sleeps through the closing, and later a machine of the old region turns up."""
+    """One neighbour sleeps through the end of the epoch, and later a machine of the old region turns up."""
     a, b, c = op.regions()
-    old, attic = op.node(a), op.demo.folder / "attic"
+    old, saved_disk = op.node(a), op.demo.folder / "saved_disk"
     op.fault("cut_link", f"{a}-{b}")
     op.wait(0, 0.5)
     op.fault("kill", a)
-    shutil.copytree(op.demo.folder / old, attic)
+    shutil.copytree(op.demo.folder / old, saved_disk)
     destroyed_at = op.destroy(a)
     op.heal()
     op.expect_answers(b, c)
@@ -324,10 +329,10 @@ def a_rebuild_is_missed(op):
     op.recover()
     op.fault("wipe", old)
     op.note(f"{old} gets its disk from before {a} was destroyed")
-    attic.rename(op.demo.folder / old)
+    saved_disk.rename(op.demo.folder / old)
 
 
-STORIES = [
+OVERLAPPING_FAULTS = [
     crashes_during_a_cut,
     cuts_during_a_merge,
     links_break_in_turn,

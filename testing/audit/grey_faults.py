@@ -1,18 +1,18 @@
-"""Stories in which nothing has quite failed: half a link, a slow disk, a wrong clock, a crowd."""
+"""Scenarios in which nothing has quite failed: one-way links, slow disks, wrong clocks, contention."""
 
 import itertools
 import time
 from collections import Counter
 
+from authorization_clients import WRITE_ONLY
 from clients import PREFIX
+from contention_clients import HOTTEST, ContentionClient
 from demo import REGIONS
-from targeted_faults import BLOWS, merger_leader
-from authorization_clients import LETTERBOX
 from liveness import started
-from contention_clients import GATE, ContentionClient
+from targeted_faults import OUTAGES, merger_leader
 
-HALVES = ["mute", "deafen"]
-BARS = ["bar_out", "bar_in"]
+ONE_WAY_CUTS = ["mute", "deafen"]
+BLOCKED_DIALS = ["bar_out", "bar_in"]
 MINUTE, HOUR, DAY, YEAR = 60, 3600, 86_400, 365 * 86_400
 CROWD = 20
 STOP_SECONDS = 2
@@ -21,7 +21,7 @@ QUOTA_CLIENTS = 2**20 // 384
 
 
 def leaders(op):
-    """Those of the merger, a sequencer and a stripe, each looked up when its turn comes."""
+    """Those of the merger, a sequencer and a stripe, each looked up when it is needed."""
     yield merger_leader(op)
     yield op.random.choice(op.demo.status()["regions"])["sequencer_leader"] or op.node()
     yield op.random.choice(op.demo.status()["regions"])["stripe_leaders"][0] or op.node()
@@ -32,18 +32,18 @@ def others(region):
 
 
 def leaders_are_half_cut(op):
-    for kind in HALVES + BARS:
+    for kind in ONE_WAY_CUTS + BLOCKED_DIALS:
         for leader in leaders(op):
             op.fault(kind, leader)
             op.wait(0.5, 2)
-            op.owe(others(op.demo.homes[leader]))
+            op.require_progress(others(op.demo.homes[leader]))
             op.expect_answers(*REGIONS)
             op.heal()
             op.wait(0, 1)
 
 
 def regions_are_half_cut(op):
-    for kind in op.random.sample(HALVES, 2) + op.random.sample(BARS, 2):
+    for kind in op.random.sample(ONE_WAY_CUTS, 2) + op.random.sample(BLOCKED_DIALS, 2):
         region = op.demo.homes[merger_leader(op)]
         op.fault(kind, region)
         op.wait(1, 3)
@@ -65,12 +65,12 @@ def a_refill_is_half_cut(op):
     a, b, _ = op.regions()
     (node,) = op.fault(op.random.choice(["wipe", "old_disk"]), f"{a}/log")
     op.wait(1, 2)
-    for kind in op.random.sample(HALVES, 2):
+    for kind in op.random.sample(ONE_WAY_CUTS, 2):
         op.heal()
         op.wait(0, 0.3)
         op.fault(kind, node)
         op.slow_disks(op.random.uniform(0, 0.3), node)
-        op.fault(op.random.choice(BLOWS), f"{b}/log")
+        op.fault(op.random.choice(OUTAGES), f"{b}/log")
         op.wait(1, 3)
         op.expect_answers(*REGIONS)
 
@@ -148,52 +148,52 @@ def clocks_leap_and_race(op):
             op.expect_answers(*REGIONS)
 
 
-def a_region_is_restarted_politely(op):
+def a_region_is_restarted_gracefully(op):
     """The demo would call a node that stops a crash, so each is first taken out of its hands."""
     for node in op.demo.machines(op.demo.homes[merger_leader(op)]):
         op.revive(*op.fault("kill", node))
         op.expect_health()
         op.note(f"terminate {node}", "fault", fault="terminate", nodes=[node])
-        op.insist(f"{node} stopped in time", "stopping", op.demo.terminate(node, STOP_SECONDS))
+        op.require(f"{node} stopped in time", "stopping", op.demo.terminate(node, STOP_SECONDS))
         op.expect_answers(*REGIONS)
         op.recover()
 
 
-def a_crowd_comes_to_the_gate(op):
+def a_crowd_contends_for_one_field(op):
     """Five times as many callers want one attribute. It must go on changing hands, in every region."""
 
     def commits_in(seconds):
         first = len(op.record.rows)
         time.sleep(seconds)
         rows = [row for row in op.record.rows[first:] if row["kind"] == "transact"]
-        at_gate = [row for row in rows if row["sent"]["writes"][0]["entity"] == GATE]
-        return Counter(row["region"] for row in at_gate if row["status"] == 200)
+        on_hot_field = [row for row in rows if row["sent"]["writes"][0]["entity"] == HOTTEST]
+        return Counter(row["region"] for row in on_hot_field if row["status"] == 200)
 
-    def jostle(rival):
+    def contend(client):
         while op.record.now() < until:
-            rival.queue_at_the_gate()
-            rival.settle_one()
+            client.contend_for_hottest()
+            client.settle_one()
 
     calm, until = commits_in(8), op.record.now() + 10
     op.note("a crowd comes", "fault", fault="crowd", nodes=[])
-    crowd = [started(jostle, op.probe(region, ContentionClient)) for region in REGIONS * CROWD]
+    crowd = [started(contend, op.probe(region, ContentionClient)) for region in REGIONS * CROWD]
     time.sleep(2)
     crowded = commits_in(8)
     for thread in crowd:
         thread.join()
-    what = f"the gate's {calm.total()} commits became {dict(crowded)}"
+    what = f"the hot field's {calm.total()} commits became {dict(crowded)}"
     is_fair = all(10 * crowded[region] >= crowded.total() for region in REGIONS)
-    op.insist(what, 21, is_fair and 2 * crowded.total() >= calm.total() > 0)
+    op.require(what, 21, is_fair and 2 * crowded.total() >= calm.total() > 0)
 
 
 def a_token_uses_up_its_quota(op):
     """It takes a new name for each write. Only it is refused, by the next leader too, and never a resend."""
     region, numbers, acked = op.regions()[0], itertools.count(), []
-    op.mint("waster", rights="town", quota=["--ids-mib", "1"])
+    op.mint("waster", rights="workload", quota=["--ids-mib", "1"])
     write = {"entity": f"{PREFIX}waste", "set": {"a": 1}, "ack": "regional"}
 
     def waste(probe):
-        probe.line.holder, name = "waster", f"waster:audit-{next(numbers)}"
+        probe.http.holder, name = "waster", f"waster:audit-{next(numbers)}"
         row = probe.call("write", {**write, "id": {"client": name, "sequence": 1}}, None, False)
         if row["status"] in (200, None, 504):
             (acked if row["status"] == 200 else probe.in_doubt).append(row)
@@ -204,29 +204,29 @@ def a_token_uses_up_its_quota(op):
             if waste(probe) == 429:
                 return
 
-    op.owe(REGIONS)
+    op.require_progress(REGIONS)
     wasters = [op.probe(region) for _ in range(32)]
     for thread in [started(fill, probe) for probe in wasters]:
         thread.join()
     is_fair = 0.9 * QUOTA_CLIENTS < len(acked) < 1.1 * QUOTA_CLIENTS
-    op.insist(f"its quota held {len(acked)} clients", 23, is_fair)
+    op.require(f"its quota held {len(acked)} clients", 23, is_fair)
     op.revive(*op.fault("kill", f"{region}/stripe"))
     op.expect_progress(*REGIONS)
     op.expect("it is still refused", 23, lambda: waste(wasters[0]) == 429)
     op.expect("its resend is answered", 8, lambda: wasters[0].resend(acked[0]))
     op.expect("others go on", 23, lambda: op.probe(region).submit("write", write)["status"] == 200)
-    op.mint("waster", rights="town", quota=["--ids-mib", "4"])
+    op.mint("waster", rights="workload", quota=["--ids-mib", "4"])
     op.expect("a larger quota works", 23, lambda: waste(wasters[0]) == 200)
 
 
 def a_token_is_revoked(op):
     """One node hears of it only when it wakes, and another when it starts with an empty disk."""
     a, b, c = op.regions()
-    op.mint("leaver", rights="town")
+    op.mint("leaver", rights="workload")
     probe, until = op.probe(c), op.record.now() + 60
-    sent, is_late = {"prefix": LETTERBOX}, lambda _: op.record.now() > until
+    sent, is_late = {"prefix": WRITE_ONLY}, lambda _: op.record.now() > until
     watch = []
-    started(lambda: watch.append(probe.line.watch(op.gateway(c), sent, is_late, holder="leaver")))
+    started(lambda: watch.append(probe.http.watch(op.gateway(c), sent, is_late, holder="leaver")))
     op.fault("pause", op.node(a))
     op.fault("wipe", op.node(b))
     op.wait(1, 2)
@@ -240,9 +240,9 @@ def a_token_is_revoked(op):
 
 def the_authority_is_replaced(op):
     """The runbook's three steps, each taken while something else is broken."""
-    old = op.demo.tokens["town"]
-    for step, blow in zip(["rotate", "renew", "retire"], op.random.sample(BLOWS, 3)):
-        op.fault(blow, op.random.choice(["merger", *REGIONS]))
+    old = op.demo.tokens["workload"]
+    for step, outage in zip(["rotate", "renew", "retire"], op.random.sample(OUTAGES, 3)):
+        op.fault(outage, op.random.choice(["merger", *REGIONS]))
         op.change_secrets(step)
         op.demo.trust()
         op.wait(1, 2)
@@ -262,7 +262,7 @@ GREY_FAULTS = [
     a_region_is_rebuilt_on_slow_disks,
     dates_jump,
     clocks_leap_and_race,
-    a_region_is_restarted_politely,
-    a_crowd_comes_to_the_gate,
+    a_region_is_restarted_gracefully,
+    a_crowd_contends_for_one_field,
 ]
 SECURED = [a_token_uses_up_its_quota, a_token_is_revoked, the_authority_is_replaced]

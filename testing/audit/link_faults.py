@@ -1,23 +1,23 @@
-"""Stories of single machines and the links between them, each timed against promise 19."""
+"""Scenarios of single machines and the links between them, each timed against promise 19."""
 
 import itertools
 
 from demo import REGIONS
-from targeted_faults import merger_leader
 from grey_faults import others
+from targeted_faults import merger_leader
 
 BREAKS = ["cut_link", "cut_link", "mute", "bar_out", "slow_link"]
 ROUNDS = 3
 LONGEST_TRIP_MS = 2000
 
 
-class Harm:
-    """Makes faults, and works out who is still owed progress. Whatever is slow counts as broken."""
+class FaultSet:
+    """Injects faults, and works out which regions must still make progress. Whatever is slow counts as broken."""
 
     def __init__(self, op):
         self.op, self.demo, self.broken = op, op.demo, set()
 
-    def part(self, node, other, kind=None):
+    def break_link(self, node, other, kind=None):
         """The other end is a node or a region."""
         kind = kind or self.op.random.choice(BREAKS)
         ms = self.op.random.choice([30, 300, 1500]) if kind == "slow_link" else None
@@ -25,7 +25,7 @@ class Harm:
         ends = self.demo.machines(other) or [other]
         self.broken |= {frozenset([node, end]) for end in ends}
 
-    def sicken(self, node, kind, ms=None):
+    def degrade(self, node, kind, ms=None):
         self.op.fault(kind, node, ms)
         self.broken |= {frozenset([node, it]) for it in self.demo.machines() if it != node}
 
@@ -43,20 +43,20 @@ class Harm:
         held = lambda nodes: {role for it in nodes for role in self.demo.roles[it]}
         return node in self.demo.gateways and held(near) == held(self.demo.machines())
 
-    def is_owed(self, region):
-        abroad = [quorum for other in others(region) for quorum in self.quorums(other)]
+    def must_progress(self, region):
+        remote = [quorum for other in others(region) for quorum in self.quorums(other)]
         return any(
             any(map(self.reaches_every_shard, quorum))
-            and any(self.are_joined(quorum | it) for it in abroad)
+            and any(self.are_joined(quorum | it) for it in remote)
             for quorum in self.quorums(region)
         )
 
-    def endure(self):
-        """Mending must not stall anybody either, though a region that was harmed may have to catch up."""
-        owed = [region for region in REGIONS if self.is_owed(region)]
-        self.op.hold(*owed)
+    def hold_and_heal(self):
+        """Healing must not stall anybody either, though an affected region may have to catch up."""
+        required = [region for region in REGIONS if self.must_progress(region)]
+        self.op.hold(*required)
         self.op.heal()
-        self.op.hold(*owed)
+        self.op.hold(*required)
         self.op.expect_health()
 
 
@@ -78,37 +78,37 @@ def neighbours(op, node, count):
 
 def leaders_lose_some_neighbours(op):
     for _ in range(ROUNDS):
-        harm, leader = Harm(op), op.random.choice(leaders_in(op, a_busy_region(op)))
+        faults, leader = FaultSet(op), op.random.choice(leaders_in(op, a_busy_region(op)))
         for other in neighbours(op, leader, op.random.randint(1, 3)):
-            harm.part(leader, other)
-        harm.endure()
+            faults.break_link(leader, other)
+        faults.hold_and_heal()
 
 
 def links_break_at_random(op):
     """Two inside one region, and three between machines anywhere."""
     for _ in range(ROUNDS):
-        harm, near = Harm(op), op.demo.machines(a_busy_region(op))
+        faults, near = FaultSet(op), op.demo.machines(a_busy_region(op))
         for nodes in [near] * 2 + [op.demo.machines()] * 3:
-            harm.part(*op.random.sample(nodes, 2))
-        harm.endure()
+            faults.break_link(*op.random.sample(nodes, 2))
+        faults.hold_and_heal()
 
 
-def leaders_lose_the_way_abroad(op):
+def leaders_lose_their_remote_links(op):
     """A stripe's batches then wait for another region, while its neighbours' and the verdicts go on."""
     for _ in range(ROUNDS):
-        harm, region = Harm(op), a_busy_region(op)
+        faults, region = FaultSet(op), a_busy_region(op)
         leader, kind = op.random.choice(leaders_in(op, region)), op.random.choice(BREAKS)
         for other in op.random.sample(others(region), op.random.choice([1, 2, 2])):
-            harm.part(leader, other, kind)
-        harm.endure()
+            faults.break_link(leader, other, kind)
+        faults.hold_and_heal()
 
 
 def stripes_are_held_back(op):
-    """First one leader is not heard abroad. Then none is, and the leaders change with batches in hand."""
-    harm, region = Harm(op), a_busy_region(op)
+    """First one leader cannot reach the other regions. Then none is, and the leaders change with batches in hand."""
+    faults, region = FaultSet(op), a_busy_region(op)
     for other in others(region):
-        harm.part(leaders_in(op, region)[-1], other, "mute")
-    harm.endure()
+        faults.break_link(leaders_in(op, region)[-1], other, "mute")
+    faults.hold_and_heal()
     for node, other in itertools.product(op.demo.hosts("stripe", region), others(region)):
         op.fault("slow_link", f"{node}:{other}", 300)
     for target in ("stripe", "log"):
@@ -117,15 +117,15 @@ def stripes_are_held_back(op):
         op.hold(*others(region))
 
 
-def leaders_fall_sick(op):
+def leaders_degrade(op):
     """Half of the time another link fails in the same region."""
-    ailments = [("slow_disk", 80), ("slow_disk", 700), ("slow_disk", 20_000), ("slow_link", 350)]
-    for kind, ms in op.random.sample([*ailments, ("pause", None), ("kill", None)], ROUNDS):
-        harm, leader = Harm(op), op.random.choice(leaders_in(op, a_busy_region(op)))
+    kinds = [("slow_disk", 80), ("slow_disk", 700), ("slow_disk", 20_000), ("slow_link", 350)]
+    for kind, ms in op.random.sample([*kinds, ("pause", None), ("kill", None)], ROUNDS):
+        faults, leader = FaultSet(op), op.random.choice(leaders_in(op, a_busy_region(op)))
         if op.random.random() < 0.5:
-            harm.part(*op.random.sample([leader, *neighbours(op, leader, 2)], 2))
-        harm.sicken(leader, kind, ms)
-        harm.endure()
+            faults.break_link(*op.random.sample([leader, *neighbours(op, leader, 2)], 2))
+        faults.degrade(leader, kind, ms)
+        faults.hold_and_heal()
 
 
 def regions_drift_apart(op, trip=None):
@@ -143,11 +143,11 @@ def regions_are_as_far_apart_as_they_may_be(op):
 
 
 def a_region_is_destroyed_with_batches_held_back(op):
-    """Its stripes' machines are heard late or never abroad, and its acks must be true to that."""
+    """Its stripes' machines reach the other regions late or never, and its acks must be true to that."""
     a, b, c = op.regions()
-    harm = Harm(op)
+    faults = FaultSet(op)
     for node, other in itertools.product(op.demo.hosts("stripe", a), (b, c)):
-        harm.part(node, other, op.random.choice(["mute", "mute", "slow_link"]))
+        faults.break_link(node, other, op.random.choice(["mute", "mute", "slow_link"]))
     op.hold(b, c)
     destroyed_at = op.destroy(a)
     op.expect_progress(b, c)
@@ -177,9 +177,9 @@ def a_region_is_restored_from_copies(op):
 LINK_FAULTS = [
     leaders_lose_some_neighbours,
     links_break_at_random,
-    leaders_lose_the_way_abroad,
+    leaders_lose_their_remote_links,
     stripes_are_held_back,
-    leaders_fall_sick,
+    leaders_degrade,
     regions_drift_apart,
     regions_are_as_far_apart_as_they_may_be,
     a_region_is_destroyed_with_batches_held_back,
@@ -188,6 +188,6 @@ LINK_FAULTS = [
 # A regional ack lets its stripe's batches into a block at once, so with many of them none is ever held back.
 REGIONAL_SHARES = {
     stripes_are_held_back: 0,
-    leaders_lose_the_way_abroad: 0.02,
+    leaders_lose_their_remote_links: 0.02,
     a_region_is_destroyed_with_batches_held_back: 0.05,
 }

@@ -1,8 +1,8 @@
-"""Takes each region's pulse while a story is told, so that a stall can be timed.
+"""Probes each region while a scenario runs, so that a stall can be timed.
 
 For each service a caller keeps one request going, and sends it through the region's other gateways too if
-it is slow. A *beat* is the time from its first send to its first final answer. The callers have a process
-of their own, since in the town's they would mostly be timing Python's lock.
+it is slow. A *sample* is the time from its first send to its first final answer. The callers have a process
+of their own, since beside the other clients they would mostly be timing Python's global lock.
 """
 
 import contextlib
@@ -18,41 +18,41 @@ from pathlib import Path
 
 from clients import FINAL, PREFIX
 from cluster import Cluster
-from wire import Line, Record
+from wire import HttpClient, Record
 
 # Enough of them to fall in every stripe and shard.
-KEYS = [f"{PREFIX}pulse/{n}" for n in range(32)]
+KEYS = [f"{PREFIX}liveness/{n}" for n in range(32)]
 SERVICES = ["regional", "global", "transact", "read"]
-PACE_SECONDS, HEDGE_SECONDS = 0.05, 0.25
+INTERVAL_SECONDS, HEDGE_SECONDS = 0.05, 0.25
 # Longer than promise 19 allows with the longest round trip.
 TIMEOUT_SECONDS = 15
-LAST_BEAT_TIMEOUT = 60
+LAST_SAMPLE_TIMEOUT = 60
 
 
 class LivenessProbe:
     def __init__(self, cluster, record):
         self.cluster, self.record = cluster, record
-        self.path = cluster.file.with_name("pulse.jsonl")
+        self.path = cluster.file.with_name("liveness.jsonl")
 
     @contextlib.contextmanager
-    def taken(self, has_regional_acks):
+    def running(self, has_regional_acks):
         cluster, record = self.cluster, self.record
-        orders = {"binary": cluster.binary, "file": str(cluster.file), "tokens": cluster.tokens}
-        orders |= {"word": record.word, "began": record.began, "name": next(record.numbers)}
-        orders["services"] = [it for it in SERVICES if has_regional_acks or it != "regional"]
+        config = {"binary": cluster.binary, "file": str(cluster.file), "tokens": cluster.tokens}
+        config |= {"word": record.word, "began": record.began, "name": next(record.numbers)}
+        config["services"] = [it for it in SERVICES if has_regional_acks or it != "regional"]
         with open(self.path, "a") as out:
             words = [sys.executable, __file__]
             process = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=out, text=True)
-        print(json.dumps(orders), file=process.stdin, flush=True)
+        print(json.dumps(config), file=process.stdin, flush=True)
         try:
             yield
         finally:
             process.communicate()
             if process.returncode:
-                record.add("crash", text="the pulse failed")
+                record.add("crash", text="the liveness probe failed")
 
-    def join_the_record(self):
-        """This is slow while the town is at work."""
+    def merge_into_record(self):
+        """This is slow while the clients are running."""
         self.path.touch()
         for row in map(json.loads, self.path.read_text().splitlines()):
             del row["n"]
@@ -63,28 +63,28 @@ class LivenessProbe:
 class Caller:
     def __init__(self, cluster, record, name, region, service):
         self.cluster, self.record, self.region, self.service = cluster, record, region, service
-        self.name, self.sequences = f"audit-pulse-{name}-{region}-{service}", itertools.count(1)
+        self.name, self.sequences = f"audit-liveness-{name}-{region}-{service}", itertools.count(1)
         self.gateways, self.changed = cluster.nodes(region), threading.Condition()
         self.request, self.answer, self.position, self.is_over = None, None, None, False
         self.favourite, self.sent_at = random.choice(self.gateways), 0
 
     def compose(self):
         key, *others = random.sample(KEYS, 7)
-        stamp = {"client": self.name, "sequence": next(self.sequences)}
+        request_id = {"client": self.name, "sequence": next(self.sequences)}
         if self.service == "read":
             return "read", {"entities": others, "latest": True}
-        write = {"entity": key, "set": {self.service: f"{self.name}:{stamp['sequence']}"}}
+        write = {"entity": key, "set": {self.service: f"{self.name}:{request_id['sequence']}"}}
         if self.service != "transact":
-            return "write", {**write, "ack": self.service, "id": stamp}
+            return "write", {**write, "ack": self.service, "id": request_id}
         # The other callers keep writing these, so it needs the screens as well as a store.
         reads = [
             {"entity": it, "attributes": ["global"], "position": self.position} for it in others
         ]
         sent = {"conditions": [{"entity": key, "attribute": "regional", "not_equals": 0}]}
         sent |= {"reads": reads} if self.position else {}
-        return "transact", {**sent, "writes": [write], "id": stamp}
+        return "transact", {**sent, "writes": [write], "id": request_id}
 
-    def beat(self):
+    def sample(self):
         """`expired` is final, but it is not progress."""
         start, got = self.record.now(), {"outcome": "expired"}
         while got.get("outcome") == "expired":
@@ -94,19 +94,21 @@ class Caller:
                 self.changed.wait_for(lambda: self.answer or self.is_over)
                 got = self.answer["got"] if self.answer else {}
             self.position = got.get("position")
-        self.record.add("beat", start=start, region=self.region, service=self.service)
+        self.record.add("sample", start=start, region=self.region, service=self.service)
 
     def send_through(self, node):
-        line = Line(self.cluster, self.record)
+        http = HttpClient(self.cluster, self.record)
         while request := self.due_at(node):
             kind, sent = request
-            row = line.call(node, kind, {**sent, "timeout_ms": TIMEOUT_SECONDS * 1000}, mark=None)
+            row = http.call(
+                node, kind, {**sent, "timeout_ms": TIMEOUT_SECONDS * 1000}, bookmark_row=None
+            )
             with self.changed:
                 if row["status"] in FINAL and self.request is request:
                     self.request, self.answer, self.favourite = None, row, node
                     self.changed.notify_all()
             if row["status"] not in FINAL:
-                time.sleep(2 * PACE_SECONDS)
+                time.sleep(2 * INTERVAL_SECONDS)
 
     def due_at(self, node):
         with self.changed:
@@ -118,8 +120,8 @@ class Caller:
 
     def work(self, closed):
         senders = [started(self.send_through, node) for node in self.gateways]
-        while not closed.wait(PACE_SECONDS):
-            self.beat()
+        while not closed.wait(INTERVAL_SECONDS):
+            self.sample()
         self.stop()
         for sender in senders:
             sender.join()
@@ -142,7 +144,7 @@ def waits_for_cores(folder):
 
 
 def watch_the_machine(folder, record, closed):
-    """It excuses nothing. It is there for whoever has to explain a stall."""
+    """Records CPU starvation, to help explain a stall. It excuses none."""
     before, start = waits_for_cores(folder), record.now()
     while not closed.wait(1):
         after = waits_for_cores(folder)
@@ -158,19 +160,21 @@ def started(job, *arguments):
 
 
 def main():
-    orders, record, closed = json.loads(input()), Record(), threading.Event()
-    record.word, record.began = orders["word"], orders["began"]
-    cluster = Cluster(orders["binary"], orders["file"])
+    config, record, closed = json.loads(input()), Record(), threading.Event()
+    record.word, record.began = config["word"], config["began"]
+    cluster = Cluster(config["binary"], config["file"])
     cluster.load()
-    cluster.tokens, cluster.socket_timeout = orders["tokens"], TIMEOUT_SECONDS + 2
-    threading.excepthook = lambda it: record.add("crash", text=f"a pulse: {it.exc_value!r}")
-    pairs = itertools.product(cluster.regions, orders["services"])
-    callers = [Caller(cluster, record, orders["name"], *pair) for pair in pairs]
+    cluster.tokens, cluster.socket_timeout = config["tokens"], TIMEOUT_SECONDS + 2
+    threading.excepthook = lambda it: record.add(
+        "crash", text=f"a liveness probe: {it.exc_value!r}"
+    )
+    pairs = itertools.product(cluster.regions, config["services"])
+    callers = [Caller(cluster, record, config["name"], *pair) for pair in pairs]
     threads = [started(caller.work, closed) for caller in callers]
     started(watch_the_machine, cluster.file.parent, record, closed)
     sys.stdin.read()
     closed.set()
-    until = record.now() + LAST_BEAT_TIMEOUT
+    until = record.now() + LAST_SAMPLE_TIMEOUT
     for caller, thread in zip(callers, threads):
         thread.join(max(0, until - record.now()))
         caller.stop()

@@ -8,12 +8,12 @@ import time
 from pathlib import Path
 
 from auditor import Auditor
-from check import judge
+from check import check_record
 from clients import FINAL
 from cluster import Cluster
 from wire import Record
 
-SURVEY_SECONDS = 0.5
+POLL_SECONDS = 0.5
 SHORTEST_STALL = 2
 
 
@@ -24,7 +24,7 @@ class Observer(Auditor):
         super().__init__(cluster, record, seed)
         self.unseen, self.findings, self.epochs, self.heads = list(destroyed), None, {}, {}
 
-    def survey(self):
+    def poll_status(self):
         status = self.cluster.status()
         findings = "; ".join(it["headline"] for it in status.get("findings", []))
         if findings != self.findings:
@@ -42,7 +42,7 @@ class Observer(Auditor):
         return status.get("healthy")
 
     def follow(self, region, epoch, position):
-        """A rebuild begins a new epoch. Nothing that a hub had ruled on before then can be lost."""
+        """A rebuild begins a new epoch. Nothing that a hub had certified before then can be lost."""
         before = self.epochs.setdefault(region, epoch)
         if epoch == before:
             self.heads[region] = max(self.heads.get(region, 0), position)
@@ -55,19 +55,19 @@ class Observer(Auditor):
             else:
                 self.note(f"{region} is being rebuilt, and was not said to be destroyed", "crash")
 
-    def observe(self, seconds, patience):
-        self.expect_health(patience)
-        self.survey()
-        self.open_town()
+    def observe(self, seconds, timeout):
+        self.expect_health(timeout)
+        self.poll_status()
+        self.start_clients()
         for asked in (signal.SIGINT, signal.SIGTERM):
-            signal.signal(asked, lambda *_: self.town.closed.set())
+            signal.signal(asked, lambda *_: self.shared.closed.set())
         began = self.note(f"== the load begins, at Unix time {time.time():.1f}")["end"]
-        while self.record.now() < began + seconds and not self.town.closed.is_set():
-            time.sleep(SURVEY_SECONDS)
-            self.survey()
+        while self.record.now() < began + seconds and not self.shared.closed.is_set():
+            time.sleep(POLL_SECONDS)
+            self.poll_status()
         ended = self.note("== the load ends")["end"]
-        self.close_town()
-        self.expect("healthy", 22, self.survey, patience)
+        self.stop_clients()
+        self.expect("healthy", 22, self.poll_status, timeout)
         for region in self.unseen:
             self.note(f"{region} was said to be destroyed, and was never rebuilt", "crash")
         self.finish()
@@ -106,7 +106,7 @@ def main():
         "--wrong-dates", action="store_true", help="nodes may think that a good token has expired"
     )
     parser.add_argument(
-        "--patience", type=float, default=300, help="seconds to wait for health, before and after"
+        "--timeout", type=float, default=300, help="seconds to wait for health, before and after"
     )
     parser.add_argument("--record", type=Path, help="keep the whole record here, not in the folder")
     args = parser.parse_args()
@@ -120,11 +120,11 @@ def main():
             record.add("fault", fault="wrong date", nodes=cluster.nodes(), is_ahead=is_ahead)
     args.out.mkdir(parents=True, exist_ok=True)
     try:
-        Observer(cluster, record, args.seed, args.destroyed).observe(args.duration, args.patience)
+        Observer(cluster, record, args.seed, args.destroyed).observe(args.duration, args.timeout)
     finally:
         record.save_pairs(args.out / "pairs.jsonl")
         record.save(args.record or args.out / "record.jsonl.gz")
-    passed = judge(record.rows)
+    passed = check_record(record.rows)
     print("PASSED" if passed else "FAILED")
     return 0 if passed else 1
 

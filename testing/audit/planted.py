@@ -1,19 +1,23 @@
 """Breaches planted in a copy of a real record, each of which one named check must catch.
 
-A plant returns the rows that it has altered, or nothing if the record has no place for it.
+A plant gives the rows that it has altered. If it finds none to alter, the audit fails. The plants in
+`conditional_plants` are tried only if the run was set up to reach them, as by tokens or a hung disk.
 """
 
 import copy
+import itertools
 import multiprocessing
 import os
 
-import checks
 import api_checks
+import checks
+from adversarial_clients import CRATES
+from conformance_clients import LEDGER
 from demo import REGIONS
 from replay import id_of
-from conformance_clients import LEDGER
-from adversarial_clients import CRATES
 
+# By this far into a run, an archive has saved an object.
+FIRST_OBJECT_SECONDS = 30
 WORKERS = min(4, os.cpu_count())
 # The workers inherit these when they fork, since the record is too large to send to them.
 TRIALS = []
@@ -34,7 +38,7 @@ def answer(r, kind, wanted, alter):
 
 
 def request(r, wanted, alter):
-    """Changes what a committed transaction asked for, as if the judge had overlooked it."""
+    """Changes what a committed transaction asked for, as if the certifier had overlooked it."""
     once = (row for row in r.answered("transact") if len(r.sends[id_of(row["sent"])]) == 1)
     return altered(
         once,
@@ -72,15 +76,20 @@ def plants(r):
     late = r.positions[len(r.positions) // 2]
     is_late = lambda row: (row["got"]["position"] or 0) > late
     is_alone = lambda row: len(r.sends[id_of(row["sent"])]) == 1
-    has_mark = lambda row: (
-        row["mark"]
-        and "sent" in r.rows[row["mark"]]
-        and r.position_of(r.rows[row["mark"]])
+    has_bookmark = lambda row: (
+        row["bookmark_row"]
+        and "sent" in r.rows[row["bookmark_row"]]
+        and r.position_of(r.rows[row["bookmark_row"]])
         and "at" not in row["sent"]
     )
     go_back = lambda got: got.update(position=1)
     has_entries = lambda row: len(row["entries"]) > 1
+    has_small_values = lambda got: "values_omitted" not in got and len(str(got["conflicts"])) < 512
     writes = list(r.answered("write"))
+
+    def is_acked_in_bulk(entry):
+        row = r.sends[id_of(entry)][0]
+        return row["status"] == 200 and "in_bulk" in row and not r.loss_of(row)
 
     yield (
         "a lost global ack",
@@ -91,6 +100,11 @@ def plants(r):
         "a lost regional ack",
         checks.acks_are_durable,
         in_every_watch(r, acked_as(r, "regional"), lambda _: []),
+    )
+    yield (
+        "a lost write from `/v1/writes`",
+        checks.acks_are_durable,
+        in_every_watch(r, is_acked_in_bulk, lambda _: []),
     )
     yield (
         "a partial commit",
@@ -132,7 +146,7 @@ def plants(r):
         answer(
             r,
             "transact",
-            lambda row: "conflicts" in row["got"] and "bulky" not in str(row["sent"]),
+            lambda row: "conflicts" in row["got"] and has_small_values(row["got"]),
             lambda got: got.update(values_omitted=True),
         ),
     )
@@ -268,12 +282,14 @@ def plants(r):
     yield (
         "a bookmark ignored",
         checks.bookmarks_are_honoured,
-        answer(r, "read", lambda row: is_late(row) and has_mark(row), go_back),
+        answer(r, "read", lambda row: is_late(row) and has_bookmark(row), go_back),
     )
     yield (
         "bad input accepted",
-        checks.bad_input_is_turned_away,
-        altered(r.of("read"), lambda row: row.get("bad"), lambda row: row.update(status=200)),
+        checks.bad_input_is_refused,
+        altered(
+            r.of(*checks.QUERIES), lambda row: row.get("bad"), lambda row: row.update(status=200)
+        ),
     )
     yield (
         "a stall",
@@ -282,10 +298,10 @@ def plants(r):
     )
 
 
-def more_plants(r):
+def api_plants(r):
     """For the finer points of the documents."""
     is_ledger = lambda row: row["sent"]["entities"][0].startswith(LEDGER)
-    is_join = lambda row: r.rows.get(row["mark"], {}).get("kind") == "join"
+    is_join = lambda row: r.rows.get(row["bookmark_row"], {}).get("kind") == "join"
     declined = lambda reason: lambda row: row["got"].get("reason") == reason
     is_first_page = lambda row: "at" in row["sent"] and "page" not in row["sent"]
     is_recent = lambda row: row["sent"].get("at", 0) > r.positions[0] and row["end"] < 60
@@ -344,7 +360,7 @@ def more_plants(r):
         checks.bookmarks_are_honoured,
         altered(
             r.of("watch"),
-            lambda row: row.get("mark") and row["snapshot"],
+            lambda row: row.get("bookmark_row") and row["snapshot"],
             lambda row: row["snapshot"][0].update(position=0),
         ),
     )
@@ -391,52 +407,10 @@ def more_plants(r):
         api_checks.stores_agree,
         answer(r, "verify", lambda row: "agree" in row["got"], lambda got: got.update(agree=False)),
     )
-    yield (
-        "an object rewritten",
-        api_checks.objects_never_change,
-        altered(
-            list(r.of("objects"))[1:],
-            bool,
-            lambda row: row.update(digests=dict.fromkeys(next(r.of("objects"))["digests"], "")),
-        ),
-    )
-    yield (
-        "an ack before any sync",
-        api_checks.acks_wait_for_disks,
-        altered(
-            r.faults("hung disk"),
-            bool,
-            lambda row: row.update(
-                spared=dict.fromkeys(row["spared"], dict.fromkeys(REGIONS, 1)), end=0
-            ),
-        ),
-    )
-    for status, name in ((401, "a bad token let in"), (403, "a token past its rights")):
-        wanted = lambda row, status=status: (
-            row.get("denied") == status and row["holder"] != "expired"
-        )
-        yield (
-            name,
-            api_checks.tokens_are_obeyed,
-            altered(r.of("read"), wanted, lambda row: row.update(status=200)),
-        )
-    yield (
-        "a search past its token's prefixes",
-        checks.searches_are_snapshots,
-        altered(
-            r.answered("search"),
-            lambda row: (
-                row["holder"] == "town" and any("/2" in it for it in row["got"]["entities"])
-            ),
-            lambda row: row.update(holder="lodger"),
-        )
-        if any(row["holder"] == "lodger" for row in r.of("search"))
-        else [],
-    )
 
 
-def trick_plants(r):
-    """For what the tricksters and the pulse are there to find."""
+def adversarial_plants(r):
+    """For what the adversarial clients are there to find."""
     twins = [row for row in r.of("write", "transact") if row.get("is_twin")]
     refused = lambda kind: lambda row: (row["kind"], row["status"]) == (kind, 400)
     succeed = lambda row: row.update(status=200, got={"position": r.positions[0]})
@@ -445,6 +419,7 @@ def trick_plants(r):
     history = lambda read: r.between(read["entity"], 0, read["position"])
 
     def read_before_the_last_write(sent):
+        crate(sent).pop("attributes", None)
         crate(sent).update(position=history(crate(sent))[-1][0] - 1)
 
     def follow_a_later_regional_ack():
@@ -457,11 +432,18 @@ def trick_plants(r):
         hasten = lambda row: row.update(end=verdict["start"] - 1e-6)
         return altered(r.answered("write"), is_later, hasten)
 
-    def stall():
-        for debt, _, beat in checks.stalls(r):
-            if beat and (debt["until"] or 0) > (end := debt["since"] + debt["bound"] + 0.01):
-                return [{**beat, "start": debt["since"], "end": end}]
-        return []
+    def splittable(row):
+        pages = (
+            (at, it) for at, page in enumerate(row["snapshot"]) for it in page["entities"].items()
+        )
+        return next(((at, key) for at, (key, state) in pages if len(state) > 1), None)
+
+    def split_an_entity(row):
+        at, key = splittable(row)
+        page = row["snapshot"][at]
+        moved = dict([page["entities"][key].popitem()])
+        page.pop("partial", None)
+        row["snapshot"].insert(at + 1, {**page, "entities": {key: moved}})
 
     yield (
         "a twin told of another's effect",
@@ -483,8 +465,8 @@ def trick_plants(r):
         checks.bookmarks_are_honoured,
         altered(
             r.answered("write"),
-            lambda row: next(iter(row["sent"])) == "timeout_ms" and not row["mark"],
-            lambda row: row.update(status=400),
+            lambda row: next(iter(row["sent"])) == "timeout_ms",
+            lambda row: row.update(status=400, bookmark_row=None),
         ),
     )
     yield (
@@ -498,11 +480,11 @@ def trick_plants(r):
         ),
     )
     yield (
-        "a page token taken with another `at`",
-        checks.bad_input_is_turned_away,
+        "a page token taken for another query",
+        checks.bad_input_is_refused,
         altered(
             r.of("search", "history"),
-            lambda row: row.get("bad") and {"page", "at"} <= row["sent"].keys(),
+            lambda row: row.get("bad") and "after_page" in row,
             lambda row: row.update(status=200),
         ),
     )
@@ -511,7 +493,7 @@ def trick_plants(r):
         checks.commits_are_fresh,
         request(
             r,
-            lambda sent: crate(sent) and "attributes" not in crate(sent) and history(crate(sent)),
+            lambda sent: crate(sent) and history(crate(sent)),
             read_before_the_last_write,
         ),
     )
@@ -523,18 +505,68 @@ def trick_plants(r):
     yield (
         "an entity split between pages in silence",
         checks.watches_are_complete,
+        altered(r.of("watch"), lambda row: row["through"] and splittable(row), split_an_entity),
+    )
+
+
+def conditional_plants(r):
+    """Each condition is about how the run was set up, and not about what the cluster answered."""
+    if any(row["regions"] for row in r.of("requirement")):
+        yield "a stall just past the bound", checks.progress_is_prompt, stall(r)
+    if hangs := list(r.faults("hung disk")):
+        spared = dict.fromkeys(hangs[0]["spared"], dict.fromkeys(REGIONS, 1))
+        rows = [{**hangs[0], "spared": spared, "end": 0}]
+        yield "an ack before any sync", api_checks.acks_wait_for_disks, rows
+    if any(row["end"] > FIRST_OBJECT_SECONDS for row in list(r.of("objects"))[:-1]):
+        yield "an object rewritten", api_checks.objects_never_change, rewritten_objects(r)
+    if any(row["holder"] == "restricted" for row in r.of(*checks.CALLS)):
+        yield from token_plants(r)
+
+
+def stall(r):
+    for requirement, _, sample in checks.stalls(r):
+        if sample:
+            end = requirement["since"] + requirement["bound"] + 0.01
+            return [
+                {**requirement, "until": end},
+                {**sample, "start": requirement["since"], "end": end},
+            ]
+    return []
+
+
+def rewritten_objects(r):
+    *earlier, last = r.of("objects")
+    names = [name for row in earlier for name in row["digests"]]
+    return [{**last, "digests": dict.fromkeys(names, "")}] if names else []
+
+
+def token_plants(r):
+    for status, name in ((401, "a bad token let in"), (403, "a token past its rights")):
+        wanted = lambda row, status=status: (
+            row.get("denied") == status and row["holder"] != "expired"
+        )
+        yield (
+            name,
+            api_checks.tokens_are_obeyed,
+            altered(r.of("read"), wanted, lambda row: row.update(status=200)),
+        )
+    yield (
+        "a search past its token's prefixes",
+        checks.searches_are_snapshots,
         altered(
-            r.of("watch"),
-            lambda row: row["through"] and any(it.get("partial") for it in row["snapshot"]),
-            lambda row: [page.pop("partial", None) for page in row["snapshot"]],
+            r.answered("search"),
+            lambda row: (
+                row["holder"] == "workload" and any("/2" in it for it in row["got"]["entities"])
+            ),
+            lambda row: row.update(holder="restricted"),
         ),
     )
-    yield "a stall just past the bound", checks.progress_is_prompt, stall()
 
 
 def try_all(r):
     """Each plant's name, and whether it was caught: None if it had no place."""
-    TRIALS[:] = [(r, *plant) for plant in (*plants(r), *more_plants(r), *trick_plants(r))]
+    groups = (plants, api_plants, adversarial_plants, conditional_plants)
+    TRIALS[:] = [(r, *plant) for plant in itertools.chain(*(it(r) for it in groups))]
     with multiprocessing.get_context("fork").Pool(WORKERS) as pool:
         return pool.map(try_one, range(len(TRIALS)), chunksize=1)
 

@@ -1,11 +1,11 @@
-"""The log as subscribers heard it, the states that it implies, and the record indexed by request."""
+"""The log as subscribers received it, the states that it implies, and the record indexed by request."""
 
 import copy
 from bisect import bisect_right
 from collections import defaultdict
 
-from clients import FINAL, PREFIX
 from adversarial_clients import TWINS, VARIANT
+from clients import FINAL, PREFIX
 
 
 def id_of(request):
@@ -19,7 +19,7 @@ def id_of(request):
 
 
 def net(writes):
-    """What writes come to, in any spelling: for each entity, whether it is removed, and its values."""
+    """The net effect of writes, however they are written: for each entity, whether it is removed, and its values."""
     effects = {}
     for write in writes:
         removed, values = effects.get(write["entity"], (False, {}))

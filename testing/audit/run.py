@@ -8,54 +8,54 @@ import sys
 import tempfile
 from pathlib import Path
 
-from link_faults import LINK_FAULTS, REGIONAL_SHARES
-from check import judge
+from check import check_record
 from demo import Demo
-from faults import STORIES, Operator
-from targeted_faults import TARGETED_FAULTS
+from faults import OVERLAPPING_FAULTS, Operator
+from grey_faults import GREY_FAULTS, SECURED, the_authority_is_replaced
+from link_faults import LINK_FAULTS, REGIONAL_SHARES
 from liveness import LivenessProbe
-from grey_faults import SECURED, GREY_FAULTS, the_authority_is_replaced
+from targeted_faults import TARGETED_FAULTS
 from wire import Record
 
-PLAIN = STORIES + TARGETED_FAULTS + GREY_FAULTS + LINK_FAULTS
-NAMES = {story.__name__: story for story in PLAIN + SECURED}
+PLAIN = OVERLAPPING_FAULTS + TARGETED_FAULTS + GREY_FAULTS + LINK_FAULTS
+NAMES = {scenario.__name__: scenario for scenario in PLAIN + SECURED}
 
 
-def tell_stories(op, stories, pulse):
-    for story in stories:
-        # A pulse could not follow a change of secrets.
-        is_rekeyed = story is the_authority_is_replaced
-        share = op.town.regional_share = REGIONAL_SHARES.get(story, 1)
-        with contextlib.nullcontext() if is_rekeyed else pulse.taken(share == 1):
+def run_scenarios(op, scenarios, liveness):
+    for scenario in scenarios:
+        # The liveness probe could not follow a change of secrets.
+        is_rekeyed = scenario is the_authority_is_replaced
+        share = op.shared.regional_share = REGIONAL_SHARES.get(scenario, 1)
+        with contextlib.nullcontext() if is_rekeyed else liveness.running(share == 1):
             op.wait(1, 3)
-            op.note(f"== {story.__name__}")
-            story(op)
+            op.note(f"== {scenario.__name__}")
+            scenario(op)
             op.recover()
 
 
-def audit(op, stories):
+def audit(op, scenarios):
     if op.demo.tls:
         op.mint_all()
         op.mint_bad_tokens()
-    op.open_town()
-    pulse = LivenessProbe(op.demo, op.record)
+    op.start_clients()
+    liveness = LivenessProbe(op.demo, op.record)
     try:
-        tell_stories(op, stories, pulse)
+        run_scenarios(op, scenarios, liveness)
     except RuntimeError as error:
         op.note(str(error), "crash")
-    op.close_town()
-    pulse.join_the_record()
+    op.stop_clients()
+    liveness.merge_into_record()
     op.finish()
     for line in op.demo.crashes():
         op.note(line, "crash")
 
 
-def chosen_stories(args):
-    if args.story:
-        return [NAMES[name] for name in args.story]
-    stories = PLAIN + SECURED * args.secure
+def chosen_scenarios(args):
+    if args.scenario:
+        return [NAMES[name] for name in args.scenario]
+    scenarios = PLAIN + SECURED * args.secure
     part, parts = map(int, args.part.split("/"))
-    return random.Random(args.seed).sample(stories, len(stories))[part::parts]
+    return random.Random(args.seed).sample(scenarios, len(scenarios))[part::parts]
 
 
 def main():
@@ -70,9 +70,9 @@ def main():
         default=3,
         help="in a region; of 6, three are only hubs",
     )
-    parser.add_argument("--part", default="0/1", metavar="I/N", help="tell one Nth of the stories")
+    parser.add_argument("--part", default="0/1", metavar="I/N", help="run one Nth of the scenarios")
     parser.add_argument(
-        "--story", action="append", choices=NAMES, metavar="NAME", help="tell only these"
+        "--scenario", action="append", choices=NAMES, metavar="NAME", help="run only these"
     )
     parser.add_argument(
         "--keep", type=Path, metavar="FOLDER", help="work here, and keep the record"
@@ -84,12 +84,12 @@ def main():
     demo, record = Demo(args.binary, folder, args.secure, args.nodes), Record()
     try:
         demo.start()
-        audit(Operator(demo, record, args.seed), chosen_stories(args))
+        audit(Operator(demo, record, args.seed), chosen_scenarios(args))
     finally:
         demo.kill()
         record.save(folder / "record.jsonl.gz")
         record.save_pairs(folder / "pairs.jsonl")
-    passed = judge(record.rows)
+    passed = check_record(record.rows)
     if passed:
         for spent in [folder / node for node in demo.machines()] if args.keep else [folder]:
             shutil.rmtree(spent)

@@ -3,7 +3,7 @@
 import math
 import operator
 
-from authorization_clients import LODGE
+from authorization_clients import OWN
 
 ORDERINGS = {
     "less_than": operator.lt,
@@ -55,13 +55,13 @@ def added(value, amount):
     return total
 
 
-def effect(r, write, before, fence=""):
-    """What one write does, if anything. Its token may write only the keys that start with `fence`."""
+def effect(r, write, before, prefix=""):
+    """What one write does, if anything. Its token may write only the keys that start with `prefix`."""
     entity = write["entity"]
     entity = entity if isinstance(entity, str) else r.value(entity["from"], before)
     if entity is None:
         return None
-    if not isinstance(entity, str) or not entity.startswith(fence):
+    if not isinstance(entity, str) or not entity.startswith(prefix):
         raise Declined("wrong_type")
     values = dict(write.get("set", {}))
     for name, amount in write.get("add", {}).items():
@@ -91,7 +91,7 @@ def objections(r, row, before):
     reasons = set()
     for write in row["sent"].get("writes", []):
         try:
-            effect(r, write, before, LODGE if row["holder"] == "lodger" else "")
+            effect(r, write, before, OWN if row["holder"] == "restricted" else "")
         except Declined as reason:
             reasons.add((str(reason), None))
     return reasons

@@ -9,7 +9,7 @@ from pathlib import Path
 NANOSECONDS = 10**9
 
 
-class Dials(ctypes.Structure):
+class Settings(ctypes.Structure):
     _fields_ = [(name, ctypes.c_int64) for name in ("sync", "wall", "monotonic")]
 
 
@@ -19,22 +19,22 @@ class Shim:
         library, source = folder / "shim.so", Path(__file__).with_suffix(".c")
         subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
         self.environment = {**os.environ, "LD_PRELOAD": str(library), "AUDIT_SHIM": str(folder)}
-        self.dials = {}
+        self.settings = {}
         for node in nodes:
-            (folder / node).write_bytes(bytes(Dials()))
+            (folder / node).write_bytes(bytes(Settings()))
             with open(folder / node, "r+b") as file:
-                self.dials[node] = Dials.from_buffer(mmap.mmap(file.fileno(), 0))
+                self.settings[node] = Settings.from_buffer(mmap.mmap(file.fileno(), 0))
 
     def slow_syncs(self, node, seconds):
-        self.dials[node].sync = int(seconds * NANOSECONDS)
+        self.settings[node].sync = int(seconds * NANOSECONDS)
 
     def shift_date(self, node, seconds):
-        self.dials[node].wall = int(seconds * NANOSECONDS)
+        self.settings[node].wall = int(seconds * NANOSECONDS)
 
     def leap(self, node, seconds):
         """Moves the monotonic clock on. That cannot be undone."""
-        self.dials[node].monotonic += int(seconds * NANOSECONDS)
+        self.settings[node].monotonic += int(seconds * NANOSECONDS)
 
-    def mend(self):
-        for dials in self.dials.values():
-            dials.sync = dials.wall = 0
+    def heal(self):
+        for settings in self.settings.values():
+            settings.sync = settings.wall = 0

@@ -1,9 +1,9 @@
-"""Stories that strike one weak place again and again: leaders, backfilling, and the files on a disk."""
+"""Scenarios that hit one weak point again and again: leaders, backfilling, and the files on a disk."""
 
 from auditor import HEALTH_TIMEOUT
 from demo import REGIONS
 
-BLOWS = ["cut", "pause", "kill"]
+OUTAGES = ["cut", "pause", "kill"]
 
 
 def merger_leader(op):
@@ -11,14 +11,14 @@ def merger_leader(op):
 
 
 def expect_turns(op):
-    """While the crowd goes on at the gate, somebody in each region gets through."""
+    """Under contention on the hottest key, a caller in each region still commits."""
     since = op.record.now()
-    op.expect("every region has had a turn", 21, lambda: min(op.town.served_at.values()) > since)
+    op.expect("every region has had a turn", 21, lambda: min(op.shared.served_at.values()) > since)
 
 
-def the_mergers_leader_is_hunted(op):
-    """Each blow leaves folds that were screened and will never commit."""
-    for kind in op.random.sample(BLOWS * 3, 9):
+def the_mergers_leader_fails_repeatedly(op):
+    """Each outage leaves folds that were screened and will never commit."""
+    for kind in op.random.sample(OUTAGES * 3, 9):
         op.fault(kind, merger_leader(op))
         op.wait(0.3, 1.5)
         op.heal()
@@ -36,10 +36,10 @@ def the_leaders_region_flaps(op):
     expect_turns(op)
 
 
-def successors_are_hunted(op):
-    """Several deposed leaders return at once, each with its own rival folds."""
+def successive_leaders_fail(op):
+    """Several deposed leaders return at once, each with its own uncommitted folds."""
     for _ in range(3):
-        for kind in op.random.sample(BLOWS, 3):
+        for kind in op.random.sample(OUTAGES, 3):
             op.fault(kind, merger_leader(op))
             op.wait(0.5, 1.2)
         op.heal()
@@ -47,9 +47,9 @@ def successors_are_hunted(op):
     op.expect_answers(*REGIONS)
 
 
-def the_doorkeepers_are_hunted(op):
-    """A sequencer's leader keeps its region's door, and says when a held rejection may go."""
-    for kind in op.random.sample(BLOWS * 2, 6):
+def sequencer_leaders_fail_repeatedly(op):
+    """A sequencer's leader coordinates its region's turns, and releases the rejections that are held."""
+    for kind in op.random.sample(OUTAGES * 2, 6):
         op.fault(kind, f"{op.random.choice(REGIONS)}/log")
         op.wait(0.3, 1.5)
         op.heal()
@@ -57,7 +57,7 @@ def the_doorkeepers_are_hunted(op):
     expect_turns(op)
 
 
-def is_restocked(op, name):
+def is_backfilled(op, name):
     status = op.demo.status()
     node = next((it for it in status.get("nodes", []) if it["name"] == name and it["up"]), None)
     roles = [role["status"] or {} for role in node["status"]["roles"]] if node else []
@@ -76,7 +76,7 @@ def the_only_other_copy_is_wiped_in_turn(op):
     for node in op.demo.machines(b):
         op.fault("wipe", node)
         op.revive(node)
-        backfilled = lambda node=node: is_restocked(op, node)
+        backfilled = lambda node=node: is_backfilled(op, node)
         if not op.expect(f"{node} is backfilled", 22, backfilled, HEALTH_TIMEOUT):
             return
     destroyed_at = op.destroy(a)
@@ -101,15 +101,15 @@ def files_rot(op):
     op.note(f"damage {len(files)} files", "fault", fault="damage", nodes=[node], files=names)
     op.heal()
     op.wait(0, 2)
-    op.fault(op.random.choice(BLOWS), op.node(b))
+    op.fault(op.random.choice(OUTAGES), op.node(b))
     op.wait(1, 2)
 
 
 TARGETED_FAULTS = [
-    the_mergers_leader_is_hunted,
+    the_mergers_leader_fails_repeatedly,
     the_leaders_region_flaps,
-    successors_are_hunted,
-    the_doorkeepers_are_hunted,
+    successive_leaders_fail,
+    sequencer_leaders_fail_repeatedly,
     the_only_other_copy_is_wiped_in_turn,
     files_rot,
 ]

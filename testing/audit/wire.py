@@ -1,4 +1,4 @@
-"""The public HTTP API, and the record of everything that crossed it.
+"""The public HTTP API, and the record of every call made to it.
 
 A row of the record is a call, a watch, or a note of what the operator did. Times come from one
 monotonic clock: `start` is taken before the first byte is sent, and `end` after the last is read.
@@ -19,6 +19,8 @@ from urllib.parse import urlencode
 
 TIMEOUT_MS = 2000
 SUFFIX_LETTERS = 6
+# The status that a write in `/v1/writes` would have had, if it had been sent alone.
+STATUS_OF_CODE = {"invalid": 400, "forbidden": 403, "too_old": 410, "refused": 503, "unknown": 504}
 NETWORK_ERRORS = (OSError, http.client.HTTPException)
 
 
@@ -44,8 +46,8 @@ class Record:
     def decode(self, got):
         return json.loads(got.decode().replace(self.word, "audit"))
 
-    def shared(self, entry):
-        """One copy of an entry for all the watches that heard it alike."""
+    def interned(self, entry):
+        """Interns an entry, so that all the watches that received it share one copy."""
         first = self.entries.setdefault((entry["position"], len(entry["writes"])), entry)
         return first if first == entry else entry
 
@@ -60,16 +62,34 @@ class Record:
             file.writelines(line + "\n" for line in lines if "audit/pair/" in line)
 
 
-class Line:
-    """One client's connections. The record spells its ids as the town's subscribers see them."""
+class HttpClient:
+    """One client's connections. Ids are recorded as the workload token's watches see them."""
 
     def __init__(self, cluster, record):
-        self.cluster, self.record, self.connections, self.holder = cluster, record, {}, "town"
+        self.cluster, self.record, self.idle, self.holder = cluster, record, {}, "workload"
 
     def call(self, node, kind, sent, **notes):
         """The status is 0 if the request never left, and None if it left and no answer came."""
+        return self.record.add(kind, sent=sent, **self._post(node, kind, sent, notes))
+
+    def write_many(self, node, writes, options, **notes):
+        """Calls `/v1/writes`, and records each write as a call of its own, for the same checks."""
+        call = self._post(node, "writes", {"writes": writes, **options}, notes)
+        rows, got = [], call["got"]
+        results = got["results"] if call["status"] == 200 else [None] * len(writes)
+        for write, result in zip(writes, results, strict=True):
+            if result is None:
+                own = {}
+            elif "error" in result:
+                own = {"status": STATUS_OF_CODE[result["error"]["code"]], "got": result}
+            else:
+                own = {"got": {**result, "bookmark": got["bookmark"]}}
+            rows.append(self.record.add("write", sent=write | options, in_bulk=True, **call | own))
+        return rows
+
+    def _post(self, node, kind, sent, notes):
         start, status, got, notes = self.record.now(), 0, {}, {"holder": self.holder, **notes}
-        kept = self.connections.pop(node, None)
+        kept = self.idle.pop(node, None)
         try:
             connection = kept or self.cluster.connect(node)
             status = None
@@ -78,15 +98,14 @@ class Line:
             connection.request("POST", f"/v1/{kind}", body, self._headers(notes["holder"]))
             answer = connection.getresponse()
             got, status = self.record.decode(answer.read()), answer.status
-            self.connections[node] = connection
+            self.idle[node] = connection
         except NETWORK_ERRORS as error:
             # A connection from before a restart says nothing against the node as it is now.
             if not (kept and isinstance(error, ConnectionError | ssl.SSLEOFError)):
                 self.cluster.failed_at[node] = time.monotonic()
         where = {"node": node, "region": self.cluster.homes[node]}
-        return self.record.add(
-            kind, start=start, sent=sent, status=status, got=got, **where, **notes
-        )
+        times = {"start": start, "end": self.record.now()}
+        return {"status": status, "got": got, **times, **where, **notes}
 
     def watch(self, node, sent, is_done, by_header=False, **notes):
         """Listens until `is_done(through)`. `through` is where the server said to resume."""
@@ -101,7 +120,7 @@ class Line:
             for name, number, data in events(connection.getresponse()):
                 data = self.record.decode(data)
                 data.pop("bookmark", None)
-                data = data if name else self.record.shared(data)
+                data = data if name else self.record.interned(data)
                 {"": entries, "snapshot": snapshot, "error": errors}.get(name, []).append(data)
                 through = through if number is None else int(number)
                 first = through if first is None else first
@@ -110,9 +129,9 @@ class Line:
             connection.close()
         except NETWORK_ERRORS:
             pass
-        heard = {"through": through, "entries": entries, "snapshot": snapshot, "errors": errors}
+        received = {"through": through, "entries": entries, "snapshot": snapshot, "errors": errors}
         return self.record.add(
-            "watch", start=start, node=node, sent=sent, first=first, **heard, **notes
+            "watch", start=start, node=node, sent=sent, first=first, **received, **notes
         )
 
     def _headers(self, holder):

@@ -11,8 +11,8 @@ use crate::tests;
 
 const PREPARATIONS: &[&str] = &[
     "-m pip install --quiet --disable-pip-version-check -r testing/interop/requirements.txt ./clients/python",
-    "-m ruff format --no-cache --check clients/python testing/interop",
-    "-m ruff check --no-cache clients/python testing/interop",
+    "-m ruff format --no-cache --check clients/python testing/interop testing/audit",
+    "-m ruff check --no-cache clients/python testing/interop testing/audit",
     "-m mypy --strict --cache-dir=/dev/null clients/python/src",
     "testing/interop/tools.py",
 ];

@@ -4,6 +4,7 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it runs and times checks")]
 
+mod audit;
 mod interop;
 mod shell;
 mod tests;
@@ -31,9 +32,10 @@ const STAGES: &[&[Check]] = &[
     // These go by the clock, so each has the machine to itself.
     &[("processes", tests::with_clocks)],
     &[("progress", tests::progress)],
+    &[("audit", audit::passes)],
     &[("bench", passes_bench)],
 ];
-/// It is run only when named. It allows a wait of a second, which a busy disk alone can use up.
+/// Run only when named, since it allows a latency of one second, which a busy disk alone can use up.
 const ON_REQUEST: Check = ("extremes", withstands_extremes);
 const QUICK: &[Check] =
     &[("format", is_formatted), ("lint", passes_lints), ("tests", tests::quick)];
@@ -74,7 +76,7 @@ fn main() -> ExitCode {
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-/// It stops after the first stage that fails.
+/// Stops after the first stage that fails.
 fn passes<'a>(stages: impl Iterator<Item = &'a [Check]>) -> bool {
     let (started, mut results) = (Instant::now(), Vec::new());
     let at_once = if cores() >= CORES_OF_A_LARGE_MACHINE { usize::MAX } else { 1 };
@@ -102,8 +104,8 @@ fn is_formatted() -> bool {
     succeeds(&mut cargo("fmt --all --check"))
 }
 
-/// The second is for the binary without the lab, and without the features that tests turn on. Both wait
-/// for the tests' build, which more is waiting for, since cargo does one thing at a time in a folder.
+/// Lints the workspace, and then the binary without the lab or any test feature. Cargo locks the target
+/// folder, so the tests are built first: more checks are waiting for those.
 fn passes_lints() -> bool {
     let lints = ["--workspace --all-targets", "--no-default-features"];
     let clippy = |what| cargo(&format!("clippy {what} --locked -- -D warnings"));

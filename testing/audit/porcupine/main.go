@@ -16,7 +16,7 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-const patience = time.Minute
+const timeout = time.Minute
 
 // The values of a pair's two entities. An absent one is empty, and none is written twice.
 type values [2]string
@@ -134,7 +134,7 @@ func (p plant) try(history []porcupine.Operation) porcupine.CheckResult {
 		if p.alter(history[at].Input.(request), &got, history, at) {
 			planted := slices.Clone(history)
 			planted[at].Output = got
-			return porcupine.CheckOperationsTimeout(model, planted, patience)
+			return porcupine.CheckOperationsTimeout(model, planted, timeout)
 		}
 	}
 	return "no place for it"
@@ -152,7 +152,7 @@ func main() {
 	for _, call := range history {
 		counts[call.Input.(request).kind]++
 	}
-	result := porcupine.CheckOperationsTimeout(model, history, patience)
+	result := porcupine.CheckOperationsTimeout(model, history, timeout)
 	fmt.Printf("%d reads, %d writes, %d transactions: %s\n",
 		counts[read], counts[write], counts[transact], result)
 	passed := result == porcupine.Ok
