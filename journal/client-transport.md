@@ -4,7 +4,7 @@
 have one small call at a time and nothing to batch. Each microsecond that a gateway spends on a call
 is 0.4 of a core. Figures from one busy connection do not describe this.
 
-**Measured** with `crates/client/examples/transport.rs`: 10,000 connections on loopback, 50,000
+**Measured** with a load program that has since been removed: 10,000 connections on loopback, 50,000
 six-attribute writes a second, each answered after 40 ms by a thread that does nothing else. CPU is
 microseconds a call, user + system; memory is resident, without the kernel's socket buffers. The
 machine was shared and heavily overloaded, so ranges are over runs (5 for the two sessions, 2 for
@@ -32,7 +32,7 @@ HTTP/2", 8271a59). That saves about 40% of the gateway's cost for a call, and 1.
 connections. Neither side keeps a buffer between messages. What is left is mostly the kernel's, and
 only fewer packets would reduce it.
 
-The upgraded session later [left protobuf too](cost-of-a-call.md).
+The upgraded session later [left protobuf too](cost-of-a-call.md), and then [came back to it](#back-to-protobuf).
 
 **The cost.** A proxy between the Rust client and a gateway must pass upgrades, as for WebSockets.
 
@@ -50,3 +50,30 @@ can spell an empty request that takes hundreds in memory.
 **Watches pull.** A subscriber's whole state is its filter and position, so it holds one page however
 slowly it reads, and any gateway can serve its next step. One that is keeping up asks every 20 ms,
 which is also the most that this adds to an event's delay.
+
+## Back to protobuf
+
+Frames in the model's own encoding (postcard) tied every client to its gateway's release: any change to a call's type changed the bytes.
+They carry the public protobuf messages again, and a test sends every one with unknown fields at every level.
+
+**Counted** under cachegrind, as thousands of instructions to decode a request and encode its answer (gateway), and the reverse (client), with
+each side's allocations. Calls have the sizes of `peak.toml`.
+
+| gateway / client | postcard | generated structs | **direct** |
+|---|---|---|---|
+| a write of six attributes | 3.3 / 1.7 | 15.3 / 11.6 | 10.3 / 5.6 |
+| a get of twelve | 2.6 / 7.4 | 27.3 / 26.0 | 14.2 / 18.6 |
+| a transaction's read | 4.9 / 4.8 | 17.8 / 16.1 | 10.5 / 10.3 |
+| its commit | 9.7 / 4.2 | 21.2 / 15.1 | 15.7 / 6.3 |
+| one entry of a watch | 1.1 / 1.8 | 3.5 / 11.7 | 3.0 / 7.8 |
+
+*Generated structs* is the conversions that gRPC had until this change, called from the frames; they allocate for every name and value.
+*Direct* writes and reads the model's types as protobuf with no structs between (`api/src/proto`), and allocates no more than postcard did, but for the bookmark's text.
+That text was made cheaper at the same time, which accounts for about a thousand instructions of the difference between those two columns.
+
+**Chosen:** direct, for gRPC as well, so that there is one codec. It replaces the conversions, a special encoder for watches, and two separate guards against
+requests that unpack into too much. Its field numbers are written by hand, so a test compares every message with a library that knows only `proto/`.
+
+**The price** is real: at peak's mix, about 3.9 billion more instructions a second in the gateways, where the generated structs would add 7. We estimate that at one
+core of the 76 that carry peak. We had guessed that a direct codec would match postcard. It does not, because a write's changes and an entity's cells no longer cross
+as the packed bytes that they are, and each short string is checked for UTF-8 by itself.

@@ -33,6 +33,8 @@ That is 5%, 2% and nothing, where the profile had promised 10, 15 and 9. We take
 fetched in one function is often fetched in the next. The store also spent 2.8% on weighing what it had just packed;
 it now does both at once, which was not timed.
 
+The client's three changes were later given back, for an ordered map, a channel and plain vectors: at most that 5% of the load threads, for 190 fewer lines.
+
 ## Two costs that grew with the square of a run
 
 Neither matters at a tenth of peak. The figures for full size are extrapolated, and not measured.

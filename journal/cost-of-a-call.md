@@ -12,7 +12,7 @@ has left the cache since the last. So what counts is how many places it touches,
   sides, and a bookmark crossed in hexadecimal. A write's changes now cross as the bytes that they are, and a
   frame is decoded where it was read. gRPC is as it was. The cost is that this client and its gateway must speak
   the same `meridian-session` version. Hand-written protobuf would not have that cost, but would be a second
-  codec for every message; it was not built.
+  codec for every message; it was not built. (Later it was, [as the only one](client-transport.md#back-to-protobuf).)
 - **Each load thread keeps its own time,** in rounds of 0.15 ms, with its own tally. A pacer thread used to wake
   them through channels, every 0.2 ms, into rounds of 0.4. Each draws the whole schedule and keeps its part, so a
   seed means the same load on any number of threads or machines. (Later each drew [only its own](cold-misses.md).)

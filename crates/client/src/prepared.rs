@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use meridian_model::api::{Call, CallRequest, IdempotencyKey};
 use meridian_model::{Bookmark, Key, RequestId};
-use smallvec::SmallVec;
 
 use crate::lock;
 
@@ -92,7 +91,7 @@ pub(crate) struct IdAllocator {
 struct Sequences {
     last: u64,
     /// In order.
-    claimed: SmallVec<[u64; 4]>,
+    claimed: Vec<u64>,
 }
 
 /// Keeps `settled_below` at or below one sequence, for as long as it lives.

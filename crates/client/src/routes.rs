@@ -9,7 +9,6 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use meridian_model::api::Error;
-use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use crate::config::Gateways;
@@ -33,8 +32,8 @@ const RETURN: Duration = Duration::from_secs(3);
 /// An unused link to another region is closed after this long.
 const REMOTE_LINGER: Duration = Duration::from_secs(5);
 
-/// They lie in the client itself, so that a call has one place less to fetch from memory.
-pub(crate) struct RegionRoutes(Mutex<SmallVec<[RegionRoute; 3]>>);
+/// In order of preference.
+pub(crate) struct RegionRoutes(Mutex<Vec<RegionRoute>>);
 
 struct RegionRoute {
     gateways: Gateways,

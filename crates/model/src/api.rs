@@ -1,6 +1,4 @@
 //! The calls that clients make, whatever carries them. HTTP and gRPC are two spellings of these.
-//!
-//! The Rust client sends them as they are, so a change of shape needs a new session protocol.
 
 use std::num::NonZeroU32;
 use std::time::Duration;

@@ -60,7 +60,9 @@ pub fn take<'a, T: Deserialize<'a>>(rest: &mut &'a [u8]) -> Result<T, DecodeErro
 /// No version may move the first byte or change the checksum: they are how every other version
 /// tells it from damage.
 pub fn seal<T: Serialize + ?Sized>(format: Format, value: &T) -> Vec<u8> {
-    let mut buffer = Vec::from_iter(format.header());
+    // Room for a bookmark, which every call seals.
+    let mut buffer = Vec::with_capacity(64);
+    buffer.extend(format.header());
     encode_into(value, &mut buffer);
     let checksum = crc32c::crc32c(&buffer);
     buffer.extend_from_slice(&checksum.to_le_bytes());
@@ -78,15 +80,19 @@ pub fn unseal<'a, T: Deserialize<'a>>(format: Format, bytes: &'a [u8]) -> Result
 /// [`seal`], in hexadecimal, for tokens that pass through clients.
 pub fn to_text<T: Serialize>(format: Format, value: &T) -> String {
     const DIGITS: &[u8; 16] = b"0123456789abcdef";
-    let nibbles = seal(format, value).into_iter().flat_map(|byte| [byte >> 4, byte & 15]);
-    nibbles.map(|nibble| char::from(DIGITS[usize::from(nibble)])).collect()
+    let digits = |byte: &u8| [byte >> 4, byte & 15].map(|nibble| DIGITS[usize::from(nibble)]);
+    let pairs = Vec::from_iter(seal(format, value).iter().map(digits));
+    String::from_utf8(pairs.into_flattened()).expect("digits are ASCII")
 }
 
 pub fn from_text<T: DeserializeOwned>(format: Format, text: &str) -> Result<T, DecodeError> {
-    let nibble = |digit: &u8| char::from(*digit).to_digit(16).map(|value| value as u8);
-    let pairs = text.as_bytes().chunks(2);
-    let bytes = pairs.map(|pair| Some(nibble(&pair[0])? << 4 | nibble(pair.get(1)?)?));
-    unseal(format, &bytes.collect::<Option<Vec<u8>>>().ok_or(DecodeError::Malformed)?)
+    let (pairs, []) = text.as_bytes().as_chunks() else { return Err(DecodeError::Malformed) };
+    let nibble = |digit: u8| char::from(digit).to_digit(16).ok_or(DecodeError::Malformed);
+    let mut bytes = vec![0; pairs.len()];
+    for (byte, [high, low]) in bytes.iter_mut().zip(pairs) {
+        *byte = (nibble(*high)? << 4 | nibble(*low)?) as u8;
+    }
+    unseal(format, &bytes)
 }
 
 /// A hash of the value's encoding, the same on every machine.

@@ -64,7 +64,7 @@ impl Format {
             Self::Postgres => ("postgres", 4),
             Self::Bookmark => ("bookmark", 4),
             Self::PageToken => ("page-token", 4),
-            Self::Session => ("session", 5),
+            Self::Session => ("session", 6),
         }
     }
 

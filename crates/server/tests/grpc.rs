@@ -12,7 +12,6 @@ use meridian_api::proto::{MESSAGE_BYTES, SESSION_REQUESTS, error_from_status, v1
 use meridian_harness::{GatewayBehaviour, TestCluster, too_old};
 use meridian_model::Position;
 use meridian_model::api::Code;
-use prost::Message;
 use tonic::transport::Channel;
 
 async fn connect(cluster: &TestCluster) -> MeridianClient<Channel> {
@@ -131,7 +130,7 @@ async fn a_paged_snapshot_is_at_one_position_and_the_log_follows_it() {
                 keys.extend(page.entities.into_iter().map(|entity| entity.key));
             }
             Kind::Events(events) if events.entries.is_empty() => {}
-            Kind::Events(events) => break v1::Entry::decode(&*events.entries[0]).unwrap(),
+            Kind::Events(events) => break events.entries[0].clone(),
         }
     };
     assert!(keys.len() == 2_500 && keys.is_sorted_by(|a, b| a < b));

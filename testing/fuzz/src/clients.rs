@@ -3,7 +3,7 @@
 use meridian_api::frames::{self, Deframer};
 use meridian_api::json::{self, Endpoint};
 use meridian_api::proto::{self, MESSAGE_BYTES, v1};
-use meridian_model::api::{Call, CallRequest, Error, PageToken, Reply};
+use meridian_model::api::{Call, CallRequest, CallResponse, PageToken, Reply};
 use meridian_model::{Bookmark, Format, codec};
 use prost::Message;
 
@@ -23,15 +23,14 @@ pub(crate) const JSON: FuzzTarget = FuzzTarget {
 pub(crate) const SESSION: FuzzTarget = FuzzTarget {
     name: "session",
     seeds: || {
-        let encode = |CallRequest { call, bookmark, timeout }: &CallRequest| {
-            let call = Some(proto::encode_request(call, bookmark.as_ref(), *timeout));
-            let requests = vec![v1::Request { tag: 1, call }];
-            v1::SessionRequest { requests, ping: true }
-        };
         let frame = |request: &CallRequest| {
             let mut frame = Vec::new();
             frames::put_request(1, request, request.timeout, &mut frame).expect("it was sent");
             frame
+        };
+        let encode = |request: &CallRequest| {
+            let requests = Vec::from_iter(v1::Request::decode(&frame(request)[12..]));
+            v1::SessionRequest { requests, ping: true }
         };
         let requests = recording().requests.iter();
         requests.flat_map(|request| [frame(request), encode(request).encode_to_vec()]).collect()
@@ -45,10 +44,10 @@ pub(crate) const SESSION: FuzzTarget = FuzzTarget {
             };
             deframer.feed(piece, MESSAGE_BYTES, read).map(drop)
         });
-        let _ = proto::decode::<v1::WatchRequest>(input.to_vec().into()).map(proto::decode_watch);
-        let session = proto::decode::<v1::SessionRequest>(input.to_vec().into());
-        let spelled = session.into_iter().flat_map(|session| session.requests);
-        requests.extend(spelled.flat_map(|request| proto::decode_request(request.call)));
+        let _ = proto::decode_watch(input);
+        let session = proto::decode_session(&input.to_vec().into());
+        let batched = session.into_iter().flat_map(|(_, requests)| requests);
+        requests.extend(batched.flat_map(|(_, request)| proto::decode_request(&request)));
         requests.into_iter().map(call).count() > 0
     },
     rounds: 20_000,
@@ -56,19 +55,8 @@ pub(crate) const SESSION: FuzzTarget = FuzzTarget {
 
 pub(crate) const RESPONSE: FuzzTarget = FuzzTarget {
     name: "response",
-    seeds: || {
-        let encode = |response| {
-            let body = codec::encode(&Ok::<_, Error>(&response)).into();
-            let reply = Some(proto::encode_response(response, &recording().cluster));
-            [body, v1::Response { tag: 1, reply }.encode_to_vec()]
-        };
-        recording().responses.iter().cloned().flat_map(encode).collect()
-    },
-    run: |input| {
-        let wire = proto::decode::<v1::Response>(input.to_vec().into());
-        wire.and_then(|wire| proto::decode_response(wire.reply)).is_ok()
-            | frames::read_answer(input).is_ok()
-    },
+    seeds: || recording().responses.iter().cloned().map(encode_response).collect(),
+    run: |input| proto::decode_response(input).is_ok(),
     rounds: 100_000,
 };
 
@@ -106,6 +94,12 @@ pub(crate) const TOKEN: FuzzTarget = FuzzTarget {
     rounds: 3_000,
 };
 
+fn encode_response(response: CallResponse) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    proto::encode_response(&Ok(response), &recording().cluster, &mut bytes);
+    bytes
+}
+
 fn call(request: CallRequest) {
     replay(vec![RecordedEvent::Call(request)]);
 }
@@ -117,6 +111,6 @@ fn replay(calls: Vec<RecordedEvent>) {
     let first = recording.histories[&GATEWAY].iter().position(is_call).expect("calls were made");
     for response in recording.replay(GATEWAY, first, calls).responses {
         json::response(&response, &recording.cluster);
-        proto::encode_response(response, &recording.cluster);
+        encode_response(response);
     }
 }

@@ -1,109 +1,384 @@
-//! How tonic turns messages into bytes.
+//! The protobuf wire format: reading fields where they lie, and appending them to a buffer.
+//!
+//! As in any proto3 parser, an unknown field is skipped, a missing one has its default, and of a
+//! field that is sent twice the last counts (two embedded messages are not merged).
 
-use std::marker::PhantomData;
+use std::cell::Cell;
+use std::ops::RangeInclusive;
 
-use bytes::{Buf, Bytes};
 use meridian_model::api::Error;
-use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
-use prost::{Message, Name};
-use tonic::Status;
-use tonic::codec::{BufferSettings, DecodeBuf};
-use tonic_prost::ProstEncoder;
+use meridian_model::{Cluster, Key};
 
-use super::{MESSAGE_BYTES, status_from_error};
+/// The error is boxed to keep results small enough for registers.
+pub(super) type Decoded<T> = Result<T, Box<Error>>;
 
-/// Each open stream has two buffers, and they grow as needed.
-const BUFFER_BYTES: usize = 512;
-/// Encoded messages are handed to the connection once they come to this much.
-const YIELD_BYTES: usize = 32 << 10;
-/// A request this small is harmless whatever it holds, so its fields are not counted.
-const HARMLESS_BYTES: usize = 8 << 10;
-/// The fields of one message, where each item of a list counts as one.
-const OWN_FIELDS: usize = 4_096;
-/// The fields of a message and of all those inside it.
-const ALL_FIELDS: usize = 1 << 18;
-const DEPTH: usize = 32;
-
-/// Prost's codec, with buffers small enough for thousands of mostly idle streams.
-pub struct Codec<Out, In>(PhantomData<(Out, In)>);
-
-impl<Out, In> Default for Codec<Out, In> {
-    fn default() -> Self {
-        Self(PhantomData)
-    }
+#[cold]
+pub(super) fn invalid<T>(why: impl Into<String>) -> Decoded<T> {
+    Err(Error::invalid(why).into())
 }
 
-impl<Out, In> tonic::codec::Codec for Codec<Out, In>
-where
-    Out: Message + Send + 'static,
-    In: Name + Default + Send + 'static,
-{
-    type Encode = Out;
-    type Decode = In;
-    type Encoder = ProstEncoder<Out>;
-    type Decoder = Self;
+/// Every field in `proto/` has a number below this, so its key is one byte.
+const FIELD_NUMBERS: usize = 16;
+/// How deeply messages may nest.
+const DEPTH: u8 = 32;
 
-    fn encoder(&mut self) -> Self::Encoder {
-        ProstEncoder::new(BufferSettings::new(BUFFER_BYTES, YIELD_BYTES))
-    }
+// The wire types.
+const VARINT: u8 = 0;
+const FIXED_64: u8 = 1;
+const LENGTH_DELIMITED: u8 = 2;
+const FIXED_32: u8 = 5;
 
-    fn decoder(&mut self) -> Self::Decoder {
-        Self::default()
-    }
+/// A type that is one field of a message: a scalar, an embedded message, or a list of either.
+pub(super) trait ProtoField<'a>: Sized {
+    fn put(&self, number: usize, out: &mut ProtoWriter<'_>);
+    fn get(message: &ProtoReader<'a>, number: usize) -> Decoded<Self>;
 }
 
-impl<Out, In: Name + Default> tonic::codec::Decoder for Codec<Out, In> {
-    type Item = In;
-    type Error = Status;
-
-    fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<In>, Status> {
-        decode(buffer.copy_to_bytes(buffer.remaining())).map(Some).map_err(status_from_error)
-    }
-
-    fn buffer_settings(&self) -> BufferSettings {
-        BufferSettings::new(BUFFER_BYTES, YIELD_BYTES)
-    }
+/// A type that is a whole message.
+pub(super) trait ProtoMessage<'a>: Sized {
+    fn write(&self, out: &mut ProtoWriter<'_>);
+    fn read(message: &ProtoReader<'a>) -> Decoded<Self>;
 }
 
-/// Decodes a message. A request must first pass [`check_size`].
-pub fn decode<M: Name + Default>(bytes: Bytes) -> Result<M, Error> {
-    if M::NAME.ends_with("Request") {
-        check_size::<M>(&bytes)?;
-    }
-    M::decode(bytes).map_err(|error| Error::invalid(error.to_string()))
-}
-
-/// Whether a gateway would decode this `M`. Two bytes can spell an empty message that takes
-/// hundreds in memory, so a limit on bytes alone is not enough.
-pub fn check_size<M: Name>(bytes: &[u8]) -> Result<(), Error> {
-    if bytes.len() > MESSAGE_BYTES {
-        return Err(Error::invalid(format!("the message is larger than {MESSAGE_BYTES} bytes")));
-    }
-    if bytes.len() > HARMLESS_BYTES && fields(M::NAME, bytes, 0).is_none() {
-        return Err(Error::invalid(format!(
-            "the message is malformed, or has over {ALL_FIELDS} fields, or a list of thousands"
-        )));
-    }
-    Ok(())
-}
-
-/// `None` if the message is malformed or passes a limit.
-fn fields(message: &str, mut bytes: &[u8], depth: usize) -> Option<usize> {
-    let (mut own, mut nested) = (0, 0);
-    while !bytes.is_empty() {
-        let (number, wire_type) = decode_key(&mut bytes).ok()?;
-        match include!(concat!(env!("OUT_DIR"), "/nesting.rs")) {
-            Some(inner) if wire_type == WireType::LengthDelimited => {
-                let length = decode_varint(&mut bytes).ok()?.try_into().ok()?;
-                nested +=
-                    fields(inner, bytes.split_off(..length).filter(|_| depth < DEPTH)?, depth + 1)?;
+/// Implements [`ProtoMessage`] for a struct or a tuple, given the number of each of its fields.
+macro_rules! message {
+    ($type:ident { $($field:ident = $number:literal),* }) => {
+        message!($type, [Self { $($field),* }], $($field = $number),*);
+    };
+    (($($field:ident: $type:ty = $number:literal),*)) => {
+        message!(($($type),*), [($($field),*)], $($field = $number),*);
+    };
+    ($type:ty, [$($shape:tt)*], $($field:ident = $number:literal),*) => {
+        impl<'a> ProtoMessage<'a> for $type {
+            fn write(&self, out: &mut ProtoWriter<'_>) {
+                let $($shape)* = self;
+                $(out.put($number, $field);)*
             }
-            _ => skip_field(wire_type, number, &mut bytes, DecodeContext::default()).ok()?,
+
+            fn read(message: &ProtoReader<'a>) -> Decoded<Self> {
+                $(let $field = message.get($number)?;)*
+                Ok($($shape)*)
+            }
         }
-        own += 1;
-        if own > OWN_FIELDS || own + nested > ALL_FIELDS {
-            return None;
+    };
+}
+pub(super) use message;
+
+/// Appends fields to a buffer.
+pub(super) struct ProtoWriter<'w> {
+    pub bytes: &'w mut Vec<u8>,
+    /// Responses name regions as well as number them.
+    pub cluster: Option<&'w Cluster>,
+}
+
+impl ProtoWriter<'_> {
+    #[inline]
+    pub(super) fn put<'a>(&mut self, number: usize, value: &impl ProtoField<'a>) -> &mut Self {
+        value.put(number, self);
+        self
+    }
+
+    /// Reserves one byte for the length, and moves the body along if it turns out to need more.
+    #[inline]
+    pub(super) fn embed(&mut self, number: usize, body: impl FnOnce(&mut Self)) {
+        self.varint(key(number, LENGTH_DELIMITED), 0);
+        let start = self.bytes.len();
+        body(self);
+        match self.bytes.len() - start {
+            length @ ..0x80 => self.bytes[start - 1] = length as u8,
+            length => self.insert_length(start, length),
         }
     }
-    Some(own + nested)
+
+    fn insert_length(&mut self, start: usize, length: usize) {
+        let extra = prost::length_delimiter_len(length) - 1;
+        self.bytes.resize(start + length + extra, 0);
+        self.bytes.copy_within(start..start + length, start + extra);
+        prost::encoding::encode_varint(length as u64, &mut &mut self.bytes[start - 1..]);
+    }
+
+    #[inline(always)]
+    fn varint(&mut self, key: u8, mut value: u64) {
+        // One byte is held back, so that a key and a small value are appended together.
+        let mut previous = key;
+        while value >= 0x80 {
+            self.bytes.push(previous);
+            (previous, value) = (value as u8 | 0x80, value >> 7);
+        }
+        self.bytes.extend_from_slice(&[previous, value as u8]);
+    }
+}
+
+fn key(number: usize, wire_type: u8) -> u8 {
+    debug_assert!(number < FIELD_NUMBERS);
+    (number as u8) << 3 | wire_type
+}
+
+/// Bounds what a message may unpack into. Two bytes can encode an empty message that takes
+/// hundreds in memory, so a limit on bytes is not enough. Each item of a list counts as a field.
+pub(super) struct FieldBudget {
+    in_one_message: usize,
+    in_all: Cell<usize>,
+}
+
+impl FieldBudget {
+    pub(super) fn of_request() -> Self {
+        Self { in_one_message: 4_096, in_all: Cell::new(1 << 18) }
+    }
+
+    pub(super) fn unlimited() -> Self {
+        Self { in_one_message: usize::MAX, in_all: Cell::new(usize::MAX) }
+    }
+}
+
+/// A message whose fields have been located, so that they can be read by number in any order.
+#[derive(Clone)]
+pub(super) struct ProtoReader<'a> {
+    bytes: &'a [u8],
+    /// By field number: the offset just past the key of its last occurrence, or 0 if it has none.
+    offsets: [u32; FIELD_NUMBERS],
+    budget: &'a FieldBudget,
+    depth: u8,
+}
+
+impl<'a> ProtoReader<'a> {
+    pub(super) fn new(bytes: &'a [u8], budget: &'a FieldBudget) -> Decoded<Self> {
+        let mut reader = Self { bytes, offsets: [0; FIELD_NUMBERS], budget, depth: 0 };
+        reader.locate_fields()?;
+        Ok(reader)
+    }
+
+    #[inline]
+    fn locate_fields(&mut self) -> Decoded<()> {
+        let (mut rest, mut count) = (self.bytes, 0);
+        while let [key, payload @ ..] = rest {
+            let next = match usize::from(key >> 3) {
+                0 => None,
+                number @ ..FIELD_NUMBERS => {
+                    self.offsets[number] = (self.bytes.len() - payload.len()) as u32;
+                    skip_payload(*key, payload)
+                }
+                // A longer key, so an unknown field.
+                _ => skip_field(rest),
+            };
+            let Some(next) = next else { return invalid("the message is not valid protobuf") };
+            (rest, count) = (next, count + 1);
+        }
+        let FieldBudget { in_one_message, in_all } = self.budget;
+        if count > in_all.get().min(*in_one_message) || self.depth > DEPTH {
+            return invalid("the message has too many fields, or nests too deeply");
+        }
+        in_all.set(in_all.get() - count);
+        Ok(())
+    }
+
+    #[inline]
+    pub(super) fn get<T: ProtoField<'a>>(&self, number: usize) -> Decoded<T> {
+        T::get(self, number)
+    }
+
+    pub(super) fn has(&self, number: usize) -> bool {
+        self.offsets[number] != 0
+    }
+
+    /// Which field of a `oneof` is set, or 0 if none is.
+    #[inline]
+    pub(super) fn which(&self, oneof: RangeInclusive<usize>) -> usize {
+        let later = |best, it| if self.offsets[it] > self.offsets[best] { it } else { best };
+        (*oneof.start()..oneof.end() + 1).fold(0, later)
+    }
+
+    /// The items of a repeated field.
+    #[inline]
+    pub(super) fn each<T: ProtoField<'a>>(
+        &self,
+        number: usize,
+    ) -> impl Iterator<Item = Decoded<T>> {
+        let (mut cursor, mut rest) = (self.clone(), self.bytes);
+        cursor.offsets[number] = 0;
+        std::iter::from_fn(move || {
+            while cursor.offsets[number] < self.offsets[number] {
+                let field = rest;
+                rest = skip_field(field).expect(LOCATED);
+                if usize::from(field[0] >> 3) == number {
+                    cursor.offsets[number] = (self.bytes.len() - field.len() + 1) as u32;
+                    return Some(cursor.get(number));
+                }
+            }
+            None
+        })
+    }
+
+    /// Reads an embedded message. One that is missing reads as empty.
+    #[inline]
+    pub(super) fn embedded<T>(
+        &self,
+        number: usize,
+        read: impl FnOnce(&Self) -> Decoded<T>,
+    ) -> Decoded<T> {
+        let (bytes, depth) = (self.get(number)?, self.depth + 1);
+        let mut inner = Self { bytes, offsets: [0; FIELD_NUMBERS], budget: self.budget, depth };
+        inner.locate_fields()?;
+        read(&inner)
+    }
+
+    /// What follows a field's key. A missing field reads as zeros, which encode every default.
+    #[inline]
+    fn payload(&self, number: usize, wire_type: u8) -> Decoded<&'a [u8]> {
+        match self.bytes.split_at(self.offsets[number] as usize) {
+            ([], _) => Ok(&[0; 8]),
+            ([.., key], payload) if key & 7 == wire_type => Ok(payload),
+            _ => invalid("a field of the message has the wrong wire type"),
+        }
+    }
+}
+
+/// Each of these three returns the bytes that follow, or `None` if the input is malformed.
+#[inline(always)]
+fn skip_field(field: &[u8]) -> Option<&[u8]> {
+    split_varint(field).and_then(|(key, payload)| skip_payload(key as u8, payload))
+}
+
+#[inline(always)]
+fn skip_payload(key: u8, payload: &[u8]) -> Option<&[u8]> {
+    match key & 7 {
+        LENGTH_DELIMITED => {
+            split_varint(payload).and_then(|(length, rest)| rest.get(length as usize..))
+        }
+        VARINT => split_varint(payload).map(|(_, rest)| rest),
+        FIXED_64 => payload.get(8..),
+        FIXED_32 => payload.get(4..),
+        _ => None,
+    }
+}
+
+#[inline(always)]
+fn split_varint(bytes: &[u8]) -> Option<(u64, &[u8])> {
+    if let [byte @ ..0x80, rest @ ..] = bytes {
+        return Some((u64::from(*byte), rest));
+    }
+    let mut rest = bytes;
+    Some((prost::encoding::decode_varint(&mut rest).ok()?, rest))
+}
+
+const LOCATED: &str = "a field that was located is whole";
+
+impl ProtoField<'_> for u64 {
+    #[inline]
+    fn put(&self, number: usize, out: &mut ProtoWriter<'_>) {
+        out.varint(key(number, VARINT), *self);
+    }
+
+    #[inline]
+    fn get(message: &ProtoReader<'_>, number: usize) -> Decoded<Self> {
+        Ok(split_varint(message.payload(number, VARINT)?).expect(LOCATED).0)
+    }
+}
+
+/// A `fixed64`, or the bits of a `double`.
+pub(super) struct Fixed64(pub u64);
+
+impl ProtoField<'_> for Fixed64 {
+    fn put(&self, number: usize, out: &mut ProtoWriter<'_>) {
+        out.bytes.push(key(number, FIXED_64));
+        out.bytes.extend(self.0.to_le_bytes());
+    }
+
+    fn get(message: &ProtoReader<'_>, number: usize) -> Decoded<Self> {
+        let bytes = message.payload(number, FIXED_64)?.first_chunk().expect(LOCATED);
+        Ok(Self(u64::from_le_bytes(*bytes)))
+    }
+}
+
+impl<'a> ProtoField<'a> for &'a [u8] {
+    #[inline]
+    fn put(&self, number: usize, out: &mut ProtoWriter<'_>) {
+        out.varint(key(number, LENGTH_DELIMITED), self.len() as u64);
+        out.bytes.extend_from_slice(self);
+    }
+
+    #[inline(always)]
+    fn get(message: &ProtoReader<'a>, number: usize) -> Decoded<Self> {
+        let (length, rest) =
+            split_varint(message.payload(number, LENGTH_DELIMITED)?).expect(LOCATED);
+        Ok(&rest[..length as usize])
+    }
+}
+
+/// Implements [`ProtoField`] for types that are encoded as another one, given the conversion to
+/// that type and the conversion back, which may fail.
+macro_rules! encoded_as {
+    ($($type:ty as $wire:ty: $to:expr, $from:expr;)*) => {$(
+        impl<'a> ProtoField<'a> for $type {
+            #[inline]
+            fn put(&self, number: usize, out: &mut ProtoWriter<'_>) {
+                fn convert<'v, T, W>(value: &'v T, to: impl FnOnce(&'v T) -> W) -> W {
+                    to(value)
+                }
+                out.put(number, &convert(self, $to));
+            }
+
+            #[inline]
+            fn get(message: &ProtoReader<'a>, number: usize) -> Decoded<Self> {
+                message.get::<$wire>(number).and_then($from)
+            }
+        }
+    )*};
+}
+pub(super) use encoded_as;
+
+encoded_as! {
+    bool as u64: |it| u64::from(*it), |it| Ok(it != 0);
+    u8 as u64: |it| u64::from(*it), narrow;
+    u16 as u64: |it| u64::from(*it), narrow;
+    u32 as u64: |it| u64::from(*it), narrow;
+    // A `sint64`, in zigzag encoding.
+    i64 as u64: |it| (it << 1 ^ it >> 63) as u64, |it| Ok((it >> 1) as i64 ^ -(it as i64 & 1));
+    f64 as Fixed64: |it| Fixed64(it.to_bits()), |it| Ok(f64::from_bits(it.0));
+    &'a str as &[u8]: |it| it.as_bytes(), |it| str::from_utf8(it).or_else(|_| invalid("a string is not UTF-8"));
+    String as &str: |it| it.as_bytes(), |it| Ok(it.into());
+    Key as &str: |it| it.as_bytes(), |it| Ok(it.into());
+}
+
+fn narrow<T: TryFrom<u64>>(number: u64) -> Decoded<T> {
+    T::try_from(number).or_else(|_| invalid(format!("{number} is too large for its field")))
+}
+
+impl<'a, T: ProtoMessage<'a>> ProtoField<'a> for T {
+    #[inline]
+    fn put(&self, number: usize, out: &mut ProtoWriter<'_>) {
+        out.embed(number, |out| self.write(out));
+    }
+
+    #[inline]
+    fn get(message: &ProtoReader<'a>, number: usize) -> Decoded<Self> {
+        message.embedded(number, T::read)
+    }
+}
+
+impl<'a, T: ProtoField<'a>> ProtoField<'a> for Option<T> {
+    #[inline]
+    fn put(&self, number: usize, out: &mut ProtoWriter<'_>) {
+        self.iter().for_each(|value| value.put(number, out));
+    }
+
+    #[inline]
+    fn get(message: &ProtoReader<'a>, number: usize) -> Decoded<Self> {
+        message.has(number).then(|| message.get(number)).transpose()
+    }
+}
+
+/// Only for strings and messages: a list of numbers would be packed.
+impl<'a, T: ProtoField<'a>> ProtoField<'a> for Vec<T> {
+    fn put(&self, number: usize, out: &mut ProtoWriter<'_>) {
+        self.iter().for_each(|item| item.put(number, out));
+    }
+
+    fn get(message: &ProtoReader<'a>, number: usize) -> Decoded<Self> {
+        let mut items = Vec::new();
+        for item in message.each(number) {
+            items.push(item?);
+        }
+        Ok(items)
+    }
 }

@@ -1,206 +1,156 @@
-//! Conversions for `data.proto`.
+//! The messages of `data.proto`.
 
-use bytes::Bytes;
-use meridian_model::api::{At, Error};
-use meridian_model::query::{Cell, EntityState, KeyFilter};
+use meridian_model::api::At;
+use meridian_model::query::{CellPacker, Cells, EntityState, KeyFilter};
 use meridian_model::{
-    Buckets, Changes, Cluster, Entry, Field, Key, Position, Region, RequestId, Selection, Value,
+    Buckets, Changes, Entry, Field, Key, Name, Position, Region, RequestId, Selection, Value,
     ValueRef, Write,
 };
 
-use super::v1::value::Kind;
-use super::{each, narrow, required, v1};
+use super::codec::{
+    Decoded, ProtoField, ProtoMessage, ProtoReader, ProtoWriter, encoded_as, invalid, message,
+};
 
-impl From<ValueRef<'_>> for v1::Value {
-    fn from(value: ValueRef<'_>) -> Self {
-        let kind = match value {
-            ValueRef::String(text) => Kind::String(text.into()),
-            ValueRef::Integer(number) => Kind::Integer(number),
-            ValueRef::Float(number) => Kind::Float(number),
-            ValueRef::Boolean(flag) => Kind::Boolean(flag),
-            ValueRef::Bytes(bytes) => Kind::Bytes(Bytes::copy_from_slice(bytes)),
+message!(Field { entity = 1, attribute = 2 });
+message!(Write { entity = 1, removed = 2, changes = 3 });
+message!(RequestId { client = 1, sequence = 2 });
+message!(Buckets { start = 1, end = 2 });
+// `Attribute`, in a write and in a search.
+message!((name: &'a str = 1, value: Option<ValueRef<'a>> = 2));
+message!((name: Name = 1, value: Value = 2));
+// `Selection`.
+message!((entity: Key = 1, attributes: Selection = 2));
+// `Cell`.
+message!((attribute: &'a str = 1, version: Position = 2, value: Option<ValueRef<'a>> = 3));
+
+encoded_as! {
+    Position as u64: |it| it.0, |it| Ok(Position(it));
+    Value as ValueRef<'_>: Value::as_ref, |it| Ok(it.to_owned());
+}
+
+impl<'a> ProtoMessage<'a> for ValueRef<'a> {
+    fn write(&self, out: &mut ProtoWriter<'_>) {
+        match self {
+            Self::String(text) => out.put(1, text),
+            Self::Integer(number) => out.put(2, number),
+            Self::Float(number) => out.put(3, number),
+            Self::Boolean(flag) => out.put(4, flag),
+            Self::Bytes(bytes) => out.put(5, bytes),
         };
-        Self { kind: Some(kind) }
     }
-}
 
-impl From<&Value> for v1::Value {
-    fn from(value: &Value) -> Self {
-        value.as_ref().into()
-    }
-}
-
-impl TryFrom<v1::Value> for Value {
-    type Error = Error;
-
-    /// Copies, so that a value that is kept does not pin a connection's buffer.
-    fn try_from(value: v1::Value) -> Result<Self, Error> {
-        borrow(&value).map(ValueRef::to_owned)
-    }
-}
-
-fn borrow(value: &v1::Value) -> Result<ValueRef<'_>, Error> {
-    Ok(match required(value.kind.as_ref(), "a value's kind")? {
-        Kind::String(text) => ValueRef::String(text),
-        Kind::Integer(number) => ValueRef::Integer(*number),
-        Kind::Float(number) => ValueRef::Float(*number),
-        Kind::Boolean(flag) => ValueRef::Boolean(*flag),
-        Kind::Bytes(bytes) => ValueRef::Bytes(bytes),
-    })
-}
-
-pub(super) fn decode_optional(value: Option<v1::Value>) -> Result<Option<Value>, Error> {
-    value.map(Value::try_from).transpose()
-}
-
-pub(super) fn encode_changes(changes: &Changes) -> Vec<v1::Attribute> {
-    (changes.iter())
-        .map(|(name, value)| v1::Attribute { name: name.into(), value: value.map(Into::into) })
-        .collect()
-}
-
-pub(super) fn decode_changes(set: &[v1::Attribute]) -> Result<Changes, Error> {
-    set.iter()
-        .map(|change| Ok((&change.name, change.value.as_ref().map(borrow).transpose()?)))
-        .collect()
-}
-
-impl From<&Field> for v1::Field {
-    fn from(field: &Field) -> Self {
-        Self { entity: field.entity.as_str().into(), attribute: field.attribute.as_str().into() }
-    }
-}
-
-impl From<v1::Field> for Field {
-    fn from(field: v1::Field) -> Self {
-        Self::new(field.entity, field.attribute)
-    }
-}
-
-pub(super) fn encode_selection(selection: &Selection) -> Vec<String> {
-    match selection {
-        Selection::All => Vec::new(),
-        Selection::Only(names) => names.iter().map(|name| name.as_str().into()).collect(),
-    }
-}
-
-pub(super) fn decode_selection(names: Vec<String>) -> Selection {
-    if names.is_empty() { Selection::All } else { Selection::only(names) }
-}
-
-impl From<(Key, EntityState)> for v1::Entity {
-    fn from((key, state): (Key, EntityState)) -> Self {
-        let cells = state.cells.into_iter().map(|cell| v1::Cell {
-            attribute: cell.attribute.into(),
-            version: cell.version.0,
-            value: cell.value.as_ref().map(Into::into),
-        });
-        let removed_at = state.removed_at.map(|position| position.0);
-        Self { key: key.into(), cells: cells.collect(), removed_at }
-    }
-}
-
-impl TryFrom<v1::Entity> for (Key, EntityState) {
-    type Error = Error;
-
-    fn try_from(entity: v1::Entity) -> Result<Self, Error> {
-        let removed_at = entity.removed_at.map(Position);
-        Ok((entity.key.into(), EntityState { cells: each(entity.cells)?.into(), removed_at }))
-    }
-}
-
-impl TryFrom<v1::Cell> for Cell {
-    type Error = Error;
-
-    fn try_from(cell: v1::Cell) -> Result<Self, Error> {
-        let value = decode_optional(cell.value)?;
-        Ok(Self { attribute: cell.attribute.into(), version: Position(cell.version), value })
-    }
-}
-
-impl From<Write> for v1::Write {
-    fn from(Write { entity, removed, changes }: Write) -> Self {
-        Self { entity: entity.into(), removed, set: encode_changes(&changes) }
-    }
-}
-
-impl TryFrom<v1::Write> for Write {
-    type Error = Error;
-
-    fn try_from(v1::Write { entity, removed, set }: v1::Write) -> Result<Self, Error> {
-        Ok(Self { entity: entity.into(), removed, changes: decode_changes(&set)? })
-    }
-}
-
-impl TryFrom<v1::Entry> for Entry {
-    type Error = Error;
-
-    fn try_from(entry: v1::Entry) -> Result<Self, Error> {
-        Ok(Self {
-            position: Position(entry.position),
-            origin: decode_region(entry.origin)?,
-            id: entry.id.map(Into::into),
-            writes: each(entry.writes)?,
-        })
-    }
-}
-
-pub(super) fn encode_region(region: Region, cluster: &Cluster) -> v1::Region {
-    v1::Region { index: region.0.into(), name: cluster.region_name(region).into() }
-}
-
-pub(super) fn decode_region(region: Option<v1::Region>) -> Result<Region, Error> {
-    narrow(required(region, "a region")?.index, "a region").map(Region)
-}
-
-impl From<&RequestId> for v1::RequestId {
-    fn from(id: &RequestId) -> Self {
-        Self { client: id.client.as_str().into(), sequence: id.sequence }
-    }
-}
-
-impl From<v1::RequestId> for RequestId {
-    fn from(id: v1::RequestId) -> Self {
-        Self { client: id.client.into(), sequence: id.sequence }
-    }
-}
-
-impl From<&KeyFilter> for v1::Filter {
-    fn from(KeyFilter { entity, prefix, buckets }: &KeyFilter) -> Self {
-        Self {
-            entity: entity.as_deref().map(Into::into),
-            prefix: prefix.as_str().into(),
-            buckets: Some(v1::Buckets { start: buckets.start.into(), end: buckets.end.into() }),
+    fn read(value: &ProtoReader<'a>) -> Decoded<Self> {
+        match value.which(1..=5) {
+            1 => value.get(1).map(Self::String),
+            2 => value.get(2).map(Self::Integer),
+            3 => value.get(3).map(Self::Float),
+            4 => value.get(4).map(Self::Boolean),
+            5 => value.get(5).map(Self::Bytes),
+            _ => invalid("a value's kind is missing"),
         }
     }
 }
 
-pub(super) fn decode_filter(filter: Option<v1::Filter>) -> Result<KeyFilter, Error> {
-    let v1::Filter { entity, prefix, buckets } = filter.unwrap_or_default();
-    let buckets = match buckets {
-        None => Buckets::ALL,
-        Some(v1::Buckets { start, end }) => {
-            Buckets { start: narrow(start, "a bucket")?, end: narrow(end, "a bucket")? }
+/// A `repeated Attribute`.
+impl ProtoField<'_> for Changes {
+    fn put(&self, number: usize, out: &mut ProtoWriter<'_>) {
+        self.iter().for_each(|change| change.put(number, out));
+    }
+
+    fn get(message: &ProtoReader<'_>, number: usize) -> Decoded<Self> {
+        message.each::<(&str, _)>(number).collect()
+    }
+}
+
+/// A `repeated Cell`.
+impl ProtoField<'_> for Cells {
+    fn put(&self, number: usize, out: &mut ProtoWriter<'_>) {
+        self.borrowed().for_each(|cell| cell.put(number, out));
+    }
+
+    fn get(message: &ProtoReader<'_>, number: usize) -> Decoded<Self> {
+        let mut packer = CellPacker::default();
+        for cell in message.each(number) {
+            packer.push(cell?);
         }
-    };
-    Ok(KeyFilter { entity: entity.map(Into::into), prefix: prefix.into(), buckets })
+        Ok(packer.take())
+    }
 }
 
-pub(super) fn encode_at(at: At) -> Option<v1::At> {
-    let snapshot = match at {
-        At::Recent => return None,
-        At::Exactly(position) => v1::at::Snapshot::Exactly(position.0),
-        At::AtLeast(position) => v1::at::Snapshot::AtLeast(position.0),
-        At::Latest => v1::at::Snapshot::Latest(true),
-    };
-    Some(v1::At { snapshot: Some(snapshot) })
+/// A `repeated string`, where none means all.
+impl ProtoField<'_> for Selection {
+    fn put(&self, number: usize, out: &mut ProtoWriter<'_>) {
+        if let Self::Only(names) = self {
+            out.put(number, names);
+        }
+    }
+
+    fn get(message: &ProtoReader<'_>, number: usize) -> Decoded<Self> {
+        Ok(message.get::<Option<_>>(number)?.map_or(Self::All, Self::Only))
+    }
 }
 
-pub(super) fn decode_at(at: Option<v1::At>) -> At {
-    match at.and_then(|at| at.snapshot) {
-        None | Some(v1::at::Snapshot::Latest(false)) => At::Recent,
-        Some(v1::at::Snapshot::Exactly(position)) => At::Exactly(Position(position)),
-        Some(v1::at::Snapshot::AtLeast(position)) => At::AtLeast(Position(position)),
-        Some(v1::at::Snapshot::Latest(true)) => At::Latest,
+/// `Entity`.
+impl ProtoMessage<'_> for (Key, EntityState) {
+    fn write(&self, out: &mut ProtoWriter<'_>) {
+        out.put(1, &self.0).put(2, &self.1.cells).put(3, &self.1.removed_at);
+    }
+
+    fn read(entity: &ProtoReader<'_>) -> Decoded<Self> {
+        Ok((entity.get(1)?, EntityState { cells: entity.get(2)?, removed_at: entity.get(3)? }))
+    }
+}
+
+impl ProtoMessage<'_> for Entry {
+    fn write(&self, out: &mut ProtoWriter<'_>) {
+        let id = self.id.as_ref().and_then(RequestId::public);
+        out.put(1, &self.position).put(2, &self.origin).put(3, &id).put(4, &self.writes);
+    }
+
+    fn read(entry: &ProtoReader<'_>) -> Decoded<Self> {
+        let (position, origin) = (entry.get(1)?, entry.get(2)?);
+        Ok(Self { position, origin, id: entry.get(3)?, writes: entry.get(4)? })
+    }
+}
+
+impl ProtoMessage<'_> for Region {
+    fn write(&self, out: &mut ProtoWriter<'_>) {
+        let name = out.cluster.map(|cluster| cluster.region_name(*self));
+        out.put(1, &self.0).put(2, &name);
+    }
+
+    fn read(region: &ProtoReader<'_>) -> Decoded<Self> {
+        region.get(1).map(Self)
+    }
+}
+
+impl ProtoMessage<'_> for KeyFilter {
+    fn write(&self, out: &mut ProtoWriter<'_>) {
+        out.put(1, &self.entity).put(2, &self.prefix).put(3, &self.buckets);
+    }
+
+    fn read(filter: &ProtoReader<'_>) -> Decoded<Self> {
+        let buckets = filter.get::<Option<_>>(3)?.unwrap_or(Buckets::ALL);
+        Ok(Self { entity: filter.get(1)?, prefix: filter.get(2)?, buckets })
+    }
+}
+
+impl ProtoMessage<'_> for At {
+    fn write(&self, out: &mut ProtoWriter<'_>) {
+        match self {
+            Self::Recent => out,
+            Self::Exactly(position) => out.put(1, position),
+            Self::AtLeast(position) => out.put(2, position),
+            Self::Latest => out.put(3, &true),
+        };
+    }
+
+    fn read(at: &ProtoReader<'_>) -> Decoded<Self> {
+        match at.which(1..=3) {
+            1 => at.get(1).map(Self::Exactly),
+            2 => at.get(2).map(Self::AtLeast),
+            3 if at.get(3)? => Ok(Self::Latest),
+            _ => Ok(Self::Recent),
+        }
     }
 }

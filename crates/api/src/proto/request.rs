@@ -1,241 +1,204 @@
-//! Conversions for the requests of `service.proto`.
+//! The requests of `service.proto`.
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use meridian_model::api::{Ack, Call, CallRequest, Error, IdempotencyKey, PageToken, PlainWrite};
 use meridian_model::query::Search;
-use meridian_model::{Bookmark, Name, Position, Transaction, Value, limits};
+use meridian_model::{Bookmark, Transaction, limits};
 
-use super::data::{
-    decode_at, decode_changes, decode_filter, decode_selection, encode_at, encode_changes,
-    encode_selection,
+use super::BOOKMARK;
+use super::codec::{
+    Decoded, FieldBudget, ProtoField, ProtoMessage, ProtoReader, ProtoWriter, encoded_as, invalid,
+    message,
 };
-use super::v1::request::Call as Wire;
-use super::v1::watch_request;
-use super::{each, required, v1};
 use crate::watch::{Start, WatchCursor};
 
-/// Takes the timeout apart from the request, since each send has less of it left.
-pub fn encode_request(call: &Call, bookmark: Option<&Bookmark>, timeout: Duration) -> Wire {
-    let mut wire = encode_call(call);
-    let envelope = envelope(&mut wire);
-    *envelope.0 = bookmark.map(Bookmark::to_string).unwrap_or_default();
-    *envelope.1 = crate::millis(timeout).max(1);
-    wire
+/// The number of each call in `Request`, which is also that of its reply in `Response`.
+pub(super) mod calls {
+    pub(crate) const WRITE: usize = 2;
+    pub(crate) const TRANSACT: usize = 3;
+    pub(crate) const READ: usize = 4;
+    pub(crate) const SEARCH: usize = 5;
+    pub(crate) const HISTORY: usize = 6;
+    pub(crate) const SCAN: usize = 7;
+    pub(crate) const EVENTS: usize = 8;
+    pub(crate) const VERIFY: usize = 9;
+    pub(crate) const IMPORT: usize = 10;
+    pub(crate) const WRITES: usize = 11;
 }
+use calls::*;
 
-pub fn decode_request(wire: Option<Wire>) -> Result<CallRequest, Error> {
-    let mut wire = required(wire, "the call")?;
-    let (bookmark, &mut millis) = envelope(&mut wire);
-    let bookmark = decode_bookmark(bookmark)?;
-    let timeout = crate::timeout((millis > 0).then_some(millis.into()));
-    Ok(CallRequest { call: decode_call(wire)?, bookmark, timeout })
-}
+/// The number of the `timeout_ms` field, in every request.
+const TIMEOUT: usize = 15;
 
-pub fn decode_watch(watch: v1::WatchRequest) -> Result<(WatchCursor, Option<Bookmark>), Error> {
-    let start = match watch.start {
-        None | Some(watch_request::Start::Snapshot(false)) => Start::Now,
-        Some(watch_request::Start::Snapshot(true)) => Start::Snapshot,
-        Some(watch_request::Start::After(position)) => Start::After(Position(position)),
+/// Appends a `Request` with no tag. `timeout` is what is left of the request's own for this send.
+pub fn encode_request(request: &CallRequest, timeout: Duration, bytes: &mut Vec<u8>) {
+    let number = match request.call {
+        Call::Write { .. } => WRITE,
+        Call::Transact { .. } => TRANSACT,
+        Call::Read { .. } => READ,
+        Call::Search { .. } => SEARCH,
+        Call::History { .. } => HISTORY,
+        Call::Scan { .. } => SCAN,
+        Call::Events { .. } => EVENTS,
+        Call::Verify { .. } => VERIFY,
+        Call::Import { .. } => IMPORT,
+        Call::Writes { .. } => WRITES,
     };
-    Ok((WatchCursor::new(decode_filter(watch.filter)?, start), decode_bookmark(&watch.bookmark)?))
+    ProtoWriter { bytes, cluster: None }.embed(number, |out| {
+        write_call(&request.call, out);
+        out.put(BOOKMARK, &request.bookmark).put(TIMEOUT, &crate::millis(timeout).max(1));
+    });
 }
 
-/// The bookmark and the timeout, which every request has.
-fn envelope(wire: &mut Wire) -> (&mut String, &mut u32) {
-    match wire {
-        Wire::Write(v1::WriteRequest { bookmark, timeout_ms, .. })
-        | Wire::Writes(v1::WritesRequest { bookmark, timeout_ms, .. })
-        | Wire::Transact(v1::TransactRequest { bookmark, timeout_ms, .. })
-        | Wire::Read(v1::ReadRequest { bookmark, timeout_ms, .. })
-        | Wire::Search(v1::SearchRequest { bookmark, timeout_ms, .. })
-        | Wire::History(v1::HistoryRequest { bookmark, timeout_ms, .. })
-        | Wire::Scan(v1::ScanRequest { bookmark, timeout_ms, .. })
-        | Wire::Events(v1::EventsRequest { bookmark, timeout_ms, .. })
-        | Wire::Verify(v1::VerifyRequest { bookmark, timeout_ms, .. })
-        | Wire::Import(v1::ImportRequest { bookmark, timeout_ms, .. }) => (bookmark, timeout_ms),
-    }
-}
-
-fn decode_bookmark(text: &str) -> Result<Option<Bookmark>, Error> {
-    (!text.is_empty()).then(|| text.parse()).transpose()
-}
-
-fn encode_call(call: &Call) -> Wire {
-    let id = |idempotency_key: &Option<IdempotencyKey>| {
-        idempotency_key.as_ref().map(|idempotency_key| (&idempotency_key.id).into())
-    };
-    let settled = |idempotency_key: &Option<IdempotencyKey>| {
-        idempotency_key.as_ref().map_or(0, |idempotency_key| idempotency_key.settled_below)
-    };
-    let token = |page: &Option<PageToken>| page.as_ref().map(|page| page.0.clone());
-    match call {
-        Call::Write { idempotency_key, entity, changes, ack } => Wire::Write(v1::WriteRequest {
-            entity: entity.as_str().into(),
-            set: encode_changes(changes),
-            ack: encode_ack(*ack),
-            id: id(idempotency_key),
-            settled_below: settled(idempotency_key),
-            ..Default::default()
-        }),
-        Call::Writes { writes, ack } => Wire::Writes(v1::WritesRequest {
-            writes: (writes.iter())
-                .map(|PlainWrite { idempotency_key, entity, changes }| v1::PlainWrite {
-                    entity: entity.as_str().into(),
-                    set: encode_changes(changes),
-                    id: id(idempotency_key),
-                    settled_below: settled(idempotency_key),
-                })
-                .collect(),
-            ack: encode_ack(*ack),
-            ..Default::default()
-        }),
-        Call::Transact { idempotency_key, transaction } => Wire::Transact(v1::TransactRequest {
-            reads: transaction.reads.iter().map(Into::into).collect(),
-            conditions: transaction.conditions.iter().map(Into::into).collect(),
-            writes: transaction.writes.iter().map(Into::into).collect(),
-            id: id(idempotency_key),
-            settled_below: settled(idempotency_key),
-            ..Default::default()
-        }),
-        Call::Read { entities, at } => Wire::Read(v1::ReadRequest {
-            entities: (entities.iter())
-                .map(|(key, selection)| v1::Selection {
-                    entity: key.as_str().into(),
-                    attributes: encode_selection(selection),
-                })
-                .collect(),
-            at: encode_at(*at),
-            ..Default::default()
-        }),
-        Call::Search { search, limit, page, at } => Wire::Search(v1::SearchRequest {
-            equals: search.equals.iter().map(Into::into).collect(),
-            text: search.text.clone(),
-            limit: Some(*limit),
-            page: token(page),
-            at: encode_at(*at),
-            ..Default::default()
-        }),
-        Call::History { entity, limit, page, at } => Wire::History(v1::HistoryRequest {
-            entity: entity.as_str().into(),
-            limit: Some(*limit),
-            page: token(page),
-            at: encode_at(*at),
-            ..Default::default()
-        }),
-        Call::Scan { filter, after, after_attribute, limit, at } => Wire::Scan(v1::ScanRequest {
-            filter: Some(filter.into()),
-            after: after.as_deref().map(Into::into),
-            after_attribute: after_attribute.as_deref().map(Into::into),
-            limit: Some(*limit),
-            at: encode_at(*at),
-            ..Default::default()
-        }),
-        Call::Events { filter, after, limit } => Wire::Events(v1::EventsRequest {
-            filter: Some(filter.into()),
-            after: after.map(|position| position.0),
-            limit: Some(*limit),
-            ..Default::default()
-        }),
-        Call::Verify { resume } => {
-            Wire::Verify(v1::VerifyRequest { resume: token(resume), ..Default::default() })
-        }
-        Call::Import { recipe } => {
-            Wire::Import(v1::ImportRequest { recipe: recipe.clone(), ..Default::default() })
-        }
-    }
-}
-
-fn decode_call(wire: Wire) -> Result<Call, Error> {
-    let idempotency_key = |id: Option<v1::RequestId>, settled_below| {
-        id.map(|id| IdempotencyKey::new(id.into(), settled_below))
-    };
-    Ok(match wire {
-        Wire::Write(write) => Call::Write {
-            idempotency_key: idempotency_key(write.id, write.settled_below),
-            entity: write.entity.into(),
-            changes: decode_changes(&write.set)?,
-            ack: decode_ack(write.ack)?,
-        },
-        Wire::Writes(v1::WritesRequest { writes, ack, .. }) => {
-            let write = |v1::PlainWrite { entity, set, id, settled_below }| {
-                let (idempotency_key, changes) =
-                    (idempotency_key(id, settled_below), decode_changes(&set)?);
-                Ok(PlainWrite { idempotency_key, entity: entity.into(), changes })
-            };
-            let writes = writes.into_iter().map(write).collect::<Result<_, Error>>()?;
-            Call::Writes { writes, ack: decode_ack(ack)? }
-        }
-        Wire::Transact(transact) => Call::Transact {
-            idempotency_key: idempotency_key(transact.id, transact.settled_below),
-            transaction: Transaction {
-                reads: transact.reads.into_iter().map(Into::into).collect(),
-                conditions: each(transact.conditions)?,
-                writes: each(transact.writes)?,
-                ..Default::default()
-            },
-        },
-        Wire::Read(read) => Call::Read {
-            entities: (read.entities.into_iter())
-                .map(|selected| (selected.entity.into(), decode_selection(selected.attributes)))
-                .collect(),
-            at: decode_at(read.at),
-        },
-        Wire::Search(search) => Call::Search {
-            search: Search {
-                equals: each(search.equals)?,
-                text: search.text,
-                ..Default::default()
-            },
-            limit: search.limit.unwrap_or(limits::DEFAULT_PAGE),
-            page: search.page.map(PageToken),
-            at: decode_at(search.at),
-        },
-        Wire::History(history) => Call::History {
-            entity: history.entity.into(),
-            limit: history.limit.unwrap_or(limits::DEFAULT_PAGE),
-            page: history.page.map(PageToken),
-            at: decode_at(history.at),
-        },
-        Wire::Scan(scan) => Call::Scan {
-            filter: decode_filter(scan.filter)?,
-            after: scan.after.map(Into::into),
-            after_attribute: scan.after_attribute.map(Into::into),
-            limit: scan.limit.unwrap_or(limits::DEFAULT_PAGE),
-            at: decode_at(scan.at),
-        },
-        Wire::Events(events) => Call::Events {
-            filter: decode_filter(events.filter)?,
-            after: events.after.map(Position),
-            limit: events.limit.unwrap_or(limits::DEFAULT_PAGE),
-        },
-        Wire::Verify(verify) => Call::Verify { resume: verify.resume.map(PageToken) },
-        Wire::Import(import) => Call::Import { recipe: import.recipe },
+/// Decodes a `Request`.
+pub fn decode_request(bytes: &[u8]) -> Result<CallRequest, Error> {
+    decode(bytes, |request| {
+        let number = request.which(WRITE..=WRITES);
+        request.embedded(number, |call| read_request(number, call))
     })
 }
 
-fn encode_ack(ack: Ack) -> i32 {
-    if ack == Ack::Regional { v1::Ack::Regional } else { v1::Ack::Global }.into()
-}
+/// A gRPC method that takes one request and gives one response.
+#[derive(Clone, Copy)]
+pub struct UnaryMethod(usize);
 
-fn decode_ack(number: i32) -> Result<Ack, Error> {
-    match v1::Ack::try_from(number) {
-        Ok(v1::Ack::Global) => Ok(Ack::Global),
-        Ok(v1::Ack::Regional) => Ok(Ack::Regional),
-        Err(_) => Err(Error::invalid(format!("{number} is not a kind of ack"))),
+impl UnaryMethod {
+    pub fn named(name: &str) -> Option<Self> {
+        Some(Self(match name {
+            "Write" => WRITE,
+            "Transact" => TRANSACT,
+            "Read" => READ,
+            "Search" => SEARCH,
+            "History" => HISTORY,
+            "Scan" => SCAN,
+            "Events" => EVENTS,
+            "Verify" => VERIFY,
+            "Import" => IMPORT,
+            "Writes" => WRITES,
+            _ => return None,
+        }))
+    }
+
+    /// Decodes this method's request: a `WriteRequest`, a `ReadRequest`, and so on.
+    pub fn decode(self, bytes: &[u8]) -> Result<CallRequest, Error> {
+        decode(bytes, |call| read_request(self.0, call))
     }
 }
 
-impl From<&(Name, Value)> for v1::Attribute {
-    fn from((name, value): &(Name, Value)) -> Self {
-        Self { name: name.as_str().into(), value: Some(value.into()) }
-    }
+/// Decodes a `WatchRequest`.
+pub fn decode_watch(bytes: &[u8]) -> Result<(WatchCursor, Option<Bookmark>), Error> {
+    decode(bytes, |watch| {
+        let start = match watch.which(2..=3) {
+            2 => Start::After(watch.get(2)?),
+            3 if watch.get(3)? => Start::Snapshot,
+            _ => Start::Now,
+        };
+        Ok((WatchCursor::new(watch.get(1)?, start), read_bookmark(watch)?))
+    })
 }
 
-impl TryFrom<v1::Attribute> for (Name, Value) {
-    type Error = Error;
+/// Splits a `SessionRequest` into its `ping`, and each `Request` with its tag. The requests stay
+/// encoded until the session has room for them.
+pub fn decode_session(bytes: &Bytes) -> Result<(bool, Vec<(u64, Bytes)>), Error> {
+    decode(bytes, |session| {
+        let requests = session.each(1).map(|request: Decoded<&[u8]>| {
+            let request = request?;
+            Ok((decode(request, |it| it.get(1))?, bytes.slice_ref(request)))
+        });
+        Ok((session.get(2)?, requests.collect::<Decoded<_>>()?))
+    })
+}
 
-    fn try_from(v1::Attribute { name, value }: v1::Attribute) -> Result<Self, Error> {
-        Ok((name.into(), required(value, "the value to search for")?.try_into()?))
+fn decode<T>(bytes: &[u8], read: impl FnOnce(&ProtoReader<'_>) -> Decoded<T>) -> Result<T, Error> {
+    let budget = FieldBudget::of_request();
+    ProtoReader::new(bytes, &budget).and_then(|message| read(&message)).map_err(|error| *error)
+}
+
+fn write_call(call: &Call, out: &mut ProtoWriter<'_>) {
+    match call {
+        Call::Write { idempotency_key, entity, changes, ack } => {
+            out.put(1, entity).put(2, changes).put(3, ack).put(12, idempotency_key)
+        }
+        Call::Writes { writes, ack } => out.put(1, writes).put(3, ack),
+        Call::Transact { idempotency_key, transaction } => {
+            let Transaction { reads, conditions, writes, key_scope: _ } = transaction;
+            out.put(1, reads).put(2, conditions).put(3, writes).put(12, idempotency_key)
+        }
+        Call::Read { entities, at } => out.put(1, entities).put(2, at),
+        Call::Search { search: Search { equals, text, key_scope: _ }, limit, page, at } => {
+            out.put(1, equals).put(2, text).put(3, limit).put(4, page).put(5, at)
+        }
+        Call::History { entity, limit, page, at } => {
+            out.put(1, entity).put(2, limit).put(3, page).put(4, at)
+        }
+        Call::Scan { filter, after, after_attribute, limit, at } => {
+            out.put(1, filter).put(2, after).put(3, limit).put(4, at).put(5, after_attribute)
+        }
+        Call::Events { filter, after, limit } => out.put(1, filter).put(2, after).put(3, limit),
+        Call::Verify { resume } => out.put(1, resume),
+        Call::Import { recipe } => out.put(1, recipe),
+    };
+}
+
+fn read_request(number: usize, it: &ProtoReader<'_>) -> Decoded<CallRequest> {
+    let limit = |number| it.get::<Option<_>>(number).map(|it| it.unwrap_or(limits::DEFAULT_PAGE));
+    // Only the caller's token may narrow the key scope, so no request has a field for it.
+    let key_scope = Default::default();
+    let call = match number {
+        WRITE => PlainWrite::read(it)?.into_call(it.get(3)?),
+        WRITES => Call::Writes { writes: it.get(1)?, ack: it.get(3)? },
+        TRANSACT => {
+            let (reads, conditions, writes) = (it.get(1)?, it.get(2)?, it.get(3)?);
+            let transaction = Transaction { reads, conditions, writes, key_scope };
+            Call::Transact { idempotency_key: it.get(12)?, transaction }
+        }
+        READ => Call::Read { entities: it.get(1)?, at: it.get(2)? },
+        SEARCH => {
+            let search = Search { equals: it.get(1)?, text: it.get(2)?, key_scope };
+            Call::Search { search, limit: limit(3)?, page: it.get(4)?, at: it.get(5)? }
+        }
+        HISTORY => {
+            Call::History { entity: it.get(1)?, limit: limit(2)?, page: it.get(3)?, at: it.get(4)? }
+        }
+        SCAN => {
+            let (filter, after, after_attribute) = (it.get(1)?, it.get(2)?, it.get(5)?);
+            Call::Scan { filter, after, after_attribute, limit: limit(3)?, at: it.get(4)? }
+        }
+        EVENTS => Call::Events { filter: it.get(1)?, after: it.get(2)?, limit: limit(3)? },
+        VERIFY => Call::Verify { resume: it.get(1)? },
+        IMPORT => Call::Import { recipe: it.get(1)? },
+        _ => return invalid("the call is missing, or is of a later release than this gateway"),
+    };
+    let timeout = crate::timeout(Some(it.get(TIMEOUT)?).filter(|millis| *millis > 0));
+    Ok(CallRequest { call, bookmark: read_bookmark(it)?, timeout })
+}
+
+fn read_bookmark(request: &ProtoReader<'_>) -> Decoded<Option<Bookmark>> {
+    let text: &str = request.get(BOOKMARK)?;
+    Ok((!text.is_empty()).then(|| text.parse()).transpose()?)
+}
+
+message!(PlainWrite { entity = 1, changes = 2, idempotency_key = 12 });
+
+encoded_as! {
+    Bookmark as &str: Bookmark::to_string, |it| Ok(it.parse()?);
+    PageToken as String: |it| it.0.as_str(), |it| Ok(PageToken(it));
+    Ack as u64: |it| u64::from(*it == Ack::Regional), |it| match it {
+        0 => Ok(Ack::Global),
+        1 => Ok(Ack::Regional),
+        _ => invalid(format!("{it} is not a kind of ack")),
+    };
+}
+
+/// Two fields: `id`, and `settled_below` with the next number.
+impl ProtoField<'_> for IdempotencyKey {
+    fn put(&self, number: usize, out: &mut ProtoWriter<'_>) {
+        out.put(number, &self.id).put(number + 1, &self.settled_below);
+    }
+
+    fn get(request: &ProtoReader<'_>, number: usize) -> Decoded<Self> {
+        Ok(Self::new(request.get(number)?, request.get(number + 1)?))
     }
 }

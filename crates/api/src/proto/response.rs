@@ -1,237 +1,89 @@
-//! Conversions for the responses and errors of `service.proto`.
+//! The responses and errors of `service.proto`.
 
 use std::time::Duration;
 
-use meridian_model::api::{CallResponse, Code, CopyDigest, Error, PageToken, Reply, WriteResult};
+use meridian_model::api::{CallResponse, Code, CopyDigest, Error, Reply, WriteResult};
 use meridian_model::query::Digest;
-use meridian_model::{Cluster, Position, StoreKind, Write};
-use prost::Message;
+use meridian_model::{Cluster, Outcome, Position, StoreKind, Write};
 use tonic::Status;
 use tonic::metadata::MetadataValue;
 
-use super::data::{decode_region, encode_region};
-use super::transaction::decode_outcome;
-use super::v1::response::Reply as Wire;
-use super::{each, entries, narrow, required, v1};
+use super::BOOKMARK;
+use super::codec::{
+    Decoded, FieldBudget, Fixed64, ProtoField, ProtoMessage, ProtoReader, ProtoWriter, encoded_as,
+    invalid, message,
+};
+use super::request::calls::*;
 
-/// The trailer in which a failed call carries its typed error.
+/// The gRPC trailer in which a failed call carries its typed error.
 pub const ERROR_TRAILER: &str = "meridian-error-bin";
+/// The number of `error` in `Response`.
+const ERROR: usize = 15;
 
-pub fn encode_response(response: CallResponse, cluster: &Cluster) -> Wire {
-    let (read_again, bookmark) = (response.says_read_again(), response.bookmark.to_string());
-    match response.reply {
-        Reply::Write { position } => {
-            Wire::Write(v1::WriteResponse { position: position.map(|at| at.0), bookmark })
-        }
-        Reply::Writes(results) => Wire::Writes(v1::WritesResponse {
-            results: results.into_iter().map(Into::into).collect(),
-            bookmark,
-        }),
-        Reply::Transact(outcome) => Wire::Transact(v1::TransactResponse {
-            position: outcome.position().0,
-            outcome: Some(outcome.into()),
-            read_again,
-            bookmark,
-        }),
-        Reply::Read { position, entities } => Wire::Read(v1::ReadResponse {
-            position: position.0,
-            entities: entities.into_iter().map(Into::into).collect(),
-            bookmark,
-        }),
-        Reply::Search { position, entities, next_page } => Wire::Search(v1::SearchResponse {
-            position: position.0,
-            entities: entities.into_iter().map(Into::into).collect(),
-            next_page: next_page.map(|page| page.0),
-            bookmark,
-        }),
-        Reply::History { position, changes, next_page } => Wire::History(v1::HistoryResponse {
-            position: position.0,
-            changes: (changes.into_iter())
-                .map(|(at, write)| v1::Change { position: at.0, write: Some(write.into()) })
-                .collect(),
-            next_page: next_page.map(|page| page.0),
-            bookmark,
-        }),
-        Reply::Scan { position, entities, more, partial } => Wire::Scan(v1::ScanResponse {
-            position: position.0,
-            entities: entities.into_iter().map(Into::into).collect(),
-            more,
-            partial,
-            bookmark,
-        }),
-        Reply::Events { entries, through, more } => Wire::Events(v1::EventsResponse {
-            entries: entries::encode(&entries, cluster),
-            through: through.0,
-            more,
-            bookmark,
-        }),
-        Reply::Verify { position, copies } => Wire::Verify(v1::VerifyResponse {
-            position: position.0,
-            copies: copies.iter().map(|copy| encode_copy(copy, cluster)).collect(),
-            unfinished: None,
-            bookmark,
-        }),
-        Reply::Verifying { position, percent, resume } => Wire::Verify(v1::VerifyResponse {
-            position: position.0,
-            copies: Vec::new(),
-            unfinished: Some(v1::Unfinished { percent: percent.into(), resume: resume.0 }),
-            bookmark,
-        }),
-        Reply::Import { position } => {
-            Wire::Import(v1::ImportResponse { position: position.0, bookmark })
-        }
+/// The error codes in the order of their numbers, each with the gRPC status that carries it.
+const CODES: [(Code, tonic::Code); 7] = [
+    (Code::Unknown, tonic::Code::Unknown),
+    (Code::Invalid, tonic::Code::InvalidArgument),
+    (Code::Unauthenticated, tonic::Code::Unauthenticated),
+    (Code::Forbidden, tonic::Code::PermissionDenied),
+    (Code::TooOld, tonic::Code::OutOfRange),
+    (Code::Overloaded, tonic::Code::ResourceExhausted),
+    (Code::Unavailable, tonic::Code::Unavailable),
+];
+
+/// Appends a `Response` with no tag.
+pub fn encode_response(
+    answer: &Result<CallResponse, Error>,
+    cluster: &Cluster,
+    bytes: &mut Vec<u8>,
+) {
+    write_answer(answer, &mut ProtoWriter { bytes, cluster: Some(cluster) });
+}
+
+/// Appends the response of a unary gRPC method: a `WriteResponse`, a `ReadResponse`, and so on.
+pub fn encode_unary(response: &CallResponse, cluster: &Cluster, bytes: &mut Vec<u8>) {
+    write_response(response, &mut ProtoWriter { bytes, cluster: Some(cluster) });
+}
+
+/// Appends a `WatchResponse`, for the response to a `Scan` or to an `Events` call.
+pub fn encode_watch(response: &CallResponse, cluster: &Cluster, bytes: &mut Vec<u8>) {
+    let number = if matches!(response.reply, Reply::Scan { .. }) { 1 } else { 2 };
+    ProtoWriter { bytes, cluster: Some(cluster) }
+        .embed(number, |out| write_response(response, out));
+}
+
+/// Appends a `SessionResponse`. Each answer comes with its request's tag.
+pub fn encode_session(
+    answers: &[(u64, Result<CallResponse, Error>)],
+    pong: bool,
+    cluster: &Cluster,
+    bytes: &mut Vec<u8>,
+) {
+    let mut out = ProtoWriter { bytes, cluster: Some(cluster) };
+    for (tag, answer) in answers {
+        out.embed(1, |out| write_answer(answer, out.put(1, tag)));
     }
+    out.put(2, &pong);
 }
 
-/// A response that cannot be understood says nothing of what happened, so it is `Unknown`.
-pub fn decode_response(wire: Option<Wire>) -> Result<CallResponse, Error> {
-    match wire {
-        Some(Wire::Error(error)) => Err(error.into()),
-        wire => decode_reply(wire).map_err(|error| {
-            let message = format!("the gateway's answer is malformed: {}", error.message);
-            Error::new(Code::Unknown, message)
-        }),
-    }
-}
-
-fn decode_reply(wire: Option<Wire>) -> Result<CallResponse, Error> {
-    let (reply, bookmark) = match required(wire, "the reply")? {
-        Wire::Write(v1::WriteResponse { position, bookmark }) => {
-            (Reply::Write { position: position.map(Position) }, bookmark)
-        }
-        Wire::Writes(v1::WritesResponse { results, bookmark }) => {
-            (Reply::Writes(results.into_iter().map(Into::into).collect()), bookmark)
-        }
-        Wire::Transact(v1::TransactResponse { position, outcome, bookmark, .. }) => {
-            (Reply::Transact(decode_outcome(position, outcome)?), bookmark)
-        }
-        Wire::Read(v1::ReadResponse { position, entities, bookmark }) => {
-            (Reply::Read { position: Position(position), entities: each(entities)? }, bookmark)
-        }
-        Wire::Search(v1::SearchResponse { position, entities, next_page, bookmark }) => {
-            let entities = entities.into_iter().map(Into::into).collect();
-            let next_page = next_page.map(PageToken);
-            (Reply::Search { position: Position(position), entities, next_page }, bookmark)
-        }
-        Wire::History(v1::HistoryResponse { position, changes, next_page, bookmark }) => {
-            let (changes, next_page) = (each(changes)?, next_page.map(PageToken));
-            (Reply::History { position: Position(position), changes, next_page }, bookmark)
-        }
-        Wire::Scan(v1::ScanResponse { position, entities, more, partial, bookmark }) => {
-            let entities = each(entities)?;
-            (Reply::Scan { position: Position(position), entities, more, partial }, bookmark)
-        }
-        Wire::Events(v1::EventsResponse { entries, through, more, bookmark }) => (
-            Reply::Events { entries: entries::decode(entries)?, through: Position(through), more },
-            bookmark,
-        ),
-        Wire::Verify(v1::VerifyResponse { position, unfinished: Some(it), bookmark, .. }) => {
-            let (percent, resume) = (it.percent.min(100) as u8, PageToken(it.resume));
-            (Reply::Verifying { position: Position(position), percent, resume }, bookmark)
-        }
-        Wire::Verify(v1::VerifyResponse { position, copies, unfinished: None, bookmark }) => {
-            (Reply::Verify { position: Position(position), copies: each(copies)? }, bookmark)
-        }
-        Wire::Import(v1::ImportResponse { position, bookmark }) => {
-            (Reply::Import { position: Position(position) }, bookmark)
-        }
-        Wire::Error(error) => return Err(error.into()),
-    };
-    Ok(CallResponse { reply, bookmark: bookmark.parse()? })
-}
-
-impl From<WriteResult> for v1::WriteResult {
-    fn from(result: WriteResult) -> Self {
-        match result {
-            Ok(position) => Self { position: position.map(|at| at.0), error: None },
-            Err(error) => Self { position: None, error: Some(error.into()) },
-        }
-    }
-}
-
-impl From<v1::WriteResult> for WriteResult {
-    fn from(v1::WriteResult { position, error }: v1::WriteResult) -> Self {
-        error.map_or(Ok(position.map(Position)), |error| Err(error.into()))
-    }
-}
-
-impl TryFrom<v1::Change> for (Position, Write) {
-    type Error = Error;
-
-    fn try_from(change: v1::Change) -> Result<Self, Error> {
-        Ok((Position(change.position), required(change.write, "a change's write")?.try_into()?))
-    }
-}
-
-fn encode_copy(copy: &CopyDigest, cluster: &Cluster) -> v1::CopyDigest {
-    let Digest { state, terms, changes } = copy.digest;
-    let region = Some(encode_region(copy.region, cluster));
-    let store = copy.kind.name().into();
-    v1::CopyDigest { region, store, copy: copy.copy.into(), state, terms, changes }
-}
-
-impl TryFrom<v1::CopyDigest> for CopyDigest {
-    type Error = Error;
-
-    fn try_from(copy: v1::CopyDigest) -> Result<Self, Error> {
-        Ok(Self {
-            region: decode_region(copy.region)?,
-            kind: required(StoreKind::named(&copy.store), "a known kind of store")?,
-            copy: narrow(copy.copy, "a copy")?,
-            digest: Digest { state: copy.state, terms: copy.terms, changes: copy.changes },
-        })
-    }
-}
-
-fn spellings(code: Code) -> (v1::Code, tonic::Code) {
-    match code {
-        Code::Unknown => (v1::Code::Unknown, tonic::Code::Unknown),
-        Code::Invalid => (v1::Code::Invalid, tonic::Code::InvalidArgument),
-        Code::Unauthenticated => (v1::Code::Unauthenticated, tonic::Code::Unauthenticated),
-        Code::Forbidden => (v1::Code::Forbidden, tonic::Code::PermissionDenied),
-        Code::TooOld => (v1::Code::TooOld, tonic::Code::OutOfRange),
-        Code::Overloaded => (v1::Code::Overloaded, tonic::Code::ResourceExhausted),
-        Code::Unavailable => (v1::Code::Unavailable, tonic::Code::Unavailable),
-    }
-}
-
-impl From<Error> for v1::Error {
-    fn from(error: Error) -> Self {
-        Self {
-            code: spellings(error.code).0.into(),
-            message: error.message,
-            retry_after_ms: error.retry_after.map(crate::millis),
-            kept: error
-                .kept
-                .map(|(oldest, newest)| v1::Kept { oldest: oldest.0, newest: newest.0 }),
-        }
-    }
-}
-
-impl From<v1::Error> for Error {
-    fn from(error: v1::Error) -> Self {
-        // A code from a later version reads as `Unknown`, which assumes the least.
-        let code = match error.code() {
-            v1::Code::Unknown => Code::Unknown,
-            v1::Code::Invalid => Code::Invalid,
-            v1::Code::Unauthenticated => Code::Unauthenticated,
-            v1::Code::Forbidden => Code::Forbidden,
-            v1::Code::TooOld => Code::TooOld,
-            v1::Code::Overloaded => Code::Overloaded,
-            v1::Code::Unavailable => Code::Unavailable,
-        };
-        Self {
-            code,
-            message: error.message,
-            retry_after: error.retry_after_ms.map(|millis| Duration::from_millis(millis.into())),
-            kept: error.kept.map(|kept| (Position(kept.oldest), Position(kept.newest))),
-        }
-    }
+/// Decodes a `Response`. One that cannot be understood says nothing of what happened to the
+/// request, so it becomes [`Code::Unknown`].
+pub fn decode_response(bytes: &[u8]) -> Result<CallResponse, Error> {
+    let budget = FieldBudget::unlimited();
+    let answer = ProtoReader::new(bytes, &budget).and_then(|it| match it.which(WRITE..=WRITES) {
+        _ if it.has(ERROR) => it.get(ERROR).map(Err),
+        number => it.embedded(number, |reply| read_response(number, reply)).map(Ok),
+    });
+    answer.unwrap_or_else(|error| {
+        let message = format!("the gateway's answer is malformed: {}", error.message);
+        Err(Error::new(Code::Unknown, message))
+    })
 }
 
 pub fn status_from_error(error: Error) -> Status {
-    let mut status = Status::new(spellings(error.code).1, error.message.clone());
-    let typed = v1::Error::from(error).encode_to_vec();
+    let mut typed = Vec::new();
+    error.write(&mut ProtoWriter { bytes: &mut typed, cluster: None });
+    let mut status = Status::new(CODES[code_number(&error.code) as usize].1, error.message);
     status.metadata_mut().insert_bin(ERROR_TRAILER, MetadataValue::from_bytes(&typed));
     status
 }
@@ -239,8 +91,130 @@ pub fn status_from_error(error: Error) -> Status {
 /// A status without the trailer came from the transport, which cannot know what happened.
 pub fn error_from_status(status: &Status) -> Error {
     let trailer = status.metadata().get_bin(ERROR_TRAILER).and_then(|value| value.to_bytes().ok());
-    match trailer.and_then(|bytes| v1::Error::decode(bytes).ok()) {
-        Some(error) => error.into(),
-        None => Error::new(Code::Unknown, status.message()),
+    let budget = FieldBudget::unlimited();
+    let typed = trailer.and_then(|it| Error::read(&ProtoReader::new(&it, &budget).ok()?).ok());
+    typed.unwrap_or_else(|| Error::new(Code::Unknown, status.message()))
+}
+
+fn write_answer(answer: &Result<CallResponse, Error>, out: &mut ProtoWriter<'_>) {
+    let response = match answer {
+        Ok(response) => response,
+        Err(error) => return error.put(ERROR, out),
+    };
+    let number = match response.reply {
+        Reply::Write { .. } => WRITE,
+        Reply::Transact(_) => TRANSACT,
+        Reply::Read { .. } => READ,
+        Reply::Search { .. } => SEARCH,
+        Reply::History { .. } => HISTORY,
+        Reply::Scan { .. } => SCAN,
+        Reply::Events { .. } => EVENTS,
+        Reply::Verify { .. } | Reply::Verifying { .. } => VERIFY,
+        Reply::Import { .. } => IMPORT,
+        Reply::Writes(_) => WRITES,
+    };
+    out.embed(number, |out| write_response(response, out));
+}
+
+fn write_response(response: &CallResponse, out: &mut ProtoWriter<'_>) {
+    match &response.reply {
+        Reply::Write { position } => out.put(1, position),
+        Reply::Writes(results) => out.put(1, results),
+        Reply::Transact(outcome) => {
+            outcome.write(out);
+            out.put(6, &response.says_read_again())
+        }
+        Reply::Read { position, entities } => out.put(1, position).put(2, entities),
+        Reply::Search { position, entities, next_page } => {
+            out.put(1, position).put(2, entities).put(3, next_page)
+        }
+        Reply::History { position, changes, next_page } => {
+            out.put(1, position).put(2, changes).put(3, next_page)
+        }
+        Reply::Scan { position, entities, more, partial } => {
+            out.put(1, position).put(2, entities).put(3, more).put(4, partial)
+        }
+        Reply::Events { entries, through, more } => {
+            out.put(1, entries).put(2, through).put(3, more)
+        }
+        Reply::Verify { position, copies } => out.put(1, position).put(2, copies),
+        Reply::Verifying { position, percent, resume } => {
+            out.embed(3, |out| _ = out.put(1, percent).put(2, resume));
+            out.put(1, position)
+        }
+        Reply::Import { position } => out.put(1, position),
+    };
+    out.put(BOOKMARK, &response.bookmark);
+}
+
+fn read_response(number: usize, it: &ProtoReader<'_>) -> Decoded<CallResponse> {
+    let reply = match number {
+        WRITE => Reply::Write { position: it.get(1)? },
+        WRITES => Reply::Writes(it.get(1)?),
+        TRANSACT => Reply::Transact(Outcome::read(it)?),
+        READ => Reply::Read { position: it.get(1)?, entities: it.get(2)? },
+        SEARCH => {
+            Reply::Search { position: it.get(1)?, entities: it.get(2)?, next_page: it.get(3)? }
+        }
+        HISTORY => {
+            Reply::History { position: it.get(1)?, changes: it.get(2)?, next_page: it.get(3)? }
+        }
+        SCAN => {
+            let (more, partial) = (it.get(3)?, it.get(4)?);
+            Reply::Scan { position: it.get(1)?, entities: it.get(2)?, more, partial }
+        }
+        EVENTS => Reply::Events { entries: it.get(1)?, through: it.get(2)?, more: it.get(3)? },
+        VERIFY if it.has(3) => {
+            let (percent, resume) = it.embedded(3, |it| Ok((it.get(1)?, it.get(2)?)))?;
+            Reply::Verifying { position: it.get(1)?, percent, resume }
+        }
+        VERIFY => Reply::Verify { position: it.get(1)?, copies: it.get(2)? },
+        IMPORT => Reply::Import { position: it.get(1)? },
+        _ => return invalid("the reply is missing"),
+    };
+    Ok(CallResponse { reply, bookmark: it.get(BOOKMARK)? })
+}
+
+message!(Error { code = 1, message = 2, retry_after = 3, kept = 4 });
+// `Kept`.
+message!((oldest: Position = 1, newest: Position = 2));
+// `Change`.
+message!((position: Position = 1, write: Write = 2));
+
+encoded_as! {
+    // A code from a later release reads as `Unknown`, which assumes the least.
+    Code as u64: code_number, |it| Ok(CODES.get(it as usize).map_or(Code::Unknown, |it| it.0));
+    Duration as u64: |it| crate::millis(*it), |it| Ok(Duration::from_millis(it));
+    StoreKind as &str: |it| it.name(), |it| StoreKind::named(it).map_or_else(|| invalid("unknown store"), Ok);
+}
+
+fn code_number(code: &Code) -> u64 {
+    CODES.iter().position(|it| it.0 == *code).expect("every code is listed") as u64
+}
+
+impl ProtoMessage<'_> for WriteResult {
+    fn write(&self, out: &mut ProtoWriter<'_>) {
+        match self {
+            Ok(position) => out.put(1, position),
+            Err(error) => out.put(2, error),
+        };
+    }
+
+    fn read(result: &ProtoReader<'_>) -> Decoded<Self> {
+        if result.has(2) { result.get(2).map(Err) } else { result.get(1).map(Ok) }
+    }
+}
+
+impl ProtoMessage<'_> for CopyDigest {
+    fn write(&self, out: &mut ProtoWriter<'_>) {
+        let Digest { state, terms, changes } = self.digest;
+        out.put(1, &self.region).put(2, &self.kind).put(3, &self.copy);
+        out.put(4, &state.map(Fixed64)).put(5, &terms.map(Fixed64)).put(6, &changes.map(Fixed64));
+    }
+
+    fn read(copy: &ProtoReader<'_>) -> Decoded<Self> {
+        let sum = |number| copy.get::<Option<Fixed64>>(number).map(|sum| sum.map(|it| it.0));
+        let digest = Digest { state: sum(4)?, terms: sum(5)?, changes: sum(6)? };
+        Ok(Self { region: copy.get(1)?, kind: copy.get(2)?, copy: copy.get(3)?, digest })
     }
 }

@@ -1,238 +1,168 @@
-//! Conversions for `transaction.proto`.
+//! The messages of `transaction.proto`.
 
-use meridian_model::api::Error;
 use meridian_model::{
     Condition, Conflict, Decline, Edit, Field, Name, Outcome, Position, Read, Test, Value,
     WriteIntent, WriteTarget,
 };
 
-use super::data::{decode_optional, decode_selection, encode_selection};
-use super::v1::declined::Reason;
-use super::v1::transact_response::Outcome as Verdict;
-use super::v1::{condition, edit, intent, test};
-use super::{each, required, v1};
+use super::codec::{Decoded, ProtoMessage, ProtoReader, ProtoWriter, invalid, message};
 
-impl From<&Read> for v1::Read {
-    fn from(read: &Read) -> Self {
-        let attributes = encode_selection(&read.attributes);
-        Self { entity: read.entity.as_str().into(), attributes, position: read.position.0 }
+message!(Read { entity = 1, attributes = 2, position = 3 });
+message!(Conflict { entity = 1, attribute = 2, overtaken_at = 3, value = 4 });
+// `Found`.
+message!((field: Field = 1, value: Option<Value> = 2));
+
+impl ProtoMessage<'_> for Condition {
+    fn write(&self, out: &mut ProtoWriter<'_>) {
+        match self {
+            Self::Test(field, test) => out.embed(1, |out| test.write(out.put(1, field))),
+            Self::All(parts) => out.embed(2, |out| _ = out.put(1, parts)),
+            Self::Any(parts) => out.embed(3, |out| _ = out.put(1, parts)),
+        }
+    }
+
+    fn read(condition: &ProtoReader<'_>) -> Decoded<Self> {
+        match condition.which(1..=3) {
+            1 => condition.embedded(1, |test| Ok(Self::Test(test.get(1)?, Test::read(test)?))),
+            2 => condition.embedded(2, |group| group.get(1).map(Self::All)),
+            3 => condition.embedded(3, |group| group.get(1).map(Self::Any)),
+            _ => invalid("a condition's kind is missing"),
+        }
     }
 }
 
-impl From<v1::Read> for Read {
-    fn from(read: v1::Read) -> Self {
-        let attributes = decode_selection(read.attributes);
-        Self { entity: read.entity.into(), attributes, position: Position(read.position) }
+/// The `kind` of a `Test`.
+impl ProtoMessage<'_> for Test {
+    fn write(&self, out: &mut ProtoWriter<'_>) {
+        match self {
+            Self::Absent => out.put(2, &false),
+            Self::Present => out.put(2, &true),
+            Self::Equals(value) => out.put(3, value),
+            Self::NotEquals(value) => out.put(4, value),
+            Self::LessThan(value) => out.put(5, value),
+            Self::AtMost(value) => out.put(6, value),
+            Self::GreaterThan(value) => out.put(7, value),
+            Self::AtLeast(value) => out.put(8, value),
+        };
+    }
+
+    fn read(test: &ProtoReader<'_>) -> Decoded<Self> {
+        match test.which(2..=8) {
+            2 => Ok(if test.get(2)? { Self::Present } else { Self::Absent }),
+            3 => test.get(3).map(Self::Equals),
+            4 => test.get(4).map(Self::NotEquals),
+            5 => test.get(5).map(Self::LessThan),
+            6 => test.get(6).map(Self::AtMost),
+            7 => test.get(7).map(Self::GreaterThan),
+            8 => test.get(8).map(Self::AtLeast),
+            _ => invalid("a test's kind is missing"),
+        }
     }
 }
 
-impl From<&Condition> for v1::Condition {
-    fn from(condition: &Condition) -> Self {
-        let group =
-            |parts: &[Condition]| v1::Conditions { parts: parts.iter().map(Into::into).collect() };
-        let kind = match condition {
-            Condition::All(parts) => condition::Kind::All(group(parts)),
-            Condition::Any(parts) => condition::Kind::Any(group(parts)),
-            Condition::Test(field, test) => condition::Kind::Test(v1::Test {
-                field: Some(field.into()),
-                kind: Some(test.into()),
+impl ProtoMessage<'_> for WriteIntent {
+    fn write(&self, out: &mut ProtoWriter<'_>) {
+        match &self.target {
+            WriteTarget::Key(entity) => out.put(1, entity),
+            WriteTarget::From(field) => out.put(2, field),
+        };
+        out.put(3, &self.remove).put(4, &self.edits);
+    }
+
+    fn read(intent: &ProtoReader<'_>) -> Decoded<Self> {
+        let target = match intent.which(1..=2) {
+            1 => WriteTarget::Key(intent.get(1)?),
+            2 => WriteTarget::From(intent.get(2)?),
+            _ => return invalid("a write's target is missing"),
+        };
+        Ok(Self { target, remove: intent.get(3)?, edits: intent.get(4)? })
+    }
+}
+
+/// `Edit`.
+impl ProtoMessage<'_> for (Name, Edit) {
+    fn write(&self, out: &mut ProtoWriter<'_>) {
+        out.put(1, &self.0);
+        match &self.1 {
+            Edit::Set(value) => out.put(2, value),
+            Edit::Remove => out.put(3, &true),
+            Edit::Add(amount) => out.put(4, amount),
+            Edit::Copy(field) => out.put(5, field),
+        };
+    }
+
+    fn read(edit: &ProtoReader<'_>) -> Decoded<Self> {
+        let kind = match edit.which(2..=5) {
+            2 => Edit::Set(edit.get(2)?),
+            3 if edit.get(3)? => Edit::Remove,
+            3 => return invalid("`remove` must be true"),
+            4 => Edit::Add(edit.get(4)?),
+            5 => Edit::Copy(edit.get(5)?),
+            _ => return invalid("an edit's kind is missing"),
+        };
+        Ok((edit.get(1)?, kind))
+    }
+}
+
+/// The `position` and the `outcome` of a `TransactResponse`.
+impl ProtoMessage<'_> for Outcome {
+    fn write(&self, out: &mut ProtoWriter<'_>) {
+        out.put(1, &self.position());
+        match self {
+            Self::Committed { .. } => out.embed(2, |_| ()),
+            Self::Rejected { conflicts, truncated, values_omitted, .. } => {
+                out.embed(3, |out| {
+                    _ = out.put(1, conflicts).put(2, truncated).put(3, values_omitted)
+                });
+            }
+            Self::Declined { reason, values_omitted, .. } => {
+                out.embed(4, |out| reason.write(out.put(4, values_omitted)));
+            }
+            Self::Expired { .. } => out.embed(5, |_| ()),
+        }
+    }
+
+    fn read(response: &ProtoReader<'_>) -> Decoded<Self> {
+        let position: Position = response.get(1)?;
+        match response.which(2..=5) {
+            2 => Ok(Self::Committed { position }),
+            3 => response.embedded(3, |it| {
+                let (conflicts, truncated, values_omitted) = (it.get(1)?, it.get(2)?, it.get(3)?);
+                Ok(Self::Rejected { position, conflicts, truncated, values_omitted })
             }),
-        };
-        Self { kind: Some(kind) }
-    }
-}
-
-impl TryFrom<v1::Condition> for Condition {
-    type Error = Error;
-
-    fn try_from(condition: v1::Condition) -> Result<Self, Error> {
-        Ok(match required(condition.kind, "a condition's kind")? {
-            condition::Kind::All(group) => Self::All(each(group.parts)?),
-            condition::Kind::Any(group) => Self::Any(each(group.parts)?),
-            condition::Kind::Test(test) => Self::Test(
-                required(test.field, "a test's field")?.into(),
-                required(test.kind, "a test's kind")?.try_into()?,
-            ),
-        })
-    }
-}
-
-impl From<&Test> for test::Kind {
-    fn from(test: &Test) -> Self {
-        match test {
-            Test::Absent => Self::Present(false),
-            Test::Present => Self::Present(true),
-            Test::Equals(value) => Self::Equals(value.into()),
-            Test::NotEquals(value) => Self::NotEquals(value.into()),
-            Test::LessThan(value) => Self::LessThan(value.into()),
-            Test::AtMost(value) => Self::AtMost(value.into()),
-            Test::GreaterThan(value) => Self::GreaterThan(value.into()),
-            Test::AtLeast(value) => Self::AtLeast(value.into()),
-        }
-    }
-}
-
-impl TryFrom<test::Kind> for Test {
-    type Error = Error;
-
-    fn try_from(kind: test::Kind) -> Result<Self, Error> {
-        Ok(match kind {
-            test::Kind::Present(false) => Self::Absent,
-            test::Kind::Present(true) => Self::Present,
-            test::Kind::Equals(value) => Self::Equals(value.try_into()?),
-            test::Kind::NotEquals(value) => Self::NotEquals(value.try_into()?),
-            test::Kind::LessThan(value) => Self::LessThan(value.try_into()?),
-            test::Kind::AtMost(value) => Self::AtMost(value.try_into()?),
-            test::Kind::GreaterThan(value) => Self::GreaterThan(value.try_into()?),
-            test::Kind::AtLeast(value) => Self::AtLeast(value.try_into()?),
-        })
-    }
-}
-
-impl From<&WriteIntent> for v1::Intent {
-    fn from(intent: &WriteIntent) -> Self {
-        let target = match &intent.target {
-            WriteTarget::Key(key) => intent::Target::Entity(key.as_str().into()),
-            WriteTarget::From(field) => intent::Target::From(field.into()),
-        };
-        let edits = intent.edits.iter().map(|(name, edit)| {
-            let kind = match edit {
-                Edit::Set(value) => edit::Kind::Set(value.into()),
-                Edit::Remove => edit::Kind::Remove(true),
-                Edit::Add(amount) => edit::Kind::Add(amount.into()),
-                Edit::Copy(field) => edit::Kind::Copy(field.into()),
-            };
-            v1::Edit { attribute: name.as_str().into(), kind: Some(kind) }
-        });
-        Self { target: Some(target), remove: intent.remove, edits: edits.collect() }
-    }
-}
-
-impl TryFrom<v1::Intent> for WriteIntent {
-    type Error = Error;
-
-    fn try_from(intent: v1::Intent) -> Result<Self, Error> {
-        let target = match required(intent.target, "a write's target")? {
-            intent::Target::Entity(key) => WriteTarget::Key(key.into()),
-            intent::Target::From(field) => WriteTarget::From(field.into()),
-        };
-        Ok(Self { target, remove: intent.remove, edits: each(intent.edits)? })
-    }
-}
-
-impl TryFrom<v1::Edit> for (Name, Edit) {
-    type Error = Error;
-
-    fn try_from(v1::Edit { attribute, kind }: v1::Edit) -> Result<Self, Error> {
-        let edit = match required(kind, "an edit's kind")? {
-            edit::Kind::Set(value) => Edit::Set(value.try_into()?),
-            edit::Kind::Remove(true) => Edit::Remove,
-            edit::Kind::Remove(false) => return Err(Error::invalid("`remove` must be true")),
-            edit::Kind::Add(amount) => Edit::Add(amount.try_into()?),
-            edit::Kind::Copy(field) => Edit::Copy(field.into()),
-        };
-        Ok((attribute.into(), edit))
-    }
-}
-
-impl From<Outcome> for Verdict {
-    fn from(outcome: Outcome) -> Self {
-        match outcome {
-            Outcome::Committed { .. } => Self::Committed(v1::Committed {}),
-            Outcome::Expired { .. } => Self::Expired(v1::Expired {}),
-            Outcome::Declined { reason, values_omitted, .. } => {
-                Self::Declined(v1::Declined { reason: Some(reason.into()), values_omitted })
-            }
-            Outcome::Rejected { conflicts, truncated, values_omitted, .. } => {
-                Self::Rejected(v1::Rejected {
-                    truncated,
-                    values_omitted,
-                    conflicts: conflicts.into_iter().map(Into::into).collect(),
-                })
-            }
-        }
-    }
-}
-
-pub(super) fn decode_outcome(position: u64, verdict: Option<Verdict>) -> Result<Outcome, Error> {
-    let position = Position(position);
-    Ok(match required(verdict, "the outcome")? {
-        Verdict::Committed(_) => Outcome::Committed { position },
-        Verdict::Expired(_) => Outcome::Expired { position },
-        Verdict::Rejected(v1::Rejected { conflicts, truncated, values_omitted }) => {
-            Outcome::Rejected { position, conflicts: each(conflicts)?, truncated, values_omitted }
-        }
-        Verdict::Declined(v1::Declined { reason, values_omitted }) => {
-            let reason = required(reason, "the reason")?.try_into()?;
-            Outcome::Declined { position, reason, values_omitted }
-        }
-    })
-}
-
-impl From<Conflict> for v1::Conflict {
-    fn from(conflict: Conflict) -> Self {
-        Self {
-            entity: conflict.entity.into(),
-            attribute: conflict.attribute.map(Into::into),
-            overtaken_at: conflict.overtaken_at.0,
-            value: conflict.value.as_ref().map(Into::into),
-        }
-    }
-}
-
-impl TryFrom<v1::Conflict> for Conflict {
-    type Error = Error;
-
-    fn try_from(conflict: v1::Conflict) -> Result<Self, Error> {
-        Ok(Self {
-            entity: conflict.entity.into(),
-            attribute: conflict.attribute.map(Into::into),
-            overtaken_at: Position(conflict.overtaken_at),
-            value: decode_optional(conflict.value)?,
-        })
-    }
-}
-
-impl From<Decline> for Reason {
-    fn from(reason: Decline) -> Self {
-        let one = |field: &Field, value: Option<&Value>| v1::Found {
-            field: Some(field.into()),
-            value: value.map(Into::into),
-        };
-        match reason {
-            Decline::Condition { index, found } => Self::Condition(v1::FalseCondition {
-                index,
-                found: found.iter().map(|(field, value)| one(field, value.as_ref())).collect(),
+            4 => response.embedded(4, |it| {
+                let (reason, values_omitted) = (Decline::read(it)?, it.get(4)?);
+                Ok(Self::Declined { position, reason, values_omitted })
             }),
-            Decline::WrongType { field, found } => Self::WrongType(one(&field, found.as_ref())),
-            Decline::Overflow { field, found } => Self::Overflow(one(&field, Some(&found))),
+            5 => Ok(Self::Expired { position }),
+            _ => invalid("the outcome is missing"),
         }
     }
 }
 
-impl TryFrom<Reason> for Decline {
-    type Error = Error;
-
-    fn try_from(reason: Reason) -> Result<Self, Error> {
-        match reason {
-            Reason::Condition(v1::FalseCondition { index, found }) => {
-                Ok(Self::Condition { index, found: each(found)? })
+/// The `reason` of a `Declined`.
+impl ProtoMessage<'_> for Decline {
+    fn write(&self, out: &mut ProtoWriter<'_>) {
+        match self {
+            Self::Condition { index, found } => {
+                out.embed(1, |out| _ = out.put(1, index).put(2, found))
             }
-            Reason::WrongType(found) => {
-                found.try_into().map(|(field, found)| Self::WrongType { field, found })
+            Self::WrongType { field, found } => {
+                out.embed(2, |out| _ = out.put(1, field).put(2, found))
             }
-            Reason::Overflow(found) => {
-                let (field, found) = found.try_into()?;
-                Ok(Self::Overflow { field, found: required(found, "the value found")? })
+            Self::Overflow { field, found } => {
+                out.embed(3, |out| _ = out.put(1, field).put(2, found))
             }
         }
     }
-}
 
-impl TryFrom<v1::Found> for (Field, Option<Value>) {
-    type Error = Error;
-
-    fn try_from(found: v1::Found) -> Result<Self, Error> {
-        Ok((required(found.field, "the field found")?.into(), decode_optional(found.value)?))
+    fn read(declined: &ProtoReader<'_>) -> Decoded<Self> {
+        let reason = declined.which(1..=3);
+        declined.embedded(reason, |it| match reason {
+            1 => Ok(Self::Condition { index: it.get(1)?, found: it.get(2)? }),
+            2 => Ok(Self::WrongType { field: it.get(1)?, found: it.get(2)? }),
+            3 => Ok(Self::Overflow { field: it.get(1)?, found: it.get(2)? }),
+            _ => invalid("the reason is missing"),
+        })
     }
 }

@@ -196,7 +196,7 @@ impl Driver<'_> {
             self.take_in(piece.filled())?;
             if self.up {
                 let mut state = lock(&self.shared.state);
-                let idle = state.in_flight.is_idle();
+                let idle = state.unanswered.is_empty();
                 let was_probed = take(&mut state.probe) != PingState::None;
                 drop(state);
                 if was_probed {

@@ -5,25 +5,22 @@
 
 mod access;
 mod driver;
-mod in_flight;
 mod probe;
 #[cfg(test)]
 mod tests;
 
-use std::pin::Pin;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, OnceLock};
-use std::task::{Context, Poll, Waker};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::task::Waker;
 use std::time::Duration;
 
 use meridian_api::frames;
 use meridian_api::proto::SESSION_REQUESTS;
-use meridian_model::api::{Call, CallRequest, Code, Error};
-use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use meridian_model::api::{Call, CallRequest, CallResponse, Code, Error};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, oneshot};
 use tokio::task::AbortHandle;
 
 pub(crate) use self::access::Access;
-use self::in_flight::{InFlight, LinkResponse};
 pub(crate) use self::probe::PingResult;
 use self::probe::PingState;
 use crate::lock;
@@ -62,28 +59,25 @@ pub(crate) enum LinkPhase {
 }
 
 /// The connection is closed when the last clone is dropped.
-pub(crate) struct GatewayLink(Arc<LinkShared>);
-
-impl Clone for GatewayLink {
-    fn clone(&self) -> Self {
-        self.0.clones.fetch_add(1, Ordering::Relaxed);
-        Self(Arc::clone(&self.0))
-    }
+#[derive(Clone)]
+pub(crate) struct GatewayLink {
+    shared: Arc<LinkShared>,
+    _driver: Arc<AbortOnDrop>,
 }
 
-impl Drop for GatewayLink {
+struct AbortOnDrop(AbortHandle);
+
+impl Drop for AbortOnDrop {
     fn drop(&mut self) {
-        if self.0.clones.fetch_sub(1, Ordering::AcqRel) == 1 {
-            self.0.task.get().into_iter().for_each(AbortHandle::abort);
-        }
+        self.0.abort();
     }
 }
+
+type GatewayAnswer = Result<CallResponse, Error>;
 
 /// What callers and the driver's task both use.
 struct LinkShared {
     address: Arc<str>,
-    clones: AtomicUsize,
-    task: OnceLock<AbortHandle>,
     /// For unanswered requests: none until the link is up, and closed with it.
     permits: Semaphore,
     state: Mutex<LinkState>,
@@ -99,7 +93,10 @@ struct LinkState {
     outgoing: Vec<u8>,
     /// How long after its last send it must take them.
     round: Duration,
-    in_flight: InFlight,
+    /// The tag of the latest request. It starts at that of a ping, which no request may have.
+    last_tag: u64,
+    /// By tag. A request stays here until it is answered, even if its caller stops waiting.
+    unanswered: BTreeMap<u64, oneshot::Sender<GatewayAnswer>>,
     probe: PingState,
     driver: Option<Waker>,
 }
@@ -110,55 +107,47 @@ pub(crate) struct SendPermit<'a> {
     permit: SemaphorePermit<'a>,
 }
 
-/// Fails if the link closes before the answer has come.
-pub(crate) struct PendingResponse<'a> {
-    shared: &'a LinkShared,
-    /// `None` once the answer has been taken.
-    tag: Option<u64>,
-}
-
 impl GatewayLink {
     pub(crate) fn open(address: Arc<str>, access: Access, timing: LinkTiming) -> Self {
-        let (permits, state, task) = (Semaphore::new(0), Mutex::default(), OnceLock::new());
-        let (clones, probe_result) = (1.into(), Notify::new());
-        let shared = Arc::new(LinkShared { address, clones, task, permits, state, probe_result });
-        shared.task.get_or_init(|| driver::spawn(shared.clone(), access, timing));
-        Self(shared)
+        let (permits, state, probe_result) = (Semaphore::new(0), Mutex::default(), Notify::new());
+        let shared = Arc::new(LinkShared { address, permits, state, probe_result });
+        let _driver = Arc::new(AbortOnDrop(driver::spawn(shared.clone(), access, timing)));
+        Self { shared, _driver }
     }
 
     pub(crate) fn address(&self) -> &Arc<str> {
-        &self.0.address
+        &self.shared.address
     }
 
     pub(crate) fn phase(&self) -> LinkPhase {
-        lock(&self.0.state).phase
+        lock(&self.shared.state).phase
     }
 
     pub(crate) fn is(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0)
+        Arc::ptr_eq(&self.shared, &other.shared)
     }
 
     /// Waits until the link is up and the gateway would read one more request.
     pub(crate) async fn reserve(&self) -> Result<SendPermit<'_>, Error> {
-        let shared = &*self.0;
+        let shared = &*self.shared;
         let permit = shared.permits.acquire().await.map_err(|_| shared.why_closed())?;
         Ok(SendPermit { shared, permit })
     }
 }
 
 impl<'a> SendPermit<'a> {
-    /// If this fails, nothing was sent.
+    /// If this fails, nothing was sent. The future fails if the link closes before the answer comes.
     pub(crate) fn send(
         self,
         request: &CallRequest,
         timeout: Duration,
-    ) -> Result<PendingResponse<'a>, Error> {
+    ) -> Result<impl Future<Output = Result<GatewayAnswer, Error>> + use<'a>, Error> {
         let Self { shared, permit } = self;
         let mut state = lock(&shared.state);
         if let Some(error) = &state.why_closed {
             return Err((**error).clone());
         }
-        let tag = state.in_flight.next_tag();
+        let tag = state.last_tag + 1;
         let round = match request.call {
             _ if SESSION_REQUESTS - shared.permits.available_permits() < BATCH_THRESHOLD => {
                 Duration::ZERO
@@ -169,38 +158,16 @@ impl<'a> SendPermit<'a> {
         let is_sooner = state.outgoing.is_empty() || round < state.round;
         state.outgoing.reserve(REQUEST_BYTES);
         frames::put_request(tag, request, timeout, &mut state.outgoing)?;
-        state.in_flight.wait();
+        let (sender, answer) = oneshot::channel();
+        state.last_tag = tag;
+        state.unanswered.insert(tag, sender);
         state.round = if is_sooner { round } else { state.round };
         let driver = state.driver.take_if(|_| is_sooner);
         drop(state);
         driver.into_iter().for_each(Waker::wake);
         // The room is taken until the gateway answers, even if the caller stops waiting.
         permit.forget();
-        Ok(PendingResponse { shared, tag: Some(tag) })
-    }
-}
-
-impl Future for PendingResponse<'_> {
-    type Output = Result<LinkResponse, Error>;
-
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let (mut state, tag) = (lock(&self.shared.state), self.tag.expect("it has not finished"));
-        match (state.in_flight.take(tag, context.waker()), &state.why_closed) {
-            (Poll::Ready(answer), _) => {
-                self.tag = None;
-                Poll::Ready(Ok(answer))
-            }
-            (Poll::Pending, Some(error)) => Poll::Ready(Err((**error).clone())),
-            (Poll::Pending, None) => Poll::Pending,
-        }
-    }
-}
-
-impl Drop for PendingResponse<'_> {
-    fn drop(&mut self) {
-        if let Some(tag) = self.tag {
-            lock(&self.shared.state).in_flight.abandon(tag);
-        }
+        Ok(async move { answer.await.map_err(|_| shared.why_closed()) })
     }
 }
 
@@ -211,12 +178,10 @@ impl LinkShared {
     }
 
     fn answer(&self, tag: u64, body: &[u8]) {
-        let answer = frames::read_answer(body);
-        let caller = lock(&self.state).in_flight.answer(tag, answer);
-        if let Some(caller) = caller {
-            self.permits.add_permits(1);
-            caller.into_iter().for_each(Waker::wake);
-        }
+        let Some(caller) = lock(&self.state).unanswered.remove(&tag) else { return };
+        self.permits.add_permits(1);
+        // The caller may have stopped waiting.
+        let _ = caller.send(frames::read_answer(body));
     }
 
     fn close(&self, phase: LinkPhase, why: &str) {
@@ -234,10 +199,10 @@ impl LinkShared {
         let why = Error::new(code, format!("gateway {}: {why}", self.address));
         (state.phase, state.why_closed) = (phase, Some(Box::new(why)));
         (state.outgoing, state.driver) = (Vec::new(), None);
-        let callers = state.in_flight.callers();
+        let callers = std::mem::take(&mut state.unanswered);
         drop(state);
         self.permits.close();
-        callers.into_iter().for_each(Waker::wake);
+        drop(callers);
     }
 
     fn why_closed(&self) -> Error {

@@ -28,7 +28,7 @@ pub(crate) enum PingResult {
 impl GatewayLink {
     /// Starts a probe. False if there is one already.
     pub(crate) fn ping(&self) -> bool {
-        let mut state = lock(&self.0.state);
+        let mut state = lock(&self.shared.state);
         if state.probe != PingState::None {
             return false;
         }
@@ -42,11 +42,11 @@ impl GatewayLink {
 
     /// Waits for the probe to end.
     pub(crate) async fn probe_result(&self) -> PingResult {
-        let ended = self.0.probe_result.notified();
-        if lock(&self.0.state).probe == PingState::Sent {
+        let ended = self.shared.probe_result.notified();
+        if lock(&self.shared.state).probe == PingState::Sent {
             ended.await;
         }
-        if lock(&self.0.state).probe == PingState::Abandoned {
+        if lock(&self.shared.state).probe == PingState::Abandoned {
             PingResult::Abandoned
         } else {
             PingResult::Heard
@@ -55,11 +55,11 @@ impl GatewayLink {
 
     /// Ends the probe, unless the gateway has just spoken. The link stays open for whoever waits on.
     pub(crate) fn abandon(&self) {
-        let mut state = lock(&self.0.state);
+        let mut state = lock(&self.shared.state);
         if state.probe == PingState::Sent {
             state.probe = PingState::Abandoned;
             drop(state);
-            self.0.probe_result.notify_waiters();
+            self.shared.probe_result.notify_waiters();
         }
     }
 }

@@ -283,13 +283,7 @@ impl FrontEnd {
             Some(pass) => pass.admit(call),
             // Were a way round the gate ever added, it would lead nowhere.
             None if self.cluster.is_secure() => Err(Error::new(Code::Unauthenticated, "no token")),
-            None => {
-                // A session's frames have a place for it, and only a token may fill that.
-                call.idempotency_key_mut()
-                    .into_iter()
-                    .for_each(|idempotency_key| idempotency_key.quota_kib = None);
-                Ok(())
-            }
+            None => Ok(()),
         }
     }
 

@@ -21,7 +21,7 @@ use meridian_api::frames::{self, Deframer, PING, PROTOCOL};
 use meridian_api::proto::MESSAGE_BYTES;
 use meridian_api::trust::MaybeTlsStream;
 use meridian_model::api::Error;
-use meridian_model::cost;
+use meridian_model::{Cluster, cost};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::JoinSet;
 
@@ -84,6 +84,7 @@ impl Upgrade {
 }
 
 struct UpgradedConnection {
+    cluster: Arc<Cluster>,
     session: ServerSession,
     socket: MaybeTlsStream,
     deframer: Deframer,
@@ -104,6 +105,7 @@ struct UpgradedConnection {
 impl UpgradedConnection {
     fn new(front: Arc<FrontEnd>, socket: MaybeTlsStream) -> Self {
         Self {
+            cluster: Arc::clone(&front.cluster),
             session: ServerSession::new(front),
             socket,
             deframer: Deframer::default(),
@@ -145,7 +147,7 @@ impl UpgradedConnection {
             let pong;
             (pong, self.response_charge) = self.session.take(context.waker(), |tag, answer| {
                 self.unsent.reserve(ANSWER_BYTES);
-                frames::put_answer(tag, answer, &mut self.unsent);
+                frames::put_answer(tag, &answer, &self.cluster, &mut self.unsent);
             });
             if pong {
                 frames::put_ping(&mut self.unsent);

@@ -1,15 +1,14 @@
 //! gRPC, framed by hand so that a caller can stop halfway.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use futures_util::future::try_join_all;
 use hyper::HeaderMap;
 use hyper_util::rt::{TokioExecutor, TokioIo};
-use meridian_api::proto::v1::meridian_server::SERVICE_NAME;
 use meridian_api::proto::v1::request::Call;
 use meridian_api::proto::v1::response::Reply;
 use meridian_api::proto::v1::watch_request::Start;
-use meridian_api::proto::{self, v1};
+use meridian_api::proto::{self, MESSAGE_BYTES, SERVICE_NAME, v1};
 use meridian_model::api::CallRequest;
 use prost::Message;
 
@@ -19,7 +18,9 @@ use super::{
 };
 
 fn call(request: &CallRequest) -> Call {
-    proto::encode_request(&request.call, request.bookmark.as_ref(), request.timeout)
+    let mut bytes = Vec::new();
+    proto::encode_request(request, request.timeout, &mut bytes);
+    v1::Request::decode(&*bytes).ok().and_then(|it| it.call).expect("it was just encoded")
 }
 
 fn session_message(requests: &[CallRequest]) -> v1::SessionRequest {
@@ -64,7 +65,7 @@ pub(super) fn encode(request: &CallRequest) -> (String, Bytes) {
 pub(super) fn encode_session(requests: &[CallRequest]) -> (String, Bytes) {
     let whole = session_message(requests);
     let (path, bytes) = message("Session", &whole);
-    if proto::check_size::<v1::SessionRequest>(&whole.encode_to_vec()).is_ok() {
+    if whole.encoded_len() <= MESSAGE_BYTES {
         return (path, bytes);
     }
     let mut bytes = BytesMut::new();
@@ -76,8 +77,9 @@ pub(super) fn encode_session(requests: &[CallRequest]) -> (String, Bytes) {
 
 pub(super) fn round_trip(request: &CallRequest) -> Result<CallRequest> {
     let bytes = session_message(std::slice::from_ref(request)).encode_to_vec();
-    let mut message: v1::SessionRequest = proto::decode(bytes.into())?;
-    Ok(proto::decode_request(message.requests.remove(0).call)?)
+    ensure!(bytes.len() <= MESSAGE_BYTES, "the message is too large");
+    let (_, requests) = proto::decode_session(&bytes.into())?;
+    Ok(proto::decode_request(&requests[0].1)?)
 }
 
 pub(super) async fn exchange(
@@ -128,12 +130,13 @@ fn take_answers(bytes: &mut BytesMut, outcomes: &mut Vec<RequestOutcome>) {
     {
         bytes.advance(5);
         let message = v1::SessionResponse::decode(bytes.split_to(length).freeze());
-        let replies = message.into_iter().flat_map(|it| it.responses).map(|it| it.reply);
-        outcomes.extend(replies.map(|reply| match reply {
-            Some(Reply::Error(_)) | None => {
-                proto::decode_response(reply).map_or_else(|error| error.code.name(), |_| ANSWERED)
+        let responses = message.into_iter().flat_map(|it| it.responses);
+        outcomes.extend(responses.map(|response| {
+            match response.reply {
+                Some(Reply::Error(_)) | None => proto::decode_response(&response.encode_to_vec())
+                    .map_or_else(|error| error.code.name(), |_| ANSWERED),
+                Some(_) => ANSWERED,
             }
-            Some(_) => ANSWERED,
         }));
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meridian_api::frames;
-use meridian_model::api::{Call, CallRequest, CallResponse, Error, IdempotencyKey};
+use meridian_model::api::{Call, CallRequest, Error, IdempotencyKey};
 use meridian_model::cluster::RoleName;
 use meridian_model::query::{Cell, Cells};
 use meridian_model::{
@@ -28,11 +28,11 @@ pub(crate) fn describe(formats: &mut impl FormatRegistry) {
 
     // These are encoded inside plain bytes, where a tracer cannot follow.
     let stores = StoreKind::ALL.map(Format::Store);
-    for format in [Format::Peer, Format::Records, Format::Session].into_iter().chain(stores) {
+    for format in [Format::Peer, Format::Records].into_iter().chain(stores) {
         formats.shape::<(&str, Option<ValueRef<'_>>)>(format, "change");
         formats.sample(format, "changes", changes().as_bytes());
     }
-    for format in [Format::Peer, Format::Session, Format::Postgres] {
+    for format in [Format::Peer, Format::Postgres] {
         formats.shape::<Cell>(format, "cell");
         let cell = Cell { attribute: "slot".into(), version: Position(640), value: Some(7.into()) };
         formats.sample(format, "cells", &codec::encode(&Cells::from(vec![cell])));
@@ -84,16 +84,14 @@ fn records(formats: &mut impl FormatRegistry) {
     formats.sample(Format::Records, "buckets", &codec::encode(&buckets));
 }
 
+/// Only the framing has a version. The bodies are protobuf, which evolves by adding fields.
 fn session(formats: &mut impl FormatRegistry) {
     assert_eq!(frames::PROTOCOL, format!("meridian-session/{}", Format::Session.version()));
-    formats.shape::<frames::RequestBody>(Format::Session, "request");
-    formats.shape::<Result<CallResponse, Error>>(Format::Session, "answer");
-
     let (timeout, mut sent) = (Duration::from_secs(1), Vec::new());
     let request = CallRequest { call: Call::Verify { resume: None }, bookmark: None, timeout };
     frames::put_ping(&mut sent);
     frames::put_request(9, &request, timeout, &mut sent).unwrap();
-    frames::put_answer(9, Err(Error::invalid("no")), &mut sent);
+    frames::put_answer(9, &Err(Error::invalid("no")), &cluster(), &mut sent);
     formats.sample(Format::Session, "ping, request and answer", &sent);
 }
 

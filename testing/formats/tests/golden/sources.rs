@@ -20,6 +20,8 @@ const CRATES: [&str; 9] = [
 const EXEMPT: &[&str] = &[
     // These copy the bytes of other types, and their own test holds them to that.
     "meridian_roles::stripe::splice::",
+    // Calls cross the wire as protobuf or JSON. Only the benchmark's own record holds them encoded.
+    "meridian_model::api::",
     // These are only ever JSON or TOML, which name their fields.
     "meridian_model::cluster::file::",
     "meridian_protocol::role::AdminCommand",

@@ -1,120 +1,98 @@
-//! Brings the bodies of gRPC calls within the gateway's allowance.
+//! Frames the messages of gRPC calls, and charges them to the gateway's memory budget.
 //!
-//! The library gives each direction of a call a buffer that grows to its largest message, and stays
-//! so for as long as the call does. For requests, that much is charged. A stream of responses may
-//! last for days after one large page, so it is framed here instead, and has no such buffer.
+//! Tonic's buffer for a stream grows to its largest message, and stays so for as long as the call
+//! does. For requests, that much is charged. A stream of responses may last for days after one
+//! large page, so responses are framed here instead, with no such buffer.
 
 use std::convert::Infallible;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::{Request, State};
-use axum::middleware::Next;
-use axum::response::Response;
-use bytes::{BufMut, Bytes};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use bytes::{Buf, Bytes};
 use futures_util::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
-use http_body_util::{BodyExt, StreamBody};
+use http_body_util::StreamBody;
 use hyper::body::Frame;
 use meridian_api::proto::{MESSAGE_BYTES, status_from_error};
+use meridian_model::Cluster;
 use meridian_model::api::Error;
-use prost::Message;
-use tonic::Status;
+use tonic::codec::{BufferSettings, DecodeBuf, Decoder};
+use tonic::{Status, Streaming};
 
 use crate::front::memory::{MemoryCharge, ResponseCharge, stamped};
 use crate::front::service::FrontEnd;
 
 /// A flag, and the length of the message that follows.
 const HEADER_BYTES: usize = 5;
-/// Messages this small come with the connection.
+/// Messages up to this size are not charged for.
 const FREE_BYTES: usize = 8 << 10;
+/// The size that buffers start at. It is small, since thousands of streams may be idle.
+const BUFFER_BYTES: usize = 512;
 
-/// In place of a stream of responses, since [`streamed`] sends those.
-pub(super) type StreamedSeparately<T> = stream::Empty<Result<T, Status>>;
-
-/// What a handler leaves in its response, for [`meter`].
-#[derive(Clone)]
-enum ResponseExtension {
-    ResponseCharge(Arc<ResponseCharge>),
-    Body(Arc<Mutex<Body>>),
-}
-
-/// Leaves the caller's [`FrontEnd`] in the request.
-pub(super) async fn meter(
-    State(front): State<Arc<FrontEnd>>,
-    mut request: Request,
-    next: Next,
-) -> Response {
-    let front = front.for_caller(request.extensions());
-    request.extensions_mut().insert(Arc::clone(&front));
-    let offload = front.offload.clone();
-    let mut intake = RequestMeter {
-        front,
-        header: Vec::new(),
-        left: 0,
-        size: 0,
-        largest: FREE_BYTES,
-        paid: None,
-    };
-    let request = request.map(|body| {
-        let pieces = body.into_data_stream().map(move |piece| {
-            let piece = piece.map_err(|error| Status::from_error(error.into_inner()))?;
-            let ended = intake.follow(&piece).map_err(status_from_error)?;
-            Ok::<_, Status>((piece, ended))
-        });
-        // The library decodes a message as soon as it has the last piece.
-        Body::from_stream(pieces.and_then(move |(piece, ended)| {
-            offload.clone().yield_to_others(ended).map(|()| Ok(piece))
-        }))
+/// The messages in a request's body, still encoded.
+pub(super) fn request_messages(front: Arc<FrontEnd>, body: Body) -> Streaming<Bytes> {
+    let (offload, header) = (front.offload.clone(), Vec::new());
+    let mut meter =
+        RequestMeter { front, header, left: 0, size: 0, largest: FREE_BYTES, charge: None };
+    let pieces = body.into_data_stream().map(move |piece| {
+        let piece = piece.map_err(|error| Status::from_error(error.into_inner()))?;
+        let ended = meter.follow(&piece).map_err(status_from_error)?;
+        Ok::<_, Status>((piece, ended))
     });
-    let mut response = next.run(request).await;
-    match response.extensions_mut().remove() {
-        None => response,
-        Some(ResponseExtension::ResponseCharge(response_charge)) => response.map(|body| {
-            let idempotency_key =
-                move |frame: Frame<_>| frame.map_data(|it| stamped(it, response_charge.clone()));
-            Body::new(body.map_frame(idempotency_key))
-        }),
-        Some(ResponseExtension::Body(body)) => {
-            response.map(|_| std::mem::take(&mut *body.lock().expect("nobody else has it")))
-        }
+    // A message is decoded as soon as its last piece is passed on, so a large one yields first.
+    let pieces = pieces
+        .and_then(move |(piece, ended)| offload.clone().yield_to_others(ended).map(|()| Ok(piece)));
+    Streaming::new_request(Undecoded, Body::from_stream(pieces), None, Some(MESSAGE_BYTES))
+}
+
+struct Undecoded;
+
+impl Decoder for Undecoded {
+    type Item = Bytes;
+    type Error = Status;
+
+    fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<Bytes>, Status> {
+        Ok(Some(buffer.copy_to_bytes(buffer.remaining())))
+    }
+
+    fn buffer_settings(&self) -> BufferSettings {
+        BufferSettings::new(BUFFER_BYTES, BUFFER_BYTES)
     }
 }
 
-pub(super) fn single<T>(message: T, response_charge: Option<ResponseCharge>) -> tonic::Response<T> {
-    let mut response = tonic::Response::new(message);
-    if let Some(response_charge) = response_charge {
-        response.extensions_mut().insert(ResponseExtension::ResponseCharge(response_charge.into()));
-    }
-    response
+/// Frames the message that `write` appends. The `charges` are held until it has been sent.
+pub(super) async fn response_message(
+    front: &FrontEnd,
+    charges: Vec<ResponseCharge>,
+    write: impl FnOnce(&Cluster, &mut Vec<u8>) + Send + 'static,
+) -> Bytes {
+    let (cluster, charged) = (front.cluster.clone(), charges.iter().map(|it| it.bytes).sum());
+    let encode = move || {
+        let mut bytes = Vec::with_capacity(BUFFER_BYTES + charged);
+        bytes.resize(HEADER_BYTES, 0);
+        write(&cluster, &mut bytes);
+        let length = (bytes.len() - HEADER_BYTES) as u32;
+        bytes[1..HEADER_BYTES].copy_from_slice(&length.to_be_bytes());
+        bytes.shrink_to(BUFFER_BYTES);
+        stamped(bytes, charges)
+    };
+    front.offload.run(charged, encode).await
 }
 
-/// Each message comes with what is to be kept until it has been sent.
-pub(super) fn streamed<T: Message + 'static, P: Send + 'static>(
-    messages: impl Stream<Item = Result<(T, P), Status>> + Send + 'static,
-) -> tonic::Response<StreamedSeparately<T>> {
+/// Sends framed messages, and then the status: that of the first error, or OK.
+pub(super) fn response(
+    messages: impl Stream<Item = Result<Bytes, Status>> + Send + 'static,
+) -> Response {
     let frames = stream::unfold(Some(messages.boxed()), async |messages| {
         let mut messages = messages?;
         let (frame, rest) = match messages.next().await.unwrap_or_else(|| Err(Status::ok(""))) {
-            Ok((message, response_charge)) => {
-                (Frame::data(stamped(framed(&message), response_charge)), Some(messages))
-            }
-            Err(ending) => (trailers(&ending), None),
+            Ok(message) => (Frame::data(message), Some(messages)),
+            Err(status) => (trailers(&status), None),
         };
         Some((Ok::<_, Infallible>(frame), rest))
     });
-    let mut response = tonic::Response::new(stream::empty());
-    let body = Body::new(StreamBody::new(frames));
-    response.extensions_mut().insert(ResponseExtension::Body(Arc::new(body.into())));
-    response
-}
-
-fn framed(message: &impl Message) -> Vec<u8> {
-    let length = message.encoded_len();
-    let mut bytes = Vec::with_capacity(HEADER_BYTES + length);
-    bytes.put_u8(0);
-    bytes.put_u32(length as u32);
-    message.encode(&mut bytes).expect("a vector has room");
-    bytes
+    ([(CONTENT_TYPE, "application/grpc")], Body::new(StreamBody::new(frames))).into_response()
 }
 
 fn trailers(status: &Status) -> Frame<Bytes> {
@@ -123,20 +101,21 @@ fn trailers(status: &Status) -> Frame<Bytes> {
     Frame::trailers(trailers)
 }
 
-/// Follows the messages of a request as they arrive, and pays for the largest.
+/// Follows the messages of a request as they arrive, and charges for the largest.
 struct RequestMeter {
     front: Arc<FrontEnd>,
-    /// As much as has come of the next message's header; or what is left of this message.
+    /// The part of the next message's header that has arrived.
     header: Vec<u8>,
+    /// The bytes of the current message that have yet to arrive.
     left: usize,
-    /// Of this message, until it has ended.
+    /// The size of the current message, until it has ended.
     size: usize,
     largest: usize,
-    paid: Option<MemoryCharge>,
+    charge: Option<MemoryCharge>,
 }
 
 impl RequestMeter {
-    /// Gives the size of the messages that end in `piece`.
+    /// Returns the size of the messages that end in `piece`.
     fn follow(&mut self, mut piece: &[u8]) -> Result<usize, Error> {
         let mut ended = 0;
         loop {
@@ -153,10 +132,10 @@ impl RequestMeter {
             self.header.clear();
             self.left = u32::from_be_bytes(length) as usize;
             self.size = self.left;
-            // The library refuses one that is too large, before it makes room for it.
+            // Tonic refuses a message that is too large, before it makes room for it.
             if (self.largest + 1..=MESSAGE_BYTES).contains(&self.left) {
-                (self.largest, self.paid) = (self.left, None);
-                self.paid = Some(self.front.charge(self.largest)?);
+                (self.largest, self.charge) = (self.left, None);
+                self.charge = Some(self.front.charge(self.largest)?);
             }
         }
     }

@@ -1,0 +1,326 @@
+//! The protobuf codec, against a library that knows only the files in `proto/`. Messages are
+//! written here in protobuf's text format, which names every field.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use meridian_api::proto::{self, UnaryMethod, v1};
+use meridian_api::watch::{Start, WatchCursor};
+use meridian_model::api::{Ack, At, CallResponse, CopyDigest, PageToken, PlainWrite, Reply};
+use meridian_model::query::{Cell, Digest, EntityState, KeyFilter, Search};
+use prost::Message;
+use protox::prost_reflect::{DescriptorPool, DynamicMessage, ReflectMessage, Value as Dynamic};
+
+use super::*;
+
+const ID: &str = r#"id {client: "depot-17" sequence: 42}"#;
+const SET: &str = r#"set {name: "z" value {float: 0.5}} set {name: "a"}"#;
+const FIELD: &str = r#"{entity: "a" attribute: "x"}"#;
+const FILTER: &str = r#"filter {entity: "e" prefix: "p" buckets {start: 1024 end: 1536}}"#;
+const ENTITIES: &str = r#"entities {key: "a" removed_at: 1
+    cells {attribute: "x" version: 2} cells {attribute: "x" version: 2 value {boolean: false}}}"#;
+const TRANSACTION: &str = r#"transact {$ID settled_below: 40
+    reads {entity: "a" position: 3} reads {entity: "b" attributes: "x" position: 4}
+    conditions {all {parts: [{test {field $FIELD present: false}}, {test {field $FIELD present: true}},
+        {test {field $FIELD present: false}}, {test {field $FIELD equals {string: "s"}}},
+        {test {field $FIELD not_equals {boolean: true}}}]}}
+    conditions {any {parts: [{test {field $FIELD less_than {integer: 1}}},
+        {test {field $FIELD at_most {float: 2}}}, {test {field $FIELD greater_than {integer: -3}}},
+        {test {field $FIELD at_least {float: 4}}}]}}
+    writes {from $FIELD remove: true}
+    writes {entity: "b" edits: [{attribute: "p" set {bytes: "\000\377"}}, {attribute: "q" remove: true},
+        {attribute: "r" add {integer: 1}}, {attribute: "s" copy $FIELD}]}"#;
+
+static SCHEMA: LazyLock<DescriptorPool> = LazyLock::new(|| {
+    let files = protox::compile(["meridian/v1/service.proto"], ["../../proto"]).unwrap();
+    DescriptorPool::from_file_descriptor_set(files).unwrap()
+});
+
+fn parse(name: &str, text: &str) -> DynamicMessage {
+    let parts = [
+        ("$ID", ID),
+        ("$SET", SET),
+        ("$FIELD", FIELD),
+        ("$FILTER", FILTER),
+        ("$ENTITIES", ENTITIES),
+    ];
+    let text = parts.iter().fold(text.to_owned(), |text, (from, to)| text.replace(from, to));
+    let message = SCHEMA.get_message_by_name(&format!("meridian.v1.{name}")).unwrap();
+    DynamicMessage::parse_text_format(message, &text).expect(&text)
+}
+
+/// Checks that `write` encodes `expected`, and returns the library's encoding of that.
+#[track_caller]
+fn encodes(expected: &DynamicMessage, write: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    write(&mut bytes);
+    let found = DynamicMessage::decode(expected.descriptor(), &*bytes).unwrap();
+    assert_eq!(found.encode_to_vec(), expected.encode_to_vec(), "{found}\n{expected}");
+    expected.encode_to_vec()
+}
+
+/// The name of the one field that is set, and the message in it.
+fn only_field(message: &DynamicMessage) -> (String, DynamicMessage) {
+    let (field, value) = message.fields().next().unwrap();
+    (field.name().into(), value.as_message().unwrap().clone())
+}
+
+fn bookmark() -> Bookmark {
+    Bookmark::at(ClusterId(7), Position(9))
+}
+
+fn filter() -> KeyFilter {
+    KeyFilter { entity: Some("e".into()), prefix: "p".into(), buckets: Buckets::part(2, 8) }
+}
+
+fn request(call: Call) -> CallRequest {
+    CallRequest { call, bookmark: Some(bookmark()), timeout: Duration::from_millis(70) }
+}
+
+fn encode(request: &CallRequest) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    proto::encode_request(request, request.timeout, &mut bytes);
+    bytes
+}
+
+/// Each call, with its `Request` up to the bookmark.
+#[rustfmt::skip]
+fn requests() -> Vec<(CallRequest, DynamicMessage)> {
+    let (limit, page, entity) = (7, || Some(PageToken("next".into())), || Key::from("e"));
+    let idempotency_key = Some(IdempotencyKey::new(id(), 40));
+    let write = PlainWrite { idempotency_key, entity: entity(), changes: changes() };
+    let anonymous = PlainWrite { idempotency_key: None, ..write.clone() };
+    let entities = vec![("a".into(), Selection::All), ("b".into(), Selection::only(["x", "y"]))];
+    let equals = vec![("status".into(), i64::MIN.into())];
+    let search = Search { equals, text: "fish".into(), ..Default::default() };
+    let (after, after_attribute) = (Some("k".into()), Some("a".into()));
+    let calls = [
+        (transaction(), TRANSACTION),
+        (write.clone().into_call(Ack::Regional), r#"write {entity: "e" $SET ack: ACK_REGIONAL $ID settled_below: 40"#),
+        (anonymous.clone().into_call(Ack::Global), r#"write {entity: "e" $SET"#),
+        (Call::Writes { writes: vec![write, anonymous], ack: Ack::Regional },
+            r#"writes {writes {entity: "e" $SET $ID settled_below: 40} writes {entity: "e" $SET} ack: ACK_REGIONAL"#),
+        (Call::Read { entities, at: At::Exactly(Position(0)) },
+            r#"read {entities {entity: "a"} entities {entity: "b" attributes: ["x", "y"]} at {exactly: 0}"#),
+        (Call::Search { search, limit, page: page(), at: At::Latest },
+            r#"search {equals {name: "status" value {integer: -9223372036854775808}} text: "fish" limit: 7 page: "next" at {latest: true}"#),
+        (Call::History { entity: entity(), limit, page: page(), at: At::AtLeast(Position(5)) },
+            r#"history {entity: "e" limit: 7 page: "next" at {at_least: 5}"#),
+        (Call::Scan { filter: filter(), after, after_attribute, limit, at: At::Recent },
+            r#"scan {$FILTER after: "k" after_attribute: "a" limit: 7 at {}"#),
+        (Call::Events { filter: filter(), after: Some(Position(0)), limit }, "events {$FILTER after: 0 limit: 7"),
+        (Call::Verify { resume: None }, "verify {"),
+        (Call::Verify { resume: page() }, r#"verify {resume: "next""#),
+        (Call::Import { recipe: "recipe".into() }, r#"import {recipe: "recipe""#),
+    ];
+    let wire = |text| parse("Request", &format!("{text} bookmark: \"{}\" timeout_ms: 70}}", bookmark()));
+    calls.map(|(call, text)| (request(call), wire(text))).into()
+}
+
+/// Each reply, with its `Response` up to the bookmark.
+#[rustfmt::skip]
+fn responses() -> Vec<(CallResponse, DynamicMessage)> {
+    let (position, field, found) = (Position(9), || Field::new("a", "x"), || Value::from(1));
+    let cell = |value| Cell { attribute: "x".into(), version: Position(2), value };
+    let cells = vec![cell(None), cell(Some(false.into()))].into();
+    let entities = vec![("a".into(), EntityState { cells, removed_at: Some(Position(1)) })];
+    let write = Write { entity: "a".into(), removed: true, changes: changes() };
+    let entry = Entry { position, origin: Region(2), id: Some(id()), writes: vec![write.clone()] };
+    let whole = Conflict { entity: "a".into(), attribute: None, overtaken_at: Position(8), value: None };
+    let named = Conflict { attribute: Some("x".into()), value: Some(found()), ..whole.clone() };
+    let digest = Digest { state: Some(0), terms: Some(5), changes: Some(u64::MAX) };
+    let copy = CopyDigest { region: Region(1), kind: StoreKind::Archive, copy: 2, digest };
+    let declined = |reason| Reply::Transact(Outcome::declined(position, reason));
+    let rejected = |position, truncated| {
+        Reply::Transact(Outcome::Rejected { position, conflicts: Vec::new(), truncated, values_omitted: !truncated })
+    };
+    let (next, absent) = (|| PageToken("next".into()), Decline::WrongType { field: field(), found: None });
+    let replies = [
+        (Reply::Write { position: None }, "write {"),
+        (Reply::Write { position: Some(position) }, "write {position: 9"),
+        (Reply::Writes(vec![Ok(None), Ok(Some(position)), Err(Error::invalid("no"))]),
+            r#"writes {results: [{}, {position: 9}, {error {code: CODE_INVALID message: "no"}}]"#),
+        (Reply::Transact(Outcome::Committed { position }), "transact {position: 9 committed {}"),
+        (Reply::Transact(Outcome::Expired { position }), "transact {position: 9 expired {}"),
+        (Reply::Transact(Outcome::rejected(position, vec![whole, named])),
+            r#"transact {position: 9 rejected {conflicts {entity: "a" overtaken_at: 8}
+                conflicts {entity: "a" attribute: "x" overtaken_at: 8 value {integer: 1}}}"#),
+        (rejected(position, true), "transact {position: 9 rejected {truncated: true}"),
+        (rejected(Position(8), false), "transact {position: 8 rejected {values_omitted: true} read_again: true"),
+        (declined(Decline::Condition { index: 1, found: vec![(field(), None), (field(), Some(found()))] }),
+            "transact {position: 9 declined {condition {index: 1 found {field $FIELD} found {field $FIELD value {integer: 1}}}}"),
+        (declined(Decline::WrongType { field: field(), found: Some(found()) }),
+            "transact {position: 9 declined {wrong_type {field $FIELD value {integer: 1}}}"),
+        (declined(Decline::Overflow { field: field(), found: found() }),
+            "transact {position: 9 declined {overflow {field $FIELD value {integer: 1}}}"),
+        (Reply::Transact(Outcome::Declined { position, reason: absent, values_omitted: true }),
+            "transact {position: 9 declined {wrong_type {field $FIELD} values_omitted: true}"),
+        (Reply::Read { position, entities: entities.clone() }, "read {position: 9 $ENTITIES"),
+        (Reply::Scan { position, entities, more: true, partial: false }, "scan {position: 9 $ENTITIES more: true"),
+        (Reply::Scan { position, entities: Vec::new(), more: false, partial: true }, "scan {position: 9 partial: true"),
+        (Reply::Search { position, entities: vec!["a".into()], next_page: Some(next()) },
+            r#"search {position: 9 entities: "a" next_page: "next""#),
+        (Reply::History { position, changes: vec![(Position(3), write)], next_page: Some(next()) },
+            r#"history {position: 9 changes {position: 3 write {entity: "a" removed: true $SET}} next_page: "next""#),
+        (Reply::Events { entries: vec![entry], through: position, more: true },
+            r#"events {through: 9 more: true
+                entries {position: 9 origin {index: 2 name: "west"} $ID writes {entity: "a" removed: true $SET}}"#),
+        (Reply::Verify { position, copies: vec![copy] },
+            r#"verify {position: 9 copies {region {index: 1 name: "central"} store: "archive" copy: 2
+                state: 0 terms: 5 changes: 18446744073709551615}"#),
+        (Reply::Verifying { position, percent: 40, resume: next() },
+            r#"verify {position: 9 unfinished {percent: 40 resume: "next"}"#),
+        (Reply::Import { position }, "import {position: 9"),
+    ];
+    let wire = |text| parse("Response", &format!("{text} bookmark: \"{}\"}}", bookmark()));
+    replies.map(|(reply, text)| (CallResponse { reply, bookmark: bookmark() }, wire(text))).into()
+}
+
+#[test]
+fn every_request_is_encoded_as_the_schema_says() {
+    for (request, wire) in requests() {
+        let bytes = encodes(&wire, |out| out.extend(encode(&request)));
+        assert_eq!(proto::decode_request(&bytes).as_ref(), Ok(&request));
+        assert_eq!(proto::decode_request(&encode(&request)).as_ref(), Ok(&request));
+        let (name, call) = only_field(&wire);
+        let method = UnaryMethod::named(&(name[..1].to_uppercase() + &name[1..])).unwrap();
+        assert_eq!(method.decode(&call.encode_to_vec()), Ok(request));
+    }
+    let decoded = proto::decode_request(&parse("Request", "events {}").encode_to_vec());
+    let call =
+        Call::Events { filter: KeyFilter::default(), after: None, limit: limits::DEFAULT_PAGE };
+    assert_eq!(decoded, Ok(CallRequest { call, bookmark: None, timeout: limits::DEFAULT_TIMEOUT }));
+
+    let starts = [("after: 4", Start::After(Position(4))), ("snapshot: true", Start::Snapshot)];
+    for (text, start) in starts.into_iter().chain([("snapshot: false", Start::Now)]) {
+        let wire = parse("WatchRequest", &format!("$FILTER {text} bookmark: \"{}\"", bookmark()));
+        let expected = (WatchCursor::new(filter(), start), Some(bookmark()));
+        assert_eq!(proto::decode_watch(&wire.encode_to_vec()), Ok(expected));
+    }
+}
+
+#[test]
+fn every_response_is_encoded_as_the_schema_says() {
+    for (response, wire) in responses() {
+        encodes(&only_field(&wire).1, |out| proto::encode_unary(&response, &cluster(), out));
+        let answer = Ok(response);
+        let bytes = encodes(&wire, |out| proto::encode_response(&answer, &cluster(), out));
+        assert_eq!(proto::decode_response(&bytes), answer);
+    }
+    use Code::*;
+    for code in [Unknown, Invalid, Unauthenticated, Forbidden, TooOld, Overloaded, Unavailable] {
+        let error = Error { kept: Some((Position(1), Position(2))), ..Error::new(code, "why") };
+        let error = error.retry_after(Duration::from_millis(30));
+        assert_eq!(proto::error_from_status(&proto::status_from_error(error.clone())), error);
+        let code = serde_json::to_value(code).unwrap().as_str().unwrap().to_uppercase();
+        let rest = r#"message: "why" retry_after_ms: 30 kept {oldest: 1 newest: 2}"#;
+        let (wire, answer) =
+            (parse("Response", &format!("error {{code: CODE_{code} {rest}}}")), Err(error));
+        let bytes = encodes(&wire, |out| proto::encode_response(&answer, &cluster(), out));
+        assert_eq!(proto::decode_response(&bytes), answer);
+    }
+    for nonsense in [&[][..], &[255]] {
+        assert_eq!(proto::decode_response(nonsense).unwrap_err().code, Unknown);
+    }
+}
+
+/// The message as a later release might send it: with new fields of every wire type, in itself and
+/// in every message inside it.
+fn with_unknown_fields(message: &DynamicMessage) -> DynamicMessage {
+    let mut later = message.clone();
+    for (_, value) in later.fields_mut() {
+        let items = match value {
+            Dynamic::List(items) => &mut items[..],
+            value => std::slice::from_mut(value),
+        };
+        items
+            .iter_mut()
+            .filter_map(Dynamic::as_message_mut)
+            .for_each(|it| *it = with_unknown_fields(it));
+    }
+    let unused = (1..).filter(|number| message.descriptor().get_field(*number).is_none());
+    let mut bytes = Vec::new();
+    for number in unused.take(15).chain([100_000]) {
+        prost::encoding::uint64::encode(number, &300, &mut bytes);
+        prost::encoding::fixed32::encode(number, &1, &mut bytes);
+        prost::encoding::fixed64::encode(number, &1, &mut bytes);
+        prost::encoding::bytes::encode(number, &vec![255; 130], &mut bytes);
+    }
+    later.merge(&*bytes).unwrap();
+    later
+}
+
+#[test]
+fn fields_and_codes_of_a_later_release_are_accepted() {
+    for (request, wire) in requests() {
+        let later = with_unknown_fields(&wire).encode_to_vec();
+        assert!(later.len() > wire.encoded_len());
+        assert_eq!(meridian_api::frames::read_request(&later), Ok(request));
+    }
+    for (response, wire) in responses() {
+        let later = with_unknown_fields(&wire).encode_to_vec();
+        assert_eq!(meridian_api::frames::read_answer(&later), Ok(response));
+    }
+    let error = parse("Response", r#"error {code: 99 message: "new"}"#).encode_to_vec();
+    assert_eq!(proto::decode_response(&error), Err(Error::new(Code::Unknown, "new")));
+}
+
+#[test]
+fn messages_of_every_length_survive() {
+    for length in (100..140).chain(16_360..16_400).chain([1 << 21]) {
+        // As protobuf, the value is a million empty fields. It must not count as those.
+        let value = Value::Bytes([10, 0].repeat(length)[..length].to_vec().into());
+        let changes = [("n", Some(value.as_ref()))].into_iter().collect();
+        let write = PlainWrite { idempotency_key: None, entity: "e".into(), changes };
+        let request = request(write.into_call(Ack::Global));
+        let bytes = v1::Request::decode(&*encode(&request)).unwrap().encode_to_vec();
+        assert!(proto::decode_request(&bytes) == Ok(request), "{length}");
+    }
+}
+
+#[test]
+fn a_small_message_cannot_unpack_into_a_huge_request() {
+    let is_taken = |call| proto::decode_request(&encode(&request(call))).is_ok();
+    let read = |entities, names| {
+        let entities = vec![("e".into(), Selection::only(vec![""; names])); entities];
+        is_taken(Call::Read { entities, at: At::Recent })
+    };
+    assert!(read(250, 1_000) && !read(1_000, 1_000) && !read(1, 5_000));
+    let nested = |depth| {
+        let test = Condition::Test(Field::new("a", "x"), Test::Equals(1.into()));
+        let conditions = vec![(0..depth).fold(test, |inner, _| Condition::All(vec![inner]))];
+        let transaction = Transaction { conditions, ..Default::default() };
+        is_taken(Call::Transact { idempotency_key: None, transaction })
+    };
+    assert!(nested(limits::CONDITION_DEPTH) && !nested(50));
+    // Each two bytes are one more empty request.
+    assert!(proto::decode_session(&[10, 0].repeat(1 << 20).into()).is_err());
+
+    for (logs, is_taken) in [(64, true), (65, false), (100_000, false)] {
+        let bookmark = Some(Bookmark { unmerged: vec![BlockId::default(); logs], ..bookmark() });
+        let request = CallRequest { bookmark, ..request(transaction()) };
+        assert_eq!(proto::decode_request(&encode(&request)).is_ok(), is_taken, "{logs} logs");
+    }
+}
+
+#[test]
+fn the_ids_that_gateways_make_up_are_hidden() {
+    let events = |id| {
+        let entry = Entry { position: Position(1), origin: Region(0), id, writes: Vec::new() };
+        let reply = Reply::Events { entries: vec![entry], through: Position(1), more: false };
+        Ok(CallResponse { reply, bookmark: bookmark() })
+    };
+    let made_up = RequestId { client: format!("{}g", RequestId::GATEWAY_PREFIX).into(), ..id() };
+    let mut bytes = Vec::new();
+    proto::encode_response(&events(Some(made_up)), &cluster(), &mut bytes);
+    assert_eq!(proto::decode_response(&bytes), events(None));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(4_000))]
+
+    #[test]
+    fn damaged_requests_never_panic(wire in damaged(encode(&request(transaction())))) {
+        prop_assert!(is_valid_or_invalid(proto::decode_request(&wire)));
+    }
+}
