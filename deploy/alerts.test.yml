@@ -218,9 +218,9 @@ tests:
   - name: one holder's ids near their quota in one table
     interval: 1m
     input_series:
-      - {series: 'meridian_ids_used_ratio{instance="a", holder="depot"}', values: 0.95x5}
-      - {series: 'meridian_ids_used_ratio{instance="b", holder="depot"}', values: 0.2x5}
-      - {series: 'meridian_ids_used_ratio{instance="c", holder="port"}', values: 0.6x5}
+      - {series: 'meridian_dedup_quota_used_ratio{instance="a", holder="depot"}', values: 0.95x5}
+      - {series: 'meridian_dedup_quota_used_ratio{instance="b", holder="depot"}', values: 0.2x5}
+      - {series: 'meridian_dedup_quota_used_ratio{instance="c", holder="port"}', values: 0.6x5}
     promql_expr_test:
       - <<: *firing
         eval_time: 1m

@@ -173,7 +173,7 @@ groups:
           runbook: docs/operations/runbook.md#transactions-on-some-entity-are-slow-or-refused
 
       - alert: MeridianIdsNearQuota
-        expr: max by (holder) (meridian_ids_used_ratio) > 0.9
+        expr: max by (holder) (meridian_dedup_quota_used_ratio) > 0.9
         labels: {severity: warning}
         annotations:
           summary: "The request ids of {{ or $labels.holder \"all clients\" }} take {{ $value | humanizePercentage }} of their quota."

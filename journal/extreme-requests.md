@@ -64,7 +64,7 @@ All ran on busy machines, so the waits are only a guide.
 
 | change | the search's wait |
 |---|---|
-| A digest never copies a zone's recent changes at one go, and a node's digests [share half its cores](../crates/server/src/throttle.rs). | 1.13 and 1.12 s |
+| A digest never copies a zone's recent changes at one go, and a node's digests [share half its cores](../crates/server/src/host/throttle.rs). | 1.13 and 1.12 s |
 | A stripe's leader counts the indexing of long text twice, which halves the rate at which it takes that. | 1.33 s |
 | A settlement is paced by the memory that is left, and so ends before that runs out. | 756 ms; and 621 ms, with all of seed 5 passing |
 

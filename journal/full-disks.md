@@ -21,7 +21,7 @@ front. So on its return it must write all that the others kept for it before it 
 and not when most are.
 
 Each log used to have a fixed share, a quarter for the hub and the rest for the stripes, so one hot stripe was refused on a disk that was nearly empty.
-Now a log's budget is [in proportion to what it holds](../crates/server/src/log_pool.rs), and each counts as holding at least a quarter of its old limit, so
+Now a log's budget is [in proportion to what it holds](../crates/server/src/resources/log_pool.rs), and each counts as holding at least a quarter of its old limit, so
 a hot stripe cannot stop a small neighbour. On 256 MiB with two stripes, a cut-off region acked 266 writes of 256 KiB to one entity, where it had acked 119.
 We weighed two other rules on paper. Giving each log all that the others leave makes all of them ask for saves late, and retain 51% between them.
 A fixed floor with the rest in proportion lets the sum reach 68%. Neither leaves room for a return.

@@ -20,7 +20,7 @@ pool for the rest. Ordinary traffic stays within the free amount, and touches no
 | the program and the page cache | 1/16 |
 | stores | what is left, from 1/8 to 1/2 |
 
-[The sum](../crates/server/src/resources.rs) is tested. Any one role fits 4 GiB in a cluster of a thousand
+[The sum](../crates/server/src/resources/mod.rs) is tested. Any one role fits 4 GiB in a cluster of a thousand
 nodes. A node with every role fits if it has 4 GiB for each stripe; one with less says so as it starts.
 
 **The price.** A 4 GiB node with every role now gives its stores about 0.6 GiB instead of 2. The rest is

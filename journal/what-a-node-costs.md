@@ -31,7 +31,7 @@ Single runs of 10 s on the quiet machine, after plain writes were put on one bea
 | three threads for stripes, and two for key-value stores | 6.6 | 71 | 251 |
 | one for each | 5.5 | 60 | 140 |
 
-So [each kind of role gets an equal part of a node's cores](../crates/server/src/executors.rs), where each had half. A worker of eight cores has two threads
+So [each kind of role gets an equal part of a node's cores](../crates/server/src/executors/mod.rs), where each had half. A worker of eight cores has two threads
 for stripes and two for key-value stores, since one would be four fifths busy at peak. On two cores they share one. Archives and streams have lost their own.
 
 **Rounds stay.** Without them no core was saved, and threads waited for a core almost twice as long.

@@ -17,7 +17,7 @@ use meridian_protocol::records::Watermark;
 use meridian_protocol::status::{GroupStatus, Hotspot, HubStatus, QuotaUse, Status};
 use meridian_protocol::{AdminCommand, ReplicaState, Trouble};
 use meridian_server::{
-    NodeStatus, ORDER_PATH, OrderRequest, STATUS_PATH, SpaceLevel, TALLIED_PATH,
+    AdminRequest, COMMAND_PATH, COUNTERS_PATH, NodeStatus, STATUS_PATH, SpaceLevel,
 };
 use tokio::time::timeout_at;
 
@@ -66,7 +66,7 @@ impl ClusterStatus {
     /// Polls these nodes again, with their counters, and keeps the others' last answers. Include
     /// the hubs, since lag is measured from them.
     pub async fn refresh(&mut self, nodes: &[usize], credentials: Option<&Credentials>) {
-        self.ask(nodes, TALLIED_PATH, credentials).await;
+        self.ask(nodes, COUNTERS_PATH, credentials).await;
     }
 
     async fn ask(&mut self, nodes: &[usize], path: &str, credentials: Option<&Credentials>) {
@@ -315,9 +315,9 @@ async fn ask(
 /// Sends an admin command to one role.
 pub async fn send_command(cluster: &Cluster, to: Peer, order: AdminCommand) -> Result<()> {
     let node = &cluster.nodes()[cluster.host(to).context("the cluster has no such role")?];
-    let request = OrderRequest { cluster: cluster.id(), to, order };
+    let request = AdminRequest { cluster: cluster.id(), to, order };
     let sent =
-        http::post(HttpEndpoint::of(cluster, node), ORDER_PATH, &request, LONGEST_TIMEOUT).await;
+        http::post(HttpEndpoint::of(cluster, node), COMMAND_PATH, &request, LONGEST_TIMEOUT).await;
     sent.with_context(|| format!("{} did not accept the command", node.name))
 }
 

@@ -2,10 +2,10 @@
 
 use meridian_model::{Format, FormatRegistry};
 
-use crate::{folder, hello, transport};
+use crate::{folder, transport};
 
 pub fn describe_formats(formats: &mut impl FormatRegistry) {
     formats.shape::<folder::FolderOwner>(Format::Folder, "stamp");
-    hello::describe_format(formats);
+    transport::hello::describe_format(formats);
     transport::frame::describe_format(formats);
 }

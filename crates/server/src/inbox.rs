@@ -1,7 +1,8 @@
-//! Everything that is waiting for one role. The role takes it all at once.
+//! A role's bounded input queue. The role drains it whole, once in each loop iteration.
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Poll, Waker};
 
 use meridian_model::{Peer, cost};
@@ -10,8 +11,10 @@ use meridian_protocol::{Input, Message};
 use meridian_storage::failure::RoleFailure;
 use tokio::sync::oneshot;
 
-/// Past this many, messages are dropped.
+/// Beyond this many messages, further ones are dropped.
 const MESSAGES: usize = 32_768;
+
+pub(crate) type Inboxes = BTreeMap<Peer, Arc<Inbox>>;
 
 pub(crate) enum InboxItem {
     Input(Input),
@@ -25,25 +28,25 @@ pub(crate) enum InboxItem {
 
 pub(crate) struct Inbox {
     state: Mutex<InboxState>,
-    /// And past this much. Only those from other nodes are counted. One large message may fill it, so
-    /// small ones have a quarter as much again to themselves.
-    most_bytes: usize,
+    /// Beyond this many bytes from other nodes, further messages are dropped. One large message may
+    /// fill it, so small ones have an extra quarter to themselves.
+    max_bytes: usize,
 }
 
 #[derive(Default)]
 struct InboxState {
     items: Vec<InboxItem>,
-    /// Of `items`, what may be refused.
+    /// How many of `items` count against the limits.
     offered: usize,
     bytes: usize,
     small_bytes: usize,
     dropped: u64,
-    sleeper: Option<Waker>,
+    waker: Option<Waker>,
 }
 
 impl Inbox {
-    pub(crate) fn new(most_bytes: usize) -> Self {
-        Self { state: Mutex::default(), most_bytes }
+    pub(crate) fn new(max_bytes: usize) -> Self {
+        Self { state: Mutex::default(), max_bytes }
     }
 
     pub(crate) fn deliver(&self, from: Peer, message: Message, bytes: usize) {
@@ -51,11 +54,11 @@ impl Inbox {
     }
 
     /// False if the inbox is full.
-    pub(crate) fn offer(&self, mail: InboxItem, bytes: usize) -> bool {
+    pub(crate) fn offer(&self, item: InboxItem, bytes: usize) -> bool {
         let mut state = self.state();
         let is_small = bytes < cost::HEAVY;
         let has_room =
-            state.bytes < self.most_bytes || (is_small && state.small_bytes < self.most_bytes / 4);
+            state.bytes < self.max_bytes || (is_small && state.small_bytes < self.max_bytes / 4);
         if state.offered >= MESSAGES || !has_room {
             state.dropped += 1;
             return false;
@@ -63,30 +66,30 @@ impl Inbox {
         state.offered += 1;
         state.bytes += bytes;
         state.small_bytes += if is_small { bytes } else { 0 };
-        add(state, mail);
+        add(state, item);
         true
     }
 
-    /// For mail that must not be lost, and whose sender bounds it.
-    pub(crate) fn put(&self, mail: InboxItem) {
-        add(self.state(), mail);
+    /// Adds an item that must not be lost. Its sender bounds how many there are.
+    pub(crate) fn put(&self, item: InboxItem) {
+        add(self.state(), item);
     }
 
-    /// Swaps the mail with an empty list, so that neither side allocates.
+    /// Swaps the items with an empty list, so that neither side allocates.
     pub(crate) fn take(&self, empty: &mut Vec<InboxItem>) {
         let mut state = self.state();
         (state.offered, state.bytes, state.small_bytes) = (0, 0, 0);
         std::mem::swap(&mut state.items, empty);
     }
 
-    /// Waits until there is mail.
+    /// Waits until the inbox is not empty.
     pub(crate) async fn arrival(&self) {
         poll_fn(|context| {
             let mut state = self.state();
             if !state.items.is_empty() {
                 return Poll::Ready(());
             }
-            state.sleeper = Some(context.waker().clone());
+            state.waker = Some(context.waker().clone());
             Poll::Pending
         })
         .await;
@@ -105,12 +108,12 @@ impl Inbox {
     }
 }
 
-fn add(mut state: MutexGuard<'_, InboxState>, mail: InboxItem) {
-    state.items.push(mail);
-    let sleeper = state.sleeper.take();
+fn add(mut state: MutexGuard<'_, InboxState>, item: InboxItem) {
+    state.items.push(item);
+    let waker = state.waker.take();
     drop(state);
-    if let Some(sleeper) = sleeper {
-        sleeper.wake();
+    if let Some(waker) = waker {
+        waker.wake();
     }
 }
 

@@ -1,4 +1,4 @@
-//! Puts a node together, and takes it down.
+//! Assembles a node from its parts, and shuts it down.
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -18,39 +18,37 @@ use meridian_protocol::status::Status;
 use meridian_protocol::timing::FAILURE_TIMEOUT;
 use meridian_storage::failure::{halt, spawn_thread};
 use meridian_stores::Recipes;
+use meridian_stores::postgres::PgShard;
+use meridian_stores::s3::S3Folder;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::admin::{Admin, CachedPages};
+use crate::admin::{Admin, CachedPages, status_log};
 use crate::executors::{Executor, Executors, background_runtime, bulk_threads, handshakes};
-use crate::files::open_file_limit;
+use crate::folder::files::{open_file_limit, raise_open_file_limit};
 use crate::folder::{NodeFolder, Provenance};
 use crate::front::{Authenticator, BulkThreads, FrontEnd, GatewayJob, Service};
-use crate::host::{NodeClock, RoleHost};
+use crate::host::{NodeClock, RoleHost, Throttle};
 use crate::inbox::{Inbox, InboxItem};
 use crate::metrics::{CallMetrics, Metrics};
-use crate::queues::QueueLimits;
-use crate::resources::NodeResources;
-use crate::throttle::Throttle;
+use crate::queue_limits::QueueLimits;
+use crate::resources::{NodeResources, machine_cores, memory_share};
 use crate::transport::{Transport, most_connections, widen_window};
-use crate::{raise_open_file_limit, status_log};
 
-/// Connections waiting to be accepted. Thousands of clients may move to a gateway at once.
+/// The listen backlog. Thousands of clients may fail over to a gateway at once.
 const BACKLOG: u32 = 8_192;
-/// How long a stopping node waits for others to take over what it leads.
+/// How long a stopping node waits for its leadership transfers.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDOVER_POLL: Duration = Duration::from_millis(10);
-/// A node with more memory than this for each core leaves the rest to the page cache.
-const MEMORY_PER_CORE: u64 = 4 << 30;
 
-/// What stands between a node and the network.
+/// How a node is protected from the network.
 pub enum Protection {
-    /// TLS and tokens. It is the only kind for a secured cluster, and is for no other.
+    /// TLS and tokens. Required for a secured cluster, and allowed for no other.
     Secrets(Secrets),
-    /// It listens only on its own machine.
+    /// No authentication, so the node may listen only on loopback.
     Loopback,
-    /// Whoever can reach it may do anything.
+    /// No authentication: whoever can connect may do anything.
     Nothing,
 }
 
@@ -67,8 +65,8 @@ pub struct Node {
 }
 
 impl Node {
-    /// If it fails, it has changed nothing. `archive` is an `s3://` URL, for archives that are not
-    /// to be kept in `dir`.
+    /// Opens the ports and claims the folder. On failure nothing has changed. `archive` is an
+    /// `s3://` URL, for archives that are not kept in `dir`.
     pub fn bind(
         cluster: Arc<Cluster>,
         name: &str,
@@ -77,12 +75,12 @@ impl Node {
         archive: Option<&str>,
         protection: Protection,
     ) -> Result<Self> {
-        let archives = archive.map(meridian_stores::s3::S3Folder::new).transpose()?;
+        let archives = archive.map(S3Folder::new).transpose()?;
         let index = cluster.node_named(name).with_context(|| {
             let names: Vec<&str> = cluster.nodes().iter().map(|node| node.name.as_str()).collect();
             format!("the cluster file has no node named {name:?}; it has {}", names.join(", "))
         })?;
-        let is_shy = matches!(protection, Protection::Loopback);
+        let only_loopback = matches!(protection, Protection::Loopback);
         let keyring = match protection {
             Protection::Secrets(secrets) => Some(Keyring::open(secrets, cluster.id(), name)?),
             Protection::Loopback | Protection::Nothing => None,
@@ -95,24 +93,27 @@ impl Node {
         let runtime = Executor::MAIN.runtime()?;
         let (peers, clients) = {
             let _inside = runtime.enter();
-            (listen(&node.peer, is_shy, widen_window)?, listen(&node.api, is_shy, |_| Ok(()))?)
+            (
+                listen(&node.peer, only_loopback, widen_window)?,
+                listen(&node.api, only_loopback, |_| Ok(()))?,
+            )
         };
         let folder = NodeFolder::claim(dir, provenance, &cluster, index, archives.as_ref())?;
         Ok(Self { cluster, index, cores, keyring, folder, peers, clients, runtime })
     }
 
-    /// In the cluster file.
+    /// This node's index in the cluster file.
     pub fn index(&self) -> usize {
         self.index
     }
 
-    /// It differs from the cluster file's if that asks for any port.
+    /// Differs from the cluster file's address if that has port 0.
     pub fn api_address(&self) -> Result<SocketAddr> {
         Ok(self.clients.local_addr()?)
     }
 
-    /// Serves until the process is told to stop, or `companion` ends. A gateway serves `console` too.
-    /// `recipes` are the sources that an empty cluster can be filled from.
+    /// Serves until SIGTERM or SIGINT, or until `companion` ends. A node with a gateway serves
+    /// `console` too. `recipes` are the sources that an empty cluster can import from.
     pub fn run(
         self,
         console: Router,
@@ -199,7 +200,7 @@ impl RunningNode {
         is_stopping.store(true, Ordering::Relaxed);
         // A group of one has no other member to take over.
         if cluster.lanes().len() * cluster.regions().len() > 1 {
-            hand_over(&self.admin).await;
+            transfer_leadership(&self.admin).await;
         }
         tracing::info!(node = cluster.nodes()[*index].name, "this node has stopped");
     }
@@ -227,7 +228,7 @@ fn start(
     let threads = Executors::start(cluster, index, cores)?;
     let others = (0..cluster.nodes().len()).filter(|host| *host != index);
     let space = Arc::clone(&folder.space);
-    let allowance = NodeResources {
+    let resources = NodeResources {
         disk: space.bytes(),
         memory: memory_share(cores),
         files: open_file_limit(),
@@ -236,26 +237,26 @@ fn start(
         connections: others.map(|host| most_connections(cluster, &threads, index, host)).sum(),
         roles: cluster.hosted_by(index).collect(),
     };
-    if allowance.most_memory() > allowance.memory {
-        let (most, has) = (allowance.most_memory() >> 20, allowance.memory >> 20);
-        tracing::warn!("at the worst these roles take {most} MiB, and this node has {has}");
+    if resources.most_memory() > resources.memory {
+        let (worst, has) = (resources.most_memory() >> 20, resources.memory >> 20);
+        tracing::warn!("in the worst case these roles need {worst} MiB, and this node has {has}");
     }
-    let queues = allowance.queues();
+    let queues = resources.queues();
     let transport = Transport::new(Arc::clone(cluster), index, keyring, threads, queues, &metrics);
     let region = cluster.region_named(&cluster.nodes()[index].region);
     let clock = NodeClock::start(cluster, region.expect("the cluster file has been checked"));
     let digests = Throttle::new(cores.div_ceil(2));
-    let log_pool = Arc::new(allowance.log_pool());
-    for (&me, inbox) in &transport.inboxes {
+    let log_pool = Arc::new(resources.log_pool());
+    for (&me, inbox) in &transport.local.inboxes {
         let host = RoleHost {
             cluster: Arc::clone(cluster),
             me,
             dir: folder.of(me),
             identity: folder.identity,
-            archive: folder.on_server(me),
-            postgres: meridian_stores::postgres::PgShard::of(cluster, me)?,
+            archive: folder.on_s3(me),
+            postgres: PgShard::of(cluster, me)?,
             recipes: recipes.clone(),
-            resources: allowance.clone(),
+            resources: resources.clone(),
             space: Arc::clone(&space),
             log_pool: Arc::clone(&log_pool),
             clock,
@@ -272,7 +273,7 @@ fn start(
     Ok((Arc::new(Admin { cluster, index, transport, metrics, space, is_stopping, pages }), queues))
 }
 
-/// A connection stays with the front that accepted it, which is the first to have time.
+/// The acceptor threads share one listener. A connection stays on the thread that accepted it.
 fn serve_clients(
     admin: &Arc<Admin>,
     listener: TcpListener,
@@ -280,24 +281,29 @@ fn serve_clients(
     queues: QueueLimits,
 ) -> Result<()> {
     let listener = listener.into_std()?;
-    let acceptors = admin.transport.threads.acceptors();
-    let most = queues.clients / acceptors.len();
-    let gate = match admin.transport.keyring.clone() {
+    let acceptors = admin.transport.local.threads.acceptors();
+    let max_clients = queues.clients / acceptors.len();
+    let authenticator = match admin.transport.local.keyring.clone() {
         Some(keyring) => Authenticator::secured(keyring, handshakes()?),
         None => Authenticator::plain(&admin.cluster.nodes()[admin.index].api),
     };
     for &executor in acceptors {
-        let runtime = admin.transport.threads.runtime(executor);
+        let runtime = admin.transport.local.threads.runtime(executor);
         let _inside = runtime.enter();
         let listener = TcpListener::from_std(listener.try_clone()?)?;
-        runtime.spawn(crate::front::serve(listener, routes.clone(), gate.clone(), most));
+        runtime.spawn(crate::front::serve(
+            listener,
+            routes.clone(),
+            authenticator.clone(),
+            max_clients,
+        ));
     }
     Ok(())
 }
 
 /// `None` if the node has no gateway.
 fn front_end(admin: &Admin, queues: QueueLimits, cores: usize) -> Result<Option<Arc<FrontEnd>>> {
-    let mut inboxes = admin.transport.inboxes.iter();
+    let mut inboxes = admin.transport.local.inboxes.iter();
     let Some((_, gateway)) = inboxes.find(|(peer, _)| matches!(peer, Peer::Gateway { .. })) else {
         return Ok(None);
     };
@@ -307,7 +313,7 @@ fn front_end(admin: &Admin, queues: QueueLimits, cores: usize) -> Result<Option<
     Ok(Some(FrontEnd::new(Arc::clone(&admin.cluster), service, queues.calls)))
 }
 
-/// Where the front leaves calls for the gateway.
+/// Passes the front end's calls to the gateway's inbox.
 struct GatewayHandle {
     gateway: Arc<Inbox>,
     calls: CallMetrics,
@@ -319,8 +325,8 @@ impl Service for GatewayHandle {
         self.gateway.put(InboxItem::Call(Box::new(job)));
     }
 
-    fn turned_away(&self, call: &Call, code: Code) {
-        self.calls.turned_away(call, code);
+    fn refused(&self, call: &Call, code: Code) {
+        self.calls.refused(call, code);
     }
 
     fn bulk_threads(&self) -> Option<&BulkThreads> {
@@ -328,15 +334,16 @@ impl Service for GatewayHandle {
     }
 }
 
-async fn hand_over(admin: &Admin) {
+async fn transfer_leadership(admin: &Admin) {
     let mut led = leaders(admin).await;
     led.retain(|(member, _), leader| *leader == Some(*member));
     let groups = led.len();
-    for peer in admin.transport.inboxes.keys() {
-        admin.order(*peer, AdminCommand::StepDown);
+    for peer in admin.transport.local.inboxes.keys() {
+        admin.command(*peer, AdminCommand::StepDown);
     }
-    let relieved = async {
-        // A leader steps down as soon as its successor stands, which is before that one has won.
+    let transferred = async {
+        // A leader steps down when its successor starts to campaign, so also wait for a new leader
+        // to be known.
         let is_pending = |(group, leader): (&(Peer, usize), &Option<Peer>)| {
             led.contains_key(group) && leader.is_none_or(|leader| leader == group.0)
         };
@@ -344,15 +351,15 @@ async fn hand_over(admin: &Admin) {
             tokio::time::sleep(HANDOVER_POLL).await;
         }
     };
-    if tokio::time::timeout(HANDOVER_TIMEOUT, relieved).await.is_err() {
-        return tracing::warn!(groups, "nobody has taken over all that this node leads");
+    if tokio::time::timeout(HANDOVER_TIMEOUT, transferred).await.is_err() {
+        return tracing::warn!(groups, "timed out transferring leadership");
     }
-    tracing::info!(groups, "handed over all that this node led");
-    // Those who follow its tapes need a few heartbeats to move to the new leaders.
+    tracing::info!(groups, "transferred leadership");
+    // Followers of this node's tapes need a few heartbeats to switch to the new leaders.
     tokio::time::sleep(FAILURE_TIMEOUT).await;
 }
 
-/// Who leads each group that this node has a member of, by that member and the group's number.
+/// The leader of each Raft group with a member here, by that member and the group's number.
 async fn leaders(admin: &Admin) -> BTreeMap<(Peer, usize), Option<Peer>> {
     let mut leaders = BTreeMap::new();
     for role in admin.roles().await {
@@ -381,21 +388,4 @@ fn listen(
         anyhow::Ok(socket.listen(BACKLOG)?)
     };
     bind().with_context(|| format!("cannot listen on {address}"))
-}
-
-fn machine_cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
-}
-
-/// A node that plans on some of its machine's cores plans on as much of its memory.
-pub fn memory_share(cores: usize) -> u64 {
-    let total = sysinfo::System::new().map(|mut system| {
-        system.refresh_memory();
-        system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory)
-    });
-    // It is given as 0 where /proc cannot be read, and a node with none would take no connection.
-    let total = total.ok().filter(|total| *total > 0);
-    let per_core = total.map_or(1 << 30, |total| total / machine_cores() as u64);
-    (per_core.min(MEMORY_PER_CORE) * cores as u64)
-        .min(crate::usage::memory_limit().unwrap_or(u64::MAX))
 }

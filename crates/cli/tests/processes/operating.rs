@@ -151,7 +151,7 @@ async fn a_cluster_from_init_serves_once_bootstrapped_and_after_its_leader_is_st
     kill_process(Pid::from_child(&nodes[host].0), Signal::TERM).unwrap();
     while get(&cluster.nodes()[host].api, "/readyz").await != (503, "stopping\n".into()) {}
     assert!(nodes[host].0.wait().unwrap().success());
-    assert!(logged("handed over all that this node led")[0]["groups"].as_u64() > Some(0));
+    assert!(logged("transferred leadership")[0]["groups"].as_u64() > Some(0));
     assert!(
         ClusterStatus::take(&cluster).await.merger_leader().is_some(),
         "nobody waits for an election"

@@ -74,6 +74,7 @@ async fn past_its_quota_of_ids_only_that_token_is_refused_and_status_names_it() 
     let server = HttpEndpoint { address: secured.address(), credentials: Some(secured.operator()) };
     let (_, metrics) = http::request(server, "/metrics", None, TIMEOUT).await.unwrap();
     let metrics = String::from_utf8_lossy(&metrics);
-    let mut gauges = metrics.lines().filter(|line| line.starts_with("meridian_ids_used_ratio{"));
+    let mut gauges =
+        metrics.lines().filter(|line| line.starts_with("meridian_dedup_quota_used_ratio{"));
     assert!(gauges.any(|line| line.contains(r#"holder="greedy""#) && line.contains("} 0.99")));
 }

@@ -36,7 +36,7 @@ pub trait Service: Send + Sync + 'static {
     fn submit(&self, job: GatewayJob);
 
     /// Hears of a call that was answered with an error, and never became a job.
-    fn turned_away(&self, _call: &Call, _code: Code) {}
+    fn refused(&self, _call: &Call, _code: Code) {}
 
     /// Without them, every session stays on the thread that accepted it.
     fn bulk_threads(&self) -> Option<&BulkThreads> {
@@ -302,7 +302,7 @@ impl FrontEnd {
     }
 
     fn turn_away(&self, call: &Call, refusal: Error, caller: ResponseTarget) {
-        self.service.turned_away(call, refusal.code);
+        self.service.refused(call, refusal.code);
         caller.answer(Err(refusal));
     }
 

@@ -1,4 +1,4 @@
-//! A gateway, with the callers who wait on it.
+//! Hosts a gateway, and routes its answers back to the callers.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,19 +10,19 @@ use meridian_roles::gateway::{CallId, CallerId};
 use meridian_storage::failure::RoleFailure;
 use meridian_stores::Recipes;
 
+use super::role::{HostedRole, NodeClock, RoleHost};
 use super::write_queue::WriteQueue;
-use super::{HostedRole, NodeClock, RoleHost};
 use crate::front::{GatewayJob, Responder};
 use crate::inbox::InboxItem;
 use crate::metrics::{CallKind, CallMetrics};
 
-/// How often the callers of costly reads are checked for having hung up.
+/// How often to cancel costly reads whose callers have disconnected.
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 
 pub(super) struct HostedGateway {
     role: meridian_roles::gateway::Gateway,
-    /// The front bounds these, and the role finishes each by its timeout.
-    callers: UnorderedMap<u64, (Responder, CallKind, Instant)>,
+    /// The front end bounds their number, and the role finishes each by its timeout.
+    callers: UnorderedMap<u64, WaitingCaller>,
     write_queue: WriteQueue<Responder>,
     calls: u64,
     check_at: Instant,
@@ -31,11 +31,20 @@ pub(super) struct HostedGateway {
     recipes: Recipes,
 }
 
+struct WaitingCaller {
+    responder: Responder,
+    kind: CallKind,
+    arrived: Instant,
+}
+
 impl HostedGateway {
-    fn start(&mut self, now: Instant, came: Instant, request: CallRequest, caller: Responder) {
+    fn start(&mut self, now: Instant, arrived: Instant, request: CallRequest, caller: Responder) {
         self.calls += 1;
         let sender = CallerId { holder: caller.holder(), session: caller.session() };
-        self.callers.insert(self.calls, (caller, CallKind::of(&request.call), came));
+        self.callers.insert(
+            self.calls,
+            WaitingCaller { responder: caller, kind: CallKind::of(&request.call), arrived },
+        );
         self.role.call_as(now, CallId(self.calls), sender, request);
     }
 }
@@ -62,16 +71,16 @@ impl HostedRole for HostedGateway {
         &mut self.role
     }
 
-    fn take(&mut self, now: Instant, mail: InboxItem) {
-        let InboxItem::Call(job) = mail else { return };
+    fn take(&mut self, now: Instant, item: InboxItem) {
+        let InboxItem::Call(job) = item else { return };
         match *job {
             GatewayJob::Ping(ping) => ping.answer(),
             GatewayJob::Call(request, caller) => {
-                // A log takes one import in its life, so a mistyped recipe must not use it up.
+                // A log accepts only one import, ever, so a mistyped recipe must not reach it.
                 if let Call::Import { recipe } = &request.call
                     && let Err(why) = self.recipes.open(recipe)
                 {
-                    self.metrics.turned_away(&request.call, Code::Invalid);
+                    self.metrics.refused(&request.call, Code::Invalid);
                     return caller.send(Err(Error::invalid(why)));
                 }
                 let session = caller.session();
@@ -85,9 +94,10 @@ impl HostedRole for HostedGateway {
     }
 
     fn catch_up(&mut self, now: Instant) -> bool {
-        for _ in 0..self.write_queue.end_turn() {
-            let (came, request, caller) = self.write_queue.pop(now).expect("so many are waiting");
-            self.start(now, came, request, caller);
+        for _ in 0..self.write_queue.end_iteration() {
+            let (arrived, request, caller) =
+                self.write_queue.pop(now).expect("so many are waiting");
+            self.start(now, arrived, request, caller);
         }
         !self.write_queue.is_empty()
     }
@@ -96,13 +106,15 @@ impl HostedRole for HostedGateway {
         let now = self.clock.now();
         if now >= self.check_at {
             self.check_at = now + CHECK_EVERY;
-            let has_gone = |CallId(call)| self.callers.get(&call).is_some_and(|it| it.0.has_gone());
+            let has_gone =
+                |CallId(call)| self.callers.get(&call).is_some_and(|it| it.responder.has_gone());
             self.role.drop_unwanted(now, has_gone);
         }
         for (CallId(call), answer) in self.role.finished() {
-            let (caller, kind, taken) = self.callers.remove(&call).expect("a call finishes once");
-            self.metrics.finished(kind, &answer, now - taken);
-            caller.send(answer);
+            let WaitingCaller { responder, kind, arrived } =
+                self.callers.remove(&call).expect("a call finishes once");
+            self.metrics.finished(kind, &answer, now - arrived);
+            responder.send(answer);
         }
     }
 }

@@ -1,130 +1,43 @@
-//! Runs one role: takes its mail, steps it, ticks it, and carries out its effects.
+//! The event loop of a role: drain its inbox, step it, tick it, and perform its effects.
+//!
+//! A role that fails is closed and opened again with a new boot id: from what it had made durable,
+//! or empty if its folder is damaged. A failed disk or an unknown format stops the process.
 
 mod gateway;
 mod replica;
+mod role;
+mod scrub;
 mod store;
+mod throttle;
 mod write_queue;
 
 use std::convert::Infallible;
-use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_model::{Cluster, Instant, Peer, Region};
-use meridian_protocol::disk::DiskIdentity;
-use meridian_protocol::{BootId, Effect, Input, Role, SendIntervals};
+use meridian_model::{Instant, Peer};
+use meridian_protocol::{BootId, Effect, Input};
 use meridian_storage::failure::{RoleFailure, catch, halt};
-use meridian_storage::log::{DiskMetrics, LogStore};
-use meridian_storage::space::{SpaceLevel, SpaceMonitor};
-use meridian_stores::{Recipes, StoreError};
-use rustix::time::{ClockId, clock_gettime};
+use meridian_stores::StoreError;
 use tokio::runtime::Handle;
 use tokio::task::yield_now;
 
+use self::role::HostedRole;
+pub(crate) use self::role::{NodeClock, RoleHost};
+pub(crate) use self::throttle::Throttle;
 use crate::folder::set_aside;
-use crate::inbox::{Inbox, InboxItem};
-use crate::log_pool::LogPool;
-use crate::metrics::LoopMetrics;
-use crate::resources::NodeResources;
-use crate::throttle::Throttle;
-use crate::transport::Transport;
+use crate::inbox::InboxItem;
 
 /// The longest that a role sleeps, whatever it asks for.
 const LONGEST_SLEEP: Duration = Duration::from_secs(60);
-/// Between one boot that ran out of space, or lost its server, and the next.
+/// The delay before a role is reopened after a full disk, an unreachable server or a failed import.
 const REOPEN_PAUSE: Duration = Duration::from_millis(500);
-
-/// A role, with whatever it needs besides messages.
-trait HostedRole: Send + Sized + 'static {
-    /// The level at which the role is told that it is cramped.
-    const LOW_ON_DISK_AT: SpaceLevel = SpaceLevel::Low;
-
-    /// Where it is opened. Any threads that it starts have the priority of that one.
-    fn opener(_host: &RoleHost) -> Handle {
-        Handle::current()
-    }
-
-    /// May block.
-    fn open(host: &Arc<RoleHost>, boot: BootId) -> Result<Self, RoleFailure>;
-
-    fn role(&mut self) -> &mut dyn Role;
-
-    /// The disk has become cramped while the role ran.
-    fn set_low_on_disk(&mut self) -> Result<(), RoleFailure> {
-        Ok(())
-    }
-
-    /// Takes mail that only this kind of role is sent.
-    fn take(&mut self, _now: Instant, _mail: InboxItem) {}
-
-    /// Does what comes before a tick, such as mail that it has put off. True if there is more, for the next turn.
-    fn catch_up(&mut self, _now: Instant) -> bool {
-        false
-    }
-
-    /// Passes on what a tick has produced besides effects.
-    fn dispatch(&mut self) {}
-
-    fn disk(&mut self) -> Option<&LogStore> {
-        None
-    }
-
-    /// Blocks until nothing uses the role's folder, or will send it mail.
-    fn close(self) {}
-}
-
-/// One clock for all of a node's roles, so that their heartbeats share wake-ups and frames.
-#[derive(Clone, Copy)]
-pub(crate) struct NodeClock(tokio::time::Instant);
-
-impl NodeClock {
-    /// Its phase is the wall clock's, so that a region's nodes beat together, as nearly as their
-    /// clocks agree. Nothing else is taken from that clock. The regions take turns within a beat:
-    /// where they share a disk, a hub's sync would else queue behind those of every stripe at once.
-    pub(crate) fn start(cluster: &Cluster, region: Region) -> Self {
-        let past_the_second = Duration::from_nanos(clock_gettime(ClockId::Realtime).tv_nsec as u64);
-        let lead = SendIntervals::of(cluster).beat * region.index() as u32
-            / cluster.regions().len() as u32;
-        Self(tokio::time::Instant::now() - past_the_second - lead)
-    }
-
-    fn now(self) -> Instant {
-        Instant::ZERO + self.0.elapsed()
-    }
-
-    fn deadline(self, at: Instant) -> tokio::time::Instant {
-        self.0 + (at - Instant::ZERO)
-    }
-}
-
-pub(crate) struct RoleHost {
-    pub(crate) cluster: Arc<Cluster>,
-    pub(crate) me: Peer,
-    pub(crate) dir: PathBuf,
-    pub(crate) identity: DiskIdentity,
-    /// Takes the place of `dir`, for an archive that is kept on a server.
-    pub(crate) archive: Option<meridian_stores::s3::S3Folder>,
-    /// The same, for a key-value copy.
-    pub(crate) postgres: Option<meridian_stores::postgres::PgShard>,
-    pub(crate) recipes: Recipes,
-    pub(crate) resources: NodeResources,
-    pub(crate) space: Arc<SpaceMonitor>,
-    pub(crate) log_pool: Arc<LogPool>,
-    pub(crate) clock: NodeClock,
-    pub(crate) inbox: Arc<Inbox>,
-    pub(crate) transport: Arc<Transport>,
-    pub(crate) background: Handle,
-    /// Shared by all the stores of the node.
-    pub(crate) digests: Arc<Throttle>,
-    pub(crate) loop_metrics: LoopMetrics,
-    pub(crate) disk: DiskMetrics,
-}
 
 impl RoleHost {
     pub(crate) fn spawn(self) {
         let host = Arc::new(self);
-        let threads = &host.transport.threads;
+        let threads = &host.transport.local.threads;
         let executor = threads.runtime(threads.executor(host.me)).clone();
         match host.me {
             Peer::Hub { .. } | Peer::Stripe { .. } => {
@@ -141,14 +54,14 @@ impl RoleHost {
             let (host, boot) = (Arc::clone(&self), BootId(rand::random()));
             let open = move || catch(|| T::open(&host, boot)).flatten();
             let failure = match blocking(&T::opener(&self), open).await {
-                Ok(mut tenant) => {
+                Ok(mut hosted) => {
                     is_emptied = false;
-                    let Err(failure) = self.serve(&mut tenant).await;
+                    let Err(failure) = self.serve(&mut hosted).await;
                     self.halt_if_fatal(&failure);
-                    blocking(&self.background, move || tenant.close()).await;
+                    blocking(&self.background, move || hosted.close()).await;
                     failure
                 }
-                // Setting that aside as well would only destroy the folder that had the data.
+                // Setting the empty folder aside too would overwrite the one that has the data.
                 Err(failure @ RoleFailure::Damaged(_)) if is_emptied => {
                     halt(format!("{}, though empty: {failure}", self.me))
                 }
@@ -170,19 +83,19 @@ impl RoleHost {
                 }
                 tokio::time::sleep(REOPEN_PAUSE).await;
             }
-            // What the last boot's disk and jobs reported means nothing to the next.
+            // Sync notices and job results from the previous boot must not reach the next.
             self.inbox.take(&mut Vec::new());
         }
     }
 
     async fn start_empty(&self, failure: &RoleFailure) {
         let (me, dir, space) = (self.me, self.dir.clone(), Arc::clone(&self.space));
-        let fate = match (self.archive.clone(), self.postgres.clone()) {
+        let outcome = match (self.archive.clone(), self.postgres.clone()) {
             (Some(folder), _) => {
                 format!("is left in {}", self.retry(move || folder.set_aside()).await)
             }
-            (None, Some(place)) => {
-                self.retry(move || place.discard()).await;
+            (None, Some(shard)) => {
+                self.retry(move || shard.discard()).await;
                 "is dropped".to_owned()
             }
             (None, None) => match blocking(&self.background, move || set_aside(&dir, &space)).await
@@ -192,11 +105,11 @@ impl RoleHost {
                 Err(error) => halt(format!("{me}: {failure}, and then: {error}")),
             },
         };
-        tracing::error!("{me}: {failure}; it {fate}, and {me} starts empty");
+        tracing::error!("{me}: {failure}; it {outcome}, and {me} starts empty");
         self.loop_metrics.damaged_disks.inc();
     }
 
-    /// Asks a server until it answers.
+    /// Retries a request to S3 or PostgreSQL until it succeeds.
     async fn retry<T: Send + 'static>(
         &self,
         request: impl FnOnce() -> Result<T, StoreError> + Clone + Send + 'static,
@@ -216,25 +129,25 @@ impl RoleHost {
         }
     }
 
-    async fn serve<T: HostedRole>(&self, tenant: &mut T) -> Result<Infallible, RoleFailure> {
-        let (mut mail, mut effects) = (Vec::new(), Vec::new());
-        let mut alarm = pin!(tokio::time::sleep(Duration::ZERO));
+    async fn serve<T: HostedRole>(&self, hosted: &mut T) -> Result<Infallible, RoleFailure> {
+        let (mut items, mut effects) = (Vec::new(), Vec::new());
+        let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         let mut was_low_on_disk = None;
         loop {
-            self.inbox.take(&mut mail);
+            self.inbox.take(&mut items);
             let low_on_disk = self.space.level() >= T::LOW_ON_DISK_AT;
             if was_low_on_disk == Some(false) && low_on_disk {
-                tenant.set_low_on_disk()?;
+                hosted.set_low_on_disk()?;
             }
             if was_low_on_disk.replace(low_on_disk) != Some(low_on_disk) {
-                mail.insert(0, InboxItem::Input(Input::LowOnDisk(low_on_disk)));
+                items.insert(0, InboxItem::Input(Input::LowOnDisk(low_on_disk)));
             }
             let now = self.clock.now();
-            let wake_at = catch(|| run_once(tenant, now, &mut mail, &mut effects))?;
-            // The disk goes first, so that it syncs while the messages are encoded.
+            let wake_at = catch(|| run_once(hosted, now, &mut items, &mut effects))?;
+            // Writes go first, so that the disk syncs while the messages are encoded.
             for write in effects.extract_if(.., |effect| matches!(effect, Effect::Write { .. })) {
                 if let Effect::Write { changes, sync } = write {
-                    tenant.disk().expect("only replicas write").write(changes, sync).await;
+                    hosted.disk().expect("only replicas write").write(changes, sync).await;
                 }
             }
             for effect in effects.drain(..) {
@@ -244,7 +157,7 @@ impl RoleHost {
                     Effect::Write { .. } => unreachable!("they were taken out"),
                 }
             }
-            tenant.dispatch();
+            hosted.dispatch();
             let after = self.clock.now();
             self.loop_metrics.seconds.observe((after - now).as_secs_f64());
 
@@ -253,36 +166,36 @@ impl RoleHost {
                 continue;
             }
             let deadline = self.clock.deadline(wake_at.min(after + LONGEST_SLEEP));
-            if alarm.deadline() != deadline {
-                alarm.as_mut().reset(deadline);
+            if timer.deadline() != deadline {
+                timer.as_mut().reset(deadline);
             }
             tokio::select! {
                 biased;
                 () = self.inbox.arrival() => {}
-                () = &mut alarm => {}
+                () = &mut timer => {}
             }
         }
     }
 }
 
-/// Gives the time of the role's next tick.
+/// One loop iteration. Returns the time of the role's next tick.
 fn run_once(
-    tenant: &mut impl HostedRole,
+    hosted: &mut impl HostedRole,
     now: Instant,
-    mail: &mut Vec<InboxItem>,
+    items: &mut Vec<InboxItem>,
     effects: &mut Vec<Effect>,
 ) -> Instant {
-    for mail in mail.drain(..) {
-        match mail {
-            InboxItem::Input(input) => tenant.role().step(now, input, effects),
-            InboxItem::Status(asker) => drop(asker.send(tenant.role().status(now))),
+    for item in items.drain(..) {
+        match item {
+            InboxItem::Input(input) => hosted.role().step(now, input, effects),
+            InboxItem::Status(reply) => drop(reply.send(hosted.role().status(now))),
             InboxItem::Failed(failure) => failure.unwind(),
-            InboxItem::Call(_) | InboxItem::Done(_) => tenant.take(now, mail),
+            InboxItem::Call(_) | InboxItem::Done(_) => hosted.take(now, item),
         }
     }
-    let has_more = tenant.catch_up(now);
-    tenant.role().step(now, Input::Tick, effects);
-    if has_more { now } else { tenant.role().wake_at() }
+    let has_more = hosted.catch_up(now);
+    hosted.role().step(now, Input::Tick, effects);
+    if has_more { now } else { hosted.role().wake_at() }
 }
 
 async fn blocking<T: Send + 'static>(

@@ -1,4 +1,4 @@
-//! A hub or a stripe replica, with its disk.
+//! Hosts a hub or a stripe replica, with its write-ahead log.
 
 use std::sync::Arc;
 
@@ -10,9 +10,9 @@ use meridian_roles::{Hub, LogRole, StripeReplica};
 use meridian_storage::failure::{RoleFailure, catch};
 use meridian_storage::log::LogStore;
 
-use super::{HostedRole, RoleHost};
+use super::role::{HostedRole, RoleHost};
+use super::scrub::Scrubber;
 use crate::inbox::InboxItem;
-use crate::scrub::Scrubber;
 
 pub(super) struct HostedReplica {
     role: Box<dyn LogRole + Send>,
@@ -25,8 +25,8 @@ pub(super) struct HostedReplica {
 impl HostedRole for HostedReplica {
     fn open(host: &Arc<RoleHost>, boot: BootId) -> Result<Self, RoleFailure> {
         let inbox = Arc::clone(&host.inbox);
-        let report = move |news: Result<_, _>| {
-            inbox.put(news.map(Input::Synced).map_or_else(InboxItem::Failed, InboxItem::Input))
+        let report = move |synced: Result<_, _>| {
+            inbox.put(synced.map(Input::Synced).map_or_else(InboxItem::Failed, InboxItem::Input))
         };
         let (disk, found) = LogStore::open(&host.dir, &host.space, host.disk.clone(), report)?;
         let found = RecoveredDisk { identity: host.identity, ..found };
@@ -43,7 +43,7 @@ impl HostedRole for HostedReplica {
                 let scrubber = Scrubber::start(&host.inbox, disk.scrub());
                 Ok(Self { role, disk, scrubber, host: Arc::clone(host), next_budget: now })
             }
-            // Its threads must have let go of the folder before that is set aside.
+            // The log's threads must have closed the folder before it is set aside.
             Err(failure) => {
                 disk.close();
                 Err(failure)

@@ -1,9 +1,9 @@
-//! One copy of a shard, with the threads that do its jobs.
+//! Hosts one copy of a shard, and runs its jobs on threads.
 //!
-//! The role limits how many jobs are out, and each gets a thread at once, so none waits for another.
-//! The exception is a key-value store's gets and small applies, which take less time than waking a
-//! thread would. The role's own thread does those, for as long as they prove to be quick. They
-//! never wait for the disk: a get that would comes back as a job for another thread.
+//! The role bounds its outstanding jobs, and each gets a thread at once, so none queues behind
+//! another. The exceptions are a key-value store's gets and small applies, which take less time
+//! than waking a thread would. They run inline on the role's thread, within a time budget. An
+//! inline job never waits for the disk: a get that would is returned as a job for another thread.
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -16,35 +16,35 @@ use meridian_storage::space::SpaceLevel;
 use meridian_stores::{JobClass, Medium, StoreError, StoreJob, StoreReplica, StoreSpec};
 use tokio::runtime::Handle;
 
-use super::{HostedRole, RoleHost};
+use super::role::{HostedRole, RoleHost};
+use super::scrub::Scrubber;
 use crate::inbox::InboxItem;
-use crate::scrub::Scrubber;
 
-/// Jobs may take this share of the time of the role's own thread, and this much more in a burst.
-const OWN_THREAD_SHARE: f64 = 0.5;
-const OWN_THREAD_BURST: Duration = Duration::from_millis(5);
+/// Inline jobs may take this fraction of the role's thread, with this much burst.
+const INLINE_SHARE: f64 = 0.5;
+const INLINE_BURST: Duration = Duration::from_millis(5);
 
 pub(super) struct HostedStore {
     role: StoreReplica,
     context: Arc<JobContext>,
     scrubber: Scrubber,
     closed: mpsc::Receiver<()>,
-    /// When the time that jobs have taken on the role's own thread will have been made up for.
+    /// When the time spent on inline jobs will be back within [`INLINE_SHARE`].
     repaid_at: Instant,
 }
 
-/// What every job holds on to.
+/// Shared by the running jobs.
 struct JobContext {
     store: Arc<dyn meridian_stores::Store>,
     host: Arc<RoleHost>,
-    /// Dropped after the store, with the last job.
+    /// Dropped after the store, when the last job ends, which `close` waits for.
     _open: mpsc::Sender<()>,
 }
 
 impl HostedRole for HostedStore {
     const LOW_ON_DISK_AT: SpaceLevel = SpaceLevel::Full;
 
-    /// Its compactor is a chore.
+    /// So that the compaction thread has background priority.
     fn opener(host: &RoleHost) -> Handle {
         host.background.clone()
     }
@@ -55,7 +55,7 @@ impl HostedRole for HostedStore {
             StoreSpec::new(&host.cluster, kind, shard, host.resources.tuning().scattered(boot.0));
         let store = match (&host.archive, &host.postgres) {
             (Some(folder), _) => meridian_stores::open_archive(&spec, folder.open()?)?,
-            (None, Some(place)) => place.open(&spec, boot, &host.dir.with_extension("landing"))?,
+            (None, Some(shard)) => shard.open(&spec, boot, &host.dir.with_extension("landing"))?,
             (None, None) => meridian_stores::open(&spec, Medium::Folder(&host.dir))?,
         };
         let recipes = host.recipes.clone();
@@ -65,7 +65,7 @@ impl HostedRole for HostedStore {
         let scrubbed = Arc::clone(&store);
         Ok(Self {
             role,
-            scrubber: Scrubber::start(&host.inbox, move |pace| Ok(scrubbed.scrub(pace)?)),
+            scrubber: Scrubber::start(&host.inbox, move |throttle| Ok(scrubbed.scrub(throttle)?)),
             context: Arc::new(JobContext { store, host: Arc::clone(host), _open }),
             closed,
             repaid_at: Instant::ZERO,
@@ -76,13 +76,14 @@ impl HostedRole for HostedStore {
         &mut self.role
     }
 
-    /// Its own compaction may be what took the space, and only opening it again gives that back.
+    /// The store's own compaction may have taken the space, and only reopening the store frees
+    /// that.
     fn set_low_on_disk(&mut self) -> Result<(), RoleFailure> {
         Err(RoleFailure::Full)
     }
 
-    fn take(&mut self, now: Instant, mail: InboxItem) {
-        if let InboxItem::Done(done) = mail {
+    fn take(&mut self, now: Instant, item: InboxItem) {
+        if let InboxItem::Done(done) = item {
             self.role.done(now, *done);
         }
     }
@@ -91,36 +92,37 @@ impl HostedRole for HostedStore {
         let JobContext { store, host, .. } = &*self.context;
         let is_kv = matches!(host.me, Peer::Store { kind: StoreKind::Kv, .. });
         let is_index = matches!(host.me, Peer::Store { kind: StoreKind::Index, .. });
-        let is_at_hand = is_kv && host.postgres.is_none();
+        let is_local_kv = is_kv && host.postgres.is_none();
         for job in self.role.jobs() {
             let started = host.clock.now();
-            // Until a store has passed the first position, the smallest record may be an import.
-            let is_under_way =
-                (is_at_hand || is_index) && store.applied().position > Position::ZERO;
-            let is_read = is_at_hand && is_under_way;
-            if is_read && job.is_small() && self.repaid_at <= started + OWN_THREAD_BURST {
+            // Until a store has applied its first position, even a small record may be a whole
+            // import.
+            let is_past_import =
+                (is_local_kv || is_index) && store.applied().position > Position::ZERO;
+            let may_run_inline = is_local_kv && is_past_import;
+            if may_run_inline && job.is_small() && self.repaid_at <= started + INLINE_BURST {
                 self.context.run(job);
-                let cost = (host.clock.now() - started).div_f64(OWN_THREAD_SHARE);
+                let cost = (host.clock.now() - started).div_f64(INLINE_SHARE);
                 self.repaid_at = self.repaid_at.max(started) + cost;
                 continue;
             }
-            let is_awaited = match job.job_class() {
+            let is_foreground = match job.job_class() {
                 JobClass::Urgent
                 | JobClass::Disk
                 | JobClass::Query
                 | JobClass::Costly(QueryBudget::Medium) => true,
-                // Reads and searches wait for these. If the large ones gave way, a store that fell
-                // behind on a busy machine would stay so.
-                JobClass::Apply => is_under_way,
+                // Reads and searches wait for applies. If large applies ran at background priority,
+                // a store that fell behind on a busy machine would never catch up.
+                JobClass::Apply => is_past_import,
                 JobClass::Save | JobClass::Costly(_) | JobClass::Digest | JobClass::Checkpoint => {
                     false
                 }
             };
-            let pool = if is_awaited { Handle::current() } else { host.background.clone() };
-            let workshop = Arc::clone(&self.context);
+            let pool = if is_foreground { Handle::current() } else { host.background.clone() };
+            let context = Arc::clone(&self.context);
             match job.job_class() {
-                JobClass::Digest => pool.spawn_blocking(move || workshop.run_throttled(job)),
-                _ => pool.spawn_blocking(move || workshop.run(job)),
+                JobClass::Digest => pool.spawn_blocking(move || context.run_throttled(job)),
+                _ => pool.spawn_blocking(move || context.run(job)),
             };
         }
     }

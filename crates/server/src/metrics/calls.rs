@@ -1,4 +1,4 @@
-//! A gateway's calls: how each ended, and how long it took.
+//! A gateway's calls: the outcome and the latency of each.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,8 +9,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
 
-use super::Labels;
-use crate::timings::{DurationHistogram, HistogramFamily};
+use crate::histogram::{DurationHistogram, HistogramFamily, Labels};
 
 /// Declares the values of a label.
 macro_rules! label {
@@ -24,7 +23,7 @@ macro_rules! label {
     };
 }
 
-label!(Kind {
+label!(CallKind {
     Write = "write",
     Transact = "transact",
     Read = "read",
@@ -34,7 +33,7 @@ label!(Kind {
     Admin = "admin",
 });
 
-label!(Ending {
+label!(OutcomeLabel {
     Ok = "ok",
     Rejected = "rejected",
     Declined = "declined",
@@ -47,7 +46,7 @@ label!(Ending {
     Unknown = "unknown",
 });
 
-impl Kind {
+impl CallKind {
     pub(crate) fn of(call: &Call) -> Self {
         match call {
             Call::Write { .. } | Call::Writes { .. } => Self::Write,
@@ -61,7 +60,7 @@ impl Kind {
     }
 }
 
-impl Ending {
+impl OutcomeLabel {
     fn of(answer: Result<&Reply, Code>) -> Self {
         match answer {
             Ok(Reply::Transact(Outcome::Rejected { .. })) => Self::Rejected,
@@ -83,59 +82,60 @@ impl Ending {
 }
 
 #[derive(Clone, Default)]
-pub(crate) struct CallMetrics(Arc<[CallKindMetrics; Kind::ALL.len()]>);
+pub(crate) struct CallMetrics(Arc<[CallKindMetrics; CallKind::ALL.len()]>);
 
 #[derive(Default)]
 struct CallKindMetrics {
-    endings: [Counter; Ending::ALL.len()],
-    timings: DurationHistogram,
+    outcomes: [Counter; OutcomeLabel::ALL.len()],
+    latency: DurationHistogram,
 }
 
 impl CallMetrics {
-    /// A refusal is not timed: it is quick, and would flatter a gateway that is in trouble.
+    /// Refusals are left out of the latency: they are fast, and would make an overloaded gateway
+    /// look healthy.
     pub(crate) fn finished(
         &self,
-        kind: Kind,
+        kind: CallKind,
         answer: &Result<CallResponse, Error>,
         time: Duration,
     ) {
-        let ending = Ending::of(answer.as_ref().map(|it| &it.reply).map_err(|it| it.code));
+        let outcome = OutcomeLabel::of(answer.as_ref().map(|it| &it.reply).map_err(|it| it.code));
         let of_kind = &self.0[kind as usize];
-        of_kind.endings[ending as usize].inc();
-        if !ending.is_refusal() {
-            of_kind.timings.observe(time);
+        of_kind.outcomes[outcome as usize].inc();
+        if !outcome.is_refusal() {
+            of_kind.latency.observe(time);
         }
     }
 
-    pub(crate) fn turned_away(&self, call: &Call, code: Code) {
-        self.0[Kind::of(call) as usize].endings[Ending::of(Err(code)) as usize].inc();
+    pub(crate) fn refused(&self, call: &Call, code: Code) {
+        self.0[CallKind::of(call) as usize].outcomes[OutcomeLabel::of(Err(code)) as usize].inc();
     }
 
     /// For each kind of call, how many were refused, or how many were not.
     pub(super) fn counts(&self, refused: bool) -> impl Iterator<Item = (&str, u64)> {
-        Kind::ALL.into_iter().zip(&*self.0).map(move |((_, name), of_kind)| {
-            let endings = Ending::ALL.into_iter().zip(&of_kind.endings);
-            let chosen = endings.filter(|((ending, _), _)| ending.is_refusal() == refused);
+        CallKind::ALL.into_iter().zip(&*self.0).map(move |((_, name), of_kind)| {
+            let outcomes = OutcomeLabel::ALL.into_iter().zip(&of_kind.outcomes);
+            let chosen = outcomes.filter(|((outcome, _), _)| outcome.is_refusal() == refused);
             (name, chosen.map(|(_, counter)| counter.get()).sum())
         })
     }
 
-    /// Counters that are still zero are shown too, or `rate` would miss their first rise.
+    /// Counters at zero are exported too, or `rate` would miss their first increase.
     pub(super) fn register(&self, registry: &mut Registry) {
-        let (calls, mut timings) = (Family::<Labels, Counter>::default(), Vec::new());
-        for ((kind, name), of_kind) in Kind::ALL.into_iter().zip(&*self.0) {
+        let (calls, mut latency) = (Family::<Labels, Counter>::default(), Vec::new());
+        for ((kind, name), of_kind) in CallKind::ALL.into_iter().zip(&*self.0) {
             let call = ("call", name.to_owned());
-            for ((_, outcome), counter) in Ending::ALL.into_iter().zip(&of_kind.endings) {
+            for ((_, outcome), counter) in OutcomeLabel::ALL.into_iter().zip(&of_kind.outcomes) {
                 let labels = vec![call.clone(), ("outcome", outcome.to_owned())];
                 calls.get_or_create(&labels).inc_by(counter.get());
             }
-            // A step of a watch takes as long as nothing happens.
-            if kind != Kind::Watch {
-                timings.push((vec![call], of_kind.timings.clone()));
+            // A watch is a long poll, so its duration is not a latency.
+            if kind != CallKind::Watch {
+                latency.push((vec![call], of_kind.latency.clone()));
             }
         }
         registry.register("calls", "Calls that a gateway has answered", calls);
-        let help = "Time that a gateway took over a call that it did not refuse";
-        registry.register("call_seconds", help, HistogramFamily(timings));
+        let help = "Latency at the gateway of calls that were not refused";
+        registry.register("call_seconds", help, HistogramFamily(latency));
     }
 }

@@ -5,16 +5,17 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use meridian_model::Peer;
+use meridian_model::cluster::RoleName;
 use meridian_protocol::status::{DedupStatus, Hotspot, Status, Undecided};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
-use super::{Inboxes, Labels, labels};
-use crate::NodeStatus;
-use crate::report::GROUPS;
+use crate::histogram::Labels;
+use crate::inbox::Inboxes;
+use crate::status::{GROUPS, NodeStatus};
 
-type StatusCollector = Family<Labels, Gauge<f64, AtomicU64>>;
+type GaugeFamily = Family<Labels, Gauge<f64, AtomicU64>>;
 
 pub(super) fn register(
     registry: &mut Registry,
@@ -24,9 +25,9 @@ pub(super) fn register(
 ) {
     let (mut gauges, none) = (Gauges::default(), Vec::new());
     let mut set = |name, help, value: u64| gauges.set(name, help, &none, value as f64);
-    set("send_queue_bytes", "Waiting to be sent", unsent_bytes as u64);
-    set("disk_size_bytes", "What the node may have on disk in all", status.disk.bytes);
-    set("disk_free_bytes", "What the node may yet write", status.disk.free_bytes);
+    set("send_queue_bytes", "Bytes queued for other nodes", unsent_bytes as u64);
+    set("disk_size_bytes", "Disk space that the node may use", status.disk.bytes);
+    set("disk_free_bytes", "Free disk space that the node may use", status.disk.free_bytes);
     if let Some(secrets) = &status.secrets {
         let help = "1 if the node's certificate has under 30 days left";
         set("certificate_expires_soon", help, secrets.expires_soon.into());
@@ -34,25 +35,20 @@ pub(super) fn register(
     for role in &status.roles {
         let (labels, depth) = (labels(role.peer), inboxes[&role.peer].depth());
         gauges.set("inbox_depth", "Inputs waiting for a role", &labels, depth as f64);
-        let is_well = role.trouble().is_none();
-        gauges.set(
-            "role_healthy",
-            "1 if the role is doing all its duties",
-            &labels,
-            is_well.into(),
-        );
+        let is_healthy = role.trouble().is_none();
+        gauges.set("role_healthy", "1 if the role is healthy", &labels, is_healthy.into());
         if let Some(trouble) = role.trouble() {
             let labels = [labels, vec![("trouble", trouble.name().to_owned())]].concat();
-            gauges.set("role_trouble", "1 for what keeps a role from its duties", &labels, 1.0);
+            gauges.set("role_trouble", "1 for the reason that a role is unhealthy", &labels, 1.0);
         }
         role.status.iter().for_each(|status| gauges.describe(role.peer, status));
     }
     gauges.0.into_iter().for_each(|((name, help), family)| registry.register(name, help, family));
 }
 
-/// By name and help.
+/// Keyed by name and help text.
 #[derive(Default)]
-struct Gauges(BTreeMap<(&'static str, &'static str), StatusCollector>);
+struct Gauges(BTreeMap<(&'static str, &'static str), GaugeFamily>);
 
 impl Gauges {
     fn set(&mut self, name: &'static str, help: &'static str, labels: &Labels, value: f64) {
@@ -63,40 +59,49 @@ impl Gauges {
         let role = labels(me);
         let mut set = |name, help, value: u64| self.set(name, help, &role, value as f64);
         let waiting = "Calls, writes or queries that a role has yet to answer";
-        set("position", "How far a role has come through the global log", status.position().0);
+        set("position", "The global log position that a role has reached", status.position().0);
         match status {
-            Status::Hub(hub) => set("backlog_entries", "Sealed, with no position yet", hub.backlog),
+            Status::Hub(hub) => set(
+                "backlog_entries",
+                "Entries in the regional log that are not yet merged",
+                hub.backlog,
+            ),
             Status::Stripe(stripe) => set("waiting", waiting, stripe.waiting),
             Status::Gateway(gateway) => {
                 set("waiting", waiting, gateway.waiting);
                 set(
                     "heavy_queued",
-                    "Heavy writes and transactions that wait for others",
+                    "Large writes and transactions queued at a gateway",
                     gateway.queued,
                 );
-                set("credit_queued", "Calls that wait for credit", gateway.admitting);
-                let help = "The queue that a gateway's credit goes by";
+                set("admission_queued", "Calls queued by admission control", gateway.admitting);
+                let help = "The queueing delay that drives admission control";
                 self.set("queue_seconds", help, &role, gateway.queue.as_secs_f64());
             }
             Status::Store(store) => {
                 set("waiting", waiting, store.waiting);
-                set("saved_position", "Where a store would resume", store.saved.position.0);
+                set(
+                    "saved_position",
+                    "The durable position from which a store would resume",
+                    store.saved.position.0,
+                );
             }
         }
-        // Without a zero, a replica that is well could not speak for its stripe.
+        // Export a zero, so that alerts can tell a healthy replica of the stripe from a missing
+        // one.
         let mut all = status.undecided(me);
         if let (Peer::Stripe { stripe, .. }, true) = (me, all.is_empty()) {
             all.push(Undecided { stripe: Some(stripe), time: Duration::ZERO });
         }
         for undecided in all {
-            let help = "For how long work has been due, with none of it decided";
+            let help = "How long work has been pending with no progress";
             let labels = [role.clone(), vec![("work", undecided.work())]].concat();
             self.set("undecided_seconds", help, &labels, undecided.time.as_secs_f64());
         }
         if let Status::Hub(hub) = status {
             hub.hottest.iter().for_each(|spot| self.describe_hotspot(&role, spot));
         }
-        status.ids().into_iter().for_each(|ids| self.describe_ids(&role, ids));
+        status.ids().into_iter().for_each(|ids| self.describe_dedup(&role, ids));
         for (group, name) in status.groups().zip(GROUPS) {
             let labels = [role.clone(), vec![("group", name.to_owned())]].concat();
             let mut set = |name, help, value: u64| self.set(name, help, &labels, value as f64);
@@ -107,15 +112,20 @@ impl Gauges {
         }
     }
 
-    fn describe_ids(
+    fn describe_dedup(
         &mut self,
         role: &Labels,
         DedupStatus { clients, bytes, fullest }: &DedupStatus,
     ) {
-        self.set("ids_clients", "Clients whose requests are remembered", role, *clients as f64);
-        self.set("ids_bytes", "The size of the table of request ids", role, *bytes as f64);
+        self.set("dedup_clients", "Clients in the dedup table", role, *clients as f64);
+        self.set("dedup_bytes", "Size of the dedup table", role, *bytes as f64);
         let labels = [role, &[("holder", fullest.holder.to_string())][..]].concat();
-        self.set("ids_used_ratio", "Of the fullest quota of request ids", &labels, fullest.ratio());
+        self.set(
+            "dedup_quota_used_ratio",
+            "Fraction used of the fullest dedup quota",
+            &labels,
+            fullest.ratio(),
+        );
     }
 
     fn describe_hotspot(&mut self, role: &Labels, spot: &Hotspot) {
@@ -123,8 +133,16 @@ impl Gauges {
         let labels = [role, &field.map(|(label, text)| (label, text.to_string()))[..]].concat();
         let mut set = |name, help, value| self.set(name, help, &labels, value);
         set("hot_conflicts_per_second", "Rejections that name a field", spot.conflicts_per_s);
-        set("hot_commits_per_second", "Commits by those who take turns", spot.commits_per_s);
-        set("hot_refusals_per_second", "Callers who met a full line", spot.refusals_per_s);
-        set("hot_waiting", "Callers in a field's line", spot.waiting as f64);
+        set("hot_commits_per_second", "Commits by callers in the wait queue", spot.commits_per_s);
+        set(
+            "hot_refusals_per_second",
+            "Callers refused because the wait queue was full",
+            spot.refusals_per_s,
+        );
+        set("hot_waiting", "Callers in a field's wait queue", spot.waiting as f64);
     }
+}
+
+pub(super) fn labels(role: Peer) -> Labels {
+    vec![("role", RoleName::from(role).to_string())]
 }

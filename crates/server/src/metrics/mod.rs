@@ -1,14 +1,12 @@
-//! What a node counts as it runs, and how that and its roles' statuses are shown to Prometheus.
+//! A node's Prometheus metrics: counters and histograms kept as it runs, and gauges read from its
+//! roles' statuses at each scrape.
 
 mod calls;
 mod gauges;
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use meridian_model::Peer;
-use meridian_model::cluster::RoleName;
 use meridian_protocol::hop::Hop;
 use meridian_protocol::status::Status;
 use meridian_storage::log::DiskMetrics;
@@ -19,19 +17,18 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
-pub(crate) use self::calls::{CallMetrics, Kind as CallKind};
-use crate::inbox::Inbox;
-use crate::timings::{DurationHistogram, HistogramFamily, Labels, SparseHistogram};
-use crate::{ConsoleCounters, NodeStatus, RoleStatus};
-
-type Inboxes = BTreeMap<Peer, Arc<Inbox>>;
+pub(crate) use self::calls::{CallKind, CallMetrics};
+use self::gauges::labels;
+use crate::histogram::{DurationHistogram, HistogramFamily, Labels, SparseHistogram};
+use crate::inbox::Inboxes;
+use crate::status::{ConsoleCounters, NodeStatus, RoleStatus};
 
 type Durations = Family<Labels, Histogram, fn() -> Histogram>;
 
 pub(crate) struct Metrics {
     pub(crate) traffic: TransportMetrics,
     pub(crate) calls: CallMetrics,
-    /// Since the Unix epoch.
+    /// When the process started, since the Unix epoch.
     started: Duration,
     hops: [DurationHistogram; Hop::ALL.len()],
     loop_seconds: Durations,
@@ -110,7 +107,7 @@ impl Metrics {
             refusals: self.calls.counts(true).map(|(_, count)| count).sum(),
             hops: hops
                 .into_iter()
-                .filter(|(_, spread)| *spread != SparseHistogram::default())
+                .filter(|(_, histogram)| *histogram != SparseHistogram::default())
                 .collect(),
         }
     }
@@ -128,7 +125,7 @@ impl Metrics {
         let memory = ConstGauge::new(status.usage.resident_bytes as i64);
         registry.register("process_resident_memory_bytes", "Memory in use", memory);
         let started = ConstGauge::new(self.started.as_secs_f64());
-        registry.register("process_start_time_seconds", "When the process began", started);
+        registry.register("process_start_time_seconds", "Start time since the Unix epoch", started);
 
         let ours = registry.sub_registry_with_prefix("meridian");
         let version = env!("CARGO_PKG_VERSION");
@@ -159,15 +156,27 @@ impl Metrics {
             }
         }
         for (name, help, counters) in [
-            ("inbox_dropped_messages", "Messages that met a full inbox", &dropped),
-            ("seedings", "Times that a store was re-seeded", &seedings),
+            (
+                "inbox_dropped_messages",
+                "Messages dropped because a role's inbox was full",
+                &dropped,
+            ),
+            ("seedings", "Times that a store was reloaded from another copy", &seedings),
             ("log_written_bytes", "Bytes written to a role's log", &self.written_bytes),
-            ("damaged_disks", "Times that a role's folder was set aside", &self.damaged_disks),
+            (
+                "damaged_disks",
+                "Times that a role restarted empty because its data was damaged",
+                &self.damaged_disks,
+            ),
         ] {
             registry.register(name, help, counters.clone());
         }
         for (name, help, durations) in [
-            ("loop_seconds", "Time a role took over one batch of inputs", &self.loop_seconds),
+            (
+                "loop_seconds",
+                "Duration of one iteration of a role's event loop",
+                &self.loop_seconds,
+            ),
             ("log_sync_seconds", "Time to write and sync one batch", &self.sync_seconds),
             ("log_new_file_seconds", "Time to start a log file", &self.new_file_seconds),
         ] {
@@ -183,11 +192,19 @@ impl TransportMetrics {
             ("sent_messages", "Messages to other nodes", &self.sent_messages),
             ("sent_frames", "Frames to other nodes", &self.sent_frames),
             ("sent_bytes", "Bytes to other nodes", &self.sent_bytes),
-            ("dropped_messages", "Messages that met a full or dead link", &self.dropped_messages),
+            (
+                "dropped_messages",
+                "Messages dropped because a link was full or down",
+                &self.dropped_messages,
+            ),
             ("received_messages", "Messages from other nodes", &self.received_messages),
             ("received_bytes", "Bytes from other nodes", &self.received_bytes),
             ("connections", "Connections made to other nodes", &self.connections),
-            ("refused_connections", "Connections closed for cause", &self.refused_connections),
+            (
+                "refused_connections",
+                "Peer connections closed for a failed handshake, a protocol error or a limit",
+                &self.refused_connections,
+            ),
         ] {
             registry.register(name, help, counter.clone());
         }
@@ -197,8 +214,4 @@ impl TransportMetrics {
 /// From 25 microseconds to 3 seconds.
 fn durations() -> Histogram {
     Histogram::new(exponential_buckets(25e-6, 2.0, 18))
-}
-
-fn labels(role: Peer) -> Labels {
-    vec![("role", RoleName::from(role).to_string())]
 }

@@ -1,11 +1,12 @@
-//! One connection, from either end: frames come in, and go out if its link has chosen it.
+//! One TCP connection between nodes, at either end. It receives frames, and sends them if its link
+//! has chosen it.
 //!
-//! TCP backs off for minutes during a long cut. So an end that has been sent messages always
-//! answers, with an empty frame if it has nothing to say, and one that hears nothing dials again.
-//! It keeps the silent connection meanwhile, since the network may only have become slow: if so, the
-//! answer comes before any new connection could.
+//! TCP backs off for minutes during a long partition, so liveness is checked here. An end that
+//! receives messages always replies, with an empty frame (a receipt) if it has nothing to send. An
+//! end that gets no reply dials again. It keeps the silent connection meanwhile: if the network has
+//! only become slow, the reply arrives before a new connection could open.
 //!
-//! Whatever is wrong with a connection closes it, and nothing else.
+//! Any error closes the connection, and affects nothing else.
 
 use std::convert::Infallible;
 use std::io;
@@ -21,26 +22,38 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::Transport;
-use super::dial::{DIAL_INTERVAL, Dialler};
+use super::dial::{DIAL_INTERVAL, DialResult, Dialler};
 use super::frame::{self, Envelope, FrameBuilder};
-use super::link::OutboundLink;
+use super::local_node::{LinkKey, LocalNode};
 use super::read_buffer::ReadBuffer;
 
 /// The longest that messages go unanswered.
 pub(super) const RECEIPT_INTERVAL: Duration = Duration::from_millis(400);
-/// A connection that has been written to and brings nothing for this long is to be replaced.
+/// A connection that is written to and receives nothing for this long is replaced.
 const TIMEOUT: Duration = Duration::from_secs(1);
-/// After this long it is given up, replaced or not: that is twice the longest round trip.
+/// A silent connection is closed after this long, replaced or not. It is twice the longest
+/// supported round trip.
 const LONGEST_SILENCE: Duration = Duration::from_secs(4);
 /// A connection that stops in the middle of a frame for this long is closed, to free its buffer.
 const STALL: Duration = Duration::from_secs(3);
-const LONG_TURN_BYTES: usize = 64 << 10;
+const YIELD_BYTES: usize = 64 << 10;
+
+/// What a connection needs from the link that it belongs to.
+pub(super) trait ConnectionOwner: Send + Sync + 'static {
+    fn key(&self) -> LinkKey;
+
+    /// The next frame and its number of messages, if the link sends on `connection`.
+    fn pop(&self, connection: &PeerConnection) -> Option<(FrameBuilder, u64)>;
+
+    /// Switches to a connection that was opened while `silent` received nothing, unless `silent`
+    /// has been given up meanwhile.
+    fn replace(&self, silent: &PeerConnection, fresh: DialResult);
+}
 
 /// Why a connection is over.
 pub(super) enum CloseReason {
     Lost(io::Error),
-    /// The other end said what no node may.
+    /// The other end violated the protocol.
     Refused(Error),
 }
 
@@ -54,18 +67,30 @@ impl CloseReason {
     pub(super) fn lost(why: &'static str) -> Self {
         Self::Lost(io::Error::other(why))
     }
+
+    pub(super) fn log(self, host: usize, node: &LocalNode) {
+        match self {
+            Self::Lost(error) => {
+                tracing::info!(to = node.name(host), "connection lost: {error}")
+            }
+            Self::Refused(error) => {
+                node.traffic.refused_connections.inc();
+                tracing::warn!("closed a connection with {}: {error:#}", node.name(host));
+            }
+        }
+    }
 }
 
 #[derive(Default)]
 pub(super) struct PeerConnection {
-    /// Of the other end. See [`crate::Hello::process`].
+    /// The other end's [`process`](super::hello::Hello::process).
     pub(super) process: u64,
     /// There may be something to write.
     pub(super) filled: Notify,
     pub(super) first_message: Notify,
-    /// An answer, to this end and by it.
-    owed: ReplyDeadline,
-    owing: ReplyDeadline,
+    /// When the other end's reply became due, and when this end's did.
+    their_reply: ReplyDeadline,
+    our_reply: ReplyDeadline,
     writing: AtomicBool,
     must_probe: AtomicBool,
 }
@@ -75,7 +100,7 @@ impl PeerConnection {
         Self { process, ..Self::default() }
     }
 
-    /// Has it ask for an answer, and so end if none comes.
+    /// Sends a probe, so that the connection ends if nothing replies.
     pub(super) fn probe(&self) {
         self.must_probe.store(true, Ordering::Relaxed);
         self.filled.notify_one();
@@ -84,46 +109,47 @@ impl PeerConnection {
     pub(super) async fn serve(
         self: &Arc<Self>,
         stream: MaybeTlsStream,
-        link: &Arc<OutboundLink>,
-        node: &Arc<Transport>,
+        link: &Arc<impl ConnectionOwner>,
+        node: &Arc<LocalNode>,
     ) -> CloseReason {
-        // Frames have a task of their own, so that none of the timers here or above is polled for
-        // each of them. The set ends that task when it is dropped.
-        let mut carrying = JoinSet::new();
-        carrying.spawn(Arc::clone(self).carry(stream, Arc::clone(link), Arc::clone(node)));
+        // Frames have a task of their own, so that the timers here and in the link are not polled
+        // for each frame. The set aborts that task when it is dropped.
+        let mut frames = JoinSet::new();
+        frames.spawn(Arc::clone(self).exchange_frames(stream, Arc::clone(link), Arc::clone(node)));
         tokio::select! {
             // If this process was paused, an answer and its deadline are both waiting. Sockets are
             // polled before timers, so the answer is read first.
             biased;
-            Some(Ok(ending)) = carrying.join_next() => ending,
-            () = self.watch_liveness(link, node) => CloseReason::lost("it has gone silent"),
+            Some(Ok(reason)) = frames.join_next() => reason,
+            () = self.watch_liveness(&**link, node) => CloseReason::lost("the peer stopped replying"),
             never = self.send_receipts() => match never {},
         }
     }
 
-    async fn carry(
+    async fn exchange_frames(
         self: Arc<Self>,
         mut stream: MaybeTlsStream,
-        link: Arc<OutboundLink>,
-        node: Arc<Transport>,
+        link: Arc<impl ConnectionOwner>,
+        node: Arc<LocalNode>,
     ) -> CloseReason {
         stream.delay_acks();
         let (reader, writer) = tokio::io::split(stream);
         tokio::select! {
             biased;
-            Err(error) = self.write(writer, &link, &node) => error.into(),
-            Err(ending) = self.read(reader, link.key.host, &node) => ending,
+            Err(error) = self.write(writer, &*link, &node) => error.into(),
+            Err(reason) = self.read(reader, link.key().host, &node) => reason,
         }
     }
 
     pub(super) fn is_silent(&self) -> bool {
-        self.owed.is_overdue(TIMEOUT)
+        self.their_reply.is_overdue(TIMEOUT)
     }
 
-    /// Returns when one has proved that the connection is dead.
-    async fn watch_liveness(&self, link: &OutboundLink, node: &Arc<Transport>) {
+    /// Returns when the connection is dead: it has been silent for too long, or a new one has
+    /// opened while it was silent.
+    async fn watch_liveness(&self, link: &impl ConnectionOwner, node: &Arc<LocalNode>) {
         loop {
-            self.owed.overdue(TIMEOUT).await;
+            self.their_reply.overdue(TIMEOUT).await;
             let answered = async {
                 while self.is_silent() {
                     sleep(DIAL_INTERVAL).await;
@@ -132,8 +158,8 @@ impl PeerConnection {
             tokio::select! {
                 biased;
                 () = answered => {}
-                () = self.owed.overdue(LONGEST_SILENCE) => return,
-                fresh = Dialler::new(link.key, node).reach() => if self.is_silent() {
+                () = self.their_reply.overdue(LONGEST_SILENCE) => return,
+                fresh = Dialler::new(link.key(), node).reach() => if self.is_silent() {
                     return link.replace(self, fresh);
                 },
             }
@@ -143,8 +169,8 @@ impl PeerConnection {
     async fn write(
         &self,
         mut writer: impl AsyncWrite + Unpin,
-        link: &OutboundLink,
-        node: &Transport,
+        link: &impl ConnectionOwner,
+        node: &LocalNode,
     ) -> io::Result<Infallible> {
         loop {
             let (frame, messages) = match link.pop(self) {
@@ -152,16 +178,16 @@ impl PeerConnection {
                 None if self.must_probe.swap(false, Ordering::Relaxed) => {
                     (FrameBuilder::probe(), 0)
                 }
-                None if self.owing.is_overdue(RECEIPT_INTERVAL) => (FrameBuilder::new(), 0),
+                None if self.our_reply.is_overdue(RECEIPT_INTERVAL) => (FrameBuilder::new(), 0),
                 None => {
                     self.filled.notified().await;
                     continue;
                 }
             };
             let bytes = frame.seal();
-            self.owing.settle();
+            self.our_reply.clear();
             if bytes.len() > frame::RECEIPT_BYTES {
-                self.owed.incur();
+                self.their_reply.start();
             }
             self.writing.store(true, Ordering::Relaxed);
             writer.write_all(&bytes).await?;
@@ -176,7 +202,7 @@ impl PeerConnection {
 
     async fn send_receipts(&self) -> Infallible {
         loop {
-            self.owing.overdue(RECEIPT_INTERVAL).await;
+            self.our_reply.overdue(RECEIPT_INTERVAL).await;
             self.filled.notify_one();
             sleep(RECEIPT_INTERVAL).await;
         }
@@ -186,39 +212,39 @@ impl PeerConnection {
         &self,
         mut reader: impl AsyncRead + Unpin,
         host: usize,
-        node: &Transport,
+        node: &LocalNode,
     ) -> Result<Infallible, CloseReason> {
-        let (mut intake, mut envelopes, mut is_new) = (ReadBuffer::default(), Vec::new(), true);
+        let (mut input, mut envelopes, mut is_new) = (ReadBuffer::default(), Vec::new(), true);
         loop {
-            intake.make_room(&node.receiving).await;
-            let (is_midway, buffer) = (!intake.buffer.is_empty(), &mut intake.buffer);
+            input.make_room(&node.receiving).await;
+            let (is_midway, buffer) = (!input.buffer.is_empty(), &mut input.buffer);
             let count = tokio::select! {
                 biased;
                 count = reader.read_buf(buffer) => count?,
                 () = async { sleep(STALL).await }, if is_midway => {
-                    return Err(CloseReason::lost("it stopped in the middle of a frame"));
+                    return Err(CloseReason::lost("the peer stalled in the middle of a frame"));
                 }
             };
             if count == 0 {
-                return Err(CloseReason::lost("the other end closed it"));
+                return Err(CloseReason::lost("closed by the peer"));
             }
             node.traffic.received_bytes.inc_by(count as u64);
-            self.owed.settle();
+            self.their_reply.clear();
             if self.writing.load(Ordering::Relaxed) {
-                self.owed.incur();
+                self.their_reply.start();
             }
             let malformed = |error| CloseReason::Refused(anyhow!("{error}"));
-            let mut is_asked = false;
+            let mut needs_reply = false;
             while let Some(size) = frame::open(buffer, &mut envelopes).map_err(malformed)? {
                 buffer.advance(size);
-                is_asked |= size > frame::RECEIPT_BYTES;
+                needs_reply |= size > frame::RECEIPT_BYTES;
             }
-            if is_asked || !buffer.is_empty() {
-                self.owing.incur();
+            if needs_reply || !buffer.is_empty() {
+                self.our_reply.start();
             }
             node.traffic.received_messages.inc_by(envelopes.len() as u64);
             for envelope in envelopes.drain(..) {
-                admit(envelope, host, node).map_err(CloseReason::Refused)?;
+                deliver(envelope, host, node).map_err(CloseReason::Refused)?;
                 if std::mem::take(&mut is_new) {
                     self.first_message.notify_one();
                 }
@@ -228,27 +254,27 @@ impl PeerConnection {
     }
 }
 
-/// A socket that is always ready would otherwise keep its thread for a hundred turns.
+/// A socket that is always ready would otherwise hold its thread for a hundred reads or writes.
 async fn yield_to_executor(bytes: usize) {
-    if bytes >= LONG_TURN_BYTES {
+    if bytes >= YIELD_BYTES {
         tokio::task::yield_now().await;
     }
 }
 
-fn admit(envelope: Envelope, host: usize, node: &Transport) -> Result<()> {
+fn deliver(envelope: Envelope, host: usize, node: &LocalNode) -> Result<()> {
     let Envelope { from, to, message, bytes } = envelope;
-    let is_its = node.threads.locate(from).is_some_and(|(at, _)| at == host);
-    ensure!(is_its, "it spoke for {from}, which it does not run");
+    let is_hosted_there = node.threads.locate(from).is_some_and(|(at, _)| at == host);
+    ensure!(is_hosted_there, "it sent a message from {from}, which it does not host");
     let inbox = node.inboxes.get(&to);
     inbox.with_context(|| format!("{to} does not run here"))?.deliver(from, message, bytes);
     Ok(())
 }
 
-/// Since when an answer has been due. Incurring and settling one touch no timer.
+/// When a reply became due. Starting and clearing it touch no timer.
 #[derive(Default)]
 struct ReplyDeadline {
     since: Mutex<Option<Instant>>,
-    incurred: Notify,
+    started: Notify,
 }
 
 impl ReplyDeadline {
@@ -256,12 +282,12 @@ impl ReplyDeadline {
         self.since.lock().expect("a panic stops the process")
     }
 
-    fn incur(&self) {
+    fn start(&self) {
         self.since().get_or_insert_with(Instant::now);
-        self.incurred.notify_one();
+        self.started.notify_one();
     }
 
-    fn settle(&self) {
+    fn clear(&self) {
         *self.since() = None;
     }
 
@@ -274,7 +300,7 @@ impl ReplyDeadline {
             let since = *self.since();
             match since {
                 Some(since) => sleep_until(since + grace).await,
-                None => self.incurred.notified().await,
+                None => self.started.notified().await,
             }
         }
     }

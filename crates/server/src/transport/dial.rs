@@ -1,8 +1,8 @@
 //! Opens a connection to another node, however far away it is and whenever the network returns.
 //!
-//! A new connection's first packet may be retried for seconds. So a fresh attempt starts several
-//! times a second, without waiting for the earlier ones. Nothing tells a lost attempt from a slow
-//! one, so most are given up soon, and every so often one is given long enough for any network.
+//! The kernel retries a lost SYN only after seconds. So a fresh attempt starts several times a
+//! second, without waiting for the earlier ones. A lost attempt looks like a slow one, so most time
+//! out soon, and every few attempts one is given long enough for any network.
 
 use std::io;
 use std::sync::Arc;
@@ -16,21 +16,24 @@ use tokio::task::JoinSet;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::{HANDSHAKE_TIMEOUT, LinkKey, Transport, mismatch};
-use crate::Hello;
+use super::hello::{Hello, mismatch};
+use super::local_node::{LinkKey, LocalNode};
+use super::socket::{tune, widen_window};
 
+/// A handshake takes three round trips with TLS, and each may take two seconds.
+pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 pub(super) const DIAL_INTERVAL: Duration = Duration::from_millis(150);
 /// One attempt in this many has the whole of [`HANDSHAKE_TIMEOUT`]; twice as many have half of it,
-/// and so on. So no more than this many reach the other node before the first has been answered.
+/// and so on. So at most this many reach the other node before the first is answered.
 pub(super) const SPARE_ATTEMPTS: u32 = 8;
 
-/// A connection that has been greeted, and the process that it reached.
+/// A connection whose handshake is complete, and the process that it reached.
 pub(super) type DialResult = (MaybeTlsStream, u64);
 
-/// Its attempts end when it is dropped.
+/// Dropping it cancels its attempts.
 pub(super) struct Dialler<'a> {
     key: LinkKey,
-    node: &'a Arc<Transport>,
+    node: &'a Arc<LocalNode>,
     attempts: JoinSet<Result<Result<DialResult>, Elapsed>>,
     started: u32,
     next_attempt: Instant,
@@ -38,7 +41,7 @@ pub(super) struct Dialler<'a> {
 }
 
 impl<'a> Dialler<'a> {
-    pub(super) fn new(key: LinkKey, node: &'a Arc<Transport>) -> Self {
+    pub(super) fn new(key: LinkKey, node: &'a Arc<LocalNode>) -> Self {
         let (attempts, last_warning) = Default::default();
         Self { key, node, attempts, started: 0, next_attempt: Instant::now(), last_warning }
     }
@@ -68,17 +71,17 @@ impl<'a> Dialler<'a> {
 
     fn start(&mut self) {
         let shares = 1 << (self.started | SPARE_ATTEMPTS).trailing_zeros();
-        let patience = HANDSHAKE_TIMEOUT * shares / SPARE_ATTEMPTS;
-        self.attempts.spawn(timeout(patience, attempt(self.key, Arc::clone(self.node))));
+        let limit = HANDSHAKE_TIMEOUT * shares / SPARE_ATTEMPTS;
+        self.attempts.spawn(timeout(limit, attempt(self.key, Arc::clone(self.node))));
         self.started = self.started.wrapping_add(1);
         self.next_attempt = Instant::now() + DIAL_INTERVAL;
     }
 
-    fn warn(&mut self, complaint: String) {
-        if complaint != self.last_warning {
+    fn warn(&mut self, warning: String) {
+        if warning != self.last_warning {
             let (to, address) = (self.node.name(self.key.host), self.node.address(self.key.host));
-            tracing::warn!("cannot talk to {to} at {address}: {complaint}");
-            self.last_warning = complaint;
+            tracing::warn!("cannot talk to {to} at {address}: {warning}");
+            self.last_warning = warning;
         }
     }
 }
@@ -88,7 +91,7 @@ async fn connect(address: &str) -> io::Result<TcpStream> {
     let mut last_error = io::Error::other("it names no address");
     for address in lookup_host(address).await? {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        super::widen_window(&socket)?;
+        widen_window(&socket)?;
         match socket.connect(address).await {
             Ok(stream) => return Ok(stream),
             Err(error) => last_error = error,
@@ -97,10 +100,10 @@ async fn connect(address: &str) -> io::Result<TcpStream> {
     Err(last_error)
 }
 
-async fn attempt(way: LinkKey, node: Arc<Transport>) -> Result<DialResult> {
-    let mut stream = connect(node.address(way.host)).await?;
-    super::tune(&stream)?;
-    let ours = node.hello_to(node.name(way.host), way.channel);
+async fn attempt(key: LinkKey, node: Arc<LocalNode>) -> Result<DialResult> {
+    let mut stream = connect(node.address(key.host)).await?;
+    tune(&stream)?;
+    let ours = node.hello_to(node.name(key.host), key.channel);
     let mut stream = match &node.keyring {
         Some(keyring) => {
             stream.write_all(&ours.to_bytes()).await?;

@@ -1,4 +1,4 @@
-//! Many messages under one length, version and checksum.
+//! The wire format between nodes: many messages under one length, version and checksum.
 //!
 //! ```text
 //! frame    = length:u32 checksum:u32 version:u8 envelope*     length and checksum cover the rest
@@ -14,7 +14,7 @@ pub(super) const MAX_BYTES: usize = 256 << 20;
 const _: () =
     assert!(meridian_roles::MOST_RECORD_BYTES < MAX_BYTES, "a fold could stop every certifier");
 const HEADER_BYTES: usize = 8;
-/// Of a frame with no envelope, which is the only kind that needs no answer.
+/// The size of a receipt: a frame with no envelope, which is the only kind that needs no reply.
 pub(super) const RECEIPT_BYTES: usize = HEADER_BYTES + 1;
 
 /// A frame that is being filled.
@@ -28,7 +28,7 @@ impl FrameBuilder {
         Self(bytes)
     }
 
-    /// One empty envelope, which only asks for an answer.
+    /// A frame with one empty envelope, which only asks for a reply.
     pub(super) fn probe() -> Self {
         let mut frame = Self::new();
         frame.0.extend([0; 4]);
@@ -69,14 +69,15 @@ pub struct Envelope {
     pub bytes: usize,
 }
 
-/// The size of the frame at the start of `bytes`, if that much has arrived and it is possible.
+/// The size of the frame at the start of `bytes`, if its length has arrived and is within the
+/// limit.
 pub(super) fn size(bytes: &[u8]) -> Option<usize> {
     let length = take_u32(bytes)?.0 as usize;
     (length <= MAX_BYTES).then_some(HEADER_BYTES + length)
 }
 
-/// Opens the frame at the start of `bytes` into `envelopes`, and gives its size; or `None` if it
-/// has not all arrived.
+/// Decodes the frame at the start of `bytes` into `envelopes`, and returns its size; or `None` if
+/// it is incomplete.
 pub fn open(bytes: &[u8], envelopes: &mut Vec<Envelope>) -> Result<Option<usize>, DecodeError> {
     let Some((length, rest)) = take_u32(bytes) else { return Ok(None) };
     if length as usize > MAX_BYTES {

@@ -1,5 +1,4 @@
-//! Takes the connections that other nodes dial, learns whose they are, and hands each to its
-//! executor.
+//! Accepts connections from other nodes, identifies them, and hands each to its executor.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
@@ -16,13 +15,15 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::connection::CloseReason;
-use super::{HANDSHAKE_TIMEOUT, LinkKey, Transport, executors, mismatch, most_with_attempts};
-use crate::{Channel, Hello, HelloError};
+use super::dial::{HANDSHAKE_TIMEOUT, SPARE_ATTEMPTS};
+use super::hello::{Channel, Hello, HelloError, mismatch};
+use super::local_node::{LinkKey, LocalNode};
+use super::{Transport, executors, most_connections, socket};
 
 /// A dialler's first hello comes with the connection, however far away it is.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
-/// A stranger is retrying several times a second, and must not fill the log.
+/// A misconfigured peer retries several times a second, and must not flood the log.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Transport {
@@ -34,23 +35,23 @@ impl Transport {
             tokio::select! {
                 accepted = listener.accept(), if handshakes.len() < self.handshakes => match accepted {
                     Ok((stream, address)) => {
-                        let greeting = timeout(HANDSHAKE_TIMEOUT, Arc::clone(&self).greet(stream));
-                        handshakes.spawn(async move { (address, greeting.await) });
+                        let handshake = timeout(HANDSHAKE_TIMEOUT, Arc::clone(&self).handshake(stream));
+                        handshakes.spawn(async move { (address, handshake.await) });
                     }
                     Err(error) => {
                         tracing::warn!("cannot accept a node's connection: {error}");
                         sleep(ACCEPT_PAUSE).await;
                     }
                 },
-                Some(Ok((address, greeted))) = handshakes.join_next() => match greeted {
-                    Ok(Ok(Some((stream, way, process)))) => {
-                        let serving = Arc::clone(&self).serve(stream, way, process);
-                        let newest = connections.spawn_on(serving, self.threads.runtime(way.channel.from));
-                        self.make_way(open.entry(way.host).or_default(), newest, way.host);
+                Some(Ok((address, result))) = handshakes.join_next() => match result {
+                    Ok(Ok(Some((stream, key, process)))) => {
+                        let serving = Arc::clone(&self).serve(stream, key, process);
+                        let newest = connections.spawn_on(serving, self.local.threads.runtime(key.channel.from));
+                        self.evict_oldest(open.entry(key.host).or_default(), newest, key.host);
                     }
                     Ok(Ok(None)) | Err(_) => {}
                     Ok(Err(error)) => {
-                        self.traffic.refused_connections.inc();
+                        self.local.traffic.refused_connections.inc();
                         if Instant::now() >= quiet_until {
                             quiet_until = Instant::now() + WARNING_INTERVAL;
                             tracing::warn!("refused a connection from {address}: {error:#}");
@@ -62,27 +63,30 @@ impl Transport {
         }
     }
 
-    /// A dialler that gives up on a connection may not be able to say so. The oldest are the ones to
-    /// close, so that a node is never locked out by its former self.
-    fn make_way(&self, open: &mut VecDeque<AbortHandle>, newest: AbortHandle, host: usize) {
+    /// Bounds one node's connections. A dialler may be unable to close a connection that it
+    /// abandons, so the oldest are evicted: a node is never locked out by its own stale
+    /// connections.
+    fn evict_oldest(&self, open: &mut VecDeque<AbortHandle>, newest: AbortHandle, host: usize) {
         open.retain(|connection| !connection.is_finished());
         open.push_back(newest);
-        let most = most_with_attempts(&self.cluster, &self.threads, self.me, host);
+        let most = most_with_attempts(&self.local, host);
         for oldest in open.drain(..open.len().saturating_sub(most)) {
-            self.traffic.refused_connections.inc();
+            self.local.traffic.refused_connections.inc();
             oldest.abort();
         }
     }
 
-    /// Gives the way back, and the process that dialled; `None` if it hung up, as a spare attempt does.
-    async fn greet(
+    /// Runs the handshake. Returns the key of the link back, and the process that dialled; or
+    /// `None` if it hung up, as a spare attempt does.
+    async fn handshake(
         self: Arc<Self>,
         socket: TcpStream,
     ) -> Result<Option<(MaybeTlsStream, LinkKey, u64)>> {
         let Some((mut stream, theirs)) = self.identify(socket).await? else { return Ok(None) };
-        let host = self.cluster.node_named(&theirs.from);
-        // It is answered even if it will be refused, so that both logs can say why.
-        let ours = self.hello_to(host.map_or("", |_| &theirs.from), theirs.channel.reversed());
+        let host = self.local.cluster.node_named(&theirs.from);
+        // Reply even to a peer that will be refused, so that both logs can say why.
+        let ours =
+            self.local.hello_to(host.map_or("", |_| &theirs.from), theirs.channel.reversed());
         let answered = async {
             stream.write_all(&ours.to_bytes()).await?;
             stream.flush().await
@@ -94,30 +98,32 @@ impl Transport {
         if let Some(why) = mismatch(&ours, &theirs) {
             bail!(why);
         }
-        // Its cluster file may give a node other cores, and so other executors. Any will do for
-        // those.
+        // The peer's cluster file may give a node other cores, and so other executors. Any executor
+        // will do in place of an unknown one.
         let known = |node, executor| {
-            let seats = executors(&self.cluster, &self.threads, node);
-            seats.get(&executor).or(seats.first()).copied().context("a node with no roles")
+            let executors = executors(&self.local.cluster, &self.local.threads, node);
+            executors.get(&executor).or(executors.first()).copied().context("a node with no roles")
         };
-        let (from, to) = (known(self.me, ours.channel.from)?, known(host, ours.channel.to)?);
+        let (from, to) = (known(self.local.me, ours.channel.from)?, known(host, ours.channel.to)?);
         let channel = Channel { from, to, ..ours.channel };
         Ok(Some((stream, LinkKey { host, channel }, theirs.process)))
     }
 
-    /// In a secured cluster, the hello that it gives is from the node that the certificate names.
+    /// In a secured cluster, the hello that this returns is from the node that the certificate
+    /// names.
     async fn identify(&self, mut socket: TcpStream) -> Result<Option<(MaybeTlsStream, Hello)>> {
-        if super::tune(&socket).is_err() {
+        if socket::tune(&socket).is_err() {
             return Ok(None);
         }
         let claim = timeout(HELLO_TIMEOUT, hello(&mut socket)).await.unwrap_or(Ok(None));
-        if self.keyring.is_none() && matches!(claim, Err(HelloError::Decode(Version(_)))) {
-            // So that its log can say why too. One that expects TLS learns it when we dial it.
-            let _ = socket.write_all(&self.hello_to("", Channel::default()).to_bytes()).await;
+        if self.local.keyring.is_none() && matches!(claim, Err(HelloError::Decode(Version(_)))) {
+            // Send our versions, so that the peer's log can say why too. A peer that expects TLS
+            // learns them when we dial it.
+            let _ = socket.write_all(&self.local.hello_to("", Channel::default()).to_bytes()).await;
         }
         let Some(claim) = claim? else { return Ok(None) };
-        let Some(keyring) = &self.keyring else { return Ok(Some((socket.into(), claim))) };
-        let claimed = || format!("it says that it is {:.64?}", claim.from);
+        let Some(keyring) = &self.local.keyring else { return Ok(Some((socket.into(), claim))) };
+        let claimed = || format!("it claims to be {:.64?}", claim.from);
         let mut stream = match keyring.accept_node(&claim.from, socket).await {
             Err(error) if [UnexpectedEof, ConnectionReset].contains(&error.kind()) => {
                 return Ok(None);
@@ -125,18 +131,18 @@ impl Transport {
             stream => stream.with_context(claimed)?,
         };
         let Some(theirs) = hello(&mut stream).await? else { return Ok(None) };
-        ensure!(theirs == claim, "{}, and then that it is {:.64?}", claimed(), theirs.from);
+        ensure!(theirs == claim, "{}, and then to be {:.64?}", claimed(), theirs.from);
         Ok(Some((stream, theirs)))
     }
 
     /// Runs on the executor that the connection is for.
-    async fn serve(self: Arc<Self>, mut stream: MaybeTlsStream, way: LinkKey, process: u64) {
-        // A connection that only breaks is its dialler's to report.
+    async fn serve(self: Arc<Self>, mut stream: MaybeTlsStream, key: LinkKey, process: u64) {
+        // The dialler logs a connection that is merely lost.
         if stream.move_here().is_ok()
-            && let ending @ CloseReason::Refused(_) =
-                self.link(way).accept(stream, process, &self).await
+            && let reason @ CloseReason::Refused(_) =
+                self.link(key).accept(stream, process, &self.local).await
         {
-            self.log_lost_connection(way.host, ending);
+            reason.log(key.host, &self.local);
         }
     }
 }
@@ -146,4 +152,11 @@ async fn hello(stream: &mut (impl AsyncRead + Unpin)) -> Result<Option<Hello>, H
         Err(HelloError::Io(_)) => Ok(None),
         hello => Ok(Some(hello?)),
     }
+}
+
+/// [`most_connections`], plus the spare attempts that a distant node makes before it learns that
+/// one has succeeded. Those carry nothing, and are closed a round trip later.
+pub(super) fn most_with_attempts(node: &LocalNode, host: usize) -> usize {
+    most_connections(&node.cluster, &node.threads, node.me, host)
+        * (1 + SPARE_ATTEMPTS as usize / 2)
 }

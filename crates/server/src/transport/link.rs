@@ -1,10 +1,15 @@
-//! What one executor has to say to another: a queue of frames, and a task that dials.
+//! The outbound link from one executor to one on another node: a queue of frames, and a task that
+//! dials.
 //!
-//! When two nodes have dialled each other, the later in the cluster file answers on the other's
-//! connection. TCP's acknowledgements then ride on messages, and are no longer half of all packets.
-//! It still dials first, and answers only the process that it reached: a machine that has been
-//! replaced, and has lost its address, must never be asked for a vote. And it keeps probing
-//! its own: a node that cannot dial would else be heard by some roles only, and lead to no purpose.
+//! When two nodes have dialled each other, the later in the cluster file sends on the other's
+//! connection. TCP's acks then ride on messages, instead of being half of all packets. Two rules
+//! keep that safe:
+//!
+//! The later node still dials first, and shares a connection only with the process that it reached.
+//! A machine that was replaced, and has lost its address, must never be asked for a vote.
+//!
+//! It keeps probing its own connection. Otherwise a node that can no longer dial would reach only
+//! some roles, and could remain a leader that makes no progress.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -18,15 +23,15 @@ use meridian_protocol::Message;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use super::connection::{CloseReason, PeerConnection};
+use super::connection::{CloseReason, ConnectionOwner, PeerConnection};
 use super::dial::{DIAL_INTERVAL, DialResult, Dialler};
 use super::frame::FrameBuilder;
-use super::{LinkKey, Transport};
+use super::local_node::{LinkKey, LocalNode};
 use crate::metrics::TransportMetrics;
 
 /// With this much queued, further messages are dropped.
 pub(super) const QUEUE_BYTES: usize = 32 << 20;
-/// So they are with only this much, while all the node's links together hold too much.
+/// A link may always queue this much, even when the node's [`SendBudget`] is used up.
 pub(super) const FREE_BYTES: usize = 64 << 10;
 /// A frame this large takes no more messages.
 const FRAME_BYTES: usize = 256 << 10;
@@ -34,24 +39,24 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// While there is no connection, messages older than this are dropped.
 pub(super) const STALE: Duration = Duration::from_millis(500);
 
-/// What all of a node's links hold beyond their free bytes.
+/// The bytes that all of a node's links have queued beyond their [`FREE_BYTES`].
 pub(super) struct SendBudget {
     bytes: AtomicUsize,
-    most: usize,
+    limit: usize,
 }
 
 impl SendBudget {
-    pub(super) fn new(most: usize) -> Self {
-        Self { bytes: AtomicUsize::new(0), most }
+    pub(super) fn new(limit: usize) -> Self {
+        Self { bytes: AtomicUsize::new(0), limit }
     }
 
     fn has_room(&self, queued: usize) -> bool {
         queued < FREE_BYTES
-            || (queued < QUEUE_BYTES && self.bytes.load(Ordering::Relaxed) < self.most)
+            || (queued < QUEUE_BYTES && self.bytes.load(Ordering::Relaxed) < self.limit)
     }
 
     /// One link's queue has changed in size.
-    fn note(&self, before: usize, after: usize) {
+    fn update(&self, before: usize, after: usize) {
         let [before, after] = [before, after].map(|bytes| bytes.saturating_sub(FREE_BYTES));
         if before != after {
             self.bytes.fetch_add(after.wrapping_sub(before), Ordering::Relaxed);
@@ -60,13 +65,13 @@ impl SendBudget {
 }
 
 pub(super) struct OutboundLink {
-    pub(super) key: LinkKey,
-    /// It answers on the other node's connection.
+    key: LinkKey,
+    /// Whether to send on the connection that the other node dialled.
     defers: bool,
     queue: Mutex<SendQueue>,
     /// There is something to send, and no connection.
     wanted: Notify,
-    backlog: Arc<SendBudget>,
+    budget: Arc<SendBudget>,
     traffic: TransportMetrics,
 }
 
@@ -87,36 +92,36 @@ struct Dialled {
 }
 
 impl SendQueue {
-    /// The connection that frames leave by.
+    /// The connection that frames are sent on.
     fn carrier(&self) -> Option<&PeerConnection> {
         let dialled = &self.dialled.as_ref()?.connection;
         Some(self.accepted.as_ref().filter(|it| it.process == dialled.process).unwrap_or(dialled))
     }
 
-    fn is_carried_by(&self, line: &PeerConnection) -> bool {
-        self.carrier().is_some_and(|carrier| std::ptr::eq(carrier, line))
+    fn is_carried_by(&self, connection: &PeerConnection) -> bool {
+        self.carrier().is_some_and(|carrier| std::ptr::eq(carrier, connection))
     }
 }
 
 struct QueuedFrame {
     frame: FrameBuilder,
     messages: u64,
-    /// When the link first saw it waiting for a connection. It then takes no more messages.
+    /// When the link first saw this frame waiting for a connection. It then takes no more messages.
     stranded: Option<Instant>,
 }
 
 impl OutboundLink {
     /// Call it inside the runtime of the executor that sends.
-    pub(super) fn open(key: LinkKey, node: Arc<Transport>) -> Arc<Self> {
+    pub(super) fn open(key: LinkKey, node: &Arc<LocalNode>, budget: &Arc<SendBudget>) -> Arc<Self> {
         let link = Arc::new(Self {
             key,
             defers: key.host < node.me,
             queue: Mutex::default(),
             wanted: Notify::new(),
-            backlog: Arc::clone(&node.sending),
+            budget: Arc::clone(budget),
             traffic: node.traffic.clone(),
         });
-        tokio::spawn(Arc::clone(&link).run(node));
+        tokio::spawn(Arc::clone(&link).run(Arc::clone(node)));
         link
     }
 
@@ -124,7 +129,7 @@ impl OutboundLink {
         let mut queue = self.queue();
         let SendQueue { frames, bytes, .. } = &mut *queue;
         let before = *bytes;
-        if !self.backlog.has_room(before) {
+        if !self.budget.has_room(before) {
             self.traffic.dropped_messages.inc();
             return;
         }
@@ -148,9 +153,9 @@ impl OutboundLink {
             tracing::error!(%from, %to, "a message is too large to send");
         }
         *bytes += last.frame.len();
-        self.backlog.note(before, *bytes);
+        self.budget.update(before, *bytes);
         if was_empty {
-            queue.carrier().map_or(&self.wanted, |line| &line.filled).notify_one();
+            queue.carrier().map_or(&self.wanted, |connection| &connection.filled).notify_one();
         }
     }
 
@@ -167,23 +172,23 @@ impl OutboundLink {
         self: &Arc<Self>,
         stream: MaybeTlsStream,
         process: u64,
-        node: &Arc<Transport>,
+        node: &Arc<LocalNode>,
     ) -> CloseReason {
-        let line = Arc::new(PeerConnection::to(process));
+        let connection = Arc::new(PeerConnection::to(process));
         let offer = async {
             // Until then it may be a spare attempt, which its dialler is about to drop.
-            line.first_message.notified().await;
-            let _offer = AcceptedConnection::of(self, &line);
+            connection.first_message.notified().await;
+            let _offer = AcceptedConnection::of(self, &connection);
             std::future::pending().await
         };
         tokio::select! {
             biased;
-            ending = line.serve(stream, self, node) => ending,
+            reason = connection.serve(stream, self, node) => reason,
             never = offer, if self.defers => never,
         }
     }
 
-    async fn run(self: Arc<Self>, node: Arc<Transport>) {
+    async fn run(self: Arc<Self>, node: Arc<LocalNode>) {
         loop {
             let replacement = self.queue().replacement.take();
             let (stream, process) = match replacement {
@@ -192,18 +197,19 @@ impl OutboundLink {
             };
             self.traffic.connections.inc();
             let opened = Instant::now();
-            let (line, hang_up) = (Arc::new(PeerConnection::to(process)), Arc::new(Notify::new()));
+            let (connection, hang_up) =
+                (Arc::new(PeerConnection::to(process)), Arc::new(Notify::new()));
             self.rewire(|queue| {
                 queue.dialled =
-                    Some(Dialled { connection: line.clone(), hang_up: hang_up.clone() });
+                    Some(Dialled { connection: connection.clone(), hang_up: hang_up.clone() });
             });
-            let ending = tokio::select! {
+            let reason = tokio::select! {
                 biased;
-                () = hang_up.notified() => CloseReason::lost("the one that it shared has ended"),
-                ending = line.serve(stream, &self, &node) => ending,
-                never = self.probe_while_spare(&line), if self.defers => match never {},
+                () = hang_up.notified() => CloseReason::lost("the shared connection ended"),
+                reason = connection.serve(stream, &self, &node) => reason,
+                never = self.probe_while_spare(&connection), if self.defers => match never {},
             };
-            node.log_lost_connection(self.key.host, ending);
+            reason.log(self.key.host, &node);
             self.queue().dialled = None;
             self.drop_while(|_| true);
             // A peer that hangs up at once must not be dialled in a tight loop.
@@ -211,25 +217,25 @@ impl OutboundLink {
         }
     }
 
-    async fn probe_while_spare(&self, line: &PeerConnection) -> Infallible {
+    async fn probe_while_spare(&self, connection: &PeerConnection) -> Infallible {
         loop {
             sleep(PROBE_INTERVAL).await;
-            if !self.queue().is_carried_by(line) {
-                line.probe();
+            if !self.queue().is_carried_by(connection) {
+                connection.probe();
             }
         }
     }
 
-    /// Whichever connection is then the carrier must look at the queue.
+    /// Changes the link's connections, and wakes whichever is then the carrier.
     fn rewire(&self, change: impl FnOnce(&mut SendQueue)) {
         let mut queue = self.queue();
         change(&mut queue);
-        queue.carrier().inspect(|line| line.filled.notify_one());
+        queue.carrier().inspect(|connection| connection.filled.notify_one());
     }
 
-    /// Within a region it makes no attempt while there is nothing to send. Between regions a
-    /// handshake takes several long round trips, so the connection is kept ready.
-    async fn dial(&self, node: &Arc<Transport>) -> DialResult {
+    /// Within a region, dials only when there is something to send. Between regions a handshake
+    /// takes several long round trips, so the connection is kept open.
+    async fn dial(&self, node: &Arc<LocalNode>) -> DialResult {
         let mut dialler = Dialler::new(self.key, node);
         let is_kept_ready = node.is_in_another_region(self.key.host);
         loop {
@@ -242,19 +248,6 @@ impl OutboundLink {
             if let Some(reached) = reached {
                 return reached;
             }
-        }
-    }
-
-    /// Goes over to a connection that was opened while `silent` brought nothing, unless that one
-    /// has been given up meanwhile.
-    pub(super) fn replace(&self, silent: &PeerConnection, fresh: DialResult) {
-        let mut queue = self.queue();
-        let is_dialled =
-            queue.dialled.as_ref().is_some_and(|it| std::ptr::eq(&*it.connection, silent));
-        if is_dialled || queue.is_carried_by(silent) {
-            queue.accepted.take_if(|accepted| accepted.is_silent());
-            queue.dialled.take().inspect(|dialled| dialled.hang_up.notify_one());
-            queue.replacement = Some(fresh);
         }
     }
 
@@ -274,39 +267,56 @@ impl OutboundLink {
         }
     }
 
-    /// The next frame and its count of messages, if `connection` is the carrier.
-    pub(super) fn pop(&self, line: &PeerConnection) -> Option<(FrameBuilder, u64)> {
+    fn release(&self, queue: &mut SendQueue, queued: &QueuedFrame) {
+        self.budget.update(queue.bytes, queue.bytes - queued.frame.len());
+        queue.bytes -= queued.frame.len();
+    }
+}
+
+impl ConnectionOwner for OutboundLink {
+    fn key(&self) -> LinkKey {
+        self.key
+    }
+
+    fn pop(&self, connection: &PeerConnection) -> Option<(FrameBuilder, u64)> {
         let mut queue = self.queue();
-        let is_carrier = queue.is_carried_by(line);
+        let is_carrier = queue.is_carried_by(connection);
         let queued = queue.frames.pop_front_if(|_| is_carrier)?;
         self.release(&mut queue, &queued);
         Some((queued.frame, queued.messages))
     }
 
-    fn release(&self, queue: &mut SendQueue, queued: &QueuedFrame) {
-        self.backlog.note(queue.bytes, queue.bytes - queued.frame.len());
-        queue.bytes -= queued.frame.len();
+    fn replace(&self, silent: &PeerConnection, fresh: DialResult) {
+        let mut queue = self.queue();
+        let is_dialled =
+            queue.dialled.as_ref().is_some_and(|it| std::ptr::eq(&*it.connection, silent));
+        if is_dialled || queue.is_carried_by(silent) {
+            queue.accepted.take_if(|accepted| accepted.is_silent());
+            queue.dialled.take().inspect(|dialled| dialled.hang_up.notify_one());
+            queue.replacement = Some(fresh);
+        }
     }
 }
 
-/// Lets a link answer on an accepted connection, for as long as that is being served.
+/// Lets a link send on an accepted connection, for as long as that is being served.
 struct AcceptedConnection<'a>(&'a OutboundLink, &'a Arc<PeerConnection>);
 
 impl<'a> AcceptedConnection<'a> {
-    fn of(link: &'a OutboundLink, line: &'a Arc<PeerConnection>) -> Self {
-        link.rewire(|queue| queue.accepted = Some(Arc::clone(line)));
-        Self(link, line)
+    fn of(link: &'a OutboundLink, connection: &'a Arc<PeerConnection>) -> Self {
+        link.rewire(|queue| queue.accepted = Some(Arc::clone(connection)));
+        Self(link, connection)
     }
 }
 
 impl Drop for AcceptedConnection<'_> {
-    /// The link's own connection has been idle, and has most likely died of the same cause.
+    /// Also closes the link's own connection, which has been idle and has most likely died of the
+    /// same cause.
     fn drop(&mut self) {
-        let Self(link, line) = *self;
+        let Self(link, connection) = *self;
         let mut queue = link.queue();
-        if queue.is_carried_by(line) {
+        if queue.is_carried_by(connection) {
             queue.dialled.take().inspect(|dialled| dialled.hang_up.notify_one());
         }
-        queue.accepted.take_if(|accepted| Arc::ptr_eq(accepted, line));
+        queue.accepted.take_if(|accepted| Arc::ptr_eq(accepted, connection));
     }
 }

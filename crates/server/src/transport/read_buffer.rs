@@ -1,8 +1,8 @@
 //! The buffer that one connection's frames are read into.
 //!
-//! A small one is free. A large frame waits for its size from a pool that all connections share, so
-//! however many there are, they hold only so much. A buffer that has grown is kept for the next
-//! frame, but only while half the pool is left for the others.
+//! A small buffer is not accounted for. A large frame first waits for its size from a pool that all
+//! connections share, which bounds their total. A buffer that has grown is kept for the next frame,
+//! but only while half the pool is free.
 
 use std::sync::Arc;
 
@@ -39,18 +39,18 @@ impl ReadBuffer {
     /// bytes arrive, whatever length a frame claims.
     pub(super) async fn make_room(&mut self, pool: &BufferPool) {
         let wanted = frame::size(&self.buffer).filter(|size| *size > FREE_BYTES);
-        let is_unfit = |(lent, _): &mut (usize, _)| match wanted {
-            Some(wanted) => wanted > *lent,
-            None => *lent > KEPT_BYTES || pool.bytes.available_permits() < pool.half,
+        let is_unfit = |(granted, _): &mut (usize, _)| match wanted {
+            Some(wanted) => wanted > *granted,
+            None => *granted > KEPT_BYTES || pool.bytes.available_permits() < pool.half,
         };
         if self.permit.take_if(is_unfit).is_some() {
             self.buffer = BytesMut::from(&self.buffer[..]);
         }
         if let (Some(wanted), None) = (wanted, &self.permit) {
-            let lent = wanted.next_power_of_two();
+            let granted = wanted.next_power_of_two();
             // Kept buffers may hold the other half for ever.
-            let charge = Arc::clone(&pool.bytes).acquire_many_owned(lent.min(pool.half) as u32);
-            self.permit = Some((lent, charge.await.expect("the pool is never closed")));
+            let charge = Arc::clone(&pool.bytes).acquire_many_owned(granted.min(pool.half) as u32);
+            self.permit = Some((granted, charge.await.expect("the pool is never closed")));
         }
         self.buffer.reserve(FREE_BYTES);
     }

@@ -1,4 +1,5 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_api::trust::{Authority, Secrets};
@@ -12,6 +13,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::frame::FrameBuilder;
+use super::hello::Hello;
 use super::*;
 use crate::inbox::InboxItem;
 
@@ -25,7 +27,8 @@ const POOL: usize = 48 << 20;
 fn node(index: usize, id: i64, address: &str) -> Arc<Transport> {
     let mut file = ClusterFile::example(ClusterId(id), &["east"], 3, 1);
     file.nodes[1].peer = address.to_owned();
-    // Everything that one sends then waits for the test's own thread, as it would for a role's.
+    // With one core, everything that the node sends waits for the test's own thread, as it would
+    // for a role's.
     file.nodes[0].cores = Some(1);
     host(&Arc::new(Cluster::new(file).unwrap()), index, None)
 }
@@ -62,18 +65,33 @@ fn numbered(chunk: u64, bytes: usize) -> Message {
 }
 
 async fn receive(b: &Transport, count: usize) -> Vec<Message> {
-    let mut mail = Vec::new();
-    while mail.len() < count {
-        timeout(LONG, b.inboxes[&B].arrival()).await.expect("a message arrives");
+    let mut items = Vec::new();
+    while items.len() < count {
+        timeout(LONG, b.local.inboxes[&B].arrival()).await.expect("a message arrives");
         let mut more = Vec::new();
-        b.inboxes[&B].take(&mut more);
-        mail.extend(more);
+        b.local.inboxes[&B].take(&mut more);
+        items.extend(more);
     }
-    let message = |mail| match mail {
+    let message = |items| match items {
         InboxItem::Input(Input::Message { from: A, message }) => message,
         _ => panic!("only A sends"),
     };
-    mail.into_iter().map(message).collect()
+    items.into_iter().map(message).collect()
+}
+
+/// Sends for ever, ten times in each receipt interval.
+async fn chatter(node: &Transport, from: Peer, to: Peer) {
+    loop {
+        node.send(from, to, Message::Subscribe);
+        sleep(connection::RECEIPT_INTERVAL / 10).await;
+    }
+}
+
+/// A frame with one message.
+fn frame_of(from: Peer, to: Peer, message: &Message) -> Vec<u8> {
+    let mut frame = FrameBuilder::new();
+    frame.push(from, to, message);
+    frame.seal()
 }
 
 #[tokio::test]
@@ -84,7 +102,7 @@ async fn messages_of_every_size_arrive_in_order_and_share_frames() {
         (0..1_000).map(|n| numbered(n, if n == 500 { 20 << 20 } else { 9 })).collect();
     sent.iter().for_each(|message| a.send(A, B, message.clone()));
     assert!(receive(&b, sent.len()).await == sent);
-    assert!(a.traffic.sent_frames.get() < 10);
+    assert!(a.local.traffic.sent_frames.get() < 10);
 }
 
 #[tokio::test]
@@ -97,8 +115,8 @@ async fn a_verdict_overtakes_bulk() {
 }
 
 #[tokio::test]
-async fn a_queue_to_a_deaf_node_is_bounded_and_then_forgotten() {
-    let (_deaf, address) = bind().await;
+async fn a_queue_to_an_unresponsive_node_is_bounded_and_then_dropped() {
+    let (_unresponsive, address) = bind().await;
     let a = node(0, 1, &address);
     (0..100).for_each(|n| a.send(A, B, numbered(n, 1 << 20)));
     assert!(a.queued_bytes() <= link::QUEUE_BYTES + (2 << 20));
@@ -108,7 +126,7 @@ async fn a_queue_to_a_deaf_node_is_bounded_and_then_forgotten() {
         }
     };
     timeout(LONG, forgotten).await.unwrap();
-    assert_eq!(a.traffic.dropped_messages.get(), 100);
+    assert_eq!(a.local.traffic.dropped_messages.get(), 100);
 }
 
 #[tokio::test]
@@ -134,15 +152,10 @@ async fn a_connection_that_goes_silent_is_replaced() {
     receive(&b, 1).await;
 
     silenced.notify_one();
-    let chatter = async {
-        loop {
-            sleep(connection::RECEIPT_INTERVAL / 10).await;
-            a.send(A, B, Message::Subscribe);
-        }
-    };
+    sleep(connection::RECEIPT_INTERVAL / 10).await;
     tokio::select! {
-        () = chatter => {}
-        _ = receive(&b, 1) => assert_eq!(a.traffic.connections.get(), 2),
+        () = chatter(&a, A, B) => {}
+        _ = receive(&b, 1) => assert_eq!(a.local.traffic.connections.get(), 2),
     }
 }
 
@@ -193,7 +206,7 @@ async fn a_connection_opens_over_a_round_trip_of_two_seconds_and_is_kept() {
     };
     tokio::select! {
         () = chatter => {}
-        _ = receive(&b, 30) => assert_eq!(a.traffic.connections.get(), 1),
+        _ = receive(&b, 30) => assert_eq!(a.local.traffic.connections.get(), 1),
     }
 }
 
@@ -228,16 +241,17 @@ async fn neighbours() -> [Arc<Transport>; 2] {
 }
 
 async fn next_for(peer: Peer, node: &Transport) {
-    timeout(LONG, node.inboxes[&peer].arrival()).await.expect("a message arrives");
-    node.inboxes[&peer].take(&mut Vec::new());
+    timeout(LONG, node.local.inboxes[&peer].arrival()).await.expect("a message arrives");
+    node.local.inboxes[&peer].take(&mut Vec::new());
 }
 
 #[tokio::test]
-async fn a_node_answers_on_the_connection_that_asked_and_never_on_a_namesakes() {
+async fn a_node_shares_a_connection_only_with_the_process_that_it_dialled() {
     let [a, b] = neighbours().await;
     let ask_as = async |process| {
-        let mut stream = TcpStream::connect(b.address(1)).await.unwrap();
-        let (hello, mut frame) = (a.hello_to("east-2", Channel::default()), FrameBuilder::new());
+        let mut stream = TcpStream::connect(b.local.address(1)).await.unwrap();
+        let (hello, mut frame) =
+            (a.local.hello_to("east-2", Channel::default()), FrameBuilder::new());
         frame.push(A, B, &Message::Subscribe);
         let opening = [Hello { process, ..hello }.to_bytes(), frame.seal()].concat();
         stream.write_all(&opening).await.unwrap();
@@ -246,32 +260,26 @@ async fn a_node_answers_on_the_connection_that_asked_and_never_on_a_namesakes() 
         b.send(B, A, Message::Subscribe);
         stream
     };
-    // A receipt is an empty frame, and the last thing that the namesake is sent.
-    let mut namesake = ask_as(a.process + 1).await;
+    // A receipt is an empty frame, and the last thing that the other process of that name is sent.
+    let mut impostor = ask_as(a.local.process + 1).await;
     next_for(A, &a).await;
-    let mut heard = vec![0; FrameBuilder::new().len()];
-    namesake.read_exact(&mut heard).await.unwrap();
-    assert_eq!(heard, FrameBuilder::new().seal());
+    let mut received = vec![0; FrameBuilder::new().len()];
+    impostor.read_exact(&mut received).await.unwrap();
+    assert_eq!(received, FrameBuilder::new().seal());
 
-    let mut asker = ask_as(a.process).await;
-    asker.read_exact(&mut heard).await.unwrap();
-    assert_ne!(heard, FrameBuilder::new().seal());
-    assert_eq!(a.inboxes[&A].depth(), 0);
+    let mut asker = ask_as(a.local.process).await;
+    asker.read_exact(&mut received).await.unwrap();
+    assert_ne!(received, FrameBuilder::new().seal());
+    assert_eq!(a.local.inboxes[&A].depth(), 0);
 
     // That connection now goes silent, so B must dial again.
-    let chatter = async {
-        loop {
-            b.send(B, A, Message::Subscribe);
-            sleep(connection::RECEIPT_INTERVAL / 10).await;
-        }
-    };
     tokio::select! {
-        () = chatter => {}
-        () = next_for(A, &a) => assert_eq!(b.traffic.connections.get(), 2),
+        () = chatter(&b, B, A) => {}
+        () = next_for(A, &a) => assert_eq!(b.local.traffic.connections.get(), 2),
     }
 }
 
-/// Or a node that cannot dial would be heard by some roles and not by others, and go on leading.
+/// Otherwise a node that cannot dial would reach only some roles, and remain their leader.
 #[tokio::test]
 async fn a_node_that_answers_on_anothers_connection_still_needs_its_own() {
     let ((for_a, a_address), (for_b, b_address)) = (bind().await, bind().await);
@@ -285,20 +293,14 @@ async fn a_node_that_answers_on_anothers_connection_still_needs_its_own() {
     a.send(A, B, Message::Subscribe);
     next_for(B, &b).await;
 
-    let chatter = async {
-        loop {
-            b.send(B, A, Message::Subscribe);
-            sleep(connection::RECEIPT_INTERVAL / 10).await;
-        }
-    };
     let greet_and_fall_silent = async {
         let (mut stream, _) = for_a.accept().await.unwrap();
-        stream.write_all(&a.hello_to("east-2", Channel::default()).to_bytes()).await.unwrap();
+        stream.write_all(&a.local.hello_to("east-2", Channel::default()).to_bytes()).await.unwrap();
         next_for(A, &a).await;
         let _reset = stream.read_to_end(&mut Vec::new()).await;
     };
     tokio::select! {
-        () = chatter => {}
+        () = chatter(&b, B, A) => {}
         hung_up = timeout(LONG, greet_and_fall_silent) => hung_up.unwrap(),
     }
 }
@@ -307,12 +309,12 @@ async fn a_node_that_answers_on_anothers_connection_still_needs_its_own() {
 async fn a_probe_is_answered_and_delivers_nothing() {
     let (b, address) = start_b().await;
     let mut stream = TcpStream::connect(&address).await.unwrap();
-    let hello = node(0, 1, &address).hello_to("east-2", Channel::default());
+    let hello = node(0, 1, &address).local.hello_to("east-2", Channel::default());
     stream.write_all(&[hello.to_bytes(), FrameBuilder::probe().seal()].concat()).await.unwrap();
     Hello::read(&mut stream).await.unwrap();
-    let mut heard = vec![0; frame::RECEIPT_BYTES];
-    timeout(LONG, stream.read_exact(&mut heard)).await.unwrap().unwrap();
-    assert_eq!((heard, b.inboxes[&B].depth()), (FrameBuilder::new().seal(), 0));
+    let mut received = vec![0; frame::RECEIPT_BYTES];
+    timeout(LONG, stream.read_exact(&mut received)).await.unwrap().unwrap();
+    assert_eq!((received, b.local.inboxes[&B].depth()), (FrameBuilder::new().seal(), 0));
 }
 
 /// Machines are resized one at a time, and each reads the cluster file only when it starts.
@@ -329,21 +331,17 @@ async fn nodes_that_disagree_about_their_cores_still_talk() {
 }
 
 #[tokio::test]
-async fn strangers_liars_and_garbage_lose_their_connection_and_nothing_else() {
+async fn a_bad_handshake_or_frame_closes_only_its_own_connection() {
     let (b, address) = start_b().await;
     let a = node(0, 1, &address);
-    let hello = a.hello_to("east-2", Channel::default());
-    let frame = |from, to| {
-        let mut frame = FrameBuilder::new();
-        frame.push(from, to, &numbered(0, 100));
-        frame.seal()
-    };
+    let hello = a.local.hello_to("east-2", Channel::default());
+    let frame = |from, to| frame_of(from, to, &numbered(0, 100));
     let mut flipped = frame(A, B);
     flipped[50] ^= 1;
     let attacks = [
         [b"GET / HTTP/1.1\r\n\r\n".to_vec(), vec![]],
-        [node(0, 2, &address).hello_to("east-2", Channel::default()).to_bytes(), frame(A, B)],
-        [a.hello_to("east-3", Channel::default()).to_bytes(), frame(A, B)],
+        [node(0, 2, &address).local.hello_to("east-2", Channel::default()).to_bytes(), frame(A, B)],
+        [a.local.hello_to("east-3", Channel::default()).to_bytes(), frame(A, B)],
         [Hello { from: "west-1".into(), ..hello.clone() }.to_bytes(), frame(A, B)],
         [hello.to_bytes(), frame(C, B)],
         [hello.to_bytes(), frame(A, C)],
@@ -367,7 +365,7 @@ async fn a_peer_that_differs_in_any_format_is_told_our_versions_and_is_not_heard
     let a = node(0, 1, &address);
     let formats = [Format::Peer].into_iter().chain(Format::Peer.carries().iter().copied());
     for (at, format) in formats.enumerate() {
-        let mut hello = a.hello_to("east-2", Channel::default()).to_bytes();
+        let mut hello = a.local.hello_to("east-2", Channel::default()).to_bytes();
         let (body, checksum) = hello[b"meridian".len() + 2..].split_last_chunk_mut().unwrap();
         body[at] += 1;
         *checksum = crc32c::crc32c(body).to_le_bytes();
@@ -378,9 +376,7 @@ async fn a_peer_that_differs_in_any_format_is_told_our_versions_and_is_not_heard
         let mut stream = TcpStream::connect(&address).await.unwrap();
         stream.write_all(&hello).await.unwrap();
         Hello::read(&mut stream).await.expect("it is answered");
-        let mut frame = FrameBuilder::new();
-        frame.push(A, B, &numbered(0, 100));
-        let _reset = stream.write_all(&frame.seal()).await;
+        let _reset = stream.write_all(&frame_of(A, B, &numbered(0, 100))).await;
         assert!(timeout(LONG, stream.read_u8()).await.expect("it is closed").is_err());
     }
     a.send(A, B, Message::Subscribe);
@@ -389,32 +385,30 @@ async fn a_peer_that_differs_in_any_format_is_told_our_versions_and_is_not_heard
 
 #[tokio::test]
 async fn all_links_together_are_bounded_and_each_still_takes_a_heartbeat() {
-    let (_deaf, address) = bind().await;
+    let (_unresponsive, address) = bind().await;
     let a = node(0, 1, &address);
     for to in [B, C] {
         (0..40).for_each(|n| a.send(A, to, numbered(n, 1 << 20)));
     }
-    let (queued, dropped) = (a.queued_bytes(), a.traffic.dropped_messages.get());
+    let (queued, dropped) = (a.queued_bytes(), a.local.traffic.dropped_messages.get());
     assert!((POOL..POOL + (2 << 20)).contains(&queued));
     a.send(A, B, Message::Subscribe);
-    assert_eq!(a.traffic.dropped_messages.get(), dropped);
+    assert_eq!(a.local.traffic.dropped_messages.get(), dropped);
 }
 
 #[tokio::test]
 async fn a_node_that_dials_too_often_loses_its_oldest_connections() {
     let (b, address) = start_b().await;
-    let hello = node(0, 1, &address).hello_to("east-2", Channel::default()).to_bytes();
+    let hello = node(0, 1, &address).local.hello_to("east-2", Channel::default()).to_bytes();
     let mut streams = Vec::new();
-    for _ in 0..=most_with_attempts(&b.cluster, &b.threads, 1, 0) {
+    for _ in 0..=inbound::most_with_attempts(&b.local, 0) {
         let mut stream = TcpStream::connect(&address).await.unwrap();
         stream.write_all(&hello).await.unwrap();
         Hello::read(&mut stream).await.unwrap();
         streams.push(stream);
     }
     let _reset = timeout(LONG, streams[0].read_u8()).await.expect("the oldest is closed");
-    let mut frame = FrameBuilder::new();
-    frame.push(A, B, &Message::Subscribe);
-    streams[1].write_all(&frame.seal()).await.unwrap();
+    streams[1].write_all(&frame_of(A, B, &Message::Subscribe)).await.unwrap();
     assert_eq!(receive(&b, 1).await, [Message::Subscribe]);
 }
 
@@ -422,13 +416,13 @@ async fn a_node_that_dials_too_often_loses_its_oldest_connections() {
 async fn a_large_frame_waits_for_others_to_end_and_a_small_one_does_not() {
     let pool = BufferPool::new(4 << 20);
     let begun = |length: u32| {
-        let mut intake = read_buffer::ReadBuffer::default();
-        intake.buffer.extend(length.to_le_bytes());
-        intake
+        let mut input = read_buffer::ReadBuffer::default();
+        input.buffer.extend(length.to_le_bytes());
+        input
     };
-    let has_room = |intake: &mut read_buffer::ReadBuffer| {
+    let has_room = |input: &mut read_buffer::ReadBuffer| {
         let mut context = std::task::Context::from_waker(std::task::Waker::noop());
-        std::pin::pin!(intake.make_room(&pool)).poll(&mut context).is_ready()
+        std::pin::pin!(input.make_room(&pool)).poll(&mut context).is_ready()
     };
     let mut large = [(); 3].map(|()| begun(2_000_000));
     assert_eq!(large.each_mut().map(has_room), [true, true, false]);
@@ -463,9 +457,11 @@ async fn in_a_secured_cluster_a_node_speaks_only_as_its_certificate_says() {
         (host(&cluster, 0, Some(keyring("east-1"))), host(&cluster, 1, Some(keyring("east-2"))));
     tokio::spawn(Arc::clone(&b).listen(listener));
 
-    let mut frame = FrameBuilder::new();
-    frame.push(A, B, &numbered(0, 100));
-    let as_a = [a.hello_to("east-2", Channel::default()).to_bytes(), frame.seal()].concat();
+    let as_a = [
+        a.local.hello_to("east-2", Channel::default()).to_bytes(),
+        frame_of(A, B, &numbered(0, 100)),
+    ]
+    .concat();
     // C has a certificate, and poses as A from the start, or only once it is inside.
     for (claim, certificate) in
         [(0, None), (0, Some(keyring("east-3"))), (2, Some(keyring("east-3")))]
@@ -473,7 +469,10 @@ async fn in_a_secured_cluster_a_node_speaks_only_as_its_certificate_says() {
         let mut socket = TcpStream::connect(&address).await.unwrap();
         socket
             .write_all(
-                &host(&cluster, claim, None).hello_to("east-2", Channel::default()).to_bytes(),
+                &host(&cluster, claim, None)
+                    .local
+                    .hello_to("east-2", Channel::default())
+                    .to_bytes(),
             )
             .await
             .unwrap();
@@ -496,9 +495,9 @@ async fn no_connection_uses_bbr() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     // A kernel that refuses this would not have chosen it either.
-    let _ = SockRef::from(&stream).set_tcp_congestion(b"bbr");
-    tune(&stream).unwrap();
-    assert!(!SockRef::from(&stream).tcp_congestion().unwrap().starts_with(b"bbr"));
+    let _ = socket2::SockRef::from(&stream).set_tcp_congestion(b"bbr");
+    socket::tune(&stream).unwrap();
+    assert!(!socket2::SockRef::from(&stream).tcp_congestion().unwrap().starts_with(b"bbr"));
 }
 
 #[tokio::test]

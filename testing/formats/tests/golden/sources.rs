@@ -27,10 +27,9 @@ const EXEMPT: &[&str] = &[
     "meridian_protocol::role::AdminCommand",
     "meridian_protocol::status::",
     "meridian_protocol::trouble::",
-    "meridian_server::report::",
+    "meridian_server::status::",
     "meridian_storage::space::",
-    "meridian_server::timings::",
-    "meridian_server::usage::",
+    "meridian_server::histogram::",
 ];
 
 #[test]

@@ -1,12 +1,14 @@
 //! Which thread runs which role.
 //!
-//! A role has one **executor** for life: a thread that also reads the connections that bring its
-//! messages, and writes those that take its messages away. So a message wakes one thread at most,
-//! and no bulk work or crowd of clients is ever ahead of a hub. Executors follow from the cluster
-//! file alone, so a sender knows which of its messages can share a connection.
+//! Each role is pinned to one **executor**: a thread that also reads and writes the connections
+//! that carry the role's messages. So a message wakes at most one thread, and neither bulk work nor
+//! clients ever queue ahead of a hub. The assignment follows from the cluster file alone, so a
+//! sender knows which of its messages can share a connection.
 //!
 //! A node has few executors, since a few busy threads cost less than many that are mostly asleep:
 //! the roles of one executor share its wake-ups and its packets.
+
+pub(crate) mod coalescer;
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,31 +22,33 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::coalescer::WakeCoalescer;
+use self::coalescer::WakeCoalescer;
 use crate::front::BulkThreads;
 
-/// A verdict waits half a round at each busy executor that it crosses: four times at a front, and
-/// once at a key-value store. It waits for no stripe.
+/// The rounds of [`WakeCoalescer`]. A transaction waits half a round on average at each busy
+/// executor that it crosses: four times at a front end, once at a key-value store, and never at a
+/// stripe.
 const FRONT_ROUND: Duration = Duration::from_micros(500);
 const KV_ROUND: Duration = Duration::from_millis(1);
 const STRIPE_ROUND: Duration = Duration::from_micros(1_500);
-/// Nor does it wait for a bulk thread. A plain write does, but waits longer for the beat.
+/// No transaction crosses a bulk thread. A plain write does, but waits longer for the beat anyway.
 const BULK_ROUND: Duration = Duration::from_millis(2);
-/// A gateway's own thread is full before this many others are, reading and writing for it.
+/// The gateway's own thread saturates before this many helper threads do its socket IO.
 const MOST_HELPERS: usize = 8;
-/// A gateway that can have more than this accepts connections on other threads, and so is spared HTTP
-/// and gRPC. With fewer, the wake-ups would cost more than that gives.
+/// With more helpers than this, they accept the connections, which takes HTTP and gRPC off the
+/// gateway's thread. With fewer, the extra wake-ups would cost more than that saves.
 const FEW_HELPERS: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Executor {
-    /// Client connections. The first also has the gateway; and on a node of one core, every role
-    /// but a hub that runs alone.
+    /// Client connections. The first also runs the gateway; and on a single core, every role except
+    /// a hub that has the node to itself.
     Front(usize),
     Hub,
-    /// The first also has the archives and streams, which only hand out jobs there.
+    /// The first also runs the archives and streams, which only dispatch jobs there.
     Stripes(usize),
-    /// The first also has the indexes, likewise; and on a crowded node of two cores, the stripes' roles too.
+    /// Key-value stores. The first also runs the indexes; and on two cores with many kinds of role,
+    /// everything that [`Self::Stripes`] would.
     Kv(usize),
 }
 
@@ -58,7 +62,7 @@ impl Executor {
     /// The thread that started the node.
     pub(crate) const MAIN: Self = Self::Front(0);
 
-    /// For every role in the cluster.
+    /// The executor of every role in the cluster.
     pub(crate) fn plan(cluster: &Cluster) -> BTreeMap<Peer, Self> {
         let mut executors = BTreeMap::new();
         for (host, node) in cluster.nodes().iter().enumerate() {
@@ -68,13 +72,13 @@ impl Executor {
         executors
     }
 
-    /// For the roles of one node. Each kind of work that it does gets an equal part of its cores.
+    /// Assigns the roles of one node. Each kind of work gets an equal share of its cores.
     fn assign(roles: &[Peer], cores: usize) -> impl Iterator<Item = (Peer, Self)> {
         let kinds = kinds_of_work(roles);
         let (mut stripes, mut kvs) = (0, 0);
-        let next = move |seated: &mut usize| {
-            *seated += 1;
-            (*seated - 1) % cores.div_ceil(kinds)
+        let next = move |assigned: &mut usize| {
+            *assigned += 1;
+            (*assigned - 1) % cores.div_ceil(kinds)
         };
         roles.iter().map(move |&peer| {
             let executor = match peer {
@@ -95,7 +99,8 @@ impl Executor {
     pub(crate) fn runtime(self) -> io::Result<Runtime> {
         let round = match self {
             Self::Front(_) => FRONT_ROUND,
-            // A verdict crosses it seven times, and blocks and folds batch its work already.
+            // No coalescing: a transaction crosses it seven times, and blocks and folds already
+            // batch its work.
             Self::Hub => return Builder::new_current_thread().enable_all().build(),
             Self::Stripes(_) => STRIPE_ROUND,
             Self::Kv(_) => KV_ROUND,
@@ -129,7 +134,7 @@ pub(crate) struct Executors {
     /// Every role in the cluster, with its node. Each message is looked up here.
     executors: HashMap<Peer, (usize, Executor)>,
     running: BTreeMap<Executor, Handle>,
-    /// The fronts that accept clients' connections.
+    /// The executors that accept clients' connections.
     acceptors: Vec<Executor>,
 }
 
@@ -156,17 +161,17 @@ impl Executors {
         })
     }
 
-    /// Of any role in the cluster.
+    /// The executor of any role in the cluster.
     pub(crate) fn executor(&self, peer: Peer) -> Executor {
         self.executors[&peer].1
     }
 
-    /// The node and the executor of a role, if there is such a one.
+    /// The node and the executor of a role, if the role exists.
     pub(crate) fn locate(&self, peer: Peer) -> Option<(usize, Executor)> {
         self.executors.get(&peer).copied()
     }
 
-    /// Of one of this node's executors.
+    /// The runtime of one of this node's executors.
     pub(crate) fn runtime(&self, executor: Executor) -> &Handle {
         &self.running[&executor]
     }
@@ -176,12 +181,12 @@ impl Executors {
     }
 }
 
-/// How many threads may read and write for a gateway beside these roles: its part of the cores.
+/// How many threads may do a gateway's socket IO beside these roles.
 fn helpers(roles: &[Peer], cores: usize) -> usize {
     cores.div_ceil(kinds_of_work(roles)).min(cores / 2).min(MOST_HELPERS)
 }
 
-/// For a node that has a gateway. One with a single core has none.
+/// Starts a gateway's bulk threads. A node with one core has none.
 pub(crate) fn bulk_threads(
     cluster: &Cluster,
     host: usize,
@@ -192,31 +197,31 @@ pub(crate) fn bulk_threads(
     Ok(BulkThreads::new(threads.collect::<io::Result<Vec<_>>>()?))
 }
 
-/// Gives a runtime a thread for life.
+/// Runs a runtime on a new thread, until the process exits.
 fn drive(name: &str, runtime: Runtime) -> Handle {
     let handle = runtime.handle().clone();
     spawn_thread(name, move || runtime.block_on(std::future::pending()));
     handle
 }
 
-/// All that this thread has used.
+/// The CPU time that this thread has used.
 pub(crate) fn cpu_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
-/// A thread for clients' TLS handshakes, even on a node of one core. The kernel then shares that
-/// core, and no role's turn waits behind thousands of them.
+/// Starts a thread for clients' TLS handshakes, even on a single core. The kernel then shares the
+/// core, so no role waits behind thousands of handshakes.
 pub(crate) fn handshakes() -> io::Result<Handle> {
     Ok(drive("handshakes", Builder::new_current_thread().enable_time().build()?))
 }
 
-/// Threads for work that nobody is waiting for. They, and any that they start, give way to
+/// Threads for background work. They, and any threads that they start, have a lower priority than
 /// executors.
 pub(crate) fn background_runtime() -> io::Result<Runtime> {
-    Builder::new_current_thread().thread_name("chore").on_thread_start(lower_priority).build()
+    Builder::new_current_thread().thread_name("background").on_thread_start(lower_priority).build()
 }
 
-/// Has this thread yield to those of the roles. Only Linux has a priority for each thread.
+/// Lowers this thread's priority below the roles'. Only Linux has a priority for each thread.
 pub fn lower_priority() {
     /// A third of the usual share of a busy core. Any less, and a busy machine would starve stores.
     const NICENESS: i32 = 5;

@@ -1,4 +1,4 @@
-//! Has those who ask for the same thing at the same time share one answer.
+//! Coalesces concurrent requests for the same value into one computation.
 
 use std::time::Instant;
 
@@ -9,8 +9,8 @@ use tokio::sync::Mutex;
 pub(crate) struct SingleFlight<T>(Mutex<Option<(T, Instant)>>);
 
 impl<T: Clone> SingleFlight<T> {
-    /// Takes an answer that is being made, or else makes one. None that was finished before the
-    /// call is given, so a caller who has nobody to share with sees nothing stale.
+    /// Shares a computation that is in progress, or starts one. A value that was finished before
+    /// the call is never returned, so nothing is stale.
     pub(crate) async fn get(&self, make: impl Future<Output = T>) -> T {
         let asked = Instant::now();
         let mut last = self.0.lock().await;
@@ -30,14 +30,14 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_crowd_shares_one_answer_and_a_later_caller_gets_a_new_one() {
+    async fn concurrent_callers_share_one_answer_and_a_later_one_gets_a_new_one() {
         let (flight, made) = (SingleFlight::default(), Cell::new(0));
         let make = async || {
             tokio::task::yield_now().await;
             made.replace(made.get() + 1)
         };
-        let crowd = join_all((0..20).map(|_| flight.get(make()))).await;
-        assert_eq!(crowd, [0; 20]);
+        let concurrent = join_all((0..20).map(|_| flight.get(make()))).await;
+        assert_eq!(concurrent, [0; 20]);
         assert_eq!(flight.get(make()).await, 1);
     }
 }

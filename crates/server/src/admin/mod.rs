@@ -1,4 +1,8 @@
-//! What every node serves to its operator: probes, metrics, its status, and orders for its roles.
+//! The operator's endpoints, which every node serves: health checks, metrics, status and admin
+//! commands.
+
+mod single_flight;
+pub(crate) mod status_log;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -19,13 +23,14 @@ use meridian_protocol::{AdminCommand, Input, RegionHealth};
 use meridian_storage::space::SpaceMonitor;
 use tokio::sync::oneshot;
 
+use self::single_flight::SingleFlight;
 use crate::inbox::InboxItem;
 use crate::metrics::Metrics;
-use crate::single_flight::SingleFlight;
+use crate::status::usage::Usage;
+use crate::status::{AdminRequest, COMMAND_PATH, NodeStatus, RoleStatus, STATUS_PATH};
 use crate::transport::Transport;
-use crate::{NodeStatus, ORDER_PATH, OrderRequest, RoleStatus, STATUS_PATH, Usage};
 
-/// How long a role has to say how it is.
+/// How long a role has to report its status.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -39,13 +44,13 @@ pub(crate) struct Admin {
     pub(crate) pages: CachedPages,
 }
 
-/// Each of these takes a turn of every role, and `/readyz` needs no token. So however many ask for
-/// one, it is being made only once.
+/// Each of these pages costs every role a loop iteration, and `/readyz` needs no token. So
+/// concurrent requests for a page share one rendering.
 #[derive(Default)]
 pub(crate) struct CachedPages {
     ready: SingleFlight<(StatusCode, String)>,
     metrics: SingleFlight<Bytes>,
-    /// Without its tallies, and with.
+    /// Without the console's counters, and with them.
     status: [SingleFlight<Bytes>; 2],
 }
 
@@ -56,41 +61,41 @@ impl Admin {
             .route("/readyz", get(ready))
             .route("/metrics", get(metrics))
             .route(STATUS_PATH, get(status))
-            .route(ORDER_PATH, post(order))
+            .route(COMMAND_PATH, post(command))
             .with_state(Arc::clone(self))
     }
 
     pub(crate) async fn roles(&self) -> Vec<RoleStatus> {
-        let mut asks = Vec::new();
-        for (&peer, inbox) in &self.transport.inboxes {
-            let (asker, answer) = oneshot::channel();
-            inbox.offer(InboxItem::Status(asker), 0);
-            asks.push(async move {
+        let mut requests = Vec::new();
+        for (&peer, inbox) in &self.transport.local.inboxes {
+            let (reply, answer) = oneshot::channel();
+            inbox.offer(InboxItem::Status(reply), 0);
+            requests.push(async move {
                 let status = tokio::time::timeout(STATUS_TIMEOUT, answer).await;
                 RoleStatus { peer, status: status.ok().and_then(Result::ok) }
             });
         }
-        join_all(asks).await
+        join_all(requests).await
     }
 
     /// False if the role does not run here, or its inbox is full.
-    pub(crate) fn order(&self, to: Peer, order: AdminCommand) -> bool {
-        let inbox = self.transport.inboxes.get(&to);
-        inbox.is_some_and(|inbox| inbox.offer(InboxItem::Input(Input::Admin(order)), 0))
+    pub(crate) fn command(&self, to: Peer, command: AdminCommand) -> bool {
+        let inbox = self.transport.local.inboxes.get(&to);
+        inbox.is_some_and(|inbox| inbox.offer(InboxItem::Input(Input::Admin(command)), 0))
     }
 
-    /// Asking starts the probes, so that whoever asks again is told if they have not got through.
+    /// Also starts the probes, so that a later request can report any that did not complete.
     async fn status(&self) -> NodeStatus {
         let probes = |peer: &&Peer| matches!(peer, Peer::Gateway { .. } | Peer::Stripe { .. });
-        for peer in self.transport.inboxes.keys().filter(probes) {
-            self.order(*peer, AdminCommand::Probe);
+        for peer in self.transport.local.inboxes.keys().filter(probes) {
+            self.command(*peer, AdminCommand::Probe);
         }
         NodeStatus {
             name: self.cluster.nodes()[self.index].name.clone(),
             cluster: self.cluster.id(),
             usage: Usage::own(),
             disk: self.space.status(),
-            secrets: self.transport.keyring.as_ref().map(|keyring| keyring.status()),
+            secrets: self.transport.local.keyring.as_ref().map(|keyring| keyring.status()),
             roles: self.roles().await,
             tallies: None,
         }
@@ -101,8 +106,9 @@ async fn ready(admin: State<Arc<Admin>>) -> (StatusCode, String) {
     admin.pages.ready.get(readiness(&admin)).await
 }
 
-/// A node with a gateway is ready if that can serve, even only what a cut-off region can: a load
-/// balancer must not drop it over a lagging store beside it. Any other is ready if all is well.
+/// A node with a gateway is ready if the gateway can serve, even in a cut-off region: a load
+/// balancer must not drop it because a store beside it lags. Any other node is ready if all its
+/// roles are healthy.
 async fn readiness(admin: &Admin) -> (StatusCode, String) {
     if admin.is_stopping.load(Ordering::Relaxed) {
         return (StatusCode::SERVICE_UNAVAILABLE, "stopping\n".into());
@@ -126,29 +132,32 @@ async fn metrics(admin: State<Arc<Admin>>) -> impl IntoResponse {
     let page = admin.pages.metrics.get(async {
         let (region, status) = (&admin.cluster.nodes()[admin.index].region, admin.status().await);
         let transport = &admin.transport;
-        admin.metrics.render(region, &status, &transport.inboxes, transport.queued_bytes()).into()
+        admin
+            .metrics
+            .render(region, &status, &transport.local.inboxes, transport.queued_bytes())
+            .into()
     });
     ([(CONTENT_TYPE, OPEN_METRICS)], page.await)
 }
 
 async fn status(admin: State<Arc<Admin>>, RawQuery(query): RawQuery) -> impl IntoResponse {
-    let is_tallied = query.as_deref() == Some("tallies");
-    let page = admin.pages.status[usize::from(is_tallied)].get(async {
-        let tallies = is_tallied.then(|| admin.metrics.counters());
+    let has_counters = query.as_deref() == Some("tallies");
+    let page = admin.pages.status[usize::from(has_counters)].get(async {
+        let tallies = has_counters.then(|| admin.metrics.counters());
         let status = NodeStatus { tallies, ..admin.status().await };
         serde_json::to_vec(&status).expect("a status can be written as JSON").into()
     });
     ([(CONTENT_TYPE, "application/json")], page.await)
 }
 
-async fn order(
+async fn command(
     admin: State<Arc<Admin>>,
-    Json(OrderRequest { cluster, to, order }): Json<OrderRequest>,
+    Json(AdminRequest { cluster, to, order: command }): Json<AdminRequest>,
 ) -> Result<Json<()>, (StatusCode, String)> {
     if cluster != admin.cluster.id() || admin.cluster.host(to) != Some(admin.index) {
         return Err((StatusCode::BAD_REQUEST, format!("{to} of that cluster does not run here")));
     }
-    tracing::info!(role = %RoleName::from(to), ?order, "a role is given an order");
-    let taken = admin.order(to, order).then_some(Json(()));
+    tracing::info!(role = %RoleName::from(to), ?command, "received an admin command");
+    let taken = admin.command(to, command).then_some(Json(()));
     taken.ok_or_else(|| (StatusCode::SERVICE_UNAVAILABLE, format!("{to} is overloaded")))
 }

@@ -1,4 +1,4 @@
-//! Small things about files that the standard library leaves to its caller.
+//! Durable file replacement, and the limit on open files.
 
 use std::io;
 use std::path::Path;
@@ -6,7 +6,7 @@ use std::path::Path;
 use meridian_storage::volume::{FileSystem, Volume};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-/// Replaces a file, so that a crash leaves the old contents or the new. Its folders may be new too.
+/// Replaces a file atomically and durably. Its parent folders may be new, so they are synced too.
 pub fn write_durably(path: &Path, contents: &[u8]) -> io::Result<()> {
     write_durably_on(&FileSystem, path, contents)
 }
@@ -41,7 +41,7 @@ mod tests {
     #[test]
     fn a_file_in_new_folders_outlives_a_power_loss_and_is_never_half_replaced() {
         let (sim_volume, path) =
-            (SimVolume::new(VolumeState::default(), None), Path::new("/a/b/c/stamp"));
+            (SimVolume::new(VolumeState::default(), None), Path::new("/a/b/c/file"));
         for folder in ["/a", "/a/b", "/a/b/c"] {
             sim_volume.create_folder(folder.as_ref()).unwrap();
         }

@@ -1,4 +1,4 @@
-//! The first thing that each end of a connection between nodes says.
+//! The handshake: the first message from each end of a connection between nodes.
 
 use std::io;
 
@@ -18,7 +18,7 @@ pub struct Hello {
     /// The names of the sender, and of the node that it means to be talking to.
     pub from: String,
     pub to: String,
-    /// Drawn when the sender started. It tells two processes with one name apart.
+    /// Chosen at random when the sender started, to tell apart two processes with one name.
     pub process: u64,
     pub channel: Channel,
 }
@@ -69,6 +69,20 @@ impl Hello {
     }
 }
 
+/// Why the node that sent `theirs` is not the one that `ours` was meant for.
+pub(super) fn mismatch(ours: &Hello, theirs: &Hello) -> Option<String> {
+    let Hello { from, to, .. } = theirs;
+    if theirs.config_hash != ours.config_hash {
+        Some(format!(
+            "{from:?} runs from a cluster file with another id, regions, counts or attributes"
+        ))
+    } else if *from != ours.to {
+        Some(format!("the node there is {from:?}"))
+    } else {
+        (*to != ours.from).then(|| format!("{from:?} wants the node {to:?}"))
+    }
+}
+
 fn body_length(header: &[u8; HEADER_BYTES]) -> Result<usize, HelloError> {
     match header {
         [magic @ .., low, high] if magic == MAGIC => Ok(u16::from_le_bytes([*low, *high]).into()),
@@ -78,6 +92,6 @@ fn body_length(header: &[u8; HEADER_BYTES]) -> Result<usize, HelloError> {
 
 pub(crate) fn describe_format(formats: &mut impl FormatRegistry) {
     formats.shape::<Hello>(Format::Peer, "hello");
-    // What comes after its own version holds those of other formats.
+    // Only up to its own version: the bytes after that hold other formats' versions.
     formats.sample(Format::Peer, "start of a hello", &Hello::default().to_bytes()[..=HEADER_BYTES]);
 }

@@ -1,45 +1,51 @@
-//! Shares a node's disk and memory among its roles.
+//! Divides a node's disk, memory and file descriptors among its roles.
 //!
 //! Logs and streams are given budgets, and trim to keep them. The other stores hold the data itself
 //! and cannot trim; they get what is left, less the reserve that [`meridian_storage::space`] defends.
 //!
-//! Memory goes first to what the log's roles must remember, then to the queues, which are parts of
-//! the whole, and then to the stores. [`NodeResources::most_memory`] adds it all up.
+//! Memory goes first to hubs and stripe replicas, then to the queues, each a fixed fraction, and
+//! then to the stores. [`NodeResources::most_memory`] adds it all up.
+
+pub(crate) mod log_pool;
 
 use meridian_model::{Peer, StoreKind};
 use meridian_roles::{RoleBudget, WindowSize};
 use meridian_storage::log;
 use meridian_stores::{REPLICA_BYTES, SEEDING_CHUNKS, Tuning};
 
-use crate::log_pool::LogPool;
-use crate::queues::QueueLimits;
+use self::log_pool::LogPool;
+use crate::queue_limits::QueueLimits;
+use crate::status::usage::memory_limit;
 use crate::transport;
 
+/// A node with more memory than this for each core leaves the rest to the page cache.
+const MEMORY_PER_CORE: u64 = 4 << 30;
 /// Sixteenths of the disk for logs: beside stores, and alone.
 const LOGS: [u64; 2] = [9, 14];
 /// Sixteenths for streams, before compression: beside other roles, and alone.
 const STREAMS: [u64; 2] = [1, 7];
-/// A large disk may be shared, and a stream soon takes all that it is given.
+/// A cap, since a large disk may be shared, and a stream soon fills whatever it is given.
 const STREAMS_BESIDE_OTHERS: u64 = 1 << 30;
 /// All the stripes together hold about this many times what the hub does.
 const STRIPES_PER_HUB: u64 = 3;
 /// Thirty-seconds of the memory for the indexes of logs: beside stores, and alone.
 const LOG_INDEXES: [u64; 2] = [1, 4];
-/// At the quickest paces that is half an hour of a stripe's log for a store that is behind.
+/// The least that a log's index holds. At the shortest send intervals, that is half an hour of a
+/// stripe's log for a store that lags.
 const FEWEST_RECORDS: u64 = 2 << 20;
 /// Besides what any store takes, an index keeps its recent changes and its directory in memory.
 const INDEX_EXTRA_SHARES: u64 = 3;
-/// Each kind of queue has one in this many parts of the memory.
+/// Each kind of queue gets the memory divided by this.
 const QUEUE_PARTS: u64 = 64;
-/// An inbox holds at least two of a tape's windows.
+/// An inbox's least and greatest size. It holds at least two of a tape's flow-control windows.
 const INBOX_BYTES: (usize, usize) = (8 << 20, 64 << 20);
 /// Sixteenths of the memory for clients' connections: beside other roles, and alone.
 const CLIENTS: [u64; 2] = [1, 8];
-/// A node with no gateway is only asked for its status and metrics.
+/// Client connections to a node with no gateway, which serves only status and metrics.
 const OPERATORS: usize = 256;
-/// Those who have dialled the port for nodes, and have yet to say who they are.
+/// Connections to the port for nodes that have yet to identify themselves.
 const HANDSHAKES: usize = 1_024;
-/// What a role may have open on its disk.
+/// The files that one role may have open.
 const ROLE_FILES: usize = 600;
 /// Sixteenths for the stores: at least, and at most.
 const STORES: (u64, u64) = (2, 8);
@@ -50,12 +56,12 @@ const SPARE: u64 = 1;
 pub(crate) struct NodeResources {
     pub(crate) disk: u64,
     pub(crate) memory: u64,
-    /// How many it may have open, sockets included.
+    /// The limit on open files, sockets included.
     pub(crate) files: usize,
-    /// In the whole cluster.
+    /// The number of stripes in the whole cluster.
     pub(crate) stripes: u64,
     pub(crate) regions: usize,
-    /// The most that other nodes may have open to this one.
+    /// The most connections that other nodes may open to this one.
     pub(crate) connections: usize,
     pub(crate) roles: Vec<Peer>,
 }
@@ -66,7 +72,7 @@ impl NodeResources {
         LogPool::new(logs.map(|log| (*log, self.budget(*log))))
     }
 
-    /// For a hub or a stripe replica, while all the node's logs are equally busy.
+    /// The budget of a hub or a stripe replica, while all the node's logs are equally busy.
     pub(crate) fn budget(&self, me: Peer) -> RoleBudget {
         let weight = |role: &Peer| match role {
             Peer::Hub { .. } => self.stripes,
@@ -101,14 +107,14 @@ impl NodeResources {
         }
     }
 
-    /// A file that cannot be opened stops the node, so no number of callers may take them all.
+    /// Failing to open a file stops the node, so connections must never use up the descriptors.
     fn files_for_callers(&self) -> usize {
         let own = self.roles.len() * ROLE_FILES + 2 * self.connections;
         self.files - own.min(self.files / 2)
     }
 
-    /// What the node takes with every queue and table at its limit. It is more than the node has
-    /// only if that has too many roles for its size.
+    /// The memory in use with every queue and table at its limit. It exceeds the node's memory only
+    /// if the node has too many roles for its size.
     pub(crate) fn most_memory(&self) -> u64 {
         self.besides_stores() + self.for_stores()
     }
@@ -139,7 +145,7 @@ impl NodeResources {
         if self.count(is_store) == 0 { 0 } else { left.clamp(least, most) }
     }
 
-    /// For any of its stores.
+    /// The tuning of each of the node's stores.
     pub(crate) fn tuning(&self) -> Tuning {
         let streams =
             self.count(|role| matches!(role, Peer::Store { kind: StoreKind::Stream, .. }));
@@ -157,6 +163,23 @@ impl NodeResources {
     fn count(&self, wanted: impl Fn(&Peer) -> bool) -> u64 {
         self.roles.iter().filter(|role| wanted(role)).count() as u64
     }
+}
+
+pub(crate) fn machine_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// A node that is given some of its machine's cores takes the same fraction of its memory.
+pub fn memory_share(cores: usize) -> u64 {
+    let total = sysinfo::System::new().map(|mut system| {
+        system.refresh_memory();
+        system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory)
+    });
+    // The total is 0 where /proc cannot be read, and a node with no memory would accept no
+    // connection.
+    let total = total.ok().filter(|total| *total > 0);
+    let per_core = total.map_or(1 << 30, |total| total / machine_cores() as u64);
+    (per_core.min(MEMORY_PER_CORE) * cores as u64).min(memory_limit().unwrap_or(u64::MAX))
 }
 
 fn is_store(role: &Peer) -> bool {
@@ -177,7 +200,7 @@ mod tests {
     const GIB: u64 = 1 << 30;
 
     /// A node that runs every role.
-    fn crowded(stripes: u16, disk: u64) -> NodeResources {
+    fn with_every_role(stripes: u16, disk: u64) -> NodeResources {
         let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["a"], 1, stripes)).unwrap();
         let roles = cluster.hosted_by(0).collect();
         NodeResources {
@@ -199,7 +222,7 @@ mod tests {
     #[test]
     fn any_number_of_roles_leave_a_small_machine_room_for_data() {
         for stripes in [1, 2, 8, 32] {
-            let node = crowded(stripes, 8 * GIB);
+            let node = with_every_role(stripes, 8 * GIB);
             let logs = node.roles.iter().filter(|role| role.lane().is_some());
             let logs = logs.map(|role| node.budget(*role));
             let worst: u64 = logs.map(|budget| budget.refuse_bytes + budget.retain_bytes).sum();
@@ -213,17 +236,17 @@ mod tests {
     fn every_limit_at_once_fits_a_node_with_four_gigabytes_for_each_stripe() {
         for stripes in [1, 2, 4, 8, 32] {
             let memory = 4 * GIB * u64::from(stripes);
-            let node = NodeResources { memory, ..crowded(stripes, 8 * GIB) };
+            let node = NodeResources { memory, ..with_every_role(stripes, 8 * GIB) };
             assert!(node.most_memory() <= memory, "with {stripes} stripes");
             assert!(u64::from(stripes) * four_stores(&node.tuning()) <= node.for_stores());
         }
-        let overcrowded = crowded(4, 8 * GIB);
-        assert!(overcrowded.most_memory() > overcrowded.memory, "it should be warned");
+        let too_small = with_every_role(4, 8 * GIB);
+        assert!(too_small.most_memory() > too_small.memory, "it should be warned");
     }
 
     #[test]
     fn any_role_fits_a_small_machine_that_a_thousand_others_dial() {
-        let all = crowded(1, 8 * GIB);
+        let all = with_every_role(1, 8 * GIB);
         for role in &all.roles {
             let node = NodeResources {
                 roles: vec![*role],
@@ -239,7 +262,7 @@ mod tests {
 
     #[test]
     fn a_backlog_of_five_gigabytes_fits_the_budget_of_a_sixty_gigabyte_disk() {
-        let node = crowded(4, 60 * GIB);
+        let node = with_every_role(4, 60 * GIB);
         let stripes = node.roles.iter().filter(|role| matches!(role, Peer::Stripe { .. }));
         assert!(stripes.map(|role| node.budget(*role).refuse_bytes).sum::<u64>() > 10 * GIB);
     }

@@ -1,4 +1,5 @@
-//! A histogram of durations that takes no lock, and that can be read back.
+//! A lock-free histogram of durations. Unlike the Prometheus client's, it can be read back, which
+//! the console needs.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -12,9 +13,10 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) type Labels = Vec<(&'static str, String)>;
 
-/// The bounds that Prometheus is shown, in each power of ten. They are round enough for an alert.
+/// The bucket bounds that Prometheus sees, in each power of ten. They are round enough for alert
+/// thresholds.
 const DECADE: [u64; 10] = [100, 125, 160, 200, 250, 320, 400, 500, 640, 800];
-/// Each of those buckets is counted in this many parts, which tell 42 ms from 44.
+/// Each of those buckets is subdivided, so that the console can tell 42 ms from 44.
 const PARTS: usize = 5;
 
 /// Each part's upper bound, up to 10 s.
@@ -72,14 +74,14 @@ pub(crate) struct HistogramFamily(pub(crate) Vec<(Labels, DurationHistogram)>);
 impl EncodeMetric for HistogramFamily {
     fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
         let seconds = |micros: u64| micros as f64 / 1e6;
-        for (labels, timings) in &self.0 {
+        for (labels, histogram) in &self.0 {
             let bounds = BOUNDS_MICROS.chunks(PARTS).map(|parts| seconds(parts[PARTS - 1]));
-            let counts: Vec<u64> = timings.counts().collect();
+            let counts: Vec<u64> = histogram.counts().collect();
             let counts = counts.chunks(PARTS).map(|parts| parts.iter().sum());
             let buckets: Vec<(f64, u64)> = bounds.chain([f64::INFINITY]).zip(counts).collect();
             let count = buckets.iter().map(|(_, count)| count).sum();
             if count > 0 {
-                let sum = seconds(timings.0.micros.load(Ordering::Relaxed));
+                let sum = seconds(histogram.0.micros.load(Ordering::Relaxed));
                 let mut encoder = encoder.encode_family(labels)?;
                 encoder.encode_histogram::<NoLabelSet>(sum, count, &buckets, None)?;
             }
@@ -108,7 +110,7 @@ impl SparseHistogram {
         }
     }
 
-    /// It takes each bucket to be evenly filled, as Prometheus does. `None` if all are empty.
+    /// Interpolates linearly within a bucket, as Prometheus does. `None` if the histogram is empty.
     pub fn quantile(&self, share: f64) -> Option<Duration> {
         let mut rank = share * self.0.values().map(|count| *count as f64).sum::<f64>();
         let (&bucket, &count) = self.0.iter().find(|(_, count)| {
@@ -135,10 +137,10 @@ mod tests {
             mut new in prop::collection::vec(101..10_000_000_u64, 1..200),
             share in 0.01..0.999_f64,
         ) {
-            let timings = DurationHistogram::default();
+            let histogram = DurationHistogram::default();
             let observe = |micros: &[u64]| {
-                micros.iter().for_each(|micros| timings.observe(Duration::from_micros(*micros)));
-                timings.snapshot()
+                micros.iter().for_each(|micros| histogram.observe(Duration::from_micros(*micros)));
+                histogram.snapshot()
             };
             let mut growth = SparseHistogram::default();
             growth.add_growth(&observe(&old), &observe(&new));

@@ -1,4 +1,4 @@
-//! What a process has taken from its machine.
+//! The CPU time and memory that a process uses.
 
 use rustix::time::{ClockId, Timespec, clock_gettime};
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,8 @@ impl Usage {
         Self::read(process, ProcessRefreshKind::nothing().with_cpu())
     }
 
-    /// It is asked for often, so it avoids the library's CPU time, which reads every core's too.
+    /// This is called often, so it avoids `sysinfo`'s CPU time, which reads every core's counters
+    /// too.
     pub(crate) fn own() -> Self {
         let Timespec { tv_sec, tv_nsec } = clock_gettime(ClockId::ProcessCPUTime);
         let usage = Self::read(std::process::id(), ProcessRefreshKind::nothing());
@@ -34,7 +35,7 @@ impl Usage {
     }
 }
 
-/// That of this process's control group, as a service manager sets it.
+/// The memory limit of this process's cgroup, if it has one.
 pub(crate) fn memory_limit() -> Option<u64> {
     let (pid, mut system) = (Pid::from_u32(std::process::id()), System::new().ok()?);
     let (only, wanted) = (ProcessesToUpdate::Some(&[pid]), ProcessRefreshKind::nothing());

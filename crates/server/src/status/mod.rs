@@ -1,4 +1,6 @@
-//! What a node tells its operator, and takes from them, as JSON on its API port.
+//! The JSON that a node's admin endpoints serve and accept.
+
+pub(crate) mod usage;
 
 use std::collections::BTreeMap;
 
@@ -6,18 +8,20 @@ use meridian_api::trust::KeyringStatus;
 use meridian_model::{ClusterId, Peer};
 use meridian_protocol::status::Status;
 use meridian_protocol::{AdminCommand, Trouble};
+use meridian_storage::space::DiskStatus;
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskStatus, SparseHistogram, Usage};
+use self::usage::Usage;
+use crate::histogram::SparseHistogram;
 
 /// `GET` gives a [`NodeStatus`].
 pub const STATUS_PATH: &str = "/admin/status";
 /// The same, with its [`ConsoleCounters`].
-pub const TALLIED_PATH: &str = "/admin/status?tallies";
-/// `POST` takes an [`OrderRequest`].
-pub const ORDER_PATH: &str = "/admin/order";
+pub const COUNTERS_PATH: &str = "/admin/status?tallies";
+/// `POST` takes an [`AdminRequest`].
+pub const COMMAND_PATH: &str = "/admin/order";
 
-/// What metrics and logs call a role's groups, in the order of [`Status::groups`].
+/// The names of a role's Raft groups in metrics and logs, in the order of [`Status::groups`].
 pub(crate) const GROUPS: [&str; 2] = ["regional", "merger"];
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,7 +42,7 @@ pub struct NodeStatus {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConsoleCounters {
     pub started_ms: u64,
-    /// Those that were not refused, by kind.
+    /// Calls that were not refused, by kind.
     pub calls: BTreeMap<String, u64>,
     pub refusals: u64,
     pub hops: BTreeMap<String, SparseHistogram>,
@@ -47,7 +51,7 @@ pub struct ConsoleCounters {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RoleStatus {
     pub peer: Peer,
-    /// `None` while it opens its disk, or is too busy to say.
+    /// `None` while the role opens its disk, or if it is too busy to answer.
     pub status: Option<Status>,
 }
 
@@ -64,8 +68,8 @@ impl RoleStatus {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OrderRequest {
-    /// So that an order sent to a stale address cannot land in another cluster.
+pub struct AdminRequest {
+    /// So that a command sent to a stale address cannot reach another cluster.
     pub cluster: ClusterId,
     pub to: Peer,
     pub order: AdminCommand,

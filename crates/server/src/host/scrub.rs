@@ -1,7 +1,7 @@
-//! Reads a role's files back, slowly and for ever.
+//! Scrubbing: rereads a role's files against their checksums, slowly and continuously.
 //!
-//! Every read is checked anyway, so this is not for right answers. It finds damage in what nobody
-//! reads while the other copies are still good, instead of on the day that they are gone.
+//! Every ordinary read is checked too, so correctness does not depend on this. Scrubbing finds
+//! damage in cold data while the other copies are still good.
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -13,10 +13,11 @@ use meridian_stores::ScrubThrottle;
 
 use crate::inbox::{Inbox, InboxItem};
 
-/// After this much it pauses. That makes a megabyte a second, or 8 GiB in under three hours.
+/// The scrubber pauses after this much. That makes a megabyte a second, or 8 GiB in under three
+/// hours.
 const BURST_BYTES: usize = 256 << 10;
 const PAUSE: Duration = Duration::from_millis(250);
-/// Between passes. It is longer than a log that is keeping up goes untrimmed.
+/// The pause between passes. A healthy log is trimmed sooner, so its records are not read again.
 const REST: Duration = Duration::from_secs(12);
 
 pub(crate) struct Scrubber {
@@ -25,7 +26,7 @@ pub(crate) struct Scrubber {
 }
 
 impl Scrubber {
-    /// Tells `inbox` if a pass fails.
+    /// Reports to `inbox` if a pass fails.
     pub(crate) fn start(
         inbox: &Arc<Inbox>,
         mut pass: impl FnMut(ScrubThrottle<'_>) -> Result<(), RoleFailure> + Send + 'static,
@@ -34,13 +35,13 @@ impl Scrubber {
         let thread = spawn_thread("scrubber", move || {
             let wait = |span| stopped.recv_timeout(span) == Err(RecvTimeoutError::Timeout);
             let mut burst = 0;
-            let mut pace = |bytes| {
+            let mut throttle = |bytes| {
                 burst += bytes;
                 burst < BURST_BYTES
                     || wait(PAUSE * (std::mem::take(&mut burst) / BURST_BYTES) as u32)
             };
             while wait(REST) {
-                if let Err(failure) = pass(&mut pace) {
+                if let Err(failure) = pass(&mut throttle) {
                     return inbox.put(InboxItem::Failed(failure));
                 }
             }
@@ -48,7 +49,7 @@ impl Scrubber {
         Self { running, thread }
     }
 
-    /// Blocks until it has let go of the files.
+    /// Blocks until the thread has closed its files.
     pub(crate) fn stop(self) {
         drop(self.running);
         self.thread.join().expect("a panic stops the process");

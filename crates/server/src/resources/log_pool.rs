@@ -1,8 +1,8 @@
 //! The part of a node's disk that its logs share.
 //!
-//! Each log's budget is in proportion to what it holds. So they all reach their limits together, when
-//! the pool does, and one hot stripe can use what the others leave. Each counts as holding a little
-//! at least, so a neighbour that fills the pool does not stop one that is small.
+//! Each log's budget is proportional to its size. So all of them reach their limits when the pool
+//! does, and one hot stripe can use what the others leave. Each log has a guaranteed minimum, so a
+//! neighbour that fills the pool does not stop a small one.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
@@ -10,34 +10,34 @@ use std::sync::Mutex;
 use meridian_model::Peer;
 use meridian_roles::RoleBudget;
 
-/// A log is sure of one part in so many of the budget that it has when all are equally busy.
-const SURE_PARTS: u64 = 4;
+/// A log is guaranteed its budget in an even split, divided by this.
+const GUARANTEE_DIVISOR: u64 = 4;
 
-struct Member {
+struct PooledLog {
     even: RoleBudget,
     bytes: u64,
 }
 
-impl Member {
+impl PooledLog {
     fn claim(&self) -> u64 {
-        self.bytes.max(self.even.refuse_bytes / SURE_PARTS)
+        self.bytes.max(self.even.refuse_bytes / GUARANTEE_DIVISOR)
     }
 }
 
-pub(crate) struct LogPool(Mutex<BTreeMap<Peer, Member>>);
+pub(crate) struct LogPool(Mutex<BTreeMap<Peer, PooledLog>>);
 
 impl LogPool {
-    /// From each log's budget in an even split.
+    /// Takes each log's budget in an even split.
     pub(crate) fn new(logs: impl Iterator<Item = (Peer, RoleBudget)>) -> Self {
-        Self(Mutex::new(logs.map(|(log, even)| (log, Member { even, bytes: 0 })).collect()))
+        Self(Mutex::new(logs.map(|(log, even)| (log, PooledLog { even, bytes: 0 })).collect()))
     }
 
     /// The budget of a log that now holds this much.
     pub(crate) fn budget(&self, log: Peer, bytes: u64) -> RoleBudget {
         let mut members = self.0.lock().expect("nothing panics with it held");
         members.entry(log).and_modify(|member| member.bytes = bytes);
-        let sum = |of: fn(&Member) -> u64| members.values().map(of).sum::<u64>() as f64;
-        let share = members[&log].claim() as f64 / sum(Member::claim);
+        let sum = |of: fn(&PooledLog) -> u64| members.values().map(of).sum::<u64>() as f64;
+        let share = members[&log].claim() as f64 / sum(PooledLog::claim);
         RoleBudget {
             retain_bytes: (share * sum(|it| it.even.retain_bytes)) as u64,
             refuse_bytes: (share * sum(|it| it.even.refuse_bytes)) as u64,

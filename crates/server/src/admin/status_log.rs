@@ -1,4 +1,4 @@
-//! Logs what changes in a node's roles. They do no IO, so they cannot say it themselves.
+//! Logs changes in the health and leadership of a node's roles, which do no IO and so cannot log.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -7,9 +7,9 @@ use std::time::Duration;
 use meridian_model::cluster::RoleName;
 use tracing::{field, info, warn};
 
-use crate::admin::Admin;
+use super::Admin;
 
-/// What comes and goes within this long may not be logged.
+/// A change that is undone within this interval may not be logged.
 const POLL: Duration = Duration::from_secs(1);
 
 pub(crate) async fn log_changes(admin: Arc<Admin>) {
@@ -24,7 +24,7 @@ pub(crate) async fn log_changes(admin: Arc<Admin>) {
             match trouble {
                 _ if trouble == *was_trouble => {}
                 Some(trouble) => warn!(role, trouble = trouble.name(), "a role {trouble}"),
-                None => info!(role, "a role is well again"),
+                None => info!(role, "a role is healthy again"),
             }
             *was_trouble = trouble;
             if status.status.is_some() {

@@ -1,7 +1,8 @@
 //! Whether a node keeps its archives in its folder, or on an S3 server.
 //!
-//! A node that looked in the wrong place would find its archives empty, and be seeded afresh from
-//! siblings that may all have been given the same wrong option. So its folder remembers the place.
+//! A node that looked in the wrong place would find its archives empty, and seed them from other
+//! copies that may all have been given the same wrong option. So the node's folder records the
+//! location.
 
 use std::fs;
 use std::path::Path;
@@ -9,18 +10,19 @@ use std::path::Path;
 use anyhow::{Result, bail, ensure};
 use meridian_model::Cluster;
 use meridian_stores::MANIFEST;
+use meridian_stores::s3::S3Folder;
 
-use crate::write_durably;
+use super::files::write_durably;
 
 const RECORD: &str = "archive-url";
 
-/// The node's own folder under `root`, once that is known to be where its archives were before.
+/// The node's own folder under `root`. Fails if the archives were kept elsewhere before.
 pub(crate) fn locate(
     dir: &Path,
     cluster: &Cluster,
     node: usize,
-    root: Option<&meridian_stores::s3::S3Folder>,
-) -> Result<Option<meridian_stores::s3::S3Folder>> {
+    root: Option<&S3Folder>,
+) -> Result<Option<S3Folder>> {
     let (id, name) = (format!("{:016x}", cluster.id().0), &cluster.nodes()[node].name);
     let (own, record) = (root.map(|root| root.join(&id).join(name)), dir.join(RECORD));
     let recorded = fs::exists(&record)?.then(|| fs::read_to_string(&record)).transpose()?;

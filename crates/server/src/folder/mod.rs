@@ -1,4 +1,8 @@
-//! A node's folder: locked while the node runs, and stamped with whose it is.
+//! A node's data folder. It is locked while the node runs, and its owner file says which node of
+//! which cluster it belongs to. Each role has a folder inside it.
+
+mod archives;
+pub(crate) mod files;
 
 use std::fs::{self, File};
 use std::io;
@@ -14,9 +18,10 @@ use meridian_protocol::disk::DiskIdentity;
 use meridian_storage::failure::RoleFailure;
 use meridian_storage::space::{DAMAGED, SpaceMonitor, discard_damaged, size_of_folder};
 use meridian_storage::volume::{FileSystem, Volume};
+use meridian_stores::s3::S3Folder;
 use serde::{Deserialize, Serialize};
 
-use crate::files::write_durably;
+use self::files::write_durably;
 
 const OWNER_FILE: &str = "node.stamp";
 
@@ -27,14 +32,14 @@ pub(crate) struct FolderOwner {
     node: String,
     region: String,
     /// Reordering the nodes in a cluster file moves replicas to other lanes, and a replica that
-    /// woke in another's lane would vote twice.
+    /// restarted in another's lane could vote twice.
     replicas: Vec<Peer>,
 }
 
-/// What the operator says of where a folder has come from.
+/// Where the operator says that a folder came from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Provenance {
-    /// Nothing. It is taken for a restored one if its stamp is no longer the same file.
+    /// Not stated. The folder counts as restored if its owner file is a copy of the original.
     #[default]
     Unknown,
     /// A backup, such as a snapshot of the whole disk, which looks just like the original.
@@ -48,7 +53,7 @@ pub(crate) struct NodeFolder {
     pub(crate) identity: DiskIdentity,
     pub(crate) space: Arc<SpaceMonitor>,
     /// Where the node's archives are, if not here.
-    archives: Option<meridian_stores::s3::S3Folder>,
+    archives: Option<S3Folder>,
     _lock: File,
 }
 
@@ -92,7 +97,7 @@ impl NodeFolder {
         provenance: Provenance,
         cluster: &Cluster,
         node: usize,
-        archives: Option<&meridian_stores::s3::S3Folder>,
+        archives: Option<&S3Folder>,
     ) -> Result<Self> {
         let dir = path.display();
         // Its files hold every key's values, whatever a token may read.
@@ -108,7 +113,8 @@ impl NodeFolder {
         let space = SpaceMonitor::watch(path, cluster.nodes()[node].disk_gb)?;
         let is_lost = fs::read(path.join(OWNER_FILE)).is_ok_and(|bytes| is_damaged(&bytes));
         if is_lost {
-            // Nothing shows whose they are. The stamp is replaced last, so a crash trusts none.
+            // The role folders could be any node's. The owner file is replaced last, so that after
+            // a crash none of them is trusted.
             tracing::error!("{dir}/{OWNER_FILE} is damaged, so every role starts empty");
             let roles = cluster.hosted_by(node).map(|peer| path.join(folder_name(peer)));
             for role in roles.filter(|role| role.exists()) {
@@ -117,11 +123,12 @@ impl NodeFolder {
         }
         if is_lost || provenance == Provenance::Restored || !path.join(OWNER_FILE).exists() {
             // Each try writes and syncs a new file.
-            let stamp = codec::seal(Format::Folder, &FolderOwner::of(cluster, node));
-            space.retry_until_space(|| write_durably(&path.join(OWNER_FILE), &stamp))?;
+            let owner = codec::seal(Format::Folder, &FolderOwner::of(cluster, node));
+            space.retry_until_space(|| write_durably(&path.join(OWNER_FILE), &owner))?;
         }
-        let archives = crate::archives::locate(path, cluster, node, archives)?;
-        // The process that wrote those files, or made this folder, may have been killed just then.
+        let archives = archives::locate(path, cluster, node, archives)?;
+        // The process that created these files and folders may have been killed before it synced
+        // them.
         FileSystem.sync_ancestors(&path.join(OWNER_FILE))?;
         let id = file_id(&path.join(OWNER_FILE))?;
         let identity = DiskIdentity { id, is_complete: provenance == Provenance::Moved };
@@ -133,22 +140,22 @@ impl NodeFolder {
         self.path.join(folder_name(peer))
     }
 
-    /// What takes its place, if the role is an archive that is kept on a server.
-    pub(crate) fn on_server(&self, peer: Peer) -> Option<meridian_stores::s3::S3Folder> {
+    /// Replaces the role's folder, if the role is an archive that is kept on S3.
+    pub(crate) fn on_s3(&self, peer: Peer) -> Option<S3Folder> {
         let is_archive = matches!(peer, Peer::Store { kind: StoreKind::Archive, .. });
         self.archives.as_ref().filter(|_| is_archive).map(|node| node.join(&folder_name(peer)))
     }
 }
 
-/// The cluster whose node has stamped this folder, if that can be read.
+/// The cluster that owns this folder, if its owner file can be read.
 pub fn cluster_of_folder(path: &Path) -> Option<ClusterId> {
-    let stamp: FolderOwner =
+    let owner: FolderOwner =
         codec::unseal(Format::Folder, &fs::read(path.join(OWNER_FILE)).ok()?).ok()?;
-    Some(stamp.cluster)
+    Some(owner.cluster)
 }
 
-/// The moment at which a file was made, or failing that its inode. A copy has another, whatever
-/// tool made it, while a rename, a remount or a change of owner leaves it alone.
+/// A file's creation time, or failing that its inode number. Any copy has a different one, while a
+/// rename, a remount or a change of owner keeps it.
 fn file_id(path: &Path) -> io::Result<u64> {
     let metadata = fs::metadata(path)?;
     let born = metadata.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
@@ -159,15 +166,16 @@ fn folder_name(peer: Peer) -> String {
     meridian_model::cluster::RoleName::from(peer).to_string().replace('/', "-")
 }
 
-/// Moves a damaged folder to where a person can study it, in place of the node's last. One that is
-/// larger than the reserve is not kept, since its role is about to need as much again.
+/// Renames a damaged folder so that an operator can inspect it, replacing any that was set aside
+/// before. One that is larger than the disk's reserve is deleted, since its role is about to need
+/// as much space again.
 pub(crate) fn set_aside(dir: &Path, space: &SpaceMonitor) -> io::Result<Option<PathBuf>> {
     static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
-    let _turn = ONE_AT_A_TIME.lock();
+    let _guard = ONE_AT_A_TIME.lock();
     let (node, aside) = (dir.with_file_name(""), dir.with_added_extension(DAMAGED));
     let is_kept = size_of_folder(dir) <= space.reserve();
     discard_damaged(&node);
-    // It is renamed in any case, so that a crash cannot leave the role half of it.
+    // Rename before deleting, so that a crash cannot leave the role with half a folder.
     space.retry_until_space(|| fs::rename(dir, &aside))?;
     FileSystem.sync_parent(dir)?;
     if !is_kept {
@@ -176,13 +184,15 @@ pub(crate) fn set_aside(dir: &Path, space: &SpaceMonitor) -> io::Result<Option<P
     Ok(is_kept.then_some(aside))
 }
 
-/// A sound stamp of another format is not damaged: an upgrade must never empty every node.
-fn is_damaged(stamp: &[u8]) -> bool {
-    stamp.len() <= size_of::<u32>()
-        || codec::unseal::<FolderOwner>(Format::Folder, stamp) == Err(DecodeError::Checksum)
+/// A well-formed owner file of another version is not damaged: an upgrade must never empty every
+/// node.
+fn is_damaged(owner: &[u8]) -> bool {
+    owner.len() <= size_of::<u32>()
+        || codec::unseal::<FolderOwner>(Format::Folder, owner) == Err(DecodeError::Checksum)
 }
 
-/// Other files may lie beside a node's, but role folders with no stamp could be anyone's.
+/// A folder with no owner file may hold plain files, but no folders: those could be another node's
+/// roles.
 fn check_is_unused(path: &Path) -> Result<()> {
     for entry in fs::read_dir(path).into_iter().flatten() {
         let entry = entry?;

@@ -4,13 +4,13 @@
 pub(crate) struct QueueLimits {
     /// The bytes in each role's inbox. The role may be working through as many more.
     pub(crate) inbox: usize,
-    /// The bytes that wait on all links, and in all half-read frames.
+    /// The bytes queued on all outbound links, and the bytes of all partly received frames.
     pub(crate) sending: usize,
     pub(crate) receiving: usize,
-    /// The bytes of the calls in the front, and again of those in the gateway.
+    /// The bytes of the calls in the front end. The gateway role has as many again.
     pub(crate) calls: usize,
     /// Connections to the port for clients.
     pub(crate) clients: usize,
-    /// And to the port for nodes, from strangers.
+    /// Connections to the port for nodes that have yet to identify themselves.
     pub(crate) handshakes: usize,
 }

@@ -1,8 +1,8 @@
-//! Holds all of a node's digests together to a part of its cores.
+//! Limits all of a node's digest jobs together to a share of its cores.
 //!
 //! Low priority is not enough: a dozen such threads outweigh the apply that a search waits for. Nor
-//! can digests queue, since a store soon drops the position that they must read. So all of them
-//! run, and each rests in proportion to how many there are.
+//! can digests queue, since a store soon drops the MVCC versions that they must read. So all of
+//! them run, and each sleeps in proportion to how many there are.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -11,9 +11,9 @@ use std::time::{Duration, Instant};
 
 use crate::executors::cpu_time;
 
-/// A thread rests about this often.
+/// A thread sleeps about this often.
 const SLICE: Duration = Duration::from_millis(5);
-/// A store that is closing waits for its digests.
+/// Short, because a store that is closing waits for its digests.
 const LONGEST_REST: Duration = Duration::from_secs(1);
 
 thread_local! {
@@ -48,7 +48,7 @@ impl Throttle {
         }
     }
 
-    /// Time spent waiting for a disk or a core counts as rest.
+    /// How long to sleep. Time spent waiting for a disk or a core counts towards it.
     fn rest(&self, worked: Duration, elapsed: Duration) -> Duration {
         let fair = worked * self.threads.load(Relaxed) / self.cores;
         fair.saturating_sub(elapsed).min(LONGEST_REST)
