@@ -18,10 +18,13 @@ fn fixture() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/folder-3")
 }
 
-fn put(dir: &Path, from: &BTreeMap<PathBuf, Option<Vec<u8>>>) {
+fn files(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    contents(dir).into_iter().filter_map(|(path, bytes)| Some((path, bytes?))).collect()
+}
+
+fn put(dir: &Path, from: &BTreeMap<PathBuf, Vec<u8>>) {
     let _ = fs::remove_dir_all(dir);
     for (path, bytes) in from {
-        let Some(bytes) = bytes else { continue };
         fs::create_dir_all(dir.join(path).with_file_name("")).unwrap();
         fs::write(dir.join(path), bytes).unwrap();
     }
@@ -43,10 +46,10 @@ async fn assert_refuses(root: &Path, format: &str) {
 #[tokio::test]
 async fn a_folder_of_another_release_is_refused_and_left_as_it_is() {
     let root = tempfile::tempdir().unwrap();
-    let (data, old) = (root.path().join("data"), contents(&fixture()));
+    let (data, old) = (root.path().join("data"), files(&fixture()));
     put(&data, &old);
     assert_refuses(root.path(), "folder").await;
-    assert_eq!(contents(&data), old);
+    assert_eq!(files(&data), old);
 }
 
 /// Here the folder's owner file gives no warning, as when an operator moves one role's folder by hand.
@@ -55,7 +58,7 @@ async fn nor_is_one_roles_folder_of_another_release_taken_for_damaged() {
     let root = tempfile::tempdir().unwrap();
     let data = root.path().join("data");
     assert!(RunningCommand::until_ready(root.path(), START).0.stop(Signal::TERM));
-    let new = contents(&data);
+    let new = files(&data);
     for (role, format) in [
         ("hub", "log"),
         ("stripe-0", "log"),
@@ -64,10 +67,10 @@ async fn nor_is_one_roles_folder_of_another_release_taken_for_damaged() {
         ("stream-0", "tables"),
         ("archive-0", "archive"),
     ] {
-        let old = contents(&fixture().join(role));
+        let old = files(&fixture().join(role));
         put(&data, &new);
         put(&data.join(role), &old);
         assert_refuses(root.path(), format).await;
-        assert_eq!(contents(&data.join(role)), old, "{role}");
+        assert_eq!(files(&data.join(role)), old, "{role}");
     }
 }
