@@ -1,8 +1,7 @@
-//! A backlog's [credit](meridian_protocol::credit), where it crosses to another region and where it
-//! is folded.
+//! The rate limit ([credit](meridian_protocol::credit)) for sending and folding a region's backlog.
 //!
-//! It takes what capacity is left. But its region's new writes are behind it, and they are owed their
-//! share like any others, so it always goes somewhat faster than it was written.
+//! A backlog takes the capacity that live traffic leaves. But its region's new writes are queued
+//! behind it, so it always moves somewhat faster than it was written.
 
 use std::time::Duration;
 
@@ -10,13 +9,14 @@ use meridian_model::{Instant, LogTime, codec};
 use meridian_protocol::credit::{self, Credit};
 use meridian_protocol::timing::HEARTBEAT;
 
-/// Times the speed at which it was written. So a cut is made up in four times its length at worst.
+/// A multiple of the rate at which the backlog was written. A partition is thus made up in at most
+/// four times its length.
 const SLOWEST: f64 = 1.25;
-/// The same after a mere hiccup, when callers are still waiting for it.
+/// The same after a brief outage, when callers are still waiting.
 const SLOWEST_AWAITED: f64 = 4.0;
-/// However thin the backlog is.
+/// The least rate, however slowly the backlog was written.
 const LEAST_BYTES_PER_S: f64 = 1e6;
-/// The speed at which it was written is taken over about this many records.
+/// The write rate is averaged over about this many records.
 const RECORDS: f64 = 100.0;
 
 #[derive(Debug)]

@@ -1,7 +1,7 @@
-//! Gathers a role's disk changes into atomic, ordered, synced writes.
+//! Group commit: gathers a role's disk changes into atomic, ordered, synced writes.
 //!
-//! Everything a role stores goes through one queue, so a change is durable no later than any
-//! change that follows it. Roles lean on that: a fold is never on a disk without its blocks.
+//! All that a role stores goes through one queue, so **a change is durable no later than any change
+//! pushed after it.** Roles rely on that: a fold is never on a disk without its blocks.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use meridian_model::Instant;
 use meridian_protocol::Effect;
 use meridian_protocol::disk::{DiskChange, SyncId};
 
-/// Changes that nobody waits for ride along with the next urgent one, or go after this long.
+/// Changes that nobody waits for go with the next urgent one, or after this long.
 const LINGER: Duration = Duration::from_millis(250);
 const LINGER_BYTES: usize = 1 << 20;
 
@@ -17,7 +17,7 @@ const LINGER_BYTES: usize = 1 << 20;
 pub struct DiskQueue {
     changes: Vec<DiskChange>,
     bytes: usize,
-    /// When somebody needs what has been pushed.
+    /// When the queued changes must be written.
     deadline: Option<Instant>,
     issued: SyncId,
     issued_at: Instant,
@@ -38,12 +38,12 @@ impl DiskQueue {
         SyncId(self.issued.0 + u64::from(!self.changes.is_empty()))
     }
 
-    /// Somebody is waiting for what has been pushed.
+    /// Writes the queued changes at the end of this tick.
     pub fn expedite(&mut self) {
         self.flush_by(Instant::ZERO);
     }
 
-    /// Somebody will be waiting for it by then. Until then, it may share a sync with later changes.
+    /// Writes them by `deadline`. Until then, later changes may join the same sync.
     pub fn flush_by(&mut self, deadline: Instant) {
         self.deadline = Some(deadline.min(self.wake_at()));
     }

@@ -1,11 +1,11 @@
-//! Copies a tape from whichever of its holders is best placed to send it.
+//! Copies a tape from whichever holder is best placed to send it. This is not a Raft follower.
 //!
-//! Records are final before anyone offers them, so the choice of source is never a matter of
-//! safety. The follower takes the best-ranked source that is alive and keeping up, which is also
-//! how a tape finds its way round a dead node or a broken link.
+//! Only committed records are offered, so the choice of source never affects safety. The follower
+//! takes the best-ranked source that is alive and keeping up ([`SourcePenalty`]), which is also how
+//! a tape is routed around a dead node or a broken link.
 //!
-//! Nobody but its origin keeps up with a backlog. A leader that is passing one on is followed all
-//! the same, so that it crosses to a region once, and the lanes there get it together.
+//! During a backlog every source but the origin lags. A leader that is relaying the backlog is
+//! followed anyway, so that it crosses to a region once, and the lanes there get it together.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,22 +18,22 @@ use meridian_protocol::{Effect, Message, SendTo, TapeMessage, TapeOffer};
 
 use crate::{BACKLOG_RECORDS, LinkMonitor};
 
-/// A source that lacks what another offered between one and two of these ago is not keeping up.
+/// A source lags if it lacks what another offered between one and two of these ago.
 const GRACE: Duration = Duration::from_millis(200);
-/// One that catches up in fits, as a certifier does that only copies, would otherwise keep its
-/// followers.
+/// A source that has lagged is avoided for this long, so that one which catches up in bursts does
+/// not keep its followers.
 const SUSPECT_FOR: Duration = Duration::from_secs(2);
 
-/// A source that offers the next record, and does not send it within a round trip and this long, may
-/// not be hearing us.
-/// It is then passed over for a while, and so is its region, which is often deaf as a whole.
+/// A source that offers the next record, and does not send it within a round trip plus this, may
+/// not be hearing us. It is avoided for a while, and so is its region, which often shares the
+/// fault.
 const UNRESPONSIVE_AFTER: Duration = Duration::from_millis(500);
 const UNRESPONSIVE_FOR: Duration = Duration::from_secs(2);
 
-/// A leader whose tape has not grown for this long is not passing anything on.
+/// A leader whose tape has not grown for this long is not relaying anything.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
 
-/// Records that overtook others are kept, up to this much. The rest are asked for again.
+/// Records that arrive out of order are buffered up to this size. The rest are requested again.
 pub const EARLY_BYTES: usize = 1 << 20;
 
 /// Acknowledge early after this much, so that a catch-up does not wait for heartbeats.
@@ -48,7 +48,7 @@ pub struct TapeSource {
     pub peer: Peer,
     pub rank: u8,
     pub rank_as_leader: u8,
-    /// It is told of each record's arrival at once, and not with the next heartbeat.
+    /// The source wants an ack for each record at once, and not with the next heartbeat.
     pub awaits_acks: bool,
 }
 
@@ -67,15 +67,15 @@ impl TapeSource {
 struct SourceState {
     source: TapeSource,
     heard: Option<Instant>,
-    /// `None` if it is known not to hear us. Zero if nobody measures it.
+    /// `None` if the link is broken. Zero if nobody measures it.
     round_trip: Option<Duration>,
     leads: bool,
     base: Index,
     head: Index,
     grew: Instant,
-    /// As of the last tick, it was not keeping up.
+    /// As of the last tick.
     lags: bool,
-    /// It has lagged, and is not relied on again before then.
+    /// The source has lagged, and is avoided until then.
     suspect_until: Instant,
 }
 
@@ -91,7 +91,7 @@ impl SourceState {
         (self.heard, self.head) = (Some(now), head);
     }
 
-    /// Whether it is preferred for leading, and has or will soon have the records after `head`.
+    /// Whether the source is preferred as a leader, and will soon have the records after `head`.
     fn is_relay(&self, now: Instant, head: Index) -> bool {
         self.rank() < self.source.rank
             && now - self.grew < STUCK_AFTER
@@ -103,14 +103,14 @@ impl SourceState {
     }
 }
 
-/// What there is against a source, the gravest first.
+/// How bad a source is. Fields are compared in order, and the least penalty wins.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct SourcePenalty {
     is_unreachable: bool,
     has_nothing: bool,
-    /// The records that it has trimmed, and we lack.
+    /// How many of the records that we lack it has trimmed.
     skips: u64,
-    /// Its place among those that were given up, the latest last.
+    /// Its index among the unresponsive sources, so that the longest untried comes first.
     ignores_requests: Option<usize>,
     unresponsive_neighbours: usize,
     lags: bool,
@@ -123,14 +123,14 @@ pub struct Follower {
     tape: TapeId,
     sources: Vec<SourceState>,
     current: Option<Peer>,
-    /// The source before that one, which is kept until the new one has sent something. A change
-    /// would otherwise leave a gap of a round trip.
+    /// The last source, which is kept until the new one has sent something. A switch would
+    /// otherwise leave a gap of a round trip.
     previous: Option<Peer>,
     has_current_sent: bool,
     /// The best head on offer at the last two samples, older first.
     exclusions: [Index; 2],
     sampled: Instant,
-    /// It has been far short of the bar. That ends only once it has stayed level for a while.
+    /// A backlog ends only once the follower has stayed caught up for a while.
     backlog_until: Instant,
     acked: (Instant, Index),
     unacked_bytes: usize,
@@ -140,9 +140,9 @@ pub struct Follower {
     early_bytes: usize,
     /// When and from where the last rewind was asked for.
     rewound: Option<(Instant, Index)>,
-    /// Since when the current source has owed the record after this one.
+    /// Since when the current source has failed to send the record after this index.
     owed: Option<(Instant, Index)>,
-    /// The sources that are being passed over, with when each was given up, the latest last.
+    /// The sources that ignored our requests, with when each was given up, oldest first.
     unresponsive: Vec<(Instant, Peer)>,
 }
 
@@ -179,7 +179,7 @@ impl Follower {
         }
     }
 
-    /// Takes in which sources can be reached, and how soon. Call it every heartbeat.
+    /// Notes which sources can be reached, and how quickly. Call it every heartbeat.
     pub fn update_sources(&mut self, links: &LinkMonitor) {
         self.sources.iter_mut().for_each(|it| it.round_trip = links.round_trip(it.source.peer));
     }
@@ -190,7 +190,7 @@ impl Follower {
         *self = Self::new(tape, sources);
     }
 
-    /// Takes in a [`Message::Offers`]. Other tapes and other senders are ignored.
+    /// Handles a [`Message::Offers`]. Other tapes and unknown senders are ignored.
     pub fn offered(&mut self, now: Instant, from: Peer, leads: bool, offers: &[TapeOffer]) {
         let offer = offers.iter().find(|offer| offer.tape == self.tape);
         if let (Some(offer), Some(known)) = (offer, self.known(from)) {
@@ -199,7 +199,7 @@ impl Follower {
         }
     }
 
-    /// Takes in a [`TapeMessage::Records`], and returns those that come next after `head`.
+    /// Handles a [`TapeMessage::Records`], and returns the records that directly follow `head`.
     pub fn received(
         &mut self,
         now: Instant,
@@ -228,10 +228,10 @@ impl Follower {
         records
     }
 
-    /// Chooses a source and keeps it sending. Call it on every tick, and so at least once a
-    /// heartbeat. The source stays one window ahead of `done`, so a reader that queues what it
-    /// receives holds the flow back by passing the index that it has finished with; any other
-    /// passes `head` twice.
+    /// Chooses a source and keeps it sending. Call it on every tick, and at least once a heartbeat.
+    ///
+    /// The source stays at most one window ahead of `done`. A reader that queues records gets
+    /// backpressure by passing the index that it has finished with. Any other passes `head` twice.
     pub fn tick(&mut self, now: Instant, head: Index, done: Index, effects: &mut Vec<Effect>) {
         self.sample(now);
         self.watch_delivery(now, head, done);
@@ -289,7 +289,7 @@ impl Follower {
         self.current
     }
 
-    /// The furthest that any live source goes.
+    /// The highest head of any live source.
     pub fn offered_head(&self, now: Instant) -> Option<Index> {
         self.alive(now).map(|known| known.head).max()
     }
@@ -336,8 +336,8 @@ impl Follower {
     }
 
     fn watch_delivery(&mut self, now: Instant, head: Index, done: Index) {
-        // They are forgiven together, and later the more there are. Otherwise the first would be
-        // tried again before the one source that hears us had had its turn.
+        // Unresponsive sources are forgiven together, and later the more there are. Otherwise the
+        // first would be retried before the one source that hears us had been tried at all.
         let passed_over_for = UNRESPONSIVE_FOR * self.unresponsive.len() as u32;
         if self.unresponsive.last().is_some_and(|(since, _)| now - *since >= passed_over_for) {
             self.unresponsive.clear();

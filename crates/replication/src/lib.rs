@@ -1,8 +1,11 @@
-//! How a tape comes to be on several disks.
+//! Replication: how a tape (a replicated log) comes to be on several disks.
 //!
-//! A [`RaftGroup`] decides what a tape holds, with Raft. Once decided, records need no more
-//! agreement: a [`Follower`] copies them from the [`Publisher`] of any holder. Both keep their
-//! records in a [`Tape`], which writes through its role's one [`DiskQueue`].
+//! A [`RaftGroup`] commits a tape's records. Committed records need no more agreement, so a
+//! [`Follower`] can copy them from the [`Publisher`] of any holder. Both keep their records in a
+//! [`Tape`], which writes through its role's one [`DiskQueue`].
+//!
+//! Start at `group/mod.rs`, which says what makes an ack durable and how this differs from textbook
+//! Raft. The [`DedupTable`] makes resent requests idempotent.
 
 mod catch_up;
 mod dedup;
@@ -31,5 +34,5 @@ pub use publisher::{Publisher, RecordSource};
 pub use retention::Retention;
 pub use tape::{CommittedTape, Tape};
 
-/// A follower that lacks more of a regional log than this is seconds behind, and has a backlog.
+/// A follower that lacks more of a regional log than this is seconds behind: it has a backlog.
 const BACKLOG_RECORDS: u64 = 500;

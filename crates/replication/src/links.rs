@@ -1,8 +1,8 @@
-//! Which peers a role can talk to, and how long a round trip to each takes.
+//! A failure detector: which peers a role can reach, and the round trip to each.
 //!
-//! Every heartbeat each end pings the other, and echoes the last ping that it has had. So a link
-//! counts as working only while it works both ways. Echoes come in a steady stream however long the
-//! round trip is, so a break is noticed by a gap of fixed length.
+//! Every heartbeat each end pings the other, and echoes the last ping that it received. So a link
+//! counts as working only while it works both ways. Echoes arrive in a steady stream however long
+//! the round trip is, so a fixed timeout detects a break.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -57,7 +57,7 @@ impl LinkMonitor {
 
     pub fn heartbeat(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         for (peer, link) in &mut self.links {
-            // A lone echo may have been wandering since before a break.
+            // A lone echo may have been delayed since before a break.
             let is_working = now - link.echoed < BROKEN && link.samples.len() > 1;
             link.round_trip = link.samples.iter().copied().min().filter(|_| is_working);
             let echo = link.fresh_ping(now).map(|(sent, came)| sent + (now - came));
@@ -70,7 +70,7 @@ impl LinkMonitor {
         if peer == self.me { Some(Duration::ZERO) } else { self.links.get(&peer)?.round_trip }
     }
 
-    /// How long it takes to hear back from most of `peers`, if they can be reached.
+    /// How long it takes to hear back from a majority of `peers`, if one can be reached.
     pub fn to_most_of(&self, peers: impl Iterator<Item = Peer>) -> Option<Duration> {
         let mut round_trips: Vec<_> = peers.map(|peer| self.round_trip(peer)).collect();
         round_trips.sort_unstable_by_key(|round_trip| round_trip.unwrap_or(Duration::MAX));

@@ -1,4 +1,4 @@
-//! A stored copy of a tape that is decided elsewhere, and which others may copy in turn.
+//! A stored copy of a tape that is committed elsewhere, and which others may copy in turn.
 
 use meridian_model::{Epoch, Index, Instant, Peer};
 use meridian_protocol::{BootId, Effect, Message, TailDigest, TapeMessage};
@@ -30,7 +30,7 @@ impl Mirror {
             TapeMessage::Records { .. } if self.tape.is_backed_up() => {}
             TapeMessage::Records { first, records } => {
                 self.tape.extend(self.follower.received(now, from, head, first, records), disk);
-                // Its source would take any lingering for a queue at the disk.
+                // The source would mistake any lingering for a queue at this disk, and slow down.
                 if self.follower.has_backlog(now) {
                     disk.expedite();
                 }
@@ -63,7 +63,7 @@ impl Mirror {
         })
     }
 
-    /// Goes on in a later epoch, which has the same records through `shared`.
+    /// Moves to a later epoch, which has the same records through `shared`.
     pub fn enter_next_epoch(&mut self, epoch: Epoch, shared: Index, disk: &mut DiskQueue) {
         self.tape.enter_next_epoch(epoch, shared, disk);
         self.follower.retarget(self.tape.id());

@@ -1,4 +1,4 @@
-//! Sends a tape to its followers, each at its own pace.
+//! Sends a tape to its followers, each with its own flow control.
 //!
 //! A follower costs one cursor and at most one window of data in flight, however far behind it is.
 
@@ -21,8 +21,8 @@ const RECORD_BYTES: usize = 64;
 const CHUNK_BYTES: usize = 256 << 10;
 /// The least time between the messages of a backlog, each of which costs its follower a sync.
 const BACKLOG_INTERVAL: Duration = Duration::from_millis(5);
-/// A follower that is behind keeps to its pace, so that it does not take all of its source's thread and
-/// its own disk. But it may always go this many times as fast as the tape grows.
+/// A follower that is behind still waits its interval between messages, to spare the source's
+/// thread and its own disk. But it may always go this many times as fast as the tape grows.
 const CATCH_UP_SPEED: u64 = 8;
 /// A follower not heard from for this long is forgotten.
 const LEASE: Duration = Duration::from_secs(1);
@@ -35,7 +35,7 @@ pub trait RecordSource {
     /// The record at `first`, and those after it while they fit in `max_bytes`.
     fn read_for(&mut self, reader: Peer, first: Index, max_bytes: usize) -> Vec<Bytes>;
 
-    /// The least time between messages to a reader, unless it is behind and would then gain too little.
+    /// The least time between messages to a reader, subject to [`CATCH_UP_SPEED`].
     fn interval(&self, _reader: Peer) -> Duration {
         Duration::ZERO
     }
@@ -52,17 +52,17 @@ struct FollowerCursor {
     /// The last index, size and time of each message that the follower has not finished with.
     in_flight: VecDeque<(Index, usize, Instant)>,
     in_flight_bytes: usize,
-    /// How old the first of those was when the follower was last heard.
+    /// The age of the oldest such message when the follower last acked.
     queue: Duration,
     heard: Instant,
     spoke: Instant,
     /// The follower has said that it lacks something that was sent.
     lacking: bool,
     rebased: Option<Instant>,
-    /// From when it lacks a backlog until it has been sent all of that.
+    /// Set while a backlog is being sent.
     catch_up: Option<CatchUpCredit>,
     paused_until: Instant,
-    /// That rest ends early when the tape has grown this far.
+    /// The pause ends early when the tape has grown this far.
     wakes_at: Option<Index>,
 }
 
@@ -81,8 +81,8 @@ impl FollowerCursor {
         self.catch_up.as_ref().map_or(Instant::ZERO, |it| it.credit.opens_at()).max(rested)
     }
 
-    /// The queue at the disk of a follower that has received this far, as the time between the first
-    /// message there and the last. Neither the round trip nor a lone sync is any part of that.
+    /// Estimates the follower's disk queue, as the time between the first and last messages that it
+    /// has received but not synced. That leaves out the round trip, and a lone sync.
     fn unsynced(&self, after: Index) -> Duration {
         let received = self.in_flight.iter().filter(|(last, ..)| *last <= after);
         let mut sent = received.map(|(.., sent)| *sent);
@@ -134,11 +134,11 @@ impl FollowerCursor {
 pub struct Publisher {
     tape: TapeId,
     cursors: BTreeMap<Peer, FollowerCursor>,
-    /// Followers outside this region are sent a backlog on credit.
+    /// Followers outside this region are sent a backlog at a limited rate.
     home: Option<Region>,
-    /// How far the tape is known to be in the global log. Its owner keeps this up.
+    /// How far the tape is known to be in the global log. The owner updates this.
     pub folded: Index,
-    /// The furthest that any follower abroad has received.
+    /// The furthest that any follower in another region has received.
     received_remotely: Index,
     wake_at: Instant,
 }
@@ -166,7 +166,7 @@ impl Publisher {
         *self = Self { home: self.home, ..Self::new(tape) };
     }
 
-    /// Takes in a [`TapeMessage::Follow`] or a [`TapeMessage::Unfollow`].
+    /// Handles a [`TapeMessage::Follow`] or a [`TapeMessage::Unfollow`].
     pub fn requested(&mut self, now: Instant, from: Peer, flow: &TapeMessage) {
         match *flow {
             TapeMessage::Follow { after, done, rewind } => {
@@ -184,7 +184,7 @@ impl Publisher {
                 cursor.lacking = after < cursor.sent;
                 cursor.queue = now - cursor.in_flight.front().map_or(now, |(.., sent)| *sent);
                 cursor.heard = now;
-                // A fold waits for such a disk twice: in the region of its block, and abroad.
+                // A fold waits for such a disk twice: in its block's region, and in another.
                 let queue = 2 * cursor.unsynced(after);
                 cursor.catch_up.iter_mut().for_each(|replay| replay.renew(now, queue, false));
             }
@@ -193,7 +193,7 @@ impl Publisher {
         }
     }
 
-    /// Ends the rest that a follower's [pace](RecordSource::interval) has begun.
+    /// Sends to a follower without waiting for its [interval](RecordSource::interval).
     pub fn expedite(&mut self, follower: Peer) {
         self.cursors.entry(follower).and_modify(|cursor| cursor.paused_until = Instant::ZERO);
     }
@@ -208,7 +208,8 @@ impl Publisher {
         self.wake_at = Instant::NEVER;
         let (_, head) = record_source.extent();
         for (reader, cursor) in &mut self.cursors {
-            // Only a region that is catching up lacks what is folded, and it has nothing else to do.
+            // Records that are already folded are not limited: a region that lacks them is catching
+            // up, and has nothing else to do.
             let is_backlog = cursor.sent >= self.folded && head - cursor.sent > BACKLOG_RECORDS;
             if is_backlog && self.home.is_some_and(|home| home != reader.region()) {
                 cursor.catch_up.get_or_insert_default();
@@ -226,8 +227,8 @@ impl Publisher {
         self.received_remotely
     }
 
-    /// Each follower's [queue](meridian_protocol::credit). Timed from here, it includes what waits in
-    /// sockets and for a busy thread; and for a follower abroad, the round trip.
+    /// Each follower's [queueing delay](meridian_protocol::credit). It includes time in sockets and
+    /// waiting for a busy thread, and for a remote follower the round trip.
     pub fn queues(&self) -> impl Iterator<Item = (Peer, Duration)> {
         self.cursors.iter().map(|(reader, cursor)| (*reader, cursor.queue))
     }

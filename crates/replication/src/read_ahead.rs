@@ -1,7 +1,8 @@
-//! Reads a tape's old records from its disk in large pieces.
+//! A read-ahead cache for a tape's old records.
 //!
-//! Whoever is catching up asks for one record after another, and several may be doing so at
-//! different places. A read that does not go on from an earlier one takes one record alone.
+//! Several readers may be catching up at different indexes, each asking for one record after
+//! another. A read that continues an earlier one fetches a whole chunk. Any other fetches one
+//! record.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -41,7 +42,7 @@ impl ReadAhead {
         Self { tape_reader, tape, piece_bytes, pieces: RefCell::default() }
     }
 
-    /// Shows `look` some of the synced records in `range`, starting with its first.
+    /// Calls `look` with a non-empty prefix of the synced records in `range`.
     pub(crate) fn read<T>(
         &self,
         range: RangeInclusive<Index>,
@@ -55,7 +56,7 @@ impl ReadAhead {
             let records =
                 self.tape_reader.read(self.tape, range, if goes_on { self.piece_bytes } else { 0 });
             let bytes = records.iter().map(|record| record.data.len()).sum();
-            // One record may be larger than all the pieces together ought to be.
+            // One record may be larger than the whole cache's limit.
             let mut kept = bytes + pieces.iter().map(|piece| piece.bytes).sum::<usize>();
             while (pieces.len() == PIECES || kept > PIECES * self.piece_bytes)
                 && let Some(oldest) = pieces.pop_front()

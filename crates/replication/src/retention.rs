@@ -1,7 +1,7 @@
-//! How much of the log can go.
+//! Log retention: how far a tape can be trimmed.
 //!
-//! The log is kept for whoever still needs it, dead or alive, until it outgrows its budget. Then
-//! the slowest reader is left behind, to start again from a checkpoint.
+//! The log is kept for every reader that still needs it, dead or alive, until it outgrows its
+//! budget. Then the slowest reader is left behind, to start again from a checkpoint.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -19,9 +19,9 @@ use crate::{DiskQueue, RecordSource};
 
 /// What a record costs beyond its data, in memory or on disk.
 const RECORD_OVERHEAD: usize = 96;
-/// With this much waiting for the disk, records from others are dropped, to be sent again.
+/// With this much waiting for the disk, incoming records are dropped, to be sent again.
 const UNSYNCED_BYTES: usize = 32 << 20;
-/// A piece that is read ahead is the tail's size over this.
+/// The ratio of the tail's size to a read-ahead chunk's.
 const PIECES_PER_TAIL: usize = 12;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -83,7 +83,7 @@ impl Tape {
         tape
     }
 
-    /// Its tail, what it reads ahead, and what waits for the disk.
+    /// The tail, the read-ahead cache, and the unsynced records.
     pub fn most_memory(tail_limit: usize) -> usize {
         tail_limit + tail_limit / PIECES_PER_TAIL * PIECES + UNSYNCED_BYTES
     }
@@ -109,12 +109,12 @@ impl Tape {
         self.closed_bytes + self.open_bytes
     }
 
-    /// Whether its disk is so far behind that it should take nothing more.
+    /// Whether the disk is so far behind that the tape should accept no more records.
     pub fn is_backed_up(&self) -> bool {
         self.synced < self.head && self.tail_bytes > self.tail_limit.saturating_add(UNSYNCED_BYTES)
     }
 
-    /// The whole tape, for one that only ever holds final records.
+    /// The whole tape. Only for one that is never given uncommitted records.
     pub fn committed(&self) -> CommittedTape<'_> {
         CommittedTape { tape: self, head: self.head }
     }
@@ -128,14 +128,14 @@ impl Tape {
         self.checkpoint.as_ref()
     }
 
-    /// Notes the state that the records through `index` lead to.
+    /// Saves the state that the records through `index` produce.
     pub fn set_checkpoint(&mut self, index: Index, state: Bytes, disk: &mut DiskQueue) {
         let value = checkpoint_note(index, state);
         self.checkpoint = read_checkpoint(&value);
         disk.push(DiskChange::Put { tape: self.id, key: MetadataKey::Checkpoint, value });
     }
 
-    /// Adds final records at the head.
+    /// Appends committed records.
     pub fn extend(&mut self, data: impl IntoIterator<Item = Bytes>, disk: &mut DiskQueue) {
         let records = data.into_iter().map(|data| TapeRecord { data, ..TapeRecord::default() });
         self.replace_from(self.head.next(), records.collect(), disk);
@@ -184,15 +184,15 @@ impl Tape {
         }
     }
 
-    /// Moves to a later epoch, which shares this one's records through `shared` and no others.
-    /// The cut and the new name reach the disk in one write.
+    /// Moves to a later epoch, which shares this one's records through `shared` and no others. The
+    /// truncation and the new epoch reach the disk in one write.
     pub(crate) fn enter_next_epoch(&mut self, epoch: Epoch, shared: Index, disk: &mut DiskQueue) {
         let is_cut = shared < self.head && !Bug::KeepUnfoldedTail.is_planted();
         (self.id, self.base.epoch) = (self.id.in_epoch(epoch), epoch);
         if is_cut && shared <= self.base() {
             self.rebase(shared, 0, None, disk);
         } else if is_cut {
-            // A disk cuts a tape short only by replacing its end.
+            // The disk has no truncation, so rewrite the last record that stays.
             self.base.stretches.retain(|(last, _)| *last < shared);
             self.closed_bytes = self.base.stretches.iter().map(|(_, bytes)| bytes).sum();
             self.replace_from(shared, self.records(shared, shared, 0), disk);
@@ -260,8 +260,9 @@ impl Tape {
         if index == self.base() { self.base.term } else { self.with(index, |record| record.term) }
     }
 
-    /// Tells the tape through `index` from a fork of it, by the last record with anything in it: each
-    /// has its log time, and Raft's own are all alike. `None` if it does not know that record.
+    /// Tells the tape through `index` from a fork of it, by hashing the last non-empty record: that
+    /// has a log time, whereas Raft's empty records are all alike. `None` if the record is not
+    /// known.
     pub(crate) fn fingerprint(&self, index: Index) -> Option<u64> {
         if !(self.base()..=self.head).contains(&index) {
             return None;
@@ -331,7 +332,7 @@ pub(crate) fn checkpoint_note(index: Index, state: Bytes) -> Bytes {
     note.into()
 }
 
-/// An empty note says that there is none.
+/// An empty value means that there is no checkpoint.
 fn read_checkpoint(note: &Bytes) -> Option<(Index, Bytes)> {
     let (state, index) = note.split_last_chunk()?;
     Some((Index(u64::from_le_bytes(*index)), note.slice(..state.len())))

@@ -1,5 +1,5 @@
-//! However requests are reordered, repeated and crowded out, none is ever run twice, and nobody is
-//! refused for what another holder has done.
+//! However requests are reordered, repeated or flooded, none ever runs twice, and nobody is refused
+//! for what another holder has done.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;

@@ -1,8 +1,8 @@
-//! The roles that take calls and hold the log, each put together from the parts that talk most.
+//! The roles that take calls and hold the log. Each is a deterministic state machine with no IO.
 //!
 //! A [`Hub`] is a replica of its region's sequencer, a voter in the merger, and a certifier. A
-//! [`StripeReplica`] is a replica of one stripe's log, a screen, and the source of a feed. A
-//! [`gateway`] sends clients' calls to them, and to the stores.
+//! [`StripeReplica`] is a replica of one stripe's log, a screen, and the source of the stores'
+//! feed. A [`gateway`] sends clients' calls to those two, and to the stores.
 
 mod checkpoint_schedule;
 mod formats;
@@ -30,7 +30,7 @@ pub trait LogRole: Role {
     /// What its tapes hold.
     fn log_bytes(&self) -> u64;
 
-    /// Only its limits on the disk may differ from those that it began with.
+    /// Only the limits on disk use may differ from the first budget.
     fn set_budget(&mut self, budget: RoleBudget);
 }
 
@@ -41,15 +41,15 @@ pub struct RoleBudget {
     pub retain_bytes: u64,
     /// With more than this on disk, new writes are refused.
     pub refuse_bytes: u64,
-    /// Its host keeps an index of the records on disk. This many count as `refuse_bytes`, however small.
+    /// The host indexes each record in memory, so this many count as `refuse_bytes`, however small.
     pub most_records: u64,
     /// Of each tape, in memory.
     pub tail_bytes: usize,
-    /// How often state is written down, and the log trimmed, unless the space is wanted sooner.
+    /// How often to checkpoint and trim, unless the space is needed sooner.
     pub checkpoint_every: Duration,
     /// How much of its checkpoint a certifier encodes in one tick.
     pub checkpoint_step_bytes: usize,
-    /// Of each region's runs, how many a stripe replica keeps for those that skip their shares.
+    /// How many of each region's batch runs a stripe replica keeps, for peers that skip ahead.
     pub last_runs: usize,
     /// Verdicts depend on it, so it is the same for every role of a cluster.
     pub window_size: WindowSize,
@@ -107,7 +107,7 @@ impl RoleBudget {
     }
 }
 
-/// Every lane, starting from `first`, so that replicas spread themselves over their sources.
+/// Every lane, starting from `first`, so that replicas spread their load over their sources.
 fn lanes_from(cluster: &Cluster, first: Lane) -> impl Iterator<Item = Lane> + Clone + use<> {
     cluster.lanes().cycle().skip(first.index()).take(cluster.lanes().len())
 }

@@ -1,7 +1,8 @@
-//! The most memory that the two roles can take, with every queue and table at its limit.
+//! The most memory that a hub or a stripe replica can take, with every queue and table at its
+//! limit.
 //!
-//! Most of it cannot follow the size of the machine: what judges, screens and sessions remember
-//! decides answers, and so is the same everywhere.
+//! Most of it cannot scale with the machine: what certifiers, screens and dedup tables remember
+//! decides answers, and so must be the same everywhere.
 
 use meridian_certifier::{FILTER_BYTES, TURNS_BYTES};
 use meridian_log::{LEADER_BYTES, MOST_FOLD_BYTES, MOST_GROWTH_BYTES, PROPOSALS_BYTES};
@@ -12,12 +13,12 @@ use crate::hub::certifier_driver::{CERTIFICATIONS_WEIGHT, COPIES_BYTES, FOUND_BY
 use crate::hub::{FOLDS_MESSAGE_BYTES, commit_batches};
 use crate::stripe::{feed, screening, unpacked};
 
-/// A table of sessions as a checkpoint, which has no pointers and short numbers.
+/// A dedup table as a checkpoint, which has no pointers and short numbers.
 const CHECKPOINT_BYTES: usize = SESSIONS_BYTES / 2;
 
-/// No question, findings, verdict batch, share or record of a feed is larger. A verdict can repeat
-/// its transaction's evidence and add what was found, or be a remembered one, and so takes up to
-/// three times its cost. A feed has one stripe's plain writes too.
+/// No screen request or response, verdict batch, commit batch or feed record is larger. A verdict
+/// can repeat its transaction's pre-read and add its conflicts, or be a remembered one, and so
+/// takes up to three times its cost. A feed record has one stripe's plain writes too.
 pub const MOST_RECORD_BYTES: usize = 3 * MOST_FOLD_BYTES + MOST_GROWTH_BYTES;
 
 impl RoleBudget {
@@ -25,8 +26,8 @@ impl RoleBudget {
         // Each region's blocks, the folds and the verdict batches.
         let tapes = self.tape_memory() * (regions + 2);
         let gate = GATED_APPENDS * FOLDS_MESSAGE_BYTES as usize;
-        // The folds on trial and their probes; and the next one's findings, its verdict batch and
-        // its record.
+        // The folds being certified and their probes; and the next one's results, verdict batch and
+        // record.
         let certifications =
             2 * CERTIFICATIONS_WEIGHT as usize + FOUND_BYTES + FILTER_BYTES + 3 * MOST_FOLD_BYTES;
         let certifier =
@@ -42,14 +43,14 @@ impl RoleBudget {
 
     /// Without its screen.
     pub fn stripe_memory(&self, regions: usize) -> u64 {
-        // Each region's batches with their checkpoint or dedup snapshot, and the shares.
+        // Each region's batches with their checkpoint or dedup snapshot, and the commit batches.
         let tapes = self.tape_memory() * (regions + 1) + CHECKPOINT_BYTES * regions;
         // A batch that is kept unpacked keeps its record too.
         let caches = 2 * unpacked::BYTES + feed::CACHED_BYTES;
         (tapes + SESSIONS_BYTES + LEADER_BYTES + screening::PARKED_BYTES + caches) as u64
     }
 
-    /// Of any number of screens together, since they split the same two windows and the same guesses.
+    /// Of any number of screens together, since they divide the same two windows and speculations.
     pub fn screens_memory(&self) -> u64 {
         2 * self.window_size.weight + CERTIFICATIONS_WEIGHT
     }

@@ -1,7 +1,7 @@
-//! Carries a gateway's requests to a leader that it cannot reach, through another replica.
+//! Relays a gateway's requests through another replica, to a leader that it cannot reach directly.
 //!
-//! No choice of leader could do this: two gateways may each reach replicas that the other cannot.
-//! The gateway picks the way, and the leader answers by the way that it was last asked.
+//! Moving the leader would not do: two gateways may each reach replicas that the other cannot. The
+//! gateway picks the route, and the leader answers by the route of the latest request.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,7 +22,7 @@ impl RelayRouter {
         Self { cluster, me, detours: BTreeMap::new() }
     }
 
-    /// Sees every message first. Returns what the role itself is to take, and from whom.
+    /// Sees every message first. Returns any that the role should handle, with its true sender.
     pub(crate) fn receive(
         &mut self,
         from: Peer,
@@ -70,7 +70,7 @@ impl RelayRouter {
         Some((gateway, message))
     }
 
-    /// Turns the answers among `effects` to the way that their requests came.
+    /// Sends the answers among `effects` back by the route that their requests took.
     pub(crate) fn reroute(&self, effects: &mut [Effect]) {
         if self.detours.is_empty() {
             return;

@@ -60,8 +60,8 @@ impl LoneHub {
         self.hub.step(self.now, Input::Message { from, message }, &mut Vec::new());
     }
 
-    /// From its stripe replica, which has been registered this often, and has this much from
-    /// abroad.
+    /// From its stripe replica, which has been registered this often, and holds so many remote
+    /// batches.
     fn hear_report(&mut self, control_records: u64, held: u64) {
         let report = StripeReport {
             epoch: Epoch(0),
@@ -88,7 +88,7 @@ impl LoneHub {
         self.hear(replica, Message::StripeReport(report));
     }
 
-    /// Runs it for a second. Returns how much of the log abroad it last said that it was ready for.
+    /// Runs it for a second. Returns how much of the remote log it last said that it was ready for.
     fn ready(&mut self) -> BlockNumber {
         let mut ready = None;
         for _ in 0..100 {

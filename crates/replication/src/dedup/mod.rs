@@ -1,11 +1,12 @@
-//! Remembers how each client's requests ended, so that a resend takes effect once.
+//! The dedup table: remembers each request's outcome by idempotency key, so that a resend takes
+//! effect once.
 //!
-//! A request is forgotten in only two ways. Either its client settles it or moves on from it, after
-//! which it is [`DedupResult::TooOld`] and is never run; or its client has been silent for longer
-//! than the promise lasts. **Where there is no room, new requests are refused, and no more is
-//! forgotten.** Room is counted for each token's holder apart: see [`quota`].
+//! A request is forgotten in only two ways. Either its client settles it (by `settled_below`) or
+//! sends many later ones, after which it is [`DedupResult::TooOld`] and never runs; or its client
+//! is silent for longer than [`limits::RESEND_HORIZON`]. **A full table refuses new requests, and
+//! forgets nothing more.** Each token's holder has its own [`quota`].
 //!
-//! What happens depends on nothing but the calls made, so replicas agree.
+//! The table is deterministic, so replicas that make the same calls agree.
 
 mod quota;
 mod refusals;
@@ -33,7 +34,7 @@ use self::snapshot::IncrementalSnapshot;
 
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
 
-/// How a request ended, in 16 bytes and whatever those point to.
+/// A remembered outcome: 16 bytes, and whatever those point to.
 pub trait MemorySize: Serialize {
     /// Roughly the memory that it points to. It must be the same on every machine, and never change.
     fn weight(&self) -> usize {
@@ -45,18 +46,18 @@ pub trait MemorySize: Serialize {
 pub enum DedupResult<'a, T> {
     New,
     Seen(&'a T),
-    /// Its id is remembered, for a different request.
+    /// The id is remembered, but for a different request.
     Reused,
     TooOld,
 }
 
-/// The sessions that are charged to one quota.
+/// The clients that are charged to one quota.
 #[derive(Debug, Serialize, Deserialize)]
 struct QuotaAccount<T> {
     /// As its latest request gave it.
     quota: usize,
     bytes: usize,
-    /// In the order that they came, which is the same for every replica whatever the seed.
+    /// In insertion order, which is the same on every replica whatever the hash seed.
     clients: IndexMap<Key, ClientSession<T>, RandomState>,
 }
 
@@ -65,7 +66,7 @@ pub struct DedupTable<T> {
     accounts: BTreeMap<Key, QuotaAccount<T>>,
     /// Of all the accounts but the gateways'.
     holders_bytes: usize,
-    /// Some account has been crowded since the last sweep.
+    /// Some account has been nearly full since the last sweep.
     is_nearly_full: bool,
     swept: LogTime,
     #[serde(skip)]
@@ -102,7 +103,7 @@ impl<T: MemorySize> DedupTable<T> {
         }
     }
 
-    /// Whether a request that is [`DedupResult::New`] may be remembered with this ending.
+    /// Whether a request that is [`DedupResult::New`] may be remembered with this outcome.
     pub fn has_room(&self, idempotency_key: &IdempotencyKey, ending: &T) -> bool {
         let (room, bytes) = (self.room(idempotency_key, 0, 0), DedupEntry::bytes_for(ending));
         // With room to spare, there is no need to look for its session.
@@ -110,7 +111,8 @@ impl<T: MemorySize> DedupTable<T> {
             || room.takes(self.growth(idempotency_key, bytes, room), bytes)
     }
 
-    /// Notes how a request that was [`DedupResult::New`] ended. It has run, so this cannot fail.
+    /// Records the outcome of a request that was [`DedupResult::New`]. It has run, so this cannot
+    /// fail.
     pub fn insert(&mut self, time: LogTime, idempotency_key: &IdempotencyKey, ending: T) {
         let (quota, client) = (DedupQuota::of(idempotency_key), &idempotency_key.id.client);
         let account = match self.accounts.get_mut(quota.account) {
@@ -170,13 +172,13 @@ impl<T: MemorySize> DedupTable<T> {
         }
     }
 
-    /// None may be given another weight.
+    /// The caller must not change any outcome's weight.
     pub fn outcomes_mut(&mut self) -> impl Iterator<Item = &mut T> {
         let sessions = self.accounts.values_mut().flat_map(|account| account.clients.values_mut());
         sessions.flat_map(ClientSession::entries_mut).map(|entry| &mut entry.outcome)
     }
 
-    /// Calls `merge` for every request that both tables remember, with its ending in each.
+    /// Calls `merge` for every request that both tables remember, with its outcome in each.
     pub fn merge(&mut self, other: &Self, merge: impl Fn(&mut T, &T)) {
         for (name, account) in &mut self.accounts {
             let Some(QuotaAccount { clients: others, .. }) = other.accounts.get(name) else {

@@ -30,14 +30,14 @@ pub(super) struct DedupQuota<'a> {
     pub bytes: usize,
 }
 
-/// What one account may yet take.
+/// How many more bytes one account may take.
 #[derive(Clone, Copy)]
 pub(super) struct QuotaHeadroom {
     /// Until it is at its quota, or the table is full for it.
     pub free: usize,
     /// Until it has used half of its quota.
     ample: usize,
-    /// It has used an eighth of what it could have.
+    /// The account has used an eighth of what it could have, so entries are dropped sooner.
     pub is_nearly_full: bool,
     /// A gateway's ids are kept only while their calls last, and serve every holder at once.
     is_never_refused: bool,
@@ -82,9 +82,9 @@ impl QuotaHeadroom {
 
     /// Whether the account may grow by `growth`, for an entry of `bytes`.
     ///
-    /// Large entries are kept out of the second half of a quota. So whoever shares an account with
-    /// others cannot fill it with a few requests. They are rejections and declines, so to refuse
-    /// one holds up no commit.
+    /// Large entries are kept out of the second half of a quota, so that one client cannot fill a
+    /// shared account with a few requests. They are rejections and declines, so refusing one holds
+    /// up no commit.
     pub(super) fn takes(self, growth: usize, bytes: usize) -> bool {
         let free = if bytes > SESSION_BYTES { self.ample } else { self.free };
         self.is_never_refused || growth <= free

@@ -1,11 +1,10 @@
-//! Makes a refusal for want of room final.
+//! Makes a refusal for lack of quota final.
 //!
-//! `refused` promises that a send had no effect. But another copy of that send may be on its way,
-//! from the gateway or repeated by the network, and may find room when it comes. So once a
-//! correlation id has been refused, it is refused again.
+//! `refused` promises that a request had no effect. But a duplicate of it may be in flight, and may
+//! find room when it arrives. So a correlation id that has been refused is always refused again.
 //!
 //! A gateway's correlation ids rise, so it is enough to keep the highest that was refused, for each
-//! holder and each boot of a gateway. An earlier request of that holder's which arrives after it is
+//! holder and each boot of a gateway. An earlier request from that holder which arrives later is
 //! refused too, and may be sent afresh.
 
 use std::collections::BTreeMap;

@@ -1,6 +1,6 @@
-//! Room for requests that a leader has taken, and that its table will not have until they commit.
+//! Reserves quota for requests that a leader has accepted, but that have yet to commit.
 //!
-//! Without it, a burst could pass its quota by as much as the leader's queue holds.
+//! Without this, a burst could pass its quota by as much as the leader's queue holds.
 
 use meridian_model::api::IdempotencyKey;
 use meridian_model::{Key, UnorderedMap};
@@ -27,8 +27,8 @@ pub struct Reservation {
 }
 
 impl Reservations {
-    /// For a request that is new. It is deferred if only those before it stand in its way, since
-    /// they may take less than was set aside for them.
+    /// For a new request. It is deferred, and not refused, if only other reservations are in its
+    /// way, since they may take less than was set aside.
     pub fn reserve<T: MemorySize>(
         &mut self,
         sessions: &DedupTable<T>,

@@ -1,4 +1,4 @@
-//! What is remembered of one client.
+//! One client's entries in the dedup table.
 
 use std::collections::VecDeque;
 
@@ -9,12 +9,12 @@ use serde::{Deserialize, Serialize};
 use super::MemorySize;
 use super::quota::QuotaHeadroom;
 
-/// A client has moved on from a request once it has made this many later ones.
+/// A request may be forgotten once its client has made this many later ones.
 const LATEST: usize = 64;
 /// The most that a client keeps beyond its latest. It covers all that a gateway can have in flight.
 const CLIENT_BYTES: usize = 2 << 20;
-/// The least that a client is charged. What it does not use of this is its own, so one with a few
-/// requests in flight goes on however full its account is.
+/// The least that a client is charged. The unused part is reserved for it, so a client with a few
+/// requests in flight can go on however full its account is.
 pub(super) const SESSION_BYTES: usize = 384;
 /// The memory of a session without its name and its entries; and of an entry without its weight.
 const OVERHEAD_BYTES: usize = 128;
@@ -52,7 +52,7 @@ impl<T: MemorySize> ClientSession<T> {
         Some(&self.entries[self.find(sequence).ok()?])
     }
 
-    /// For a sequence that it has no entry for: whether it may once have had one.
+    /// For a sequence with no entry: whether it may once have had one.
     pub(super) fn has_forgotten(&self, sequence: u64) -> bool {
         sequence < self.floor
     }
@@ -66,7 +66,7 @@ impl<T: MemorySize> ClientSession<T> {
         charge(client, self.bytes)
     }
 
-    /// The same, once a request has added `bytes` and let go of what it can.
+    /// The same, once a request has added `bytes` and dropped what it can.
     pub(super) fn charge_with(
         &self,
         idempotency_key: &IdempotencyKey,
@@ -118,10 +118,10 @@ impl<T: MemorySize> ClientSession<T> {
         }
     }
 
-    /// How many of the oldest entries a request that adds `bytes` lets go, and their size.
+    /// How many of the oldest entries a request that adds `bytes` drops, and their size.
     ///
-    /// Those that it has moved on from are kept only while there is room to spare. In a crowded
-    /// account there is none for a client that never says what is settled.
+    /// Entries before the [`LATEST`] are kept only while there is room to spare. A nearly full
+    /// account has none for a client that never sends `settled_below`.
     fn surplus(
         &self,
         idempotency_key: &IdempotencyKey,

@@ -1,8 +1,9 @@
-//! Encodes a table as it was at one moment, a little at a time, while it goes on changing.
+//! Encodes a point-in-time snapshot of a table, a little at a time, while the table goes on
+//! changing.
 //!
 //! A full table takes a quarter of a second to encode, which no thread on a transaction's path can
-//! spare. So this is copy-on-write: a session that is about to change before its turn has come is
-//! encoded first. The bytes are exactly those of encoding the whole table at the start.
+//! spare. So this is copy-on-write: a session that is about to change is encoded first. The bytes
+//! are exactly those of encoding the whole table at the start.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

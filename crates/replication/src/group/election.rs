@@ -1,14 +1,15 @@
-//! When a replica stands for election.
+//! Elections: when a replica campaigns, and how it treats other candidates. This is all about
+//! electing a good leader quickly. Safety rests on how votes are counted, in [`super::inbound`].
 //!
-//! The old leader's neighbours go first, one after the other: they are the best placed. Those that
-//! could not do a leader's work go last.
+//! Timeouts are staggered. The old leader's region goes first, one replica after another, and
+//! replicas with [`Obstacles`] to leading go last.
 //!
-//! Within a region, rivals give way to each other so as not to split the vote. Across regions that
-//! takes round trips, and they may not even hear each other. So there each stands in a term of its
-//! own, like a ballot in Paxos, and the highest takes the votes of all.
+//! Within a region, candidates yield to each other to avoid a split vote. Across regions that would
+//! take round trips, and they may not hear each other. So there each campaigns in a term of its
+//! own, like a ballot number in Paxos, and the highest term wins.
 //!
-//! A leader's heartbeats come in a steady stream however far away it is, so silence is timed alike
-//! at any distance. Whatever waits for an answer also allows for the measured round trip.
+//! Heartbeats arrive in a steady stream however far away the leader is, so the failure timeout is
+//! the same at any distance. Every wait for an answer also allows for the measured round trip.
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,12 +30,12 @@ pub(super) const TICK: Duration = Duration::from_millis(50);
 const LEADER_LEASE_TICKS: usize = 4;
 /// The gap between one candidate and the next.
 const STAGGER_TICKS: usize = 3;
-/// A replica that reaches no quorum still stands in the end, in case it is wrong about that.
+/// A replica that reaches no quorum still campaigns in the end, in case it is wrong about that.
 const HOPELESS_TICKS: usize = 60;
-/// The longest round trip that is promised. Any further voter is waited for only if it is needed.
+/// The longest supported round trip. A slower voter is waited for only if the quorum needs it.
 const FURTHEST: Duration = Duration::from_secs(2);
 const MOST_TICKS: usize = 400;
-/// How long a leader that resigned leaves the field to the others.
+/// How long a leader that has stepped down refrains from campaigning.
 const ABSTAIN_FOR: Duration = Duration::from_millis(1_500);
 /// Timeouts allow for slow syncs, of up to this many ticks.
 const SLOWEST_SYNC: u32 = 60;
@@ -53,7 +54,7 @@ impl LogEnd {
     }
 }
 
-/// When a rival has asked for pre-votes, in one campaign.
+/// When another candidate first and last asked for a pre-vote, in one campaign.
 #[derive(Clone, Copy, Debug)]
 struct PreVoteRound {
     term: u64,
@@ -65,25 +66,26 @@ struct PreVoteRound {
 pub(super) struct ElectionTimer {
     due: Instant,
     random: Pcg32,
-    /// The ticks without a leader after which this replica stands.
+    /// The ticks without a leader after which this replica campaigns.
     timeout: usize,
     /// The leader that `timeout` was chosen for.
     leader: Option<usize>,
     led_at: Instant,
     abstains_until: Instant,
-    /// How long its own syncs have taken lately, beyond a tick. The others' may be as slow.
+    /// How long this replica's syncs have lately taken, beyond a tick. The others' may be as slow.
     sync_time: Duration,
-    /// It has voted, pre-voted or stood, and leaves that campaign until then to finish.
+    /// A campaign is under way, and this replica starts no other until then.
     awaits_votes_until: Instant,
-    /// It has voted, and grants no pre-vote until then, by when the winner will have been heard from.
+    /// After voting it grants no pre-vote until then, by when the winner will have been heard from.
     pledged_until: Instant,
-    /// Its obstacles when it was last a follower, and so when it began to stand.
+    /// This replica's obstacles when it began its campaign.
     stood_with: Obstacles,
-    /// The last term for which it left the field to another candidate.
+    /// The last term in which it yielded to another candidate.
     yielded: u64,
-    /// The members that have asked for a pre-vote since it had a leader.
+    /// The members that have asked for a pre-vote since there was last a leader.
     pre_candidates: BTreeMap<usize, PreVoteRound>,
-    /// Those that it has outbid since then. It may be wrong that it can win, so it does that once.
+    /// The candidates that it has outbid since then. It may be unable to win, so each gets this
+    /// once.
     outbid: BTreeSet<usize>,
 }
 
@@ -148,7 +150,7 @@ impl RaftGroup {
         if self.node.role() == StateRole::Follower {
             self.timer.stood_with = self.fitness().obstacles;
         }
-        // After a pause the missed ticks stay missed: the leader's messages are probably waiting.
+        // Ticks missed in a pause are not made up: the leader's messages are probably in the inbox.
         self.timer.due = now.next_beat(TICK);
         let leader = self.node.leader();
         self.time_syncs(now);
@@ -172,18 +174,18 @@ impl RaftGroup {
         self.answer_roll_call(now);
         self.node.tick(timeout.min(MOST_TICKS - 1));
         let elapsed = self.node.election_elapsed();
-        // The tick at which the first in line stands is timed to the leader's silence, not to the beat.
+        // Time the first candidate's last tick from the leader's last message, and not by the beat.
         if let Some(leader) = leader.filter(|it| *it != self.me && elapsed == LEADER_LEASE_TICKS) {
             self.timer.due = (self.members[leader].heard_at + FAILURE_TIMEOUT).max(now + TICK / 2);
         }
     }
 
-    /// Whether it leads, or has heard from its leader lately.
+    /// Whether this replica leads, or has heard from its leader lately.
     fn is_in_leader_lease(&self) -> bool {
         self.node.leader().is_some() && self.node.election_elapsed() < LEADER_LEASE_TICKS
     }
 
-    /// The ticks that it waits beyond its place in line, as things stand now.
+    /// The ticks to wait on top of the staggered timeout.
     fn election_delay(&self) -> usize {
         let obstacles = self.fitness().obstacles;
         let for_obstacles = match obstacles {
@@ -191,8 +193,8 @@ impl RaftGroup {
             _ if obstacles != Obstacles::default() => self.members.len() * STAGGER_TICKS / 2,
             _ => 0,
         };
-        // A campaign that it has voted in needs time, and the nearest voters may not be the ones that
-        // carry it. A pre-vote is simply repeated, since late answers count.
+        // A campaign that it has voted in needs time, perhaps for the furthest voters. A pre-vote
+        // can simply be repeated, since late answers count.
         let is_undecided =
             self.node.log_end().term < self.term() && self.node.role() != StateRole::PreCandidate;
         let has_voted = self.node.voted_for().is_some() && is_undecided;
@@ -215,7 +217,7 @@ impl RaftGroup {
     }
 
     /// A vote is sent only once it is synced. With slow disks and fixed timeouts, each campaign
-    /// would be overtaken by the next.
+    /// would be cut short by the next.
     fn time_syncs(&mut self, now: Instant) {
         let waited = self.unsynced.front().map_or(0, |round| round.ticks.min(SLOWEST_SYNC));
         self.unsynced.iter_mut().for_each(|round| round.ticks += 1);
@@ -231,7 +233,8 @@ impl RaftGroup {
         }
     }
 
-    /// Asks for votes. Across regions it skips terms, and the most if it has no obstacles.
+    /// Asks for votes. Across regions each candidate skips a different number of terms, and those
+    /// with no obstacles skip the most.
     pub(super) fn stand(&mut self, now: Instant) {
         let is_fit = self.fitness().obstacles == Obstacles::default();
         let rank = (1 + usize::from(is_fit)) * self.members.len() - 1 - self.me;
@@ -240,8 +243,9 @@ impl RaftGroup {
     }
 
     pub(super) fn on_vote_request(&mut self, now: Instant, rival: usize, request: RaftMessage) {
-        // Either this is a copy, or the candidate has forgotten a term that it may have won. Leading
-        // that again, it could put other records at the same indexes.
+        // Unlike Raft, never grant the same vote twice. Either this is a duplicate, or the
+        // candidate has forgotten a term that it may have won, and could put other records at the
+        // same indexes.
         let wanted = (request.term, Some(rival));
         if wanted == (self.term(), self.node.voted_for()) {
             return;
@@ -255,9 +259,9 @@ impl RaftGroup {
         }
     }
 
-    /// Whether a rival with a shorter log is about to end its campaign. That one may well lose, and
-    /// has deposed any leader already, so another pre-vote would only waste a round trip.
-    /// Without a first pre-vote it has no reason to think that it would do better than the rival.
+    /// Whether to answer a vote request by campaigning in a higher term, with no new pre-vote. A
+    /// rival with a shorter log may well lose, and has deposed any leader already. Only a candidate
+    /// that has passed a pre-vote has reason to expect to do better.
     fn should_outbid(&self, rival: usize, request: &RaftMessage) -> bool {
         let mine = self.fitness().obstacles;
         self.wide_area
@@ -268,19 +272,20 @@ impl RaftGroup {
             && mine <= self.members[rival].fitness.obstacles
     }
 
-    /// A pre-vote that it granted before the winner was heard from would let a rival depose that one.
-    /// Within a region that is soon put right, and it would cost more to hold up a second try.
+    /// A pre-vote granted before the winner is heard from would let another candidate depose the
+    /// winner. Within a region that is soon repaired, and delaying a second try would cost more.
     fn pledge(&mut self, now: Instant) {
         if self.wide_area {
             self.timer.pledged_until = now + self.voting_time() + 2 * self.timer.sync_time + TICK;
         }
     }
 
-    /// Answers a request for a pre-vote. A rival is deferred to for as long as it needs to win. One
-    /// that cannot would otherwise keep everybody else from standing.
+    /// Answers a pre-vote request. This replica defers to another candidate only for as long as a
+    /// win takes, so that one which cannot win does not block everybody else.
     pub(super) fn on_pre_vote(&mut self, now: Instant, rival: usize, request: RaftMessage) {
         let turn = FAILURE_TIMEOUT + self.campaign_time();
-        // A rival may have withdrawn for the obstacles that this one stood with, so it goes by those.
+        // Compare by the obstacles that the campaign began with: others may have withdrawn for
+        // those.
         let mut mine = self.fitness().obstacles;
         if self.node.role() == StateRole::PreCandidate && !mine.lacks_quorum {
             mine = mine.min(self.timer.stood_with);
@@ -294,9 +299,10 @@ impl RaftGroup {
         let would_support = theirs.is_le() && has_my_log;
         let fresh = PreVoteRound { term: request.term, first: now, last: now };
         let canvass = self.timer.pre_candidates.entry(rival).or_insert(fresh);
-        // After so long a silence it had withdrawn, and this is another campaign. If neither of two
-        // candidates deferred to the other, they would split the vote. But if one has the better log
-        // and the other fewer obstacles, they would take turns for ever.
+        // After so long a silence the rival had withdrawn, so this is a new campaign, to be
+        // deferred to afresh or the vote would split. But only if this replica would support it:
+        // when one has the better log and the other fewer obstacles, they would defer to each other
+        // for ever.
         if canvass.term != request.term || (would_support && now - canvass.last > turn) {
             *canvass = fresh;
         }
@@ -304,7 +310,7 @@ impl RaftGroup {
         let has_had_its_turn = now - canvass.first > turn;
         match theirs {
             _ if has_had_its_turn || request.term <= self.term() => self.node.step(request),
-            // It will ask again, should nobody fitter be able to win.
+            // The rival will ask again if nobody fitter can win.
             Ordering::Greater => {}
             Ordering::Less if !has_my_log => self.node.step(request),
             Ordering::Less => {
@@ -321,17 +327,18 @@ impl RaftGroup {
         }
     }
 
-    /// For a candidate that has a quorum of votes or pre-votes. If its obstacles have grown since it
-    /// stood, they were given on stale news, and it asks a fitter voter to stand in its place. To
-    /// lead and then hand over would take round trips more. Returns whether it did.
+    /// For a candidate with a quorum of votes or pre-votes. If it has met new obstacles during the
+    /// campaign, it asks a fitter voter to campaign instead, and returns true. Leading and then
+    /// transferring would take more round trips.
     ///
-    /// Should that voter lose, this one stands again with its obstacles known, and keeps its win.
+    /// If that voter loses, this replica campaigns again with its obstacles known, and keeps the
+    /// win.
     pub(super) fn stand_aside(&mut self, now: Instant) -> bool {
         let mine = self.fitness().obstacles;
-        // An early voter, such as a neighbour, may since have met the same obstacles.
+        // An early voter, such as one in the same region, may since have met the same obstacles.
         let is_fitter = |member: &MemberState| {
             let theirs = member.fitness.obstacles;
-            // With a shorter log it would not have this replica's vote.
+            // With a shorter log the voter would not get this replica's vote.
             let is_level = |grant| LogEnd::of(grant) >= self.node.log_end();
             matches!(&member.grant, Some((grant, ReplicaState::Registered)) if is_level(grant))
                 && now - member.heard_at <= FAILURE_TIMEOUT
@@ -347,7 +354,7 @@ impl RaftGroup {
         true
     }
 
-    /// Leaves the field to the others, for as long as one of them needs to be heard from.
+    /// Becomes a follower, and does not campaign until another has had time to win.
     pub(super) fn step_down(&mut self, now: Instant) {
         self.node.become_follower();
         self.timer.abstains_until = now + 2 * self.round_trip + ABSTAIN_FOR;
@@ -359,23 +366,24 @@ impl RaftGroup {
         }
     }
 
-    /// If it has just granted a pre-vote. The candidate is silent until its own vote is synced, and
-    /// all who stood meanwhile would vote for themselves.
+    /// After granting a pre-vote, waits for that candidate. It is silent until its own vote is
+    /// synced, and any replica that campaigned meanwhile would split the vote.
     fn await_candidate(&mut self, now: Instant) {
         if self.node.just_granted_pre_vote() {
             self.timer.awaits_votes_until = now + self.campaign_time();
         }
     }
 
-    /// Two that stand within a round trip of each other would both pass the pre-vote, and then
-    /// split the vote. So the one with the worse log, or else the later place, withdraws. So does
-    /// one that the other cannot hear.
+    /// Two replicas that campaign within a round trip would both pass the pre-vote, and split the
+    /// vote. So the one with the worse log withdraws; on a tie, the later member, or one that the
+    /// other cannot hear.
     fn give_way(&mut self, now: Instant, rival: usize, request: &RaftMessage) {
         let comes_first = rival < self.me || self.members[rival].round_trip.is_none();
         if (LogEnd::of(request), comes_first) > (self.node.log_end(), false) {
             self.withdraw();
         }
-        // The rival asks for votes only once it has synced its own, and may not need this one's.
+        // The rival asks for votes only once it has synced its own, and may not need this
+        // replica's.
         let timer = &mut self.timer;
         if self.node.leader().is_none() && request.term > self.node.term().max(timer.yielded) {
             timer.yielded = request.term;
@@ -383,7 +391,7 @@ impl RaftGroup {
         }
     }
 
-    /// How many ticks after the first candidate this replica stands, should `leader` fall silent.
+    /// How many ticks after the first candidate this replica campaigns, if `leader` falls silent.
     fn election_rank(&mut self, leader: Option<usize>) -> usize {
         let spread = self.members.len() * STAGGER_TICKS / 2 + 1;
         let Some(leader) = leader else { return self.timer.random.random_range(0..=spread) };

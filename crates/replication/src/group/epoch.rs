@@ -1,7 +1,7 @@
-//! How a replica passes from a region's closed log to the next.
+//! Epochs: how a group starts again when its region is rebuilt.
 //!
-//! The new epoch's group has the same members and nothing else in common with the old. A replica
-//! enters it blank, whatever it held. Its tape then starts where the old log ended, with a
+//! The new epoch's group has the same members as the old, and nothing else in common. A replica
+//! enters it empty, whatever it held. Its tape then starts where the old log ended, with a
 //! checkpoint and no records, exactly as if it had been sent a snapshot.
 
 use bytes::Bytes;
@@ -17,18 +17,18 @@ impl RaftGroup {
         self.tape().id().epoch()
     }
 
-    /// Forgets everything, and is a blank replica of a later epoch's group.
+    /// Erases everything, and becomes an empty replica of a later epoch's group.
     pub fn enter_next_epoch(&mut self, epoch: Epoch, now: Instant, disk: &mut DiskQueue) {
         self.node.mut_store().tape.erase(epoch, disk);
         self.restart(PersistentState::default(), now, disk);
     }
 
-    /// Whether it knows nothing of where its epoch starts, not even from a leader.
+    /// Whether this replica has yet to learn where its epoch starts, even from a leader.
     pub fn awaits_initial_checkpoint(&self) -> bool {
         self.term() < self.epoch().first_term()
     }
 
-    /// Starts the tape after `last`, where the closed log ended in this state.
+    /// Starts the tape after `last`, the end of the previous epoch, with `state` as its checkpoint.
     pub fn install_initial_checkpoint(
         &mut self,
         last: Index,
@@ -38,7 +38,7 @@ impl RaftGroup {
     ) {
         assert!(self.awaits_initial_checkpoint(), "only a replica that knows nothing inherits");
         let term = self.epoch().first_term();
-        // The library takes an index that it lacks to have term 0, so only index 0 may.
+        // The library gives term 0 to any index that it lacks, so only index 0 may really have it.
         let last_term = if last == Index::ZERO { 0 } else { term };
         self.node.mut_store().tape.rebase(last, last_term, Some((last, state)), disk);
         self.restart(

@@ -1,12 +1,12 @@
-//! Whether a group's log is the one that the other regions have been copying.
+//! Checks that a group's log is still the one that the other regions have been copying.
 //!
-//! A group whose disks are all old copies looks like one that has lost power. If it is cut off it
-//! must take writes, and so it forks its log. That cannot be prevented, but it can be kept at home:
-//! **a replica that has started takes no part in the global log until its tape has been compared
-//! with the copies abroad.** Its role sees to that, by [`RaftGroup::is_checked`].
+//! A group whose disks are all old copies looks like one that has lost power. If its region is cut
+//! off it must take writes, and so it forks its log. That cannot be prevented, but it can be
+//! contained: **after a start, a replica takes no part in the global log until its tape has been
+//! compared with the other regions' copies.** Its role enforces that, by [`RaftGroup::is_checked`].
 //!
-//! The word of a checked neighbour will do, since the group has then not started all at once. So a
-//! single restart waits for nothing but its leader.
+//! A message from a checked member also counts, since the group has then not restarted all at once.
+//! So a single restart waits only for its leader.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,7 +22,7 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(super) struct ForkComparison {
-    /// The holders that have nothing against this tape, and whether each is known to match it.
+    /// The holders whose copy does not contradict this tape, and whether each is known to match.
     answers: BTreeMap<Peer, bool>,
     enough_since: Option<Instant>,
     awaits_sequencer: bool,
@@ -33,7 +33,7 @@ impl RaftGroup {
         self.fork_check == ForkCheck::Checked || Bug::SkipComparison.is_planted()
     }
 
-    /// Asks the holders in other regions what they have, and weighs their answers if `may_conclude`.
+    /// Asks the holders in other regions for their tail digests, and decides if `may_conclude`.
     /// Call it every heartbeat.
     pub fn compare_tails(
         &mut self,
@@ -53,8 +53,8 @@ impl RaftGroup {
             all_match = false;
             all_answered &= answers.contains_key(&holder);
         }
-        // As many as one other region needs to go on with. But a disk that is known to be a copy
-        // may lack just what the silent ones have.
+        // A majority of one region's worth is enough. But a restored disk may lack exactly what the
+        // silent holders have, so it waits for all.
         if answers.len() > self.members.len() / 2 && (all_answered || !is_copy) {
             enough_since.get_or_insert(now);
         }
@@ -79,13 +79,13 @@ impl RaftGroup {
         }
     }
 
-    /// For a stripe's group. A block that is already sealed would vouch for whatever a fork put
-    /// under its numbers, so a group that may be all old disks first hears how far those go.
+    /// For a stripe's group. Blocks name batches only by number, so a sealed block would adopt a
+    /// fork's batches. A group that may have only old disks must first learn how far the blocks go.
     pub fn await_sequencer(&mut self) {
         self.comparison.awaits_sequencer = true;
     }
 
-    /// Takes in what another region has copied, or what the sequencer's leader has sealed.
+    /// Notes how far another region has copied the tape, or the sequencer's leader has sealed it.
     pub fn on_offers(&mut self, from: Peer, offers: &[TapeOffer]) {
         if let Some(copy) = offers.iter().find(|offer| offer.tape == self.tape().id()) {
             self.copied = self.copied.max(copy.head);
@@ -98,13 +98,13 @@ impl RaftGroup {
         self.copied
     }
 
-    /// Whether it lacks records that are known to be committed.
+    /// Whether this replica lacks records that are known to be committed.
     pub(super) fn is_outrun(&self) -> bool {
         self.node.last_index() < self.copied.0 && !Bug::IgnoreCopies.is_planted()
     }
 
-    /// One that is outrun can win an election only if all its group's disks are old copies. It would
-    /// then fork the log, so the group had better stay without a leader.
+    /// A replica that lacks committed records can win an election only if all its group's disks are
+    /// old. It would then fork the log, so the group is better off with no leader.
     pub(super) fn may_lead(&self) -> bool {
         let is_doubtful = match self.fork_check {
             ForkCheck::Checked => false,

@@ -1,4 +1,8 @@
-//! What the library is allowed to hear.
+//! Filters incoming Raft messages, and counts votes.
+//!
+//! The library never sees a granted vote or an ack as it was sent, because it would count a bare
+//! majority and trust every disk. Both are weighed here and in [`super::leader`], by the sender's
+//! [`ReplicaState`]. A vote counts only for the boot that asked for it.
 
 use std::time::Duration;
 
@@ -11,7 +15,8 @@ use raft::{StateRole, vote_resp_msg_type};
 
 use super::{GATED_APPENDS, LogEnd, MemberState, RaftGroup, raft_id, storage};
 
-/// Only a group that has been leaderless for this long takes a blank replica's word.
+/// An empty replica is taken as proof that the other disks are good only after this long without a
+/// leader.
 const LAST_RESORT: Duration = Duration::from_secs(2);
 
 impl RaftGroup {
@@ -38,7 +43,7 @@ impl RaftGroup {
         };
         let empty = self.replica_state == ReplicaState::Empty;
         match message.msg_type {
-            // The campaign may be older than this boot: see `quorum`.
+            // The campaign may be older than this boot, which may have voted in it and forgotten.
             MessageType::MsgRequestVote
                 if self.replica_state != ReplicaState::Registered && !for_this_boot => {}
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote if empty => {
@@ -62,7 +67,8 @@ impl RaftGroup {
             }
             MessageType::MsgRequestPreVoteResponse => {
                 self.members[sender].log_end = LogEnd::of(&message);
-                // Only to learn of a later term. The library would give up at a bare majority.
+                // Only to learn of a later term. Shown every rejection, the library would give up
+                // at a bare majority.
                 if message.term > self.term() {
                     self.node.step(message);
                 }
@@ -73,7 +79,7 @@ impl RaftGroup {
                 self.count_ack(now, sender, Index(message.index));
             }
             MessageType::MsgHeartbeat => {
-                // The leader may be going by what an earlier boot held.
+                // The leader's commit index may assume records that only an earlier boot held.
                 if !for_this_boot || message.commit > self.node.last_index() {
                     message.commit = 0;
                 }
@@ -85,8 +91,8 @@ impl RaftGroup {
         }
     }
 
-    /// For a replica that must keep out of its group for now. If it is blank it still tells
-    /// candidates so, since that may be what lets the others vouch for themselves.
+    /// Like [`Self::receive`], for a replica that must stay out of its group for now. An empty one
+    /// still tells candidates that it is empty, which may be what lets the others form a quorum.
     pub fn abstain(
         &mut self,
         now: Instant,
@@ -108,7 +114,7 @@ impl RaftGroup {
     pub(super) fn admit(&mut self, gate: impl Fn(&[u8]) -> bool) {
         while let Some(append) = self.gated.front() {
             let last = append.entries.iter().rfind(|entry| !entry.data.is_empty());
-            // The library only answers an append from an earlier term, to depose its sender.
+            // An append from an earlier term skips the gate: the library only rejects it.
             if append.term >= self.term() && last.is_some_and(|entry| !gate(&entry.data)) {
                 return;
             }
@@ -137,7 +143,7 @@ impl RaftGroup {
         }
     }
 
-    /// A blank replica answers every candidate, and promises nothing. Its answer has no weight.
+    /// An empty replica answers every candidate, to show that it is empty. The answer is no vote.
     fn announce_empty(&mut self, request: &RaftMessage, effects: &mut Vec<Effect>) {
         let answer = RaftMessage {
             msg_type: vote_resp_msg_type(request.msg_type),
@@ -151,8 +157,9 @@ impl RaftGroup {
         }
     }
 
-    /// Forgets all that was known of a member if it has restarted. Returns whether to listen: a
-    /// process that has been superseded is heard only while its successor is not.
+    /// Records the sender's state, and forgets its earlier boot if it has restarted. Returns
+    /// whether to accept the message: a superseded process is heard only while its successor is
+    /// silent.
     fn note_peer_boot(&mut self, now: Instant, sender: usize, raft: &RaftEnvelope) -> bool {
         let replica_state = self.weigh(sender, raft.replica_state, raft.incarnation);
         let member = &mut self.members[sender];
@@ -192,7 +199,8 @@ impl RaftGroup {
             grant => grant.as_ref().map(|(_, replica_state)| *replica_state),
         };
         let votes: Vec<Option<ReplicaState>> = self.members.iter().enumerate().map(cast).collect();
-        // A group has one bad disk at a time. If it is a blank replica's, the voters' are good.
+        // A group has at most one bad disk at a time. If that is the empty one, the others are
+        // good.
         let are_good = votes.contains(&Some(ReplicaState::Empty))
             && self.timer.leaderless_for(now) >= LAST_RESORT + 2 * self.round_trip;
         let is_trusted = |at: &usize| are_good && votes[*at] == Some(ReplicaState::Unregistered);
@@ -206,7 +214,7 @@ impl RaftGroup {
         }
     }
 
-    /// The library is never shown a vote, since it would count to a bare majority.
+    /// Moves from a won pre-vote to the vote, or from a won vote to leading.
     fn win(&mut self, now: Instant) {
         let grants: Vec<_> = self.members.iter_mut().map(|member| member.grant.take()).collect();
         if self.node.role() == StateRole::PreCandidate {
@@ -219,11 +227,11 @@ impl RaftGroup {
         self.node.broadcast_append();
     }
 
-    /// Turns away what no member sends, some of which would make the library panic.
+    /// Rejects messages that no correct member sends, some of which would make the library panic.
     fn is_well_formed(&self, sender: usize, message: &RaftMessage) -> bool {
         let addressed = (message.from, message.to) == (raft_id(sender), raft_id(self.me));
         let plausible = [message.term, message.index].iter().all(|number| *number < u64::MAX / 2);
-        // The library says that a record it lacks is of term 0, and would find that they match.
+        // The library gives term 0 to a record that it lacks, and so would find a match.
         let is_beyond = message.index > self.node.last_index();
         let shaped = match message.msg_type {
             MessageType::MsgAppend if is_beyond && message.log_term == 0 => false,

@@ -1,4 +1,8 @@
-//! What a replica does while it leads.
+//! What a leader does: it proposes, counts acks to advance the commit index, registers restarted
+//! members, and steps down if it stalls.
+//!
+//! **The library's commit index never passes what a quorum has synced, by the rule in
+//! [`super::quorum`].** See [`RaftGroup::advance_commit`].
 
 use std::time::Duration;
 
@@ -13,21 +17,21 @@ use super::{LogEnd, MemberState, RaftGroup, registrations};
 
 /// How long a snapshot is given, beyond a round trip, before another is sent.
 const RESEND: Duration = Duration::from_secs(1);
-/// A wide-area leader that commits nothing for this long resigns. Its heartbeats pass every gate,
-/// so nobody else would notice that its records do not.
+/// A wide-area leader that commits nothing for this long steps down. Its heartbeats pass every
+/// gate, so nobody else would notice that its records do not.
 const STALL: Duration = Duration::from_secs(1);
-/// On slow disks it waits for this many syncs as well: of what the gate wants, and of its record.
+/// On slow disks it allows this many syncs as well: of the gated data, and of the record.
 const STALL_SYNCS: u32 = 4;
-/// And for this many round trips: one for its voters to find a new source of data, and one to vote.
-/// One that knows what is wrong does without the first.
+/// And this many round trips: one for the voters to find a new source of data, and one to ack. A
+/// leader that knows of an obstacle skips the first.
 const STALL_ROUND_TRIPS: u32 = 2;
-/// A successor may lack this many records, which are on their way to it.
+/// A member that lacks no more records than this can be registered, or take over as leader.
 pub(super) const NEARLY_CAUGHT_UP: u64 = 200;
 
 #[derive(Debug)]
 pub(super) struct LeaderState {
     term: u64,
-    /// It steps down if by then it has not heard from a quorum.
+    /// The leader steps down if it has not heard from a quorum by then.
     answer_by: Instant,
     /// The last commit index, and since when it has been waiting to move.
     waiting: (u64, Instant),
@@ -37,13 +41,14 @@ pub(super) struct LeaderState {
 /// What the leader keeps for each member, for one term and one boot.
 #[derive(Debug, Default)]
 pub(super) struct FollowerProgress {
-    /// What it has acknowledged. The library may have been told less.
+    /// What the member has acked. The library may have been told less.
     acked: Index,
-    /// Its standing when it did. It may have been registered since, by a later leader.
+    /// The member's state when it acked. A registration by a later leader adds no weight to the
+    /// ack.
     acked_as: Option<ReplicaState>,
-    /// This term's records through here may be older than its boot.
+    /// Records through here may be older than the member's boot.
     met_after: Index,
-    /// The election showed that its disk is good, so it counts as registered in this term.
+    /// The election showed that the member's disk is good, so it counts as registered in this term.
     is_trusted: bool,
     snapshot: SnapshotState,
 }
@@ -80,22 +85,22 @@ impl FollowerProgress {
 }
 
 impl RaftGroup {
-    /// The term, if this replica leads and every record of its predecessors is decided. From then
-    /// until the term changes, the records after the decided ones are exactly what it proposed.
+    /// The term, if this replica leads and has committed all that earlier leaders left. From then
+    /// until the term changes, the uncommitted records are exactly those that it proposed.
     pub fn leading(&self) -> Option<u64> {
         let settled = self.is_leader() && self.tape().term(self.committed) == self.term();
         settled.then(|| self.term())
     }
 
-    /// The term, if this replica leads. Its predecessors' last records may be undecided for another
-    /// round trip, but its own will follow them.
+    /// The term, if this replica leads. Earlier leaders' last records may take another round trip
+    /// to commit, but its own will follow them.
     pub fn elected(&self) -> Option<u64> {
         self.is_leader().then(|| self.term())
     }
 
-    /// Whether a leader with at most `undecided` records outstanding may propose another.
+    /// Whether this replica may propose now, keeping at most `window` records uncommitted.
     pub fn has_room(&self, undecided: u64) -> bool {
-        // Its followers can commit without its own disk, as long as that is not too far behind.
+        // Followers can commit without the leader's disk, as long as that is not too far behind.
         let is_pipeline_full = self.node.last_index() - self.node.committed() >= undecided;
         self.is_leader()
             && !self.is_transferring()
@@ -119,7 +124,7 @@ impl RaftGroup {
             self.renew_for(member);
             self.watch_snapshot(now, member);
         }
-        // With one member blank and one unregistered, only an election can make a quorum again.
+        // With one member empty and one unregistered, only an election can make a quorum again.
         let replica_state = |member: usize| self.members[member].replica_state;
         let may_be_stuck = self.wide_area || !self.voter_set.is_quorum(replica_state);
         if self.is_stalled(now) && may_be_stuck {
@@ -144,8 +149,8 @@ impl RaftGroup {
         }
     }
 
-    /// A vote, for or against, says where the voter's log ends. If that is within this leader's, records
-    /// can go to it at once. The library would spend a round trip or two on finding the place.
+    /// A vote, granted or not, says where the voter's log ends. If that is a prefix of the
+    /// leader's, records can be sent at once.
     pub(super) fn start_streaming(&mut self, now: Instant, voter: usize, vote: &RaftMessage) {
         let is_vote =
             (vote.msg_type, vote.term) == (MessageType::MsgRequestVoteResponse, self.term());
@@ -163,9 +168,8 @@ impl RaftGroup {
         }
     }
 
-    /// Call it before the library's tick. That deposes a leader which has not heard from a bare
-    /// majority since its last roll call. A quorum may be fewer, and may miss one: a new leader
-    /// cannot have heard from anybody yet.
+    /// Replaces the library's CheckQuorum, so call it before the library's tick. It applies the
+    /// group's own quorum rule, and gives a new leader a round trip to be answered.
     pub(super) fn answer_roll_call(&mut self, now: Instant) {
         let is_due = self.node.is_quorum_check_due();
         let Some(lead) = self.lead.as_mut().filter(|_| is_due) else { return };
@@ -177,7 +181,7 @@ impl RaftGroup {
         }
     }
 
-    /// Starts afresh in each term. Returns whether this replica leads.
+    /// Resets the leader's state if the term has changed. Returns whether this replica leads.
     fn become_leader(&mut self, now: Instant) -> bool {
         let term = self.term();
         if !self.is_leader() {
@@ -196,8 +200,7 @@ impl RaftGroup {
         self.lead.is_some()
     }
 
-    /// The library would commit whatever a bare majority has acknowledged, so it is told of each
-    /// acknowledgement only as far as a true quorum has come.
+    /// Commits as far as a quorum has synced, and passes each ack on to the library only that far.
     fn pass_on_acks(&mut self) {
         let replica_state = self.replica_state();
         let me = &mut self.members[self.me];
@@ -211,16 +214,16 @@ impl RaftGroup {
         }
     }
 
-    /// Logs the boot of a member that needs vouching for, once it is near enough to get it soon.
-    /// One that has been superseded stays so, or it could retire its own successor.
+    /// Proposes a registration for a restarted member, once it has nearly caught up. A superseded
+    /// process gets none, or it could retire its own successor.
     fn propose_registration(&mut self, at: usize) {
         let MemberState { boot, replica_state, progress, .. } = &self.members[at];
         let is_new = !matches!(replica_state, ReplicaState::Registered | ReplicaState::Superseded);
         let Some(boot) = boot.filter(|_| is_new) else { return };
         let is_near =
             progress.acked > Index::ZERO && self.committed - progress.acked <= NEARLY_CAUGHT_UP;
-        // It must have run since the last registration, or a dead boot's late word could retire a
-        // live one.
+        // The boot must have acked the last registration, or a late message from a dead boot could
+        // retire a live one.
         let is_next = self
             .registrations()
             .latest(at)
@@ -230,9 +233,9 @@ impl RaftGroup {
         }
     }
 
-    /// A member that is not registered speaks only for records that are newer than its boot. If it
-    /// is level and there are none, it is given an empty one. Its registration will not do if that
-    /// was logged before a late message from an earlier boot made this leader meet it again.
+    /// An unregistered member's acks count only for records newer than its boot, so propose an
+    /// empty record if there is none. Its registration may not serve: a late message from an
+    /// earlier boot resets its progress.
     fn renew_for(&mut self, at: usize) {
         let claim = self.members[at].progress.claim();
         let is_mute = claim.after == claim.through && claim.through.0 == self.node.last_index();
@@ -266,7 +269,7 @@ impl RaftGroup {
         waited >= STALL && waited >= STALL + self.commit_time() && self.members.len() > 1
     }
 
-    /// What a commit may fairly take.
+    /// How long a healthy commit may take.
     fn commit_time(&self) -> Duration {
         // Replicas that have restarted count for less, so the quorum may need the furthest as well.
         let reached = || self.members.iter().filter(|member| member.round_trip.is_some());

@@ -1,7 +1,8 @@
-//! Who should lead: each replica's [`Fitness`], and handing over to one that has more of it.
+//! Leader placement: each replica works out its [`Fitness`], and a leader transfers to a fitter
+//! one.
 //!
 //! A leader's quorum overlaps every other quorum. So if some quorum of machines is healthy, the
-//! leader hears at least one of them, and can hand over to it directly.
+//! leader hears at least one of them, and can transfer to it directly.
 
 use std::time::Duration;
 
@@ -13,22 +14,22 @@ use super::leader::NEARLY_CAUGHT_UP;
 use super::{MemberState, RaftGroup};
 use crate::LinkMonitor;
 
-/// Another replica must look better for this long, beyond the time that its news takes to come. Any
-/// less, and the first to notice a fault that affects them all would give up the lead.
+/// Another replica must look fitter for this long, beyond the age of its report. Any less, and the
+/// first to notice a fault that affects them all would give up leadership.
 const STEADY: Duration = Duration::from_millis(400);
 /// A disk that lacks what its group committed this long ago has fallen behind.
 const TRAIL: Duration = Duration::from_secs(1);
-/// What it takes followers to find their way round a broken link, beyond the longer journey.
+/// How long followers take to route around a broken link, on top of the longer path.
 const DETOUR: Duration = Duration::from_millis(500);
 
-/// What a role knows of the work that its replica would be given as leader.
+/// What a role knows of the inputs that its replica would need as leader.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FitnessInputs {
     /// See [`Obstacles::missing_inputs`].
     pub missing: u16,
-    /// To the furthest of the others.
+    /// To the furthest input that is in reach.
     pub round_trip: Duration,
-    /// To the nearest quorum that could take its records, if that may not be the nearest of all.
+    /// To the nearest quorum whose gates would admit its records, if a nearer one's might not.
     pub to_quorum: Option<Duration>,
 }
 
@@ -43,16 +44,15 @@ impl FitnessInputs {
     }
 }
 
-/// A leader's steps towards another.
+/// The progress of a leadership transfer.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) enum LeaderTransfer {
     #[default]
     None,
-    /// Some replica has looked better since then.
+    /// Some replica has looked fitter since then.
     Considered(Instant),
-    /// It proposes nothing, so that its successor can draw level. It invites that one to stand
-    /// until the first time, and waits for the second. A successor that stood after the leader had
-    /// gone back to work would depose it, and yet lack the records to win.
+    /// The leader proposes nothing, so that `to` can catch up. It stops asking well before it
+    /// resumes: a successor that campaigned later would depose it, and yet lack the records to win.
     Begun { to: usize, invites_until: Instant, waits_until: Instant },
 }
 
@@ -89,12 +89,12 @@ impl RaftGroup {
             Obstacles { lacks_quorum, missing_inputs: inputs.missing, ..fitness.obstacles };
     }
 
-    /// To its nearest quorum, when it last had one.
+    /// To the nearest quorum, when one was last in reach.
     pub fn round_trip(&self) -> Duration {
         self.round_trip
     }
 
-    /// While its disk is nearly full, a replica passes the lead to any whose disk is not.
+    /// A leader whose disk is nearly full transfers to any replica whose disk is not.
     pub fn set_low_on_disk(&mut self, low_on_disk: bool) {
         self.low_on_disk = low_on_disk;
         self.members[self.me].fitness.obstacles.cannot_write |= low_on_disk;
@@ -104,7 +104,7 @@ impl RaftGroup {
         self.members[self.me].fitness
     }
 
-    /// The part of its fitness that depends on its own machine. Call it on every tick of the timer.
+    /// Updates the part of the fitness that depends on this machine. Call it on every timer tick.
     pub(super) fn check_own_fitness(&mut self, now: Instant) {
         let is_disk_late = self.unsynced.front().is_some_and(|round| round.ticks > 0);
         self.stall_detector.on_tick(now, self.timer.due(), is_disk_late);
@@ -139,7 +139,7 @@ impl RaftGroup {
         }
     }
 
-    /// Hands over to the fittest neighbour, even if that is less fit than this replica.
+    /// Transfers to the fittest member in this region, even one that is less fit than this replica.
     pub(super) fn hand_over(&mut self) {
         let (now, home) = (self.timer.due(), self.config.me.region());
         let neighbours = self.successors(now).filter(|(_, member)| member.peer.region() == home);
@@ -153,17 +153,17 @@ impl RaftGroup {
         self.lead.as_ref().is_some_and(|lead| matches!(lead.transfer, LeaderTransfer::Begun { .. }))
     }
 
-    /// For a leader that is stuck, and about to step down. Its last records may be ones that nobody
-    /// else can take, so a fitter replica is asked to stand without them.
+    /// For a stalled leader that is about to step down. No gate may admit its uncommitted records,
+    /// so it asks a fitter replica to campaign without them.
     pub(super) fn name_successor(&mut self, now: Instant) {
         if let Some((Advantage::FewerObstacles, to)) = self.fitter_member(now) {
             self.node.send_timeout_now(to, self.committed.0);
         }
     }
 
-    /// Stands if the leader has asked it to, and it has the records that the leader named. If it has
-    /// not, it will be asked again. Records at its gate get a moment, since whoever has taken them
-    /// will not vote for it without.
+    /// Campaigns if asked to, once this replica has the record that the request names; otherwise it
+    /// will be asked again. Gated records get a moment, since a member that has them would not vote
+    /// for a candidate without.
     pub(super) fn answer_invitation(&mut self, now: Instant) {
         let is_due =
             |(at, _): &mut (Instant, _)| self.gated.is_empty() || now - *at >= FAILURE_TIMEOUT / 2;
@@ -171,7 +171,7 @@ impl RaftGroup {
         if let Some((_, invitation)) = self.invitation.take_if(is_due)
             && invitation.index <= last
         {
-            // The library has only a follower accept.
+            // The library obeys `MsgTimeoutNow` only as a follower.
             if invitation.term >= self.term() {
                 self.withdraw();
             }
@@ -183,11 +183,11 @@ impl RaftGroup {
     fn timeout(&self, advantage: Advantage, member: usize) -> Duration {
         let MemberState { round_trip, fitness, .. } = self.members[member];
         let more = match advantage {
-            // An obstacle may pass by itself in less time than a slower leader would cost.
-            // A latency is about four round trips.
+            // An obstacle may clear in less time than a slower leader would cost. A latency is
+            // about four round trips.
             Advantage::FewerObstacles => (round_trip.unwrap_or_default() / 2)
                 .saturating_add(fitness.latency.saturating_sub(self.fitness().latency) / 4),
-            // A change takes round trips, so at a distance it is seldom worth one.
+            // A transfer takes round trips, so at a distance it is seldom worthwhile.
             Advantage::LessLatency | Advantage::FewerStalls => fitness.latency,
         };
         STEADY.saturating_add(more)
@@ -204,8 +204,8 @@ impl RaftGroup {
         (!is_spent).then_some((advantage, at))
     }
 
-    /// The members that could take over now. Nothing is proposed during a transfer, so one that has
-    /// died would never be seen to fall behind.
+    /// The members that could take over now. Each must have been heard from lately: nothing is
+    /// proposed during a transfer, so a dead one would never be seen to fall behind.
     fn successors(&self, now: Instant) -> impl Iterator<Item = (usize, &MemberState)> {
         self.members.iter().enumerate().filter(move |(at, member)| {
             let Obstacles { lacks_quorum, cannot_write, .. } = member.fitness.obstacles;

@@ -1,11 +1,35 @@
-//! One replica of a Raft group. This module alone knows which library that is.
+//! One replica of a Raft group, built on `raft-rs`.
 //!
-//! The library assumes that disks never forget. To survive old and empty ones, this module stands
-//! between it and the network, and counts votes and acknowledgements itself, by the rule in
-//! [`quorum`]. A restarted replica is registered again once it holds a committed record
-//! that names its current boot: such a record is newer than anything it can have forgotten. The
-//! same record retires the member's earlier boots, which may still be running: see
-//! [`registrations`].
+//! # What makes an ack durable
+//!
+//! A client is acked only for a committed record, and a record commits only once a quorum has
+//! synced it. A follower's Raft acks and votes wait in [`UnsyncedReady`] until its disk reports the
+//! sync, and a leader counts its own copy only then. Roles read through [`RaftGroup::committed`].
+//!
+//! A quorum is two of three replicas for a stripe or a sequencer, which makes a regional ack
+//! survive the loss of a disk. For the merger it is two of three hubs in each of two regions, and
+//! each hub takes a fold only once its lane has the data that the fold names (the *gate*). That
+//! makes a global ack or a verdict survive the loss of a region.
+//!
+//! # How recovery differs from textbook Raft
+//!
+//! Raft assumes that a disk never forgets what it synced. Here one replica of a group at a time may
+//! come back with an old or empty disk, and an old disk cannot be told from a good one. So no
+//! restarted replica is fully trusted, and its [`ReplicaState`] says what its acks and votes are
+//! worth:
+//!
+//! - `Empty`: it has no state, and counts for nothing, like a learner.
+//! - `Unregistered`: it has restarted. A quorum that counts it needs one member more than a
+//!   majority ([`quorum`]). After a power cut, a group of three therefore needs all three.
+//! - `Restored`: its disk is known to be a backup, and only one such counts per region
+//!   ([`restored`]).
+//! - `Registered`: it has synced a committed record that names its current boot. That record is
+//!   newer than anything it can have forgotten, so it counts in full again ([`registrations`]).
+//! - `Superseded`: another process has registered in its place, and it counts for nothing.
+//!
+//! The library knows none of this. The group filters its input ([`inbound`]), counts votes and acks
+//! itself, and gives it the result through [`node`]. For a group whose disks are all old, see
+//! [`fork_check`]. `tests/model` checks these rules exhaustively on small groups.
 
 mod election;
 mod epoch;
@@ -49,7 +73,7 @@ use crate::{CommittedTape, DiskQueue, Tape};
 
 /// Appends that may be unacknowledged by one follower.
 const IN_FLIGHT: usize = 256;
-/// Appends that may wait at the gate. The rest are sent again.
+/// Appends that may wait at the gate. Any more are dropped, and the leader resends them.
 pub const GATED_APPENDS: usize = 2 * IN_FLIGHT;
 
 #[derive(Clone, Debug)]
@@ -62,40 +86,39 @@ pub struct RaftGroupConfig {
     pub tail_bytes: usize,
     /// The size of one append to a follower that is catching up.
     pub message_bytes: u64,
-    /// The replicas are in several regions. They may turn records away, so a leader that cannot
-    /// commit resigns.
+    /// The replicas span regions. Their gates may hold records up, so a stalled leader steps down.
     pub wide_area: bool,
 }
 
-/// What this replica knows of another, or of itself.
+/// What this replica knows of a member of the group, itself included.
 #[derive(Debug)]
 struct MemberState {
     peer: Peer,
     boot: Option<BootId>,
     replica_state: ReplicaState,
     fitness: Fitness,
-    /// `None` while the link to it is broken.
+    /// `None` while the link to the member is broken.
     round_trip: Option<Duration>,
     heard_at: Instant,
-    /// What it has said that it holds, in whichever term it said so.
+    /// The latest that the member has sent, in any term.
     sync_notice: Option<SyncNotice>,
-    /// A vote for this replica, and its standing when it cast it. Being registered later does not
-    /// make it any less likely to be a second vote.
+    /// The member's vote for this replica, and its state when it voted. A later registration adds
+    /// no weight: the vote could still be the member's second in that term.
     grant: Option<(RaftMessage, ReplicaState)>,
-    /// As of its last request for a pre-vote, or refusal of one.
+    /// As of the member's last pre-vote request or rejection.
     log_end: LogEnd,
     progress: leader::FollowerProgress,
 }
 
-/// One round of the library's output, whose messages must wait for its sync.
+/// One `Ready` from the library. Its messages are held until its writes are synced.
 #[derive(Debug)]
 struct UnsyncedReady {
     sync: SyncId,
     ready: u64,
-    /// The ticks that it has waited.
+    /// How long the sync has taken so far.
     ticks: u32,
     messages: Vec<(Peer, RaftEnvelope)>,
-    /// Some of them ask for votes, or give them.
+    /// Some of the messages are vote requests or votes.
     has_votes: bool,
 }
 
@@ -106,7 +129,7 @@ pub struct RaftGroup {
     voter_set: VoterSet,
     me: usize,
     boot: BootId,
-    /// Whether or not it is restored or superseded: see [`RaftGroup::replica_state`].
+    /// Never `Restored` or `Superseded`: [`RaftGroup::replica_state`] works those out.
     replica_state: ReplicaState,
     wide_area: bool,
     timer: ElectionTimer,
@@ -114,11 +137,11 @@ pub struct RaftGroup {
     round_trip: Duration,
     stall_detector: StallDetector,
     low_on_disk: bool,
-    /// A commit index that its own disk had not reached, and since when.
+    /// A commit index that this replica's disk had not reached, and since when.
     trailing: (u64, Instant),
-    /// The leader's request that it stand, and when that came.
+    /// A request to campaign (`MsgTimeoutNow`), and when it arrived.
     invitation: Option<(Instant, RaftMessage)>,
-    /// As of the last tick, when the tape was brought level with the library.
+    /// The commit index as of the last flush, so the tape holds every record through it.
     committed: Index,
     /// Appends whose records the gate has yet to admit.
     gated: VecDeque<RaftMessage>,
@@ -127,14 +150,14 @@ pub struct RaftGroup {
     repeats: Vec<(Peer, RaftEnvelope)>,
     last_sync: SyncId,
     synced: SyncId,
-    /// The index of the registration that this boot has claimed.
+    /// The index of this boot's registration.
     incarnation: Index,
-    /// A blank replica has a say once this sync has recorded that it does.
+    /// An empty replica counts towards quorums once this sync has recorded that it has joined.
     joining: Option<SyncId>,
-    /// It will not found this epoch. Nor will a later boot, since an order to found one names a
+    /// This boot will not bootstrap this epoch. Nor will a later one, since the command names a
     /// boot from before the epoch began.
     abandoned: bool,
-    /// The furthest that others, outside the group, know the tape to go.
+    /// The highest index that a holder outside the group is known to have.
     copied: Index,
     fork_check: ForkCheck,
     comparison: ForkComparison,
@@ -219,13 +242,13 @@ impl RaftGroup {
         self.tape().committed_through(self.committed)
     }
 
-    /// The last record on the tape, decided or not.
+    /// The last record on the tape, committed or not.
     pub fn last_index(&self) -> Index {
         self.tape().head()
     }
 
-    /// A record and its term, whether or not it is decided. If a later call gives the same term,
-    /// then nothing through there has been replaced.
+    /// A record and its term, committed or not. If a later call gives the same term, then no record
+    /// through that index has been replaced.
     pub fn peek_uncommitted(&self, index: impl Into<Index>) -> Option<(u64, Bytes)> {
         let (index, tape) = (index.into(), self.tape());
         tape.committed().get(index).map(|data| (tape.term(index), data))
@@ -244,8 +267,8 @@ impl RaftGroup {
         self.weigh(self.me, self.replica_state, self.incarnation)
     }
 
-    /// Whether it is registered, and has decided a record of its present leader's. Unless its disk
-    /// was known to be good, it has then decided one that is newer than its boot.
+    /// Whether this replica is registered and has committed a record of the current term. It has
+    /// then committed one that is newer than its boot, unless its disk was known to be good.
     pub fn is_current(&self) -> bool {
         self.replica_state() == ReplicaState::Registered
             && self.node.leader().is_some()
@@ -299,7 +322,7 @@ impl RaftGroup {
         }
     }
 
-    /// Notes the state that the records through `applied` lead to, unless a later one is known.
+    /// Saves the state that the records through `applied` produce, unless a later one is saved.
     pub fn checkpoint(&mut self, applied: Index, state: Bytes, disk: &mut DiskQueue) {
         let tape = &mut self.node.mut_store().tape;
         if tape.checkpoint().is_none_or(|(index, _)| *index <= applied) {
@@ -323,8 +346,8 @@ impl RaftGroup {
         self.release(effects);
     }
 
-    /// Acts on everything received or proposed since the last call. An append is taken only once
-    /// `gate` admits the data of its last record.
+    /// Acts on everything received or proposed since the last call. An append is accepted only once
+    /// `gate` admits its last record.
     pub fn tick(
         &mut self,
         now: Instant,
@@ -355,7 +378,7 @@ impl RaftGroup {
         }
     }
 
-    /// Tells nobody what it holds before then. A leader's next record says what is committed too.
+    /// Sends no sync notice before `until`. A leader's next append carries the commit index anyway.
     pub fn defer_announcement(&mut self, until: Instant) {
         self.silent_until = Some(until);
     }
@@ -365,8 +388,8 @@ impl RaftGroup {
         while self.node.has_ready() {
             let mut ready = self.node.ready();
             let tape = self.tape().id();
-            // Saying that it is alive promises nothing. Were that to wait for a slow disk, the
-            // leader would take it for silence and step down.
+            // A heartbeat response promises nothing, so it need not wait for the sync. If it did,
+            // slow disks would look like dead followers, and the leader would step down.
             let (mut prompt, held): (Vec<_>, _) = (ready.take_persisted_messages().into_iter())
                 .partition(|message| message.msg_type == MessageType::MsgHeartbeatResponse);
             prompt.extend(ready.take_messages());
@@ -411,7 +434,7 @@ impl RaftGroup {
         }
     }
 
-    /// Lets go of everything that was waiting for a sync that has now happened.
+    /// Sends the messages whose sync has completed. This is the only way out for an ack or a vote.
     fn release(&mut self, effects: &mut Vec<Effect>) {
         let synced = if Bug::AckBeforeSync.is_planted() { self.last_sync } else { self.synced };
         while let Some(done) = self.unsynced.pop_front_if(|round| round.sync <= synced) {
@@ -429,8 +452,9 @@ impl RaftGroup {
         let mut addressed = Vec::with_capacity(messages.len());
         for mut message in messages {
             let to = message.to as usize - 1;
-            // See `start_streaming`. A blank replica has not entered the candidate's term, so an
-            // earlier leader may yet replace its records.
+            // A vote reports where the voter's log ends, for `start_streaming`. An empty replica
+            // has not entered the candidate's term, so an earlier leader may yet replace its
+            // records.
             use MessageType::{MsgRequestPreVoteResponse, MsgRequestVoteResponse};
             if matches!(message.msg_type, MsgRequestVoteResponse | MsgRequestPreVoteResponse)
                 && self.replica_state != ReplicaState::Empty
@@ -453,7 +477,7 @@ impl RaftGroup {
         RaftEnvelope { boot, incarnation, replica_state, fork_check, fitness, to_boot, body }
     }
 
-    /// What a member's word is worth, if that is what it says of itself.
+    /// A member's state as it reports it, or `Superseded` if the log registers a later incarnation.
     fn weigh(
         &self,
         member: usize,
@@ -480,7 +504,7 @@ impl RaftGroup {
         }
     }
 
-    /// Asked again, it must not wait for a later sync: on a slow disk it would never be done.
+    /// Idempotent: if each call waited for a new sync, a slow disk might never finish joining.
     fn join(&mut self, disk: &mut DiskQueue) {
         if self.joining.is_some() {
             return;

@@ -1,19 +1,19 @@
-//! Which sets of replicas can speak for a group.
+//! The quorum rule, for both votes and acks.
 //!
-//! An old disk looks like a good one, so a replica that has restarted may have forgotten a vote or
-//! a record. A quorum that counts such a replica needs one more than a majority. It then shares
-//! two members with every other quorum, and at most one of the two has forgotten.
+//! Raft is safe because any two majorities share a member, which remembers. But a restarted replica
+//! may have an old disk, and have forgotten a vote or a record. **So a quorum that counts an
+//! unregistered replica needs one more than a majority.** It then shares two members with every
+//! other quorum, and at most one of the two has forgotten.
 //!
-//! That needs its unregistered members to have been so at one moment, or each could have been the
-//! bad disk in its turn. So they speak only for a campaign or a record that is newer than their
-//! boot.
+//! That holds only if its unregistered members were all unregistered at one moment. Otherwise each
+//! could have been the one bad disk in turn. So their votes and acks count only for a campaign or a
+//! record that is newer than their boot. If an empty replica was there at that moment too, it was
+//! the bad disk, and the others count in full.
 //!
-//! If a blank replica was there at that moment too, it was the bad disk, and the others are good.
-//!
-//! A group that spans regions needs such a quorum in each of most regions. Of nine that is four. It
-//! can do without the slowest of each three, and any two of its quorums still meet in some region.
-//! Most of *every* region will do as well, whatever their disks: they meet any quorum in two regions,
-//! and only one region has old disks. That is how a copy of a whole cluster starts.
+//! A group that spans regions needs such a quorum in a majority of regions: four of nine replicas.
+//! That leaves out the slowest of each three, and any two quorums still meet in some region. A
+//! majority in *every* region is also a quorum, whatever its disks: it meets any other in two
+//! regions, and only one region may have old disks. That is how a copy of a whole cluster starts.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,7 +22,7 @@ use meridian_model::{Index, Peer, Region};
 use meridian_protocol::ReplicaState;
 use meridian_protocol::planted::Bug;
 
-/// The members of one region that have spoken, and whose word has any weight.
+/// The members of one region that have voted or acked, by state.
 #[derive(Default)]
 struct VoteTally {
     registered: usize,
@@ -56,7 +56,7 @@ impl VoteTally {
     }
 }
 
-/// A replica's word for the records after `after`, through `through`.
+/// A replica's ack of the records after `after`, through `through`.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct AckedRange {
     pub after: Index,
@@ -98,7 +98,7 @@ impl VoterSet {
         })
     }
 
-    /// A member that has not spoken is given as blank.
+    /// A member that has not voted or acked is given as `Empty`.
     pub fn is_quorum(&self, replica_state: impl Fn(usize) -> ReplicaState) -> bool {
         let (mut assenting, mut is_everywhere) = (0, self.spans_regions());
         for members in &self.0 {

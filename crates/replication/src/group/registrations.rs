@@ -1,15 +1,16 @@
-//! Which process speaks for each member, according to this replica's log.
+//! Registrations: which process counts as each member, according to this replica's log.
 //!
 //! A **registration** is a record that names a member and one of its boots. Its index is that
-//! boot's **incarnation**; a founder's is zero. It works like a change of membership in Raft, in
-//! two steps:
+//! boot's **incarnation**, which is zero for a bootstrap member. It fences off a replaced machine
+//! that is still running, in two steps, much like a Raft membership change:
 //!
-//! 1. From the moment that it is in a replica's log, committed or not, that replica counts no
-//!    earlier incarnation of the member. So no earlier one can help to commit it.
-//! 2. The boot that it names is registered only once it is committed.
+//! 1. As soon as it is in a replica's log, committed or not, that replica stops counting the
+//!    member's earlier incarnations. So none of them can help to commit it.
+//! 2. The new boot counts only once the record is committed.
 //!
-//! By then a quorum of the *other* members has it, and any quorum that counts the old process meets
-//! that one. So whoever has not heard of the successor can neither win an election nor commit.
+//! By then a quorum of the *other* members has the record, and any quorum that counts the old
+//! process overlaps that one. So a replica that has not heard of the successor can neither win nor
+//! commit.
 
 use std::collections::BTreeMap;
 
@@ -27,15 +28,15 @@ pub(super) struct Registration {
 /// The last for each member that has had one.
 pub(super) type CommittedRegistrations = BTreeMap<u8, Registration>;
 
-/// It outlasts the records, which are trimmed. Each method that changes it returns whether it did.
+/// Saved apart from the records, which get trimmed. Methods return whether they changed anything.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Registrations {
     committed: CommittedRegistrations,
-    /// Those that Raft may yet replace, oldest first.
+    /// Uncommitted, oldest first.
     pending: Vec<(u8, Registration)>,
 }
 
-/// What a registration's record has in place of data.
+/// A registration's record has this as its Raft context, and no data.
 pub(super) fn context(member: usize, boot: BootId) -> Vec<u8> {
     codec::encode(&(member as u8, boot)).into()
 }

@@ -1,12 +1,13 @@
-//! A disk that is known to be a copy, such as a backup.
+//! Disks that are known to be copies, such as backups.
 //!
-//! The rule for restarts allows for one old disk in a group, and takes a region of them for a power
-//! loss. So when the host can tell that a disk has been copied, or is told so, its replica is
-//! [`ReplicaState::Restored`], and only one such counts in any region. The ballot keeps the
-//! identity of the disk on which it was last known to be good, so a restart changes nothing.
+//! The quorum rule allows for one old disk in a group, and would take a whole region of them for a
+//! power loss. So when the host knows that a disk is a copy, its replica is
+//! [`ReplicaState::Restored`], and only one such counts in any region. The persistent state names
+//! the last disk that was known to be good, so a restart does not clear this.
 //!
-//! A region's own group is cleared by comparing its tape with *every* copy abroad, and then counts
-//! as after a power loss. Nobody has a copy of the merger's, so its other regions must vouch.
+//! A regional group is cleared by comparing its tape with *every* remote copy, and then counts as
+//! after a power loss. The merger's tape has no copies, so the other regions must register its
+//! voters.
 
 use meridian_protocol::planted::Bug;
 use meridian_protocol::{ForkCheck, ReplicaState};
@@ -26,7 +27,7 @@ impl RaftGroup {
             && (self.voter_set.spans_regions() || self.fork_check != ForkCheck::Checked)
     }
 
-    /// Once it is as good as the original, the copy is the original.
+    /// Once the replica is registered and checked, its disk no longer counts as a copy.
     pub(super) fn adopt_disk(&mut self, disk: &mut DiskQueue) {
         if self.is_on_a_copy()
             && self.replica_state == ReplicaState::Registered

@@ -1,7 +1,7 @@
-//! Notices a machine that keeps stalling, or whose disk does.
+//! Measures how often this machine or its disk stalls, for leader placement.
 //!
-//! A quorum goes round a slow follower, but everything waits for a slow leader. So each replica
-//! counts how often its own timer is late, or finds a sync still waiting from the tick before.
+//! A quorum can leave out a slow follower, but everything waits for a slow leader. So each replica
+//! counts how often its own timer is late, or finds a sync still pending from the tick before.
 
 use std::time::Duration;
 
@@ -10,15 +10,15 @@ use meridian_protocol::disk::TapeId;
 
 use super::election::TICK;
 
-/// A tick that is later than this was held up by more than the thread's own rounds.
+/// A tick that is later than this was held up by more than the thread's ordinary work.
 const LATE: Duration = Duration::from_millis(5);
-/// A batch is a round trip ahead of the transactions that need it, so a stripe's leader may be later.
-/// Its successor would have to open new connections abroad, which start slowly.
+/// A batch is a round trip ahead of the transactions that need it, so a stripe's leader may be
+/// later. A new leader would also have to open connections to other regions, which start slowly.
 const LATE_FOR_A_STRIPE: Duration = Duration::from_millis(30);
 /// About how many ticks are averaged: ten seconds' worth.
 const TICKS: f32 = 200.0;
-/// Leading may itself be what makes a replica late. One that has handed over keeps its record for
-/// this long, so that the lead does not go round and round.
+/// Leading may itself cause the stalls. A replica that has transferred leadership reports its old
+/// rate for this long, so that leadership does not circulate for ever.
 const REMEMBERED: Duration = Duration::from_secs(120);
 
 #[derive(Debug)]
@@ -35,7 +35,8 @@ impl StallDetector {
     }
 
     pub(super) fn on_tick(&mut self, now: Instant, due: Instant, is_disk_late: bool) {
-        // A stall that swallows a tick counts twice, and no more: one long pause is not a habit.
+        // A stall that swallows a tick counts twice and no more, so that one long pause weighs
+        // little.
         let late =
             u8::from(now - due > self.tolerance || is_disk_late) + u8::from(now - due > TICK);
         self.share_late += (f32::from(late) - self.share_late) / TICKS;

@@ -1,4 +1,4 @@
-//! Shows a [`Tape`] to the Raft library as its log.
+//! Implements the Raft library's `Storage` over a [`Tape`], and keeps the hard state beside it.
 
 use bytes::Bytes;
 use meridian_model::{Format, FormatRegistry, Index, codec};
@@ -17,9 +17,9 @@ pub(super) struct PersistentState {
     pub term: u64,
     pub vote: u64,
     pub commit: Index,
-    /// False from an empty disk until the replica has founded its group or caught up with it.
+    /// False from an empty disk until the replica has bootstrapped its group or been registered.
     pub joined: bool,
-    /// The disk on which it was last known to be good: see [`super::restored`].
+    /// The last disk that was known to be good: see [`super::restored`].
     pub disk: u64,
 }
 
@@ -28,7 +28,7 @@ pub(super) struct RaftStorage {
     pub state: PersistentState,
     pub registrations: Registrations,
     pub size: u64,
-    /// The disk that it is on now.
+    /// The disk that the replica is on now.
     pub disk: u64,
 }
 
@@ -50,7 +50,7 @@ impl RaftStorage {
         }
     }
 
-    /// The same tape, for a group that starts again from this ballot.
+    /// The same tape, for a group that starts again from `state`.
     pub(super) fn reset(&self, state: PersistentState) -> Self {
         let Self { size, disk, .. } = *self;
         let (state, registrations) = (PersistentState { disk, ..state }, Registrations::default());
@@ -158,9 +158,8 @@ impl raft::Storage for RaftStorage {
         Ok(self.tape.head().0)
     }
 
-    /// The snapshot stands at the tape's base, although the checkpoint in it is usually later. A
-    /// replica that installs it is then sent every record that is still kept, and so ends up as
-    /// good a source for others as the one it copied.
+    /// The snapshot is at the tape's base, although the checkpoint in it is usually later. The
+    /// receiver is then sent every retained record, and so becomes as good a source as the sender.
     fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<Snapshot> {
         let data = codec::encode(&SnapshotContents {
             checkpoint: self.tape.checkpoint().cloned(),

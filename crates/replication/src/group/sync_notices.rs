@@ -1,11 +1,12 @@
-//! Lets a replica learn of a commit without waiting for the leader to announce it.
+//! Sync notices: replicas tell each other what they have synced, so that a follower learns of a
+//! commit without waiting for the leader, as with Paxos learners.
 //!
-//! A record is committed once most of the replicas in most of the regions have synced it. So the
-//! replicas in the leader's region tell the other regions when they have, and those there tell each
-//! other. In a group of three the leader's word and a follower's own disk are enough.
+//! In a group of three, the leader's notice and a follower's own disk make a quorum. Across
+//! regions, the replicas in the leader's region notify the other regions, and those notify their
+//! own.
 //!
-//! The leader's neighbours hear of a commit from the leader, and from their own lanes abroad. So a
-//! record needs the leader only on its way out, and not again a round trip later.
+//! The leader's region learns of a commit both from the leader and from its own lanes in the other
+//! regions. So a record needs the leader only on its way out, and not again a round trip later.
 
 use meridian_model::{Index, Peer};
 use meridian_protocol::planted::Bug;
@@ -21,7 +22,8 @@ impl RaftGroup {
         }
     }
 
-    /// Commits what a quorum holds, and took in the record's own term. Returns whether that is news.
+    /// Commits what a quorum has synced in the current term. Returns whether the commit index
+    /// moved.
     pub(super) fn count_sync_notices(&mut self) -> bool {
         self.members[self.me].sync_notice = self.sync_notice();
         let term = self.term();
@@ -67,8 +69,8 @@ impl RaftGroup {
         }
     }
 
-    /// Only a leader knows whose boot is older than which record, so only a leader can count a
-    /// replica that is not registered.
+    /// Only a registered replica sends one. Counting any other needs to know which records are
+    /// newer than its boot, and only the leader knows that.
     fn sync_notice(&self) -> Option<SyncNotice> {
         let (term, index) = (self.term(), self.tape().synced());
         let current = index >= self.tape().base() && self.tape().term(index) == term;

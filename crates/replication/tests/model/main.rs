@@ -1,7 +1,7 @@
-//! Tries every history of a small group, to check the rules by which a record is committed.
+//! A model checker for the commit rules: it tries every history of a small group.
 //!
-//! With every safeguard there must be no breach. Without any one of them there must be one, which
-//! shows both that the safeguard is needed and that the search can see what it prevents.
+//! With every safeguard there must be no violation. Without any one of them there must be one,
+//! which shows both that the safeguard is needed and that the search can see what it prevents.
 
 mod state;
 mod vocabulary;
@@ -62,7 +62,7 @@ fn search(
     found.map(|breach| (breach, search.history))
 }
 
-/// Within `bounds` there is no breach; and without each of these safeguards, there is that one.
+/// Within `bounds` there is no violation; and without each safeguard, there is the one given.
 fn check(bounds: Bounds, needed: &[(Safeguard, SafetyViolation)]) {
     let found = search(bounds, None, &[Forked, Lost, Exposed]);
     assert!(found.is_none(), "{found:?}");
@@ -87,7 +87,7 @@ const THREE: Bounds = Bounds {
 /// Among three, a registration needs everybody else. Among five, a stale leader can go unaware of
 /// one.
 const FIVE: Bounds = Bounds { lanes: 5, ..THREE };
-/// With fewer regions, any two quorums would meet even if one of them were counted by heads.
+/// With fewer regions, any two quorums would meet even if one were a simple majority.
 const NINE: Bounds = Bounds { regions: 3, elections: 1, terms: 2, records: 1, ..THREE };
 
 #[test]

@@ -52,7 +52,7 @@ impl ModelLog {
     }
 }
 
-/// Three sets of indexes: those that a replica spoke for while registered, while not known to be
+/// Three sets of indexes: those that a replica acked while registered, while not known to be
 /// restored, and at any time.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct ModelAck(pub [u8; 3]);
@@ -127,13 +127,13 @@ impl ModelReplica {
     }
 }
 
-/// One boot's bid for one term, and then its reign.
+/// One boot's campaign for one term, and then its leadership.
 #[derive(Clone, Copy, Default, Hash)]
 pub(crate) struct Campaign {
     pub term: u8,
     pub log: ModelLog,
     pub won: bool,
-    /// A blank replica has answered it.
+    /// An empty replica has answered it.
     pub saw_empty: bool,
 }
 
@@ -178,7 +178,7 @@ impl ModelState {
         (0..bounds.replicas()).chain(self.replicas[GHOST].is_ghost.then_some(GHOST))
     }
 
-    /// The most that any process has said for a member.
+    /// The best vote or ack that any process has given as this member.
     pub(crate) fn word(&self, member: usize, said: impl Fn(usize) -> ReplicaState) -> ReplicaState {
         let ghost = if self.replicas[member].is_successor { said(GHOST) } else { Empty };
         match (ghost, said(member)) {

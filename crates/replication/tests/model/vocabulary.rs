@@ -1,6 +1,6 @@
 //! What a search is told, and what it reports.
 
-/// How much may happen, starting from a founded group whose first replica leads term 1.
+/// How much may happen, starting from a bootstrapped group whose first replica leads term 1.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Bounds {
     pub regions: usize,
@@ -37,12 +37,12 @@ pub(crate) enum Safeguard {
     OwnTerm,
     /// A quorum that counts an unregistered replica needs one more.
     OneMore,
-    /// Votes are counted region by region, and not as so many heads.
+    /// Votes are counted region by region, and not as a simple majority.
     VotesByRegion,
     /// So are acknowledgements.
     AcksByRegion,
     EmptyHasNoSay,
-    /// A registration is newer than the boot that it vouches for.
+    /// A registration is newer than the boot that it names.
     FreshRegistration,
     CommittedRegistration,
     /// A candidate that asks twice for one term is ignored.
@@ -56,9 +56,9 @@ pub(crate) enum Safeguard {
     FreshVote,
     /// And its acknowledgement counts only for a record that is.
     FreshAck,
-    /// A blank replica's word is good only for the campaign that it answers.
+    /// An empty replica's answer holds only for the campaign that it answers.
     EmptyNamesCampaign,
-    /// A blank replica syncs that it has caught up, before it acts on that.
+    /// An empty replica syncs that it has caught up, before it acts on that.
     JoinFirst,
     /// A replaced machine does not count where the log has its successor's registration.
     Supersede,

@@ -356,7 +356,7 @@ impl Rules {
         }
     }
 
-    /// What a replica's word counts for.
+    /// What a replica's vote or ack counts for.
     fn weight(&self, replica: &ModelReplica) -> ReplicaState {
         match (replica.replica_state(), self.without) {
             (Unregistered, Some(Safeguard::OneMore)) | (Empty, Some(Safeguard::EmptyHasNoSay)) => {

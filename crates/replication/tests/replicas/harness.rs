@@ -1,6 +1,7 @@
-//! A group of real replicas. A story says which of them run; the others are paused and cut off.
+//! A group of real replicas. A test says which of them run; the others are paused and cut off.
 //!
-//! After every step, each replica's decided records must be those that any other ever decided.
+//! After every step, each replica's committed records must match those that any other ever
+//! committed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -41,19 +42,19 @@ pub(crate) struct TestReplica {
 pub(crate) struct InFlightMessage {
     pub from: usize,
     pub to: usize,
-    /// `None` for a blank replica's answer to a candidate.
+    /// `None` for an empty replica's answer to a candidate.
     pub kind: Option<MessageType>,
     raft: RaftEnvelope,
 }
 
 pub(crate) struct GroupHarness {
     pub replicas: Vec<TestReplica>,
-    /// Only this replica's calls for an election arrive; or if it is none of them, everybody's.
+    /// Only this replica's pre-vote requests arrive; or if it is no member, everybody's.
     pub favourite: usize,
     pub loses: fn(&InFlightMessage) -> bool,
     /// Everything ever sent, whether or not it arrived.
     pub sent: Vec<InFlightMessage>,
-    /// Each with its sender. None arrives unless a story says so.
+    /// Each with its sender. None arrives unless a test replays it.
     pub sync_notices: Vec<(usize, SyncNotice)>,
     decided: BTreeMap<Index, Bytes>,
     boots: u64,
@@ -122,7 +123,7 @@ impl GroupHarness {
         self.replicas[member].group.leader() == Some(peer(self.replicas.len(), member))
     }
 
-    /// The decided records that a replica still keeps, without Raft's own.
+    /// The committed records that a replica still keeps, without Raft's own.
     pub(crate) fn records(&self, member: usize) -> Vec<Bytes> {
         let decided = self.replicas[member].group.committed();
         decided.between(decided.base(), decided.head()).filter(|data| !data.is_empty()).collect()

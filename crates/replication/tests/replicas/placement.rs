@@ -8,7 +8,7 @@ use meridian_replication::{FitnessInputs, LinkMonitor};
 
 use crate::harness::{GroupHarness, MERGER, peer};
 
-/// The region that leads after three seconds, and how often the lead moved. A link of `None` is
+/// The region that leads after three seconds, and how often leadership moved. A link of `None` is
 /// broken. Only the pings are delayed.
 fn settle(first_region: usize, round_trips_ms: [Option<u64>; 3]) -> (usize, u64) {
     let (mut bench, all) = (GroupHarness::bootstrapped(MERGER), Vec::from_iter(0..MERGER));

@@ -1,4 +1,4 @@
-//! The stories of `journal/replaced-machines.md`: a machine is replaced, and goes on running.
+//! A machine is replaced, and goes on running. See `journal/replaced-machines.md`.
 
 use meridian_protocol::ReplicaState::{Registered, Superseded};
 use raft::eraftpb::MessageType::MsgAppendResponse;
@@ -143,7 +143,8 @@ fn a_replaced_voter_of_nine_has_no_vote_though_its_own_region_never_heard() {
     assert!([3, 5, 6, 8].iter().all(|candidate| !bench.elects(*candidate, &[3, 5, 6, 8])));
 }
 
-/// Voters outside the leader's region count each other's word, and do not wait for the leader.
+/// Voters outside the leader's region count each other's sync notices, and do not wait for the
+/// leader.
 #[test]
 fn what_a_replaced_voter_holds_convinces_no_neighbour_of_a_commit() {
     let mut bench = led_by_the_first(MERGER);

@@ -1,4 +1,4 @@
-//! The lead leaves a machine that keeps stalling, for a neighbour that is better and can take it.
+//! Leadership leaves a machine that keeps stalling, for a fitter one in its region.
 
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg32;

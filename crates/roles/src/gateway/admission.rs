@@ -1,11 +1,11 @@
-//! Starts calls as fast as the gateway's [`Credit`] allows, and has the rest wait.
+//! Admission control: starts calls as fast as the gateway's [`Credit`] allows, and queues the rest.
 //!
-//! They wait here, where no transaction is behind them, and take turns: first by token, and within
-//! a token by session. A call is refused only once it has waited too long, so a hiccup or a short
-//! burst refuses nothing.
+//! Calls wait here, where they delay no transaction, and are served round robin: by token, and
+//! within a token by session. A call is refused only once it has waited too long, so a short stall
+//! or burst refuses nothing.
 //!
-//! Heavy writes and transactions have a line for each size class. The log's leaders take them only at
-//! a fixed rate, so a gateway runs just enough to keep that up. The rest wait before they fetch or
+//! Heavy writes and transactions have a queue for each size class. The log's leaders take them at a
+//! fixed rate, so a gateway runs just enough to sustain that. The rest wait before they fetch or
 //! send anything, and so do not grow stale.
 
 use std::collections::BTreeMap;
@@ -21,30 +21,30 @@ use meridian_protocol::timing::HEARTBEAT;
 use super::fair_queue::{FairQueue, FlowId};
 use super::{Freshness, Gateway, RETRY_HINT, Task, TaskId, TaskStage, overloaded};
 
-/// How long a light call may wait: at first, and once its queue has stood for a while. A queue that does
-/// not drain serves nobody by being long.
+/// How long a light call may wait: at first, and once its queue has been non-empty for
+/// `STANDING_QUEUE`. As in CoDel, a queue that does not drain gains nothing by being long.
 const TIMEOUT: (Duration, Duration) = (Duration::from_millis(1_600), Duration::from_millis(250));
 const STANDING_QUEUE: Duration = Duration::from_secs(7);
 /// Whatever the queue, a gateway may start this much of an equal share of what the log takes.
 const GUARANTEED_SHARE: f64 = 0.1;
-/// And this much in any case: of light calls, and of each heavy class's cost.
+/// And at least this much: of light calls, and of each heavy class's cost.
 const LEAST_PER_S: (f64, f64) = (10.0, 500e3);
 const LONGEST_HINT: Duration = Duration::from_secs(10);
-/// One call of each token may wait in each class, for every so much of the gateway's memory for calls.
+/// Each token may queue one call in each class for this much of the gateway's memory for calls.
 const BYTES_PER_PLACE: usize = 8 << 10;
-/// Credit has no limit until it meets a queue, so a burst of large calls would all get into the log
-/// ahead of everybody else. A heavy line therefore starts a call only while those that it runs cost
-/// less than this: the leaders' rate times a round trip.
+/// Credit is unlimited until it meets a queue, so a burst of large calls would all enter the log
+/// ahead of everybody else. Each heavy class may therefore run only this much cost at once: the
+/// leaders' rate times a round trip.
 const RUNNING_COST: usize = 1 << 20;
 /// Light writes may hold one part in so many of the gateway's memory for calls: a megabyte for each core.
 const PARTS_FOR_WRITES: usize = 64;
 /// Slots for light transactions that are with the sequencer: in the whole cluster, and at least at
 /// each gateway. No stage reports the queue on the way there, and this keeps it short of a resend.
 const RUNNING_TRANSACTIONS: (usize, usize) = (24_000, 2_000);
-/// So much of each call is not counted, which leaves usual writes to credit alone.
+/// This much of each call's size is free, so that ordinary writes are limited only by credit.
 const USUAL_BYTES: usize = 256;
 
-/// The lines, in order of priority. The last is followed by one for each larger size class.
+/// The queues, in order of priority. The last is followed by one for each larger size class.
 enum Priority {
     Transaction,
     Read,
@@ -52,13 +52,13 @@ enum Priority {
     Heavy,
 }
 
-/// What a call needs of its line.
+/// What a call takes from its queue.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct HeavyCost {
     line: usize,
     /// In credit: one for a light call, and its cost for a heavy one.
     price: usize,
-    /// What it counts for among those that are running.
+    /// What it adds to `running`. For a light transaction that is its slot, once it has one.
     weight: usize,
 }
 
@@ -79,7 +79,7 @@ impl HeavyCost {
     }
 }
 
-/// As far as that can be told before anything is fetched.
+/// A call's cost, as far as that is known before anything is fetched.
 pub(super) fn cost_of(call: &Call, attributes: &Attributes) -> usize {
     match call {
         Call::Write { entity, changes, .. } => cost::write(attributes, entity, changes),
@@ -92,7 +92,7 @@ pub(super) fn cost_of(call: &Call, attributes: &Attributes) -> usize {
 
 struct AdmissionQueue {
     credit: Credit,
-    /// The weight of the calls that it has started and that have not ended, and the most of that.
+    /// The weight of the calls in progress, and the limit on it.
     running: usize,
     most_running: usize,
     /// For each token's holder that has a call waiting.
@@ -105,7 +105,7 @@ struct AdmissionQueue {
 #[derive(Default)]
 struct WaitingCalls {
     calls: FairQueue,
-    /// When those that have been refused meanwhile will all have been served, if they come back.
+    /// When the calls refused so far will all have been served, if they retry as told.
     booked_until: Instant,
 }
 
@@ -178,7 +178,7 @@ impl Admission {
         task.claim = Some(claim);
     }
 
-    /// The call runs no longer.
+    /// Call it when a task ends, or goes back to waiting.
     pub(super) fn release(&mut self, task: &mut Task) {
         if let Some(claim) = task.claim.take() {
             self.queues[claim.line].running -= claim.weight;
@@ -212,14 +212,15 @@ impl Admission {
         self.queues[claim.line].take(&task.holder, |calls| calls.remove(flow, task.id));
     }
 
-    /// Each is told to come back after all of its token who wait, or were refused before it.
+    /// The retry hint comes after all of the token's calls that are queued or were refused earlier.
     pub(super) fn refuse(&mut self, now: Instant, claim: HeavyCost, task: &Task) -> Error {
         let AdmissionQueue { credit, waiting, .. } = &mut self.queues[claim.line];
         let each = Duration::from_secs_f64((claim.price * waiting.len()) as f64 / credit.per_s());
         let WaitingCalls { calls, booked_until } =
             waiting.get_mut(&task.holder).expect("calls wait");
         let ahead = (each * calls.len() as u32).max(*booked_until - now).max(RETRY_HINT) + each;
-        // Bookings wrap round. If a crowd were all told the longest, nobody would come until then.
+        // Hints wrap around. If a whole flood got the longest, the gateway would be idle until
+        // then.
         *booked_until =
             now + Duration::from_secs_f64(ahead.as_secs_f64() % LONGEST_HINT.as_secs_f64());
         overloaded().retry_after(RETRY_HINT.max(*booked_until - now))
@@ -238,8 +239,9 @@ impl Admission {
 }
 
 impl Gateway {
-    /// Returns whether the task must now wait for credit. It asks once, and again if it turns out to be
-    /// heavier. After a wait it starts from the beginning, so whatever it has fetched is to be dropped.
+    /// Returns whether the task must now wait for credit. It pays once, and again if it turns out
+    /// to be heavier. After a wait it starts from the beginning, so the caller drops what it has
+    /// fetched.
     pub(super) fn queue_for_credit(
         &mut self,
         now: Instant,
@@ -295,7 +297,7 @@ impl Gateway {
             .idempotency_key_mut()
             .map(|idempotency_key| FlowId::Client(idempotency_key.id.client.clone()));
         let flow = task.session.map(FlowId::Session).or(client).unwrap_or(FlowId::Alone(task.id));
-        // Those that flood it cannot keep out one that has nothing waiting.
+        // A flood cannot keep out a flow that has nothing queued.
         let places = (self.most_task_bytes / BYTES_PER_PLACE).min(limits::QUEUED_CALLS);
         let calls = &mut line.waiting.entry(task.holder.clone()).or_default().calls;
         if calls.len() >= places && calls.has(&flow) {
@@ -304,7 +306,7 @@ impl Gateway {
         calls.push(flow.clone(), task.id);
         let stood = (now - line.was_empty).div_duration_f64(STANDING_QUEUE).min(1.0);
         let timeout = TIMEOUT.0 - (TIMEOUT.0 - TIMEOUT.1).mul_f64(stood);
-        // Or a long queue would start each call just in time for it to end as `unknown`.
+        // Or a long queue would start each call just in time for it to time out as `unknown`.
         let half = (task.deadline - now) / 2;
         let is_heavy = claim.line >= Priority::Heavy as usize;
         let until = now + if is_heavy { half } else { half.min(timeout) };

@@ -1,11 +1,12 @@
-//! Which copy of a shard to ask.
+//! Replica selection: which copy of a shard to ask.
 //!
-//! A gateway keeps to one copy of each shard, on as few machines as it can, so that its queries share
-//! packets. With two copies on neighbouring machines, that is its own machine and every second one.
+//! A gateway keeps to one copy of each shard, on as few machines as it can, so that its queries
+//! share packets. With two copies on neighbouring machines, that is its own machine and every
+//! second one.
 //!
 //! Every copy gives the same answer at a position, so a slow one is simply passed over: first for
-//! another in the region, and then for one abroad. It gets its traffic back once it has caught up.
-//! A copy in PostgreSQL is there for SQL, and is asked only when no other has answered.
+//! another in the region, and then for a remote one. It gets its traffic back once it has caught
+//! up. A copy in PostgreSQL is there for SQL, and is asked only when no other has answered.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,7 +23,7 @@ pub(super) type ShardId = (StoreKind, Shard);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum CopyPreference {
     Local,
-    /// It is milliseconds behind with an answer, so it is still nearer than any abroad.
+    /// It is milliseconds late with an answer, which still beats any remote copy.
     Late,
     Remote,
     Slow,
@@ -65,7 +66,7 @@ impl CopySelector {
         let with_copies = |(kind, shard)| {
             let mut copies: Vec<Peer> = copies(kind, shard, false);
             let local = copies.partition_point(|copy| copy.region() == home);
-            // Among copies that are placed alike, the gateways take turns.
+            // Spread the gateways over copies that are equally near.
             copies[..local].rotate_left(usize::from(gateway) % local.max(1));
             let distance =
                 |copy| cluster.host(copy).zip(here).map_or(0, |(it, here)| it.abs_diff(here));
@@ -106,7 +107,7 @@ impl CopySelector {
         doubt.owes = doubt.owes.max(at);
     }
 
-    /// If it was not in doubt before, it counts as last `probed` then.
+    /// A copy that was not yet suspect counts as last `probed` then.
     pub(super) fn mark_slow(&mut self, copy: Peer, probed: Instant) {
         self.suspicions
             .entry(copy)
@@ -132,13 +133,13 @@ impl CopySelector {
         &copies[..copies.partition_point(|copy| copy.region() == self.home)]
     }
 
-    /// The latest position that the copy to be chosen is known to have; `None` if that is abroad.
+    /// The latest position that the preferred copy is known to have; `None` if that copy is remote.
     pub(super) fn nearby(&self, shard: ShardId) -> Option<Position> {
         let best = self.local(shard).iter().min_by_key(|copy| self.preference(**copy))?;
         (!self.is_slow(*best)).then(|| self.applied.get(best).copied().unwrap_or_default())
     }
 
-    /// The first of the best. Shows `probe` any that is passed over and due for one.
+    /// The preferred copy. Calls `probe` for any that is passed over and due to be tried again.
     pub(super) fn choose(
         &mut self,
         now: Instant,

@@ -1,7 +1,8 @@
-//! Which of the region's groups have no room on their disks.
+//! Which of the region's Raft groups are out of disk space.
 //!
 //! A leader's denial comes too late for `refused`, which promises that nothing was sent. So the
-//! hubs say beforehand what is full, and their last word stands when a full disk has stopped them.
+//! hubs report disk pressure in advance, and a hub's last report stands if a full disk has stopped
+//! it.
 
 use meridian_model::api::Error;
 use meridian_model::{Cluster, Instant, Lane, Stripe};
@@ -51,7 +52,7 @@ impl DiskPressureView {
         let is_current = |word: &HubDiskReport| latest - word.heard < REGION_METADATA_LIFE;
         let sequencer =
             DiskPressure::of_group(self.0.iter().map(|word| (word.hub, is_current(word))));
-        // One hub may be going by old news from a replica that it cannot hear.
+        // All must agree, since one hub may have a stale report from a replica that it cannot hear.
         let is_full = |stripe: Stripe| {
             let mut said = self.0.iter().filter(|word| is_current(word));
             said.all(|word| {

@@ -1,4 +1,4 @@
-//! Tasks that wait, served round robin among their callers.
+//! Fair queueing: tasks are served round robin among their callers.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -16,7 +16,7 @@ pub(super) enum FlowId {
 
 #[derive(Default)]
 pub(super) struct FairQueue {
-    /// The keys of `flows`, in the order of their turns. One that has emptied stays until its turn.
+    /// The keys of `flows`, in serving order. One that has emptied stays until it is next served.
     turns: VecDeque<FlowId>,
     flows: BTreeMap<FlowId, VecDeque<TaskId>>,
     len: usize,

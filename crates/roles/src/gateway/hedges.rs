@@ -1,8 +1,8 @@
-//! Says when a get is late enough to be sent to a second copy too (a hedged request).
+//! Hedged requests: decides when a get is late enough to be sent to a second copy too.
 //!
-//! That is once it has taken half as long again as the upper quartile of recent ones. A higher
-//! percentile would follow the very stalls that it is meant to notice. Second tries are paid for by
-//! first ones, so that when every copy is slow they cannot add much to the cause.
+//! That is once it has taken 1.5 times the upper quartile of recent gets. A higher percentile would
+//! follow the very stalls that it is meant to notice. Each get earns a fraction of a hedge, so that
+//! when every copy is slow, hedges add little load.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,12 +12,12 @@ use meridian_protocol::CorrelationId;
 
 /// The share of gets that take longer than the usual time.
 const SLOWER_SHARE: f64 = 0.25;
-/// How far one get can move that time. At this rate, a score of slow ones double it.
+/// How far one get can move that time. About twenty slow ones double it.
 const STEP: f64 = 1.0 / 24.0;
-/// The least is a timer's grain. Not long after the most, a get is asked again anyway.
+/// The least is the timer's resolution. Not long after the most, a get is retried anyway.
 const USUAL_TIMES: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(16));
 
-/// The second tries that one first try earns, and the most that can be saved up.
+/// The hedges that one get earns, and the most that can be saved up.
 const EARNED: f64 = 0.08;
 const MOST_SAVED: f64 = 100.0;
 
@@ -27,7 +27,7 @@ pub(super) struct HedgePolicy {
     saved: f64,
     /// The first tries, each with when it was sent, oldest first. Some have been answered.
     sent: VecDeque<(Instant, CorrelationId)>,
-    /// How many second tries there have been.
+    /// How many hedges have been sent.
     pub(super) count: u64,
 }
 
@@ -66,7 +66,7 @@ impl HedgePolicy {
         }
     }
 
-    /// Pays for a second try, if it can.
+    /// Pays for a hedge, if it can.
     pub(super) fn spend(&mut self) -> bool {
         let can = self.saved >= 1.0;
         if can {

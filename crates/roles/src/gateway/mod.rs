@@ -1,8 +1,13 @@
-//! Turns clients' calls into messages to the log and the stores, and their answers into replies.
+//! The gateway: turns clients' calls into messages to the log and the stores, and their answers
+//! into replies.
 //!
-//! A gateway keeps nothing that matters: it may crash at any moment, and its callers resend. Each
-//! call is a [`Task`] that takes up to three steps. It waits for credit, and until the region has caught
-//! up with what the caller has seen; it asks the stores, all at one position; it sends something to the log.
+//! A gateway has no durable state: it may crash at any moment, and its callers resend. Each call is
+//! a [`Task`], which goes through up to four [`steps`]:
+//!
+//! 1. It waits until the region has caught up with the caller's bookmark.
+//! 2. It passes admission control ([`admission`]).
+//! 3. It queries the stores, all at one position ([`queries`]).
+//! 4. It submits a write or a transaction to the log ([`submitter`]).
 
 mod admission;
 mod copies;
@@ -49,12 +54,12 @@ use self::turns::{TurnClient, TurnState, TurnWait};
 use self::view::RegionState;
 use self::watchdog::{PROBE, Watchdog, is_decision, is_failure};
 
-/// Calls beyond this are refused, unless its host says otherwise.
+/// The default limit on the memory of calls in progress.
 const TASK_BYTES: usize = 256 << 20;
 /// How often deadlines and resends are looked at, while there is any call in progress.
 const SWEEP: Duration = Duration::from_millis(20);
-/// Hubs speak at every heartbeat. A gateway that has heard nobody for this long is cut off from its
-/// own region, and gives each call only a moment, so that its caller can turn to another gateway.
+/// Hubs send at every heartbeat. A gateway that has heard nothing for this long is cut off from its
+/// own region, and fails each call quickly, so that its caller can try another gateway.
 const ISOLATED_AFTER: Duration = Duration::from_millis(600);
 const TIMEOUT_IF_ISOLATED: Duration = Duration::from_millis(100);
 const RETRY_HINT: Duration = Duration::from_millis(250);
@@ -66,9 +71,9 @@ pub struct CallId(pub u64);
 /// Who a call is from, as far as fairness needs to know.
 #[derive(Clone, Debug, Default)]
 pub struct CallerId {
-    /// Of its token.
+    /// The holder of the call's token.
     pub holder: Option<Key>,
-    /// Tells its session from the others that are open, if it came in one.
+    /// Unique among open sessions.
     pub session: Option<u64>,
 }
 
@@ -78,21 +83,20 @@ struct TaskId(u64);
 struct Task {
     id: TaskId,
     caller: CallId,
-    /// Of the token that it came with.
     holder: Option<Key>,
     session: Option<u64>,
     call: Call,
     bookmark: Bookmark,
     started: Instant,
     deadline: Instant,
-    /// When it had finished waiting for the region to catch up.
+    /// When it finished waiting for the region to catch up.
     proceeded: Instant,
     bytes: usize,
-    /// To the log and the stores. For a transaction it is revised when its evidence is known.
+    /// Its cost to the log and the stores. A transaction's is revised after its pre-read.
     cost: usize,
-    /// It is heavy or costly, and so slow by design.
+    /// It is heavy or has a costly query, so the watchdog expects it to be slow.
     is_slow: bool,
-    /// Once it has had credit.
+    /// Set once it has been admitted.
     claim: Option<HeavyCost>,
     stage: TaskStage,
     turn_state: TurnState,
@@ -168,7 +172,7 @@ pub struct Gateway {
     /// When the last message came, from anyone.
     heard: Instant,
     next_heartbeat: Instant,
-    /// Of the last two heartbeats.
+    /// How late the last two heartbeats were.
     stall_time: [Duration; 2],
     next_sweep: Instant,
 }
@@ -176,8 +180,7 @@ pub struct Gateway {
 impl Gateway {
     pub fn new(cluster: Arc<Cluster>, me: Peer, boot: BootId, now: Instant) -> Self {
         let Peer::Gateway { region, number } = me else { panic!("{me} is not a gateway") };
-        // Verdicts for an earlier boot may still arrive, so its correlation ids must not be used
-        // again.
+        // Verdicts for an earlier boot may still arrive, so its ids must not be reused.
         let first_correlation_id = CorrelationId(boot.0 >> 2);
         let gateways = cluster.peers().filter(|peer| matches!(peer, Peer::Gateway { .. })).count();
         Self {
@@ -206,7 +209,7 @@ impl Gateway {
         }
     }
 
-    /// With this much for its calls, and what they have fetched.
+    /// Sets the limit on the memory of calls in progress, including what they have fetched.
     #[must_use]
     pub fn within(mut self, bytes: usize) -> Self {
         self.admission.keep_within(bytes);
@@ -219,7 +222,7 @@ impl Gateway {
         self.call_as(now, caller, CallerId::default(), request);
     }
 
-    /// The same, for a call of whose sender something is known.
+    /// Like [`Gateway::call`], for a known caller.
     pub fn call_as(
         &mut self,
         now: Instant,
@@ -302,7 +305,7 @@ impl Gateway {
         Ok(())
     }
 
-    /// Takes one step of a task, which then either finishes or is put away.
+    /// Runs one step of a task, which then either finishes or goes back into the map.
     fn drive(
         &mut self,
         now: Instant,
@@ -456,8 +459,8 @@ impl Gateway {
         }
     }
 
-    /// If the region has been rebuilt under this gateway, gives up every call. A write may have
-    /// been let through because the old log put it after its bookmark, which the new one does not.
+    /// Fails every call if the region has been rebuilt under this gateway. A write may have skipped
+    /// waiting because the old log ordered it after its bookmark, which the new log does not.
     fn enter(&mut self, now: Instant, epoch: Epoch) {
         if self.view.enter(epoch) {
             self.submitter.drop_unsent();
@@ -507,8 +510,8 @@ impl Gateway {
         effects.append(&mut self.timings);
     }
 
-    /// The gateway's own thread is a stage too. A full one makes every heartbeat wait, and a stall
-    /// only one.
+    /// The queueing delay that credit is based on, including this thread's. The lesser of two
+    /// heartbeats' lateness is used, since overload delays every heartbeat and a stall only one.
     fn queue(&self) -> Duration {
         self.view.queue().saturating_add(self.stall_time[0].min(self.stall_time[1]))
     }

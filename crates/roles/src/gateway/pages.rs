@@ -1,8 +1,8 @@
-//! Page tokens. One fixes the position of the later pages, and says where the next one starts.
+//! Page tokens. A token fixes the snapshot of the later pages, and says where the next one starts.
 //!
-//! A token is good only with the question that it came from, and with a choice of snapshot that its
-//! position meets. Anything else is refused: to ignore either half of the request would be to
-//! answer a question that was not asked.
+//! It is valid only with the query that it came from, and with a choice of snapshot that its
+//! position meets. Anything else is refused, since ignoring either half of the request would give a
+//! wrong answer.
 
 use meridian_model::api::{At, Call, Error, PageToken};
 use meridian_model::codec::DecodeError;
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct PageCursor {
     cluster: ClusterId,
-    /// A hash, so that a token cannot be used to continue another question.
+    /// A hash of the query, so that a token cannot continue another.
     question: u64,
     /// The first page was asked for with `latest`, so later ones may repeat that.
     was_latest: bool,
@@ -97,7 +97,7 @@ fn snapshot_of(call: &Call) -> At {
     }
 }
 
-/// The size of a page is no part of the question, and nor is the order of a search's conditions.
+/// Hashes a query, leaving out the page size and the order of a search's conditions.
 fn question(call: &Call) -> u64 {
     match call {
         Call::Search { search: Search { equals, text, key_scope }, .. } => {

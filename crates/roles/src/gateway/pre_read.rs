@@ -1,9 +1,9 @@
-//! What a gateway looks up for a transaction before logging it.
+//! The pre-read: what a gateway looks up in the key-value store before it submits a transaction.
 //!
-//! The certifier remembers only seconds of the log. The key-value store makes up the rest: it has
-//! the values that conditions start from, and the versions that show whether an old read still
-//! holds. The gateway only reports what it found. Even a doomed transaction goes to the certifier,
-//! because it may be the resend of one that committed.
+//! The certifier remembers only seconds of the log. The store supplies the rest: the values that
+//! conditions start from, and the versions that show whether an old read still holds. The gateway
+//! only reports what it found. Even a doomed transaction goes to the certifier, because it may be
+//! the resend of one that committed.
 
 use meridian_model::query::{CellRef, EntityState};
 use meridian_model::{
@@ -76,8 +76,8 @@ impl<'a> NamedCells<'a> {
     }
 }
 
-/// Lists what has overtaken some reads. A conflict spells out its key, and reads may repeat each
-/// other, so each is paid for before it is made.
+/// Lists the writes that conflict with some reads. Each conflict repeats its key, and reads may
+/// overlap, so each is charged before it is built.
 struct Recheck {
     removals_after: Position,
     conflicts: Vec<Conflict>,

@@ -1,12 +1,12 @@
 //! Gets one answer from one shard, from whichever of its copies can give it.
 //!
 //! A get that is later than usual is [hedged](HedgePolicy) to another copy in the region. Any query
-//! that misses a longer timeout goes to the next of the [`CopySelector`], here or abroad. A
+//! that misses a longer timeout goes to the next copy of the [`CopySelector`], in any region. A
 //! bookmark may name any position, so a copy is not blamed for lacking one past the region's head.
 //!
-//! A query that is slow through its own cost must not be taken to every copy. So it is first given a
-//! light [`QueryBudget`]. If that runs out it waits for one of the [`QuerySlots`] of the next, and
-//! stays with one copy for as long as that reports progress.
+//! A query that is slow through its own cost must not be spread to every copy. So it is first given
+//! a light [`QueryBudget`]. If that runs out it waits for one of the next budget's [`QuerySlots`],
+//! and stays with one copy for as long as that reports progress.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,7 +21,7 @@ use super::copies::CopySelector;
 use super::hedges::HedgePolicy;
 use super::slots::QuerySlots;
 
-/// Added to the patience for a copy in another region.
+/// Added to the timeout for a copy in another region.
 const REMOTE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The least time before a query is repeated to a copy that is itself slow, or a costly one to any.
 const BUSY_TIMEOUT: Duration = Duration::from_millis(500);
@@ -66,7 +66,7 @@ pub(super) struct QueryRouter {
     cancelled: BTreeMap<Peer, Vec<CorrelationId>>,
 }
 
-/// A large question is costly whatever its answer, if only to send.
+/// A large query is costly whatever its answer, if only to send.
 pub(super) fn first_budget(query: &Query) -> QueryBudget {
     if query.cost() < cost::HEAVY { QueryBudget::Light } else { QueryBudget::Medium }
 }
@@ -115,7 +115,7 @@ impl QueryRouter {
         correlation_id
     }
 
-    /// Its correlation ids start afresh at each boot, so no other gateway or boot makes the same.
+    /// Correlation ids start at random in each boot, so no other gateway or boot makes the same id.
     pub(super) fn new_verify_id(&self) -> VerifyId {
         VerifyId(self.next_correlation_id.0)
     }
@@ -189,7 +189,7 @@ impl QueryRouter {
             |it: &&mut PendingQuery| it.phase == QueryPhase::Asked && it.asked.budget == spent;
         let pending = self.pending.get_mut(&correlation_id).filter(is_current)?;
         self.slots.leave(pending.asked_at, spent, correlation_id);
-        // Abroad, each try costs a long round trip, and the two largest budgets have as few slots.
+        // A remote try costs a long round trip, and the two largest budgets have equally few slots.
         let is_last_try = from.region() != self.home && spent > QueryBudget::Light;
         let budget = if is_last_try { QueryBudget::Unlimited } else { spent.next() };
         (pending.asked.budget, pending.last) = (budget, (from, 0));
@@ -197,7 +197,7 @@ impl QueryRouter {
         Some(pending.task)
     }
 
-    /// If that copy's answer is not wanted, then it was never told so, or the message was lost.
+    /// Handles a progress report. A copy whose answer is no longer wanted is told to cancel.
     fn wait_longer(
         &mut self,
         now: Instant,
@@ -334,7 +334,7 @@ impl PendingQuery {
         let journey = if copy.region() == home { Duration::ZERO } else { REMOTE_TIMEOUT };
         // Backing off keeps a store that is merely busy from being asked ever more often.
         let backoff = timeout * (1 << self.last.1.min(8)) + journey;
-        // But most copies may be out of reach, and the one that is not must have its turn soon.
+        // But most copies may be out of reach, and the one that is not must be tried soon.
         let most = timeout.max(BUSY_TIMEOUT) * (1 << (self.last.1 / QUICK_TRIES).min(8));
         self.ask_again_at = now + backoff.min(most);
         (self.last, self.asked_at, self.phase) = ((copy, self.last.1 + 1), now, QueryPhase::Asked);

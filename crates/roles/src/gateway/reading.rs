@@ -1,4 +1,4 @@
-//! Splits a read among shards, and puts their answers back together.
+//! Scatter and gather: splits a read among shards, and merges their answers.
 
 use std::collections::BTreeMap;
 
@@ -139,7 +139,7 @@ pub(super) fn plan_verify(
     (ReadPlan::Verify { copies, verify_id, changes_after }, parts)
 }
 
-/// No store of this version does that, but a peer's bytes must not be able to crash a gateway.
+/// No correct store gives the wrong kind of answer, but a peer must not be able to crash a gateway.
 fn mismatch() -> Error {
     unavailable("a store answered a different question")
 }

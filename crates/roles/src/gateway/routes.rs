@@ -1,8 +1,8 @@
-//! Finds a way to each leader: straight there, or else through another replica of its group.
+//! Finds a route to each leader: direct, or else through another replica of its group.
 //!
-//! A gateway does not ping its leaders, which are many. It probes one only when a request has gone
-//! unanswered for a while: first directly, and then by every way at once. The first to answer wins,
-//! however long it has taken.
+//! A gateway has too many leaders to ping. It probes one only when a request has gone unanswered
+//! for a while: first directly, and then by every route at once. The first to answer wins, however
+//! long it has taken.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,13 +10,13 @@ use std::time::Duration;
 use meridian_model::{Cluster, Instant, Lane, Peer};
 use meridian_protocol::{Effect, Message};
 
-/// A way that has answered is not probed again for this long.
+/// A route that has answered is not probed again for this long.
 const TRUSTED_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 struct LeaderRoute {
     via: Option<Lane>,
-    /// An answer to an earlier probe has lost its race already.
+    /// Answers to earlier probes are ignored.
     probing_since: Option<Instant>,
     trusted_until: Instant,
 }
@@ -47,7 +47,7 @@ impl LeaderRoutes {
         out: &mut Vec<Effect>,
     ) {
         let route = self.routes.entry(leader).or_default();
-        // A detour is left as soon as the direct way works again.
+        // A detour is dropped as soon as the direct route works again.
         if now < route.trusted_until || !(is_late || route.via.is_some()) {
             route.probing_since = None;
             return;
@@ -60,7 +60,7 @@ impl LeaderRoutes {
         }
     }
 
-    /// A probe that was `sent` then is back. Returns whether the way to `leader` has changed.
+    /// Handles the echo of a probe. Returns whether the route to `leader` has changed.
     pub(super) fn on_probe(
         &mut self,
         now: Instant,

@@ -1,8 +1,7 @@
-//! Lets only a few of the gateway's costly queries be at the stores at once.
+//! Limits how many of the gateway's costly queries are at the stores at once.
 //!
-//! A slot is room for the largest answer of its [`QueryBudget`], so that memory is set aside before
-//! the answer is made. The other queries wait here, where they hold nothing and are dropped at no
-//! cost.
+//! A slot reserves memory for the largest answer of its [`QueryBudget`], before the answer is made.
+//! The other queries wait here, where they hold nothing and can be dropped at no cost.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -51,7 +50,7 @@ impl QuerySlots {
         self.0.entry(budget).or_default().waiting.insert((now, correlation_id));
     }
 
-    /// For one that is waiting, and `joined` then, or that holds a slot.
+    /// For a query that holds a slot, or has been waiting since `joined`.
     pub(super) fn leave(
         &mut self,
         joined: Instant,

@@ -153,10 +153,11 @@ impl Gateway {
         self.ask(now, task, at, plan)
     }
 
-    /// The gateway hears of a position a few hops before the stores have it. A caller whose
-    /// bookmark says what it must see is given what the store has already, if that is recent. One
-    /// with no bookmark may be looking for its own write, and is given the very latest; so is one that
-    /// reads something hot, for which a few milliseconds are likely to make it stale.
+    /// An earlier position to read at, so as not to wait for the stores, which are a few hops
+    /// behind the gateway. A caller with a bookmark gets what the store has already, if that is
+    /// recent and covers the bookmark. One with none may be looking for its own write, and gets the
+    /// very latest. So does a read of a hot entity, which a few milliseconds would probably make
+    /// stale.
     fn without_waiting(&self, now: Instant, task: &Task, parts: &ShardParts) -> Option<Position> {
         let least = match &task.call {
             // The store has just said that an earlier position is gone.
@@ -189,7 +190,7 @@ impl Gateway {
             return Err(Error::invalid("the page token is for a shard that does not exist"));
         }
         self.abandon(task);
-        // A store has `S(0)` only once it has passed the import, if there is one, at position 1.
+        // The initial state is complete only once a store has passed any import, at position 1.
         let once = at.max(self.view.head().min(Position(1)));
         if parts.iter().any(|(_, query)| first_budget(query) > QueryBudget::Light) {
             task.is_slow = true;

@@ -1,9 +1,9 @@
-//! Gets writes, proposals and barriers into the log, whoever leads it.
+//! Submits writes, proposals and barriers to the log's current leaders, and resends until answered.
 //!
-//! Everything sent carries an id, so it can be sent again whenever there is doubt. A caller is told
-//! `refused` only if no copy was sent. A leader's denial proves nothing, because the network may
-//! have repeated that copy; so an overloaded leader is spared by refusing the calls that come next.
-//! The exception is a denial for a token's quota, which is made to hold for every copy.
+//! Everything sent has an idempotency key, so resending is always safe. **A caller is told
+//! `refused` only if nothing was sent.** A leader's denial proves nothing, because the network may
+//! have duplicated the message, so an overloaded leader is relieved by refusing later calls. The
+//! exception is a denial for quota, which leaders make final.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -28,13 +28,13 @@ use super::{TaskId, overloaded};
 /// for as many round trips as a commit may take.
 const RESEND: Duration = Duration::from_millis(800);
 const RESEND_ROUND_TRIPS: u32 = 2;
-/// A request that has waited this long raises doubt of the way to its leader.
+/// After a request has waited this long, the route to its leader is probed.
 const SUSPECT_AFTER: Duration = Duration::from_millis(300);
 /// A new leader takes nothing until it has committed its first record.
 const RESEND_IF_TURNED_AWAY: Duration = Duration::from_millis(15);
 /// After a leader says that it is overloaded, it is sent nothing new for this long.
 const OVERLOAD_BACKOFF: Duration = Duration::from_millis(100);
-/// Room for ids comes back as clients settle them, or else only after many minutes.
+/// Quota is freed as clients settle their ids, or else only after many minutes.
 const QUOTA_HINT: Duration = Duration::from_secs(1);
 /// A message to a leader ends with the item that takes it past this.
 const MESSAGE_BYTES: usize = 1 << 20;
@@ -71,7 +71,7 @@ struct PendingSubmit {
     started: Instant,
     /// How many leaders it has been sent to.
     leaders_tried: u32,
-    /// Copies sent since one was last turned away.
+    /// Sends since the last denial.
     unanswered: u32,
     leader: Option<LeaderHint>,
     resend_at: Instant,
@@ -116,7 +116,7 @@ pub(super) struct Submitter {
     appends_due: Instant,
     submissions_due: Instant,
     intervals: SendIntervals,
-    /// When each overloaded stripe's respite ends, and the sequencer's.
+    /// When the backoff ends for each overloaded stripe, or with `None` the sequencer.
     backoffs: BTreeMap<Option<Stripe>, Instant>,
 }
 
@@ -149,7 +149,7 @@ impl Submitter {
         ReplyTo { gateway: self.gateway, correlation_id: self.next_correlation_id, turn_claim }
     }
 
-    /// One that no payload will have.
+    /// An id that no payload will have.
     pub(super) fn spare_correlation_id(&mut self) -> CorrelationId {
         self.next_correlation_id.0 += 1;
         CorrelationId(self.next_correlation_id.0 - 1)
@@ -200,7 +200,8 @@ impl Submitter {
         self.pending.get(&correlation_id).expect("its task is logging").giving_up(refusal(health))
     }
 
-    /// A leader's answer to one copy, or a certifier's verdict on one. Every certifier sends it.
+    /// Handles a leader's answer, or a verdict. Duplicates are usual, since every certifier sends
+    /// it.
     pub(super) fn answered(
         &mut self,
         now: Instant,
@@ -212,7 +213,7 @@ impl Submitter {
             Ok(logged) => return Some((sending.task, Ok(logged))),
             Err(DenialReason::OverBudget(budget)) => {
                 let Payload::Proposal(proposal) = &mut sending.payload else { return None };
-                // Each certifier says so, and of every copy.
+                // Each certifier sends this, for every duplicate.
                 if budget <= proposal.budget {
                     return None;
                 }
@@ -239,7 +240,7 @@ impl Submitter {
         self.first_resend = now;
     }
 
-    /// Looks for a better way to the leaders that have kept requests waiting.
+    /// Looks for a better route to the leaders that have kept requests waiting.
     pub(super) fn heartbeat(
         &mut self,
         now: Instant,
@@ -257,7 +258,7 @@ impl Submitter {
         }
     }
 
-    /// What went by the old way is sent again by the new.
+    /// If the route has changed, resends what went by the old one.
     pub(super) fn on_probe(&mut self, now: Instant, way: (Peer, Option<Lane>), sent: Instant) {
         if self.routes.on_probe(now, way, sent) {
             self.first_resend = now;
@@ -427,7 +428,7 @@ fn explain(denial: DenialReason, sending: &PendingSubmit) -> Error {
         DenialReason::IdReused => Error::invalid(
             "this id has been used for a different request; this one had no effect, and needs a new id",
         ),
-        // One leader of a stripe cannot speak for the copies that another was sent.
+        // One leader's denial does not cover what was sent to another.
         DenialReason::OverQuota if sending.stripe().is_some() && sending.leaders_tried > 1 => {
             sending.giving_up(over_quota())
         }

@@ -1,8 +1,9 @@
-//! A transaction's two waits on a hot field: at the door before it is logged, and in the line
-//! after it is rejected. The sequencer's leader says when each ends.
+//! The gateway's side of turns. A transaction on a hot field may wait twice: for entry before it is
+//! submitted, and in the field's wait queue after it is rejected. The sequencer's leader ends each
+//! wait.
 //!
-//! A transaction is refused only while no copy of it has been sent, and a rejection is only ever
-//! delayed. If the leader is silent or replaced, both go on as if the field were cold.
+//! A transaction is refused only before it has been sent, and a rejection is only ever delayed. If
+//! the leader is silent or replaced, both go on as if the field were cold.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,7 +19,7 @@ use meridian_protocol::{CorrelationId, Effect, LeaderHint, Message, SendTo};
 use super::view::REGION_METADATA_LIFE;
 use super::{Freshness, Gateway, RETRY_HINT, SWEEP, Task, TaskId, TaskResult, TaskStage};
 
-/// A little longer than the leader keeps anyone at the door.
+/// A little longer than the leader keeps anyone waiting for entry.
 const ENTRY_LIMIT: Duration = Duration::from_millis(400);
 /// The longest that a rejection is held, whatever its caller's timeout.
 const QUEUE_LIMIT: Duration = Duration::from_secs(4);
@@ -30,7 +31,7 @@ const REFUSAL_DELAY: Duration = Duration::from_millis(100);
 pub(super) enum TurnState {
     #[default]
     NotRequested,
-    /// It is to be logged and answered like any other.
+    /// It is submitted and answered like any other.
     Free,
     /// If it is rejected, its caller waits for a turn.
     Claiming(TurnClaim),
@@ -45,10 +46,10 @@ impl TurnState {
 /// A task that waits for a turn signal, or for a time.
 pub(super) struct TurnWait {
     pub(super) correlation_id: CorrelationId,
-    /// Who is to give it.
+    /// The leader that is to send the signal.
     turn_coordinator: Option<LeaderHint>,
     until: Instant,
-    /// The answer that is being held back; `None` at the door.
+    /// The answer that is being held back; `None` while waiting for entry.
     answer: Option<Result<Outcome, Error>>,
 }
 
@@ -57,7 +58,7 @@ pub(super) struct TurnClient {
     /// The hot attributes of each entity that has any, and when the leader last named them.
     hot: UnorderedMap<Key, BTreeSet<Name>>,
     heard: Instant,
-    /// The tasks that have knocked or bid.
+    /// The tasks that have requested or claimed a turn.
     expecting: BTreeMap<CorrelationId, TaskId>,
     turn_requests: Vec<TurnRequest>,
 }
@@ -128,7 +129,7 @@ impl TurnClient {
 }
 
 impl Gateway {
-    /// Returns whether the task must now wait at a door.
+    /// Returns whether the task must now wait for entry.
     pub(super) fn request_turn(&mut self, now: Instant, task: &mut Task) -> bool {
         let (Call::Transact { idempotency_key, transaction }, TurnState::NotRequested) =
             (&task.call, task.turn_state)
@@ -188,7 +189,7 @@ impl Gateway {
                     gateway.pause(task, correlation_id, now + REFUSAL_DELAY, Some(Err(refusal)));
                     return Ok(None);
                 }
-                // It may overtake the rejection, which is then not held at all.
+                // The release may arrive before the rejection, which is then not held at all.
                 TurnSignal::Release(written) if !is_at_entry_queue => {
                     task.turn_state = TurnState::Free;
                     task.bookmark.position = task.bookmark.position.max(written);

@@ -12,7 +12,7 @@ use meridian_protocol::{BootId, CertifierProgress, LeaderHint, RegionHealth, Reg
 
 use super::unavailable;
 
-/// A hub's word on the region's health is good for this long.
+/// A hub's report of the region's health is valid for this long.
 pub(super) const REGION_METADATA_LIFE: Duration = Duration::from_secs(1);
 /// The gateway's idea of log time runs behind by up to an idle fold, and by the trips that the
 /// fold and its verdict batch have made.
@@ -35,7 +35,7 @@ pub(super) struct RegionState {
     home: Origin,
     /// The furthest that any certifier has come, and when its log time was first heard.
     progress: (CertifierProgress, Instant),
-    /// Where the certifiers had come to before each recent piece of news, and when that came.
+    /// The head before each recent update, and when that update came.
     trail: VecDeque<(Instant, Position)>,
     /// The latest position given to any caller.
     acked: Position,
@@ -119,7 +119,7 @@ impl RegionState {
         self.acked = self.acked.max(position);
     }
 
-    /// Returns whether it was news.
+    /// Returns whether the head has moved.
     pub(super) fn on_progress(&mut self, now: Instant, progress: CertifierProgress) -> bool {
         self.queue = progress.queue;
         let is_news = progress.head.fold > self.progress.0.head.fold;

@@ -1,9 +1,8 @@
-//! Notices that transactions, or a stripe's writes, are not being decided, whatever the cause.
+//! Detects that transactions, or a stripe's writes, are not being decided, whatever the cause.
 //!
-//! It goes by outcomes: calls wait or fail, and no answer comes from the log. If it is asked
-//! while nobody runs transactions, it sends a barrier, which goes their way as far as the
-//! certifiers and takes no position. Stripes test themselves. Nothing acts on what it finds; that
-//! is for the operator.
+//! It looks only at outcomes: calls wait or fail, and no answer comes from the log. If asked while
+//! no transactions run, it sends a barrier, which follows their path to the certifiers and takes no
+//! position. Stripes probe themselves. What it finds is only reported, for the operator.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -19,9 +18,9 @@ use super::{Gateway, Task, TaskId, TaskStage};
 
 /// No call has this id.
 pub(super) const PROBE: TaskId = TaskId(0);
-/// A shorter wait is not worth telling of, and a call that allows less may well run out of time.
+/// A shorter wait is not worth reporting, and a call that allows less may well time out.
 const NOTABLE: Duration = Duration::from_secs(1);
-/// With no further call, nothing shows whether a fault has passed. It is told of for this long.
+/// With no further call, nothing shows whether a fault has passed. It is reported for this long.
 const REMEMBERED: Duration = Duration::from_secs(15);
 
 /// What is known of the transactions, or of one stripe's writes.
@@ -36,7 +35,7 @@ struct DecisionHistory {
 struct FailureStreak {
     since: Instant,
     until: Instant,
-    /// They say nothing of how calls would fare in others.
+    /// The streak is forgotten when these change.
     conditions: ObservedConditions,
 }
 
@@ -81,7 +80,7 @@ fn index(kind: Option<Stripe>) -> usize {
     kind.map_or(0, |stripe| stripe.index() + 1)
 }
 
-/// Of the cluster's, and not of the request's or its token's.
+/// Whether the cluster is at fault, and not the request or its token.
 pub(super) fn is_failure(error: &Error) -> bool {
     (error.code.is_refusal() || error.code == Code::Unknown) && !is_over_quota(error)
 }
@@ -182,7 +181,7 @@ impl Gateway {
         if let BarrierProbe::Sent(correlation_id, at) = *stage
             && (is_over || now - at >= PROBE_INTERVAL)
         {
-            // It is sent afresh, since resends grow ever rarer. Whatever failed, it has seen too.
+            // Send it afresh, since resends back off. The probe itself now shows any failure.
             self.submitter.cancel(correlation_id);
             (*stage, records[0].failures) = (BarrierProbe::Unsent, None);
         }

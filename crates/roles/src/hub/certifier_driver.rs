@@ -1,12 +1,13 @@
-//! Keeps the tape of verdict batches growing: by trying committed folds, or by copying another
-//! certifier.
+//! Drives the certifier: extends the tape of verdict batches, by certifying folds or by copying
+//! another certifier's results.
 //!
-//! Every certifier tries every fold, so there is no leader to elect and nothing to fail over. One
-//! that has fallen behind copies instead, which is quicker, and works when the screens have moved
-//! on.
+//! Certification is deterministic and every hub does it, so there is no leader and no failover. A
+//! certifier that has fallen behind copies instead, which is quicker, and works after the screens
+//! have moved on.
 //!
-//! A certification opens as soon as its fold is on the merger's tape, so the screens answer while
-//! the voters sync. **It is ruled on only once that very fold is committed.**
+//! A certification opens as soon as its fold is on the merger's tape, so that the screens answer
+//! while the voters sync. **Verdicts are made, in [`CertifierDriver::certify`], only once that same
+//! fold is committed.**
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -31,33 +32,29 @@ use super::hubs;
 use super::lane::LaneView;
 use crate::RoleBudget;
 
-/// Folds that may be on trial at once, and what they may weigh. It takes a round trip's worth.
+/// How many certifications may be open, and what their folds may weigh: a round trip's worth.
 const MAX_CERTIFICATIONS: usize = 64;
 pub(crate) const CERTIFICATIONS_WEIGHT: u64 = 64 << 20;
-/// With this much found, only the next certification takes a screen's findings. The others ask
+/// Past this size of screen results, only the oldest certification accepts more. The rest ask
 /// again.
 pub(crate) const FOUND_BYTES: usize = 16 << 20;
-/// With more at its gate, a certifier copies at once. Its lane's stores would wait for it
-/// meanwhile.
+/// With more folds at its gate, a certifier copies at once, so that its lane's stores do not wait.
 const GATED_FOLDS: u64 = 8;
-/// Copied verdict batches taken in on one tick.
+/// Verdict batches copied in one tick.
 const COPIES: usize = 64;
-/// A tick makes verdict batches until their folds weigh this much. The hub then sees to its votes
-/// and blocks.
+/// A tick certifies folds of this much weight, and then lets the hub see to its votes and blocks.
 const TICK_WEIGHT: u64 = 4 << 20;
 /// Each new source sends a window of its own. Past this, they are dropped, to be sent again.
 pub(crate) const COPIES_BYTES: usize = 32 << 20;
-/// Every later fold waits for a question too, so it is put to two screens at once; and to all of them
-/// when both are slow.
+/// A screen request holds up every later fold, so it goes to two screens at once, and to all of
+/// them if both are slow.
 const FIRST_SCREENS: usize = 2;
 const FIRST_TIMEOUT: Duration = Duration::from_millis(20);
 const LATER_TIMEOUT: Duration = Duration::from_millis(100);
-/// Only so many of the oldest unanswered certifications are asked again. Slow screens are usually
-/// busy ones, and verdict batches are made in order, so repeating every question would only put
-/// them further behind.
+/// Only this many of the oldest unanswered certifications are retried. Slow screens are usually
+/// busy, and folds are certified in order, so retrying all would only put them further behind.
 const REPEATED_CERTIFICATIONS: usize = 8;
-/// A costly question takes longer to answer, and to send again. It is given this much for each byte
-/// of its transactions' budgets.
+/// A costly request gets this much longer for each byte of its transactions' budgets.
 const TIMEOUT_PER_BYTE: Duration = Duration::from_nanos(20);
 
 struct PendingCertification {
@@ -89,7 +86,7 @@ pub(super) struct CertifierDriver {
     horizon: Watermark,
     /// The folds after the last verdict batch.
     certifications: VecDeque<PendingCertification>,
-    /// Other certifiers' verdict batches on the folds after the last verdict batch.
+    /// Verdict batches copied from other certifiers, which follow the last one on the tape.
     copies: VecDeque<Bytes>,
     copied_this_tick: usize,
     weight_this_tick: u64,
@@ -233,7 +230,8 @@ impl CertifierDriver {
         self.tape.on_synced(sync);
     }
 
-    /// Lays out as many folds as there is room for, unless it has a copy to go on with.
+    /// Opens as many certifications as there is room for, unless the next verdict batch can be
+    /// copied.
     pub(super) fn open_certifications(
         &mut self,
         folds: &RaftGroup,
@@ -245,7 +243,8 @@ impl CertifierDriver {
         if self.next_copy(lane).is_some() {
             return;
         }
-        // A tape that is behind the verdict batches may go on from other folds than those ruled on.
+        // While the folds are behind the verdict batches, the uncommitted ones may be from a lost
+        // term.
         while self.certifications.len() < MAX_CERTIFICATIONS
             && !self.is_far_behind()
             && committed >= self.head().fold
@@ -327,7 +326,8 @@ impl CertifierDriver {
         self.is_busy = has_more && !self.tape.is_backed_up();
         self.ask_screens(now, lane, effects);
         let head = self.tape.head();
-        // One that hears no leader would otherwise stop each time that it drew level.
+        // A hub that hears no merger leader keeps copying, or it would stop each time that it
+        // caught up.
         let is_left_out = !folds.is_current() || folds.arrived() - folds.last_index() > GATED_FOLDS;
         if self.is_behind() || is_left_out {
             self.follower.tick(now, head + self.copies.len() as u64, head, effects);
@@ -367,7 +367,7 @@ impl CertifierDriver {
         self.tape.checkpoint().map_or(Index::ZERO, |(index, _)| *index)
     }
 
-    /// After a hiccup it tries folds as well as asking for copies, which may be a long round trip away.
+    /// Unless it is far behind, it certifies as well as asking for copies, which may be far away.
     fn is_far_behind(&self) -> bool {
         let head = self.tape.head();
         head < self.checkpointed() || self.follower.exclude() - head > 2 * MAX_CERTIFICATIONS as u64
@@ -401,8 +401,8 @@ impl CertifierDriver {
         Some((verdict_batch, record))
     }
 
-    /// A region announces a position only when it holds the data, so that it can serve that
-    /// snapshot even if it is cut off the next moment.
+    /// The next copy, once this lane holds its batches. A region announces a position only when it
+    /// has the data, so that it can serve that snapshot even if it is cut off the next moment.
     fn next_copy(&self, lane: &LaneView) -> Option<(&Bytes, FoldLayout)> {
         let record = self.copies.front()?;
         let layout: FoldLayout =
@@ -428,8 +428,8 @@ impl CertifierDriver {
         if self.certifications.pop_front().is_none_or(|pending| !pending.is_committed) {
             self.certifications.clear();
             self.window.extend(fold, &layout);
-            // It will soon be trying folds again. With a gap in its filter, it would ask every screen
-            // about each of them, and so stay behind.
+            // It will soon be certifying again. With a gap in its filter it would ask every screen
+            // about each fold, and so stay behind.
             let is_near = self.knows_head() && !self.is_far_behind();
             let own = is_near.then(|| folds.committed().get(fold)).flatten();
             let proposal_batch =

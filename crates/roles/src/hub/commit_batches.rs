@@ -1,4 +1,4 @@
-//! Serves each stripe its part of the verdict batches.
+//! Splits each verdict batch into a commit batch for each stripe, and serves those to the stripes.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -97,9 +97,8 @@ impl RecordSource for CommitBatchSource<'_> {
     }
 }
 
-/// The encoding of each stripe's [`CommitBatch`](records::CommitBatch). Every write of every
-/// transaction passes through here, so it is encoded from where it lies. The test has the obvious
-/// way.
+/// Encodes each stripe's [`CommitBatch`](records::CommitBatch). Every transactional write passes
+/// through here, so none is cloned. The test compares this with the obvious way.
 fn split(cluster: &Cluster, verdict_batch: &VerdictBatch) -> Vec<Bytes> {
     let VerdictBatch { layout, horizon, verdicts, import } = verdict_batch;
     let mut parts: Vec<Vec<(&Verdict, &Write)>> = vec![Vec::new(); cluster.stripes().len()];

@@ -1,7 +1,7 @@
-//! What a hub does when a region's log is closed.
+//! What a hub does when a region's epoch ends, because the region is being rebuilt.
 //!
 //! It learns of that from its own certifier, or sooner from another hub: a certifier that lacks the
-//! new epoch's blocks could not rule its way to anything later.
+//! new epoch's blocks could not certify anything later.
 
 use meridian_model::{BlockNumber, Instant};
 use meridian_protocol::records::EpochEnd;
@@ -46,7 +46,7 @@ impl Hub {
         } else {
             logs.sequencer.enter_next_epoch(epoch_end, now, &mut self.disk);
             logs.publisher.retarget(logs.own_tape());
-            // What it knew of its health was measured in the old log's blocks.
+            // Health was measured in the old epoch's blocks.
             self.health_monitor = HealthMonitor::new(now);
             self.lane.forget_held();
         }

@@ -1,7 +1,8 @@
-//! A hub's part in keeping a forked log at home: see [`meridian_protocol::ForkCheck`].
+//! A hub's part in containing a forked log: see [`meridian_protocol::ForkCheck`].
 //!
-//! Until it is checked it is as good as cut off. It sends no block abroad, lays out no new fold over
-//! blocks that may be the wrong ones, and casts no vote with a disk that may have forgotten one.
+//! Until its log is checked, a hub acts as if cut off. It sends no block to other regions,
+//! certifies no new fold over blocks that may be wrong, and casts no vote with a disk that may have
+//! forgotten one.
 
 use meridian_model::{Index, Instant, Peer};
 use meridian_protocol::disk::TapeId;
@@ -11,7 +12,7 @@ use meridian_protocol::{Effect, TapeOffer};
 use super::{Hub, hubs};
 
 impl Hub {
-    /// Whether tapes may pass between the two.
+    /// Whether tapes may pass between this hub and `peer`.
     pub(super) fn may_talk_to(&self, peer: Peer) -> bool {
         peer.region() == self.me.region() || self.logs.sequencer.group.is_checked()
     }
@@ -23,7 +24,7 @@ impl Hub {
         self.logs.sequencer.group.compare_tails(now, remote, may_conclude, effects);
     }
 
-    /// How far the blocks say that a stripe replica's own tape goes.
+    /// How far the sealed blocks say that a stripe replica's own tape goes.
     pub(super) fn sealed_of(&self, replica: Peer) -> Option<TapeOffer> {
         let (Peer::Stripe { stripe, .. }, sequencer) = (replica, &self.logs.sequencer) else {
             return None;

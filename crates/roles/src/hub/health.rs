@@ -1,7 +1,7 @@
-//! Whether a region should be taking requests that need a position.
+//! Region health: whether the region should accept requests that need a new position.
 //!
-//! Every heartbeat a hub notes how far the log goes, and times how long it takes to rule that far.
-//! Being wrong costs only time: a request is refused that could have been served, or waits when it need not.
+//! Every heartbeat a hub notes how far the log goes, and times how long it takes to certify that
+//! far. A wrong answer costs only time: a request is refused, or waits, when it need not.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,17 +17,17 @@ const BEHIND_AFTER: (Duration, u32) = (Duration::from_millis(2_500), 5);
 const CAUGHT_UP_WITHIN: (Duration, u32) = (Duration::from_millis(500), 2);
 
 pub(super) struct HealthInputs {
-    /// It reaches a majority of the regions, counting its own.
+    /// The hub reaches a majority of the regions, counting its own.
     pub has_majority: bool,
     /// See [`meridian_protocol::RegionMetadata::round_trip`].
     pub round_trip: Duration,
     pub is_joined: bool,
-    /// It holds a fold that was committed after it started.
+    /// The hub holds a fold that was committed after it started.
     pub is_registered: bool,
-    /// This region's blocks: sealed, and ruled on.
+    /// This region's last block to be sealed, and to be certified.
     pub sealed: BlockNumber,
     pub folded: BlockNumber,
-    /// The folds: known to be committed, ruled on by other certifiers, and ruled on here.
+    /// The last fold known to be committed, certified elsewhere, and certified here.
     pub known: FoldNumber,
     pub offered: FoldNumber,
     pub certified: FoldNumber,
@@ -44,9 +44,9 @@ struct CatchUpTarget {
 pub(super) struct HealthMonitor {
     health: RegionHealth,
     had_majority: Instant,
-    /// What it was when it was cut off.
+    /// The health just before the region was cut off.
     before_cut: RegionHealth,
-    /// Those that it has yet to reach, oldest first.
+    /// Not yet reached, oldest first.
     targets: VecDeque<CatchUpTarget>,
 }
 
@@ -96,7 +96,7 @@ impl HealthMonitor {
 
     fn cut_off(&mut self, signs: &HealthInputs) {
         self.targets.clear();
-        // The best that a cut-off hub can do is to be level with its neighbours.
+        // The best that a cut-off hub can do is to catch up with the others in its region.
         let has_snapshot = self.health != RegionHealth::Starting
             || (signs.is_joined && signs.certified >= signs.offered);
         if has_snapshot && self.health != RegionHealth::CutOff {

@@ -1,5 +1,5 @@
-//! What a hub tells others of itself: its offers and readiness to its peers, once a heartbeat, and
-//! its region metadata to the gateways.
+//! What a hub reports about itself: offers and readiness to its peers, and region metadata to
+//! gateways.
 
 use std::time::Duration;
 
@@ -55,8 +55,8 @@ impl Hub {
         to_stores.max().unwrap_or_default()
     }
 
-    /// The median of the lanes' queues. So live traffic slows for no one store, machine or region, and
-    /// when it does slow, it does so in every region alike.
+    /// The median of the lanes' queueing delays. So no single store, machine or region slows live
+    /// traffic, and backpressure applies to every region alike.
     pub(super) fn cluster_queue(&self, now: Instant) -> Duration {
         let heard = hubs(&self.cluster).filter_map(|hub| self.backlogs.readiness(now, hub));
         let mut queues: Vec<Duration> =
@@ -65,7 +65,8 @@ impl Hub {
         queues.get(queues.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
-    /// Tells each part what the links are like, and each group what it would have to work with.
+    /// Passes the link measurements to each part, and tells each Raft group which inputs are in
+    /// reach.
     fn update_fitness(&mut self, now: Instant) {
         let (links, region) = (&self.links, self.me.region());
         let to_stripes = self.cluster.stripes().map(|stripe| {
@@ -92,8 +93,9 @@ impl Hub {
         self.round_trip = to_leader.or(furthest).unwrap_or_default().max(voters.round_trip());
     }
 
-    /// The regions whose blocks it cannot become ready for, by its own links and its stripes'. A
-    /// shortfall would show the same, but round trips later, when it might have been elected.
+    /// How many regions' blocks this hub cannot become ready for, judging by its links and its
+    /// stripes'. Merge lag would show the same, but round trips later, when it might have been
+    /// elected.
     fn regions_out_of_reach(&self, now: Instant) -> u16 {
         let (region, lanes) = (self.me.region(), self.cluster.lanes());
         let hears_sequencer = self.links.to_most_of(lanes.clone().map(|it| self.me.in_lane(it)));

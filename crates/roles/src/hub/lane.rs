@@ -1,4 +1,5 @@
-//! What a hub knows of its region's stripe replicas.
+//! What a hub knows of its region's stripe replicas. [`LaneView::holds`] is the gate's test of
+//! whether a batch is on disk here.
 
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ struct StripeReplicaView {
     heard: Option<Instant>,
     /// For each region.
     held: Vec<(Epoch, BatchNumber)>,
-    /// The stripe's, as it had counted them when it said so.
+    /// The stripe's count when the replica made this report.
     control_records: u64,
     is_checked: bool,
     reaches_remote_region: bool,
@@ -37,7 +38,7 @@ pub(super) struct LaneView {
     /// By stripe, and then by lane.
     replicas: Vec<Vec<StripeReplicaView>>,
     leaders: Vec<Option<LeaderHint>>,
-    /// For each stripe, those in sealed blocks.
+    /// For each stripe, the count in sealed blocks.
     control_records: Vec<u64>,
 }
 
@@ -83,7 +84,7 @@ impl LaneView {
         };
     }
 
-    /// Takes in how far each stripe is sealed. Returns whether a replica may have restarted, which
+    /// Notes how far each stripe is sealed. Returns whether a replica may have restarted, which
     /// voids whatever was concluded from [`Self::holds`].
     pub(super) fn on_sealed(&mut self, lengths: &[StripeLength]) -> bool {
         let control_records = lengths.iter().map(|length| length.control_records);
@@ -94,7 +95,7 @@ impl LaneView {
         is_news
     }
 
-    /// The region's log has been cut back, so the turnovers in old reports mean nothing.
+    /// The region's log has been truncated, so old reports' control record counts mean nothing.
     pub(super) fn forget_held(&mut self) {
         for replica in self.replicas.iter_mut().flatten() {
             (replica.held, replica.is_checked) = (Vec::new(), false);
@@ -117,8 +118,8 @@ impl LaneView {
         &self.leaders
     }
 
-    /// The queue at the key-value stores that a replica feeds. For one that feeds none, it is the
-    /// shortest that its neighbours know of.
+    /// The queueing delay at the key-value stores that a replica feeds. If it feeds none, the
+    /// shortest that the stripe's other replicas report.
     pub(super) fn store_queue(&self, now: Instant, replica: Peer) -> Duration {
         let Peer::Stripe { stripe, lane, .. } = replica else { return Duration::ZERO };
         let replicas = &self.replicas[stripe.index()];
@@ -134,12 +135,14 @@ impl LaneView {
         self.replicas.iter().map(|stripe| DiskPressure::of_group(stripe.iter().map(word))).collect()
     }
 
-    /// Whether this hub may speak for its region's copy of some batches: the replica in its own
-    /// lane has synced them, or else both of the others have. Either way, two hubs that say yes
-    /// stand for two different disks. The region's own batches are on a majority of its disks
-    /// before any block names them. A replica that has yet to hear of a closing may hold other
-    /// batches under the same numbers, and does not count. Nor does a report from before the
-    /// stripe's last turnover, which may be about a disk that is gone.
+    /// Whether this hub may count some batches as durable in its region: the replica in its own
+    /// lane has synced them, or else both of the others have. **Either way, two hubs that say yes
+    /// stand for two different disks.** The region's own batches are on a majority before any block
+    /// names them.
+    ///
+    /// A replica still in an earlier epoch does not count, since it may hold other batches under
+    /// the same numbers. Nor does a report from before the stripe's last control record (a
+    /// registration or a change of leader), which may describe a disk that is gone.
     pub(super) fn holds(&self, origin: Origin, growth: &StripeGrowth) -> bool {
         let has = |lane: &Lane| {
             let replica = &self.replicas[growth.stripe.index()][lane.index()];

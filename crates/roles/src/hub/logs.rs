@@ -70,9 +70,9 @@ impl RegionLogs {
     }
 }
 
-/// A hub takes a foreign log from the leader that seals it. Each block has waited for that machine
-/// already, and any other would be one more that might be stalling. Failing that: its origin's other
-/// hubs, a third region, and its own neighbours.
+/// A hub prefers to copy a remote log from the leader that seals it. Each block has waited for that
+/// machine already, and any other is one more that might stall. Next come the origin's other hubs,
+/// a third region, and this region.
 fn block_sources(cluster: &Cluster, home: Region, lane: Lane, origin: Region) -> Vec<TapeSource> {
     let me = Peer::Hub { region: home, lane };
     let source = |peer: Peer| match peer.region() {

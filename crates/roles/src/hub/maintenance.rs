@@ -66,8 +66,8 @@ impl Hub {
         self.trim(wanted.min(horizon).min(passed_on));
     }
 
-    /// The verdict batches that would outlive this hub's copy: a majority of each of the region's
-    /// stripes has its share of them, and a certifier in another region has them whole.
+    /// How far the verdict batches would outlive this hub's copy: a majority of each local stripe
+    /// has synced its commit batches, and a certifier in another region has them whole.
     fn passed_on(&self) -> FoldNumber {
         let region = self.me.region();
         let by_majority = |stripe| {

@@ -1,8 +1,9 @@
-//! A sequencer replica, a merger voter and a certifier, which share one thread and one disk.
+//! The hub: a sequencer replica, a merger voter and a certifier, which share one thread and one
+//! disk.
 //!
 //! Between a proposal and its verdict lie a block, a fold and a verdict batch. Keeping the three
 //! together takes the hops between them off a transaction's path, and lets one sync cover a fold
-//! and the blocks that it names.
+//! and the blocks that it names. [`Hub::tick`] runs the stages in order.
 
 pub(crate) mod certifier_driver;
 pub(crate) mod commit_batches;
@@ -47,7 +48,7 @@ use crate::relay::RelayRouter;
 
 /// Blocks looked at in one tick, when catching up.
 const READY_BLOCKS: u64 = 1_024;
-/// A voter that is back from a cut is sent a whole window of these in one turn, and folds are tiny.
+/// A voter that rejoins is sent a whole window of appends at once, and folds are tiny.
 pub(crate) const FOLDS_MESSAGE_BYTES: u64 = 512;
 
 pub struct Hub {
@@ -247,8 +248,8 @@ impl Hub {
         }
     }
 
-    /// Gives a resent transaction its first outcome at once, if the certifier has ruled on it. So a
-    /// client whose gateway stalls with the verdict can have it from another within milliseconds.
+    /// Answers a resend at once if its first verdict is known. So a client whose gateway stalls
+    /// with the verdict can have it from another within milliseconds.
     fn answer_resend(&mut self, gateway: u16, submission: &Submission) -> bool {
         let Submission::Proposal(proposal) = submission else { return false };
         let Proposal { caller, idempotency_key, command: Command::Transact { .. }, .. } =
@@ -256,7 +257,8 @@ impl Hub {
         else {
             return false;
         };
-        // One that takes turns has its place in line by way of the log.
+        // A transaction with a turn claim must go through the log, which is what updates the wait
+        // queue.
         match self
             .certifier
             .core()
@@ -354,9 +356,9 @@ impl Hub {
         self.disk.flush(now, effects);
     }
 
-    /// Moves each region's `ready` past the blocks whose batches this lane holds. Returns whether
-    /// it stopped early. It starts again from the last verdict batch when a replica may have lost
-    /// its disk.
+    /// Moves each region's `ready` past the blocks whose batches this lane holds, and returns
+    /// whether it stopped early. When a stripe replica may have lost its disk, it rechecks from the
+    /// last verdict batch.
     fn find_ready(&mut self) -> bool {
         if self.lane.on_sealed(self.logs.sequencer.lengths()) {
             let remote = self.logs.mirrors.iter().zip(&mut self.logs.ready);

@@ -1,7 +1,7 @@
-//! The gateways that listen to this hub, and what each has yet to be told.
+//! Sends verdicts, progress and region metadata to the gateways that subscribe to this hub.
 //!
-//! Every hub sends a gateway its verdicts at once. News with no verdict in it goes on the beat, and
-//! the hubs take a beat each in turn, so one that is silent costs only its own.
+//! Every hub sends verdicts at once, and a gateway takes the first. Progress with no verdict goes
+//! on the beat, and the hubs share the beats round robin, so a silent hub costs only its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,7 +20,7 @@ use super::certifier_driver::CertifierDriver;
 const LEASE: Duration = Duration::from_secs(1);
 /// How long a gateway is taken to be running transactions, after its last verdict.
 const ACTIVE_FOR: Duration = Duration::from_secs(5);
-/// So many gateways get their region updates together, and the next as many this much earlier.
+/// Gateways get region metadata in groups of this size, each group `STAGGER` before the last.
 const TOGETHER: u16 = 4;
 const STAGGER: Duration = Duration::from_millis(4);
 
@@ -37,10 +37,10 @@ struct GatewaySubscription {
 pub(super) struct GatewaySubscriptions {
     region: Region,
     gateways: BTreeMap<u16, GatewaySubscription>,
-    /// Those that are meant for transactions.
+    /// The gateways that the cluster file sets apart for transactions.
     transacting: BTreeSet<Peer>,
     beat: Duration,
-    /// This hub's place among the region's, and how many they are.
+    /// This hub's lane, and the number of lanes.
     lane: u32,
     lanes: u32,
     /// See [`CertifierProgress::queue`].
@@ -96,7 +96,7 @@ impl GatewaySubscriptions {
         }
     }
 
-    /// Returns whether that gateway is listening.
+    /// Queues a verdict, and returns whether the gateway is subscribed.
     pub(super) fn tell(
         &mut self,
         gateway: u16,

@@ -1,4 +1,5 @@
-//! Speaks for the hub's turns. Every hub keeps them, and only the sequencer's leader is heard.
+//! Grants turns on hot fields. Every hub tracks the wait queues, but only the sequencer's leader
+//! signals.
 
 use std::collections::BTreeMap;
 

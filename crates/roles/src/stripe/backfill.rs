@@ -1,15 +1,15 @@
-//! Tells when a restarted replica holds again all that the rest of the cluster may count on it for.
+//! Tells when a restarted stripe replica again holds all that the cluster may count on it for.
 //!
-//! Its group vouches only for its own region's batches. But a fold may have been committed because
-//! this disk had another region's, and verdict batches trimmed because it had their shares; and
-//! nobody knows how much it has forgotten. So it waits for a fold that is newer than its boot,
-//! which is the one that places its registration. **It is backfilled once it has synced all that is
-//! named through that fold.** No later fold rests on what it held before, because a hub that has
-//! the registration's block takes no report from before the registration: see
+//! Registration in its Raft group covers only its own region's batches. But a fold may have
+//! committed because this disk had another region's batches, or verdict batches been trimmed
+//! because it had their commit batches, and nobody knows how much it has forgotten. So it waits for
+//! a fold that is newer than its boot: the one that places its registration. **It is backfilled
+//! once it has synced all that is named through that fold.** No later fold depends on what it held
+//! before, because hubs then ignore its earlier reports: see
 //! [`meridian_protocol::records::StripeLength::control_records`].
 //!
-//! Until then it counts as its group's one bad disk. It votes meanwhile: its group's own log is
-//! whole, and a cut-off region, which gets no folds, must go on taking writes.
+//! Until then it counts as its group's one bad disk. It still votes: its group's own log is
+//! complete, and a cut-off region, which gets no folds, must go on taking writes.
 
 use meridian_log::StripeLog;
 use meridian_model::BatchNumber;
@@ -22,7 +22,7 @@ use meridian_replication::DiskQueue;
 enum BackfillStep {
     #[default]
     Registration,
-    /// The share that places this batch of its own region.
+    /// The commit batch that gives positions to this batch of its own region.
     CommitBatch(BatchNumber),
     Sync(SyncId),
     Nothing,
@@ -39,7 +39,7 @@ impl Backfill {
         self.awaited == BackfillStep::Nothing || Bug::SkipBackfilling.is_planted()
     }
 
-    /// Its own region's log has been closed, so it is a blank replica once more.
+    /// The region's epoch has ended, so the replica is empty again.
     pub(super) fn start_again(&mut self) {
         self.awaited = BackfillStep::Registration;
     }
@@ -51,7 +51,7 @@ impl Backfill {
     /// `log` learns of a run only once the replica holds every batch that is folded through it.
     pub(super) fn tick(&mut self, log: &StripeLog, disk: &DiskQueue) {
         self.awaited = match self.awaited {
-            // Folds may since have rested on the disk of the process that took its place.
+            // Folds may since have depended on the disk of the process that replaced this one.
             _ if log.group.replica_state() == ReplicaState::Superseded => {
                 BackfillStep::Registration
             }

@@ -20,7 +20,7 @@ pub(super) struct RegionBatches {
     /// One for each region; `None` for this one.
     pub(super) mirrors: Vec<Option<Mirror>>,
     pub(super) unpacked: DecodedBatchCache,
-    /// At the last two heartbeats, older first.
+    /// What other regions had received at the last two heartbeats, older first.
     pub(super) had_crossed: [Index; 2],
 }
 
@@ -65,9 +65,9 @@ impl RegionBatches {
         }
     }
 
-    /// Lets the sequencer have the batches that another region has received, if there is another.
-    /// A follower does so a heartbeat late. Only the leader has their keys, and if a block took them
-    /// without, the certifiers would have to ask the screens about every read of this stripe.
+    /// Releases to the sequencer the batches that another region has received. A Raft follower does
+    /// so a heartbeat late: only the leader has their key hashes, and a block without those would
+    /// make certifiers ask the screens about every read of this stripe.
     pub(super) fn release(&mut self) {
         let leads = self.log.group.leading().is_some();
         self.log.release(if leads { self.received_remotely() } else { self.had_crossed[0] });
@@ -112,7 +112,7 @@ impl RegionBatches {
                 return Availability::Gone;
             }
             match self.of(origin.region) {
-                // It may hold other batches under the same numbers.
+                // An earlier epoch may have other batches under the same numbers.
                 held if origin.epoch > held.epoch() => Availability::Awaited,
                 held if Index::from(growth.to.batches) > held.head() => Availability::Awaited,
                 held if Index::from(growth.from.batches) < held.base() => Availability::Gone,

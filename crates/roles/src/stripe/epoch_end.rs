@@ -1,9 +1,11 @@
-//! A stripe replica's part in rebuilding a region: it keeps the other regions' dedup snapshots,
-//! cuts a closed log back, and in the rebuilt region claims the dedup snapshot that its new log
-//! starts from. A replica that has missed the positions of its own region's writes claims one too.
+//! A stripe replica's part in rebuilding a region. It keeps the other regions' dedup snapshots,
+//! truncates a log whose epoch has ended, and in the rebuilt region fetches the snapshot that the
+//! new epoch starts from. A replica that has missed the positions of its own region's writes
+//! fetches one too.
 //!
-//! **A copy's dedup snapshot is never older than its first batch,** so it can always be brought up
-//! to a closing. Usually its origin has sent a newer one by the time that the batches are trimmed.
+//! **A mirror's dedup snapshot is never older than its first batch,** so it can always be brought
+//! up to the end of an epoch. Usually the origin has sent a newer one before the batches are
+//! trimmed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,7 +24,7 @@ const DEDUP_SNAPSHOT_BYTES: usize = 8 << 20;
 /// One tick takes this fraction of a tape's tail into a dedup snapshot, which is about a
 /// millisecond's work.
 const BUILD_FRACTION: u64 = 32;
-/// How long one replica is given to answer a claim, before the next is asked.
+/// How long one replica is given to answer a fetch, before the next is asked.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
@@ -99,7 +101,7 @@ impl StripeReplica {
         }
     }
 
-    /// The last batch that the dedup snapshot of another region speaks for.
+    /// The last batch that another region's dedup snapshot covers.
     pub(super) fn dedup_snapshot_reach(&self, region: Region) -> Option<BatchNumber> {
         let mirror = self.batches.mirrors[region.index()].as_ref()?;
         Some(dedup_snapshot::reach(dedup_snapshot_in(&mirror.tape)))
@@ -127,7 +129,7 @@ impl StripeReplica {
         }
     }
 
-    /// Does one tick's work on the drafts. Returns whether there is more.
+    /// Does one tick's work on the snapshots being built. Returns whether there is more.
     pub(super) fn advance_dedup_snapshots(&mut self) -> bool {
         let Some((region, mut draft)) = self.epoch_transition.builders.pop_first() else {
             return false;
@@ -159,7 +161,7 @@ impl StripeReplica {
         self.epoch_transition.next_fetch = now + FETCH_TIMEOUT;
     }
 
-    /// Asks another replica at each checkpoint, those abroad first, until it has no gaps.
+    /// Asks one replica at each checkpoint, remote ones first, until no write lacks its position.
     pub(super) fn fetch_positions(&mut self, effects: &mut Vec<Effect>) {
         if !self.batches.log.has_gaps() {
             return;
@@ -187,7 +189,7 @@ impl StripeReplica {
         }
     }
 
-    /// Of a closed log, only once it has fed the whole, and so knows its positions.
+    /// An ended epoch's snapshot is given only once all of it has been fed, and so has positions.
     fn dedup_snapshot_for(&mut self, log: Origin) -> Option<Bytes> {
         let epoch_end = self.epoch_transition.epoch_end(log);
         if epoch_end.is_none() && log.region == self.me.region() {
@@ -208,7 +210,7 @@ impl StripeReplica {
             .then(|| Bytes::copy_from_slice(dedup_snapshot))
     }
 
-    /// The closing that this replica's own log starts from, while it lacks the dedup snapshot.
+    /// The end of the previous epoch, while this replica lacks the dedup snapshot to start from.
     fn unfetched(&self) -> Option<&EpochEnd> {
         let own = self.batches.origin(self.me.region());
         let epoch_end =

@@ -1,7 +1,7 @@
 //! Serves each store shard its committed entries, in position order.
 //!
-//! The feed is not stored. It is put together on demand from the shares and the batches, so a
-//! store that is twenty minutes behind reads the same records as one that is level.
+//! The feed is not stored. It is joined on demand from the commit batches and the batches, so a
+//! store that is twenty minutes behind reads the same records as one that has caught up.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -32,10 +32,10 @@ struct FeedCache {
 pub(super) struct Feed {
     cluster: Arc<Cluster>,
     publisher: Publisher,
-    /// Those of its readers.
+    /// The buckets of each reader.
     shards: BTreeSet<Buckets>,
     cache: FeedCache,
-    /// The log is so large that no store may catch up at leisure. Its owner keeps this up.
+    /// The log is over its budget, so stores are fed faster. The owner updates this.
     pub(super) is_pressed: bool,
 }
 
@@ -139,7 +139,7 @@ impl FeedSource<'_> {
         if let Some(record) = self.cache.records.get(&(fold, buckets)) {
             return record.clone();
         }
-        // The other readers are about to want a new fold too. An old one is for one that is behind.
+        // The other readers are about to want a new fold too. An old fold is for a lone straggler.
         let is_new = self.cache.records.last_key_value().is_none_or(|((last, _), _)| *last < fold);
         let others = self.shards.iter().copied().filter(|other| is_new && *other != buckets);
         let shards = Vec::from_iter([buckets].into_iter().chain(others));

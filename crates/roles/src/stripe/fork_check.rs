@@ -1,7 +1,7 @@
-//! A stripe replica's part in keeping a forked log at home: see [`meridian_protocol::ForkCheck`].
+//! A stripe replica's part in containing a forked log: see [`meridian_protocol::ForkCheck`].
 //!
-//! Until it is checked it sends no batch abroad, and takes no share from there. The share might name
-//! batches under whose numbers it has others.
+//! Until its log is checked it sends no batch to other regions, and takes no commit batch from
+//! them, since that might name batches under whose numbers this replica has others.
 
 use meridian_model::{Instant, Peer};
 use meridian_protocol::disk::TapeId;
@@ -10,7 +10,7 @@ use meridian_protocol::{BootId, Effect, SendTo};
 use super::StripeReplica;
 
 impl StripeReplica {
-    /// Whether tapes may pass between the two.
+    /// Whether tapes may pass between this replica and `peer`.
     pub(super) fn may_talk_to(&self, peer: Peer) -> bool {
         peer.region() == self.me.region() || self.batches.log.group.is_checked()
     }

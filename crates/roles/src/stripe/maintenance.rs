@@ -14,15 +14,14 @@ use crate::{LogRole, RoleBudget};
 
 /// Past this many, every other trim point is dropped.
 const TRIM_POINTS: usize = 1_024;
-/// Runs are kept while their region's dedup snapshot lacks them. Past this many, it is made to take
-/// them.
+/// Runs are kept until their region's dedup snapshot covers them. Past this many, it is extended.
 const UNSNAPSHOTTED_RUNS: usize = 8_192;
 
-/// One region's latest runs, each with its fold. A replica that was away for longer than the log
-/// is kept learns from these where its last writes went. For older ones it claims a dedup snapshot.
+/// One region's latest runs, each with its fold. A replica that was away for longer than the log is
+/// kept learns its last writes' positions from these. For older ones it fetches a dedup snapshot.
 type LastRuns = VecDeque<(FoldNumber, BatchRun)>;
 
-/// What is kept beside the shares.
+/// The checkpoint of the commit batches' tape.
 pub(crate) type StripeCheckpoint = (Vec<TrimPoint>, BTreeMap<Region, LastRuns>);
 
 /// A point at which all the tapes can be cut together.
@@ -33,7 +32,7 @@ pub(crate) struct TrimPoint {
     batches: Vec<BatchNumber>,
 }
 
-/// They are the checkpoint of the shares' tape.
+/// Saved as the [`StripeCheckpoint`].
 #[derive(Debug)]
 pub(super) struct TrimPoints {
     passed: Vec<TrimPoint>,
@@ -65,7 +64,7 @@ impl TrimPoints {
         self.save(commit_batches, disk);
     }
 
-    /// The runs of one region that are remembered, though their shares are gone.
+    /// One region's remembered runs through `base`, whose commit batches may be gone.
     pub(super) fn runs_through(
         &self,
         base: FoldNumber,
@@ -75,8 +74,8 @@ impl TrimPoints {
         runs.filter(move |(fold, _)| *fold <= base).map(|(_, run)| run)
     }
 
-    /// Where a restarted replica takes up its shares: two windows before the last trim point, so
-    /// that its screen knows again all that it did.
+    /// Where a restarted replica resumes its commit batches: two windows before the last trim
+    /// point, which is enough to rebuild its screen.
     pub(super) fn restart_after(&self, commit_batches: CommittedTape<'_>) -> FoldNumber {
         let horizon = |fold| Some(CommitBatch::outline(&commit_batches.get(fold)?).horizon.fold);
         let start = self.passed.last().map(|last| last.fold).and_then(horizon).and_then(horizon);
@@ -195,7 +194,7 @@ impl StripeReplica {
         }
     }
 
-    /// Stores save at their own pace until the space is wanted. Then none may keep more of the log
+    /// Stores save when they like until the space is needed. Then none may retain more of the log
     /// than the screen does.
     fn ask_for_saves(&self, effects: &mut Vec<Effect>) {
         if self.low_on_disk || self.disk_bytes() > self.budget.refuse_bytes / 2 {

@@ -1,5 +1,6 @@
-//! One replica of one stripe: its region's plain writes, a copy of the other regions', and what
-//! follows from putting them in the global order, which is a screen and a feed.
+//! One replica of one stripe. It holds its region's plain writes as a Raft member, and mirrors the
+//! other regions'. Commit batches from the hubs put those in the global order, from which it
+//! derives a screen for the certifiers and a feed for the stores.
 
 mod backfill;
 mod batches;
@@ -50,12 +51,12 @@ use crate::relay::RelayRouter;
 /// What one tick may put in order, when catching up.
 const ADVANCE_BYTES: u64 = 1 << 20;
 const COMMIT_BATCH_BYTES: u64 = 1 << 10;
-/// Another region's batch is a round trip ahead of the block that names it. So it waits for this
-/// region's next batch, at most this long, and shares that one's sync and its packets to the followers.
+/// A remote batch is a round trip ahead of the block that names it. So it waits up to this long for
+/// this region's next batch, and shares that one's sync and packets.
 const REMOTE_LINGER: Duration = Duration::from_millis(20);
-/// With another region nearer than this, a block would catch its batches up, so they wait for nothing.
+/// With another region nearer than this, a block would overtake its batches, so they never linger.
 const SLACK: Duration = Duration::from_millis(30);
-/// A replica that stands still for this long, while a neighbour has gone on, is not getting its inputs.
+/// A replica that makes no progress for this long, while another in its region does, lacks inputs.
 const STARVED_AFTER: Duration = Duration::from_millis(500);
 
 pub struct StripeReplica {
@@ -67,13 +68,13 @@ pub struct StripeReplica {
     disk: DiskQueue,
     batches: RegionBatches,
     commit_batches: Mirror,
-    /// This replica has the shares through here, and every batch that they name.
+    /// This replica has the commit batches through here, and every batch that they name.
     fed: Watermark,
-    /// When a neighbour was first seen to be past `fed`.
+    /// When another replica in this region was first seen to be past `fed`.
     overtaken: Option<Instant>,
-    /// The share after `fed`, while it waits for its batches.
+    /// The commit batch after `fed`, while it waits for its batches.
     next: Option<CommitBatch>,
-    /// Each region's batches, as they were when last looked at: see [`Self::notice_rebases`].
+    /// The base of each region's tape when last looked at: see [`Self::notice_rebases`].
     bases: Vec<Index>,
     screening: ScreenDriver,
     feed: Feed,
@@ -246,7 +247,7 @@ impl StripeReplica {
         if !self.may_talk_to(from) {
             return;
         }
-        // Only another replica can say what was in the shares that a rebase skips.
+        // Only another replica can say what was in the commit batches that a rebase skips.
         let skips = |offer: &TapeOffer| offer.base > self.commit_batches.tape.head();
         if matches!(from, Peer::Stripe { .. }) || !offers.iter().any(skips) {
             self.commit_batches.follower.offered(now, from, leads, offers);
@@ -295,7 +296,7 @@ impl StripeReplica {
                 if !can_wait {
                     self.reports.expedite_through(self.disk.so_far());
                 }
-                // One that a neighbour has passed on has done its waiting.
+                // A batch relayed within the region has lingered once already.
                 let is_from_remote = from.region() != self.me.region();
                 let lingers = can_wait && is_from_remote && !mirror.follower.has_backlog(now);
                 let due = if lingers { log.beat_after(now).min(now + REMOTE_LINGER) } else { now };
@@ -347,8 +348,8 @@ impl StripeReplica {
         self.disk.flush(now, effects);
     }
 
-    /// A tape that had to skip ahead takes the feed with it: the feed starts at the shares' base,
-    /// and everything that it names must be held.
+    /// When a tape skips ahead, so must the feed: it starts at the commit batches' base, and every
+    /// batch that it names must be held.
     fn notice_rebases(&mut self) {
         if !self.batches.all().map(CommittedTape::base).eq(self.bases.iter().copied()) {
             self.bases = self.batches.all().map(CommittedTape::base).collect();
@@ -361,7 +362,8 @@ impl StripeReplica {
         }
     }
 
-    /// Moves `fed` over the shares whose batches have arrived. Returns whether it stopped early.
+    /// Moves `fed` over the commit batches whose batches are here. Returns whether it stopped
+    /// early.
     fn advance(&mut self) -> bool {
         let (mut bytes, mut hole) = (0, None);
         while bytes < ADVANCE_BYTES {
@@ -409,7 +411,8 @@ impl StripeReplica {
             Some(mirror) => (mirror.tape.id().epoch(), BatchNumber::from(mirror.tape.synced())),
             None => (log.group.epoch(), log.group.committed().head().into()),
         };
-        // What it holds would be taken for its successor's, who answers for the lane from now on.
+        // A superseded replica reports nothing held, which hubs would credit to its successor's
+        // disk.
         let speaks = |_: &_| log.group.replica_state() != ReplicaState::Superseded;
         StripeReport {
             epoch: log.group.epoch(),

@@ -1,4 +1,4 @@
-//! Whom a stripe replica deals with, and from which of them it would rather take each tape.
+//! A stripe replica's peers, and which of them it prefers as the source of each tape.
 
 use std::collections::BTreeSet;
 
@@ -31,7 +31,7 @@ pub(super) fn stores(cluster: &Cluster, stripe: Stripe) -> impl Iterator<Item = 
     })
 }
 
-/// Foreign batches cross to a region once, from leader to leader, and spread from there. Their
+/// Remote batches cross to a region once, from leader to leader, and spread from there. Their
 /// origin holds them back from its blocks until it hears that they have arrived.
 pub(super) fn batch_source(peer: Peer, home: Region, origin: Region) -> TapeSource {
     match peer.region() {
@@ -43,7 +43,7 @@ pub(super) fn batch_source(peer: Peer, home: Region, origin: Region) -> TapeSour
     }
 }
 
-/// Shares come from a certifier. Other replicas keep them for longer than judges do.
+/// Commit batches come from a hub if possible. Other replicas keep them for longer than hubs do.
 pub(super) fn commit_batch_sources(cluster: &Cluster, me: Peer, peers: &[Peer]) -> Vec<TapeSource> {
     let (home, lane) = (me.region(), feeding_hub(cluster, me));
     let hubs = lanes_from(cluster, lane)
@@ -53,9 +53,9 @@ pub(super) fn commit_batch_sources(cluster: &Cluster, me: Peer, peers: &[Peer]) 
     hubs.chain(peers.iter().map(replica)).collect()
 }
 
-/// The hub that sends a replica its shares. A stripe's replicas each have a different one, so that a
-/// hub which stalls holds up only one copy of a shard. Within that, a machine's replicas have the
-/// same one, whose shares of a fold then come in one packet: its own, or else the next in turn.
+/// The hub that sends a replica its commit batches. A stripe's replicas each have a different one,
+/// so a stalled hub holds up only one copy of a shard. Subject to that, a machine's replicas share
+/// one, so a fold comes in one packet: the machine's own hub, or else one chosen round robin.
 fn feeding_hub(cluster: &Cluster, me: Peer) -> Lane {
     let is_replica =
         |peer: &Peer| matches!(peer, Peer::Stripe { .. }) && peer.region() == me.region();

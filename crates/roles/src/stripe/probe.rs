@@ -1,4 +1,5 @@
-//! Finds out whether a stripe's writes could be decided, by sending an empty batch the same way.
+//! Checks that a stripe's writes could reach the global log, by sending an empty batch the same
+//! way.
 
 use std::time::Duration;
 

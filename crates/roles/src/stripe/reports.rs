@@ -1,8 +1,8 @@
-//! Tells the region's hubs what a stripe replica holds, with as few messages as will do.
+//! Tells the region's hubs what a stripe replica holds, in as few messages as possible.
 //!
-//! Every hub hears from every replica once a heartbeat. Lengths go at once to the sequencer's
-//! leader, which is waiting for them. A batch from abroad is a round trip ahead of its block, so
-//! news of that goes on the beat, in one packet with that of the machine's other replicas.
+//! Every hub hears from every replica once a heartbeat. New lengths go at once to the sequencer's
+//! leader, which is waiting for them. A remote batch is a round trip ahead of its block, so it is
+//! reported on the beat, in one packet with the reports of the machine's other replicas.
 
 use meridian_model::{BatchNumber, Cluster, Epoch, Instant, Lane, Peer, Region};
 use meridian_protocol::disk::SyncId;
@@ -16,9 +16,9 @@ pub(super) struct Reporter {
     /// For each lane, whether its hub leads the sequencer.
     hub_leads: Vec<bool>,
     last: Option<StripeReport>,
-    /// When all the hubs are to hear of holdings that they have yet to.
+    /// When all the hubs are due to hear of newly synced batches.
     due: Instant,
-    /// Through this sync, its own lane's hub hears of them at once.
+    /// Through this sync, the hub in this lane hears of them at once.
     expedited: Option<SyncId>,
     synced: SyncId,
 }

@@ -1,7 +1,7 @@
-//! Makes the records of the feed out of a share and its batches.
+//! Joins a commit batch and its batches into feed records.
 //!
-//! Every write passes through here, so it is decoded once for all the shards, and its bytes go
-//! straight from one encoding into the other. The test has the obvious way, which decodes both.
+//! Every write passes through here, so it is decoded once for all the shards, and its bytes are
+//! copied straight from one encoding into the other. The test compares this with the obvious way.
 
 use std::cell::LazyCell;
 
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 /// What the start of a record takes at most, besides its import; and each piece, besides its strings.
 const FRAMING_BYTES: usize = 40;
 
-/// A `CommitBatch`, where it lies.
+/// A `CommitBatch` that borrows from its encoding. The fields must stay in the same order.
 #[derive(Deserialize)]
 struct RawCommitBatch<'a> {
     after: Position,

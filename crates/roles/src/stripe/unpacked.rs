@@ -1,4 +1,5 @@
-//! The batches that were unpacked last. The screen and every feed want the same ones in turn.
+//! A cache of decompressed batches. The screen and every feed want the same ones in quick
+//! succession.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -16,7 +17,7 @@ pub(super) struct DecodedBatchCache(RefCell<VecDeque<(Bytes, Bytes)>>);
 impl DecodedBatchCache {
     pub(super) fn of(&self, record: Bytes) -> Bytes {
         let mut kept = self.0.borrow_mut();
-        // A record is known by where it lies, and nothing else can lie there while it is kept.
+        // A record is identified by its address, which cannot be reused while the cache holds it.
         let is_it = |(packed, _): &&(Bytes, _)| std::ptr::eq(&packed[..], &record[..]);
         if let Some((_, plain)) = kept.iter().rfind(is_it) {
             return plain.clone();

@@ -1,9 +1,9 @@
-//! Feeds a stripe's screen, and answers the certifiers' questions from it.
+//! Keeps a stripe's screen up to date, and answers the certifiers' requests from it.
 //!
-//! The screen learns a fold's runs from its share, or sooner from a certifier's question: a share
-//! needs the verdicts, and the verdicts need the screen. What a question says is only a **guess**,
-//! because its fold may never be committed. A guess is taken back if a share or another question
-//! says otherwise, and a question is answered only from shares and from what it says itself.
+//! A commit batch needs the verdicts, and the verdicts need the screen. So the screen first learns
+//! a fold's runs from a certifier's request. That is a **speculation**, because the fold may never
+//! commit, and it is rolled back if a commit batch or another request disagrees. **A request is
+//! answered only from commit batches and from the runs that it names itself.**
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -17,15 +17,15 @@ use meridian_protocol::{Effect, Message, ScreenRequest, ScreenResponse, SendTo};
 
 use super::{Availability, RegionBatches};
 
-/// Questions that wait for batches. A certifier asks again, so the rest can be dropped.
+/// Requests that may wait for batches. A certifier asks again, so any more can be dropped.
 const PARKED: usize = 192;
 pub(crate) const PARKED_BYTES: usize = 8 << 20;
 const PARKED_FOR: Duration = Duration::from_millis(500);
 
 pub(super) struct ScreenDriver {
-    /// `None` until a share says at which position the screen starts.
+    /// `None` until a commit batch says at which position the screen starts.
     screen: Option<Screen>,
-    /// The runs of the screen's last folds, whose shares have yet to come.
+    /// The runs of the screen's last folds, whose commit batches have yet to come.
     speculations: VecDeque<Vec<BatchRun>>,
     /// The horizon of each fold in the window.
     horizons: VecDeque<(FoldNumber, Watermark)>,
@@ -46,7 +46,7 @@ impl ScreenDriver {
         Self { screen, speculations, horizons, keeps_after: fold, parked }
     }
 
-    /// The screen must be able to rebuild itself from the shares after this one.
+    /// The commit batches after this fold must be kept, to rebuild the screen.
     pub(super) fn keeps_after(&self) -> FoldNumber {
         self.keeps_after
     }
@@ -62,7 +62,7 @@ impl ScreenDriver {
         let bytes = ask.probes.iter().map(|it| cost::read(&it.entity, &it.attributes)).sum();
         self.parked.insert((ask.fold, from), ParkedRequest { ask, since: now, bytes });
         let mut bytes: usize = self.parked.values().map(|parked| parked.bytes).sum();
-        // The earliest is kept whatever its size, or its fold would never be ruled on.
+        // The earliest is kept whatever its size, or its fold would never be certified.
         while self.parked.len() > PARKED || (bytes > PARKED_BYTES && self.parked.len() > 1) {
             bytes -= self.parked.pop_last().map_or(0, |(_, latest)| latest.bytes);
         }
@@ -112,7 +112,7 @@ impl ScreenDriver {
     }
 }
 
-/// Brings the screen through the fold in question, as the question has it. Returns whether it could.
+/// Brings the screen through the request's fold, as the request has it. Returns whether it could.
 fn speculate_through(
     screen: &mut Screen,
     guesses: &mut VecDeque<Vec<BatchRun>>,
@@ -126,13 +126,13 @@ fn speculate_through(
             return true;
         }
         roll_back(screen, guesses, at);
-        // A fold that has lost to a shared one may put its writes anywhere.
+        // A fold that has lost to a committed one may put its writes at any position.
         let fits = runs.first().is_none_or(|run| screen.is_before(run.first));
         let is_taken = fits && apply_runs(screen, runs, batches);
         guesses.extend(is_taken.then(|| runs.clone()));
         is_taken
     });
-    // A later guess may follow a rival of this fold that ended sooner, and so lie among its positions.
+    // A later speculation may follow a shorter rival of this fold, and so overlap its positions.
     let reach = ask.probes.iter().map(|probe| probe.before).max().unwrap_or_default();
     let intrudes = |runs: &Vec<BatchRun>| runs.first().is_some_and(|run| run.first < reach);
     if let Some(at) = guesses.iter().skip(unshared).position(intrudes)
@@ -147,7 +147,7 @@ fn is_right(guess: &[BatchRun], runs: &[BatchRun]) -> bool {
     guess == runs || Bug::KeepWrongGuess.is_planted()
 }
 
-/// Of all the guesses but the first `kept`.
+/// Rolls back all the speculations but the first `kept`.
 fn roll_back(screen: &mut Screen, guesses: &mut VecDeque<Vec<BatchRun>>, kept: usize) {
     guesses
         .drain(kept..)
@@ -162,7 +162,7 @@ fn apply_runs(screen: &mut Screen, runs: &[BatchRun], batches: &RegionBatches) -
         let writes = |batch: Bytes| -> Vec<Write> {
             Batch::open(&batch).1.iter().map(|update| update.write(&batch)).collect()
         };
-        // A fold that lost to a closing may name batches that the next epoch has made longer.
+        // A fold that lost to an epoch's end may name batches that are longer in the next epoch.
         let placed = |run: &BatchRun| {
             let positions = (run.first.0..).map(Position).take(run.growth.writes() as usize);
             positions.zip(batches.in_run(run).flat_map(writes))

@@ -106,7 +106,7 @@ fn a_guess_about_a_later_fold_has_no_part_in_an_answer() {
     }
 }
 
-/// The question is late. Its fold named a region's log past where that was then closed, and the
+/// The request is late. Its fold named a region's log past where the epoch then ended, and the
 /// rebuilt region's batch of the same number has three writes and not one.
 #[test]
 fn a_guess_from_before_an_epoch_end_stays_within_its_positions() {
