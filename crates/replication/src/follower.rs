@@ -128,7 +128,7 @@ pub struct Follower {
     previous: Option<Peer>,
     has_current_sent: bool,
     /// The best head on offer at the last two samples, older first.
-    exclusions: [Index; 2],
+    recent_heads: [Index; 2],
     sampled: Instant,
     /// A backlog ends only once the follower has stayed caught up for a while.
     backlog_until: Instant,
@@ -141,7 +141,7 @@ pub struct Follower {
     /// When and from where the last rewind was asked for.
     rewound: Option<(Instant, Index)>,
     /// Since when the current source has failed to send the record after this index.
-    owed: Option<(Instant, Index)>,
+    overdue: Option<(Instant, Index)>,
     /// The sources that ignored our requests, with when each was given up, oldest first.
     unresponsive: Vec<(Instant, Peer)>,
 }
@@ -165,7 +165,7 @@ impl Follower {
             current: None,
             previous: None,
             has_current_sent: false,
-            exclusions: [Index::ZERO; 2],
+            recent_heads: [Index::ZERO; 2],
             sampled: Instant::ZERO,
             backlog_until: Instant::ZERO,
             acked: (Instant::ZERO, Index::ZERO),
@@ -174,7 +174,7 @@ impl Follower {
             early: BTreeMap::new(),
             early_bytes: 0,
             rewound: None,
-            owed: None,
+            overdue: None,
             unresponsive: Vec::new(),
         }
     }
@@ -186,16 +186,16 @@ impl Follower {
 
     /// Follows another tape from the same sources, knowing nothing of what they hold.
     pub(crate) fn retarget(&mut self, tape: TapeId) {
-        let sources = self.sources.iter().map(|known| known.source);
+        let sources = self.sources.iter().map(|state| state.source);
         *self = Self::new(tape, sources);
     }
 
     /// Handles a [`Message::Offers`]. Other tapes and unknown senders are ignored.
     pub fn offered(&mut self, now: Instant, from: Peer, leads: bool, offers: &[TapeOffer]) {
         let offer = offers.iter().find(|offer| offer.tape == self.tape);
-        if let (Some(offer), Some(known)) = (offer, self.known(from)) {
-            (known.leads, known.base) = (leads, offer.base);
-            known.reach(now, offer.head);
+        if let (Some(offer), Some(state)) = (offer, self.source_state(from)) {
+            (state.leads, state.base) = (leads, offer.base);
+            state.reach(now, offer.head);
         }
     }
 
@@ -208,8 +208,8 @@ impl Follower {
         first: Index,
         mut records: Vec<Bytes>,
     ) -> Vec<Bytes> {
-        let Some(known) = self.known(from) else { return Vec::new() };
-        known.reach(now, known.head.max((first + records.len() as u64).previous()));
+        let Some(state) = self.source_state(from) else { return Vec::new() };
+        state.reach(now, state.head.max((first + records.len() as u64).previous()));
         self.has_current_sent |= self.current == Some(from);
         if first > head.next() {
             self.saw_gap |= self.current == Some(from);
@@ -251,7 +251,7 @@ impl Follower {
         let rewind = switched || (std::mem::take(&mut self.saw_gap) && !asked_lately);
         let worth_an_ack = self.unacked_bytes >= ACK_BYTES || done - self.acked.1 >= ACK_RECORDS;
         let is_awaited = self.unacked_bytes > 0
-            && self.known(source).is_some_and(|known| known.source.awaits_acks);
+            && self.source_state(source).is_some_and(|state| state.source.awaits_acks);
         let is_due = is_awaited || now >= self.acked.0.next_beat(HEARTBEAT);
         if rewind || (worth_an_ack && done > self.acked.1) || is_due {
             let follow = TapeMessage::Follow { after: head, done, rewind };
@@ -275,8 +275,8 @@ impl Follower {
     }
 
     /// A head that some source offered a moment ago. Whoever lacks it is falling behind.
-    pub fn exclude(&self) -> Index {
-        self.exclusions[0]
+    pub fn recent_head(&self) -> Index {
+        self.recent_heads[0]
     }
 
     /// Whether it is seconds behind, or has only just ceased to be.
@@ -291,17 +291,17 @@ impl Follower {
 
     /// The highest head of any live source.
     pub fn offered_head(&self, now: Instant) -> Option<Index> {
-        self.alive(now).map(|known| known.head).max()
+        self.alive(now).map(|state| state.head).max()
     }
 
     /// If every live source has trimmed what comes after `head`: the lowest of their bases.
     pub fn is_stranded(&self, now: Instant, head: Index) -> Option<Index> {
-        self.alive(now).map(|known| known.base).min().filter(|base| *base > head)
+        self.alive(now).map(|state| state.base).min().filter(|base| *base > head)
     }
 
     /// Whether a [`TapeMessage::Rebase`] should be obeyed: only if nobody has the records it skips.
     pub fn must_rebase(&self, now: Instant, from: Peer, head: Index, base: Index) -> bool {
-        let has_next = |known: &SourceState| known.base <= head && known.head > head;
+        let has_next = |state: &SourceState| state.base <= head && state.head > head;
         self.current == Some(from) && base > head && !self.alive(now).any(has_next)
     }
 
@@ -314,23 +314,23 @@ impl Follower {
         }
     }
 
-    fn known(&mut self, peer: Peer) -> Option<&mut SourceState> {
-        self.sources.iter_mut().find(|known| known.source.peer == peer)
+    fn source_state(&mut self, peer: Peer) -> Option<&mut SourceState> {
+        self.sources.iter_mut().find(|state| state.source.peer == peer)
     }
 
     /// To the current source.
     fn round_trip(&self) -> Duration {
-        let current = self.sources.iter().find(|known| Some(known.source.peer) == self.current);
-        current.and_then(|known| known.round_trip).unwrap_or_default()
+        let current = self.sources.iter().find(|state| Some(state.source.peer) == self.current);
+        current.and_then(|state| state.round_trip).unwrap_or_default()
     }
 
     fn alive(&self, now: Instant) -> impl Iterator<Item = &SourceState> {
-        self.sources.iter().filter(move |known| known.is_alive(now))
+        self.sources.iter().filter(move |state| state.is_alive(now))
     }
 
     fn sample(&mut self, now: Instant) {
         if now - self.sampled >= GRACE {
-            self.exclusions = [self.exclusions[1], self.offered_head(now).unwrap_or_default()];
+            self.recent_heads = [self.recent_heads[1], self.offered_head(now).unwrap_or_default()];
             self.sampled = now;
         }
     }
@@ -342,56 +342,57 @@ impl Follower {
         if self.unresponsive.last().is_some_and(|(since, _)| now - *since >= passed_over_for) {
             self.unresponsive.clear();
         }
-        let current = self.current.and_then(|source| self.known(source));
-        let owes = current.is_some_and(|known| (known.base..known.head).contains(&head));
-        self.owed.take_if(|(_, after)| *after != head || !owes);
-        if owes && done == head {
-            let (since, _) = *self.owed.get_or_insert((now, head));
+        let current = self.current.and_then(|source| self.source_state(source));
+        let has_next = current.is_some_and(|state| (state.base..state.head).contains(&head));
+        self.overdue.take_if(|(_, after)| *after != head || !has_next);
+        if has_next && done == head {
+            let (since, _) = *self.overdue.get_or_insert((now, head));
             // A far source is not waited for while a near one has the record.
             let holders = self.alive(now).filter(|it| (it.base..it.head).contains(&head));
-            let nearest = holders.filter_map(|known| known.round_trip).min().unwrap_or_default();
+            let nearest = holders.filter_map(|state| state.round_trip).min().unwrap_or_default();
             if now - since >= UNRESPONSIVE_AFTER + nearest {
-                self.unresponsive.retain(|(_, deaf)| Some(*deaf) != self.current);
+                self.unresponsive.retain(|(_, silent)| Some(*silent) != self.current);
                 self.unresponsive.extend(self.current.map(|source| (now, source)));
-                self.owed = None;
+                self.overdue = None;
             }
         }
     }
 
     fn watch_lags(&mut self, now: Instant, head: Index) {
-        let bar = self.exclude();
-        if bar - head > if self.has_backlog(now) { 0 } else { BACKLOG_RECORDS } {
+        let target = self.recent_head();
+        if target - head > if self.has_backlog(now) { 0 } else { BACKLOG_RECORDS } {
             self.backlog_until = now + SUSPECT_FOR;
         }
         let is_backlog = self.has_backlog(now);
-        for known in &mut self.sources {
-            known.lags = known.head < bar && !(is_backlog && known.is_relay(now, head));
-            if known.lags {
-                known.suspect_until = now + SUSPECT_FOR;
+        for state in &mut self.sources {
+            state.lags = state.head < target && !(is_backlog && state.is_relay(now, head));
+            if state.lags {
+                state.suspect_until = now + SUSPECT_FOR;
             }
         }
     }
 
     fn best(&self, now: Instant, head: Index) -> Option<Peer> {
-        let drawbacks = |known: &&SourceState| {
-            let peer = known.source.peer;
-            let near = self.unresponsive.iter().filter(|(_, deaf)| deaf.region() == peer.region());
+        let penalty = |state: &&SourceState| {
+            let peer = state.source.peer;
+            let near =
+                self.unresponsive.iter().filter(|(_, silent)| silent.region() == peer.region());
             SourcePenalty {
-                is_unreachable: known.round_trip.is_none(),
-                has_nothing: known.head <= head && known.lags,
-                skips: known.base - head,
-                ignores_requests: self.unresponsive.iter().position(|(_, deaf)| *deaf == peer),
+                is_unreachable: state.round_trip.is_none(),
+                has_nothing: state.head <= head && state.lags,
+                skips: state.base - head,
+                ignores_requests: self.unresponsive.iter().position(|(_, silent)| *silent == peer),
                 unresponsive_neighbours: near.count(),
-                lags: known.lags,
-                has_lagged: now < known.suspect_until,
-                rank: known.rank(),
+                lags: state.lags,
+                has_lagged: now < state.suspect_until,
+                rank: state.rank(),
             }
         };
-        self.alive(now).min_by_key(drawbacks).map(|known| known.source.peer)
+        self.alive(now).min_by_key(penalty).map(|state| state.source.peer)
     }
 
     fn switch_to(&mut self, next: Option<Peer>, effects: &mut Vec<Effect>) {
-        self.owed = None;
+        self.overdue = None;
         let mut left = [self.current.take(), self.previous.take()];
         let last_to_send = &mut left[usize::from(!self.has_current_sent)];
         self.previous = last_to_send.take_if(|peer| next.is_some_and(|next| next != *peer));

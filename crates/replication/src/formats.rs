@@ -2,10 +2,10 @@
 
 use meridian_model::{Format, FormatRegistry, Index};
 
-use crate::tape::{TapeBase, checkpoint_note};
+use crate::tape::{TapeBase, encode_checkpoint};
 
 pub fn describe_formats(formats: &mut impl FormatRegistry) {
     formats.shape::<TapeBase>(Format::Checkpoints, "base");
-    formats.sample(Format::Checkpoints, "checkpoint", &checkpoint_note(Index(7), "state".into()));
+    formats.sample(Format::Checkpoints, "checkpoint", &encode_checkpoint(Index(7), "state".into()));
     crate::group::storage::describe_format(formats);
 }

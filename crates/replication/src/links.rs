@@ -71,7 +71,7 @@ impl LinkMonitor {
     }
 
     /// How long it takes to hear back from a majority of `peers`, if one can be reached.
-    pub fn to_most_of(&self, peers: impl Iterator<Item = Peer>) -> Option<Duration> {
+    pub fn to_majority_of(&self, peers: impl Iterator<Item = Peer>) -> Option<Duration> {
         let mut round_trips: Vec<_> = peers.map(|peer| self.round_trip(peer)).collect();
         round_trips.sort_unstable_by_key(|round_trip| round_trip.unwrap_or(Duration::MAX));
         *round_trips.get(round_trips.len() / 2)?

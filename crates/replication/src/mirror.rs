@@ -24,9 +24,15 @@ impl Mirror {
         Self { follower: Follower::new(tape.id(), sources), tape, publisher, delayed: None }
     }
 
-    pub fn receive(&mut self, now: Instant, from: Peer, flow: TapeMessage, disk: &mut DiskQueue) {
+    pub fn receive(
+        &mut self,
+        now: Instant,
+        from: Peer,
+        message: TapeMessage,
+        disk: &mut DiskQueue,
+    ) {
         let head = self.tape.head();
-        match flow {
+        match message {
             TapeMessage::Records { .. } if self.tape.is_backed_up() => {}
             TapeMessage::Records { first, records } => {
                 self.tape.extend(self.follower.received(now, from, head, first, records), disk);
@@ -41,7 +47,7 @@ impl Mirror {
                 }
             }
             TapeMessage::Follow { .. } | TapeMessage::Unfollow => {
-                self.publisher.requested(now, from, &flow)
+                self.publisher.requested(now, from, &message)
             }
         }
     }

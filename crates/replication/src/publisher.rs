@@ -55,7 +55,7 @@ struct FollowerCursor {
     /// The age of the oldest such message when the follower last acked.
     queue: Duration,
     heard: Instant,
-    spoke: Instant,
+    last_sent: Instant,
     /// The follower has said that it lacks something that was sent.
     lacking: bool,
     rebased: Option<Instant>,
@@ -68,17 +68,17 @@ struct FollowerCursor {
 
 impl FollowerCursor {
     /// When more records may be sent, if nothing is heard meanwhile.
-    fn due(&self, record_source: &impl RecordSource) -> Instant {
-        let (base, head) = record_source.extent();
+    fn due(&self, source: &impl RecordSource) -> Instant {
+        let (base, head) = source.extent();
         if !(base..head).contains(&self.sent) || self.in_flight_bytes >= WINDOW_BYTES {
             return Instant::NEVER;
         }
-        let rested = if self.wakes_at.is_some_and(|at| at <= head) {
+        let resumes_at = if self.wakes_at.is_some_and(|at| at <= head) {
             Instant::ZERO
         } else {
             self.paused_until
         };
-        self.catch_up.as_ref().map_or(Instant::ZERO, |it| it.credit.opens_at()).max(rested)
+        self.catch_up.as_ref().map_or(Instant::ZERO, |it| it.credit.opens_at()).max(resumes_at)
     }
 
     /// Estimates the follower's disk queue, as the time between the first and last messages that it
@@ -94,28 +94,30 @@ impl FollowerCursor {
         &mut self,
         now: Instant,
         reader: Peer,
-        record_source: &mut impl RecordSource,
+        source: &mut impl RecordSource,
     ) -> Option<TapeMessage> {
-        let (base, head) = record_source.extent();
+        let (base, head) = source.extent();
         let first = self.sent.next();
         if self.sent < base {
             let due = self.rebased.is_none_or(|at| now - at >= LEASE);
             return due.then(|| {
                 self.rebased = Some(now);
-                TapeMessage::Rebase { base, checkpoint: record_source.checkpoint() }
+                TapeMessage::Rebase { base, checkpoint: source.checkpoint() }
             });
         }
-        if now >= self.due(record_source) {
-            let allowed =
-                self.catch_up.as_ref().map_or(usize::MAX, |replay| replay.credit.available(now));
-            let records = record_source.read_for(reader, first, allowed.min(CHUNK_BYTES));
+        if now >= self.due(source) {
+            let allowed = self
+                .catch_up
+                .as_ref()
+                .map_or(usize::MAX, |catch_up| catch_up.credit.available(now));
+            let records = source.read_for(reader, first, allowed.min(CHUNK_BYTES));
             let bytes = records.iter().map(|record| record.len() + RECORD_BYTES).sum();
             self.sent += records.len() as u64;
-            (self.paused_until, self.wakes_at) = (now + record_source.interval(reader), None);
+            (self.paused_until, self.wakes_at) = (now + source.interval(reader), None);
             if self.sent == head {
                 self.catch_up = None;
-            } else if let Some(replay) = &mut self.catch_up {
-                records.iter().for_each(|record| replay.spend(now, record, record.len()));
+            } else if let Some(catch_up) = &mut self.catch_up {
+                records.iter().for_each(|record| catch_up.spend(now, record, record.len()));
                 self.paused_until = now + BACKLOG_INTERVAL;
             } else {
                 self.wakes_at = Some(head + records.len() as u64 / CATCH_UP_SPEED);
@@ -125,7 +127,7 @@ impl FollowerCursor {
             return Some(TapeMessage::Records { first, records });
         }
         // Without this, the loss of the last message would go unnoticed until the next record.
-        let remind = self.lacking && now - self.spoke >= HEARTBEAT;
+        let remind = self.lacking && now - self.last_sent >= HEARTBEAT;
         remind.then_some(TapeMessage::Records { first, records: Vec::new() })
     }
 }
@@ -167,8 +169,8 @@ impl Publisher {
     }
 
     /// Handles a [`TapeMessage::Follow`] or a [`TapeMessage::Unfollow`].
-    pub fn requested(&mut self, now: Instant, from: Peer, flow: &TapeMessage) {
-        match *flow {
+    pub fn requested(&mut self, now: Instant, from: Peer, message: &TapeMessage) {
+        match *message {
             TapeMessage::Follow { after, done, rewind } => {
                 let is_remote = self.home.is_some_and(|home| home != from.region());
                 if is_remote {
@@ -186,7 +188,7 @@ impl Publisher {
                 cursor.heard = now;
                 // A fold waits for such a disk twice: in its block's region, and in another.
                 let queue = 2 * cursor.unsynced(after);
-                cursor.catch_up.iter_mut().for_each(|replay| replay.renew(now, queue, false));
+                cursor.catch_up.iter_mut().for_each(|catch_up| catch_up.renew(now, queue, false));
             }
             TapeMessage::Unfollow => drop(self.cursors.remove(&from)),
             TapeMessage::Records { .. } | TapeMessage::Rebase { .. } => {}
@@ -201,12 +203,12 @@ impl Publisher {
     pub fn tick(
         &mut self,
         now: Instant,
-        record_source: &mut impl RecordSource,
+        source: &mut impl RecordSource,
         effects: &mut Vec<Effect>,
     ) {
         self.cursors.retain(|_, cursor| now - cursor.heard < LEASE);
         self.wake_at = Instant::NEVER;
-        let (_, head) = record_source.extent();
+        let (_, head) = source.extent();
         for (reader, cursor) in &mut self.cursors {
             // Records that are already folded are not limited: a region that lacks them is catching
             // up, and has nothing else to do.
@@ -214,11 +216,11 @@ impl Publisher {
             if is_backlog && self.home.is_some_and(|home| home != reader.region()) {
                 cursor.catch_up.get_or_insert_default();
             }
-            if let Some(flow) = cursor.advance(now, *reader, record_source) {
-                cursor.spoke = now;
-                effects.send(*reader, Message::Tape(self.tape, flow));
+            if let Some(message) = cursor.advance(now, *reader, source) {
+                cursor.last_sent = now;
+                effects.send(*reader, Message::Tape(self.tape, message));
             }
-            self.wake_at = self.wake_at.min(cursor.due(record_source));
+            self.wake_at = self.wake_at.min(cursor.due(source));
         }
     }
 

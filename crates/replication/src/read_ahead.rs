@@ -13,7 +13,7 @@ use meridian_model::Index;
 use meridian_protocol::disk::{TapeId, TapeReader, TapeRecord};
 
 /// Two for each reader that may be behind: the other regions, the screen, and every store's feed.
-pub(crate) const PIECES: usize = 24;
+pub(crate) const CHUNKS: usize = 24;
 
 #[derive(Clone)]
 struct ReadAheadChunk {
@@ -30,16 +30,16 @@ impl ReadAheadChunk {
 
 #[derive(Clone)]
 pub(crate) struct ReadAhead {
-    tape_reader: Arc<dyn TapeReader>,
+    reader: Arc<dyn TapeReader>,
     tape: TapeId,
-    piece_bytes: usize,
+    chunk_bytes: usize,
     /// The last used is at the back.
-    pieces: RefCell<VecDeque<ReadAheadChunk>>,
+    chunks: RefCell<VecDeque<ReadAheadChunk>>,
 }
 
 impl ReadAhead {
-    pub(crate) fn new(tape_reader: Arc<dyn TapeReader>, tape: TapeId, piece_bytes: usize) -> Self {
-        Self { tape_reader, tape, piece_bytes, pieces: RefCell::default() }
+    pub(crate) fn new(reader: Arc<dyn TapeReader>, tape: TapeId, chunk_bytes: usize) -> Self {
+        Self { reader, tape, chunk_bytes, chunks: RefCell::default() }
     }
 
     /// Calls `look` with a non-empty prefix of the synced records in `range`.
@@ -48,31 +48,34 @@ impl ReadAhead {
         range: RangeInclusive<Index>,
         look: impl FnOnce(&[TapeRecord]) -> T,
     ) -> T {
-        let (first, mut pieces) = (*range.start(), self.pieces.borrow_mut());
-        let holds = |piece: &ReadAheadChunk| (piece.first..piece.end()).contains(&first);
-        let found = pieces.iter().rposition(holds).and_then(|at| pieces.remove(at));
-        let piece = found.unwrap_or_else(|| {
-            let goes_on = pieces.iter().any(|piece| piece.end() == first);
-            let records =
-                self.tape_reader.read(self.tape, range, if goes_on { self.piece_bytes } else { 0 });
+        let (first, mut chunks) = (*range.start(), self.chunks.borrow_mut());
+        let holds = |chunk: &ReadAheadChunk| (chunk.first..chunk.end()).contains(&first);
+        let found = chunks.iter().rposition(holds).and_then(|at| chunks.remove(at));
+        let chunk = found.unwrap_or_else(|| {
+            let is_sequential = chunks.iter().any(|chunk| chunk.end() == first);
+            let records = self.reader.read(
+                self.tape,
+                range,
+                if is_sequential { self.chunk_bytes } else { 0 },
+            );
             let bytes = records.iter().map(|record| record.data.len()).sum();
             // One record may be larger than the whole cache's limit.
-            let mut kept = bytes + pieces.iter().map(|piece| piece.bytes).sum::<usize>();
-            while (pieces.len() == PIECES || kept > PIECES * self.piece_bytes)
-                && let Some(oldest) = pieces.pop_front()
+            let mut kept = bytes + chunks.iter().map(|chunk| chunk.bytes).sum::<usize>();
+            while (chunks.len() == CHUNKS || kept > CHUNKS * self.chunk_bytes)
+                && let Some(oldest) = chunks.pop_front()
             {
                 kept -= oldest.bytes;
             }
             ReadAheadChunk { first, records, bytes }
         });
-        let seen = look(&piece.records[(first - piece.first) as usize..]);
-        pieces.push_back(piece);
+        let seen = look(&chunk.records[(first - chunk.first) as usize..]);
+        chunks.push_back(chunk);
         seen
     }
 
     /// For when records have been replaced, or are not likely to be wanted again.
     pub(crate) fn forget(&mut self) {
-        self.pieces.get_mut().clear();
+        self.chunks.get_mut().clear();
     }
 }
 
@@ -94,11 +97,11 @@ mod tests {
 
     #[test]
     fn large_records_are_kept_only_as_far_as_there_is_room() {
-        let tape_reader = ReadAhead::new(Arc::new(Growing), TapeId::VerdictBatches, 100);
+        let reader = ReadAhead::new(Arc::new(Growing), TapeId::VerdictBatches, 100);
         let kept_after = |indexes: RangeInclusive<u64>| {
-            indexes.map(Index).for_each(|index| tape_reader.read(index..=index, |_| ()));
-            tape_reader.pieces.borrow().len()
+            indexes.map(Index).for_each(|index| reader.read(index..=index, |_| ()));
+            reader.chunks.borrow().len()
         };
-        assert_eq!([1..=50, 1_000..=1_050, 5_000..=5_050].map(kept_after), [PIECES, 2, 1]);
+        assert_eq!([1..=50, 1_000..=1_050, 5_000..=5_050].map(kept_after), [CHUNKS, 2, 1]);
     }
 }

@@ -14,7 +14,7 @@ use meridian_protocol::planted::Bug;
 use meridian_protocol::records;
 use serde::{Deserialize, Serialize};
 
-use crate::read_ahead::{PIECES, ReadAhead};
+use crate::read_ahead::{CHUNKS, ReadAhead};
 use crate::{DiskQueue, RecordSource};
 
 /// What a record costs beyond its data, in memory or on disk.
@@ -22,7 +22,7 @@ const RECORD_OVERHEAD: usize = 96;
 /// With this much waiting for the disk, incoming records are dropped, to be sent again.
 const UNSYNCED_BYTES: usize = 32 << 20;
 /// The ratio of the tail's size to a read-ahead chunk's.
-const PIECES_PER_TAIL: usize = 12;
+const CHUNKS_PER_TAIL: usize = 12;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TapeBase {
@@ -38,7 +38,7 @@ pub(crate) struct TapeBase {
 #[derive(Clone)]
 pub struct Tape {
     id: TapeId,
-    tape_reader: ReadAhead,
+    read_ahead: ReadAhead,
     base: TapeBase,
     head: Index,
     /// The last records, through `head`.
@@ -58,20 +58,20 @@ impl Tape {
     /// records in memory.
     pub fn open(id: TapeId, disk: &RecoveredDisk, tail_limit: usize) -> Self {
         let found = disk.tapes.get(&id.slot()).cloned().unwrap_or_default();
-        let note = |note| found.metadata.get(&note).map_or(&[][..], |bytes| bytes);
-        let base: TapeBase = records::read(note(MetadataKey::Base));
+        let base = found.metadata.get(&MetadataKey::Base).map_or(&[][..], |bytes| bytes);
+        let base: TapeBase = records::read(base);
         let id = id.in_epoch(base.epoch);
         let head = found.last.unwrap_or_default().max(base.index);
         let mut tape = Self {
             id,
-            tape_reader: ReadAhead::new(disk.tape_reader.clone(), id, tail_limit / PIECES_PER_TAIL),
+            read_ahead: ReadAhead::new(disk.tape_reader.clone(), id, tail_limit / CHUNKS_PER_TAIL),
             head,
             tail: VecDeque::new(),
             tail_bytes: 0,
             tail_limit,
             synced: head,
             syncing: VecDeque::new(),
-            checkpoint: found.metadata.get(&MetadataKey::Checkpoint).and_then(read_checkpoint),
+            checkpoint: found.metadata.get(&MetadataKey::Checkpoint).and_then(decode_checkpoint),
             closed_bytes: base.stretches.iter().map(|(_, bytes)| bytes).sum(),
             open_bytes: 0,
             base,
@@ -85,7 +85,7 @@ impl Tape {
 
     /// The tail, the read-ahead cache, and the unsynced records.
     pub fn most_memory(tail_limit: usize) -> usize {
-        tail_limit + tail_limit / PIECES_PER_TAIL * PIECES + UNSYNCED_BYTES
+        tail_limit + tail_limit / CHUNKS_PER_TAIL * CHUNKS + UNSYNCED_BYTES
     }
 
     pub fn id(&self) -> TapeId {
@@ -120,7 +120,7 @@ impl Tape {
     }
 
     pub(crate) fn committed_through(&self, head: Index) -> CommittedTape<'_> {
-        assert!((self.base()..=self.head).contains(&head), "only what is held can be decided");
+        assert!((self.base()..=self.head).contains(&head), "only what is held can be committed");
         CommittedTape { tape: self, head }
     }
 
@@ -130,8 +130,8 @@ impl Tape {
 
     /// Saves the state that the records through `index` produce.
     pub fn set_checkpoint(&mut self, index: Index, state: Bytes, disk: &mut DiskQueue) {
-        let value = checkpoint_note(index, state);
-        self.checkpoint = read_checkpoint(&value);
+        let value = encode_checkpoint(index, state);
+        self.checkpoint = decode_checkpoint(&value);
         disk.push(DiskChange::Put { tape: self.id, key: MetadataKey::Checkpoint, value });
     }
 
@@ -150,7 +150,7 @@ impl Tape {
         self.base.term = self.term(through);
         self.base.fingerprint = self.fingerprint(through);
         self.base.index = through;
-        self.tape_reader.forget();
+        self.read_ahead.forget();
         self.base.stretches.retain(|(last, _)| *last > through);
         self.closed_bytes = self.base.stretches.iter().map(|(_, bytes)| bytes).sum();
         if through == self.head {
@@ -251,7 +251,7 @@ impl Tape {
         let count = (last.next() - first) as usize;
         if first <= tail_after {
             let take = |old: &[TapeRecord]| within(max_bytes, old.iter().take(count));
-            return self.tape_reader.read(first..=tail_after, take);
+            return self.read_ahead.read(first..=tail_after, take);
         }
         within(max_bytes, self.tail.range((first - tail_after - 1) as usize..).take(count))
     }
@@ -289,7 +289,7 @@ impl Tape {
         if index > tail_after {
             look(&self.tail[(index - tail_after - 1) as usize])
         } else {
-            self.tape_reader.read(index..=tail_after, |old| look(&old[0]))
+            self.read_ahead.read(index..=tail_after, |old| look(&old[0]))
         }
     }
 
@@ -305,7 +305,7 @@ impl Tape {
         if last == self.head {
             return;
         }
-        self.tape_reader.forget();
+        self.read_ahead.forget();
         let kept = (last - self.tail_after()) as usize;
         self.tail_bytes -= self.tail.drain(kept..).map(|record| weight(&record)).sum::<usize>();
         self.head = last;
@@ -325,17 +325,17 @@ impl Tape {
 }
 
 /// The index goes last, so that a large state need not be copied.
-pub(crate) fn checkpoint_note(index: Index, state: Bytes) -> Bytes {
-    let (mut note, index) = (Vec::from(state), index.0.to_le_bytes());
-    note.reserve_exact(index.len());
-    note.extend(index);
-    note.into()
+pub(crate) fn encode_checkpoint(index: Index, state: Bytes) -> Bytes {
+    let (mut value, index) = (Vec::from(state), index.0.to_le_bytes());
+    value.reserve_exact(index.len());
+    value.extend(index);
+    value.into()
 }
 
 /// An empty value means that there is no checkpoint.
-fn read_checkpoint(note: &Bytes) -> Option<(Index, Bytes)> {
-    let (state, index) = note.split_last_chunk()?;
-    Some((Index(u64::from_le_bytes(*index)), note.slice(..state.len())))
+fn decode_checkpoint(value: &Bytes) -> Option<(Index, Bytes)> {
+    let (state, index) = value.split_last_chunk()?;
+    Some((Index(u64::from_le_bytes(*index)), value.slice(..state.len())))
 }
 
 /// The first record, and those after it while they fit.
@@ -395,7 +395,7 @@ impl<'a> CommittedTape<'a> {
     /// The records after `after`, through `through`, all of which must be held.
     pub fn between(self, after: Index, through: Index) -> impl Iterator<Item = Bytes> + 'a {
         const CHUNK_BYTES: usize = 1 << 20;
-        assert!(through <= self.head.max(after), "only what is decided can be read");
+        assert!(through <= self.head.max(after), "only what is committed can be read");
         let mut done = after;
         let next_chunk = move || {
             (done < through).then(|| {

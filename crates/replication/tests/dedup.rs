@@ -31,49 +31,42 @@ impl MemorySize for TestOutcome {
 }
 
 /// In a cluster with no tokens.
-fn idempotency_key(client: usize, sequence: u64, settled_below: u64) -> IdempotencyKey {
+fn key_for(client: usize, sequence: u64, settled_below: u64) -> IdempotencyKey {
     IdempotencyKey::new(
         RequestId { client: format!("client-{client:016}").into(), sequence },
         settled_below,
     )
 }
 
-fn held_by(holder: usize, kib: u32, mut idempotency_key: IdempotencyKey) -> IdempotencyKey {
-    idempotency_key.id.client = format!("{holder}:{}", idempotency_key.id.client).into();
-    IdempotencyKey { quota_kib: NonZeroU32::new(kib), ..idempotency_key }
+fn held_by(holder: usize, kib: u32, mut key: IdempotencyKey) -> IdempotencyKey {
+    key.id.client = format!("{holder}:{}", key.id.client).into();
+    IdempotencyKey { quota_kib: NonZeroU32::new(kib), ..key }
 }
 
 /// Does as a certifier does with a new request. Returns whether there was room.
-fn run(
-    sessions: &mut DedupTable<TestOutcome>,
-    idempotency_key: &IdempotencyKey,
-    weight: usize,
-) -> bool {
-    assert_eq!(sessions.lookup(idempotency_key), DedupResult::New);
-    let ending = TestOutcome { run: 0, weight };
-    let has_room = sessions.has_room(idempotency_key, &ending);
+fn run(table: &mut DedupTable<TestOutcome>, key: &IdempotencyKey, weight: usize) -> bool {
+    assert_eq!(table.lookup(key), DedupResult::New);
+    let outcome = TestOutcome { run: 0, weight };
+    let has_room = table.has_room(key, &outcome);
     if has_room {
-        sessions.insert(LogTime::ZERO, idempotency_key, ending);
+        table.insert(LogTime::ZERO, key, outcome);
     }
     has_room
 }
 
 /// Invents clients until one is refused, with large outcomes and then with ever smaller ones.
-fn fill(
-    sessions: &mut DedupTable<TestOutcome>,
-    idempotency_key_of: impl Fn(usize) -> IdempotencyKey,
-) -> usize {
+fn fill(table: &mut DedupTable<TestOutcome>, key_of: impl Fn(usize) -> IdempotencyKey) -> usize {
     let mut names = 0;
     for weight in [LARGE, 350, 0] {
-        while run(sessions, &idempotency_key_of(names), weight) {
+        while run(table, &key_of(names), weight) {
             names += 1;
         }
     }
     names
 }
 
-fn is_seen(sessions: &DedupTable<TestOutcome>, idempotency_key: &IdempotencyKey) -> bool {
-    matches!(sessions.lookup(idempotency_key), DedupResult::Seen(_))
+fn is_seen(table: &DedupTable<TestOutcome>, key: &IdempotencyKey) -> bool {
+    matches!(table.lookup(key), DedupResult::Seen(_))
 }
 
 proptest! {
@@ -82,28 +75,28 @@ proptest! {
         sends in prop::collection::vec((0..3usize, 0..150u64, 0..200u64, 0..13u32, 0..8u8), 0..900),
         kib in 1..200u32,
     ) {
-        let mut sessions = DedupTable::default();
+        let mut table = DedupTable::default();
         let (mut runs, mut settled) = (BTreeMap::new(), [0; 3]);
         for (run, (client, sequence, lag, scale, content)) in sends.into_iter().enumerate() {
-            let mut idempotency_key = held_by(0, kib, idempotency_key(client, sequence, sequence.saturating_sub(lag)));
+            let mut key = held_by(0, kib, key_for(client, sequence, sequence.saturating_sub(lag)));
             let entity = if content == 0 { "other" } else { "same" };
-            idempotency_key.fingerprint = Fingerprint::of_write(&idempotency_key.id, &entity.into(), &Changes::default());
-            settled[client] = idempotency_key.settled_below.max(settled[client]);
-            let (first, ending) = (runs.get(&(client, sequence)), TestOutcome { run, weight: 1 << scale >> 1 });
-            match sessions.lookup(&idempotency_key) {
-                DedupResult::New if sessions.has_room(&idempotency_key, &ending) => {
+            key.fingerprint = Fingerprint::of_write(&key.id, &entity.into(), &Changes::default());
+            settled[client] = key.settled_below.max(settled[client]);
+            let (first, outcome) = (runs.get(&(client, sequence)), TestOutcome { run, weight: 1 << scale >> 1 });
+            match table.lookup(&key) {
+                DedupResult::New if table.has_room(&key, &outcome) => {
                     prop_assert_eq!(runs.insert((client, sequence), (run, entity)), None);
-                    sessions.insert(LogTime::ZERO, &idempotency_key, ending);
+                    table.insert(LogTime::ZERO, &key, outcome);
                 }
                 DedupResult::New => prop_assert_eq!(first, None),
-                DedupResult::Seen(ending) => prop_assert_eq!(first, Some(&(ending.run, entity))),
+                DedupResult::Seen(outcome) => prop_assert_eq!(first, Some(&(outcome.run, entity))),
                 DedupResult::Reused => prop_assert_ne!(first.unwrap().1, entity),
                 DedupResult::TooOld => {
                     let later = runs.range((client, sequence + 1)..(client + 1, 0)).count();
                     prop_assert!(sequence < settled[client] || later >= 64, "it has not moved on");
                 }
             }
-            prop_assert!(sessions.status().bytes <= u64::from(kib) << 10);
+            prop_assert!(table.status().bytes <= u64::from(kib) << 10);
         }
     }
 }
@@ -111,145 +104,133 @@ proptest! {
 #[test]
 fn a_silent_client_is_kept_for_half_an_hour_and_then_dropped() {
     let minutes = |count: u64| LogTime::ZERO + Duration::from_secs(60 * count);
-    let mut sessions = DedupTable::default();
-    run(&mut sessions, &idempotency_key(0, 1, 0), 8);
-    sessions.sweep(minutes(30));
-    assert!(is_seen(&sessions, &idempotency_key(0, 1, 0)));
-    sessions.sweep(minutes(40));
-    assert_eq!(
-        (sessions.lookup(&idempotency_key(0, 1, 0)), sessions.status().bytes),
-        (DedupResult::New, 0)
-    );
+    let mut table = DedupTable::default();
+    run(&mut table, &key_for(0, 1, 0), 8);
+    table.sweep(minutes(30));
+    assert!(is_seen(&table, &key_for(0, 1, 0)));
+    table.sweep(minutes(40));
+    assert_eq!((table.lookup(&key_for(0, 1, 0)), table.status().bytes), (DedupResult::New, 0));
 }
 
 #[test]
 fn a_full_table_refuses_new_clients_and_forgets_no_old_one() {
-    let (mut sessions, careful) = (DedupTable::default(), usize::MAX);
-    run(&mut sessions, &idempotency_key(careful, 1, 1), 0);
-    let names = fill(&mut sessions, |client| idempotency_key(client, 2, 2));
+    let (mut table, careful) = (DedupTable::default(), usize::MAX);
+    run(&mut table, &key_for(careful, 1, 1), 0);
+    let names = fill(&mut table, |client| key_for(client, 2, 2));
     assert!(names > 100_000, "{names} requests were enough to fill it");
-    assert!((0..names).all(|old| is_seen(&sessions, &idempotency_key(old, 2, 2))));
-    assert!(!run(&mut sessions, &idempotency_key(names, 1, 1), 0));
+    assert!((0..names).all(|old| is_seen(&table, &key_for(old, 2, 2))));
+    assert!(!run(&mut table, &key_for(names, 1, 1), 0));
 
     // One that was there before goes on, with a few in flight, and now and then a rejection.
     for sequence in 2..1_000 {
         let weight = if sequence % 10 == 0 { 100 } else { 0 };
-        assert!(
-            run(&mut sessions, &idempotency_key(careful, sequence, sequence - 2), weight),
-            "{sequence}"
-        );
+        assert!(run(&mut table, &key_for(careful, sequence, sequence - 2), weight), "{sequence}");
     }
 }
 
 #[test]
 fn the_clients_of_a_full_table_can_neither_go_on_filling_it_nor_be_forgotten() {
-    let (mut sessions, mut taken) = (DedupTable::default(), Vec::new());
+    let (mut table, mut taken) = (DedupTable::default(), Vec::new());
     for (sequence, weight) in (1..=64).zip([0, LARGE].into_iter().chain([350; 62])) {
-        let idempotency_keys = (0..10_000).map(|client| idempotency_key(client, sequence, 1));
-        taken.extend(idempotency_keys.filter(|stamp| run(&mut sessions, stamp, weight)));
+        let keys = (0..10_000).map(|client| key_for(client, sequence, 1));
+        taken.extend(keys.filter(|key| run(&mut table, key, weight)));
     }
-    let weight: usize = sessions.outcomes_mut().map(|ending| ending.weight + 32).sum();
-    assert!(weight <= SESSIONS_BYTES && codec::encoded_len(&sessions) <= SESSIONS_BYTES);
-    assert!(!run(&mut sessions, &idempotency_key(9_999, 65, 1), 350));
-    assert!(taken.iter().all(|stamp| is_seen(&sessions, stamp)));
+    let weight: usize = table.outcomes_mut().map(|outcome| outcome.weight + 32).sum();
+    assert!(weight <= SESSIONS_BYTES && codec::encoded_len(&table) <= SESSIONS_BYTES);
+    assert!(!run(&mut table, &key_for(9_999, 65, 1), 350));
+    assert!(taken.iter().all(|key| is_seen(&table, key)));
 }
 
 /// One in twenty of their requests is rejected, which weighs more.
 #[test]
 fn all_of_a_peaks_clients_fit_with_their_latest_requests_though_none_settles() {
-    let mut sessions = DedupTable::default();
-    let of_all = |sequence| (0..39_000).map(move |client| idempotency_key(client, sequence, 0));
-    for stamp in (1..=70).flat_map(of_all) {
-        assert!(run(&mut sessions, &stamp, if stamp.id.sequence % 20 == 0 { 176 } else { 0 }));
+    let mut table = DedupTable::default();
+    let of_all = |sequence| (0..39_000).map(move |client| key_for(client, sequence, 0));
+    for key in (1..=70).flat_map(of_all) {
+        assert!(run(&mut table, &key, if key.id.sequence % 20 == 0 { 176 } else { 0 }));
     }
-    assert!(of_all(70 - 64).all(|stamp| is_seen(&sessions, &stamp)));
-    assert!(of_all(1).all(|stamp| sessions.lookup(&stamp) == DedupResult::TooOld));
+    assert!(of_all(70 - 64).all(|key| is_seen(&table, &key)));
+    assert!(of_all(1).all(|key| table.lookup(&key) == DedupResult::TooOld));
 }
 
 #[test]
 fn all_of_a_peaks_clients_fit_in_one_ordinary_token_if_they_settle() {
-    let mut sessions = DedupTable::default();
+    let mut table = DedupTable::default();
     for (sequence, client) in (2..12).flat_map(|sequence| (0..39_000).map(move |it| (sequence, it)))
     {
-        let stamp = held_by(0, DEFAULT_KIB, idempotency_key(client, sequence, sequence - 2));
-        assert!(run(&mut sessions, &stamp, if sequence % 5 == 0 { 100 } else { 0 }));
+        let key = held_by(0, DEFAULT_KIB, key_for(client, sequence, sequence - 2));
+        assert!(run(&mut table, &key, if sequence % 5 == 0 { 100 } else { 0 }));
     }
 }
 
 #[test]
 fn a_client_that_keeps_its_name_cannot_take_much_whatever_it_sends() {
     for (settled_below, weight) in [(0, 0), (1, 0), (0, LARGE), (1, LARGE)] {
-        let mut sessions = DedupTable::default();
+        let mut table = DedupTable::default();
         for sequence in 1..100_000 {
-            assert!(run(&mut sessions, &idempotency_key(0, sequence, settled_below), weight));
+            assert!(run(&mut table, &key_for(0, sequence, settled_below), weight));
         }
-        assert!(sessions.status().bytes < 3 << 20);
+        assert!(table.status().bytes < 3 << 20);
     }
 }
 
 #[test]
 fn holders_at_their_quotas_leave_the_others_theirs_and_then_a_guaranteed_part() {
-    let mut sessions = DedupTable::default();
+    let mut table = DedupTable::default();
     for holder in 0..60 {
-        let names = fill(&mut sessions, |client| {
-            held_by(holder, DEFAULT_KIB, idempotency_key(client, 1, 1))
-        });
-        let status = sessions.status();
+        let names = fill(&mut table, |client| held_by(holder, DEFAULT_KIB, key_for(client, 1, 1)));
+        let status = table.status();
         assert!(status.bytes <= SESSIONS_BYTES as u64);
         match holder {
             0..7 => assert!(status.bytes > (holder as u64 + 1) * ((16 << 20) - 384), "{status:?}"),
             _ => assert!(names >= 20, "holder {holder} had room for {names}"),
         }
     }
-    assert!((0..300).all(|client| run(
-        &mut sessions,
-        &held_by(60, 1_024, idempotency_key(client, 1, 1)),
-        0
-    )));
+    assert!((0..300).all(|client| run(&mut table, &held_by(60, 1_024, key_for(client, 1, 1)), 0)));
 }
 
 #[test]
 fn requests_with_no_id_are_never_refused_and_take_no_holders_room() {
-    let mut sessions = DedupTable::default();
+    let mut table = DedupTable::default();
     let made_up = |gateway: usize, sequence| {
         IdempotencyKey::new(RequestId { client: format!("\0{gateway}").into(), sequence }, 1)
     };
     // Each gateway has one call that is stuck, so that none is ever settled.
     for gateway in 0..12 {
-        assert!((1..1_000).all(|sequence| run(&mut sessions, &made_up(gateway, sequence), LARGE)));
+        assert!((1..1_000).all(|sequence| run(&mut table, &made_up(gateway, sequence), LARGE)));
     }
-    let of_gateways = sessions.status().bytes;
+    let of_gateways = table.status().bytes;
     assert!(of_gateways <= 8 << 20);
-    fill(&mut sessions, |client| idempotency_key(client, 1, 1));
-    assert!(sessions.status().bytes - of_gateways > (112 << 20) - 384);
-    assert!(run(&mut sessions, &made_up(99, 1), LARGE));
+    fill(&mut table, |client| key_for(client, 1, 1));
+    assert!(table.status().bytes - of_gateways > (112 << 20) - 384);
+    assert!(run(&mut table, &made_up(99, 1), LARGE));
 }
 
 #[test]
 fn a_burst_that_has_yet_to_commit_cannot_pass_a_quota() {
-    let many_names = |n: u64| idempotency_key(n as usize, 1, 0);
-    let few_names = |n: u64| idempotency_key(n as usize % 40, n, 0);
+    let many_names = |n: u64| key_for(n as usize, 1, 0);
+    let few_names = |n: u64| key_for(n as usize % 40, n, 0);
     for burst in [&many_names as &dyn Fn(u64) -> IdempotencyKey, &few_names] {
-        let (mut sessions, mut reservations) = (DedupTable::default(), Reservations::default());
-        let ending = || TestOutcome { run: 0, weight: 0 };
+        let (mut table, mut reservations) = (DedupTable::default(), Reservations::default());
+        let outcome = || TestOutcome { run: 0, weight: 0 };
         let mut denials = Vec::new();
         for round in 0..20 {
             let mut taken = Vec::new();
-            for stamp in (round * 5_000..(round + 1) * 5_000).map(|n| held_by(0, 32, burst(n))) {
-                match reservations.reserve(&sessions, &stamp, &ending()) {
-                    Ok(reservation) => taken.push((stamp, reservation)),
+            for key in (round * 5_000..(round + 1) * 5_000).map(|n| held_by(0, 32, burst(n))) {
+                match reservations.reserve(&table, &key, &outcome()) {
+                    Ok(reservation) => taken.push((key, reservation)),
                     Err(denial) => denials.push(denial),
                 }
             }
-            let other = held_by(1, 32, idempotency_key(round as usize, 1, 0));
-            let reservation = reservations.reserve(&sessions, &other, &ending()).unwrap();
+            let other = held_by(1, 32, key_for(round as usize, 1, 0));
+            let reservation = reservations.reserve(&table, &other, &outcome()).unwrap();
             reservations.release(&other, reservation);
-            for (stamp, reservation) in taken {
-                sessions.insert(LogTime::ZERO, &stamp, ending());
-                reservations.release(&stamp, reservation);
+            for (key, reservation) in taken {
+                table.insert(LogTime::ZERO, &key, outcome());
+                reservations.release(&key, reservation);
             }
         }
-        assert!((31 << 10..=32 << 10).contains(&sessions.status().bytes));
+        assert!((31 << 10..=32 << 10).contains(&table.status().bytes));
         assert_eq!(
             (denials[0], denials.pop()),
             (DenialReason::Deferred, Some(DenialReason::OverQuota))
@@ -259,43 +240,37 @@ fn a_burst_that_has_yet_to_commit_cannot_pass_a_quota() {
 
 #[test]
 fn a_refusal_covers_its_own_correlation_id_and_nobody_elses_later_ones() {
-    let (mut refusals, of) =
-        (Refusals::default(), |holder| held_by(holder, 1, idempotency_key(0, 1, 0)));
-    let correlation_id = |boot: u64, n: u64| CorrelationId((boot << 40) + n);
-    refusals.add(LogTime::ZERO, &of(0), correlation_id(7, 5));
-    refusals.add(LogTime::ZERO, &of(0), correlation_id(7, 3));
-    assert!(
-        refusals.covers(&of(0), correlation_id(7, 5))
-            && refusals.covers(&of(0), correlation_id(7, 3))
-    );
-    for (holder, correlation_id) in
-        [(0, correlation_id(7, 6)), (0, correlation_id(6, 1)), (1, correlation_id(7, 5))]
-    {
-        assert!(!refusals.covers(&of(holder), correlation_id));
+    let (mut refusals, of) = (Refusals::default(), |holder| held_by(holder, 1, key_for(0, 1, 0)));
+    let id = |boot: u64, n: u64| CorrelationId((boot << 40) + n);
+    refusals.add(LogTime::ZERO, &of(0), id(7, 5));
+    refusals.add(LogTime::ZERO, &of(0), id(7, 3));
+    assert!(refusals.covers(&of(0), id(7, 5)) && refusals.covers(&of(0), id(7, 3)));
+    for (holder, other) in [(0, id(7, 6)), (0, id(6, 1)), (1, id(7, 5))] {
+        assert!(!refusals.covers(&of(holder), other));
     }
 }
 
 #[test]
 fn a_snapshot_is_the_table_as_it_was_however_that_changes_meanwhile() {
-    let mut sessions = DedupTable::<TestOutcome>::default();
+    let mut table = DedupTable::<TestOutcome>::default();
     let mut sequences = 1..;
-    let mut change = |sessions: &mut DedupTable<TestOutcome>| {
+    let mut change = |table: &mut DedupTable<TestOutcome>| {
         let sequence: u64 = sequences.next().unwrap();
         // Holders and clients keep coming, and old ones come back in no order.
         let [holder, client] = [5, 20]
             .map(|salt| (codec::fingerprint(&(sequence, salt)) % (salt + sequence / 200)) as usize);
-        let stamp = held_by(holder, DEFAULT_KIB, idempotency_key(client, sequence, sequence / 2));
-        assert!(run(sessions, &stamp, 0));
+        let key = held_by(holder, DEFAULT_KIB, key_for(client, sequence, sequence / 2));
+        assert!(run(table, &key, 0));
     };
     for step_bytes in [1, 100, 1_000, usize::MAX] {
-        (0..500).for_each(|_| change(&mut sessions));
-        let wanted = codec::encode(&(&sessions, "more"));
-        sessions.start_snapshot(&"more");
+        (0..500).for_each(|_| change(&mut table));
+        let wanted = codec::encode(&(&table, "more"));
+        table.start_snapshot(&"more");
         let mut steps = 0;
         let snapshot = loop {
-            (0..3).for_each(|_| change(&mut sessions));
+            (0..3).for_each(|_| change(&mut table));
             steps += 1;
-            if let Some(snapshot) = sessions.continue_snapshot(step_bytes) {
+            if let Some(snapshot) = table.continue_snapshot(step_bytes) {
                 break snapshot;
             }
         };
@@ -303,7 +278,7 @@ fn a_snapshot_is_the_table_as_it_was_however_that_changes_meanwhile() {
         assert!(steps > wanted.len() / step_bytes.saturating_add(1_000), "{steps}");
     }
 
-    sessions.start_snapshot(&());
-    sessions.sweep(LogTime::ZERO + Duration::from_secs(3_600));
-    assert!(!sessions.has_snapshot(), "its sessions are gone");
+    table.start_snapshot(&());
+    table.sweep(LogTime::ZERO + Duration::from_secs(3_600));
+    assert!(!table.has_snapshot(), "its sessions are gone");
 }

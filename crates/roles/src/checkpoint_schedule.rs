@@ -54,16 +54,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_log_that_stays_over_its_budget_hurries_only_small_checkpoints() {
+    fn a_log_that_stays_over_its_budget_expedites_only_small_checkpoints() {
         let budget = RoleBudget::default();
-        let turns = |checkpoint_bytes| {
-            let (mut checkpoint_schedule, log) =
+        let checkpoints = |checkpoint_bytes| {
+            let (mut schedule, log) =
                 (CheckpointSchedule::new(Instant::ZERO), budget.refuse_bytes + 1);
             let seconds = (1..=60).map(|second| Instant::from_micros(second * 1_000_000));
-            seconds
-                .filter(|now| checkpoint_schedule.is_due(*now, &budget, log, checkpoint_bytes))
-                .count()
+            seconds.filter(|now| schedule.is_due(*now, &budget, log, checkpoint_bytes)).count()
         };
-        assert_eq!([1 << 10, 2 << 20].map(turns), [60, 6]);
+        assert_eq!([1 << 10, 2 << 20].map(checkpoints), [60, 6]);
     }
 }

@@ -23,7 +23,7 @@ use meridian_protocol::{DiskPressure, Role};
 pub use stripe::StripeReplica;
 
 /// Unless the host says otherwise.
-const MOST_RECORDS: u64 = 16 << 20;
+const MAX_RECORDS: u64 = 16 << 20;
 
 /// A hub or a stripe replica, whose host may share one disk among several.
 pub trait LogRole: Role {
@@ -60,7 +60,7 @@ impl Default for RoleBudget {
         Self {
             retain_bytes: 5 << 30,
             refuse_bytes: 6 << 30,
-            most_records: MOST_RECORDS,
+            most_records: MAX_RECORDS,
             tail_bytes: 4 << 20,
             checkpoint_every: Duration::from_secs(10),
             checkpoint_step_bytes: 128 << 10,
@@ -97,7 +97,7 @@ impl RoleBudget {
         Self {
             retain_bytes: 32 << 10,
             refuse_bytes: 16 << 20,
-            most_records: MOST_RECORDS,
+            most_records: MAX_RECORDS,
             tail_bytes: 1 << 10,
             checkpoint_every: Duration::from_millis(400),
             checkpoint_step_bytes: 32,

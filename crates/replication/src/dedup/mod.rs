@@ -87,34 +87,34 @@ impl<T> Default for DedupTable<T> {
 }
 
 impl<T: MemorySize> DedupTable<T> {
-    pub fn lookup(&self, idempotency_key: &IdempotencyKey) -> DedupResult<'_, T> {
-        let Some(session) = self.session(idempotency_key) else { return DedupResult::New };
-        match session.get(idempotency_key.id.sequence) {
+    pub fn lookup(&self, key: &IdempotencyKey) -> DedupResult<'_, T> {
+        let Some(session) = self.session(key) else { return DedupResult::New };
+        match session.get(key.id.sequence) {
             Some(_) if Bug::ForgetIds.is_planted() => DedupResult::New,
-            Some(first) if first.fingerprint == idempotency_key.fingerprint => {
+            Some(first) if first.fingerprint == key.fingerprint => {
                 DedupResult::Seen(&first.outcome)
             }
             Some(first) if Bug::IgnoreFingerprints.is_planted() => {
                 DedupResult::Seen(&first.outcome)
             }
             Some(_) => DedupResult::Reused,
-            None if session.has_forgotten(idempotency_key.id.sequence) => DedupResult::TooOld,
+            None if session.has_forgotten(key.id.sequence) => DedupResult::TooOld,
             None => DedupResult::New,
         }
     }
 
     /// Whether a request that is [`DedupResult::New`] may be remembered with this outcome.
-    pub fn has_room(&self, idempotency_key: &IdempotencyKey, ending: &T) -> bool {
-        let (room, bytes) = (self.room(idempotency_key, 0, 0), DedupEntry::bytes_for(ending));
+    pub fn has_room(&self, key: &IdempotencyKey, outcome: &T) -> bool {
+        let (room, bytes) = (self.room(key, 0, 0), DedupEntry::bytes_for(outcome));
         // With room to spare, there is no need to look for its session.
-        room.is_ample_for(SESSION_BYTES + idempotency_key.id.client.len() + bytes)
-            || room.takes(self.growth(idempotency_key, bytes, room), bytes)
+        room.is_ample_for(SESSION_BYTES + key.id.client.len() + bytes)
+            || room.takes(self.growth(key, bytes, room), bytes)
     }
 
     /// Records the outcome of a request that was [`DedupResult::New`]. It has run, so this cannot
     /// fail.
-    pub fn insert(&mut self, time: LogTime, idempotency_key: &IdempotencyKey, ending: T) {
-        let (quota, client) = (DedupQuota::of(idempotency_key), &idempotency_key.id.client);
+    pub fn insert(&mut self, time: LogTime, key: &IdempotencyKey, outcome: T) {
+        let (quota, client) = (DedupQuota::of(key), &key.id.client);
         let account = match self.accounts.get_mut(quota.account) {
             Some(account) => account,
             None => self.accounts.entry(quota.account.into()).or_insert_with(QuotaAccount::new),
@@ -128,7 +128,7 @@ impl<T: MemorySize> DedupTable<T> {
             snapshot.preserve(quota.account, at, (client, session));
         }
         let before = known.map_or(0, |_| session.charge(client));
-        session.add(time, idempotency_key, ending, room);
+        session.add(time, key, outcome, room);
         let after = session.charge(client);
         (account.quota, account.bytes) = (quota.bytes, account.bytes + after - before);
         if quota.account != quota::GATEWAYS {
@@ -203,11 +203,8 @@ impl<T: MemorySize> DedupTable<T> {
         self.recount();
     }
 
-    fn session(&self, idempotency_key: &IdempotencyKey) -> Option<&ClientSession<T>> {
-        self.accounts
-            .get(DedupQuota::of(idempotency_key).account)?
-            .clients
-            .get(&idempotency_key.id.client)
+    fn session(&self, key: &IdempotencyKey) -> Option<&ClientSession<T>> {
+        self.accounts.get(DedupQuota::of(key).account)?.clients.get(&key.id.client)
     }
 
     fn holders(&self) -> impl Iterator<Item = (&Key, &QuotaAccount<T>)> {
@@ -215,20 +212,18 @@ impl<T: MemorySize> DedupTable<T> {
     }
 
     /// As it would be if the request's holder had `own` bytes more, and all holders `all` more.
-    fn room(&self, idempotency_key: &IdempotencyKey, own: usize, all: usize) -> QuotaHeadroom {
-        let quota = DedupQuota::of(idempotency_key);
+    fn room(&self, key: &IdempotencyKey, own: usize, all: usize) -> QuotaHeadroom {
+        let quota = DedupQuota::of(key);
         let used = self.accounts.get(quota.account).map_or(0, |account| account.bytes);
         quota.room(used + own, self.holders_bytes + all)
     }
 
     /// What the request's account would be charged for `bytes` more in its session.
-    fn growth(&self, idempotency_key: &IdempotencyKey, bytes: usize, room: QuotaHeadroom) -> usize {
-        let client = &idempotency_key.id.client;
-        match self.session(idempotency_key) {
-            Some(it) => {
-                it.charge_with(idempotency_key, bytes, room).saturating_sub(it.charge(client))
-            }
-            None => ClientSession::<T>::new().charge_with(idempotency_key, bytes, room),
+    fn growth(&self, key: &IdempotencyKey, bytes: usize, room: QuotaHeadroom) -> usize {
+        let client = &key.id.client;
+        match self.session(key) {
+            Some(it) => it.charge_with(key, bytes, room).saturating_sub(it.charge(client)),
+            None => ClientSession::<T>::new().charge_with(key, bytes, room),
         }
     }
 
@@ -238,12 +233,12 @@ impl<T: MemorySize> DedupTable<T> {
             *bytes = clients.iter().map(|(client, session)| session.charge(client)).sum();
         }
         self.holders_bytes = self.holders().map(|(_, account)| account.bytes).sum();
-        let is_crowded = |(name, account): (&Key, &QuotaAccount<T>)| {
+        let is_nearly_full = |(name, account): (&Key, &QuotaAccount<T>)| {
             let quota = DedupQuota { account: name, bytes: account.quota };
             quota.room(account.bytes, self.holders_bytes).is_nearly_full
         };
-        let is_crowded = self.holders().any(is_crowded);
-        self.is_nearly_full = is_crowded;
+        let is_any = self.holders().any(is_nearly_full);
+        self.is_nearly_full = is_any;
     }
 }
 

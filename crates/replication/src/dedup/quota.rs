@@ -44,17 +44,17 @@ pub(super) struct QuotaHeadroom {
 }
 
 impl<'a> DedupQuota<'a> {
-    pub(super) fn of(idempotency_key: &'a IdempotencyKey) -> Self {
-        match idempotency_key.quota_kib {
-            _ if idempotency_key.id.client.starts_with(RequestId::GATEWAY_PREFIX) => {
+    pub(super) fn of(key: &'a IdempotencyKey) -> Self {
+        match key.quota_kib {
+            _ if key.id.client.starts_with(RequestId::GATEWAY_PREFIX) => {
                 Self { account: GATEWAYS, bytes: RESERVE_BYTES }
             }
             Some(kib) => {
                 let bytes = SHARED_BYTES.min((kib.get() as usize) << 10);
-                Self { account: idempotency_key.id.holder(), bytes }
+                Self { account: key.id.holder(), bytes }
             }
             // Not `""`: that points at no memory, which makes `memcmp` a hundred times slower.
-            None => Self { account: &idempotency_key.id.client[..0], bytes: SHARED_BYTES },
+            None => Self { account: &key.id.client[..0], bytes: SHARED_BYTES },
         }
     }
 

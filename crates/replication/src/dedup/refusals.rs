@@ -20,31 +20,22 @@ use super::quota::DedupQuota;
 pub struct Refusals(BTreeMap<(Key, u32), (CorrelationId, LogTime)>);
 
 impl Refusals {
-    pub fn covers(&self, idempotency_key: &IdempotencyKey, correlation_id: CorrelationId) -> bool {
-        !self.0.is_empty()
-            && self
-                .0
-                .get(&key(idempotency_key, correlation_id))
-                .is_some_and(|it| correlation_id <= it.0)
+    pub fn covers(&self, key: &IdempotencyKey, id: CorrelationId) -> bool {
+        !self.0.is_empty() && self.0.get(&slot(key, id)).is_some_and(|it| id <= it.0)
     }
 
-    pub fn add(
-        &mut self,
-        time: LogTime,
-        idempotency_key: &IdempotencyKey,
-        correlation_id: CorrelationId,
-    ) {
-        let key = key(idempotency_key, correlation_id);
-        if !self.0.contains_key(&key) {
+    pub fn add(&mut self, time: LogTime, key: &IdempotencyKey, id: CorrelationId) {
+        let slot = slot(key, id);
+        if !self.0.contains_key(&slot) {
             self.0.retain(|_, (_, last)| time - *last <= limits::RESEND_HORIZON);
         }
-        let (highest, last) = self.0.entry(key).or_insert((correlation_id, time));
-        (*highest, *last) = (correlation_id.max(*highest), time);
+        let (highest, last) = self.0.entry(slot).or_insert((id, time));
+        (*highest, *last) = (id.max(*highest), time);
     }
 }
 
 /// Each boot counts up from a random number, so a correlation id's high bits tell the boots apart.
 /// Where they do not, more is refused than need be, and never less.
-fn key(idempotency_key: &IdempotencyKey, correlation_id: CorrelationId) -> (Key, u32) {
-    (DedupQuota::of(idempotency_key).account.into(), (correlation_id.0 >> 32) as u32)
+fn slot(key: &IdempotencyKey, id: CorrelationId) -> (Key, u32) {
+    (DedupQuota::of(key).account.into(), (id.0 >> 32) as u32)
 }

@@ -31,47 +31,40 @@ impl Reservations {
     /// way, since they may take less than was set aside.
     pub fn reserve<T: MemorySize>(
         &mut self,
-        sessions: &DedupTable<T>,
-        idempotency_key: &IdempotencyKey,
-        ending: &T,
+        table: &DedupTable<T>,
+        key: &IdempotencyKey,
+        outcome: &T,
     ) -> Result<Reservation, DenialReason> {
-        let (account, client) =
-            (DedupQuota::of(idempotency_key).account, &idempotency_key.id.client);
+        let (account, client) = (DedupQuota::of(key).account, &key.id.client);
         if account == GATEWAYS {
             return Ok(Reservation::default());
         }
-        let entry = DedupEntry::bytes_for(ending);
-        let room = sessions.room(idempotency_key, amount(&self.growth, account), self.all_growth);
+        let entry = DedupEntry::bytes_for(outcome);
+        let room = table.room(key, amount(&self.growth, account), self.all_growth);
         // With room to spare, it is quicker to set aside the most that it could take than to look.
         if room.is_ample_for(SESSION_BYTES + entry) {
-            return Ok(
-                self.hold(idempotency_key, Reservation { entry: 0, growth: SESSION_BYTES + entry })
-            );
+            return Ok(self.hold(key, Reservation { entry: 0, growth: SESSION_BYTES + entry }));
         }
         let earlier = amount(&self.entries, client);
-        let with_earlier = sessions.growth(idempotency_key, earlier + entry, room);
+        let with_earlier = table.growth(key, earlier + entry, room);
         let growth = if earlier == 0 { with_earlier } else { with_earlier.min(entry) };
         if !room.takes(growth, entry) {
-            let is_over = !sessions.has_room(idempotency_key, ending);
+            let is_over = !table.has_room(key, outcome);
             return Err(if is_over { DenialReason::OverQuota } else { DenialReason::Deferred });
         }
-        Ok(self.hold(idempotency_key, Reservation { entry, growth }))
+        Ok(self.hold(key, Reservation { entry, growth }))
     }
 
     /// The request is now in the table.
-    pub fn release(
-        &mut self,
-        idempotency_key: &IdempotencyKey,
-        Reservation { entry, growth }: Reservation,
-    ) {
-        subtract(&mut self.entries, &idempotency_key.id.client, entry);
-        subtract(&mut self.growth, DedupQuota::of(idempotency_key).account, growth);
+    pub fn release(&mut self, key: &IdempotencyKey, Reservation { entry, growth }: Reservation) {
+        subtract(&mut self.entries, &key.id.client, entry);
+        subtract(&mut self.growth, DedupQuota::of(key).account, growth);
         self.all_growth -= growth;
     }
 
-    fn hold(&mut self, idempotency_key: &IdempotencyKey, reservation: Reservation) -> Reservation {
-        add(&mut self.entries, &idempotency_key.id.client, reservation.entry);
-        add(&mut self.growth, DedupQuota::of(idempotency_key).account, reservation.growth);
+    fn hold(&mut self, key: &IdempotencyKey, reservation: Reservation) -> Reservation {
+        add(&mut self.entries, &key.id.client, reservation.entry);
+        add(&mut self.growth, DedupQuota::of(key).account, reservation.growth);
         self.all_growth += reservation.growth;
         reservation
     }

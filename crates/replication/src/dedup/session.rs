@@ -28,8 +28,8 @@ pub(super) struct DedupEntry<T> {
 }
 
 impl<T: MemorySize> DedupEntry<T> {
-    pub(super) fn bytes_for(ending: &T) -> usize {
-        ENTRY_BYTES + ending.weight()
+    pub(super) fn bytes_for(outcome: &T) -> usize {
+        ENTRY_BYTES + outcome.weight()
     }
 }
 
@@ -69,30 +69,29 @@ impl<T: MemorySize> ClientSession<T> {
     /// The same, once a request has added `bytes` and dropped what it can.
     pub(super) fn charge_with(
         &self,
-        idempotency_key: &IdempotencyKey,
+        key: &IdempotencyKey,
         bytes: usize,
         room: QuotaHeadroom,
     ) -> usize {
-        let (_, freed) = self.surplus(idempotency_key, bytes, room);
-        charge(&idempotency_key.id.client, self.bytes - freed + bytes)
+        let (_, freed) = self.surplus(key, bytes, room);
+        charge(&key.id.client, self.bytes - freed + bytes)
     }
 
     pub(super) fn add(
         &mut self,
         time: LogTime,
-        idempotency_key: &IdempotencyKey,
+        key: &IdempotencyKey,
         outcome: T,
         room: QuotaHeadroom,
     ) {
-        let (sequence, bytes) = (idempotency_key.id.sequence, DedupEntry::bytes_for(&outcome));
-        let (count, freed) = self.surplus(idempotency_key, bytes, room);
+        let (sequence, bytes) = (key.id.sequence, DedupEntry::bytes_for(&outcome));
+        let (count, freed) = self.surplus(key, bytes, room);
         let past = self.entries.drain(..count).next_back().map(|it| it.sequence.saturating_add(1));
-        self.floor = self.floor.max(idempotency_key.settled_below).max(past.unwrap_or(0));
+        self.floor = self.floor.max(key.settled_below).max(past.unwrap_or(0));
         (self.active, self.bytes) = (time, self.bytes - freed + bytes);
         self.fit_memory();
         let (Ok(at) | Err(at)) = self.find(sequence);
-        self.entries
-            .insert(at, DedupEntry { sequence, fingerprint: idempotency_key.fingerprint, outcome });
+        self.entries.insert(at, DedupEntry { sequence, fingerprint: key.fingerprint, outcome });
     }
 
     pub(super) fn undo(&mut self, is_undone: impl Fn(&T) -> bool) {
@@ -122,17 +121,12 @@ impl<T: MemorySize> ClientSession<T> {
     ///
     /// Entries before the [`LATEST`] are kept only while there is room to spare. A nearly full
     /// account has none for a client that never sends `settled_below`.
-    fn surplus(
-        &self,
-        idempotency_key: &IdempotencyKey,
-        bytes: usize,
-        room: QuotaHeadroom,
-    ) -> (usize, usize) {
-        let keeps_only_latest = room.is_nearly_full && idempotency_key.settled_below == 0;
+    fn surplus(&self, key: &IdempotencyKey, bytes: usize, room: QuotaHeadroom) -> (usize, usize) {
+        let keeps_only_latest = room.is_nearly_full && key.settled_below == 0;
         let spare = if keeps_only_latest { 0 } else { CLIENT_BYTES.min(room.free / 8) };
         let (mut count, mut freed) = (0, 0);
         for entry in &self.entries {
-            let is_settled = entry.sequence < self.floor.max(idempotency_key.settled_below);
+            let is_settled = entry.sequence < self.floor.max(key.settled_below);
             let has_moved_on = self.entries.len() - count > LATEST;
             if !(is_settled || (has_moved_on && self.bytes - freed + bytes > spare)) {
                 break;

@@ -33,8 +33,8 @@ const STAGGER_TICKS: usize = 3;
 /// A replica that reaches no quorum still campaigns in the end, in case it is wrong about that.
 const HOPELESS_TICKS: usize = 60;
 /// The longest supported round trip. A slower voter is waited for only if the quorum needs it.
-const FURTHEST: Duration = Duration::from_secs(2);
-const MOST_TICKS: usize = 400;
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
+const MAX_TICKS: usize = 400;
 /// How long a leader that has stepped down refrains from campaigning.
 const ABSTAIN_FOR: Duration = Duration::from_millis(1_500);
 /// Timeouts allow for slow syncs, of up to this many ticks.
@@ -79,7 +79,7 @@ pub(super) struct ElectionTimer {
     /// After voting it grants no pre-vote until then, by when the winner will have been heard from.
     pledged_until: Instant,
     /// This replica's obstacles when it began its campaign.
-    stood_with: Obstacles,
+    campaigned_with: Obstacles,
     /// The last term in which it yielded to another candidate.
     yielded: u64,
     /// The members that have asked for a pre-vote since there was last a leader.
@@ -94,7 +94,7 @@ impl ElectionTimer {
         raft::Config {
             heartbeat_tick: (HEARTBEAT.as_millis() / TICK.as_millis()) as usize,
             election_tick: LEADER_LEASE_TICKS,
-            max_election_tick: MOST_TICKS,
+            max_election_tick: MAX_TICKS,
             check_quorum: true,
             pre_vote: true,
             ..raft::Config::default()
@@ -114,7 +114,7 @@ impl ElectionTimer {
             sync_time: Duration::ZERO,
             awaits_votes_until: now,
             pledged_until: now,
-            stood_with: Obstacles::default(),
+            campaigned_with: Obstacles::default(),
             yielded: 0,
             pre_candidates: BTreeMap::new(),
             outbid: BTreeSet::new(),
@@ -148,7 +148,7 @@ impl RaftGroup {
         self.check_own_fitness(now);
         self.review_leadership(now);
         if self.node.role() == StateRole::Follower {
-            self.timer.stood_with = self.fitness().obstacles;
+            self.timer.campaigned_with = self.fitness().obstacles;
         }
         // Ticks missed in a pause are not made up: the leader's messages are probably in the inbox.
         self.timer.due = now.next_beat(TICK);
@@ -165,14 +165,14 @@ impl RaftGroup {
         if leader.is_some() {
             self.timer.led_at = now;
         }
-        let stood = leader.is_none() && self.node.election_elapsed() == 0;
-        if leader != self.timer.leader || stood {
+        let has_campaigned = leader.is_none() && self.node.election_elapsed() == 0;
+        if leader != self.timer.leader || has_campaigned {
             self.timer.leader = leader;
             self.timer.timeout = LEADER_LEASE_TICKS + 1 + self.election_rank(leader);
         }
         let timeout = self.timer.timeout + self.election_delay();
-        self.answer_roll_call(now);
-        self.node.tick(timeout.min(MOST_TICKS - 1));
+        self.check_quorum(now);
+        self.node.tick(timeout.min(MAX_TICKS - 1));
         let elapsed = self.node.election_elapsed();
         // Time the first candidate's last tick from the leader's last message, and not by the beat.
         if let Some(leader) = leader.filter(|it| *it != self.me && elapsed == LEADER_LEASE_TICKS) {
@@ -208,7 +208,7 @@ impl RaftGroup {
     /// How long any candidate may take to hear from its voters.
     fn voting_time(&self) -> Duration {
         let furthest = self.members.iter().filter_map(|member| member.round_trip).max();
-        furthest.unwrap_or_default().min(FURTHEST).max(self.round_trip)
+        furthest.unwrap_or_default().min(MAX_ROUND_TRIP).max(self.round_trip)
     }
 
     /// How long a candidate takes to gather pre-votes, and to sync its own vote.
@@ -221,10 +221,11 @@ impl RaftGroup {
     fn time_syncs(&mut self, now: Instant) {
         let waited = self.unsynced.front().map_or(0, |round| round.ticks.min(SLOWEST_SYNC));
         self.unsynced.iter_mut().for_each(|round| round.ticks += 1);
-        let (is_leaderless, is_loyal) = (self.node.leader().is_none(), self.is_in_leader_lease());
+        let (is_leaderless, is_in_lease) =
+            (self.node.leader().is_none(), self.is_in_leader_lease());
         let timer = &mut self.timer;
         timer.sync_time = timer.sync_time.saturating_sub(TICK / 10).max(TICK * waited);
-        if is_loyal {
+        if is_in_lease {
             (timer.awaits_votes_until, timer.pledged_until) = (now, now);
             timer.pre_candidates.clear();
             timer.outbid.clear();
@@ -235,7 +236,7 @@ impl RaftGroup {
 
     /// Asks for votes. Across regions each candidate skips a different number of terms, and those
     /// with no obstacles skip the most.
-    pub(super) fn stand(&mut self, now: Instant) {
+    pub(super) fn campaign(&mut self, now: Instant) {
         let is_fit = self.fitness().obstacles == Obstacles::default();
         let rank = (1 + usize::from(is_fit)) * self.members.len() - 1 - self.me;
         self.node.request_votes(if self.wide_area { rank as u64 } else { 0 });
@@ -253,7 +254,7 @@ impl RaftGroup {
         let outbids = self.should_outbid(rival, &request) && self.timer.outbid.insert(rival);
         self.node.step(request);
         if outbids {
-            self.stand(now);
+            self.campaign(now);
         } else if wanted == (self.term(), self.node.voted_for()) {
             self.pledge(now);
         }
@@ -283,12 +284,12 @@ impl RaftGroup {
     /// Answers a pre-vote request. This replica defers to another candidate only for as long as a
     /// win takes, so that one which cannot win does not block everybody else.
     pub(super) fn on_pre_vote(&mut self, now: Instant, rival: usize, request: RaftMessage) {
-        let turn = FAILURE_TIMEOUT + self.campaign_time();
+        let slot = FAILURE_TIMEOUT + self.campaign_time();
         // Compare by the obstacles that the campaign began with: others may have withdrawn for
         // those.
         let mut mine = self.fitness().obstacles;
         if self.node.role() == StateRole::PreCandidate && !mine.lacks_quorum {
-            mine = mine.min(self.timer.stood_with);
+            mine = mine.min(self.timer.campaigned_with);
         }
         let theirs = self.members[rival].fitness.obstacles.cmp(&mine);
         self.members[rival].log_end = LogEnd::of(&request);
@@ -298,18 +299,18 @@ impl RaftGroup {
         let has_my_log = self.members[rival].log_end >= self.node.log_end();
         let would_support = theirs.is_le() && has_my_log;
         let fresh = PreVoteRound { term: request.term, first: now, last: now };
-        let canvass = self.timer.pre_candidates.entry(rival).or_insert(fresh);
+        let round = self.timer.pre_candidates.entry(rival).or_insert(fresh);
         // After so long a silence the rival had withdrawn, so this is a new campaign, to be
         // deferred to afresh or the vote would split. But only if this replica would support it:
         // when one has the better log and the other fewer obstacles, they would defer to each other
         // for ever.
-        if canvass.term != request.term || (would_support && now - canvass.last > turn) {
-            *canvass = fresh;
+        if round.term != request.term || (would_support && now - round.last > slot) {
+            *round = fresh;
         }
-        canvass.last = now;
-        let has_had_its_turn = now - canvass.first > turn;
+        round.last = now;
+        let has_had_its_chance = now - round.first > slot;
         match theirs {
-            _ if has_had_its_turn || request.term <= self.term() => self.node.step(request),
+            _ if has_had_its_chance || request.term <= self.term() => self.node.step(request),
             // The rival will ask again if nobody fitter can win.
             Ordering::Greater => {}
             Ordering::Less if !has_my_log => self.node.step(request),
@@ -320,7 +321,7 @@ impl RaftGroup {
             }
             Ordering::Equal if self.wide_area => self.node.step(request),
             Ordering::Equal => {
-                self.give_way(now, rival, &request);
+                self.yield_to(now, rival, &request);
                 self.node.step(request);
                 self.await_candidate(now);
             }
@@ -333,21 +334,23 @@ impl RaftGroup {
     ///
     /// If that voter loses, this replica campaigns again with its obstacles known, and keeps the
     /// win.
-    pub(super) fn stand_aside(&mut self, now: Instant) -> bool {
+    pub(super) fn defer_to_fitter_voter(&mut self, now: Instant) -> bool {
         let mine = self.fitness().obstacles;
         // An early voter, such as one in the same region, may since have met the same obstacles.
         let is_fitter = |member: &MemberState| {
             let theirs = member.fitness.obstacles;
             // With a shorter log the voter would not get this replica's vote.
-            let is_level = |grant| LogEnd::of(grant) >= self.node.log_end();
-            matches!(&member.grant, Some((grant, ReplicaState::Registered)) if is_level(grant))
+            let is_up_to_date = |grant| LogEnd::of(grant) >= self.node.log_end();
+            matches!(&member.grant, Some((grant, ReplicaState::Registered)) if is_up_to_date(grant))
                 && now - member.heard_at <= FAILURE_TIMEOUT
                 && theirs < mine
                 && !theirs.lacks_quorum
         };
         let fitter = self.members.iter().enumerate().filter(|(_, member)| is_fitter(member));
         let fittest = fitter.min_by_key(|(_, member)| member.fitness);
-        let Some((to, _)) = fittest.filter(|_| mine > self.timer.stood_with) else { return false };
+        let Some((to, _)) = fittest.filter(|_| mine > self.timer.campaigned_with) else {
+            return false;
+        };
         self.node.send_timeout_now(to, self.committed.0);
         self.members.iter_mut().for_each(|member| member.grant = None);
         self.step_down(now);
@@ -377,7 +380,7 @@ impl RaftGroup {
     /// Two replicas that campaign within a round trip would both pass the pre-vote, and split the
     /// vote. So the one with the worse log withdraws; on a tie, the later member, or one that the
     /// other cannot hear.
-    fn give_way(&mut self, now: Instant, rival: usize, request: &RaftMessage) {
+    fn yield_to(&mut self, now: Instant, rival: usize, request: &RaftMessage) {
         let comes_first = rival < self.me || self.members[rival].round_trip.is_none();
         if (LogEnd::of(request), comes_first) > (self.node.log_end(), false) {
             self.withdraw();
@@ -396,11 +399,11 @@ impl RaftGroup {
         let spread = self.members.len() * STAGGER_TICKS / 2 + 1;
         let Some(leader) = leader else { return self.timer.random.random_range(0..=spread) };
         let home = self.members[leader].peer.region();
-        let neighbours = (0..self.members.len())
+        let local = (0..self.members.len())
             .filter(|member| *member != leader && self.members[*member].peer.region() == home);
-        match neighbours.clone().position(|member| member == self.me) {
-            Some(turn) => turn * STAGGER_TICKS,
-            None => neighbours.count() * STAGGER_TICKS + self.timer.random.random_range(0..spread),
+        match local.clone().position(|member| member == self.me) {
+            Some(slot) => slot * STAGGER_TICKS,
+            None => local.count() * STAGGER_TICKS + self.timer.random.random_range(0..spread),
         }
     }
 }

@@ -36,7 +36,10 @@ impl RaftGroup {
         now: Instant,
         disk: &mut DiskQueue,
     ) {
-        assert!(self.awaits_initial_checkpoint(), "only a replica that knows nothing inherits");
+        assert!(
+            self.awaits_initial_checkpoint(),
+            "only a replica that knows nothing takes an initial checkpoint"
+        );
         let term = self.epoch().first_term();
         // The library gives term 0 to any index that it lacks, so only index 0 may really have it.
         let last_term = if last == Index::ZERO { 0 } else { term };
@@ -49,8 +52,9 @@ impl RaftGroup {
     }
 
     pub(super) fn bootstrap(&mut self, boot: BootId, epoch: Epoch, disk: &mut DiskQueue) {
-        let is_meant = (boot, epoch, epoch.first_term()) == (self.boot, self.epoch(), self.term());
-        if is_meant && !self.abandoned {
+        let is_for_this_boot =
+            (boot, epoch, epoch.first_term()) == (self.boot, self.epoch(), self.term());
+        if is_for_this_boot && !self.abandoned {
             self.join(disk);
         }
     }
@@ -59,9 +63,9 @@ impl RaftGroup {
         self.abandoned |= epoch == self.epoch() && self.joining.is_none();
     }
 
-    fn restart(&mut self, ballot: PersistentState, now: Instant, disk: &mut DiskQueue) {
+    fn restart(&mut self, state: PersistentState, now: Instant, disk: &mut DiskQueue) {
         let low_on_disk = self.low_on_disk;
-        *self = Self::start(self.config.clone(), self.node.store().reset(ballot), now);
+        *self = Self::start(self.config.clone(), self.node.store().reset(state), now);
         self.set_low_on_disk(low_on_disk);
         self.node.store().save_registrations(disk);
         self.last_sync = self.node.store().save_state(disk);

@@ -45,7 +45,8 @@ impl RaftGroup {
         if self.fork_check != ForkCheck::Unchecked {
             return;
         }
-        let (tape, is_outrun, is_copy) = (self.tape().id(), self.is_outrun(), self.is_on_a_copy());
+        let (tape, is_outrun, is_copy) =
+            (self.tape().id(), self.is_outrun(), self.is_on_copied_disk());
         let ForkComparison { answers, enough_since, .. } = &mut self.comparison;
         let (mut all_match, mut all_answered) = (true, true);
         for holder in holders.filter(|holder| answers.get(holder) != Some(&true)) {
@@ -106,13 +107,13 @@ impl RaftGroup {
     /// A replica that lacks committed records can win an election only if all its group's disks are
     /// old. It would then fork the log, so the group is better off with no leader.
     pub(super) fn may_lead(&self) -> bool {
-        let is_doubtful = match self.fork_check {
+        let is_suspect = match self.fork_check {
             ForkCheck::Checked => false,
             ForkCheck::Unchecked => {
                 self.comparison.awaits_sequencer && self.replica_state == ReplicaState::Unregistered
             }
             ForkCheck::Forked => !Bug::SkipComparison.is_planted(),
         };
-        !is_doubtful && !self.is_outrun() && self.replica_state() != ReplicaState::Superseded
+        !is_suspect && !self.is_outrun() && self.replica_state() != ReplicaState::Superseded
     }
 }

@@ -101,10 +101,10 @@ impl RaftGroup {
         effects: &mut Vec<Effect>,
     ) {
         use MessageType::{MsgRequestPreVote, MsgRequestVote};
-        let is_canvass =
+        let is_vote_request =
             |it: RaftMessage| matches!(it.msg_type, MsgRequestVote | MsgRequestPreVote);
         if self.replica_state == ReplicaState::Empty
-            && RaftMessage::parse_from_carllerche_bytes(&raft.body).is_ok_and(is_canvass)
+            && RaftMessage::parse_from_carllerche_bytes(&raft.body).is_ok_and(is_vote_request)
         {
             self.receive(now, from, raft, effects);
         }
@@ -208,7 +208,7 @@ impl RaftGroup {
             _ if is_trusted(&at) => ReplicaState::Registered,
             vote => vote.unwrap_or(ReplicaState::Empty),
         };
-        if self.voter_set.is_quorum(weight) && !self.stand_aside(now) {
+        if self.voter_set.is_quorum(weight) && !self.defer_to_fitter_voter(now) {
             self.win(now);
             self.trust(now, (0..votes.len()).filter(is_trusted));
         }
@@ -218,7 +218,7 @@ impl RaftGroup {
     fn win(&mut self, now: Instant) {
         let grants: Vec<_> = self.members.iter_mut().map(|member| member.grant.take()).collect();
         if self.node.role() == StateRole::PreCandidate {
-            return self.stand(now);
+            return self.campaign(now);
         }
         self.node.become_leader();
         for (voter, grant) in grants.iter().enumerate() {

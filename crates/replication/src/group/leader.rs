@@ -47,7 +47,7 @@ pub(super) struct FollowerProgress {
     /// ack.
     acked_as: Option<ReplicaState>,
     /// Records through here may be older than the member's boot.
-    met_after: Index,
+    boot_seen_at: Index,
     /// The election showed that the member's disk is good, so it counts as registered in this term.
     is_trusted: bool,
     snapshot: SnapshotState,
@@ -68,10 +68,10 @@ impl FollowerProgress {
             (index, Some(if is_good { ReplicaState::Registered } else { replica_state }));
     }
 
-    fn claim(&self) -> AckedRange {
+    fn acked_range(&self) -> AckedRange {
         let replica_state = self.acked_as.unwrap_or(ReplicaState::Empty);
         let after =
-            if replica_state == ReplicaState::Registered { Index::ZERO } else { self.met_after };
+            if replica_state == ReplicaState::Registered { Index::ZERO } else { self.boot_seen_at };
         AckedRange { after, through: self.acked, replica_state }
     }
 
@@ -99,9 +99,9 @@ impl RaftGroup {
     }
 
     /// Whether this replica may propose now, keeping at most `window` records uncommitted.
-    pub fn has_room(&self, undecided: u64) -> bool {
+    pub fn has_room(&self, window: u64) -> bool {
         // Followers can commit without the leader's disk, as long as that is not too far behind.
-        let is_pipeline_full = self.node.last_index() - self.node.committed() >= undecided;
+        let is_pipeline_full = self.node.last_index() - self.node.committed() >= window;
         self.is_leader()
             && !self.is_transferring()
             && !is_pipeline_full
@@ -115,13 +115,13 @@ impl RaftGroup {
     }
 
     pub(super) fn tick_leader(&mut self, now: Instant) {
-        if !self.become_leader(now) {
+        if !self.refresh_leader_state(now) {
             return;
         }
-        self.pass_on_acks();
+        self.advance_commit();
         for member in 0..self.members.len() {
             self.propose_registration(member);
-            self.renew_for(member);
+            self.propose_empty_for(member);
             self.watch_snapshot(now, member);
         }
         // With one member empty and one unregistered, only an election can make a quorum again.
@@ -134,17 +134,17 @@ impl RaftGroup {
     }
 
     pub(super) fn count_ack(&mut self, now: Instant, from: usize, index: Index) {
-        self.become_leader(now);
+        self.refresh_leader_state(now);
         if index.0 <= self.node.last_index() {
-            let MemberState { progress: led, replica_state, .. } = &mut self.members[from];
-            led.acknowledge(led.acked.max(index), *replica_state);
+            let MemberState { progress, replica_state, .. } = &mut self.members[from];
+            progress.acknowledge(progress.acked.max(index), *replica_state);
             self.node.note_withheld_ack(from, index.0);
         }
     }
 
     /// For a leader that has just been elected: these voters' disks are known to be good.
     pub(super) fn trust(&mut self, now: Instant, voters: impl Iterator<Item = usize>) {
-        if self.become_leader(now) {
+        if self.refresh_leader_state(now) {
             voters.for_each(|voter| self.members[voter].progress.is_trusted = true);
         }
     }
@@ -154,40 +154,40 @@ impl RaftGroup {
     pub(super) fn start_streaming(&mut self, now: Instant, voter: usize, vote: &RaftMessage) {
         let is_vote =
             (vote.msg_type, vote.term) == (MessageType::MsgRequestVoteResponse, self.term());
-        if is_vote && self.node.extends(LogEnd::of(vote)) && self.become_leader(now) {
+        if is_vote && self.node.extends(LogEnd::of(vote)) && self.refresh_leader_state(now) {
             self.node.stream_after(voter, vote.index);
         }
     }
 
     pub(super) fn forget_progress(&mut self, now: Instant, member: usize) {
-        if self.become_leader(now) {
+        if self.refresh_leader_state(now) {
             let last = self.node.last_index();
             self.members[member].progress =
-                FollowerProgress { met_after: Index(last), ..FollowerProgress::default() };
+                FollowerProgress { boot_seen_at: Index(last), ..FollowerProgress::default() };
             self.node.reset_progress(member);
         }
     }
 
     /// Replaces the library's CheckQuorum, so call it before the library's tick. It applies the
     /// group's own quorum rule, and gives a new leader a round trip to be answered.
-    pub(super) fn answer_roll_call(&mut self, now: Instant) {
+    pub(super) fn check_quorum(&mut self, now: Instant) {
         let is_due = self.node.is_quorum_check_due();
-        let Some(lead) = self.lead.as_mut().filter(|_| is_due) else { return };
+        let Some(leader_state) = self.leader_state.as_mut().filter(|_| is_due) else { return };
         if self.voter_set.includes_quorum(|at| at == self.me || self.node.is_active(at)) {
-            lead.answer_by = lead.answer_by.max(now + FAILURE_TIMEOUT);
+            leader_state.answer_by = leader_state.answer_by.max(now + FAILURE_TIMEOUT);
         }
-        if now < lead.answer_by {
+        if now < leader_state.answer_by {
             self.node.mark_all_active();
         }
     }
 
     /// Resets the leader's state if the term has changed. Returns whether this replica leads.
-    fn become_leader(&mut self, now: Instant) -> bool {
+    fn refresh_leader_state(&mut self, now: Instant) -> bool {
         let term = self.term();
         if !self.is_leader() {
-            self.lead = None;
-        } else if self.lead.as_ref().is_none_or(|lead| lead.term != term) {
-            self.lead = Some(LeaderState {
+            self.leader_state = None;
+        } else if self.leader_state.as_ref().is_none_or(|leader_state| leader_state.term != term) {
+            self.leader_state = Some(LeaderState {
                 term,
                 answer_by: now + self.round_trip + FAILURE_TIMEOUT,
                 waiting: (0, now),
@@ -197,16 +197,16 @@ impl RaftGroup {
                 .iter_mut()
                 .for_each(|member| member.progress = FollowerProgress::default());
         }
-        self.lead.is_some()
+        self.leader_state.is_some()
     }
 
     /// Commits as far as a quorum has synced, and passes each ack on to the library only that far.
-    fn pass_on_acks(&mut self) {
+    fn advance_commit(&mut self) {
         let replica_state = self.replica_state();
         let me = &mut self.members[self.me];
         (me.replica_state, me.boot) = (replica_state, Some(self.boot));
         me.progress.acknowledge(Index(self.node.persisted()), replica_state);
-        let safe = self.voter_set.held(|member| self.members[member].progress.claim());
+        let safe = self.voter_set.held(|member| self.members[member].progress.acked_range());
         let safe = safe.max(Index(self.node.committed()));
         self.node.commit(safe.0);
         for (at, member) in self.members.iter().enumerate().filter(|(at, _)| *at != self.me) {
@@ -236,10 +236,14 @@ impl RaftGroup {
     /// An unregistered member's acks count only for records newer than its boot, so propose an
     /// empty record if there is none. Its registration may not serve: a late message from an
     /// earlier boot resets its progress.
-    fn renew_for(&mut self, at: usize) {
-        let claim = self.members[at].progress.claim();
-        let is_mute = claim.after == claim.through && claim.through.0 == self.node.last_index();
-        if is_mute && self.node.committed() < self.node.last_index() && !self.is_transferring() {
+    fn propose_empty_for(&mut self, at: usize) {
+        let acked_range = self.members[at].progress.acked_range();
+        let counts_for_nothing = acked_range.after == acked_range.through
+            && acked_range.through.0 == self.node.last_index();
+        if counts_for_nothing
+            && self.node.committed() < self.node.last_index()
+            && !self.is_transferring()
+        {
             let _ = self.node.propose(Vec::new(), Vec::new());
         }
     }
@@ -259,13 +263,13 @@ impl RaftGroup {
     }
 
     fn is_stalled(&mut self, now: Instant) -> bool {
-        let lead = self.lead.as_mut().expect("only a leader stalls");
-        if self.node.committed() != lead.waiting.0
+        let leader_state = self.leader_state.as_mut().expect("only a leader stalls");
+        if self.node.committed() != leader_state.waiting.0
             || self.node.committed() == self.node.last_index()
         {
-            lead.waiting = (self.node.committed(), now);
+            leader_state.waiting = (self.node.committed(), now);
         }
-        let waited = now - lead.waiting.1;
+        let waited = now - leader_state.waiting.1;
         waited >= STALL && waited >= STALL + self.commit_time() && self.members.len() > 1
     }
 

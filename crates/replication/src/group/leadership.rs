@@ -70,7 +70,7 @@ impl RaftGroup {
         let home = self.config.me.region();
         let peers = || self.members.iter().map(|member| member.peer);
         let to_region =
-            |of: Peer| links.to_most_of(peers().filter(|it| it.region() == of.region()));
+            |of: Peer| links.to_majority_of(peers().filter(|it| it.region() == of.region()));
         let audience: Vec<Option<Duration>> = if peers().any(|it| it.region() != home) {
             peers().filter(|peer| peer.lane() == self.config.me.lane()).map(to_region).collect()
         } else {
@@ -118,7 +118,10 @@ impl RaftGroup {
 
     /// For a leader to call on every tick of the timer.
     pub(super) fn review_leadership(&mut self, now: Instant) {
-        let Some(transfer) = self.lead.as_ref().map(|lead| lead.transfer) else { return };
+        let Some(transfer) = self.leader_state.as_ref().map(|leader_state| leader_state.transfer)
+        else {
+            return;
+        };
         match (transfer, self.fitter_member(now)) {
             (LeaderTransfer::Begun { to, invites_until, .. }, _) if now < invites_until => {
                 self.node.send_timeout_now(to, self.node.last_index())
@@ -142,15 +145,17 @@ impl RaftGroup {
     /// Transfers to the fittest member in this region, even one that is less fit than this replica.
     pub(super) fn hand_over(&mut self) {
         let (now, home) = (self.timer.due(), self.config.me.region());
-        let neighbours = self.successors(now).filter(|(_, member)| member.peer.region() == home);
-        let fittest = neighbours.min_by_key(|(_, member)| member.fitness).map(|(at, _)| at);
+        let local = self.successors(now).filter(|(_, member)| member.peer.region() == home);
+        let fittest = local.min_by_key(|(_, member)| member.fitness).map(|(at, _)| at);
         if let Some(to) = fittest.filter(|_| self.is_leader() && !self.is_transferring()) {
             self.begin_transfer(now, to);
         }
     }
 
     pub(super) fn is_transferring(&self) -> bool {
-        self.lead.as_ref().is_some_and(|lead| matches!(lead.transfer, LeaderTransfer::Begun { .. }))
+        self.leader_state.as_ref().is_some_and(|leader_state| {
+            matches!(leader_state.transfer, LeaderTransfer::Begun { .. })
+        })
     }
 
     /// For a stalled leader that is about to step down. No gate may admit its uncommitted records,
@@ -228,6 +233,6 @@ impl RaftGroup {
     }
 
     fn set_transfer(&mut self, transfer: LeaderTransfer) {
-        self.lead.iter_mut().for_each(|lead| lead.transfer = transfer);
+        self.leader_state.iter_mut().for_each(|leader_state| leader_state.transfer = transfer);
     }
 }

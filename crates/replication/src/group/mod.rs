@@ -161,7 +161,7 @@ pub struct RaftGroup {
     copied: Index,
     fork_check: ForkCheck,
     comparison: ForkComparison,
-    lead: Option<leader::LeaderState>,
+    leader_state: Option<leader::LeaderState>,
     announced: Option<SyncNotice>,
     /// See [`RaftGroup::defer_announcement`].
     silent_until: Option<Instant>,
@@ -174,13 +174,13 @@ impl RaftGroup {
     }
 
     fn start(config: RaftGroupConfig, store: RaftStorage, now: Instant) -> Self {
-        let ballot = store.state;
+        let state = store.state;
         let RaftGroupConfig { tape, members, me, boot, message_bytes, wide_area, .. } =
             config.clone();
         let me = members.iter().position(|peer| *peer == me).expect("a replica is in its group");
         let settings = raft::Config {
             id: raft_id(me),
-            applied: ballot.commit.0,
+            applied: state.commit.0,
             max_size_per_msg: message_bytes,
             max_inflight_msgs: IN_FLIGHT,
             skip_bcast_commit: true,
@@ -202,7 +202,7 @@ impl RaftGroup {
         Self {
             config,
             node: RaftNode::new(&settings, store),
-            replica_state: match (ballot.joined, members.len()) {
+            replica_state: match (state.joined, members.len()) {
                 (false, _) => ReplicaState::Empty,
                 (true, 1) => ReplicaState::Registered,
                 (true, _) if Bug::IgnoreRegistration.is_planted() => ReplicaState::Registered,
@@ -219,7 +219,7 @@ impl RaftGroup {
             low_on_disk: false,
             trailing: (0, now),
             invitation: None,
-            committed: ballot.commit,
+            committed: state.commit,
             gated: VecDeque::new(),
             unsynced: VecDeque::new(),
             repeats: Vec::new(),
@@ -232,7 +232,7 @@ impl RaftGroup {
             // Nobody outside a wide-area group has a copy of its tape.
             fork_check: if wide_area { ForkCheck::Checked } else { ForkCheck::Unchecked },
             comparison: ForkComparison::default(),
-            lead: None,
+            leader_state: None,
             announced: None,
             silent_until: None,
         }
@@ -288,8 +288,8 @@ impl RaftGroup {
     }
 
     pub fn wake_at(&self) -> Instant {
-        let news = self.silent_until.unwrap_or(Instant::NEVER);
-        if self.node.has_ready() { Instant::ZERO } else { self.timer.due().min(news) }
+        let notice = self.silent_until.unwrap_or(Instant::NEVER);
+        if self.node.has_ready() { Instant::ZERO } else { self.timer.due().min(notice) }
     }
 
     pub fn status(&self) -> GroupStatus {
@@ -308,8 +308,8 @@ impl RaftGroup {
         }
     }
 
-    pub fn on_admin(&mut self, order: AdminCommand, disk: &mut DiskQueue) {
-        match (order, self.replica_state) {
+    pub fn on_admin(&mut self, command: AdminCommand, disk: &mut DiskQueue) {
+        match (command, self.replica_state) {
             (AdminCommand::Bootstrap(boot), ReplicaState::Empty) => {
                 self.bootstrap(boot, Epoch(0), disk)
             }

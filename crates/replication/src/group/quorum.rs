@@ -51,7 +51,7 @@ impl VoteTally {
             || self.registered + self.unregistered + self.restored.min(1) > majority
     }
 
-    fn is_most_of(&self, size: usize) -> bool {
+    fn is_majority_of(&self, size: usize) -> bool {
         self.registered + self.unregistered + self.restored > size / 2
     }
 }
@@ -100,13 +100,13 @@ impl VoterSet {
 
     /// A member that has not voted or acked is given as `Empty`.
     pub fn is_quorum(&self, replica_state: impl Fn(usize) -> ReplicaState) -> bool {
-        let (mut assenting, mut is_everywhere) = (0, self.spans_regions());
+        let (mut agreeing, mut is_everywhere) = (0, self.spans_regions());
         for members in &self.0 {
             let tally = VoteTally::of(members.iter().map(|member| replica_state(*member)));
-            assenting += usize::from(tally.is_quorum_of(members.len()));
-            is_everywhere &= tally.is_most_of(members.len());
+            agreeing += usize::from(tally.is_quorum_of(members.len()));
+            is_everywhere &= tally.is_majority_of(members.len());
         }
-        assenting > self.0.len() / 2 || is_everywhere
+        agreeing > self.0.len() / 2 || is_everywhere
     }
 
     pub(super) fn spans_regions(&self) -> bool {
@@ -128,10 +128,11 @@ impl VoterSet {
     }
 
     /// The highest index that a quorum holds.
-    pub(super) fn held(&self, claim: impl Fn(usize) -> AckedRange) -> Index {
+    pub(super) fn held(&self, acked_range: impl Fn(usize) -> AckedRange) -> Index {
         let mut best = Index::ZERO;
-        for index in self.0.iter().flatten().map(|member| claim(*member).through) {
-            if index > best && self.is_quorum(|member| claim(member).replica_state_at(index)) {
+        for index in self.0.iter().flatten().map(|member| acked_range(*member).through) {
+            if index > best && self.is_quorum(|member| acked_range(member).replica_state_at(index))
+            {
                 best = index;
             }
         }

@@ -16,20 +16,20 @@ use super::RaftGroup;
 use crate::DiskQueue;
 
 impl RaftGroup {
-    pub(super) fn is_on_a_copy(&self) -> bool {
+    pub(super) fn is_on_copied_disk(&self) -> bool {
         let store = self.node.store();
         store.state.disk != store.disk && !Bug::TrustRestored.is_planted()
     }
 
     pub(super) fn is_restored(&self) -> bool {
         self.replica_state == ReplicaState::Unregistered
-            && self.is_on_a_copy()
+            && self.is_on_copied_disk()
             && (self.voter_set.spans_regions() || self.fork_check != ForkCheck::Checked)
     }
 
     /// Once the replica is registered and checked, its disk no longer counts as a copy.
     pub(super) fn adopt_disk(&mut self, disk: &mut DiskQueue) {
-        if self.is_on_a_copy()
+        if self.is_on_copied_disk()
             && self.replica_state == ReplicaState::Registered
             && self.is_checked()
         {

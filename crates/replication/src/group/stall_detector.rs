@@ -24,14 +24,14 @@ const REMEMBERED: Duration = Duration::from_secs(120);
 #[derive(Debug)]
 pub(super) struct StallDetector {
     tolerance: Duration,
-    share_late: f32,
-    record: Option<(u16, Instant)>,
+    late_fraction: f32,
+    rate_at_transfer: Option<(u16, Instant)>,
 }
 
 impl StallDetector {
     pub(super) fn new(tape: TapeId) -> Self {
         let tolerance = if let TapeId::Batches(_) = tape { LATE_FOR_A_STRIPE } else { LATE };
-        Self { tolerance, share_late: 0.0, record: None }
+        Self { tolerance, late_fraction: 0.0, rate_at_transfer: None }
     }
 
     pub(super) fn on_tick(&mut self, now: Instant, due: Instant, is_disk_late: bool) {
@@ -39,21 +39,21 @@ impl StallDetector {
         // little.
         let late =
             u8::from(now - due > self.tolerance || is_disk_late) + u8::from(now - due > TICK);
-        self.share_late += (f32::from(late) - self.share_late) / TICKS;
-        self.record.take_if(|(_, at)| now - *at >= REMEMBERED);
+        self.late_fraction += (f32::from(late) - self.late_fraction) / TICKS;
+        self.rate_at_transfer.take_if(|(_, at)| now - *at >= REMEMBERED);
     }
 
     /// See [`meridian_protocol::Fitness::stall_rate`].
     pub(super) fn stall_rate(&self) -> u16 {
-        ((1_000.0 * self.share_late) as u16)
-            .max(self.record.map_or(0, |(stall_rate, _)| stall_rate))
+        ((1_000.0 * self.late_fraction) as u16)
+            .max(self.rate_at_transfer.map_or(0, |(rate, _)| rate))
     }
 
     pub(super) fn note_hand_over(&mut self, now: Instant) {
-        self.record = Some((self.stall_rate(), now));
+        self.rate_at_transfer = Some((self.stall_rate(), now));
     }
 
     pub(super) fn has_handed_over(&self) -> bool {
-        self.record.is_some()
+        self.rate_at_transfer.is_some()
     }
 }

@@ -35,16 +35,16 @@ pub(super) struct RaftStorage {
 impl RaftStorage {
     pub(super) fn open(config: &RaftGroupConfig, disk: &RecoveredDisk) -> Self {
         let found = disk.tapes.get(&config.tape);
-        let note =
-            |note| found.and_then(|it| it.metadata.get(&note)).map_or(&[][..], |bytes| bytes);
-        let mut state: PersistentState = records::read(note(MetadataKey::HardState));
+        let metadata =
+            |key| found.and_then(|it| it.metadata.get(&key)).map_or(&[][..], |bytes| bytes);
+        let mut state: PersistentState = records::read(metadata(MetadataKey::HardState));
         if !state.joined || disk.identity.is_complete {
             state.disk = disk.identity.id;
         }
         Self {
             tape: Tape::open(config.tape, disk, config.tail_bytes),
             state,
-            registrations: records::read(note(MetadataKey::Registrations)),
+            registrations: records::read(metadata(MetadataKey::Registrations)),
             size: config.members.len() as u64,
             disk: disk.identity.id,
         }

@@ -16,9 +16,9 @@ use super::RaftGroup;
 use super::quorum::AckedRange;
 
 impl RaftGroup {
-    pub fn on_sync_notice(&mut self, from: Peer, sync_notice: SyncNotice) {
+    pub fn on_sync_notice(&mut self, from: Peer, notice: SyncNotice) {
         if let Some(member) = self.members.iter_mut().find(|member| member.peer == from) {
-            member.sync_notice = member.sync_notice.max(Some(sync_notice));
+            member.sync_notice = member.sync_notice.max(Some(notice));
         }
     }
 
@@ -27,36 +27,37 @@ impl RaftGroup {
     pub(super) fn count_sync_notices(&mut self) -> bool {
         self.members[self.me].sync_notice = self.sync_notice();
         let term = self.term();
-        let counts = |at: usize, sync_notice: &SyncNotice| {
-            sync_notice.term == term
-                && self.weigh(at, ReplicaState::Registered, sync_notice.incarnation)
+        let counts = |at: usize, notice: &SyncNotice| {
+            notice.term == term
+                && self.weigh(at, ReplicaState::Registered, notice.incarnation)
                     == ReplicaState::Registered
         };
-        let said =
-            |at: usize| self.members[at].sync_notice.filter(|sync_notice| counts(at, sync_notice));
-        let told =
-            (0..self.members.len()).filter_map(said).map(|sync_notice| sync_notice.committed).max();
-        let claim = |at: usize| AckedRange::registered(said(at).map_or(Index::ZERO, |it| it.index));
-        let held = self.voter_set.held(claim).max(told.unwrap_or_default());
+        let notice_of =
+            |at: usize| self.members[at].sync_notice.filter(|notice| counts(at, notice));
+        let reported =
+            (0..self.members.len()).filter_map(notice_of).map(|notice| notice.committed).max();
+        let acked_range =
+            |at: usize| AckedRange::registered(notice_of(at).map_or(Index::ZERO, |it| it.index));
+        let held = self.voter_set.held(acked_range).max(reported.unwrap_or_default());
         let held = held.min(self.tape().head());
         self.node.commit(held.0)
     }
 
     pub(super) fn announce_sync_notice(&mut self, effects: &mut Vec<Effect>) {
-        let (Some(news), Some(leader)) = (self.sync_notice(), self.leader()) else { return };
-        let last = self.announced.replace(news).filter(|last| last.term == news.term);
-        let holds_more = last.is_none_or(|last| last.index != news.index);
-        let commits_more = last.is_none_or(|last| last.committed != news.committed);
+        let (Some(notice), Some(leader)) = (self.sync_notice(), self.leader()) else { return };
+        let last = self.announced.replace(notice).filter(|last| last.term == notice.term);
+        let holds_more = last.is_none_or(|last| last.index != notice.index);
+        let commits_more = last.is_none_or(|last| last.committed != notice.committed);
         let me = self.members[self.me].peer;
-        let tells_neighbours = match (me == leader, self.wide_area) {
+        let notifies_own_region = match (me == leader, self.wide_area) {
             (true, true) => commits_more,
             // Followers are told of a commit too if they cannot have worked it out.
-            (true, false) => holds_more || (news.committed > news.index && commits_more),
+            (true, false) => holds_more || (notice.committed > notice.index && commits_more),
             (false, _) => holds_more && me.region() != leader.region(),
         };
-        let is_told = |peer: &Peer| {
+        let is_recipient = |peer: &Peer| {
             if peer.region() == me.region() {
-                tells_neighbours && *peer != me
+                notifies_own_region && *peer != me
             } else if me.region() == leader.region() {
                 holds_more
             } else {
@@ -64,8 +65,8 @@ impl RaftGroup {
                 commits_more && is_beside_leader && peer.lane() == me.lane()
             }
         };
-        for peer in self.members.iter().map(|member| member.peer).filter(is_told) {
-            effects.send(peer, Message::SyncNotice(self.tape().id(), news));
+        for peer in self.members.iter().map(|member| member.peer).filter(is_recipient) {
+            effects.send(peer, Message::SyncNotice(self.tape().id(), notice));
         }
     }
 
@@ -75,9 +76,9 @@ impl RaftGroup {
         let (term, index) = (self.term(), self.tape().synced());
         let current = index >= self.tape().base() && self.tape().term(index) == term;
         let Self { incarnation, committed, .. } = *self;
-        let sync_notice = SyncNotice { term, incarnation, index, committed };
+        let notice = SyncNotice { term, incarnation, index, committed };
         let counts =
             self.replica_state() == ReplicaState::Registered || Bug::HoldUnregistered.is_planted();
-        (current && counts).then_some(sync_notice)
+        (current && counts).then_some(notice)
     }
 }

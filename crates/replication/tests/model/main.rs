@@ -18,14 +18,14 @@ use vocabulary::{Bounds, ModelStep, Safeguard, SafetyViolation};
 use world::Rules;
 
 /// Who did what.
-type TraceNode = Vec<(usize, ModelStep)>;
+type ModelTrace = Vec<(usize, ModelStep)>;
 
 struct ModelSearch<'a> {
     rules: Rules,
     sought: &'a [SafetyViolation],
     /// Only a 64-bit hash of each state is kept.
     seen: UnorderedMap<u64, ()>,
-    history: TraceNode,
+    history: ModelTrace,
 }
 
 impl ModelSearch<'_> {
@@ -34,9 +34,10 @@ impl ModelSearch<'_> {
         if self.seen.insert(hash, ()).is_some() {
             return Ok(());
         }
-        if let Some(breach) = self.sought.iter().find(|breach| self.rules.breaks(&state, **breach))
+        if let Some(violation) =
+            self.sought.iter().find(|violation| self.rules.breaks(&state, **violation))
         {
-            return Err(*breach);
+            return Err(*violation);
         }
         for (who, step) in self.rules.steps(&state) {
             let Some(next) = self.rules.after(state, who, step) else { continue };
@@ -52,23 +53,23 @@ fn search(
     bounds: Bounds,
     without: Option<Safeguard>,
     sought: &[SafetyViolation],
-) -> Option<(SafetyViolation, TraceNode)> {
+) -> Option<(SafetyViolation, ModelTrace)> {
     let rules = Rules::new(bounds, without);
     let mut search =
         ModelSearch { rules, sought, seen: UnorderedMap::default(), history: Vec::new() };
     let found = search.visit(ModelState::bootstrapped()).err();
     let states = search.seen.len();
     println!("{bounds:?} without {without:?}: {states} states, {found:?} {:?}", search.history);
-    found.map(|breach| (breach, search.history))
+    found.map(|violation| (violation, search.history))
 }
 
 /// Within `bounds` there is no violation; and without each safeguard, there is the one given.
 fn check(bounds: Bounds, needed: &[(Safeguard, SafetyViolation)]) {
     let found = search(bounds, None, &[Forked, Lost, Exposed]);
     assert!(found.is_none(), "{found:?}");
-    for (safeguard, breach) in needed {
-        let found = search(bounds, Some(*safeguard), &[*breach]);
-        assert!(found.is_some(), "nothing is {breach:?} without {safeguard:?}");
+    for (safeguard, violation) in needed {
+        let found = search(bounds, Some(*safeguard), &[*violation]);
+        assert!(found.is_some(), "nothing is {violation:?} without {safeguard:?}");
     }
 }
 
@@ -100,7 +101,7 @@ fn three_through_three_elections() {
 
 #[test]
 fn three_with_a_bad_disk() {
-    let needed = [OneMore, EmptyHasNoSay, NoRepeatVote, VoteNamesBoot];
+    let needed = [OneMore, EmptyNotCounted, NoRepeatVote, VoteNamesBoot];
     check(THREE, &needed.map(|safeguard| (safeguard, Forked)));
 }
 
@@ -157,7 +158,7 @@ fn nine_with_a_bad_disk() {
 
 #[test]
 fn nine_with_a_destroyed_region() {
-    let needed = [VotesByRegion, AcksByRegion, EmptyHasNoSay, CommittedRegistration];
+    let needed = [VotesByRegion, AcksByRegion, EmptyNotCounted, CommittedRegistration];
     check(
         Bounds { bad_disks: 0, disasters: 1, ..NINE },
         &needed.map(|safeguard| (safeguard, Lost)),

@@ -6,16 +6,16 @@ use meridian_protocol::ReplicaState::{self, Empty, Registered, Restored, Unregis
 
 use crate::vocabulary::Bounds;
 
-pub(crate) const MOST_REPLICAS: usize = 9;
+pub(crate) const MAX_REPLICAS: usize = 9;
 /// Its place comes after those of the members.
-pub(crate) const GHOST: usize = MOST_REPLICAS;
-pub(crate) const MOST_RECORDS: usize = 4;
+pub(crate) const GHOST: usize = MAX_REPLICAS;
+pub(crate) const MAX_RECORDS: usize = 4;
 /// And so the most terms.
-pub(crate) const MOST_CAMPAIGNS: usize = 4;
+pub(crate) const MAX_CAMPAIGNS: usize = 4;
 
 /// A record is its term, and then its place in the order of all proposals. Zero is no record.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct ModelLog(pub [u8; MOST_RECORDS]);
+pub(crate) struct ModelLog(pub [u8; MAX_RECORDS]);
 
 impl ModelLog {
     pub(crate) fn len(self) -> u8 {
@@ -87,7 +87,7 @@ pub(crate) struct ModelReplica {
     pub vote: Option<u8>,
     pub log: ModelLog,
     pub lacks_data: bool,
-    pub unenrolled: bool,
+    pub has_not_joined: bool,
     pub is_copy: bool,
     // In its memory.
     /// When it started, until it is registered.
@@ -99,17 +99,17 @@ pub(crate) struct ModelReplica {
     pub is_successor: bool,
     pub is_ghost: bool,
     /// For each campaign.
-    pub stood: [bool; MOST_CAMPAIGNS],
-    pub votes: [ModelAck; MOST_CAMPAIGNS],
+    pub campaigned: [bool; MAX_CAMPAIGNS],
+    pub votes: [ModelAck; MAX_CAMPAIGNS],
     /// For each term.
-    pub acks: [ModelAck; MOST_CAMPAIGNS],
+    pub acks: [ModelAck; MAX_CAMPAIGNS],
 }
 
 impl ModelReplica {
     pub(crate) fn replica_state(&self) -> ReplicaState {
         match self.boot {
             None => Registered,
-            Some(_) if self.unenrolled => Empty,
+            Some(_) if self.has_not_joined => Empty,
             Some(_) if self.is_copy => Restored,
             Some(_) => Unregistered,
         }
@@ -139,10 +139,10 @@ pub(crate) struct Campaign {
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ModelState {
-    pub replicas: [ModelReplica; MOST_REPLICAS + 1],
-    pub campaigns: [Campaign; MOST_CAMPAIGNS],
+    pub replicas: [ModelReplica; MAX_REPLICAS + 1],
+    pub campaigns: [Campaign; MAX_CAMPAIGNS],
     /// For each term, the index that a quorum has acknowledged.
-    pub decided: [u8; MOST_CAMPAIGNS],
+    pub decided: [u8; MAX_CAMPAIGNS],
     pub elections: u8,
     pub records: u8,
     pub restarts: u8,
@@ -158,7 +158,7 @@ impl ModelState {
         let mut state = Self::default();
         state.campaigns[0] = Campaign { term: 1, won: true, ..Campaign::default() };
         state.replicas.fill(ModelReplica { term: 1, ..ModelReplica::default() });
-        (state.replicas[0].runs, state.replicas[0].stood[0]) = (Some(0), true);
+        (state.replicas[0].runs, state.replicas[0].campaigned[0]) = (Some(0), true);
         state
     }
 
@@ -179,10 +179,14 @@ impl ModelState {
     }
 
     /// The best vote or ack that any process has given as this member.
-    pub(crate) fn word(&self, member: usize, said: impl Fn(usize) -> ReplicaState) -> ReplicaState {
+    pub(crate) fn best_of(
+        &self,
+        member: usize,
+        said: impl Fn(usize) -> ReplicaState,
+    ) -> ReplicaState {
         let ghost = if self.replicas[member].is_successor { said(GHOST) } else { Empty };
         match (ghost, said(member)) {
-            (Empty, word) | (_, word @ Registered) => word,
+            (Empty, own) | (_, own @ Registered) => own,
             _ => ghost,
         }
     }
@@ -191,7 +195,7 @@ impl ModelState {
         self.registrations >> log.serial(index) & 1 == 1
     }
 
-    pub(crate) fn reigns(&self) -> impl Iterator<Item = (usize, &Campaign)> + Clone {
+    pub(crate) fn winners(&self) -> impl Iterator<Item = (usize, &Campaign)> + Clone {
         self.campaigns.iter().enumerate().filter(|(_, campaign)| campaign.won)
     }
 
@@ -203,8 +207,8 @@ impl ModelState {
     /// What each leader has committed, with its term.
     pub(crate) fn committed(&self) -> impl Iterator<Item = (u8, ModelLog)> + Clone {
         let decided = |term: u8| self.decided[term as usize - 1];
-        let reigns = self.reigns().map(|(_, reign)| reign);
-        let reached = reigns.filter(move |reign| reign.log.len() >= decided(reign.term));
-        reached.map(move |reign| (reign.term, reign.log.through(decided(reign.term))))
+        let winners = self.winners().map(|(_, won)| won);
+        let reached = winners.filter(move |won| won.log.len() >= decided(won.term));
+        reached.map(move |won| (won.term, won.log.through(decided(won.term))))
     }
 }

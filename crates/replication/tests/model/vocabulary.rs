@@ -41,7 +41,7 @@ pub(crate) enum Safeguard {
     VotesByRegion,
     /// So are acknowledgements.
     AcksByRegion,
-    EmptyHasNoSay,
+    EmptyNotCounted,
     /// A registration is newer than the boot that it names.
     FreshRegistration,
     CommittedRegistration,
@@ -79,7 +79,7 @@ pub(crate) enum SafetyViolation {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum ModelStep {
-    Stand {
+    StartCampaign {
         term: u8,
     },
     Vote {

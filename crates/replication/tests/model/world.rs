@@ -13,7 +13,7 @@ use meridian_protocol::ReplicaState::{self, Empty, Registered, Restored, Unregis
 use meridian_replication::VoterSet;
 
 use crate::state::{
-    Campaign, GHOST, MOST_CAMPAIGNS, MOST_REPLICAS, ModelAck, ModelLog, ModelReplica, ModelState,
+    Campaign, GHOST, MAX_CAMPAIGNS, MAX_REPLICAS, ModelAck, ModelLog, ModelReplica, ModelState,
     ModelTime,
 };
 use crate::vocabulary::{Bounds, ModelStep, Safeguard, SafetyViolation};
@@ -39,14 +39,14 @@ impl Rules {
         Self { bounds, without, voters, holders }
     }
 
-    pub(crate) fn breaks(&self, state: &ModelState, breach: SafetyViolation) -> bool {
+    pub(crate) fn breaks(&self, state: &ModelState, violation: SafetyViolation) -> bool {
         let Bounds { regions, lanes, .. } = self.bounds;
-        state.committed().any(|(term, log)| match breach {
+        state.committed().any(|(term, log)| match violation {
             SafetyViolation::Forked => state
                 .committed()
                 .any(|(_, other)| !other.starts_with(log) && !log.starts_with(other)),
             SafetyViolation::Lost => {
-                let last = state.reigns().map(|(_, reign)| reign).max_by_key(|reign| reign.term);
+                let last = state.winners().map(|(_, won)| won).max_by_key(|won| won.term);
                 last.is_some_and(|last| last.term > term && !last.log.starts_with(log))
             }
             SafetyViolation::Exposed => {
@@ -92,13 +92,14 @@ impl Rules {
             let last = state.campaigns.iter().map(|campaign| campaign.term).max().unwrap_or(0);
             steps.extend(
                 (me.term + 1..=self.bounds.terms.min(last + 1))
-                    .map(|term| ModelStep::Stand { term }),
+                    .map(|term| ModelStep::StartCampaign { term }),
             );
         }
-        for at in (0..MOST_CAMPAIGNS).filter(|at| state.is_open(*at)) {
+        for at in (0..MAX_CAMPAIGNS).filter(|at| state.is_open(*at)) {
             let Campaign { term, log, saw_empty, .. } = state.campaigns[at];
-            let by_same =
-                |vote: u8| state.replicas.iter().any(|r| r.stood[at] && r.stood[vote as usize]);
+            let by_same = |vote: u8| {
+                state.replicas.iter().any(|r| r.campaigned[at] && r.campaigned[vote as usize])
+            };
             let may_repeat = |vote| self.lacks(Safeguard::NoRepeatVote) && by_same(vote);
             let is_free = term > me.term || (term == me.term && me.vote.is_none_or(may_repeat));
             let is_fresh = me.is_older_than(at) || self.lacks(Safeguard::FreshVote);
@@ -109,7 +110,7 @@ impl Rules {
                 _ if voter == who => self.weight_in(state, me, log),
                 weight => weight,
             };
-            let vote = |member| match state.word(member, cast) {
+            let vote = |member| match state.best_of(member, cast) {
                 Unregistered if saw_empty => Registered,
                 weight => weight,
             };
@@ -120,7 +121,7 @@ impl Rules {
     }
 
     fn appends(&self, state: &ModelState, me: &ModelReplica, steps: &mut Vec<ModelStep>) {
-        for (campaign, reign) in state.reigns().filter(|(_, reign)| reign.term >= me.term) {
+        for (campaign, won) in state.winners().filter(|(_, won)| won.term >= me.term) {
             if me.runs == Some(campaign as u8) && state.records < self.bounds.records {
                 steps.push(ModelStep::Propose);
                 let awaits = |r: &ModelReplica| r.is_successor && r.boot.is_some();
@@ -128,7 +129,7 @@ impl Rules {
                     steps.push(ModelStep::ProposeRegistration);
                 }
             }
-            for index in 1..=reign.log.len() {
+            for index in 1..=won.log.len() {
                 steps.push(ModelStep::Take { campaign, index });
                 match self.without {
                     Some(Safeguard::Gate) => {
@@ -173,8 +174,7 @@ impl Rules {
         if state.restarts < self.bounds.restarts {
             steps.push(ModelStep::Restart);
         }
-        let is_alone =
-            (0..MOST_REPLICAS).all(|other| other == who || !state.replicas[other].is_bad);
+        let is_alone = (0..MAX_REPLICAS).all(|other| other == who || !state.replicas[other].is_bad);
         if state.bad_disks < self.bounds.bad_disks && is_alone {
             steps.extend([ModelStep::Wipe, ModelStep::Restore]);
             // One that is not registered would stay a bad disk for as long as it ran.
@@ -202,7 +202,7 @@ impl Rules {
         let mut me = state.replicas[who];
         let log_of = |campaign: usize, index| state.campaigns[campaign].log.through(index);
         match step {
-            ModelStep::Stand { term } => self.stand(&mut state, &mut me, term),
+            ModelStep::StartCampaign { term } => self.stand(&mut state, &mut me, term),
             ModelStep::Vote { campaign } => {
                 me.enter(state.campaigns[campaign].term);
                 me.vote = Some(campaign as u8);
@@ -279,20 +279,20 @@ impl Rules {
         }
         state.bad_disks += 1;
         (me.term, me.vote, me.log, me.is_bad) = (1, None, ModelLog::default(), true);
-        me.unenrolled = matches!(fault, ModelStep::Wipe);
-        state.was_wiped |= me.unenrolled && self.lacks(Safeguard::EmptyNamesCampaign);
+        me.has_not_joined = matches!(fault, ModelStep::Wipe);
+        state.was_wiped |= me.has_not_joined && self.lacks(Safeguard::EmptyNamesCampaign);
     }
 
     fn stand(&self, state: &mut ModelState, me: &mut ModelReplica, term: u8) {
         state.elections += 1;
         let new = state.elections as usize;
         state.campaigns[new] = Campaign { term, log: me.log, ..Campaign::default() };
-        let earlier = (0..new).find(|at| me.stood[*at] && state.campaigns[*at].term == term);
+        let earlier = (0..new).find(|at| me.campaigned[*at] && state.campaigns[*at].term == term);
         if let Some(earlier) = earlier.filter(|_| self.lacks(Safeguard::VoteNamesBoot)) {
             state.replicas.iter_mut().for_each(|voter| voter.votes[new] = voter.votes[earlier]);
         }
         (me.term, me.vote, me.runs) = (term, Some(state.elections), Some(state.elections));
-        me.stood[new] = true;
+        me.campaigned[new] = true;
     }
 
     fn acknowledge(&self, state: &ModelState, me: &mut ModelReplica, campaign: usize, through: u8) {
@@ -316,20 +316,20 @@ impl Rules {
 
     fn register(&self, me: &mut ModelReplica) {
         (me.boot, me.is_bad, me.is_copy) = (None, false, false);
-        me.unenrolled &= self.lacks(Safeguard::JoinFirst);
+        me.has_not_joined &= self.lacks(Safeguard::JoinFirst);
         let promoted = match self.without {
             Some(Safeguard::VoteKeepsReplicaState) => &mut me.votes[..],
             Some(Safeguard::AckKeepsReplicaState) => &mut me.acks[..],
             _ => &mut [],
         };
-        promoted.iter_mut().for_each(|word| word.0[0] = word.0[1]);
+        promoted.iter_mut().for_each(|ack| ack.0[0] = ack.0[1]);
     }
 
     fn count(&self, state: &mut ModelState) {
         for (term, decided) in state.decided.into_iter().enumerate() {
             let is_held = |index: &u8| {
                 let ack = |holder: usize| state.replicas[holder].acks[term].weight(*index);
-                self.holders.is_quorum(|member| state.word(member, ack))
+                self.holders.is_quorum(|member| state.best_of(member, ack))
             };
             state.decided[term] = (decided + 1..=state.records).rfind(is_held).unwrap_or(decided);
         }
@@ -337,7 +337,7 @@ impl Rules {
 
     /// Drops what can no longer matter, so that more states are alike.
     fn forget(&self, state: &mut ModelState) {
-        let is_open: [bool; MOST_CAMPAIGNS] = std::array::from_fn(|at| state.is_open(at));
+        let is_open: [bool; MAX_CAMPAIGNS] = std::array::from_fn(|at| state.is_open(at));
         let needs_past =
             self.lacks(Safeguard::VoteNamesBoot) || self.lacks(Safeguard::NoRepeatVote);
         for who in state.running(self.bounds) {
@@ -351,7 +351,7 @@ impl Rules {
             if !needs_past {
                 let may_vote = state.elections < self.bounds.elections || is_open.contains(&true);
                 replica.vote = replica.vote.and(may_vote.then_some(0));
-                replica.stood = Default::default();
+                replica.campaigned = Default::default();
             }
         }
     }
@@ -359,9 +359,8 @@ impl Rules {
     /// What a replica's vote or ack counts for.
     fn weight(&self, replica: &ModelReplica) -> ReplicaState {
         match (replica.replica_state(), self.without) {
-            (Unregistered, Some(Safeguard::OneMore)) | (Empty, Some(Safeguard::EmptyHasNoSay)) => {
-                Registered
-            }
+            (Unregistered, Some(Safeguard::OneMore))
+            | (Empty, Some(Safeguard::EmptyNotCounted)) => Registered,
             (replica_state, _) => replica_state,
         }
     }

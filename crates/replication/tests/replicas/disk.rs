@@ -70,7 +70,7 @@ pub(crate) struct TestDisk {
 }
 
 impl TestDisk {
-    pub(crate) fn sync_notice(image: TestDiskImage) -> Self {
+    pub(crate) fn with_image(image: TestDiskImage) -> Self {
         Self { queue: DiskQueue::default(), media: Arc::new(TestMedia(Mutex::new(image))) }
     }
 

@@ -35,7 +35,7 @@ fn record(index: u64) -> Bytes {
 }
 
 fn holder(me: usize, image: TestDiskImage) -> (Mirror, TestDisk) {
-    let disk = TestDisk::sync_notice(image);
+    let disk = TestDisk::with_image(image);
     let others = (0..HOLDERS).filter(|other| me != 0 && *other != me);
     let sources = others.map(|other| TapeSource::ranked(peer(other), other as u8));
     (Mirror::new(Tape::open(TAPE, &disk.recover(), 64 << 10), Publisher::new(TAPE), sources), disk)
@@ -60,7 +60,9 @@ impl FollowerChain {
         for (_, from, to, message) in self.in_flight.extract_if(.., |(due, ..)| *due <= now) {
             let (mirror, disk) = &mut self.holders[to];
             match message {
-                Message::Tape(_, flow) => mirror.receive(now, peer(from), flow, &mut disk.queue),
+                Message::Tape(_, message) => {
+                    mirror.receive(now, peer(from), message, &mut disk.queue)
+                }
                 Message::Offers { leads, tapes } => {
                     mirror.follower.offered(now, peer(from), leads, &tapes)
                 }
@@ -98,11 +100,11 @@ impl FollowerChain {
     /// Runs until every holder has the last record, and checks all that each has.
     fn settle(&mut self) {
         let head = self.holders[0].0.tape.head();
-        let is_level = (0..6_000).any(|_| {
+        let is_caught_up = (0..6_000).any(|_| {
             self.step();
             self.holders.iter().all(|(mirror, _)| mirror.tape.head() == head)
         });
-        assert!(is_level, "a follower is stuck");
+        assert!(is_caught_up, "a follower is stuck");
         for (Mirror { tape, .. }, _) in &self.holders {
             let expected = (tape.base().0 + 1..=head.0).map(record);
             assert!(tape.committed().between(tape.base(), head).eq(expected));
@@ -141,7 +143,7 @@ fn the_loss_of_the_last_message_is_noticed() {
 }
 
 #[test]
-fn a_tape_goes_round_a_link_that_is_broken_either_way() {
+fn a_tape_is_routed_around_a_link_that_is_broken_either_way() {
     let broken: [fn(usize, usize) -> f64; 2] =
         [|from, to| f64::from((from, to) == (0, 2)), |from, to| f64::from((from, to) == (2, 0))];
     for loss in broken {

@@ -25,6 +25,8 @@ const LONG: Duration = Duration::from_secs(10);
 /// A group of this size spans the regions.
 pub(crate) const MERGER: usize = 9;
 
+pub(crate) const ALL: &[usize] = &[0, 1, 2];
+
 pub(crate) struct TestReplica {
     pub group: RaftGroup,
     pub disk: TestDisk,
@@ -50,13 +52,13 @@ pub(crate) struct InFlightMessage {
 pub(crate) struct GroupHarness {
     pub replicas: Vec<TestReplica>,
     /// Only this replica's pre-vote requests arrive; or if it is no member, everybody's.
-    pub favourite: usize,
+    pub only_candidate: usize,
     pub loses: fn(&InFlightMessage) -> bool,
     /// Everything ever sent, whether or not it arrived.
     pub sent: Vec<InFlightMessage>,
     /// Each with its sender. None arrives unless a test replays it.
     pub sync_notices: Vec<(usize, SyncNotice)>,
-    decided: BTreeMap<Index, Bytes>,
+    committed: BTreeMap<Index, Bytes>,
     boots: u64,
 }
 
@@ -76,17 +78,10 @@ fn boot(size: usize, member: usize, boot: BootId, image: TestDiskImage) -> TestR
         message_bytes: 1 << 10,
         wide_area: size == MERGER,
     };
-    let (disk, now) = (TestDisk::sync_notice(image), Instant::ZERO);
+    let (disk, now) = (TestDisk::with_image(image), Instant::ZERO);
     let group = RaftGroup::open(config, &disk.recover(), now);
-    TestReplica {
-        group,
-        disk,
-        sync_time: Duration::ZERO,
-        stalls: false,
-        is_frozen: false,
-        syncing: None,
-        now,
-    }
+    let (sync_time, stalls, is_frozen, syncing) = Default::default();
+    TestReplica { group, disk, sync_time, stalls, is_frozen, syncing, now }
 }
 
 impl GroupHarness {
@@ -101,18 +96,37 @@ impl GroupHarness {
         };
         Self {
             replicas: (0..size).map(found).collect(),
-            favourite: 0,
+            only_candidate: 0,
             loses: |_| false,
             sent: Vec::new(),
             sync_notices: Vec::new(),
-            decided: BTreeMap::new(),
+            committed: BTreeMap::new(),
             boots: size as u64,
         }
     }
 
-    pub(crate) fn order(&mut self, member: usize, order: impl Fn(BootId) -> AdminCommand) {
+    pub(crate) fn led_by_the_first(size: usize) -> Self {
+        let mut rig = Self::bootstrapped(size);
+        assert!(rig.elects(0, &Vec::from_iter(0..size)));
+        rig
+    }
+
+    /// Replaces all of a replica's committed records with a checkpoint.
+    pub(crate) fn trim(&mut self, member: usize) {
         let TestReplica { group, disk, .. } = &mut self.replicas[member];
-        group.on_admin(order(group.status().boot), &mut disk.queue);
+        let head = group.committed().head();
+        group.checkpoint(head, "state".into(), &mut disk.queue);
+        group.trim(head, &mut disk.queue);
+    }
+
+    /// Whether a member gets registered, with only these replicas running.
+    pub(crate) fn registers(&mut self, member: usize, among: &[usize]) -> bool {
+        self.reaches(among, |rig| rig.replica_state(member) == ReplicaState::Registered)
+    }
+
+    pub(crate) fn admin(&mut self, member: usize, admin: impl Fn(BootId) -> AdminCommand) {
+        let TestReplica { group, disk, .. } = &mut self.replicas[member];
+        group.on_admin(admin(group.status().boot), &mut disk.queue);
     }
 
     pub(crate) fn replica_state(&self, member: usize) -> ReplicaState {
@@ -125,8 +139,11 @@ impl GroupHarness {
 
     /// The committed records that a replica still keeps, without Raft's own.
     pub(crate) fn records(&self, member: usize) -> Vec<Bytes> {
-        let decided = self.replicas[member].group.committed();
-        decided.between(decided.base(), decided.head()).filter(|data| !data.is_empty()).collect()
+        let committed = self.replicas[member].group.committed();
+        committed
+            .between(committed.base(), committed.head())
+            .filter(|data| !data.is_empty())
+            .collect()
     }
 
     pub(crate) fn backup(&self, member: usize) -> TestDiskImage {
@@ -160,8 +177,8 @@ impl GroupHarness {
 
     /// Whether `candidate` can be elected, and commit, with only these replicas running.
     pub(crate) fn elects(&mut self, candidate: usize, among: &[usize]) -> bool {
-        self.favourite = candidate;
-        self.reaches(among, |bench| bench.replicas[candidate].group.leading().is_some())
+        self.only_candidate = candidate;
+        self.reaches(among, |rig| rig.replicas[candidate].group.leading().is_some())
     }
 
     /// Proposes a record, and gives it time to reach these replicas.
@@ -180,16 +197,15 @@ impl GroupHarness {
 
     /// Delivers, however late, what was sent of one kind between two replicas, and then the answers.
     pub(crate) fn replay(&mut self, from: usize, to: usize, kind: MessageType) {
-        let matches = |letter: &&InFlightMessage| {
-            (letter.from, letter.to, letter.kind) == (from, to, Some(kind))
-        };
-        let letters: Vec<InFlightMessage> = self.sent.iter().filter(matches).cloned().collect();
-        assert!(!letters.is_empty(), "{from} never sent {to} a {kind:?}");
-        letters.into_iter().for_each(|letter| self.deliver(letter, &[]));
+        let matches =
+            |sent: &&InFlightMessage| (sent.from, sent.to, sent.kind) == (from, to, Some(kind));
+        let messages: Vec<InFlightMessage> = self.sent.iter().filter(matches).cloned().collect();
+        assert!(!messages.is_empty(), "{from} never sent {to} a {kind:?}");
+        messages.into_iter().for_each(|sent| self.deliver(sent, &[]));
         let answered = self.sent.len();
         (0..2).for_each(|_| self.step(&[to]));
-        let answers = self.sent[answered..].iter().filter(|letter| letter.to == from).cloned();
-        answers.collect::<Vec<_>>().into_iter().for_each(|letter| self.deliver(letter, &[]));
+        let answers = self.sent[answered..].iter().filter(|sent| sent.to == from).cloned();
+        answers.collect::<Vec<_>>().into_iter().for_each(|sent| self.deliver(sent, &[]));
         self.step(&[from]);
     }
 
@@ -216,11 +232,11 @@ impl GroupHarness {
                 group.on_synced(sync, &mut effects);
             }
             group.tick(*now, |_| true, &mut disk.queue, &mut effects);
-            let decided = group.committed();
-            for index in (decided.base().0 + 1..=decided.head().0).map(Index) {
-                let record = decided.get(index).unwrap();
-                let first = self.decided.entry(index).or_insert_with(|| record.clone());
-                assert_eq!(*first, record, "replica {member} decided otherwise at {index}");
+            let committed = group.committed();
+            for index in (committed.base().0 + 1..=committed.head().0).map(Index) {
+                let record = committed.get(index).unwrap();
+                let first = self.committed.entry(index).or_insert_with(|| record.clone());
+                assert_eq!(*first, record, "replica {member} committed another record at {index}");
             }
             self.post(member, effects, among);
         }
@@ -240,21 +256,19 @@ impl GroupHarness {
             let kind =
                 (!is_vote || raft.replica_state != ReplicaState::Empty).then_some(body.msg_type);
             let to = 3 * to.region().index() + to.lane().unwrap().index();
-            let letter = InFlightMessage { from, to, kind, raft };
-            self.sent.push(letter.clone());
-            let is_shunned = from != self.favourite && self.favourite < self.replicas.len();
+            let sent = InFlightMessage { from, to, kind, raft };
+            self.sent.push(sent.clone());
+            let is_shunned =
+                from != self.only_candidate && self.only_candidate < self.replicas.len();
             let is_rival = kind == Some(MessageType::MsgRequestPreVote) && is_shunned;
-            if among.contains(&letter.to) && !is_rival && !(self.loses)(&letter) {
-                self.deliver(letter, among);
+            if among.contains(&sent.to) && !is_rival && !(self.loses)(&sent) {
+                self.deliver(sent, among);
             }
         }
     }
 
-    fn deliver(
-        &mut self,
-        InFlightMessage { from, to, raft, .. }: InFlightMessage,
-        among: &[usize],
-    ) {
+    fn deliver(&mut self, message: InFlightMessage, among: &[usize]) {
+        let InFlightMessage { from, to, raft, .. } = message;
         let from = peer(self.replicas.len(), from);
         let TestReplica { group, now, .. } = &mut self.replicas[to];
         let mut effects = Vec::new();

@@ -11,9 +11,9 @@ use crate::harness::{GroupHarness, MERGER, peer};
 /// The region that leads after three seconds, and how often leadership moved. A link of `None` is
 /// broken. Only the pings are delayed.
 fn settle(first_region: usize, round_trips_ms: [Option<u64>; 3]) -> (usize, u64) {
-    let (mut bench, all) = (GroupHarness::bootstrapped(MERGER), Vec::from_iter(0..MERGER));
-    assert!(bench.elects(3 * first_region, &all));
-    let first_term = bench.replicas[0].group.term();
+    let (mut rig, all) = (GroupHarness::bootstrapped(MERGER), Vec::from_iter(0..MERGER));
+    assert!(rig.elects(3 * first_region, &all));
+    let first_term = rig.replicas[0].group.term();
     let voters: Vec<Peer> = all.iter().map(|at| peer(MERGER, *at)).collect();
     let mut links: Vec<LinkMonitor> =
         voters.iter().map(|me| LinkMonitor::new(*me, voters.iter().copied())).collect();
@@ -28,7 +28,7 @@ fn settle(first_region: usize, round_trips_ms: [Option<u64>; 3]) -> (usize, u64)
             links[from].heartbeat(now, &mut effects);
             // Until the first pings are back, nothing is known either way.
             if millisecond > 500 {
-                bench.replicas[from].group.update_fitness(&links[from], FitnessInputs::default());
+                rig.replicas[from].group.update_fitness(&links[from], FitnessInputs::default());
             }
             for effect in effects {
                 let Effect::Send { to, message: Message::Ping(ping) } = effect else { panic!() };
@@ -41,15 +41,15 @@ fn settle(first_region: usize, round_trips_ms: [Option<u64>; 3]) -> (usize, u64)
             }
         }
         if millisecond % 10 == 0 {
-            bench.step(&all);
+            rig.step(&all);
         }
     }
-    let leader = all.iter().find(|at| bench.leads(**at)).unwrap();
-    (leader / 3, bench.replicas[*leader].group.term() - first_term)
+    let leader = all.iter().find(|at| rig.leads(**at)).unwrap();
+    (leader / 3, rig.replicas[*leader].group.term() - first_term)
 }
 
 #[test]
-fn the_lead_goes_straight_to_the_region_that_puts_all_three_at_their_floor() {
+fn leadership_goes_straight_to_the_region_that_puts_all_three_at_their_floor() {
     for start in 0..3 {
         let expected = |best| (best, u64::from(start != best));
         assert_eq!(settle(start, [Some(40), Some(120), Some(80)]), expected(1));
@@ -58,13 +58,13 @@ fn the_lead_goes_straight_to_the_region_that_puts_all_three_at_their_floor() {
 }
 
 #[test]
-fn jitter_does_not_move_the_lead_round_an_equilateral_triangle() {
+fn jitter_does_not_move_leadership_round_an_equilateral_triangle() {
     for start in 0..3 {
         assert_eq!(settle(start, [Some(60); 3]), (start, 0));
     }
 }
 
 #[test]
-fn with_a_broken_link_the_lead_goes_to_the_region_that_reaches_both_others() {
+fn with_a_broken_link_leadership_goes_to_the_region_that_reaches_both_others() {
     assert_eq!(settle(1, [Some(40), Some(120), None]), (0, 1));
 }

@@ -37,14 +37,14 @@ impl ReferenceTape {
     fn assert_matches(&self, tape: &Tape) {
         assert_eq!((tape.base(), tape.head()), (self.base, self.head()));
         assert_eq!(tape.checkpoint(), self.checkpoint.as_ref());
-        let mut decided = tape.committed();
-        assert_eq!((decided.get(self.base), decided.get(self.head().next())), (None, None));
+        let mut committed = tape.committed();
+        assert_eq!((committed.get(self.base), committed.get(self.head().next())), (None, None));
         let reader = Peer::Hub { region: Region(0), lane: Lane(0) };
         for skipped in 0..self.records.len() {
             let (after, rest) = (self.base + skipped as u64, &self.records[skipped..]);
-            assert_eq!(decided.get(after.next()).as_ref(), rest.first());
-            assert_eq!(decided.between(after, self.head()).collect::<Vec<_>>(), rest);
-            let chunk = decided.read_for(reader, after.next(), 400);
+            assert_eq!(committed.get(after.next()).as_ref(), rest.first());
+            assert_eq!(committed.between(after, self.head()).collect::<Vec<_>>(), rest);
+            let chunk = committed.read_for(reader, after.next(), 400);
             assert!(!chunk.is_empty() && rest.starts_with(&chunk));
             assert!(chunk.len() == 1 || chunk.iter().map(Bytes::len).sum::<usize>() <= 400);
         }
@@ -69,9 +69,9 @@ proptest! {
         actions in prop::collection::vec(action(), 0..60),
         tail_limit in 0..2_000usize,
     ) {
-        let mut disk = TestDisk::sync_notice(TestDiskImage::default());
+        let mut disk = TestDisk::with_image(TestDiskImage::default());
         let mut tape = Tape::open(TAPE, &disk.recover(), tail_limit);
-        let (mut twin, mut durable) = (ReferenceTape::default(), ReferenceTape::default());
+        let (mut reference, mut durable) = (ReferenceTape::default(), ReferenceTape::default());
         let (mut unnoticed, mut is_clean) = (None, true);
         for (mark, action) in (0u8..).zip(actions) {
             is_clean = match action {
@@ -83,36 +83,36 @@ proptest! {
                 TapeAction::Extend(sizes) => {
                     let records = sizes.iter().map(|size| Bytes::from(vec![mark; *size]));
                     tape.extend(records.clone(), &mut disk.queue);
-                    twin.records.extend(records);
+                    reference.records.extend(records);
                 }
                 TapeAction::Trim(count) => {
-                    tape.trim(twin.base + count, &mut disk.queue);
-                    let count = twin.records.len().min(count as usize);
-                    twin.base += twin.records.drain(..count).count() as u64;
+                    tape.trim(reference.base + count, &mut disk.queue);
+                    let count = reference.records.len().min(count as usize);
+                    reference.base += reference.records.drain(..count).count() as u64;
                 }
                 TapeAction::Rebase(skip) => {
-                    twin = ReferenceTape { base: twin.base + skip, records: Vec::new(), ..twin };
-                    tape.rebase(twin.base, 0, None, &mut disk.queue);
+                    reference = ReferenceTape { base: reference.base + skip, records: Vec::new(), ..reference };
+                    tape.rebase(reference.base, 0, None, &mut disk.queue);
                 }
                 TapeAction::Checkpoint => {
-                    twin.checkpoint = Some((twin.head(), vec![mark].into()));
-                    tape.set_checkpoint(twin.head(), vec![mark].into(), &mut disk.queue);
+                    reference.checkpoint = Some((reference.head(), vec![mark].into()));
+                    tape.set_checkpoint(reference.head(), vec![mark].into(), &mut disk.queue);
                 }
                 TapeAction::Sync => {
                     unnoticed = disk.sync().or(unnoticed);
-                    durable = twin.clone();
+                    durable = reference.clone();
                 }
                 TapeAction::Notice => {
                     unnoticed.take().into_iter().for_each(|sync| tape.on_synced(sync));
-                    prop_assert!(!is_clean || tape.synced() == twin.head());
+                    prop_assert!(!is_clean || tape.synced() == reference.head());
                 }
                 TapeAction::Crash => {
-                    disk = TestDisk::sync_notice(disk.image());
+                    disk = TestDisk::with_image(disk.image());
                     tape = Tape::open(TAPE, &disk.recover(), tail_limit);
-                    (twin, unnoticed) = (durable.clone(), None);
+                    (reference, unnoticed) = (durable.clone(), None);
                 }
             }
-            twin.assert_matches(&tape);
+            reference.assert_matches(&tape);
             prop_assert!(tape.synced() <= durable.head(), "it claims what a crash would lose");
         }
     }

@@ -31,7 +31,7 @@ const GUARANTEED_SHARE: f64 = 0.1;
 const LEAST_PER_S: (f64, f64) = (10.0, 500e3);
 const LONGEST_HINT: Duration = Duration::from_secs(10);
 /// Each token may queue one call in each class for this much of the gateway's memory for calls.
-const BYTES_PER_PLACE: usize = 8 << 10;
+const BYTES_PER_QUEUED_CALL: usize = 8 << 10;
 /// Credit is unlimited until it meets a queue, so a burst of large calls would all enter the log
 /// ahead of everybody else. Each heavy class may therefore run only this much cost at once: the
 /// leaders' rate times a round trip.
@@ -54,19 +54,19 @@ enum Priority {
 
 /// What a call takes from its queue.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct HeavyCost {
-    line: usize,
+pub(super) struct AdmissionCost {
+    queue: usize,
     /// In credit: one for a light call, and its cost for a heavy one.
     price: usize,
     /// What it adds to `running`. For a light transaction that is its slot, once it has one.
     weight: usize,
 }
 
-impl HeavyCost {
+impl AdmissionCost {
     /// `None` for watches and operators' calls, which need no credit.
     fn of(task: &Task) -> Option<Self> {
         let (bytes, cost) = (task.bytes.saturating_sub(USUAL_BYTES), task.cost);
-        let (line, price, weight) = match (&task.call, cost::change_class(cost)) {
+        let (queue, price, weight) = match (&task.call, cost::change_class(cost)) {
             (Call::Events { .. } | Call::Verify { .. } | Call::Import { .. }, _) => return None,
             (Call::Transact { .. } | Call::Write { .. }, Some(size)) => {
                 (Priority::Heavy as usize + size, cost, cost)
@@ -75,7 +75,7 @@ impl HeavyCost {
             (Call::Write { .. }, None) => (Priority::Write as usize, 1, bytes),
             _ => (Priority::Read as usize, 1, bytes),
         };
-        Some(Self { line, price, weight })
+        Some(Self { queue, price, weight })
     }
 }
 
@@ -94,7 +94,7 @@ struct AdmissionQueue {
     credit: Credit,
     /// The weight of the calls in progress, and the limit on it.
     running: usize,
-    most_running: usize,
+    max_running: usize,
     /// For each token's holder that has a call waiting.
     waiting: BTreeMap<Option<Key>, WaitingCalls>,
     last_served: Option<Key>,
@@ -111,7 +111,7 @@ struct WaitingCalls {
 
 impl AdmissionQueue {
     fn opens_at(&self) -> Instant {
-        if self.running < self.most_running { self.credit.opens_at() } else { Instant::NEVER }
+        if self.running < self.max_running { self.credit.opens_at() } else { Instant::NEVER }
     }
 
     fn pop(&mut self) -> Option<TaskId> {
@@ -147,10 +147,10 @@ pub(super) struct Admission {
 
 impl Admission {
     pub(super) fn new(now: Instant, gateways: usize) -> Self {
-        let line = |(window, most_running)| AdmissionQueue {
+        let queue = |(window, max_running)| AdmissionQueue {
             credit: Credit::open(window),
             running: 0,
-            most_running,
+            max_running,
             waiting: BTreeMap::new(),
             last_served: None,
             was_empty: now,
@@ -162,60 +162,60 @@ impl Admission {
             (credit::WRITES, usize::MAX),
         ];
         let heavy = [(credit::HEAVY_CHANGES, RUNNING_COST); cost::CHANGE_CLASSES];
-        let queues = light.into_iter().chain(heavy).map(line).collect();
+        let queues = light.into_iter().chain(heavy).map(queue).collect();
         Self { queues, gateways, head: Position::ZERO }
     }
 
     /// For a gateway that has this much for its calls.
     pub(super) fn keep_within(&mut self, bytes: usize) {
-        self.queues[Priority::Write as usize].most_running = bytes.div_ceil(PARTS_FOR_WRITES);
+        self.queues[Priority::Write as usize].max_running = bytes.div_ceil(PARTS_FOR_WRITES);
     }
 
-    fn start(&mut self, now: Instant, claim: HeavyCost, task: &mut Task) {
-        let line = &mut self.queues[claim.line];
-        line.credit.spend(now, claim.price);
-        line.running += claim.weight;
-        task.claim = Some(claim);
+    fn start(&mut self, now: Instant, cost: AdmissionCost, task: &mut Task) {
+        let queue = &mut self.queues[cost.queue];
+        queue.credit.spend(now, cost.price);
+        queue.running += cost.weight;
+        task.admitted = Some(cost);
     }
 
     /// Call it when a task ends, or goes back to waiting.
     pub(super) fn release(&mut self, task: &mut Task) {
-        if let Some(claim) = task.claim.take() {
-            self.queues[claim.line].running -= claim.weight;
+        if let Some(cost) = task.admitted.take() {
+            self.queues[cost.queue].running -= cost.weight;
         }
     }
 
     /// Call it every heartbeat.
-    pub(super) fn renew(&mut self, now: Instant, queue: Duration, head: Position) {
+    pub(super) fn renew(&mut self, now: Instant, delay: Duration, head: Position) {
         let last = std::mem::replace(&mut self.head, head);
         let grown = if last == Position::ZERO { 0 } else { head - last };
         let equal_share = grown as f64 / HEARTBEAT.as_secs_f64() / self.gateways as f64;
         let least = LEAST_PER_S.0.max(GUARANTEED_SHARE * equal_share);
         let (light, heavy) = self.queues.split_at_mut(Priority::Heavy as usize);
-        heavy.iter_mut().for_each(|line| line.credit.renew(now, queue, LEAST_PER_S.1));
-        for line in light {
-            if !line.waiting.is_empty() {
-                line.credit.level(queue, equal_share);
+        heavy.iter_mut().for_each(|queue| queue.credit.renew(now, delay, LEAST_PER_S.1));
+        for queue in light {
+            if !queue.waiting.is_empty() {
+                queue.credit.level(delay, equal_share);
             }
-            line.credit.renew(now, queue, least);
+            queue.credit.renew(now, delay, least);
         }
     }
 
     /// How many light calls wait, and how many heavy ones.
     pub(super) fn waiting(&self) -> [u64; 2] {
         let (light, heavy) = self.queues.split_at(Priority::Heavy as usize);
-        let holders = [light, heavy].map(|it| it.iter().flat_map(|line| line.waiting.values()));
+        let holders = [light, heavy].map(|it| it.iter().flat_map(|queue| queue.waiting.values()));
         holders.map(|holders| holders.map(|it| it.calls.len() as u64).sum())
     }
 
-    pub(super) fn cancel(&mut self, claim: HeavyCost, flow: &FlowId, task: &Task) {
-        self.queues[claim.line].take(&task.holder, |calls| calls.remove(flow, task.id));
+    pub(super) fn cancel(&mut self, cost: AdmissionCost, flow: &FlowId, task: &Task) {
+        self.queues[cost.queue].take(&task.holder, |calls| calls.remove(flow, task.id));
     }
 
     /// The retry hint comes after all of the token's calls that are queued or were refused earlier.
-    pub(super) fn refuse(&mut self, now: Instant, claim: HeavyCost, task: &Task) -> Error {
-        let AdmissionQueue { credit, waiting, .. } = &mut self.queues[claim.line];
-        let each = Duration::from_secs_f64((claim.price * waiting.len()) as f64 / credit.per_s());
+    pub(super) fn refuse(&mut self, now: Instant, cost: AdmissionCost, task: &Task) -> Error {
+        let AdmissionQueue { credit, waiting, .. } = &mut self.queues[cost.queue];
+        let each = Duration::from_secs_f64((cost.price * waiting.len()) as f64 / credit.per_s());
         let WaitingCalls { calls, booked_until } =
             waiting.get_mut(&task.holder).expect("calls wait");
         let ahead = (each * calls.len() as u32).max(*booked_until - now).max(RETRY_HINT) + each;
@@ -227,13 +227,13 @@ impl Admission {
     }
 
     pub(super) fn wake_at(&self) -> Instant {
-        let waiting = self.queues.iter().filter(|line| !line.waiting.is_empty());
+        let waiting = self.queues.iter().filter(|queue| !queue.waiting.is_empty());
         waiting.map(AdmissionQueue::opens_at).min().unwrap_or(Instant::NEVER)
     }
 
     fn next(&mut self, now: Instant) -> Option<TaskId> {
         let is_due =
-            |line: &&mut AdmissionQueue| !line.waiting.is_empty() && line.opens_at() <= now;
+            |queue: &&mut AdmissionQueue| !queue.waiting.is_empty() && queue.opens_at() <= now;
         self.queues.iter_mut().find(is_due)?.pop()
     }
 }
@@ -247,16 +247,17 @@ impl Gateway {
         now: Instant,
         task: &mut Task,
     ) -> Result<bool, Error> {
-        let is_unpaid = |claim: &HeavyCost| task.claim.is_none_or(|paid| paid.line < claim.line);
-        let Some(claim) = HeavyCost::of(task).filter(is_unpaid) else { return Ok(false) };
+        let is_unpaid =
+            |cost: &AdmissionCost| task.admitted.is_none_or(|paid| paid.queue < cost.queue);
+        let Some(cost) = AdmissionCost::of(task).filter(is_unpaid) else { return Ok(false) };
         self.admission.release(task);
-        task.is_slow |= claim.line >= Priority::Heavy as usize;
-        let line = &mut self.admission.queues[claim.line];
-        if line.waiting.is_empty() && line.opens_at() <= now {
-            self.admission.start(now, claim, task);
+        task.is_slow |= cost.queue >= Priority::Heavy as usize;
+        let queue = &mut self.admission.queues[cost.queue];
+        if queue.waiting.is_empty() && queue.opens_at() <= now {
+            self.admission.start(now, cost, task);
             return Ok(false);
         }
-        self.enqueue(now, task, claim, None).and(Ok(true))
+        self.enqueue(now, task, cost, None).and(Ok(true))
     }
 
     /// Gives a light transaction a sequencer slot, or returns true if it must wait for one. Call it
@@ -270,14 +271,14 @@ impl Gateway {
         task: &mut Task,
         pre_read: &mut Option<PreRead>,
     ) -> Result<bool, Error> {
-        let is_light = |claim: &&mut HeavyCost| claim.line == Priority::Transaction as usize;
-        let Some(claim) = task.claim.as_mut().filter(is_light) else { return Ok(false) };
-        let line = &mut self.admission.queues[claim.line];
-        if line.running < line.most_running {
-            (line.running, claim.weight) = (line.running + 1, 1);
+        let is_light = |cost: &&mut AdmissionCost| cost.queue == Priority::Transaction as usize;
+        let Some(cost) = task.admitted.as_mut().filter(is_light) else { return Ok(false) };
+        let queue = &mut self.admission.queues[cost.queue];
+        if queue.running < queue.max_running {
+            (queue.running, cost.weight) = (queue.running + 1, 1);
             return Ok(false);
         }
-        let paid = HeavyCost { price: 0, ..*claim };
+        let paid = AdmissionCost { price: 0, ..*cost };
         self.enqueue(now, task, paid, pre_read.take().map(Box::new)).and(Ok(true))
     }
 
@@ -285,33 +286,31 @@ impl Gateway {
         &mut self,
         now: Instant,
         task: &mut Task,
-        claim: HeavyCost,
+        cost: AdmissionCost,
         pre_read: Option<Box<PreRead>>,
     ) -> Result<(), Error> {
-        let line = &mut self.admission.queues[claim.line];
-        if line.waiting.is_empty() {
-            line.was_empty = now;
+        let queue = &mut self.admission.queues[cost.queue];
+        if queue.waiting.is_empty() {
+            queue.was_empty = now;
         }
-        let client = task
-            .call
-            .idempotency_key_mut()
-            .map(|idempotency_key| FlowId::Client(idempotency_key.id.client.clone()));
+        let client =
+            task.call.idempotency_key_mut().map(|key| FlowId::Client(key.id.client.clone()));
         let flow = task.session.map(FlowId::Session).or(client).unwrap_or(FlowId::Alone(task.id));
         // A flood cannot keep out a flow that has nothing queued.
-        let places = (self.most_task_bytes / BYTES_PER_PLACE).min(limits::QUEUED_CALLS);
-        let calls = &mut line.waiting.entry(task.holder.clone()).or_default().calls;
-        if calls.len() >= places && calls.has(&flow) {
-            return Err(self.admission.refuse(now, claim, task));
+        let limit = (self.max_task_bytes / BYTES_PER_QUEUED_CALL).min(limits::QUEUED_CALLS);
+        let calls = &mut queue.waiting.entry(task.holder.clone()).or_default().calls;
+        if calls.len() >= limit && calls.has(&flow) {
+            return Err(self.admission.refuse(now, cost, task));
         }
         calls.push(flow.clone(), task.id);
-        let stood = (now - line.was_empty).div_duration_f64(STANDING_QUEUE).min(1.0);
+        let stood = (now - queue.was_empty).div_duration_f64(STANDING_QUEUE).min(1.0);
         let timeout = TIMEOUT.0 - (TIMEOUT.0 - TIMEOUT.1).mul_f64(stood);
         // Or a long queue would start each call just in time for it to time out as `unknown`.
         let half = (task.deadline - now) / 2;
-        let is_heavy = claim.line >= Priority::Heavy as usize;
+        let is_heavy = cost.queue >= Priority::Heavy as usize;
         let until = now + if is_heavy { half } else { half.min(timeout) };
         self.abandon(task);
-        task.stage = TaskStage::Admitting { claim, flow, until, pre_read };
+        task.stage = TaskStage::Admitting { cost, flow, until, pre_read };
         Ok(())
     }
 
@@ -321,10 +320,10 @@ impl Gateway {
             self.resume(now, id, |gateway, task| {
                 let stage =
                     std::mem::replace(&mut task.stage, TaskStage::Waiting(Freshness::Unknown));
-                let TaskStage::Admitting { claim, pre_read, .. } = stage else {
+                let TaskStage::Admitting { cost, pre_read, .. } = stage else {
                     unreachable!("it was queued")
                 };
-                gateway.admission.start(now, claim, task);
+                gateway.admission.start(now, cost, task);
                 let Some(pre_read) = pre_read else { return gateway.start(now, task) };
                 gateway.view.require_open()?;
                 gateway.send_proposal(now, task, Some(*pre_read))

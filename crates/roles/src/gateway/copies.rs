@@ -89,8 +89,9 @@ impl CopySelector {
     }
 
     pub(super) fn heard(&mut self, from: Peer, applied: Position) {
-        let owed = |doubt: &Suspicion| if doubt.is_slow { self.heads[0] } else { doubt.owes };
-        if self.suspicions.get(&from).is_some_and(|doubt| applied >= owed(doubt)) {
+        let owed =
+            |suspicion: &Suspicion| if suspicion.is_slow { self.heads[0] } else { suspicion.owes };
+        if self.suspicions.get(&from).is_some_and(|suspicion| applied >= owed(suspicion)) {
             self.suspicions.remove(&from);
         }
         if from.region() == self.home {
@@ -100,11 +101,11 @@ impl CopySelector {
 
     /// It has not answered at `at` as soon as is usual.
     pub(super) fn mark_late(&mut self, now: Instant, copy: Peer, at: Position) {
-        let doubt = self
+        let suspicion = self
             .suspicions
             .entry(copy)
             .or_insert(Suspicion { probed: now, ..Suspicion::default() });
-        doubt.owes = doubt.owes.max(at);
+        suspicion.owes = suspicion.owes.max(at);
     }
 
     /// A copy that was not yet suspect counts as last `probed` then.
@@ -149,9 +150,10 @@ impl CopySelector {
         let candidates = self.all[&shard].iter().copied();
         let choice = candidates.clone().min_by_key(|it| self.preference(*it)).expect("it has one");
         for copy in candidates.take_while(|copy| *copy != choice) {
-            let doubt = self.suspicions.get_mut(&copy).expect("it was passed over for some reason");
-            if now - doubt.probed >= PROBE_EVERY {
-                doubt.probed = now;
+            let suspicion =
+                self.suspicions.get_mut(&copy).expect("it was passed over for some reason");
+            if now - suspicion.probed >= PROBE_EVERY {
+                suspicion.probed = now;
                 probe(copy);
             }
         }

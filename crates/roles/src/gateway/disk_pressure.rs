@@ -30,12 +30,12 @@ impl DiskPressureView {
         &mut self,
         now: Instant,
         lane: Lane,
-        region_metadata: &RegionMetadata,
+        metadata: &RegionMetadata,
     ) {
         self.0[lane.index()] = HubDiskReport {
             heard: now,
-            hub: region_metadata.disk_pressure,
-            stripes: region_metadata.stripe_disk_pressure.clone(),
+            hub: metadata.disk_pressure,
+            stripes: metadata.stripe_disk_pressure.clone(),
         };
     }
 
@@ -48,15 +48,15 @@ impl DiskPressureView {
     }
 
     pub(super) fn have_room(&self, stripe: Option<Stripe>) -> bool {
-        let latest = self.0.iter().map(|word| word.heard).max().unwrap_or_default();
-        let is_current = |word: &HubDiskReport| latest - word.heard < REGION_METADATA_LIFE;
+        let latest = self.0.iter().map(|report| report.heard).max().unwrap_or_default();
+        let is_current = |report: &HubDiskReport| latest - report.heard < REGION_METADATA_LIFE;
         let sequencer =
-            DiskPressure::of_group(self.0.iter().map(|word| (word.hub, is_current(word))));
+            DiskPressure::of_group(self.0.iter().map(|report| (report.hub, is_current(report))));
         // All must agree, since one hub may have a stale report from a replica that it cannot hear.
         let is_full = |stripe: Stripe| {
-            let mut said = self.0.iter().filter(|word| is_current(word));
-            said.all(|word| {
-                word.stripes.get(stripe.index()).is_some_and(|it| *it != DiskPressure::Normal)
+            let mut current = self.0.iter().filter(|report| is_current(report));
+            current.all(|report| {
+                report.stripes.get(stripe.index()).is_some_and(|it| *it != DiskPressure::Normal)
             })
         };
         sequencer == DiskPressure::Normal && !stripe.is_some_and(is_full)

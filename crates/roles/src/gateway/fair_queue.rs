@@ -17,7 +17,7 @@ pub(super) enum FlowId {
 #[derive(Default)]
 pub(super) struct FairQueue {
     /// The keys of `flows`, in serving order. One that has emptied stays until it is next served.
-    turns: VecDeque<FlowId>,
+    order: VecDeque<FlowId>,
     flows: BTreeMap<FlowId, VecDeque<TaskId>>,
     len: usize,
 }
@@ -37,7 +37,7 @@ impl FairQueue {
 
     pub(super) fn push(&mut self, flow: FlowId, task: TaskId) {
         let tasks = self.flows.entry(flow).or_insert_with_key(|flow| {
-            self.turns.push_back(flow.clone());
+            self.order.push_back(flow.clone());
             VecDeque::new()
         });
         tasks.push_back(task);
@@ -46,13 +46,13 @@ impl FairQueue {
 
     pub(super) fn pop(&mut self) -> Option<TaskId> {
         loop {
-            let flow = self.turns.pop_front()?;
-            let tasks = self.flows.get_mut(&flow).expect("it has a turn");
+            let flow = self.order.pop_front()?;
+            let tasks = self.flows.get_mut(&flow).expect("every listed flow has a queue");
             let next = tasks.pop_front();
             if tasks.is_empty() {
                 self.flows.remove(&flow);
             } else {
-                self.turns.push_back(flow);
+                self.order.push_back(flow);
             }
             if next.is_some() {
                 self.len -= 1;
@@ -72,7 +72,7 @@ impl FairQueue {
         // Or the flows of calls that time out faster than others are served would pile up.
         if self.flows.len() > 2 * self.len {
             self.flows.retain(|_, tasks| !tasks.is_empty());
-            self.turns.retain(|flow| self.flows.contains_key(flow));
+            self.order.retain(|flow| self.flows.contains_key(flow));
         }
     }
 }

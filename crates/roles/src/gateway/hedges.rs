@@ -19,7 +19,7 @@ const USUAL_TIMES: (Duration, Duration) = (Duration::from_millis(1), Duration::f
 
 /// The hedges that one get earns, and the most that can be saved up.
 const EARNED: f64 = 0.08;
-const MOST_SAVED: f64 = 100.0;
+const MAX_SAVED: f64 = 100.0;
 
 pub(super) struct HedgePolicy {
     /// The upper quartile.
@@ -33,12 +33,12 @@ pub(super) struct HedgePolicy {
 
 impl HedgePolicy {
     pub(super) fn new() -> Self {
-        Self { usual: USUAL_TIMES.0 * 2, saved: MOST_SAVED, sent: VecDeque::new(), count: 0 }
+        Self { usual: USUAL_TIMES.0 * 2, saved: MAX_SAVED, sent: VecDeque::new(), count: 0 }
     }
 
-    pub(super) fn watch(&mut self, now: Instant, correlation_id: CorrelationId) {
-        self.saved = (self.saved + EARNED).min(MOST_SAVED);
-        self.sent.push_back((now, correlation_id));
+    pub(super) fn watch(&mut self, now: Instant, id: CorrelationId) {
+        self.saved = (self.saved + EARNED).min(MAX_SAVED);
+        self.sent.push_back((now, id));
     }
 
     pub(super) fn record(&mut self, took: Duration) {
@@ -54,14 +54,14 @@ impl HedgePolicy {
         is_unanswered: impl Fn(CorrelationId) -> bool,
     ) -> Option<CorrelationId> {
         loop {
-            let &(_, correlation_id) = self.sent.front()?;
-            let is_late = is_unanswered(correlation_id);
+            let &(_, id) = self.sent.front()?;
+            let is_late = is_unanswered(id);
             if is_late && now < self.wake_at() {
                 return None;
             }
             self.sent.pop_front();
             if is_late {
-                return Some(correlation_id);
+                return Some(id);
             }
         }
     }

@@ -44,7 +44,7 @@ use meridian_protocol::{
 use serde::Serialize;
 use smallvec::SmallVec;
 
-use self::admission::{Admission, HeavyCost};
+use self::admission::{Admission, AdmissionCost};
 use self::disk_pressure::DiskPressureView;
 use self::fair_queue::FlowId;
 use self::queries::QueryRouter;
@@ -97,7 +97,7 @@ struct Task {
     /// It is heavy or has a costly query, so the watchdog expects it to be slow.
     is_slow: bool,
     /// Set once it has been admitted.
-    claim: Option<HeavyCost>,
+    admitted: Option<AdmissionCost>,
     stage: TaskStage,
     turn_state: TurnState,
 }
@@ -114,7 +114,7 @@ enum TaskStage {
     Waiting(Freshness),
     /// For credit or a sequencer slot. The task is refused if it has none by `until`.
     Admitting {
-        claim: HeavyCost,
+        cost: AdmissionCost,
         flow: FlowId,
         until: Instant,
         /// What a transaction has fetched, if only a slot is missing.
@@ -140,7 +140,7 @@ struct PendingRead {
     at: Position,
     plan: reading::ReadPlan,
     /// One for each part of the plan.
-    correlation_ids: SmallVec<[CorrelationId; 2]>,
+    ids: SmallVec<[CorrelationId; 2]>,
     answers: Vec<Option<QueryAnswer>>,
     /// What those count for against [`limits::ANSWER_BYTES`].
     found: usize,
@@ -161,11 +161,11 @@ pub struct Gateway {
     /// No task is due sooner, so until then a sweep need not look at them.
     first_deadline: Instant,
     task_bytes: usize,
-    most_task_bytes: usize,
+    max_task_bytes: usize,
     next_task: TaskId,
     /// The tasks in [`TaskStage::Waiting`], and whether anything that they wait for has changed.
     waiting: BTreeSet<TaskId>,
-    has_news: bool,
+    has_update: bool,
     finished: Vec<(CallId, Result<CallResponse, Error>)>,
     /// For the next tick to report.
     timings: Vec<Effect>,
@@ -181,24 +181,24 @@ impl Gateway {
     pub fn new(cluster: Arc<Cluster>, me: Peer, boot: BootId, now: Instant) -> Self {
         let Peer::Gateway { region, number } = me else { panic!("{me} is not a gateway") };
         // Verdicts for an earlier boot may still arrive, so its ids must not be reused.
-        let first_correlation_id = CorrelationId(boot.0 >> 2);
+        let first_id = CorrelationId(boot.0 >> 2);
         let gateways = cluster.peers().filter(|peer| matches!(peer, Peer::Gateway { .. })).count();
         Self {
             me,
             view: RegionState::new(&cluster, region),
             admission: Admission::new(now, gateways),
             disk_pressure: DiskPressureView::new(&cluster),
-            submitter: Submitter::new(&cluster, region, number, first_correlation_id),
-            queries: QueryRouter::new(&cluster, region, number, first_correlation_id),
+            submitter: Submitter::new(&cluster, region, number, first_id),
+            queries: QueryRouter::new(&cluster, region, number, first_id),
             turns: TurnClient::default(),
             watchdog: Watchdog::new(&cluster),
             tasks: BTreeMap::new(),
             first_deadline: Instant::NEVER,
             task_bytes: 0,
-            most_task_bytes: TASK_BYTES,
+            max_task_bytes: TASK_BYTES,
             next_task: TaskId(0),
             waiting: BTreeSet::new(),
-            has_news: false,
+            has_update: false,
             finished: Vec::new(),
             timings: Vec::new(),
             heard: now,
@@ -213,7 +213,7 @@ impl Gateway {
     #[must_use]
     pub fn within(mut self, bytes: usize) -> Self {
         self.admission.keep_within(bytes);
-        Self { most_task_bytes: bytes, ..self }
+        Self { max_task_bytes: bytes, ..self }
     }
 
     /// Starts a call. Like any input, it is acted on at the next tick. Every call is
@@ -223,13 +223,7 @@ impl Gateway {
     }
 
     /// Like [`Gateway::call`], for a known caller.
-    pub fn call_as(
-        &mut self,
-        now: Instant,
-        caller: CallId,
-        sender: CallerId,
-        request: CallRequest,
-    ) {
+    pub fn call_as(&mut self, now: Instant, caller: CallId, from: CallerId, request: CallRequest) {
         let CallRequest { mut call, bookmark, timeout } = request;
         let bookmark = bookmark.unwrap_or_else(|| Bookmark::at(self.cluster.id(), Position::ZERO));
         let bytes = call.memory();
@@ -245,12 +239,12 @@ impl Gateway {
         let task = Task {
             id: self.next_task,
             caller,
-            holder: sender.holder,
-            session: sender.session,
+            holder: from.holder,
+            session: from.session,
             bytes,
             cost: admission::cost_of(&call, self.cluster.attributes()),
             is_slow: false,
-            claim: None,
+            admitted: None,
             call,
             bookmark,
             started: now,
@@ -269,10 +263,12 @@ impl Gateway {
 
     /// Ends each read that has a costly query, and whose caller `has_gone`.
     pub fn drop_unwanted(&mut self, now: Instant, has_gone: impl Fn(CallId) -> bool) {
-        let tasks = self.queries.costly_tasks().filter_map(|id| self.tasks.get(&id));
+        let tasks = self.queries.costly_tasks().filter_map(|task_id| self.tasks.get(&task_id));
         let reads = tasks.filter(|task| !matches!(task.call, Call::Transact { .. }));
-        for id in Vec::from_iter(reads.filter(|task| has_gone(task.caller)).map(|task| task.id)) {
-            self.resume(now, id, |_, _| Err(unavailable("the caller has gone")));
+        for task_id in
+            Vec::from_iter(reads.filter(|task| has_gone(task.caller)).map(|task| task.id))
+        {
+            self.resume(now, task_id, |_, _| Err(unavailable("the caller has gone")));
         }
     }
 
@@ -291,7 +287,7 @@ impl Gateway {
     /// Whether a task that `holds` so much may take `more`. A large one leaves room for small ones,
     /// but one task alone is never too much.
     fn require_memory(&self, holds: usize, more: usize) -> Result<(), Error> {
-        let (others, pool) = (self.task_bytes - holds, self.most_task_bytes);
+        let (others, pool) = (self.task_bytes - holds, self.max_task_bytes);
         let own = (holds + more).min(pool / 3);
         if others + own + cost::headroom(own, pool) <= pool { Ok(()) } else { Err(overloaded()) }
     }
@@ -315,20 +311,20 @@ impl Gateway {
         if matches!(task.stage, TaskStage::Waiting(_)) {
             self.waiting.remove(&task.id);
         }
-        let ending = step(self, &mut task).transpose();
-        if ending.is_none() && matches!(task.stage, TaskStage::Waiting(_)) {
+        let result = step(self, &mut task).transpose();
+        if result.is_none() && matches!(task.stage, TaskStage::Waiting(_)) {
             self.waiting.insert(task.id);
         }
-        let Some(ending) = ending else {
+        let Some(result) = result else {
             self.first_deadline = self.first_deadline.min(task.due());
             self.tasks.insert(task.id, task);
             return;
         };
-        self.note_result(now, &task, &ending);
+        self.note_result(now, &task, &result);
         self.abandon(&task);
         self.task_bytes -= task.bytes;
         self.admission.release(&mut task);
-        let hop = match ending {
+        let hop = match result {
             Ok(Reply::Read { .. }) => Some(Hop::Read),
             Ok(Reply::Transact(_)) if !matches!(task.stage, TaskStage::Paused(_)) => {
                 Some(Hop::Verdict)
@@ -338,16 +334,16 @@ impl Gateway {
         self.timings.extend(hop.map(|hop| Effect::HopTime(hop, now - task.proceeded)));
         let Task { caller, mut bookmark, .. } = *task;
         self.view.settle(&mut bookmark);
-        self.finished.push((caller, ending.map(|reply| CallResponse { reply, bookmark })));
+        self.finished.push((caller, result.map(|reply| CallResponse { reply, bookmark })));
     }
 
     fn resume(
         &mut self,
         now: Instant,
-        id: TaskId,
+        task_id: TaskId,
         step: impl FnOnce(&mut Self, &mut Task) -> TaskResult,
     ) {
-        if let Some(task) = self.tasks.remove(&id) {
+        if let Some(task) = self.tasks.remove(&task_id) {
             self.drive(now, task, step);
         }
     }
@@ -355,17 +351,14 @@ impl Gateway {
     /// Stops whatever a task's stage still has outstanding.
     fn abandon(&mut self, task: &Task) {
         match &task.stage {
-            TaskStage::Waiting(Freshness::Asked(correlation_id))
-            | TaskStage::Logging(correlation_id) => {
-                self.submitter.cancel(*correlation_id);
-                self.turns.forget(*correlation_id);
+            TaskStage::Waiting(Freshness::Asked(id)) | TaskStage::Logging(id) => {
+                self.submitter.cancel(*id);
+                self.turns.forget(*id);
             }
-            TaskStage::Paused(pause) => self.turns.forget(pause.correlation_id),
+            TaskStage::Paused(pause) => self.turns.forget(pause.id),
             TaskStage::Waiting(_) => {}
-            TaskStage::Admitting { claim, flow, .. } => self.admission.cancel(*claim, flow, task),
-            TaskStage::Querying(asking) => {
-                asking.correlation_ids.iter().for_each(|t| self.queries.cancel(*t))
-            }
+            TaskStage::Admitting { cost, flow, .. } => self.admission.cancel(*cost, flow, task),
+            TaskStage::Querying(read) => read.ids.iter().for_each(|t| self.queries.cancel(*t)),
         }
     }
 
@@ -375,12 +368,11 @@ impl Gateway {
         match (from, message) {
             (Peer::Store { .. }, Message::Answers { applied, answers }) => {
                 self.queries.copies.heard(from, applied);
-                for (correlation_id, answer) in answers {
-                    let ending =
-                        self.queries.answered(now, self.view.head(), from, correlation_id, answer);
-                    if let Some((task, answer)) = ending {
+                for (id, answer) in answers {
+                    let result = self.queries.answered(now, self.view.head(), from, id, answer);
+                    if let Some((task, answer)) = result {
                         self.resume(now, task, |gateway, task| {
-                            gateway.on_answer(now, task, correlation_id, answer)
+                            gateway.on_answer(now, task, id, answer)
                         });
                     }
                 }
@@ -400,10 +392,10 @@ impl Gateway {
                     Ok(answer) => self.receive(now, leader, answer),
                 }
             }
-            (Peer::Hub { lane, .. }, Message::RegionMetadata(region_metadata)) => {
-                self.enter(now, region_metadata.epoch);
-                self.disk_pressure.on_region_metadata(now, lane, &region_metadata);
-                let has_new_leader = self.view.on_region_metadata(now, lane, region_metadata);
+            (Peer::Hub { lane, .. }, Message::RegionMetadata(metadata)) => {
+                self.enter(now, metadata.epoch);
+                self.disk_pressure.on_region_metadata(now, lane, &metadata);
+                let has_new_leader = self.view.on_region_metadata(now, lane, metadata);
                 if has_new_leader {
                     self.next_sweep = now;
                     self.submitter.recheck_leaders(now);
@@ -413,46 +405,38 @@ impl Gateway {
                 let own = progress.folded.get(self.me.region().index());
                 self.enter(now, own.map_or(Epoch(0), |last| last.origin.epoch));
                 let verdicts = std::mem::take(&mut progress.verdicts);
-                self.has_news |= self.view.on_progress(now, progress);
+                self.has_update |= self.view.on_progress(now, progress);
                 if verdicts.iter().any(|(_, verdict)| is_decision(verdict)) {
                     self.watchdog.on_decided(now, None);
                 }
-                for (correlation_id, verdict) in verdicts {
-                    let ending = self.submitter.answered(
-                        now,
-                        correlation_id,
-                        verdict.map(Logged::Certified),
-                    );
-                    self.on_logged(now, ending);
+                for (id, verdict) in verdicts {
+                    let result = self.submitter.answered(now, id, verdict.map(Logged::Certified));
+                    self.on_logged(now, result);
                 }
             }
             (Peer::Hub { .. }, Message::HotFields(fields)) => self.turns.on_hot(now, fields),
-            (Peer::Hub { .. }, Message::TurnSignals(turn_signals)) => {
-                turn_signals.into_iter().for_each(|(correlation_id, turn_signal)| {
-                    self.on_turn_signal(now, correlation_id, turn_signal)
-                });
+            (Peer::Hub { .. }, Message::TurnSignals(signals)) => {
+                signals.into_iter().for_each(|(id, signal)| self.on_turn_signal(now, id, signal));
             }
-            (Peer::Hub { .. }, Message::BarrierPassed(correlation_ids, block)) => {
-                for correlation_id in correlation_ids {
-                    let ending =
-                        self.submitter.answered(now, correlation_id, Ok(Logged::Passed(block)));
-                    self.on_logged(now, ending);
+            (Peer::Hub { .. }, Message::BarrierPassed(ids, block)) => {
+                for id in ids {
+                    let result = self.submitter.answered(now, id, Ok(Logged::Passed(block)));
+                    self.on_logged(now, result);
                 }
             }
-            (Peer::Hub { .. }, Message::Refused(correlation_ids, denial)) => {
-                for correlation_id in correlation_ids {
-                    let ending = self.submitter.answered(now, correlation_id, Err(denial));
-                    self.on_logged(now, ending);
+            (Peer::Hub { .. }, Message::Refused(ids, denial)) => {
+                for id in ids {
+                    let result = self.submitter.answered(now, id, Err(denial));
+                    self.on_logged(now, result);
                 }
             }
             (Peer::Stripe { stripe, .. }, Message::Appended(answers)) => {
                 if answers.iter().any(|answer| answer.result.is_ok()) {
                     self.watchdog.on_decided(now, Some(stripe));
                 }
-                for AppendResult { correlation_id, result } in answers {
-                    let ending =
-                        self.submitter.answered(now, correlation_id, result.map(Logged::Written));
-                    self.on_logged(now, ending);
+                for AppendResult { correlation_id: id, result } in answers {
+                    let result = self.submitter.answered(now, id, result.map(Logged::Written));
+                    self.on_logged(now, result);
                 }
             }
             _ => {}
@@ -464,17 +448,17 @@ impl Gateway {
     fn enter(&mut self, now: Instant, epoch: Epoch) {
         if self.view.enter(epoch) {
             self.submitter.drop_unsent();
-            for id in self.tasks.keys().copied().collect::<Vec<_>>() {
-                self.resume(now, id, |gateway, task| gateway.time_out(now, task));
+            for task_id in self.tasks.keys().copied().collect::<Vec<_>>() {
+                self.resume(now, task_id, |gateway, task| gateway.time_out(now, task));
             }
         }
     }
 
-    fn on_logged(&mut self, now: Instant, ending: Option<(TaskId, submitter::SubmitResult)>) {
-        match ending {
+    fn on_logged(&mut self, now: Instant, result: Option<(TaskId, submitter::SubmitResult)>) {
+        match result {
             Some((PROBE, Ok(Logged::Passed(block)))) => self.on_probe_sealed(block),
-            Some((task, ending)) => {
-                self.resume(now, task, |gateway, task| gateway.conclude(now, task, ending));
+            Some((task, result)) => {
+                self.resume(now, task, |gateway, task| gateway.conclude(now, task, result));
             }
             None => {}
         }
@@ -485,7 +469,7 @@ impl Gateway {
             self.stall_time = [self.stall_time[1], now - self.next_heartbeat];
             self.admission.renew(now, self.queue(), self.view.head());
             self.next_heartbeat = now.next_beat(HEARTBEAT);
-            self.has_news |= self.view.check_health(now);
+            self.has_update |= self.view.check_health(now);
             self.submitter.heartbeat(now, &self.view, effects);
             self.watch(now);
             self.queries.copies.heartbeat(self.view.head());
@@ -493,9 +477,9 @@ impl Gateway {
                 effects.send(Peer::Hub { region: self.me.region(), lane }, Message::Subscribe);
             }
         }
-        if std::mem::take(&mut self.has_news) {
-            for id in self.waiting.clone() {
-                self.resume(now, id, |gateway, task| gateway.start(now, task));
+        if std::mem::take(&mut self.has_update) {
+            for task_id in self.waiting.clone() {
+                self.resume(now, task_id, |gateway, task| gateway.start(now, task));
             }
         }
         if now >= self.next_sweep {
@@ -504,9 +488,8 @@ impl Gateway {
         self.start_admitted_calls(now);
         self.submitter.flush(now, self.view.epoch(), effects);
         self.queries.flush(now, effects);
-        let turn_coordinator =
-            |LeaderHint { lane, .. }| Peer::Hub { region: self.me.region(), lane };
-        self.turns.flush(self.view.leader(None).map(turn_coordinator), effects);
+        let coordinator = |LeaderHint { lane, .. }| Peer::Hub { region: self.me.region(), lane };
+        self.turns.flush(self.view.leader(None).map(coordinator), effects);
         effects.append(&mut self.timings);
     }
 
@@ -523,15 +506,15 @@ impl Gateway {
             let overdue = self.tasks.values().filter(|task| {
                 task.due() <= now || is_isolated && now - task.started >= TIMEOUT_IF_ISOLATED
             });
-            for id in overdue.map(|task| task.id).collect::<Vec<_>>() {
-                self.resume(now, id, |gateway, task| gateway.time_out(now, task));
+            for task_id in overdue.map(|task| task.id).collect::<Vec<_>>() {
+                self.resume(now, task_id, |gateway, task| gateway.time_out(now, task));
             }
             let deadlines = self.tasks.values().map(|task| task.due());
             self.first_deadline = deadlines.min().unwrap_or(Instant::NEVER);
         }
         self.sweep_pauses(now);
-        for ending in self.submitter.sweep(now, &self.view) {
-            self.on_logged(now, Some(ending));
+        for result in self.submitter.sweep(now, &self.view) {
+            self.on_logged(now, Some(result));
         }
         self.queries.sweep(now, self.view.head(), self.view.health());
     }

@@ -43,7 +43,7 @@ impl PageCursor {
         };
         let page = page.filter(|it: &Self| (it.cluster, it.question) == (cluster, question(call)));
         let page = page.ok_or_else(|| {
-            Error::invalid("the page token is malformed, or is for another question")
+            Error::invalid("the page token is malformed, or is for another query")
         })?;
         if !page.meets(snapshot_of(call)) {
             return Err(Error::invalid(format!(

@@ -36,13 +36,13 @@ pub(super) enum QueryTarget {
 
 struct PendingQuery {
     task: TaskId,
-    address: QueryTarget,
-    asked: QueryRequest,
+    target: QueryTarget,
+    request: QueryRequest,
     deadline: Instant,
     /// The copy asked last, and how many have been.
     last: (Peer, u32),
-    asked_at: Instant,
-    ask_again_at: Instant,
+    sent_at: Instant,
+    retry_at: Instant,
     phase: QueryPhase,
 }
 
@@ -50,7 +50,7 @@ struct PendingQuery {
 enum QueryPhase {
     /// It is costly, and takes no slot until the region has reached its position.
     Early,
-    /// For a slot, since `asked_at`.
+    /// For a slot, since `sent_at`.
     Queued,
     Asked,
 }
@@ -59,7 +59,7 @@ pub(super) struct QueryRouter {
     home: Region,
     pub(super) copies: CopySelector,
     pub(super) hedges: HedgePolicy,
-    next_correlation_id: CorrelationId,
+    next_id: CorrelationId,
     pending: BTreeMap<CorrelationId, PendingQuery>,
     slots: QuerySlots,
     outbox: BTreeMap<Peer, Vec<QueryRequest>>,
@@ -77,7 +77,7 @@ impl QueryRouter {
             home,
             copies: CopySelector::new(cluster, home, gateway),
             hedges: HedgePolicy::new(),
-            next_correlation_id: first,
+            next_id: first,
             pending: BTreeMap::new(),
             slots: QuerySlots::default(),
             outbox: BTreeMap::new(),
@@ -90,48 +90,48 @@ impl QueryRouter {
         &mut self,
         now: Instant,
         (task, deadline): (TaskId, Instant),
-        address: QueryTarget,
+        target: QueryTarget,
         (at, once, head): (Position, Position, Position),
         query: Query,
     ) -> CorrelationId {
-        let correlation_id = self.next_correlation_id;
-        self.next_correlation_id.0 += 1;
+        let id = self.next_id;
+        self.next_id.0 += 1;
         let budget = first_budget(&query);
-        let asked =
-            QueryRequest { correlation_id, at, once, timeout: deadline - now, budget, query };
-        let copy = self.first_choice(now, address, &asked);
-        let (last, phase, [asked_at, ask_again_at]) = ((copy, 0), QueryPhase::Early, [now; 2]);
+        let request =
+            QueryRequest { correlation_id: id, at, once, timeout: deadline - now, budget, query };
+        let copy = self.first_choice(now, target, &request);
+        let (last, phase, [sent_at, retry_at]) = ((copy, 0), QueryPhase::Early, [now; 2]);
         let mut pending =
-            PendingQuery { task, address, asked, deadline, last, asked_at, ask_again_at, phase };
+            PendingQuery { task, target, request, deadline, last, sent_at, retry_at, phase };
         if budget == QueryBudget::Light {
             pending.ask(now, copy, self.home, &mut self.outbox);
             if once <= head && self.has_second_copy(&pending) {
-                self.hedges.watch(now, correlation_id);
+                self.hedges.watch(now, id);
             }
         } else if once <= head {
             pending.queue(now, &mut self.slots);
         }
-        self.pending.insert(correlation_id, pending);
-        correlation_id
+        self.pending.insert(id, pending);
+        id
     }
 
     /// Correlation ids start at random in each boot, so no other gateway or boot makes the same id.
     pub(super) fn new_verify_id(&self) -> VerifyId {
-        VerifyId(self.next_correlation_id.0)
+        VerifyId(self.next_id.0)
     }
 
-    pub(super) fn cancel(&mut self, correlation_id: CorrelationId) {
-        self.remove(correlation_id, None);
+    pub(super) fn cancel(&mut self, id: CorrelationId) {
+        self.remove(id, None);
     }
 
     /// Tells the copy that is working on it to stop, unless that is the one which has `answered`.
-    fn remove(&mut self, correlation_id: CorrelationId, answered: Option<Peer>) -> Option<TaskId> {
-        let PendingQuery { task, asked, last: (copy, _), asked_at, phase, .. } =
-            self.pending.remove(&correlation_id)?;
-        if asked.budget > QueryBudget::Light {
-            self.slots.leave(asked_at, asked.budget, correlation_id);
+    fn remove(&mut self, id: CorrelationId, answered: Option<Peer>) -> Option<TaskId> {
+        let PendingQuery { task, request, last: (copy, _), sent_at, phase, .. } =
+            self.pending.remove(&id)?;
+        if request.budget > QueryBudget::Light {
+            self.slots.leave(sent_at, request.budget, id);
             if phase == QueryPhase::Asked && answered != Some(copy) {
-                self.cancelled.entry(copy).or_default().push(correlation_id);
+                self.cancelled.entry(copy).or_default().push(id);
             }
         }
         Some(task)
@@ -139,12 +139,12 @@ impl QueryRouter {
 
     /// The tasks that have a costly query. One may come more than once.
     pub(super) fn costly_tasks(&self) -> impl Iterator<Item = TaskId> {
-        self.slots.correlation_ids().map(|correlation_id| self.pending[&correlation_id].task)
+        self.slots.ids().map(|id| self.pending[&id].task)
     }
 
     /// The latest position at which none of these parts should have to wait, as far as is known.
     pub(super) fn nearby(&self, parts: &[(QueryTarget, Query)]) -> Position {
-        let each = parts.iter().filter_map(|(address, _)| match *address {
+        let each = parts.iter().filter_map(|(target, _)| match *target {
             QueryTarget::AnyCopy(kind, shard) => self.copies.nearby((kind, shard)),
             QueryTarget::Exactly(_) => None,
         });
@@ -157,21 +157,19 @@ impl QueryRouter {
         now: Instant,
         head: Position,
         from: Peer,
-        correlation_id: CorrelationId,
+        id: CorrelationId,
         answer: Result<QueryAnswer, QueryError>,
     ) -> Option<(TaskId, Result<QueryAnswer, QueryError>)> {
         let task = match answer {
-            Err(QueryError::OverBudget(budget)) => {
-                self.raise_budget(now, from, correlation_id, budget)
-            }
-            Err(QueryError::InProgress) => self.wait_longer(now, from, correlation_id).and(None),
-            Err(QueryError::Unavailable) => self.refused(now, head, from, correlation_id).and(None),
+            Err(QueryError::OverBudget(budget)) => self.raise_budget(now, from, id, budget),
+            Err(QueryError::InProgress) => self.wait_longer(now, from, id).and(None),
+            Err(QueryError::Unavailable) => self.refused(now, head, from, id).and(None),
             _ => {
-                let pending = self.pending.get(&correlation_id)?;
+                let pending = self.pending.get(&id)?;
                 if self.has_second_copy(pending) {
-                    self.hedges.record(now - pending.asked_at);
+                    self.hedges.record(now - pending.sent_at);
                 }
-                self.remove(correlation_id, Some(from))
+                self.remove(id, Some(from))
             }
         };
         Some((task?, answer))
@@ -182,34 +180,28 @@ impl QueryRouter {
         &mut self,
         now: Instant,
         from: Peer,
-        correlation_id: CorrelationId,
+        id: CorrelationId,
         spent: QueryBudget,
     ) -> Option<TaskId> {
         let is_current =
-            |it: &&mut PendingQuery| it.phase == QueryPhase::Asked && it.asked.budget == spent;
-        let pending = self.pending.get_mut(&correlation_id).filter(is_current)?;
-        self.slots.leave(pending.asked_at, spent, correlation_id);
+            |it: &&mut PendingQuery| it.phase == QueryPhase::Asked && it.request.budget == spent;
+        let pending = self.pending.get_mut(&id).filter(is_current)?;
+        self.slots.leave(pending.sent_at, spent, id);
         // A remote try costs a long round trip, and the two largest budgets have equally few slots.
         let is_last_try = from.region() != self.home && spent > QueryBudget::Light;
         let budget = if is_last_try { QueryBudget::Unlimited } else { spent.next() };
-        (pending.asked.budget, pending.last) = (budget, (from, 0));
+        (pending.request.budget, pending.last) = (budget, (from, 0));
         pending.queue(now, &mut self.slots);
         Some(pending.task)
     }
 
     /// Handles a progress report. A copy whose answer is no longer wanted is told to cancel.
-    fn wait_longer(
-        &mut self,
-        now: Instant,
-        from: Peer,
-        correlation_id: CorrelationId,
-    ) -> Option<()> {
-        let Some(pending) = self.pending.get_mut(&correlation_id).filter(|it| it.last.0 == from)
-        else {
-            self.cancelled.entry(from).or_default().push(correlation_id);
+    fn wait_longer(&mut self, now: Instant, from: Peer, id: CorrelationId) -> Option<()> {
+        let Some(pending) = self.pending.get_mut(&id).filter(|it| it.last.0 == from) else {
+            self.cancelled.entry(from).or_default().push(id);
             return None;
         };
-        pending.ask_again_at = pending.ask_again_at.max(now + BUSY_TIMEOUT);
+        pending.retry_at = pending.retry_at.max(now + BUSY_TIMEOUT);
         Some(())
     }
 
@@ -218,35 +210,35 @@ impl QueryRouter {
         now: Instant,
         head: Position,
         from: Peer,
-        correlation_id: CorrelationId,
+        id: CorrelationId,
     ) -> Option<()> {
-        let pending = self.pending.get_mut(&correlation_id);
-        if pending.as_ref().is_none_or(|pending| pending.asked.at <= head) {
+        let pending = self.pending.get_mut(&id);
+        if pending.as_ref().is_none_or(|pending| pending.request.at <= head) {
             self.copies.mark_slow(from, now);
         }
         let pending = pending.filter(|pending| pending.last.0 == from)?;
-        pending.ask_again_at = now;
+        pending.retry_at = now;
         Some(())
     }
 
     pub(super) fn sweep(&mut self, now: Instant, head: Position, health: RegionHealth) {
-        for pending in self.pending.values_mut().filter(|pending| now >= pending.ask_again_at) {
+        for pending in self.pending.values_mut().filter(|pending| now >= pending.retry_at) {
             if pending.phase != QueryPhase::Asked {
-                if pending.phase == QueryPhase::Early && pending.asked.once <= head {
+                if pending.phase == QueryPhase::Early && pending.request.once <= head {
                     pending.queue(now, &mut self.slots);
                 }
                 continue;
             }
             let (last, _) = pending.last;
-            let copy = match pending.address {
+            let copy = match pending.target {
                 QueryTarget::Exactly(copy) => copy,
                 QueryTarget::AnyCopy(kind, shard) => {
-                    if pending.asked.at <= head {
+                    if pending.request.at <= head {
                         self.copies.mark_slow(last, Instant::ZERO);
                     }
                     let next = self.copies.after((kind, shard), last, health);
                     // When every copy is slow, asking twice only adds to the cause.
-                    if self.copies.is_slow(next) && now - pending.asked_at < BUSY_TIMEOUT {
+                    if self.copies.is_slow(next) && now - pending.sent_at < BUSY_TIMEOUT {
                         continue;
                     }
                     next
@@ -257,13 +249,12 @@ impl QueryRouter {
     }
 
     pub(super) fn flush(&mut self, now: Instant, effects: &mut Vec<Effect>) {
-        for (copy, correlation_ids) in std::mem::take(&mut self.cancelled) {
-            effects.send(copy, Message::Cancel(correlation_ids));
+        for (copy, ids) in std::mem::take(&mut self.cancelled) {
+            effects.send(copy, Message::Cancel(ids));
         }
         self.hedge(now);
-        while let Some(correlation_id) = self.slots.grant(now) {
-            let pending =
-                self.pending.get_mut(&correlation_id).expect("it leaves the queue when it ends");
+        while let Some(id) = self.slots.grant(now) {
+            let pending = self.pending.get_mut(&id).expect("it leaves the queue when it ends");
             pending.ask(now, pending.last.0, self.home, &mut self.outbox);
         }
         for (copy, queries) in std::mem::take(&mut self.outbox) {
@@ -271,40 +262,37 @@ impl QueryRouter {
         }
     }
 
-    fn has_second_copy(&self, PendingQuery { address, asked, last, .. }: &PendingQuery) -> bool {
-        let is_get = matches!(asked.query, Query::Get(_)) && last.0.region() == self.home;
+    fn has_second_copy(&self, PendingQuery { target, request, last, .. }: &PendingQuery) -> bool {
+        let is_get = matches!(request.query, Query::Get(_)) && last.0.region() == self.home;
         is_get
             && !Bug::NeverHedge.is_planted()
-            && matches!(*address, QueryTarget::AnyCopy(kind, shard) if self.copies.local((kind, shard)).len() > 1)
+            && matches!(*target, QueryTarget::AnyCopy(kind, shard) if self.copies.local((kind, shard)).len() > 1)
     }
 
     /// The first copy keeps its query, and its timeout; but it gets no new ones until it answers.
     fn hedge(&mut self, now: Instant) {
-        let is_light = |pending: &&PendingQuery| pending.asked.budget == QueryBudget::Light;
-        let unanswered = |correlation_id| self.pending.get(&correlation_id).filter(is_light);
-        while let Some(correlation_id) =
-            self.hedges.next_late(now, |correlation_id| unanswered(correlation_id).is_some())
-        {
-            let PendingQuery { address, asked, last: (first, _), .. } =
-                &self.pending[&correlation_id];
-            self.copies.mark_late(now, *first, asked.once);
-            if let QueryTarget::AnyCopy(kind, shard) = *address
+        let is_light = |pending: &&PendingQuery| pending.request.budget == QueryBudget::Light;
+        let unanswered = |id| self.pending.get(&id).filter(is_light);
+        while let Some(id) = self.hedges.next_late(now, |id| unanswered(id).is_some()) {
+            let PendingQuery { target, request, last: (first, _), .. } = &self.pending[&id];
+            self.copies.mark_late(now, *first, request.once);
+            if let QueryTarget::AnyCopy(kind, shard) = *target
                 && let Some(second) = self.copies.second((kind, shard), *first)
                 && self.hedges.spend()
             {
-                self.outbox.entry(second).or_default().push(asked.clone());
+                self.outbox.entry(second).or_default().push(request.clone());
             }
         }
     }
 
-    fn first_choice(&mut self, now: Instant, address: QueryTarget, asked: &QueryRequest) -> Peer {
+    fn first_choice(&mut self, now: Instant, target: QueryTarget, request: &QueryRequest) -> Peer {
         let probe = |copy| {
-            if asked.budget == QueryBudget::Light {
-                let probe = QueryRequest { timeout: REMOTE_TIMEOUT, ..asked.clone() };
+            if request.budget == QueryBudget::Light {
+                let probe = QueryRequest { timeout: REMOTE_TIMEOUT, ..request.clone() };
                 self.outbox.entry(copy).or_default().push(probe);
             }
         };
-        match address {
+        match target {
             QueryTarget::Exactly(copy) => copy,
             QueryTarget::AnyCopy(kind, shard) => self.copies.choose(now, (kind, shard), probe),
         }
@@ -313,8 +301,8 @@ impl QueryRouter {
 
 impl PendingQuery {
     fn queue(&mut self, now: Instant, slots: &mut QuerySlots) {
-        (self.phase, self.asked_at) = (QueryPhase::Queued, now);
-        slots.join(now, self.asked.budget, self.asked.correlation_id);
+        (self.phase, self.sent_at) = (QueryPhase::Queued, now);
+        slots.join(now, self.request.budget, self.request.correlation_id);
     }
 
     fn ask(
@@ -324,8 +312,8 @@ impl PendingQuery {
         home: Region,
         outbox: &mut BTreeMap<Peer, Vec<QueryRequest>>,
     ) {
-        let timeout = Duration::from_millis(match self.asked.query {
-            _ if self.asked.budget > QueryBudget::Light => BUSY_TIMEOUT.as_millis() as u64,
+        let timeout = Duration::from_millis(match self.request.query {
+            _ if self.request.budget > QueryBudget::Light => BUSY_TIMEOUT.as_millis() as u64,
             Query::Get(_) => 50,
             Query::Events { .. } => 200,
             Query::Search { .. } | Query::History { .. } | Query::Scan { .. } => 500,
@@ -336,9 +324,9 @@ impl PendingQuery {
         let backoff = timeout * (1 << self.last.1.min(8)) + journey;
         // But most copies may be out of reach, and the one that is not must be tried soon.
         let most = timeout.max(BUSY_TIMEOUT) * (1 << (self.last.1 / QUICK_TRIES).min(8));
-        self.ask_again_at = now + backoff.min(most);
-        (self.last, self.asked_at, self.phase) = ((copy, self.last.1 + 1), now, QueryPhase::Asked);
-        let asked = QueryRequest { timeout: self.deadline - now, ..self.asked.clone() };
-        outbox.entry(copy).or_default().push(asked);
+        self.retry_at = now + backoff.min(most);
+        (self.last, self.sent_at, self.phase) = ((copy, self.last.1 + 1), now, QueryPhase::Asked);
+        let request = QueryRequest { timeout: self.deadline - now, ..self.request.clone() };
+        outbox.entry(copy).or_default().push(request);
     }
 }

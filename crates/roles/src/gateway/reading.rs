@@ -89,9 +89,9 @@ pub(super) fn plan_history(
         Some(ResumePoint::Change(position)) => Some(position),
         _ => None,
     };
-    let address =
+    let target =
         QueryTarget::AnyCopy(StoreKind::Archive, cluster.shard_of(StoreKind::Archive, entity));
-    (ReadPlan::Whole, smallvec![(address, Query::History { entity: entity.clone(), after, limit })])
+    (ReadPlan::Whole, smallvec![(target, Query::History { entity: entity.clone(), after, limit })])
 }
 
 /// The same query for every shard that may hold something that passes `filter`.
@@ -141,7 +141,7 @@ pub(super) fn plan_verify(
 
 /// No correct store gives the wrong kind of answer, but a peer must not be able to crash a gateway.
 fn mismatch() -> Error {
-    unavailable("a store answered a different question")
+    unavailable("a store answered a different query")
 }
 
 /// The entities in the order asked, and the position after which all their removals are known.

@@ -41,25 +41,15 @@ struct SlotQueue {
 }
 
 impl QuerySlots {
-    pub(super) fn join(
-        &mut self,
-        now: Instant,
-        budget: QueryBudget,
-        correlation_id: CorrelationId,
-    ) {
-        self.0.entry(budget).or_default().waiting.insert((now, correlation_id));
+    pub(super) fn join(&mut self, now: Instant, budget: QueryBudget, id: CorrelationId) {
+        self.0.entry(budget).or_default().waiting.insert((now, id));
     }
 
     /// For a query that holds a slot, or has been waiting since `joined`.
-    pub(super) fn leave(
-        &mut self,
-        joined: Instant,
-        budget: QueryBudget,
-        correlation_id: CorrelationId,
-    ) {
+    pub(super) fn leave(&mut self, joined: Instant, budget: QueryBudget, id: CorrelationId) {
         if let Some(queue) = self.0.get_mut(&budget) {
-            queue.waiting.remove(&(joined, correlation_id));
-            queue.holders.remove(&correlation_id);
+            queue.waiting.remove(&(joined, id));
+            queue.holders.remove(&id);
         }
     }
 
@@ -68,19 +58,14 @@ impl QuerySlots {
         let mut free = self.0.iter_mut().filter(|(budget, it)| it.holders.len() < slots(**budget));
         free.find_map(|(_, SlotQueue { waiting, holders })| {
             let is_backlogged = now - waiting.first()?.0 >= BACKLOGGED_AFTER;
-            let (_, correlation_id) =
-                if is_backlogged { waiting.pop_last() } else { waiting.pop_first() }?;
-            holders.insert(correlation_id);
-            Some(correlation_id)
+            let (_, id) = if is_backlogged { waiting.pop_last() } else { waiting.pop_first() }?;
+            holders.insert(id);
+            Some(id)
         })
     }
 
-    pub(super) fn correlation_ids(&self) -> impl Iterator<Item = CorrelationId> {
-        let waiting = self
-            .0
-            .values()
-            .flat_map(|queue| &queue.waiting)
-            .map(|(_, correlation_id)| correlation_id);
+    pub(super) fn ids(&self) -> impl Iterator<Item = CorrelationId> {
+        let waiting = self.0.values().flat_map(|queue| &queue.waiting).map(|(_, id)| id);
         self.0.values().flat_map(|queue| &queue.holders).chain(waiting).copied()
     }
 }

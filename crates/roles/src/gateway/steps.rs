@@ -29,7 +29,7 @@ impl Gateway {
         }
         self.view.settle(&mut task.bookmark);
         let known = self.view.head().max(task.bookmark.position);
-        let is_registered_for = match at {
+        let is_known = match at {
             At::Recent => true,
             At::Exactly(position) | At::AtLeast(position) => position <= known,
             At::Latest => Bug::StaleLatest.is_planted(),
@@ -45,26 +45,23 @@ impl Gateway {
         // A position that the gateway has not heard of may be new, or may not exist. A barrier
         // tells which, and is also all that `latest` needs.
         let must_wait = match freshness {
-            Freshness::Unknown | Freshness::Asked(_) if !is_registered_for => true,
-            Freshness::Known if !is_registered_for => self.view.must_wait(&task.bookmark, false)?,
+            Freshness::Unknown | Freshness::Asked(_) if !is_known => true,
+            Freshness::Known if !is_known => self.view.must_wait(&task.bookmark, false)?,
             _ if matches!(at, At::Exactly(_)) => false,
             _ => self.view.must_wait(&task.bookmark, is_write)?,
         };
         if must_wait {
             self.view.require_open()?;
-            if !is_registered_for && freshness == Freshness::Unknown {
-                let correlation_id =
-                    self.submitter.start(now, task.id, Payload::Barrier, &self.view);
-                task.stage = TaskStage::Waiting(Freshness::Asked(correlation_id));
+            if !is_known && freshness == Freshness::Unknown {
+                let id = self.submitter.start(now, task.id, Payload::Barrier, &self.view);
+                task.stage = TaskStage::Waiting(Freshness::Asked(id));
             }
             return Ok(None);
         }
         match at {
-            At::Exactly(position) | At::AtLeast(position) if !is_registered_for => {
-                Err(Error::invalid(format!(
-                    "position {position} is in the future; the log ends at {known}"
-                )))
-            }
+            At::Exactly(position) | At::AtLeast(position) if !is_known => Err(Error::invalid(
+                format!("position {position} is in the future; the log ends at {known}"),
+            )),
             At::Exactly(position) => self.proceed(now, task, position),
             _ => self.proceed(now, task, known),
         }
@@ -104,16 +101,10 @@ impl Gateway {
             Call::Write { idempotency_key, entity, changes, ack } => {
                 let idempotency_key =
                     idempotency_key.clone().unwrap_or_else(|| self.submitter.idempotency_key());
-                let update = BatchedWrite {
-                    idempotency_key,
-                    entity: entity.clone(),
-                    changes: changes.clone(),
-                };
-                return self.log(
-                    now,
-                    task,
-                    Payload::Write(cluster.stripe_of(entity), *ack, update),
-                );
+                let (stripe, entity, changes) =
+                    (cluster.stripe_of(entity), entity.clone(), changes.clone());
+                let write = BatchedWrite { idempotency_key, entity, changes };
+                return self.log(now, task, Payload::Write(stripe, *ack, write));
             }
             Call::Transact { transaction, .. } => {
                 let recheck = pre_read::has_stale_read(transaction, self.view.fresh_from());
@@ -143,8 +134,8 @@ impl Gateway {
                 reading::plan_events(cluster, filter, *after, *limit)
             }
             Call::Verify { .. } => match self.page(&task.call)?.map(|page| page.after) {
-                Some(ResumePoint::Verify(audit, after)) => {
-                    reading::plan_verify(cluster, audit, after)
+                Some(ResumePoint::Verify(verify_id, after)) => {
+                    reading::plan_verify(cluster, verify_id, after)
                 }
                 _ => reading::plan_verify(cluster, self.queries.new_verify_id(), Position::ZERO),
             },
@@ -197,11 +188,10 @@ impl Gateway {
         }
         let owner = (task.id, task.deadline);
         let positions = (at, once, self.view.head());
-        let start = |(address, query)| self.queries.start(now, owner, address, positions, query);
-        let correlation_ids: SmallVec<_> = parts.into_iter().map(start).collect();
-        let answers = vec![None; correlation_ids.len()];
-        task.stage =
-            TaskStage::Querying(PendingRead { at, plan, correlation_ids, answers, found: 0 });
+        let start = |(target, query)| self.queries.start(now, owner, target, positions, query);
+        let ids: SmallVec<_> = parts.into_iter().map(start).collect();
+        let answers = vec![None; ids.len()];
+        task.stage = TaskStage::Querying(PendingRead { at, plan, ids, answers, found: 0 });
         Ok(None)
     }
 
@@ -209,7 +199,7 @@ impl Gateway {
         &mut self,
         now: Instant,
         task: &mut Task,
-        correlation_id: CorrelationId,
+        id: CorrelationId,
         answer: Result<QueryAnswer, QueryError>,
     ) -> TaskResult {
         let answer = match answer {
@@ -220,23 +210,21 @@ impl Gateway {
             }
             Err(error) => return self.on_failure(now, task, error),
         };
-        let TaskStage::Querying(asking) = &mut task.stage else {
+        let TaskStage::Querying(read) = &mut task.stage else {
             unreachable!("it was not abandoned")
         };
         if let QueryAnswer::Entities { bytes, .. } = answer {
-            asking.found = asking.found.saturating_add(bytes);
+            read.found = read.found.saturating_add(bytes);
         }
-        if asking.found > limits::ANSWER_BYTES {
+        if read.found > limits::ANSWER_BYTES {
             return self.on_failure(now, task, QueryError::TooLarge);
-        } else if asking.answers.iter().filter(|answer| answer.is_none()).count() > 1 {
+        } else if read.answers.iter().filter(|answer| answer.is_none()).count() > 1 {
             self.charge(task, &answer)?;
         }
-        let TaskStage::Querying(asking) = &mut task.stage else {
-            unreachable!("it is still asking")
-        };
-        let part = asking.correlation_ids.iter().position(|asked| *asked == correlation_id);
-        asking.answers[part.expect("the ticket is this task's")] = Some(answer);
-        if asking.answers.iter().any(Option::is_none) {
+        let TaskStage::Querying(read) = &mut task.stage else { unreachable!("it is still asking") };
+        let part = read.ids.iter().position(|asked| *asked == id);
+        read.answers[part.expect("the id is this task's")] = Some(answer);
+        if read.answers.iter().any(Option::is_none) {
             return Ok(None);
         }
         let stage = std::mem::replace(&mut task.stage, TaskStage::Waiting(Freshness::Unknown));
@@ -268,12 +256,8 @@ impl Gateway {
             // The stream has dropped its oldest events, and will drop more while this runs.
             (_, &ReadPlan::Verify { verify_id, changes_after, .. }) if oldest <= at => {
                 let changes_after = changes_after.max(oldest + (at - oldest) / 2);
-                self.ask(
-                    now,
-                    task,
-                    at,
-                    reading::plan_verify(&self.cluster, verify_id, changes_after),
-                )
+                let plan = reading::plan_verify(&self.cluster, verify_id, changes_after);
+                self.ask(now, task, at, plan)
             }
             // A store did not begin in time, or has restarted since. They all start over.
             (_, &ReadPlan::Verify { verify_id, .. }) if newest > at => {
@@ -391,11 +375,11 @@ impl Gateway {
         self.disk_pressure.require(payload.stripe())?;
         self.submitter.require_room(now, &payload)?;
         self.abandon(task);
-        let correlation_id = self.submitter.start(now, task.id, payload, &self.view);
+        let id = self.submitter.start(now, task.id, payload, &self.view);
         if task.turn_state.turn_claim().is_some() {
-            self.turns.expect(correlation_id, task.id);
+            self.turns.expect(id, task.id);
         }
-        task.stage = TaskStage::Logging(correlation_id);
+        task.stage = TaskStage::Logging(id);
         Ok(None)
     }
 
@@ -404,9 +388,9 @@ impl Gateway {
         &mut self,
         now: Instant,
         task: &mut Task,
-        ending: SubmitResult,
+        result: SubmitResult,
     ) -> TaskResult {
-        let (position, reply) = match (ending?, &task.call) {
+        let (position, reply) = match (result?, &task.call) {
             (Logged::Passed(block), _) if matches!(task.stage, TaskStage::Waiting(_)) => {
                 self.abandon(task);
                 task.bookmark.cover(block);
@@ -443,18 +427,14 @@ impl Gateway {
     pub(super) fn time_out(&mut self, now: Instant, task: &mut Task) -> TaskResult {
         let known = self.view.head().max(task.bookmark.position);
         match (&task.stage, &task.call) {
-            (TaskStage::Logging(correlation_id), _) => {
-                Err(self.submitter.overdue(*correlation_id, self.view.health()))
-            }
+            (TaskStage::Logging(id), _) => Err(self.submitter.overdue(*id, self.view.health())),
             (TaskStage::Waiting(_), Call::Events { after: Some(after), .. }) if *after <= known => {
                 Ok(Some(no_events(task, *after)))
             }
             (TaskStage::Waiting(_), _) => Err(unavailable(
                 "this region has not yet caught up with the request's bookmark or position",
             )),
-            (TaskStage::Admitting { claim, .. }, _) => {
-                Err(self.admission.refuse(now, *claim, task))
-            }
+            (TaskStage::Admitting { cost, .. }, _) => Err(self.admission.refuse(now, *cost, task)),
             (TaskStage::Paused(pause), _) => pause.cut_short(),
             (TaskStage::Querying(_), _) => {
                 Err(unavailable("no copy of the store answered in time"))

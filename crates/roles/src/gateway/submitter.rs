@@ -31,7 +31,7 @@ const RESEND_ROUND_TRIPS: u32 = 2;
 /// After a request has waited this long, the route to its leader is probed.
 const SUSPECT_AFTER: Duration = Duration::from_millis(300);
 /// A new leader takes nothing until it has committed its first record.
-const RESEND_IF_TURNED_AWAY: Duration = Duration::from_millis(15);
+const RESEND_IF_NOT_LEADER: Duration = Duration::from_millis(15);
 /// After a leader says that it is overloaded, it is sent nothing new for this long.
 const OVERLOAD_BACKOFF: Duration = Duration::from_millis(100);
 /// Quota is freed as clients settle their ids, or else only after many minutes.
@@ -106,7 +106,7 @@ pub(super) struct Submitter {
     gateway: u16,
     /// The client name for requests that came without an id.
     alias: Key,
-    next_correlation_id: CorrelationId,
+    next_id: CorrelationId,
     pending: BTreeMap<CorrelationId, PendingSubmit>,
     /// Nothing is due to be resent sooner.
     first_resend: Instant,
@@ -131,7 +131,7 @@ impl Submitter {
             region,
             gateway,
             alias: format!("{}{:x}", RequestId::GATEWAY_PREFIX, first.0).into(),
-            next_correlation_id: first,
+            next_id: first,
             pending: BTreeMap::new(),
             first_resend: Instant::NEVER,
             outbox: SubmitOutbox::default(),
@@ -146,25 +146,25 @@ impl Submitter {
 
     /// For the next payload.
     pub(super) fn caller(&self, turn_claim: Option<TurnClaim>) -> ReplyTo {
-        ReplyTo { gateway: self.gateway, correlation_id: self.next_correlation_id, turn_claim }
+        ReplyTo { gateway: self.gateway, correlation_id: self.next_id, turn_claim }
     }
 
     /// An id that no payload will have.
-    pub(super) fn spare_correlation_id(&mut self) -> CorrelationId {
-        self.next_correlation_id.0 += 1;
-        CorrelationId(self.next_correlation_id.0 - 1)
+    pub(super) fn spare_id(&mut self) -> CorrelationId {
+        self.next_id.0 += 1;
+        CorrelationId(self.next_id.0 - 1)
     }
 
     /// For the next payload, if its client gave no id.
     pub(super) fn idempotency_key(&self) -> IdempotencyKey {
-        let oldest = self.pending.keys().next().unwrap_or(&self.next_correlation_id);
-        let id = RequestId { client: self.alias.clone(), sequence: self.next_correlation_id.0 };
+        let oldest = self.pending.keys().next().unwrap_or(&self.next_id);
+        let id = RequestId { client: self.alias.clone(), sequence: self.next_id.0 };
         IdempotencyKey::new(id, oldest.0)
     }
 
     pub(super) fn require_room(&self, now: Instant, payload: &Payload) -> Result<(), Error> {
-        let is_spared = self.backoffs.get(&payload.stripe()).is_some_and(|end| now < *end);
-        if is_spared { Err(overloaded()) } else { Ok(()) }
+        let is_backing_off = self.backoffs.get(&payload.stripe()).is_some_and(|end| now < *end);
+        if is_backing_off { Err(overloaded()) } else { Ok(()) }
     }
 
     pub(super) fn start(
@@ -174,9 +174,9 @@ impl Submitter {
         payload: Payload,
         view: &RegionState,
     ) -> CorrelationId {
-        let correlation_id = self.next_correlation_id;
-        self.next_correlation_id.0 += 1;
-        let mut sending = PendingSubmit {
+        let id = self.next_id;
+        self.next_id.0 += 1;
+        let mut pending = PendingSubmit {
             task,
             payload,
             started: now,
@@ -185,19 +185,19 @@ impl Submitter {
             leader: None,
             resend_at: now,
         };
-        self.outbox.send(now, self.region, correlation_id, &mut sending, view);
-        self.first_resend = self.first_resend.min(sending.resend_at);
-        self.pending.insert(correlation_id, sending);
-        correlation_id
+        self.outbox.send(now, self.region, id, &mut pending, view);
+        self.first_resend = self.first_resend.min(pending.resend_at);
+        self.pending.insert(id, pending);
+        id
     }
 
-    pub(super) fn cancel(&mut self, correlation_id: CorrelationId) {
-        self.pending.remove(&correlation_id);
+    pub(super) fn cancel(&mut self, id: CorrelationId) {
+        self.pending.remove(&id);
     }
 
     /// What to tell a caller whose time has run out.
-    pub(super) fn overdue(&self, correlation_id: CorrelationId, health: RegionHealth) -> Error {
-        self.pending.get(&correlation_id).expect("its task is logging").giving_up(refusal(health))
+    pub(super) fn overdue(&self, id: CorrelationId, health: RegionHealth) -> Error {
+        self.pending.get(&id).expect("its task is logging").giving_up(refusal(health))
     }
 
     /// Handles a leader's answer, or a verdict. Duplicates are usual, since every certifier sends
@@ -205,33 +205,33 @@ impl Submitter {
     pub(super) fn answered(
         &mut self,
         now: Instant,
-        correlation_id: CorrelationId,
+        id: CorrelationId,
         result: Result<Logged, DenialReason>,
     ) -> Option<(TaskId, SubmitResult)> {
-        let sending = self.pending.get_mut(&correlation_id)?;
+        let pending = self.pending.get_mut(&id)?;
         let wait = match result {
-            Ok(logged) => return Some((sending.task, Ok(logged))),
+            Ok(logged) => return Some((pending.task, Ok(logged))),
             Err(DenialReason::OverBudget(budget)) => {
-                let Payload::Proposal(proposal) = &mut sending.payload else { return None };
+                let Payload::Proposal(proposal) = &mut pending.payload else { return None };
                 // Each certifier sends this, for every duplicate.
                 if budget <= proposal.budget {
                     return None;
                 }
                 proposal.budget = budget;
-                (sending.unanswered, sending.resend_at, self.first_resend) = (0, now, now);
-                return Some((sending.task, Ok(Logged::OverBudget)));
+                (pending.unanswered, pending.resend_at, self.first_resend) = (0, now, now);
+                return Some((pending.task, Ok(Logged::OverBudget)));
             }
-            Err(DenialReason::NotLeader) => RESEND_IF_TURNED_AWAY,
+            Err(DenialReason::NotLeader) => RESEND_IF_NOT_LEADER,
             Err(DenialReason::Deferred) => OVERLOAD_BACKOFF,
             Err(DenialReason::Overloaded) => {
-                self.backoffs.insert(sending.stripe(), now + OVERLOAD_BACKOFF);
+                self.backoffs.insert(pending.stripe(), now + OVERLOAD_BACKOFF);
                 OVERLOAD_BACKOFF
             }
-            Err(denial) => return Some((sending.task, Err(explain(denial, sending)))),
+            Err(denial) => return Some((pending.task, Err(explain(denial, pending)))),
         };
-        sending.unanswered = 0;
-        sending.resend_at = sending.resend_at.min(now + wait);
-        self.first_resend = self.first_resend.min(sending.resend_at);
+        pending.unanswered = 0;
+        pending.resend_at = pending.resend_at.min(now + wait);
+        self.first_resend = self.first_resend.min(pending.resend_at);
         None
     }
 
@@ -259,14 +259,13 @@ impl Submitter {
     }
 
     /// If the route has changed, resends what went by the old one.
-    pub(super) fn on_probe(&mut self, now: Instant, way: (Peer, Option<Lane>), sent: Instant) {
-        if self.routes.on_probe(now, way, sent) {
+    pub(super) fn on_probe(&mut self, now: Instant, route: (Peer, Option<Lane>), sent: Instant) {
+        if self.routes.on_probe(now, route, sent) {
             self.first_resend = now;
-            for sending in self.pending.values_mut() {
-                if sending.leader.map(|it| replica(self.region, sending.stripe(), it))
-                    == Some(way.0)
-                {
-                    (sending.resend_at, sending.unanswered) = (now, 0);
+            for pending in self.pending.values_mut() {
+                let leader = pending.leader.map(|it| replica(self.region, pending.stripe(), it));
+                if leader == Some(route.0) {
+                    (pending.resend_at, pending.unanswered) = (now, 0);
                 }
             }
         }
@@ -279,21 +278,21 @@ impl Submitter {
         now: Instant,
         view: &RegionState,
     ) -> Vec<(TaskId, SubmitResult)> {
-        let mut endings = Vec::new();
+        let mut results = Vec::new();
         if now < self.first_resend && view.health() != RegionHealth::CutOff {
-            return endings;
+            return results;
         }
         self.first_resend = Instant::NEVER;
-        for (&correlation_id, sending) in &mut self.pending {
-            let is_regional = matches!(sending.payload, Payload::Write(_, Ack::Regional, _));
+        for (&id, pending) in &mut self.pending {
+            let is_regional = matches!(pending.payload, Payload::Write(_, Ack::Regional, _));
             if view.health() == RegionHealth::CutOff && !is_regional {
-                endings.push((sending.task, Err(sending.giving_up(refusal(RegionHealth::CutOff)))));
-            } else if now >= sending.resend_at || sending.leader != view.leader(sending.stripe()) {
-                self.outbox.send(now, self.region, correlation_id, sending, view);
+                results.push((pending.task, Err(pending.giving_up(refusal(RegionHealth::CutOff)))));
+            } else if now >= pending.resend_at || pending.leader != view.leader(pending.stripe()) {
+                self.outbox.send(now, self.region, id, pending, view);
             }
-            self.first_resend = self.first_resend.min(sending.resend_at);
+            self.first_resend = self.first_resend.min(pending.resend_at);
         }
-        endings
+        results
     }
 
     pub(super) fn drop_unsent(&mut self) {
@@ -331,30 +330,27 @@ impl SubmitOutbox {
         &mut self,
         now: Instant,
         region: Region,
-        correlation_id: CorrelationId,
-        sending: &mut PendingSubmit,
+        id: CorrelationId,
+        pending: &mut PendingSubmit,
         view: &RegionState,
     ) {
-        let last = std::mem::replace(&mut sending.leader, view.leader(sending.payload.stripe()));
-        let Some(leader) = sending.leader else { return };
-        let (term, leader) = (leader.term, replica(region, sending.stripe(), leader));
-        sending.leaders_tried += u32::from(last != sending.leader);
-        sending.unanswered += 1;
-        let commit = match sending.payload {
+        let last = std::mem::replace(&mut pending.leader, view.leader(pending.payload.stripe()));
+        let Some(leader) = pending.leader else { return };
+        let (term, leader) = (leader.term, replica(region, pending.stripe(), leader));
+        pending.leaders_tried += u32::from(last != pending.leader);
+        pending.unanswered += 1;
+        let commit = match pending.payload {
             Payload::Write(_, Ack::Regional, _) | Payload::Barrier => Duration::ZERO,
             _ => RESEND_ROUND_TRIPS * view.round_trip(),
         };
-        sending.resend_at = now + commit.max(RESEND * sending.unanswered);
-        let submission = match &sending.payload {
-            Payload::Write(_, ack, update) => {
-                return self.appends.entry((leader, term)).or_default().push((
-                    correlation_id,
-                    *ack,
-                    update.clone(),
-                ));
+        pending.resend_at = now + commit.max(RESEND * pending.unanswered);
+        let submission = match &pending.payload {
+            Payload::Write(_, ack, write) => {
+                let writes = self.appends.entry((leader, term)).or_default();
+                return writes.push((id, *ack, write.clone()));
             }
             Payload::Proposal(proposal) => Submission::Proposal(proposal.clone()),
-            Payload::Barrier => Submission::Barrier(correlation_id),
+            Payload::Barrier => Submission::Barrier(id),
         };
         self.submissions.entry(leader).or_default().push(submission);
     }
@@ -382,8 +378,8 @@ fn submission_bytes(submission: &Submission) -> usize {
     }
 }
 
-fn write_bytes(update: &BatchedWrite) -> usize {
-    cost::ATTRIBUTE_OVERHEAD + update.entity.len() + update.changes.as_bytes().len()
+fn write_bytes(write: &BatchedWrite) -> usize {
+    cost::ATTRIBUTE_OVERHEAD + write.entity.len() + write.changes.as_bytes().len()
 }
 
 /// With no stripe, the sequencer's.
@@ -407,9 +403,9 @@ pub(super) fn is_over_quota(error: &Error) -> bool {
     error.message == OVER_QUOTA
 }
 
-fn explain(denial: DenialReason, sending: &PendingSubmit) -> Error {
-    let has_own_id = match &sending.payload {
-        Payload::Write(.., update) => update.idempotency_key.id.public().is_some(),
+fn explain(denial: DenialReason, pending: &PendingSubmit) -> Error {
+    let has_own_id = match &pending.payload {
+        Payload::Write(.., write) => write.idempotency_key.id.public().is_some(),
         Payload::Proposal(proposal) => proposal.idempotency_key.id.public().is_some(),
         Payload::Barrier => false,
     };
@@ -429,8 +425,8 @@ fn explain(denial: DenialReason, sending: &PendingSubmit) -> Error {
             "this id has been used for a different request; this one had no effect, and needs a new id",
         ),
         // One leader's denial does not cover what was sent to another.
-        DenialReason::OverQuota if sending.stripe().is_some() && sending.leaders_tried > 1 => {
-            sending.giving_up(over_quota())
+        DenialReason::OverQuota if pending.stripe().is_some() && pending.leaders_tried > 1 => {
+            pending.giving_up(over_quota())
         }
         DenialReason::OverQuota => over_quota(),
         DenialReason::Malformed => Error::invalid("a read's position is past the end of the log"),

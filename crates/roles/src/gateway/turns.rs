@@ -45,9 +45,9 @@ impl TurnState {
 
 /// A task that waits for a turn signal, or for a time.
 pub(super) struct TurnWait {
-    pub(super) correlation_id: CorrelationId,
+    pub(super) id: CorrelationId,
     /// The leader that is to send the signal.
-    turn_coordinator: Option<LeaderHint>,
+    coordinator: Option<LeaderHint>,
     until: Instant,
     /// The answer that is being held back; `None` while waiting for entry.
     answer: Option<Result<Outcome, Error>>,
@@ -60,7 +60,7 @@ pub(super) struct TurnClient {
     heard: Instant,
     /// The tasks that have requested or claimed a turn.
     expecting: BTreeMap<CorrelationId, TaskId>,
-    turn_requests: Vec<TurnRequest>,
+    requests: Vec<TurnRequest>,
 }
 
 impl TurnClient {
@@ -76,18 +76,18 @@ impl TurnClient {
         self.hot.get(entity).is_some()
     }
 
-    pub(super) fn expect(&mut self, correlation_id: CorrelationId, task: TaskId) {
-        self.expecting.insert(correlation_id, task);
+    pub(super) fn expect(&mut self, id: CorrelationId, task: TaskId) {
+        self.expecting.insert(id, task);
     }
 
-    pub(super) fn forget(&mut self, correlation_id: CorrelationId) {
-        self.expecting.remove(&correlation_id);
+    pub(super) fn forget(&mut self, id: CorrelationId) {
+        self.expecting.remove(&id);
     }
 
-    pub(super) fn flush(&mut self, turn_coordinator: Option<Peer>, effects: &mut Vec<Effect>) {
-        let turn_requests = std::mem::take(&mut self.turn_requests);
-        if let Some(turn_coordinator) = turn_coordinator.filter(|_| !turn_requests.is_empty()) {
-            effects.send(turn_coordinator, Message::TurnRequests(turn_requests));
+    pub(super) fn flush(&mut self, coordinator: Option<Peer>, effects: &mut Vec<Effect>) {
+        let requests = std::mem::take(&mut self.requests);
+        if let Some(coordinator) = coordinator.filter(|_| !requests.is_empty()) {
+            effects.send(coordinator, Message::TurnRequests(requests));
         }
     }
 
@@ -137,18 +137,13 @@ impl Gateway {
             return false;
         };
         let Some((field, read)) = self.turns.contested(now, transaction) else { return false };
-        let (correlation_id, wait_queue) =
-            (self.submitter.spare_correlation_id(), WaitQueueId::of(&field));
+        let (id, wait_queue) = (self.submitter.spare_id(), WaitQueueId::of(&field));
         let timeout = (task.deadline - now).min(QUEUE_LIMIT);
-        self.turns.turn_requests.push(TurnRequest {
-            correlation_id,
-            wait_queue,
-            read,
-            idempotency_key: idempotency_key.clone(),
-            timeout,
-        });
+        let (correlation_id, idempotency_key) = (id, idempotency_key.clone());
+        let request = TurnRequest { correlation_id, wait_queue, read, idempotency_key, timeout };
+        self.turns.requests.push(request);
         task.turn_state = TurnState::Free;
-        self.pause(task, correlation_id, now + ENTRY_LIMIT, None);
+        self.pause(task, id, now + ENTRY_LIMIT, None);
         true
     }
 
@@ -156,67 +151,62 @@ impl Gateway {
     pub(super) fn hold(&mut self, now: Instant, task: &mut Task, reply: Reply) -> Option<Reply> {
         match (&task.stage, task.turn_state, reply) {
             (
-                &TaskStage::Logging(correlation_id),
+                &TaskStage::Logging(id),
                 TurnState::Claiming(turn_claim),
                 Reply::Transact(rejection @ Outcome::Rejected { .. }),
             ) => {
                 if self.charge(task, &rejection).is_err() {
                     return Some(Reply::Transact(rejection));
                 }
-                self.pause(task, correlation_id, now + turn_claim.timeout(), Some(Ok(rejection)));
+                self.pause(task, id, now + turn_claim.timeout(), Some(Ok(rejection)));
                 None
             }
             (.., reply) => Some(reply),
         }
     }
 
-    pub(super) fn on_turn_signal(
-        &mut self,
-        now: Instant,
-        correlation_id: CorrelationId,
-        turn_signal: TurnSignal,
-    ) {
-        let Some(&id) = self.turns.expecting.get(&correlation_id) else { return };
-        self.resume(now, id, |gateway, task| {
-            let is_at_entry_queue =
+    pub(super) fn on_turn_signal(&mut self, now: Instant, id: CorrelationId, signal: TurnSignal) {
+        let Some(&task_id) = self.turns.expecting.get(&id) else { return };
+        self.resume(now, task_id, |gateway, task| {
+            let awaits_entry =
                 matches!(&task.stage, TaskStage::Paused(pause) if pause.answer.is_none());
-            match turn_signal {
-                TurnSignal::Enter(turn_claim) if is_at_entry_queue => {
+            match signal {
+                TurnSignal::Enter(turn_claim) if awaits_entry => {
                     task.turn_state = turn_claim.map_or(TurnState::Free, TurnState::Claiming);
                 }
-                TurnSignal::Full(hint) if is_at_entry_queue => {
+                TurnSignal::Full(hint) if awaits_entry => {
                     let refusal = contended(hint.saturating_sub(REFUSAL_DELAY));
-                    gateway.pause(task, correlation_id, now + REFUSAL_DELAY, Some(Err(refusal)));
+                    gateway.pause(task, id, now + REFUSAL_DELAY, Some(Err(refusal)));
                     return Ok(None);
                 }
                 // The release may arrive before the rejection, which is then not held at all.
-                TurnSignal::Release(written) if !is_at_entry_queue => {
+                TurnSignal::Release(written) if !awaits_entry => {
                     task.turn_state = TurnState::Free;
                     task.bookmark.position = task.bookmark.position.max(written);
                     gateway.view.on_acked(written);
                 }
                 _ => return Ok(None),
             }
-            gateway.go_on(now, task)
+            gateway.end_wait(now, task)
         });
     }
 
     /// Ends the pauses that no turn signal will end in time.
     pub(super) fn sweep_pauses(&mut self, now: Instant) {
-        let turn_coordinator = self.view.leader(None);
-        let is_over = |id: &TaskId| {
+        let coordinator = self.view.leader(None);
+        let is_over = |task_id: &TaskId| {
             let Some(Task { stage: TaskStage::Paused(pause), deadline, .. }) =
-                self.tasks.get(id).map(Box::as_ref)
+                self.tasks.get(task_id).map(Box::as_ref)
             else {
                 return false;
             };
             let is_last_call = pause.answer.is_some() && now + 2 * SWEEP >= *deadline;
-            now >= pause.until || pause.turn_coordinator != turn_coordinator || is_last_call
+            now >= pause.until || pause.coordinator != coordinator || is_last_call
         };
-        for id in self.turns.expecting.values().copied().filter(is_over).collect::<Vec<_>>() {
-            self.resume(now, id, |gateway, task| {
+        for task_id in self.turns.expecting.values().copied().filter(is_over).collect::<Vec<_>>() {
+            self.resume(now, task_id, |gateway, task| {
                 task.turn_state = TurnState::Free;
-                gateway.go_on(now, task)
+                gateway.end_wait(now, task)
             });
         }
     }
@@ -224,23 +214,18 @@ impl Gateway {
     fn pause(
         &mut self,
         task: &mut Task,
-        correlation_id: CorrelationId,
+        id: CorrelationId,
         until: Instant,
         answer: Option<Result<Outcome, Error>>,
     ) {
         self.abandon(task);
-        self.turns.expect(correlation_id, task.id);
+        self.turns.expect(id, task.id);
         self.admission.release(task);
-        let turn_coordinator = self.view.leader(None);
-        task.stage = TaskStage::Paused(Box::new(TurnWait {
-            correlation_id,
-            turn_coordinator,
-            until,
-            answer,
-        }));
+        let coordinator = self.view.leader(None);
+        task.stage = TaskStage::Paused(Box::new(TurnWait { id, coordinator, until, answer }));
     }
 
-    fn go_on(&mut self, now: Instant, task: &mut Task) -> TaskResult {
+    fn end_wait(&mut self, now: Instant, task: &mut Task) -> TaskResult {
         let TaskStage::Paused(pause) = &task.stage else { return Ok(None) };
         if pause.answer.is_some() {
             return pause.cut_short();

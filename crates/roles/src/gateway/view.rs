@@ -122,15 +122,15 @@ impl RegionState {
     /// Returns whether the head has moved.
     pub(super) fn on_progress(&mut self, now: Instant, progress: CertifierProgress) -> bool {
         self.queue = progress.queue;
-        let is_news = progress.head.fold > self.progress.0.head.fold;
-        if is_news {
+        let has_moved = progress.head.fold > self.progress.0.head.fold;
+        if has_moved {
             // A new leader's first fold repeats the old time, however long the election took.
             let heard = if progress.time > self.progress.0.time { now } else { self.progress.1 };
             while self.trail.pop_front_if(|(heard, _)| now - *heard >= LEEWAY).is_some() {}
             self.trail.push_back((now, self.progress.0.head.position));
             self.progress = (progress, heard);
         }
-        is_news
+        has_moved
     }
 
     /// Returns whether a leader has changed.
@@ -138,22 +138,22 @@ impl RegionState {
         &mut self,
         now: Instant,
         lane: Lane,
-        region_metadata: RegionMetadata,
+        metadata: RegionMetadata,
     ) -> bool {
         let (RegionMetadata { revision, health, .. }, last) =
-            (&region_metadata, &mut self.hubs[lane.index()]);
+            (&metadata, &mut self.hubs[lane.index()]);
         if last.is_some_and(|last| last.revision.0 == revision.0 && last.revision.1 > revision.1) {
             return false;
         }
-        let round_trip = region_metadata.round_trip.min(Duration::from_secs(10));
+        let round_trip = metadata.round_trip.min(Duration::from_secs(10));
         *last = Some(HubReport { revision: *revision, health: *health, round_trip, heard: now });
-        let known = self.stripes.iter_mut().zip(region_metadata.stripes);
+        let known = self.stripes.iter_mut().zip(metadata.stripes);
         let mut changed = false;
-        for (known, claimed) in known.chain([(&mut self.sequencer, region_metadata.sequencer)]) {
+        for (known, claimed) in known.chain([(&mut self.sequencer, metadata.sequencer)]) {
             changed |= claimed > *known;
             *known = claimed.max(*known);
         }
-        if region_metadata.health < self.health {
+        if metadata.health < self.health {
             self.check_health(now);
         }
         changed
@@ -162,8 +162,8 @@ impl RegionState {
     /// Returns whether it has changed.
     pub(super) fn check_health(&mut self, now: Instant) -> bool {
         let current =
-            self.hubs.iter().flatten().filter(|word| now - word.heard < REGION_METADATA_LIFE);
-        let best = current.map(|word| (word.health, word.round_trip)).min();
+            self.hubs.iter().flatten().filter(|report| now - report.heard < REGION_METADATA_LIFE);
+        let best = current.map(|report| (report.health, report.round_trip)).min();
         let (best, round_trip) = best.unwrap_or((RegionHealth::Starting, self.round_trip));
         self.round_trip = round_trip;
         self.has_snapshot |= best != RegionHealth::Starting && !self.progress.0.folded.is_empty();
@@ -217,7 +217,9 @@ pub(super) fn refusal(health: RegionHealth) -> Error {
     unavailable(match health {
         RegionHealth::CutOff => "this region is cut off from the others",
         RegionHealth::Behind => "this region is catching up with the global log",
-        RegionHealth::Starting => "this region is starting, or its cluster has not been founded",
+        RegionHealth::Starting => {
+            "this region is starting, or its cluster has not been bootstrapped"
+        }
         RegionHealth::Open => "this region is choosing a leader",
     })
 }

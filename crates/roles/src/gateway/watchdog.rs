@@ -109,8 +109,8 @@ impl Task {
 }
 
 impl Gateway {
-    pub(super) fn note_result(&mut self, now: Instant, task: &Task, ending: &Result<Reply, Error>) {
-        match ending {
+    pub(super) fn note_result(&mut self, now: Instant, task: &Task, result: &Result<Reply, Error>) {
+        match result {
             Err(error) if !is_failure(error) => return,
             Err(_) | Ok(Reply::Transact(Outcome::Expired { .. })) => {}
             Ok(_) => return,
@@ -146,10 +146,9 @@ impl Gateway {
 
     pub(super) fn on_probe_sealed(&mut self, block: BlockId) {
         if let Some((_, probe)) = &mut self.watchdog.probe
-            && let BarrierProbe::Sent(correlation_id, _) =
-                std::mem::replace(probe, BarrierProbe::Sealed(block))
+            && let BarrierProbe::Sent(id, _) = std::mem::replace(probe, BarrierProbe::Sealed(block))
         {
-            self.submitter.cancel(correlation_id);
+            self.submitter.cancel(id);
         }
     }
 
@@ -178,11 +177,11 @@ impl Gateway {
         if matches!(*stage, BarrierProbe::Sealed(block) if block.origin.epoch < self.view.epoch()) {
             *stage = BarrierProbe::Unsent;
         }
-        if let BarrierProbe::Sent(correlation_id, at) = *stage
+        if let BarrierProbe::Sent(id, at) = *stage
             && (is_over || now - at >= PROBE_INTERVAL)
         {
             // Send it afresh, since resends back off. The probe itself now shows any failure.
-            self.submitter.cancel(correlation_id);
+            self.submitter.cancel(id);
             (*stage, records[0].failures) = (BarrierProbe::Unsent, None);
         }
         if is_over {

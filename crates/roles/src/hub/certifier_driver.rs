@@ -107,7 +107,7 @@ impl CertifierDriver {
     ) -> Self {
         let source = |hub: Peer| TapeSource::ranked(hub, u8::from(hub.region() != me.region()));
         let sources = hubs(&cluster).filter(|hub| *hub != me).map(source);
-        let mut certifier_driver = Self {
+        let mut driver = Self {
             window_size: budget.window_size,
             tape: Tape::open(TapeId::VerdictBatches, disk, budget.tail_bytes),
             follower: Follower::new(TapeId::VerdictBatches, sources),
@@ -130,8 +130,8 @@ impl CertifierDriver {
             checkpoint_step_bytes: budget.checkpoint_step_bytes,
             cluster,
         };
-        certifier_driver.recover();
-        certifier_driver
+        driver.recover();
+        driver
     }
 
     pub(super) fn verdict_batches(&self) -> CommittedTape<'_> {
@@ -193,11 +193,11 @@ impl CertifierDriver {
         &mut self,
         now: Instant,
         from: Peer,
-        flow: TapeMessage,
+        message: TapeMessage,
         disk: &mut DiskQueue,
     ) {
         let have = self.tape.head() + self.copies.len() as u64;
-        match flow {
+        match message {
             TapeMessage::Records { .. }
                 if self.copies.iter().map(Bytes::len).sum::<usize>() > COPIES_BYTES => {}
             TapeMessage::Records { first, records } => {
@@ -209,12 +209,12 @@ impl CertifierDriver {
                     self.recover();
                 }
             }
-            _ => self.publisher.requested(now, from, &flow),
+            _ => self.publisher.requested(now, from, &message),
         }
     }
 
-    pub(super) fn on_screened(&mut self, stripe: Stripe, screened: ScreenResponse) {
-        let ScreenResponse { fold, term, results } = screened;
+    pub(super) fn on_screened(&mut self, stripe: Stripe, response: ScreenResponse) {
+        let ScreenResponse { fold, term, results } = response;
         let at = (fold - self.head().fold).checked_sub(1);
         let found =
             || self.certifications.iter().map(|it| it.certification.found_bytes()).sum::<usize>();
@@ -256,14 +256,14 @@ impl CertifierDriver {
             let Some((term, next)) = folds.peek_uncommitted(fold).filter(|_| has_room) else {
                 return;
             };
-            let Some(proposal_batch) = lay_out(previous, &records::read(&next), blocks) else {
+            let Some(proposals) = lay_out(previous, &records::read(&next), blocks) else {
                 return;
             };
-            let horizon = self.window.horizon_for(&proposal_batch.layout);
-            self.window.extend(fold, &proposal_batch.layout);
-            self.filter.add_fold(&proposal_batch);
+            let horizon = self.window.horizon_for(&proposals.layout);
+            self.window.extend(fold, &proposals.layout);
+            self.filter.add_fold(&proposals);
             let (certification, is_committed) = (
-                Certification::new(proposal_batch, horizon, &self.cluster, &self.filter),
+                Certification::new(proposals, horizon, &self.cluster, &self.filter),
                 fold <= committed,
             );
             self.certifications.push_back(PendingCertification {
@@ -285,8 +285,8 @@ impl CertifierDriver {
             self.certifications.pop_back();
             self.window.cut_back_to(fold.previous());
         }
-        let decided = self.certifications.iter_mut().take((committed - certified) as usize);
-        decided.for_each(|pending| pending.is_committed = true);
+        let now_committed = self.certifications.iter_mut().take((committed - certified) as usize);
+        now_committed.for_each(|pending| pending.is_committed = true);
     }
 
     /// Adds one verdict batch to the tape, if one can be had.
@@ -303,14 +303,13 @@ impl CertifierDriver {
         } else if self.weight_this_tick >= TICK_WEIGHT {
             return None;
         }
-        let (verdict_batch, record) =
-            self.certify(disk).or_else(|| self.copy(folds, blocks, lane))?;
-        self.weight_this_tick += verdict_batch.layout.weight.saturating_sub(self.layout.weight);
+        let (batch, record) = self.certify(disk).or_else(|| self.copy(folds, blocks, lane))?;
+        self.weight_this_tick += batch.layout.weight.saturating_sub(self.layout.weight);
         self.copies.pop_front();
-        self.window.settle(verdict_batch.horizon);
+        self.window.settle(batch.horizon);
         self.tape.extend([record], disk);
-        (self.layout, self.horizon) = (verdict_batch.layout.clone(), verdict_batch.horizon);
-        Some((self.head().fold, verdict_batch))
+        (self.layout, self.horizon) = (batch.layout.clone(), batch.horizon);
+        Some((self.head().fold, batch))
     }
 
     pub(super) fn tick(
@@ -320,9 +319,10 @@ impl CertifierDriver {
         lane: &LaneView,
         effects: &mut Vec<Effect>,
     ) {
-        let can_rule = self.certifications.front().is_some_and(|next| self.can_certify(next));
+        let can_certify = self.certifications.front().is_some_and(|next| self.can_certify(next));
         let is_full = std::mem::take(&mut self.weight_this_tick) >= TICK_WEIGHT;
-        let has_more = std::mem::take(&mut self.copied_this_tick) == COPIES || is_full || can_rule;
+        let has_more =
+            std::mem::take(&mut self.copied_this_tick) == COPIES || is_full || can_certify;
         self.is_busy = has_more && !self.tape.is_backed_up();
         self.ask_screens(now, lane, effects);
         let head = self.tape.head();
@@ -370,11 +370,12 @@ impl CertifierDriver {
     /// Unless it is far behind, it certifies as well as asking for copies, which may be far away.
     fn is_far_behind(&self) -> bool {
         let head = self.tape.head();
-        head < self.checkpointed() || self.follower.exclude() - head > 2 * MAX_CERTIFICATIONS as u64
+        head < self.checkpointed()
+            || self.follower.recent_head() - head > 2 * MAX_CERTIFICATIONS as u64
     }
 
     fn is_behind(&self) -> bool {
-        self.tape.head() < self.follower.exclude().max(self.checkpointed())
+        self.tape.head() < self.follower.recent_head().max(self.checkpointed())
     }
 
     /// Screens keep two windows. Waiting for the horizon to be synced means that a certifier that
@@ -392,13 +393,13 @@ impl CertifierDriver {
             }
             return None;
         }
-        let verdict_batch = self.core.certify_fold(self.certifications.pop_front()?.certification);
-        let record = codec::encode(&verdict_batch);
+        let batch = self.core.certify_fold(self.certifications.pop_front()?.certification);
+        let record = codec::encode(&batch);
         assert!(
             self.copies.front().is_none_or(|copy| *copy == record),
-            "all certifiers rule alike"
+            "all certifiers give the same verdicts"
         );
-        Some((verdict_batch, record))
+        Some((batch, record))
     }
 
     /// The next copy, once this lane holds its batches. A region announces a position only when it
@@ -423,7 +424,7 @@ impl CertifierDriver {
         let (record, layout) = self.next_copy(lane).filter(|_| self.copied_this_tick < COPIES)?;
         let record = record.clone();
         self.copied_this_tick += 1;
-        let verdict_batch: VerdictBatch = records::read(&record);
+        let batch: VerdictBatch = records::read(&record);
         let fold = self.head().fold.next();
         if self.certifications.pop_front().is_none_or(|pending| !pending.is_committed) {
             self.certifications.clear();
@@ -432,22 +433,21 @@ impl CertifierDriver {
             // about each fold, and so stay behind.
             let is_near = self.knows_head() && !self.is_far_behind();
             let own = is_near.then(|| folds.committed().get(fold)).flatten();
-            let proposal_batch =
-                own.and_then(|own| lay_out(&self.layout, &records::read(&own), blocks));
-            match proposal_batch.filter(|proposal_batch| proposal_batch.layout == layout) {
-                Some(proposal_batch) => self.filter.add_fold(&proposal_batch),
+            let proposals = own.and_then(|own| lay_out(&self.layout, &records::read(&own), blocks));
+            match proposals.filter(|proposals| proposals.layout == layout) {
+                Some(proposals) => self.filter.add_fold(&proposals),
                 None => self.filter.skip_through(layout.through),
             }
         }
-        self.append_verdicts(fold, &verdict_batch);
-        Some((verdict_batch, record))
+        self.append_verdicts(fold, &batch);
+        Some((batch, record))
     }
 
-    fn append_verdicts(&mut self, fold: FoldNumber, verdict_batch: &VerdictBatch) {
+    fn append_verdicts(&mut self, fold: FoldNumber, batch: &VerdictBatch) {
         if Index::from(fold) <= self.checkpointed() {
-            self.core.previous_outcome(verdict_batch);
+            self.core.previous_outcome(batch);
         } else {
-            self.core.adopt(verdict_batch);
+            self.core.adopt(batch);
         }
     }
 
@@ -458,15 +458,15 @@ impl CertifierDriver {
         self.window = ConflictWindow::new(self.window_size);
         self.core =
             self.tape.checkpoint().map(|(_, state)| Certifier::restore(state)).unwrap_or_default();
-        let read = |certifier_driver: &Self, fold| {
-            certifier_driver.verdict_batches().get(fold).map(|r| records::read::<VerdictBatch>(&r))
+        let read = |driver: &Self, fold| {
+            driver.verdict_batches().get(fold).map(|r| records::read::<VerdictBatch>(&r))
         };
         let Some(last) = read(self, self.head().fold) else { return };
         let after = last.horizon.fold.min(self.checkpointed().into()).max(self.tape.base().into());
         for fold in (after.next().0..=self.head().fold.0).map(FoldNumber) {
-            let verdict_batch = read(self, fold).expect("it is after the base");
-            self.window.advance(fold, &verdict_batch.layout, verdict_batch.horizon);
-            self.append_verdicts(fold, &verdict_batch);
+            let batch = read(self, fold).expect("it is after the base");
+            self.window.advance(fold, &batch.layout, batch.horizon);
+            self.append_verdicts(fold, &batch);
         }
         self.filter.skip_through(last.layout.through);
         (self.layout, self.horizon) = (last.layout, last.horizon);

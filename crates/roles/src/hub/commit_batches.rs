@@ -32,14 +32,14 @@ impl CommitBatchPublisher {
         }
     }
 
-    pub(super) fn requested(&mut self, now: Instant, from: Peer, flow: &TapeMessage) {
-        self.publisher.requested(now, from, flow);
+    pub(super) fn requested(&mut self, now: Instant, from: Peer, message: &TapeMessage) {
+        self.publisher.requested(now, from, message);
     }
 
-    pub(super) fn learn(&mut self, fold: FoldNumber, verdict_batch: &VerdictBatch) {
+    pub(super) fn learn(&mut self, fold: FoldNumber, batch: &VerdictBatch) {
         let weight =
             |commit_batches: &[Bytes]| commit_batches.iter().map(Bytes::len).sum::<usize>();
-        let commit_batches = split(&self.cluster, verdict_batch);
+        let commit_batches = split(&self.cluster, batch);
         self.split_bytes += weight(&commit_batches);
         while (self.split.len() == SPLIT_VERDICT_BATCHES || self.split_bytes > SPLIT_BYTES)
             && let Some((_, oldest)) = self.split.pop_front()
@@ -55,9 +55,9 @@ impl CommitBatchPublisher {
         verdict_batches: CommittedTape<'_>,
         effects: &mut Vec<Effect>,
     ) {
-        let mut record_source =
+        let mut source =
             CommitBatchSource { cluster: &self.cluster, split: &self.split, verdict_batches };
-        self.publisher.tick(now, &mut record_source, effects);
+        self.publisher.tick(now, &mut source, effects);
     }
 
     pub(super) fn queues(&self) -> impl Iterator<Item = (Peer, Duration)> {
@@ -82,25 +82,25 @@ impl RecordSource for CommitBatchSource<'_> {
 
     fn read_for(&mut self, reader: Peer, first: Index, max_bytes: usize) -> Vec<Bytes> {
         let Peer::Stripe { stripe, .. } = reader else {
-            unreachable!("only stripes follow shares")
+            unreachable!("only stripes follow commit batches")
         };
-        let commit_batch_of = |(fold, verdict_batch): (u64, &Bytes)| match self
+        let part_of = |(fold, batch): (u64, &Bytes)| match self
             .split
             .iter()
             .rfind(|(split, _)| split.0 == fold)
         {
             Some((_, commit_batches)) => commit_batches[stripe.index()].clone(),
-            None => split(self.cluster, &records::read(verdict_batch)).swap_remove(stripe.index()),
+            None => split(self.cluster, &records::read(batch)).swap_remove(stripe.index()),
         };
         let verdict_batches = { self.verdict_batches }.read_for(reader, first, max_bytes);
-        (first.0..).zip(&verdict_batches).map(commit_batch_of).collect()
+        (first.0..).zip(&verdict_batches).map(part_of).collect()
     }
 }
 
 /// Encodes each stripe's [`CommitBatch`](records::CommitBatch). Every transactional write passes
 /// through here, so none is cloned. The test compares this with the obvious way.
-fn split(cluster: &Cluster, verdict_batch: &VerdictBatch) -> Vec<Bytes> {
-    let VerdictBatch { layout, horizon, verdicts, import } = verdict_batch;
+fn split(cluster: &Cluster, batch: &VerdictBatch) -> Vec<Bytes> {
+    let VerdictBatch { layout, horizon, verdicts, import } = batch;
     let mut parts: Vec<Vec<(&Verdict, &Write)>> = vec![Vec::new(); cluster.stripes().len()];
     for verdict in verdicts {
         for write in &verdict.writes {
@@ -166,13 +166,13 @@ mod tests {
         };
         let run = BatchRun { origin: Origin::first(Region(0)), growth, first: Position(2) };
         let (after, through) = (Position(1), Position(400));
-        let verdict_batch = VerdictBatch {
+        let batch = VerdictBatch {
             layout: FoldLayout { after, through, runs: vec![run], ..FoldLayout::default() },
             horizon: Watermark { fold: FoldNumber(7), position: after },
             verdicts: (2..=400).map(verdict).collect(),
             import: Some("recipe".into()),
         };
-        for (stripe, commit_batch) in cluster.stripes().zip(split(&cluster, &verdict_batch)) {
+        for (stripe, commit_batch) in cluster.stripes().zip(split(&cluster, &batch)) {
             let entry = |Verdict { position, origin, idempotency_key, mut writes, .. }| {
                 writes.retain(|write| cluster.stripe_of(&write.entity) == stripe);
                 (!writes.is_empty()).then(|| Entry {
@@ -182,7 +182,7 @@ mod tests {
                     writes,
                 })
             };
-            let VerdictBatch { layout, horizon, verdicts, import } = verdict_batch.clone();
+            let VerdictBatch { layout, horizon, verdicts, import } = batch.clone();
             let runs = Vec::from_iter((stripe == Stripe(1)).then_some(run));
             let entries = verdicts.into_iter().filter_map(entry).collect();
             let time = layout.time;

@@ -60,13 +60,13 @@ impl HealthMonitor {
         self.health
     }
 
-    pub(super) fn check(&mut self, now: Instant, signs: HealthInputs) {
-        let allowed = |(time, trips): (Duration, u32)| time + trips * signs.round_trip;
+    pub(super) fn check(&mut self, now: Instant, inputs: HealthInputs) {
+        let allowed = |(time, trips): (Duration, u32)| time + trips * inputs.round_trip;
         let alone_for = now - self.had_majority;
-        if signs.has_majority {
+        if inputs.has_majority {
             self.had_majority = now;
         } else if alone_for >= CUT_OFF_AFTER {
-            return self.cut_off(&signs);
+            return self.cut_off(&inputs);
         }
         if self.health == RegionHealth::CutOff {
             // A round trip that suddenly grows looks like a cut for as long, and leaves no backlog.
@@ -74,31 +74,35 @@ impl HealthMonitor {
                 self.before_cut == RegionHealth::Open && alone_for < allowed(BEHIND_AFTER);
             self.health = if was_brief { RegionHealth::Open } else { RegionHealth::Behind };
         }
-        let is_reached =
-            |goal: &mut CatchUpTarget| signs.folded >= goal.block && signs.certified >= goal.fold;
-        while let Some(goal) = self.targets.pop_front_if(is_reached) {
-            if now - goal.set_at <= allowed(CAUGHT_UP_WITHIN) {
+        let is_reached = |target: &mut CatchUpTarget| {
+            inputs.folded >= target.block && inputs.certified >= target.fold
+        };
+        while let Some(target) = self.targets.pop_front_if(is_reached) {
+            if now - target.set_at <= allowed(CAUGHT_UP_WITHIN) {
                 self.health = RegionHealth::Open;
             }
         }
-        while self.targets.pop_front_if(|goal| now - goal.set_at >= allowed(BEHIND_AFTER)).is_some()
+        while self
+            .targets
+            .pop_front_if(|target| now - target.set_at >= allowed(BEHIND_AFTER))
+            .is_some()
         {
             self.health = self.health.max(RegionHealth::Behind);
         }
-        if (signs.is_registered && signs.is_joined) || self.health == RegionHealth::Open {
+        if (inputs.is_registered && inputs.is_joined) || self.health == RegionHealth::Open {
             self.targets.push_back(CatchUpTarget {
                 set_at: now,
-                block: signs.sealed,
-                fold: signs.known,
+                block: inputs.sealed,
+                fold: inputs.known,
             });
         }
     }
 
-    fn cut_off(&mut self, signs: &HealthInputs) {
+    fn cut_off(&mut self, inputs: &HealthInputs) {
         self.targets.clear();
         // The best that a cut-off hub can do is to catch up with the others in its region.
         let has_snapshot = self.health != RegionHealth::Starting
-            || (signs.is_joined && signs.certified >= signs.offered);
+            || (inputs.is_joined && inputs.certified >= inputs.offered);
         if has_snapshot && self.health != RegionHealth::CutOff {
             self.before_cut = std::mem::replace(&mut self.health, RegionHealth::CutOff);
         }

@@ -70,7 +70,11 @@ impl Hub {
     fn update_fitness(&mut self, now: Instant) {
         let (links, region) = (&self.links, self.me.region());
         let to_stripes = self.cluster.stripes().map(|stripe| {
-            links.to_most_of(self.cluster.lanes().map(|lane| Peer::Stripe { region, stripe, lane }))
+            links.to_majority_of(self.cluster.lanes().map(|lane| Peer::Stripe {
+                region,
+                stripe,
+                lane,
+            }))
         });
         self.logs.sequencer.group.update_fitness(links, FitnessInputs::from_groups(to_stripes));
         let mut inputs = self.merge_lag.review(now, &self.logs.ready, links, &self.backlogs);
@@ -98,11 +102,12 @@ impl Hub {
     /// elected.
     fn regions_out_of_reach(&self, now: Instant) -> u16 {
         let (region, lanes) = (self.me.region(), self.cluster.lanes());
-        let hears_sequencer = self.links.to_most_of(lanes.clone().map(|it| self.me.in_lane(it)));
+        let hears_sequencer =
+            self.links.to_majority_of(lanes.clone().map(|it| self.me.in_lane(it)));
         let hears_of_batches = self.cluster.stripes().all(|stripe| {
             let replica = |lane| Peer::Stripe { region, stripe, lane };
             let in_lane = self.me.lane().and_then(|lane| self.links.round_trip(replica(lane)));
-            in_lane.or(self.links.to_most_of(lanes.clone().map(replica))).is_some()
+            in_lane.or(self.links.to_majority_of(lanes.clone().map(replica))).is_some()
         });
         let remote = self.cluster.regions().len() as u16 - 1;
         let gets_batches = hears_of_batches && !self.lane.has_isolated_stripe(now);

@@ -131,8 +131,11 @@ impl LaneView {
 
     /// For each stripe.
     pub(super) fn disk_pressure(&self, now: Instant) -> Vec<DiskPressure> {
-        let word = |replica: &StripeReplicaView| (replica.disk_pressure, replica.is_alive(now));
-        self.replicas.iter().map(|stripe| DiskPressure::of_group(stripe.iter().map(word))).collect()
+        let state = |replica: &StripeReplicaView| (replica.disk_pressure, replica.is_alive(now));
+        self.replicas
+            .iter()
+            .map(|stripe| DiskPressure::of_group(stripe.iter().map(state)))
+            .collect()
     }
 
     /// Whether this hub may count some batches as durable in its region: the replica in its own

@@ -154,11 +154,11 @@ impl Hub {
             (_, Message::Raft(tape, raft)) if tape == self.logs.own_tape() => {
                 self.logs.sequencer.group.receive(now, from, raft, effects);
             }
-            (_, Message::SyncNotice(TapeId::Folds, holding)) => {
-                self.merger.group.on_sync_notice(from, holding)
+            (_, Message::SyncNotice(TapeId::Folds, notice)) => {
+                self.merger.group.on_sync_notice(from, notice)
             }
-            (_, Message::SyncNotice(tape, holding)) if tape == self.logs.own_tape() => {
-                self.logs.sequencer.group.on_sync_notice(from, holding)
+            (_, Message::SyncNotice(tape, notice)) if tape == self.logs.own_tape() => {
+                self.logs.sequencer.group.on_sync_notice(from, notice)
             }
             (Peer::Hub { .. }, Message::Readiness(readiness)) => {
                 self.backlogs.on_readiness(now, from, readiness);
@@ -175,8 +175,8 @@ impl Hub {
             (Peer::Hub { .. }, Message::Offers { leads, tapes }) => {
                 self.on_offers(now, from, leads, &tapes);
             }
-            (Peer::Hub { .. }, Message::Tape(tape, flow)) => {
-                self.on_tape_message(now, from, tape, flow)
+            (Peer::Hub { .. }, Message::Tape(tape, message)) => {
+                self.on_tape_message(now, from, tape, message)
             }
             (Peer::Hub { .. }, Message::RequestTailDigest(tape, boot)) => {
                 if let Some(mirror) = self.logs.mirror(tape) {
@@ -209,8 +209,8 @@ impl Hub {
     ) {
         let is_local = from.region() == self.me.region();
         match message {
-            Message::Tape(TapeId::CommitBatches, flow) => {
-                self.commit_batches.requested(now, from, &flow)
+            Message::Tape(TapeId::CommitBatches, message) => {
+                self.commit_batches.requested(now, from, &message)
             }
             Message::StripeReport(report)
                 if is_local && report.epoch == self.logs.sequencer.group.epoch() =>
@@ -218,7 +218,7 @@ impl Hub {
                 self.logs.sequencer.on_report(from, stripe, &report);
                 self.lane.on_report(now, stripe, lane, report);
             }
-            Message::ScreenResponse(screened) => self.certifier.on_screened(stripe, screened),
+            Message::ScreenResponse(response) => self.certifier.on_screened(stripe, response),
             Message::Saved(mark) => self.retention.heard(now, from, mark.fold),
             _ => {}
         }
@@ -234,9 +234,7 @@ impl Hub {
     ) {
         match message {
             Message::Subscribe => self.subscribers.renew(now, number),
-            Message::TurnRequests(turn_requests) => {
-                self.on_turn_requests(now, number, turn_requests)
-            }
+            Message::TurnRequests(requests) => self.on_turn_requests(now, number, requests),
             Message::Submit(epoch, mut submissions)
                 if epoch == self.logs.sequencer.group.epoch() =>
             {
@@ -265,7 +263,9 @@ impl Hub {
             .remembered_outcome(idempotency_key)
             .filter(|_| caller.turn_claim.is_none())
         {
-            Some(first @ Ok(_)) => self.subscribers.tell(gateway, caller.correlation_id, first),
+            Some(first @ Ok(_)) => {
+                self.subscribers.queue_verdict(gateway, caller.correlation_id, first)
+            }
             _ => false,
         }
     }
@@ -288,13 +288,13 @@ impl Hub {
         }
     }
 
-    fn on_tape_message(&mut self, now: Instant, from: Peer, tape: TapeId, flow: TapeMessage) {
+    fn on_tape_message(&mut self, now: Instant, from: Peer, tape: TapeId, message: TapeMessage) {
         if tape == TapeId::VerdictBatches {
-            self.certifier.on_tape_message(now, from, flow, &mut self.disk);
+            self.certifier.on_tape_message(now, from, message, &mut self.disk);
         } else if let Some(mirror) = self.logs.mirror(tape) {
-            mirror.receive(now, from, flow, &mut self.disk);
+            mirror.receive(now, from, message, &mut self.disk);
         } else if tape == self.logs.own_tape() {
-            self.logs.publisher.requested(now, from, &flow);
+            self.logs.publisher.requested(now, from, &message);
         }
     }
 
@@ -317,26 +317,26 @@ impl Hub {
         logs.mirrors.iter_mut().flatten().for_each(|mirror| mirror.tick(now, effects));
         self.unfinished = self.find_ready();
 
-        let supply = |(region, blocks): (Region, _)| {
+        let region_log = |(region, blocks): (Region, _)| {
             let limit =
                 self.backlogs.limit(now, region, self.merger.proposed(region.index()), blocks);
             RegionLog { blocks, ready: self.logs.ready[region.index()], limit }
         };
-        let supplies: Vec<RegionLog<'_>> =
-            self.cluster.regions().zip(self.logs.all()).map(supply).collect();
-        self.merger.tick(now, &supplies, &mut self.disk, effects);
+        let region_logs: Vec<RegionLog<'_>> =
+            self.cluster.regions().zip(self.logs.all()).map(region_log).collect();
+        self.merger.tick(now, &region_logs, &mut self.disk, effects);
 
         let blocks: Vec<CommittedTape<'_>> = self.logs.all().collect();
         self.certifier.open_certifications(&self.merger.group, &blocks, &self.lane);
-        while let Some((fold, verdict_batch)) = self.certifier.next_verdict_batch(
+        while let Some((fold, batch)) = self.certifier.next_verdict_batch(
             &self.merger.group,
             &blocks,
             &self.lane,
             &mut self.disk,
         ) {
-            self.commit_batches.learn(fold, &verdict_batch);
-            self.turns.learn(now, &verdict_batch, self.certifier.core());
-            self.subscribers.learn(verdict_batch.verdicts);
+            self.commit_batches.learn(fold, &batch);
+            self.turns.learn(now, &batch, self.certifier.core());
+            self.subscribers.learn(batch.verdicts);
         }
         self.certifier.open_certifications(&self.merger.group, &blocks, &self.lane);
         self.certifier.tick(now, &self.merger.group, &self.lane, effects);
@@ -398,12 +398,12 @@ impl Role for Hub {
             Input::Synced(sync) => self.on_synced(sync, effects),
             Input::Admin(AdminCommand::Close(log)) => self.merger.close(log),
             // A rebuilt region's hubs join the merger that the others have kept going.
-            Input::Admin(order @ (AdminCommand::Rebootstrap(..) | AdminCommand::Abandon(_))) => {
-                self.logs.sequencer.group.on_admin(order, &mut self.disk);
+            Input::Admin(command @ (AdminCommand::Rebootstrap(..) | AdminCommand::Abandon(_))) => {
+                self.logs.sequencer.group.on_admin(command, &mut self.disk);
             }
-            Input::Admin(order) => {
-                self.logs.sequencer.group.on_admin(order, &mut self.disk);
-                self.merger.group.on_admin(order, &mut self.disk);
+            Input::Admin(command) => {
+                self.logs.sequencer.group.on_admin(command, &mut self.disk);
+                self.merger.group.on_admin(command, &mut self.disk);
             }
             Input::LowOnDisk(low_on_disk) => {
                 self.low_on_disk = low_on_disk;

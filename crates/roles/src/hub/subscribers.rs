@@ -29,8 +29,8 @@ struct GatewaySubscription {
     heard: Instant,
     verdicts: Vec<(CorrelationId, Result<Outcome, DenialReason>)>,
     last_verdict: Option<Instant>,
-    told: (Watermark, Instant),
-    next_region_metadata: Instant,
+    last_sent: (Watermark, Instant),
+    next_metadata: Instant,
 }
 
 #[derive(Debug)]
@@ -45,7 +45,7 @@ pub(super) struct GatewaySubscriptions {
     lanes: u32,
     /// See [`CertifierProgress::queue`].
     pub(super) queue: Duration,
-    region_metadata: Option<RegionMetadata>,
+    metadata: Option<RegionMetadata>,
     revision: (BootId, u64),
     wake_at: Instant,
 }
@@ -61,7 +61,7 @@ impl GatewaySubscriptions {
             lane: me.lane().map_or(0, |lane| lane.0.into()),
             lanes: cluster.lanes().len() as u32,
             queue: Duration::ZERO,
-            region_metadata: None,
+            metadata: None,
             revision: (boot, 0),
             wake_at: Instant::NEVER,
         }
@@ -77,9 +77,9 @@ impl GatewaySubscriptions {
 
     /// Those that are meant for transactions, and any other that has had a verdict lately.
     pub(super) fn transacting(&self, now: Instant) -> impl Iterator<Item = Peer> {
-        self.gateways.iter().filter_map(move |(number, listener)| {
+        self.gateways.iter().filter_map(move |(number, subscriber)| {
             let gateway = Peer::Gateway { region: self.region, number: *number };
-            let is_active = listener.last_verdict.is_some_and(|at| now - at < ACTIVE_FOR);
+            let is_active = subscriber.last_verdict.is_some_and(|at| now - at < ACTIVE_FOR);
             (is_active || self.transacting.contains(&gateway)).then_some(gateway)
         })
     }
@@ -91,71 +91,71 @@ impl GatewaySubscriptions {
     pub(super) fn learn(&mut self, verdicts: Vec<Verdict>) {
         for Verdict { origin, caller, result, .. } in verdicts {
             if origin == self.region {
-                self.tell(caller.gateway, caller.correlation_id, result);
+                self.queue_verdict(caller.gateway, caller.correlation_id, result);
             }
         }
     }
 
     /// Queues a verdict, and returns whether the gateway is subscribed.
-    pub(super) fn tell(
+    pub(super) fn queue_verdict(
         &mut self,
         gateway: u16,
         correlation_id: CorrelationId,
         verdict: Result<Outcome, DenialReason>,
     ) -> bool {
-        let listener = self.gateways.get_mut(&gateway);
-        listener.map(|listener| listener.verdicts.push((correlation_id, verdict))).is_some()
+        let subscriber = self.gateways.get_mut(&gateway);
+        subscriber.map(|subscriber| subscriber.verdicts.push((correlation_id, verdict))).is_some()
     }
 
     pub(super) fn tick(
         &mut self,
         now: Instant,
-        mut region_metadata: RegionMetadata,
-        certifier_driver: &CertifierDriver,
+        mut metadata: RegionMetadata,
+        certifier: &CertifierDriver,
         effects: &mut Vec<Effect>,
     ) {
-        self.gateways.retain(|_, listener| now - listener.heard < LEASE);
+        self.gateways.retain(|_, subscriber| now - subscriber.heard < LEASE);
         self.wake_at = Instant::NEVER;
-        let is_news = self.region_metadata.as_ref() != Some(&region_metadata);
-        self.revision.1 += u64::from(is_news);
-        region_metadata.revision = self.revision;
-        let head = certifier_driver.head();
+        let has_changed = self.metadata.as_ref() != Some(&metadata);
+        self.revision.1 += u64::from(has_changed);
+        metadata.revision = self.revision;
+        let head = certifier.head();
         let Self { beat, lane, lanes, .. } = *self;
-        for (number, listener) in &mut self.gateways {
+        for (number, subscriber) in &mut self.gateways {
             let gateway = Peer::Gateway { region: self.region, number: *number };
-            let is_due = is_news || now >= listener.next_region_metadata;
-            let (told, told_at) = listener.told;
-            let tell_at = match listener.verdicts.is_empty() {
-                true if told == head => Instant::NEVER,
-                true => (told_at + beat).next_beat_at(beat * lanes, beat * lane),
+            let is_due = has_changed || now >= subscriber.next_metadata;
+            let (last_sent, sent_at) = subscriber.last_sent;
+            let send_at = match subscriber.verdicts.is_empty() {
+                true if last_sent == head => Instant::NEVER,
+                true => (sent_at + beat).next_beat_at(beat * lanes, beat * lane),
                 false => now,
             };
-            if certifier_driver.knows_head() && (is_due || now >= tell_at) {
-                listener.told = (head, now);
-                if !listener.verdicts.is_empty() {
-                    listener.last_verdict = Some(now);
+            if certifier.knows_head() && (is_due || now >= send_at) {
+                subscriber.last_sent = (head, now);
+                if !subscriber.verdicts.is_empty() {
+                    subscriber.last_verdict = Some(now);
                 }
                 let progress = CertifierProgress {
                     head,
-                    time: certifier_driver.layout().time,
-                    fresh_from: certifier_driver.fresh_from(),
-                    folded: certifier_driver.layout().folded.clone(),
-                    closed: certifier_driver.layout().closed.clone(),
+                    time: certifier.layout().time,
+                    fresh_from: certifier.fresh_from(),
+                    folded: certifier.layout().folded.clone(),
+                    closed: certifier.layout().closed.clone(),
                     queue: self.queue,
-                    verdicts: std::mem::take(&mut listener.verdicts),
+                    verdicts: std::mem::take(&mut subscriber.verdicts),
                 };
                 effects.send(gateway, Message::Progress(progress));
-            } else if certifier_driver.knows_head() {
-                self.wake_at = self.wake_at.min(tell_at);
+            } else if certifier.knows_head() {
+                self.wake_at = self.wake_at.min(send_at);
             }
             if is_due {
                 let ahead = now + STAGGER * u32::from(number / TOGETHER);
-                listener.next_region_metadata = now + (ahead.next_beat(HEARTBEAT) - ahead);
-                effects.send(gateway, Message::RegionMetadata(region_metadata.clone()));
+                subscriber.next_metadata = now + (ahead.next_beat(HEARTBEAT) - ahead);
+                effects.send(gateway, Message::RegionMetadata(metadata.clone()));
             }
-            self.wake_at = self.wake_at.min(listener.next_region_metadata);
+            self.wake_at = self.wake_at.min(subscriber.next_metadata);
         }
-        self.region_metadata = Some(region_metadata);
+        self.metadata = Some(metadata);
     }
 
     pub(super) fn wake_at(&self) -> Instant {

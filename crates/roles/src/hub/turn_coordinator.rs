@@ -14,22 +14,22 @@ impl Hub {
         &mut self,
         now: Instant,
         gateway: u16,
-        turn_requests: Vec<TurnRequest>,
+        requests: Vec<TurnRequest>,
     ) {
-        for turn_request in turn_requests {
-            self.turns.request_turn(now, gateway, turn_request, self.certifier.core());
+        for request in requests {
+            self.turns.request_turn(now, gateway, request, self.certifier.core());
         }
     }
 
     pub(super) fn send_turn_signals(&mut self, now: Instant, effects: &mut Vec<Effect>) {
-        let turn_signals = self.turns.tick(now).into_iter().filter(|_| self.is_turn_coordinator());
+        let signals = self.turns.tick(now).into_iter().filter(|_| self.is_turn_coordinator());
         let mut by_gateway: BTreeMap<u16, Vec<_>> = BTreeMap::new();
-        for (gateway, correlation_id, turn_signal) in turn_signals {
-            by_gateway.entry(gateway).or_default().push((correlation_id, turn_signal));
+        for (gateway, id, signal) in signals {
+            by_gateway.entry(gateway).or_default().push((id, signal));
         }
-        for (number, turn_signals) in by_gateway {
-            if self.subscribers.gateways().any(|listener| listener == number) {
-                effects.send(self.gateway(number), Message::TurnSignals(turn_signals));
+        for (number, signals) in by_gateway {
+            if self.subscribers.gateways().any(|subscriber| subscriber == number) {
+                effects.send(self.gateway(number), Message::TurnSignals(signals));
             }
         }
     }

@@ -21,7 +21,7 @@ pub(super) struct RegionBatches {
     pub(super) mirrors: Vec<Option<Mirror>>,
     pub(super) unpacked: DecodedBatchCache,
     /// What other regions had received at the last two heartbeats, older first.
-    pub(super) had_crossed: [Index; 2],
+    pub(super) received_earlier: [Index; 2],
 }
 
 /// Whether the batches that some runs name can be read.
@@ -55,7 +55,7 @@ impl RegionBatches {
         Self {
             publisher: Publisher::regional(tape_of(home).in_epoch(group.epoch()), home),
             unpacked: DecodedBatchCache::default(),
-            had_crossed: [Index::ZERO; 2],
+            received_earlier: [Index::ZERO; 2],
             log: StripeLog::new(group, clock_quorum, SendIntervals::of(cluster))
                 .in_cluster(cluster),
             mirrors: cluster
@@ -70,11 +70,11 @@ impl RegionBatches {
     /// make certifiers ask the screens about every read of this stripe.
     pub(super) fn release(&mut self) {
         let leads = self.log.group.leading().is_some();
-        self.log.release(if leads { self.received_remotely() } else { self.had_crossed[0] });
+        self.log.release(if leads { self.received_remotely() } else { self.received_earlier[0] });
     }
 
     pub(super) fn heartbeat(&mut self) {
-        self.had_crossed = [self.had_crossed[1], self.received_remotely()];
+        self.received_earlier = [self.received_earlier[1], self.received_remotely()];
     }
 
     fn received_remotely(&self) -> Index {
@@ -107,7 +107,7 @@ impl RegionBatches {
     }
 
     pub(super) fn availability(&self, runs: &[BatchRun]) -> Availability {
-        let stock = |BatchRun { origin, growth, .. }: &BatchRun| {
+        let availability = |BatchRun { origin, growth, .. }: &BatchRun| {
             if origin.region.index() >= self.mirrors.len() {
                 return Availability::Gone;
             }
@@ -119,7 +119,7 @@ impl RegionBatches {
                 _ => Availability::Held,
             }
         };
-        runs.iter().map(stock).max().unwrap_or(Availability::Held)
+        runs.iter().map(availability).max().unwrap_or(Availability::Held)
     }
 
     /// The unpacked batches of a run that is [`Availability::Held`].

@@ -45,9 +45,9 @@ impl EpochTransition {
 
 impl StripeReplica {
     pub(super) fn learn_epoch_ends(&mut self, now: Instant, epoch_ends: Vec<EpochEnd>) {
-        if epoch_ends.len() > self.epoch_transition.epoch_ends.len() {
+        if epoch_ends.len() > self.transition.epoch_ends.len() {
             epoch_ends.iter().for_each(|epoch_end| self.close(now, epoch_end));
-            self.epoch_transition.epoch_ends = epoch_ends;
+            self.transition.epoch_ends = epoch_ends;
             self.next_heartbeat = now;
         }
     }
@@ -72,46 +72,44 @@ impl StripeReplica {
     }
 
     /// The leader leaves its checkpoint with every replica in the other regions.
-    pub(super) fn send_dedup_snapshot(&self, dedup_snapshot: &Bytes, effects: &mut Vec<Effect>) {
-        if self.batches.log.group.leading().is_some()
-            && dedup_snapshot.len() <= DEDUP_SNAPSHOT_BYTES
-        {
+    pub(super) fn send_dedup_snapshot(&self, snapshot: &Bytes, effects: &mut Vec<Effect>) {
+        if self.batches.log.group.leading().is_some() && snapshot.len() <= DEDUP_SNAPSHOT_BYTES {
             let log = self.batches.origin(self.me.region());
             for peer in self.remote_replicas().filter(|peer| self.may_talk_to(*peer)) {
-                effects.send(peer, Message::DedupSnapshot(log, dedup_snapshot.clone()));
+                effects.send(peer, Message::DedupSnapshot(log, snapshot.clone()));
             }
         }
     }
 
-    pub(super) fn on_dedup_snapshot(&mut self, now: Instant, log: Origin, dedup_snapshot: Bytes) {
-        let reach = dedup_snapshot::reach(&dedup_snapshot);
+    pub(super) fn on_dedup_snapshot(&mut self, now: Instant, log: Origin, snapshot: Bytes) {
+        let reach = dedup_snapshot::reach(&snapshot);
         if let Some(Some(mirror)) = self.batches.mirrors.get_mut(log.region.index()) {
-            if reach > dedup_snapshot::reach(dedup_snapshot_in(&mirror.tape)) {
-                mirror.tape.set_checkpoint(reach.into(), dedup_snapshot, &mut self.disk);
+            if reach > dedup_snapshot::reach(snapshot_in(&mirror.tape)) {
+                mirror.tape.set_checkpoint(reach.into(), snapshot, &mut self.disk);
             }
         } else if let Some(epoch_end) = self.unfetched() {
             self.batches.log.install_initial_checkpoint(
                 epoch_end.length(self.stripe),
-                &dedup_snapshot,
+                &snapshot,
                 now,
                 &mut self.disk,
             );
         } else if log.region == self.me.region() && self.batches.log.has_gaps() {
-            self.batches.log.fill_gaps(&dedup_snapshot);
+            self.batches.log.fill_gaps(&snapshot);
         }
     }
 
     /// The last batch that another region's dedup snapshot covers.
     pub(super) fn dedup_snapshot_reach(&self, region: Region) -> Option<BatchNumber> {
         let mirror = self.batches.mirrors[region.index()].as_ref()?;
-        Some(dedup_snapshot::reach(dedup_snapshot_in(&mirror.tape)))
+        Some(dedup_snapshot::reach(snapshot_in(&mirror.tape)))
     }
 
     /// Brings another region's dedup snapshot up to `through`, which this replica has fed.
     pub(super) fn extend_dedup_snapshot(&mut self, region: Region, through: BatchNumber) {
         let Some(mirror) = &mut self.batches.mirrors[region.index()] else { return };
         let (old, runs) =
-            (dedup_snapshot_in(&mirror.tape), self.trim_points.runs_through(self.fed.fold, region));
+            (snapshot_in(&mirror.tape), self.trim_points.runs_through(self.fed.fold, region));
         if dedup_snapshot::reach(old) < through
             && let Some(new) = dedup_snapshot::extend(old, through, mirror.tape.committed(), runs)
         {
@@ -123,42 +121,42 @@ impl StripeReplica {
     /// its own, and a backlog's worth at once would stop the screens of all three lanes together.
     pub(super) fn start_dedup_snapshot(&mut self, region: Region, through: BatchNumber) {
         let Some(mirror) = &self.batches.mirrors[region.index()] else { return };
-        let (old, drafts) = (dedup_snapshot_in(&mirror.tape), &mut self.epoch_transition.builders);
-        if dedup_snapshot::reach(old) < through && !drafts.contains_key(&region) {
-            drafts.extend(DedupSnapshotBuilder::open(old, through).map(|draft| (region, draft)));
+        let (old, builders) = (snapshot_in(&mirror.tape), &mut self.transition.builders);
+        if dedup_snapshot::reach(old) < through && !builders.contains_key(&region) {
+            builders
+                .extend(DedupSnapshotBuilder::open(old, through).map(|builder| (region, builder)));
         }
     }
 
     /// Does one tick's work on the snapshots being built. Returns whether there is more.
     pub(super) fn advance_dedup_snapshots(&mut self) -> bool {
-        let Some((region, mut draft)) = self.epoch_transition.builders.pop_first() else {
+        let Some((region, mut builder)) = self.transition.builders.pop_first() else {
             return false;
         };
         let mirror = self.batches.mirrors[region.index()].as_mut().expect("it is another region");
-        let (through, bytes) = (draft.through(), self.budget.tail_bytes as u64 / BUILD_FRACTION);
-        let is_wanted = dedup_snapshot::reach(dedup_snapshot_in(&mirror.tape)) < through;
-        match is_wanted.then(|| draft.advance(mirror.tape.committed(), bytes)).flatten() {
+        let (through, bytes) = (builder.through(), self.budget.tail_bytes as u64 / BUILD_FRACTION);
+        let is_wanted = dedup_snapshot::reach(snapshot_in(&mirror.tape)) < through;
+        match is_wanted.then(|| builder.advance(mirror.tape.committed(), bytes)).flatten() {
             Some(true) => {
-                let new = draft.finish(self.trim_points.runs_through(self.fed.fold, region));
+                let new = builder.finish(self.trim_points.runs_through(self.fed.fold, region));
                 mirror.tape.set_checkpoint(through.into(), new, &mut self.disk);
             }
-            Some(false) => drop(self.epoch_transition.builders.insert(region, draft)),
+            Some(false) => drop(self.transition.builders.insert(region, builder)),
             None => {}
         }
-        !self.epoch_transition.builders.is_empty()
+        !self.transition.builders.is_empty()
     }
 
     pub(super) fn fetch_dedup_snapshot(&mut self, now: Instant, effects: &mut Vec<Effect>) {
-        let Some(epoch_end) = self.unfetched().filter(|_| now >= self.epoch_transition.next_fetch)
-        else {
+        let Some(epoch_end) = self.unfetched().filter(|_| now >= self.transition.next_fetch) else {
             return;
         };
         let holders: Vec<Peer> = self.remote_replicas().collect();
-        if let Some(turn) = self.epoch_transition.fetches.checked_rem(holders.len()) {
-            effects.send(holders[turn], Message::FetchDedupSnapshot(epoch_end.last.origin));
+        if let Some(next) = self.transition.fetches.checked_rem(holders.len()) {
+            effects.send(holders[next], Message::FetchDedupSnapshot(epoch_end.last.origin));
         }
-        self.epoch_transition.fetches += 1;
-        self.epoch_transition.next_fetch = now + FETCH_TIMEOUT;
+        self.transition.fetches += 1;
+        self.transition.next_fetch = now + FETCH_TIMEOUT;
     }
 
     /// Asks one replica at each checkpoint, remote ones first, until no write lacks its position.
@@ -170,10 +168,10 @@ impl StripeReplica {
         let all = replicas(&self.cluster, self.stripe, Lane(0));
         let neighbours = all.filter(|peer| peer.region() == home && *peer != self.me);
         let holders: Vec<Peer> = self.remote_replicas().chain(neighbours).collect();
-        if let Some(turn) = self.epoch_transition.fetches.checked_rem(holders.len()) {
-            effects.send(holders[turn], Message::FetchDedupSnapshot(self.batches.origin(home)));
+        if let Some(next) = self.transition.fetches.checked_rem(holders.len()) {
+            effects.send(holders[next], Message::FetchDedupSnapshot(self.batches.origin(home)));
         }
-        self.epoch_transition.fetches += 1;
+        self.transition.fetches += 1;
     }
 
     pub(super) fn on_dedup_snapshot_fetch(
@@ -183,15 +181,15 @@ impl StripeReplica {
         effects: &mut Vec<Effect>,
     ) {
         if log.region == from.region()
-            && let Some(dedup_snapshot) = self.dedup_snapshot_for(log)
+            && let Some(snapshot) = self.dedup_snapshot_for(log)
         {
-            effects.send(from, Message::DedupSnapshot(log, dedup_snapshot));
+            effects.send(from, Message::DedupSnapshot(log, snapshot));
         }
     }
 
     /// An ended epoch's snapshot is given only once all of it has been fed, and so has positions.
     fn dedup_snapshot_for(&mut self, log: Origin) -> Option<Bytes> {
-        let epoch_end = self.epoch_transition.epoch_end(log);
+        let epoch_end = self.transition.epoch_end(log);
         if epoch_end.is_none() && log.region == self.me.region() {
             return Some(self.batches.log.checkpoint(&mut self.disk));
         }
@@ -204,17 +202,15 @@ impl StripeReplica {
         };
         let is_open = epoch_end.is_none();
         self.extend_dedup_snapshot(log.region, end);
-        let dedup_snapshot =
-            dedup_snapshot_in(&self.batches.mirrors[log.region.index()].as_ref()?.tape);
-        (is_open || dedup_snapshot::reach(dedup_snapshot) == end)
-            .then(|| Bytes::copy_from_slice(dedup_snapshot))
+        let snapshot = snapshot_in(&self.batches.mirrors[log.region.index()].as_ref()?.tape);
+        (is_open || dedup_snapshot::reach(snapshot) == end)
+            .then(|| Bytes::copy_from_slice(snapshot))
     }
 
     /// The end of the previous epoch, while this replica lacks the dedup snapshot to start from.
     fn unfetched(&self) -> Option<&EpochEnd> {
         let own = self.batches.origin(self.me.region());
-        let epoch_end =
-            self.epoch_transition.epoch_ends.iter().find(|it| it.last.origin.next() == own);
+        let epoch_end = self.transition.epoch_ends.iter().find(|it| it.last.origin.next() == own);
         epoch_end.filter(|_| self.batches.log.group.awaits_initial_checkpoint())
     }
 
@@ -224,6 +220,6 @@ impl StripeReplica {
     }
 }
 
-fn dedup_snapshot_in(tape: &Tape) -> &[u8] {
-    tape.checkpoint().map_or(&[], |(_, dedup_snapshot)| dedup_snapshot)
+fn snapshot_in(tape: &Tape) -> &[u8] {
+    tape.checkpoint().map_or(&[], |(_, snapshot)| snapshot)
 }

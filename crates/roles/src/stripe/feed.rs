@@ -45,8 +45,8 @@ impl Feed {
         Self { cluster, publisher: Publisher::new(TapeId::Feed), shards, cache, is_pressed }
     }
 
-    pub(super) fn requested(&mut self, now: Instant, from: Peer, flow: &TapeMessage) {
-        self.publisher.requested(now, from, flow);
+    pub(super) fn requested(&mut self, now: Instant, from: Peer, message: &TapeMessage) {
+        self.publisher.requested(now, from, message);
         self.shards = self.publisher.followers().map(|it| buckets_of(&self.cluster, it)).collect();
     }
 
@@ -143,7 +143,8 @@ impl FeedSource<'_> {
         let is_new = self.cache.records.last_key_value().is_none_or(|((last, _), _)| *last < fold);
         let others = self.shards.iter().copied().filter(|other| is_new && *other != buckets);
         let shards = Vec::from_iter([buckets].into_iter().chain(others));
-        let commit_batch = self.commit_batches.get(fold).expect("the feed lies within the shares");
+        let commit_batch =
+            self.commit_batches.get(fold).expect("the feed lies within the commit batches");
         let batches = |run: &_| self.batches.in_run(run).collect();
         let records = splice(&commit_batch, batches, &shards, CACHED_BYTES);
         let wanted = records[0].clone();

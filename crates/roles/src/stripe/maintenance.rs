@@ -156,15 +156,15 @@ impl StripeReplica {
         {
             self.checkpoint(now, effects);
         }
-        let is_drafting = self.advance_dedup_snapshots();
-        if let Some(trim_point) = self.trim_points.trimming.take_if(|_| !is_drafting) {
+        let is_building = self.advance_dedup_snapshots();
+        if let Some(trim_point) = self.trim_points.trimming.take_if(|_| !is_building) {
             self.trim(trim_point);
         }
-        is_drafting
+        is_building
     }
 
     fn checkpoint(&mut self, now: Instant, effects: &mut Vec<Effect>) {
-        self.shed_runs();
+        self.drop_old_runs();
         self.feed.is_pressed = self.low_on_disk || self.disk_bytes() > self.budget.retain_bytes;
         self.trim_points.add(self.fed.fold, &mut self.commit_batches.tape, &mut self.disk);
         let dedup_snapshot = self.batches.log.checkpoint(&mut self.disk);
@@ -205,7 +205,7 @@ impl StripeReplica {
         }
     }
 
-    fn shed_runs(&mut self) {
+    fn drop_old_runs(&mut self) {
         for region in self.cluster.regions() {
             let fed = self.trim_points.batches[region.index()];
             if self.trim_points.runs_through(self.fed.fold, region).count() > UNSNAPSHOTTED_RUNS {

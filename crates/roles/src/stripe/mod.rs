@@ -85,7 +85,7 @@ pub struct StripeReplica {
     reaches_remote_region: bool,
     relays: RelayRouter,
     trim_points: TrimPoints,
-    epoch_transition: EpochTransition,
+    transition: EpochTransition,
     backfill: Backfill,
     retention: Retention,
     /// What every region's stores of this stripe have saved.
@@ -154,7 +154,7 @@ impl StripeReplica {
             relays: RelayRouter::new(cluster.clone(), me),
             probe: LivenessProbe::default(),
             trim_points,
-            epoch_transition: EpochTransition::default(),
+            transition: EpochTransition::default(),
             backfill: Backfill::default(),
             retention: Retention::new(
                 peers.into_iter().chain(stores),
@@ -185,19 +185,19 @@ impl StripeReplica {
             (_, Message::Raft(tape, raft)) if tape == self.batches.own_tape() => {
                 self.batches.log.group.receive(now, from, raft, effects);
             }
-            (_, Message::SyncNotice(tape, holding)) if tape == self.batches.own_tape() => {
-                self.batches.log.group.on_sync_notice(from, holding);
+            (_, Message::SyncNotice(tape, notice)) if tape == self.batches.own_tape() => {
+                self.batches.log.group.on_sync_notice(from, notice);
             }
             (_, Message::Ping(ping)) => self.links.on_ping(now, from, ping),
             (_, Message::Offers { leads, tapes }) => self.on_offers(now, from, leads, &tapes),
-            (Peer::Store { .. }, Message::Tape(TapeId::Feed, flow)) => {
-                self.feed.requested(now, from, &flow);
+            (Peer::Store { .. }, Message::Tape(TapeId::Feed, message)) => {
+                self.feed.requested(now, from, &message);
             }
             (Peer::Store { .. }, Message::Expedite) => self.feed.expedite(from),
-            (_, Message::Tape(TapeId::CommitBatches, flow @ TapeMessage::Rebase { .. })) => {
-                self.rebase_commit_batches(now, from, flow);
+            (_, Message::Tape(TapeId::CommitBatches, message @ TapeMessage::Rebase { .. })) => {
+                self.rebase_commit_batches(now, from, message);
             }
-            (_, Message::Tape(tape, flow)) => self.on_tape_message(now, from, tape, flow),
+            (_, Message::Tape(tape, message)) => self.on_tape_message(now, from, tape, message),
             (Peer::Gateway { .. }, Message::Append { epoch, term, writes })
                 if epoch == self.batches.log.group.epoch() =>
             {
@@ -213,8 +213,8 @@ impl StripeReplica {
             (Peer::Hub { .. }, Message::EpochEnds(epoch_ends)) => {
                 self.learn_epoch_ends(now, epoch_ends)
             }
-            (Peer::Stripe { .. }, Message::DedupSnapshot(log, dedup_snapshot)) => {
-                self.on_dedup_snapshot(now, log, dedup_snapshot);
+            (Peer::Stripe { .. }, Message::DedupSnapshot(log, snapshot)) => {
+                self.on_dedup_snapshot(now, log, snapshot);
             }
             (Peer::Stripe { .. }, Message::FetchDedupSnapshot(log)) => {
                 self.on_dedup_snapshot_fetch(from, log, effects)
@@ -264,12 +264,12 @@ impl StripeReplica {
         }
     }
 
-    fn rebase_commit_batches(&mut self, now: Instant, from: Peer, flow: TapeMessage) {
-        let TapeMessage::Rebase { checkpoint: Some((_, checkpoint)), .. } = flow.clone() else {
+    fn rebase_commit_batches(&mut self, now: Instant, from: Peer, message: TapeMessage) {
+        let TapeMessage::Rebase { checkpoint: Some((_, checkpoint)), .. } = message.clone() else {
             return;
         };
         let base = self.commit_batches.tape.base();
-        self.commit_batches.receive(now, from, flow, &mut self.disk);
+        self.commit_batches.receive(now, from, message, &mut self.disk);
         if self.commit_batches.tape.base() != base {
             self.trim_points.install_initial_checkpoint(
                 &checkpoint,
@@ -283,12 +283,12 @@ impl StripeReplica {
         }
     }
 
-    fn on_tape_message(&mut self, now: Instant, from: Peer, tape: TapeId, flow: TapeMessage) {
+    fn on_tape_message(&mut self, now: Instant, from: Peer, tape: TapeId, message: TapeMessage) {
         let RegionBatches { log, publisher, mirrors, .. } = &mut self.batches;
         let mut mirrors = mirrors.iter_mut().flatten().chain([&mut self.commit_batches]);
         if let Some(mirror) = mirrors.find(|mirror| mirror.tape.id() == tape) {
             let head = mirror.tape.head();
-            mirror.receive(now, from, flow, &mut self.disk);
+            mirror.receive(now, from, message, &mut self.disk);
             let batches = mirror.tape.committed();
             if tape != TapeId::CommitBatches && batches.head() > head {
                 let new = || batches.between(head.max(batches.base()), batches.head());
@@ -304,7 +304,7 @@ impl StripeReplica {
                 mirror.delay_after(head, due);
             }
         } else if tape == log.group.committed().offer().tape {
-            publisher.requested(now, from, &flow);
+            publisher.requested(now, from, &message);
         }
     }
 
@@ -376,15 +376,16 @@ impl StripeReplica {
                     .get(fold)
                     .map(|commit_batch| CommitBatch::outline(&commit_batch));
             }
-            let stock = self
+            let availability = self
                 .next
                 .as_ref()
                 .map(|commit_batch| self.batches.availability(&commit_batch.runs));
-            let Some(commit_batch) = self.next.take_if(|_| stock < Some(Availability::Awaited))
+            let Some(commit_batch) =
+                self.next.take_if(|_| availability < Some(Availability::Awaited))
             else {
                 break;
             };
-            if stock == Some(Availability::Gone) {
+            if availability == Some(Availability::Gone) {
                 hole = Some(fold);
             }
             self.screening.on_commit_batch(fold, &commit_batch, &self.batches);
@@ -438,7 +439,7 @@ impl StripeReplica {
         let nearest = remote.filter_map(|peer| self.links.round_trip(peer)).min();
         self.reaches_remote_region = nearest.is_some();
         self.batches.log.has_slack = nearest >= Some(SLACK);
-        let to_hubs = self.links.to_most_of(hubs_of(&self.cluster, self.me.region()));
+        let to_hubs = self.links.to_majority_of(hubs_of(&self.cluster, self.me.region()));
         // A leader gives a global ack only once it has been fed that far.
         let is_starved = self.overtaken.is_some_and(|since| now - since >= STARVED_AFTER);
         let inputs = FitnessInputs::from_groups([to_hubs.filter(|_| !is_starved)].into_iter());
@@ -478,7 +479,7 @@ impl Role for StripeReplica {
             Input::Admin(AdminCommand::Probe) => {
                 self.probe.start(now, self.me, &mut self.batches.log)
             }
-            Input::Admin(order) => self.batches.log.group.on_admin(order, &mut self.disk),
+            Input::Admin(command) => self.batches.log.group.on_admin(command, &mut self.disk),
             Input::LowOnDisk(low_on_disk) => {
                 self.low_on_disk = low_on_disk;
                 self.batches.log.group.set_low_on_disk(low_on_disk);

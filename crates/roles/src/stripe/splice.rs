@@ -56,33 +56,33 @@ pub(super) fn splice(
     let RawCommitBatch { after, through, time, runs, entries, import, .. } =
         codec::decode(commit_batch).expect("a tape holds records of one type");
     let batches: Vec<Vec<Bytes>> = runs.iter().map(batches).collect();
-    let mut pieces = Vec::with_capacity(runs.iter().map(|run| run.growth.writes() as usize).sum());
+    let mut parts = Vec::with_capacity(runs.iter().map(|run| run.growth.writes() as usize).sum());
     for (run, batches) in runs.iter().zip(&batches) {
         let updates = batches.iter().flat_map(|batch| Batch::open(batch).1);
-        let piece = |(position, update)| plain(Position(position), run.origin.region, update);
-        pieces.extend((run.first.0..).zip(updates).map(piece));
+        let part = |(position, update)| plain(Position(position), run.origin.region, update);
+        parts.extend((run.first.0..).zip(updates).map(part));
     }
-    for (heading, writes) in entries {
-        pieces.extend(writes.into_iter().map(|write| (heading, write)));
+    for (header, writes) in entries {
+        parts.extend(writes.into_iter().map(|write| (header, write)));
     }
-    pieces.sort_by_key(|(heading, _)| heading.position);
+    parts.sort_by_key(|(header, _)| header.position);
 
     let buckets =
-        LazyCell::new(|| Vec::from_iter(pieces.iter().map(|it| Bucket::of_bytes(it.1.entity.0))));
+        LazyCell::new(|| Vec::from_iter(parts.iter().map(|it| Bucket::of_bytes(it.1.entity.0))));
     let cut = |shard: &Buckets| {
         let is_mine = |(at, _): &(usize, _)| *shard == Buckets::ALL || shard.contains(buckets[*at]);
-        let mine = pieces.iter().enumerate().filter(is_mine).map(|(_, piece)| piece);
+        let mine = parts.iter().enumerate().filter(is_mine).map(|(_, part)| part);
         encode((after, through, time, import), &Vec::from_iter(mine))
     };
-    let fitting = most_bytes / (FRAMING_BYTES + pieces.iter().map(size).sum::<usize>());
+    let fitting = most_bytes / (FRAMING_BYTES + parts.iter().map(size).sum::<usize>());
     shards.iter().take(fitting.max(1)).map(cut).collect()
 }
 
 /// `start` is all of a `FeedBatch` but its entries.
-fn encode(start: impl Serialize, pieces: &[&SplicePart<'_>]) -> Bytes {
-    let entries = pieces.chunk_by(|a, b| a.0.position == b.0.position);
+fn encode(start: impl Serialize, parts: &[&SplicePart<'_>]) -> Bytes {
+    let entries = parts.chunk_by(|a, b| a.0.position == b.0.position);
     let mut record =
-        Vec::with_capacity(FRAMING_BYTES + pieces.iter().copied().map(size).sum::<usize>());
+        Vec::with_capacity(FRAMING_BYTES + parts.iter().copied().map(size).sum::<usize>());
     codec::encode_into(&(start, entries.clone().count()), &mut record);
     for entry in entries {
         codec::encode_into(&(entry[0].0, entry.len()), &mut record);
@@ -94,12 +94,12 @@ fn encode(start: impl Serialize, pieces: &[&SplicePart<'_>]) -> Bytes {
 fn plain(position: Position, origin: Region, update: BatchedWriteRef<'_>) -> SplicePart<'_> {
     let BatchedWriteRef { id: id @ (RawBytes(client), _), entity, changes, .. } = update;
     let is_public = client.first() != Some(&(RequestId::GATEWAY_PREFIX as u8));
-    let heading = EntryHeader { position, origin, id: is_public.then_some(id) };
-    (heading, RawWrite { entity, removed: false, changes })
+    let header = EntryHeader { position, origin, id: is_public.then_some(id) };
+    (header, RawWrite { entity, removed: false, changes })
 }
 
-fn size((heading, write): &SplicePart<'_>) -> usize {
-    let client = heading.id.map_or(0, |(RawBytes(client), _)| client.len());
+fn size((header, write): &SplicePart<'_>) -> usize {
+    let client = header.id.map_or(0, |(RawBytes(client), _)| client.len());
     FRAMING_BYTES + client + write.entity.0.len() + write.changes.0.len()
 }
 

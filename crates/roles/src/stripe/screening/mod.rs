@@ -34,7 +34,7 @@ pub(super) struct ScreenDriver {
 }
 
 struct ParkedRequest {
-    ask: ScreenRequest,
+    request: ScreenRequest,
     since: Instant,
     bytes: usize,
 }
@@ -52,15 +52,15 @@ impl ScreenDriver {
     }
 
     pub(super) fn skip_to(&mut self, fold: FoldNumber) {
-        let guessed = self.speculations.len() as u64;
-        if self.screen.take_if(|screen| screen.fold() < fold + guessed).is_some() {
+        let speculated = self.speculations.len() as u64;
+        if self.screen.take_if(|screen| screen.fold() < fold + speculated).is_some() {
             self.speculations.clear();
         }
     }
 
-    pub(super) fn on_request(&mut self, now: Instant, from: Peer, ask: ScreenRequest) {
-        let bytes = ask.probes.iter().map(|it| cost::read(&it.entity, &it.attributes)).sum();
-        self.parked.insert((ask.fold, from), ParkedRequest { ask, since: now, bytes });
+    pub(super) fn on_request(&mut self, now: Instant, from: Peer, request: ScreenRequest) {
+        let bytes = request.probes.iter().map(|it| cost::read(&it.entity, &it.attributes)).sum();
+        self.parked.insert((request.fold, from), ParkedRequest { request, since: now, bytes });
         let mut bytes: usize = self.parked.values().map(|parked| parked.bytes).sum();
         // The earliest is kept whatever its size, or its fold would never be certified.
         while self.parked.len() > PARKED || (bytes > PARKED_BYTES && self.parked.len() > 1) {
@@ -76,7 +76,11 @@ impl ScreenDriver {
     ) {
         let screen =
             self.screen.get_or_insert_with(|| Screen::after(fold.previous(), commit_batch.after));
-        if self.speculations.pop_front_if(|guess| is_right(guess, &commit_batch.runs)).is_none() {
+        if self
+            .speculations
+            .pop_front_if(|speculation| is_right(speculation, &commit_batch.runs))
+            .is_none()
+        {
             roll_back(screen, &mut self.speculations, 0);
             if !apply_runs(screen, &commit_batch.runs, batches) {
                 *screen = Screen::after(fold, commit_batch.through);
@@ -100,11 +104,11 @@ impl ScreenDriver {
         effects: &mut Vec<Effect>,
     ) {
         let Some(screen) = &mut self.screen else { return };
-        self.parked.retain(|(fold, certifier), ParkedRequest { ask, since, .. }| {
-            if !speculate_through(screen, &mut self.speculations, ask, batches) {
+        self.parked.retain(|(fold, certifier), ParkedRequest { request, since, .. }| {
+            if !speculate_through(screen, &mut self.speculations, request, batches) {
                 return now - *since < PARKED_FOR;
             }
-            let (fold, term, results) = (*fold, ask.term, screen.answer(&ask.probes));
+            let (fold, term, results) = (*fold, request.term, screen.answer(&request.probes));
             effects
                 .send(*certifier, Message::ScreenResponse(ScreenResponse { fold, term, results }));
             false
@@ -115,41 +119,41 @@ impl ScreenDriver {
 /// Brings the screen through the request's fold, as the request has it. Returns whether it could.
 fn speculate_through(
     screen: &mut Screen,
-    guesses: &mut VecDeque<Vec<BatchRun>>,
-    ask: &ScreenRequest,
+    speculations: &mut VecDeque<Vec<BatchRun>>,
+    request: &ScreenRequest,
     batches: &RegionBatches,
 ) -> bool {
-    let unshared = (ask.fold + guesses.len() as u64 - screen.fold()) as usize;
-    let Some(shared) = ask.runs.len().checked_sub(unshared) else { return false };
-    let is_through = ask.runs[shared..].iter().enumerate().all(|(at, runs)| {
-        if guesses.get(at).is_some_and(|guess| is_right(guess, runs)) {
+    let uncertified = (request.fold + speculations.len() as u64 - screen.fold()) as usize;
+    let Some(certified) = request.runs.len().checked_sub(uncertified) else { return false };
+    let is_through = request.runs[certified..].iter().enumerate().all(|(at, runs)| {
+        if speculations.get(at).is_some_and(|speculation| is_right(speculation, runs)) {
             return true;
         }
-        roll_back(screen, guesses, at);
+        roll_back(screen, speculations, at);
         // A fold that has lost to a committed one may put its writes at any position.
         let fits = runs.first().is_none_or(|run| screen.is_before(run.first));
         let is_taken = fits && apply_runs(screen, runs, batches);
-        guesses.extend(is_taken.then(|| runs.clone()));
+        speculations.extend(is_taken.then(|| runs.clone()));
         is_taken
     });
     // A later speculation may follow a shorter rival of this fold, and so overlap its positions.
-    let reach = ask.probes.iter().map(|probe| probe.before).max().unwrap_or_default();
+    let reach = request.probes.iter().map(|probe| probe.before).max().unwrap_or_default();
     let intrudes = |runs: &Vec<BatchRun>| runs.first().is_some_and(|run| run.first < reach);
-    if let Some(at) = guesses.iter().skip(unshared).position(intrudes)
+    if let Some(at) = speculations.iter().skip(uncertified).position(intrudes)
         && !Bug::KeepLaterGuess.is_planted()
     {
-        roll_back(screen, guesses, unshared + at);
+        roll_back(screen, speculations, uncertified + at);
     }
     is_through
 }
 
-fn is_right(guess: &[BatchRun], runs: &[BatchRun]) -> bool {
-    guess == runs || Bug::KeepWrongGuess.is_planted()
+fn is_right(speculation: &[BatchRun], runs: &[BatchRun]) -> bool {
+    speculation == runs || Bug::KeepWrongGuess.is_planted()
 }
 
 /// Rolls back all the speculations but the first `kept`.
-fn roll_back(screen: &mut Screen, guesses: &mut VecDeque<Vec<BatchRun>>, kept: usize) {
-    guesses
+fn roll_back(screen: &mut Screen, speculations: &mut VecDeque<Vec<BatchRun>>, kept: usize) {
+    speculations
         .drain(kept..)
         .rev()
         .for_each(|runs| screen.roll_back(runs.first().map(|run| run.first)));

@@ -60,11 +60,11 @@ fn one_batch(writes: usize, first: u64) -> (RegionBatches, BatchRun) {
     let growth = StripeGrowth { stripe, from: StripeLength::default(), to };
     let run = BatchRun { origin, growth, first: Position(first) };
     let (publisher, unpacked) = (Publisher::new(own), Default::default());
-    (RegionBatches { log, publisher, mirrors, unpacked, had_crossed: Default::default() }, run)
+    (RegionBatches { log, publisher, mirrors, unpacked, received_earlier: Default::default() }, run)
 }
 
 /// Where `e` was written before `before`, given the runs of every fold from the first.
-fn ask(
+fn request(
     it: &mut ScreenDriver,
     batches: &RegionBatches,
     runs: Vec<Vec<BatchRun>>,
@@ -78,46 +78,46 @@ fn ask(
         before,
         budget: 0,
     }];
-    let ask = ScreenRequest { fold: FoldNumber(runs.len() as u64), term: 1, runs, probes };
-    it.on_request(Instant::ZERO, Peer::Hub { region: Region(0), lane: Lane(0) }, ask);
+    let request = ScreenRequest { fold: FoldNumber(runs.len() as u64), term: 1, runs, probes };
+    it.on_request(Instant::ZERO, Peer::Hub { region: Region(0), lane: Lane(0) }, request);
     let mut effects = Vec::new();
     it.answer(Instant::ZERO, batches, &mut effects);
-    let [Effect::Send { message: Message::ScreenResponse(screened), .. }] = &effects[..] else {
+    let [Effect::Send { message: Message::ScreenResponse(response), .. }] = &effects[..] else {
         panic!("{effects:?}")
     };
-    screened.results.as_ref().unwrap().last_writes.iter().map(|(_, it)| it.position.0).collect()
+    response.results.as_ref().unwrap().last_writes.iter().map(|(_, it)| it.position.0).collect()
 }
 
 /// Two rival first folds have nothing for this stripe. The loser is empty, and the fold after it
 /// has a write at 1. The winner has transactions at 1 and 2.
 #[test]
-fn a_guess_about_a_later_fold_has_no_part_in_an_answer() {
-    for is_shared in [false, true] {
+fn a_speculation_about_a_later_fold_has_no_part_in_an_answer() {
+    for is_certified in [false, true] {
         let (mut screening, (batches, run)) =
             (ScreenDriver::after(FoldNumber::ZERO), one_batch(1, 1));
-        assert_eq!(ask(&mut screening, &batches, vec![vec![], vec![run]], 2), [1]);
-        if is_shared {
+        assert_eq!(request(&mut screening, &batches, vec![vec![], vec![run]], 2), [1]);
+        if is_certified {
             let commit_batch = CommitBatch { through: Position(2), ..CommitBatch::default() };
             screening.on_commit_batch(FoldNumber(1), &commit_batch, &batches);
         }
-        assert_eq!(ask(&mut screening, &batches, vec![vec![]], 2), []);
+        assert_eq!(request(&mut screening, &batches, vec![vec![]], 2), []);
         let run = BatchRun { first: Position(3), ..run };
-        assert_eq!(ask(&mut screening, &batches, vec![vec![], vec![run]], 4), [3]);
+        assert_eq!(request(&mut screening, &batches, vec![vec![], vec![run]], 4), [3]);
     }
 }
 
 /// The request is late. Its fold named a region's log past where the epoch then ended, and the
 /// rebuilt region's batch of the same number has three writes and not one.
 #[test]
-fn a_guess_from_before_an_epoch_end_stays_within_its_positions() {
+fn a_speculation_from_before_an_epoch_end_stays_within_its_positions() {
     let (mut screening, (batches, run)) = (ScreenDriver::after(FoldNumber::ZERO), one_batch(3, 1));
     let next = BatchRun { first: Position(2), ..run };
-    assert_eq!(ask(&mut screening, &batches, vec![vec![run, next]], 5), [2]);
-    assert_eq!(ask(&mut screening, &batches, vec![vec![]], 5), []);
+    assert_eq!(request(&mut screening, &batches, vec![vec![run, next]], 5), [2]);
+    assert_eq!(request(&mut screening, &batches, vec![vec![]], 5), []);
 }
 
 #[test]
-fn large_questions_wait_only_as_far_as_there_is_room_and_the_earliest_always() {
+fn large_requests_wait_only_as_far_as_there_is_room_and_the_earliest_always() {
     let probe = ConflictProbe {
         entity: "e".into(),
         attributes: Selection::All,
@@ -129,8 +129,12 @@ fn large_questions_wait_only_as_far_as_there_is_room_and_the_earliest_always() {
     for (fold, bytes, kept) in [(3, 3 << 20, 1), (2, 3 << 20, 2), (4, 3 << 20, 2), (1, 9 << 20, 1)]
     {
         let probes = vec![probe.clone(); bytes / cost::ATTRIBUTE_OVERHEAD];
-        let ask = ScreenRequest { fold: FoldNumber(fold), term: 1, runs: Vec::new(), probes };
-        screening.on_request(Instant::ZERO, Peer::Hub { region: Region(0), lane: Lane(0) }, ask);
+        let request = ScreenRequest { fold: FoldNumber(fold), term: 1, runs: Vec::new(), probes };
+        screening.on_request(
+            Instant::ZERO,
+            Peer::Hub { region: Region(0), lane: Lane(0) },
+            request,
+        );
         assert_eq!(screening.parked.len(), kept);
     }
     assert_eq!(screening.parked.keys().next().unwrap().0, FoldNumber(1));
