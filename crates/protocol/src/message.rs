@@ -294,7 +294,7 @@ pub enum WriteAck {
     Global(Position),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StripeReport {
     /// Of the sender's own log.
     pub epoch: Epoch,

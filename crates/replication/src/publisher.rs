@@ -106,10 +106,7 @@ impl FollowerCursor {
             });
         }
         if now >= self.due(source) {
-            let allowed = self
-                .catch_up
-                .as_ref()
-                .map_or(usize::MAX, |catch_up| catch_up.credit.available(now));
+            let allowed = self.catch_up.as_ref().map_or(usize::MAX, |it| it.credit.available(now));
             let records = source.read_for(reader, first, allowed.min(CHUNK_BYTES));
             let bytes = records.iter().map(|record| record.len() + RECORD_BYTES).sum();
             self.sent += records.len() as u64;

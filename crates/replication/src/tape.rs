@@ -205,11 +205,8 @@ impl Tape {
     pub(crate) fn erase(&mut self, epoch: Epoch, disk: &mut DiskQueue) {
         (self.id, self.checkpoint) = (self.id.in_epoch(epoch), None);
         self.rebase(Index::ZERO, 0, None, disk);
-        disk.push(DiskChange::Put {
-            tape: self.id,
-            key: MetadataKey::Checkpoint,
-            value: Bytes::new(),
-        });
+        let (key, value) = (MetadataKey::Checkpoint, Bytes::new());
+        disk.push(DiskChange::Put { tape: self.id, key, value });
     }
 
     pub fn on_synced(&mut self, sync: SyncId) {

@@ -18,7 +18,7 @@ pub use formats::describe_formats;
 pub use hub::Hub;
 pub use memory::MOST_RECORD_BYTES;
 pub use meridian_certifier::WindowSize;
-use meridian_model::{Cluster, Lane};
+use meridian_model::{Cluster, Lane, Peer, Region};
 use meridian_protocol::{DiskPressure, Role};
 pub use stripe::StripeReplica;
 
@@ -105,6 +105,10 @@ impl RoleBudget {
             window_size: WindowSize { time: Duration::from_millis(1_200), weight: 256 << 10 },
         }
     }
+}
+
+fn hubs_of(cluster: &Cluster, region: Region) -> impl Iterator<Item = Peer> + Clone + use<> {
+    cluster.lanes().map(move |lane| Peer::Hub { region, lane })
 }
 
 /// Every lane, starting from `first`, so that replicas spread their load over their sources.

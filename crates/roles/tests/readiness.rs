@@ -12,8 +12,8 @@ use meridian_model::{
 use meridian_protocol::disk::{DiskIdentity, RecoveredDisk, TapeId, TapeReader, TapeRecord};
 use meridian_protocol::records::{Block, StripeGrowth, StripeLength};
 use meridian_protocol::{
-    AdminCommand, BootId, DiskPressure, Effect, Input, Message, Role, StripeReport, TailDigest,
-    TapeMessage, TapeOffer,
+    AdminCommand, BootId, Effect, Input, Message, Role, StripeReport, TailDigest, TapeMessage,
+    TapeOffer,
 };
 use meridian_roles::{Hub, RoleBudget};
 
@@ -63,26 +63,16 @@ impl LoneHub {
     /// From its stripe replica, which has been registered this often, and holds so many remote
     /// batches.
     fn hear_report(&mut self, control_records: u64, held: u64) {
+        let batches = BatchNumber(control_records);
+        let length = StripeLength { batches, control_records, ..StripeLength::default() };
         let report = StripeReport {
-            epoch: Epoch(0),
             leads: Some(1),
-            length: StripeLength {
-                batches: BatchNumber(control_records),
-                control_records,
-                ..StripeLength::default()
-            },
-            released: StripeLength {
-                batches: BatchNumber(control_records),
-                control_records,
-                ..StripeLength::default()
-            },
-            keys: Vec::new(),
-            awaits_seal: false,
+            length,
+            released: length,
             held: vec![(Epoch(0), BatchNumber(held)); 3],
             is_checked: true,
             reaches_remote_region: true,
-            store_queue: None,
-            disk_pressure: DiskPressure::Normal,
+            ..StripeReport::default()
         };
         let replica = Peer::Stripe { region: HOME, stripe: Stripe(0), lane: Lane(0) };
         self.hear(replica, Message::StripeReport(report));

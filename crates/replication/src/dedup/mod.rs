@@ -75,14 +75,8 @@ pub struct DedupTable<T> {
 
 impl<T> Default for DedupTable<T> {
     fn default() -> Self {
-        let accounts = BTreeMap::new();
-        Self {
-            accounts,
-            holders_bytes: 0,
-            is_nearly_full: false,
-            swept: LogTime::ZERO,
-            snapshot: None,
-        }
+        let (accounts, holders_bytes, is_nearly_full, swept, snapshot) = Default::default();
+        Self { accounts, holders_bytes, is_nearly_full, swept, snapshot }
     }
 }
 

@@ -64,7 +64,7 @@ struct PreVoteRound {
 
 #[derive(Debug)]
 pub(super) struct ElectionTimer {
-    due: Instant,
+    pub(super) due: Instant,
     random: Pcg32,
     /// The ticks without a leader after which this replica campaigns.
     timeout: usize,
@@ -73,7 +73,7 @@ pub(super) struct ElectionTimer {
     led_at: Instant,
     abstains_until: Instant,
     /// How long this replica's syncs have lately taken, beyond a tick. The others' may be as slow.
-    sync_time: Duration,
+    pub(super) sync_time: Duration,
     /// A campaign is under way, and this replica starts no other until then.
     awaits_votes_until: Instant,
     /// After voting it grants no pre-vote until then, by when the winner will have been heard from.
@@ -119,14 +119,6 @@ impl ElectionTimer {
             pre_candidates: BTreeMap::new(),
             outbid: BTreeSet::new(),
         }
-    }
-
-    pub(super) fn due(&self) -> Instant {
-        self.due
-    }
-
-    pub(super) fn sync_time(&self) -> Duration {
-        self.sync_time
     }
 
     pub(super) fn leaderless_for(&self, now: Instant) -> Duration {
@@ -239,7 +231,7 @@ impl RaftGroup {
     pub(super) fn campaign(&mut self, now: Instant) {
         let is_fit = self.fitness().obstacles == Obstacles::default();
         let rank = (1 + usize::from(is_fit)) * self.members.len() - 1 - self.me;
-        self.node.request_votes(if self.wide_area { rank as u64 } else { 0 });
+        self.node.request_votes(if self.config.wide_area { rank as u64 } else { 0 });
         self.pledge(now);
     }
 
@@ -265,7 +257,7 @@ impl RaftGroup {
     /// that has passed a pre-vote has reason to expect to do better.
     fn should_outbid(&self, rival: usize, request: &RaftMessage) -> bool {
         let mine = self.fitness().obstacles;
-        self.wide_area
+        self.config.wide_area
             && self.node.role() == StateRole::Candidate
             && request.term > self.term()
             && LogEnd::of(request) < self.node.log_end()
@@ -276,7 +268,7 @@ impl RaftGroup {
     /// A pre-vote granted before the winner is heard from would let another candidate depose the
     /// winner. Within a region that is soon repaired, and delaying a second try would cost more.
     fn pledge(&mut self, now: Instant) {
-        if self.wide_area {
+        if self.config.wide_area {
             self.timer.pledged_until = now + self.voting_time() + 2 * self.timer.sync_time + TICK;
         }
     }
@@ -319,7 +311,7 @@ impl RaftGroup {
                 self.withdraw();
                 self.timer.awaits_votes_until = now + self.campaign_time();
             }
-            Ordering::Equal if self.wide_area => self.node.step(request),
+            Ordering::Equal if self.config.wide_area => self.node.step(request),
             Ordering::Equal => {
                 self.yield_to(now, rival, &request);
                 self.node.step(request);

@@ -53,7 +53,7 @@ impl RaftGroup {
 
     pub(super) fn bootstrap(&mut self, boot: BootId, epoch: Epoch, disk: &mut DiskQueue) {
         let is_for_this_boot =
-            (boot, epoch, epoch.first_term()) == (self.boot, self.epoch(), self.term());
+            (boot, epoch, epoch.first_term()) == (self.config.boot, self.epoch(), self.term());
         if is_for_this_boot && !self.abandoned {
             self.join(disk);
         }

@@ -50,7 +50,7 @@ impl RaftGroup {
         let ForkComparison { answers, enough_since, .. } = &mut self.comparison;
         let (mut all_match, mut all_answered) = (true, true);
         for holder in holders.filter(|holder| answers.get(holder) != Some(&true)) {
-            effects.send(holder, Message::RequestTailDigest(tape, self.boot));
+            effects.send(holder, Message::RequestTailDigest(tape, self.config.boot));
             all_match = false;
             all_answered &= answers.contains_key(&holder);
         }
@@ -66,7 +66,7 @@ impl RaftGroup {
     }
 
     pub fn on_tail_digest(&mut self, from: Peer, theirs: TailDigest) {
-        let is_wanted = (theirs.tape, theirs.boot) == (self.tape().id(), self.boot);
+        let is_wanted = (theirs.tape, theirs.boot) == (self.tape().id(), self.config.boot);
         if !is_wanted || self.fork_check != ForkCheck::Unchecked {
             return;
         }

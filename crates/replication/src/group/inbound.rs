@@ -32,7 +32,7 @@ impl RaftGroup {
         if !self.note_peer_boot(now, sender, &raft) {
             return;
         }
-        let for_this_boot = raft.to_boot == Some(self.boot);
+        let for_this_boot = raft.to_boot == Some(self.config.boot);
         if for_this_boot {
             self.fork_check = self.fork_check.max(raft.fork_check);
         }
@@ -86,7 +86,7 @@ impl RaftGroup {
                 self.node.step(message);
             }
             MessageType::MsgAppend if self.tape().is_backed_up() => {}
-            MessageType::MsgAppend if self.wide_area => self.hold_at_gate(message),
+            MessageType::MsgAppend if self.config.wide_area => self.hold_at_gate(message),
             _ => self.node.step(message),
         }
     }

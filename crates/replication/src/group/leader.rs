@@ -42,7 +42,7 @@ pub(super) struct LeaderState {
 #[derive(Debug, Default)]
 pub(super) struct FollowerProgress {
     /// What the member has acked. The library may have been told less.
-    acked: Index,
+    pub(super) acked: Index,
     /// The member's state when it acked. A registration by a later leader adds no weight to the
     /// ack.
     acked_as: Option<ReplicaState>,
@@ -73,10 +73,6 @@ impl FollowerProgress {
         let after =
             if replica_state == ReplicaState::Registered { Index::ZERO } else { self.boot_seen_at };
         AckedRange { after, through: self.acked, replica_state }
-    }
-
-    pub(super) fn acked(&self) -> Index {
-        self.acked
     }
 
     pub(super) fn sent_snapshot(&mut self) {
@@ -126,7 +122,7 @@ impl RaftGroup {
         }
         // With one member empty and one unregistered, only an election can make a quorum again.
         let replica_state = |member: usize| self.members[member].replica_state;
-        let may_be_stuck = self.wide_area || !self.voter_set.is_quorum(replica_state);
+        let may_be_stuck = self.config.wide_area || !self.voter_set.is_quorum(replica_state);
         if self.is_stalled(now) && may_be_stuck {
             self.name_successor(now);
             self.step_down(now);
@@ -193,9 +189,7 @@ impl RaftGroup {
                 waiting: (0, now),
                 transfer: LeaderTransfer::None,
             });
-            self.members
-                .iter_mut()
-                .for_each(|member| member.progress = FollowerProgress::default());
+            self.members.iter_mut().for_each(|it| it.progress = FollowerProgress::default());
         }
         self.leader_state.is_some()
     }
@@ -204,7 +198,7 @@ impl RaftGroup {
     fn advance_commit(&mut self) {
         let replica_state = self.replica_state();
         let me = &mut self.members[self.me];
-        (me.replica_state, me.boot) = (replica_state, Some(self.boot));
+        (me.replica_state, me.boot) = (replica_state, Some(self.config.boot));
         me.progress.acknowledge(Index(self.node.persisted()), replica_state);
         let safe = self.voter_set.held(|member| self.members[member].progress.acked_range());
         let safe = safe.max(Index(self.node.committed()));
@@ -224,10 +218,8 @@ impl RaftGroup {
             progress.acked > Index::ZERO && self.committed - progress.acked <= NEARLY_CAUGHT_UP;
         // The boot must have acked the last registration, or a late message from a dead boot could
         // retire a live one.
-        let is_next = self
-            .registrations()
-            .latest(at)
-            .is_none_or(|last| last.boot != boot && last.index <= progress.acked);
+        let last = self.registrations().latest(at);
+        let is_next = last.is_none_or(|last| last.boot != boot && last.index <= progress.acked);
         if is_near && is_next && !self.is_transferring() {
             let _ = self.node.propose(registrations::context(at, boot), Vec::new());
         }
@@ -282,6 +274,6 @@ impl RaftGroup {
         let round_trip = furthest.filter(|_| needs_all).unwrap_or_default().max(self.round_trip);
         let has_obstacles = self.fitness().obstacles != Obstacles::default();
         let round_trips = STALL_ROUND_TRIPS - u32::from(has_obstacles && !needs_all);
-        STALL_SYNCS * self.timer.sync_time() + round_trips * round_trip
+        STALL_SYNCS * self.timer.sync_time + round_trips * round_trip
     }
 }

@@ -60,9 +60,7 @@ impl RaftGroup {
     /// Works out this replica's fitness, and the round trip that its timeouts allow for. Call it
     /// every heartbeat.
     pub fn update_fitness(&mut self, links: &LinkMonitor, inputs: FitnessInputs) {
-        self.members
-            .iter_mut()
-            .for_each(|member| member.round_trip = links.round_trip(member.peer));
+        self.members.iter_mut().for_each(|it| it.round_trip = links.round_trip(it.peer));
         let to_quorum = self.voter_set.round_trip(|at| self.members[at].round_trip);
         self.round_trip = inputs.to_quorum.or(to_quorum).unwrap_or(self.round_trip);
 
@@ -107,7 +105,7 @@ impl RaftGroup {
     /// Updates the part of the fitness that depends on this machine. Call it on every timer tick.
     pub(super) fn check_own_fitness(&mut self, now: Instant) {
         let is_disk_late = self.unsynced.front().is_some_and(|round| round.ticks > 0);
-        self.stall_detector.on_tick(now, self.timer.due(), is_disk_late);
+        self.stall_detector.on_tick(now, self.timer.due, is_disk_late);
         if self.node.persisted() >= self.trailing.0 {
             self.trailing = (self.node.committed(), now);
         }
@@ -144,7 +142,7 @@ impl RaftGroup {
 
     /// Transfers to the fittest member in this region, even one that is less fit than this replica.
     pub(super) fn hand_over(&mut self) {
-        let (now, home) = (self.timer.due(), self.config.me.region());
+        let (now, home) = (self.timer.due, self.config.me.region());
         let local = self.successors(now).filter(|(_, member)| member.peer.region() == home);
         let fittest = local.min_by_key(|(_, member)| member.fitness).map(|(at, _)| at);
         if let Some(to) = fittest.filter(|_| self.is_leader() && !self.is_transferring()) {
@@ -219,7 +217,7 @@ impl RaftGroup {
                 && !(lacks_quorum || cannot_write)
                 && member.round_trip.is_some()
                 && now - member.heard_at <= FAILURE_TIMEOUT
-                && self.committed - member.progress.acked() <= NEARLY_CAUGHT_UP
+                && self.committed - member.progress.acked <= NEARLY_CAUGHT_UP
         })
     }
 
@@ -227,7 +225,7 @@ impl RaftGroup {
         let round_trip = self.members[to].round_trip.unwrap_or_default();
         let invites_until = now + FAILURE_TIMEOUT / 2 + round_trip / 2;
         let waits_until =
-            invites_until + FAILURE_TIMEOUT / 2 + round_trip * 3 / 2 + 2 * self.timer.sync_time();
+            invites_until + FAILURE_TIMEOUT / 2 + round_trip * 3 / 2 + 2 * self.timer.sync_time;
         self.set_transfer(LeaderTransfer::Begun { to, invites_until, waits_until });
         self.node.send_timeout_now(to, self.node.last_index());
     }

@@ -128,10 +128,8 @@ pub struct RaftGroup {
     members: Vec<MemberState>,
     voter_set: VoterSet,
     me: usize,
-    boot: BootId,
     /// Never `Restored` or `Superseded`: [`RaftGroup::replica_state`] works those out.
     replica_state: ReplicaState,
-    wide_area: bool,
     timer: ElectionTimer,
     /// See [`RaftGroup::round_trip`].
     round_trip: Duration,
@@ -211,8 +209,6 @@ impl RaftGroup {
             voter_set: VoterSet::of(members.iter().copied().enumerate()),
             members: members.into_iter().map(unheard).collect(),
             me,
-            boot,
-            wide_area,
             timer: ElectionTimer::new(boot, now),
             round_trip: Duration::ZERO,
             stall_detector: StallDetector::new(tape),
@@ -289,12 +285,12 @@ impl RaftGroup {
 
     pub fn wake_at(&self) -> Instant {
         let notice = self.silent_until.unwrap_or(Instant::NEVER);
-        if self.node.has_ready() { Instant::ZERO } else { self.timer.due().min(notice) }
+        if self.node.has_ready() { Instant::ZERO } else { self.timer.due.min(notice) }
     }
 
     pub fn status(&self) -> GroupStatus {
         GroupStatus {
-            boot: self.boot,
+            boot: self.config.boot,
             epoch: self.epoch(),
             replica_state: self.replica_state(),
             abandoned: self.abandoned,
@@ -357,7 +353,7 @@ impl RaftGroup {
     ) {
         self.admit(gate);
         self.answer_invitation(now);
-        if now >= self.timer.due() {
+        if now >= self.timer.due {
             for (to, raft) in self.repeats.drain(..) {
                 effects.send(to, Message::Raft(self.config.tape, raft));
             }
@@ -439,7 +435,7 @@ impl RaftGroup {
         let synced = if Bug::AckBeforeSync.is_planted() { self.last_sync } else { self.synced };
         while let Some(done) = self.unsynced.pop_front_if(|round| round.sync <= synced) {
             self.node.on_persist_ready(done.ready);
-            if done.has_votes && self.wide_area {
+            if done.has_votes && self.config.wide_area {
                 self.repeats.extend(done.messages.iter().cloned());
             }
             for (to, raft) in done.messages {
@@ -472,8 +468,8 @@ impl RaftGroup {
 
     fn envelope(&self, to: usize, body: Bytes) -> RaftEnvelope {
         let (fitness, to_boot) = (self.fitness(), self.members[to].boot);
-        let Self { boot, incarnation, fork_check, .. } = *self;
-        let replica_state = self.replica_state();
+        let Self { incarnation, fork_check, .. } = *self;
+        let (boot, replica_state) = (self.config.boot, self.replica_state());
         RaftEnvelope { boot, incarnation, replica_state, fork_check, fitness, to_boot, body }
     }
 
@@ -495,7 +491,8 @@ impl RaftGroup {
             return;
         };
         let is_held = registration.index <= self.committed.min(self.tape().synced());
-        if registration.boot == self.boot && registration.index > self.incarnation && is_held {
+        if registration.boot == self.config.boot && registration.index > self.incarnation && is_held
+        {
             self.incarnation = registration.index;
             match self.replica_state {
                 ReplicaState::Empty => self.join(disk),

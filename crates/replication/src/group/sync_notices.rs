@@ -49,7 +49,7 @@ impl RaftGroup {
         let holds_more = last.is_none_or(|last| last.index != notice.index);
         let commits_more = last.is_none_or(|last| last.committed != notice.committed);
         let me = self.members[self.me].peer;
-        let notifies_own_region = match (me == leader, self.wide_area) {
+        let notifies_own_region = match (me == leader, self.config.wide_area) {
             (true, true) => commits_more,
             // Followers are told of a commit too if they cannot have worked it out.
             (true, false) => holds_more || (notice.committed > notice.index && commits_more),

@@ -16,6 +16,8 @@ use crate::state::{
     Campaign, GHOST, MAX_CAMPAIGNS, MAX_REPLICAS, ModelAck, ModelLog, ModelReplica, ModelState,
     ModelTime,
 };
+use crate::vocabulary::ModelStep::*;
+use crate::vocabulary::Safeguard::*;
 use crate::vocabulary::{Bounds, ModelStep, Safeguard, SafetyViolation};
 
 pub(crate) struct Rules {
@@ -35,7 +37,7 @@ impl Rules {
             };
             VoterSet::of((0..bounds.replicas()).map(|at| (at, hub(at))))
         };
-        let [voters, holders] = [Safeguard::VotesByRegion, Safeguard::AcksByRegion].map(voter_set);
+        let [voters, holders] = [VotesByRegion, AcksByRegion].map(voter_set);
         Self { bounds, without, voters, holders }
     }
 
@@ -70,8 +72,7 @@ impl Rules {
             self.recoveries(state, me, &mut steps);
             self.faults(state, who, &mut steps);
             for step in steps.drain(..) {
-                if let (ModelStep::Win, _)
-                | (ModelStep::ClaimRegistration, Unregistered | Restored) =
+                if let (Win, _) | (ClaimRegistration, Unregistered | Restored) =
                     (step, me.replica_state())
                 {
                     return vec![(who, step)];
@@ -91,8 +92,7 @@ impl Rules {
             // It may have been pushed to a later term by campaigns that came to nothing.
             let last = state.campaigns.iter().map(|campaign| campaign.term).max().unwrap_or(0);
             steps.extend(
-                (me.term + 1..=self.bounds.terms.min(last + 1))
-                    .map(|term| ModelStep::StartCampaign { term }),
+                (me.term + 1..=self.bounds.terms.min(last + 1)).map(|term| StartCampaign { term }),
             );
         }
         for at in (0..MAX_CAMPAIGNS).filter(|at| state.is_open(*at)) {
@@ -100,11 +100,11 @@ impl Rules {
             let by_same = |vote: u8| {
                 state.replicas.iter().any(|r| r.campaigned[at] && r.campaigned[vote as usize])
             };
-            let may_repeat = |vote| self.lacks(Safeguard::NoRepeatVote) && by_same(vote);
+            let may_repeat = |vote| self.lacks(NoRepeatVote) && by_same(vote);
             let is_free = term > me.term || (term == me.term && me.vote.is_none_or(may_repeat));
-            let is_fresh = me.is_older_than(at) || self.lacks(Safeguard::FreshVote);
+            let is_fresh = me.is_older_than(at) || self.lacks(FreshVote);
             if is_free && is_fresh && me.runs != Some(at as u8) && log.rank() >= me.log.rank() {
-                steps.push(ModelStep::Vote { campaign: at });
+                steps.push(Vote { campaign: at });
             }
             let cast = |voter: usize| match state.replicas[voter].votes[at].weight(0) {
                 _ if voter == who => self.weight_in(state, me, log),
@@ -115,7 +115,7 @@ impl Rules {
                 weight => weight,
             };
             if me.runs == Some(at as u8) && self.voters.is_quorum(vote) {
-                steps.push(ModelStep::Win);
+                steps.push(Win);
             }
         }
     }
@@ -123,21 +123,17 @@ impl Rules {
     fn appends(&self, state: &ModelState, me: &ModelReplica, steps: &mut Vec<ModelStep>) {
         for (campaign, won) in state.winners().filter(|(_, won)| won.term >= me.term) {
             if me.runs == Some(campaign as u8) && state.records < self.bounds.records {
-                steps.push(ModelStep::Propose);
+                steps.push(Propose);
                 let awaits = |r: &ModelReplica| r.is_successor && r.boot.is_some();
                 if !me.is_ghost && state.replicas.iter().any(awaits) {
-                    steps.push(ModelStep::ProposeRegistration);
+                    steps.push(ProposeRegistration);
                 }
             }
             for index in 1..=won.log.len() {
-                steps.push(ModelStep::Take { campaign, index });
+                steps.push(Take { campaign, index });
                 match self.without {
-                    Some(Safeguard::Gate) => {
-                        steps.push(ModelStep::TakeWithoutData { campaign, index })
-                    }
-                    Some(Safeguard::SyncFirst) => {
-                        steps.push(ModelStep::AckUnsynced { campaign, index })
-                    }
+                    Some(Gate) => steps.push(TakeWithoutData { campaign, index }),
+                    Some(SyncFirst) => steps.push(AckUnsynced { campaign, index }),
                     _ => {}
                 }
             }
@@ -152,17 +148,17 @@ impl Rules {
             let is_fresh = me.log.serial(index) > boot.records;
             let is_committed =
                 state.committed().any(|(_, log)| log.starts_with(me.log.through(index)));
-            (is_fresh || self.lacks(Safeguard::FreshRegistration))
+            (is_fresh || self.lacks(FreshRegistration))
                 && (!me.is_successor || state.is_registration(me.log, index))
-                && (is_committed || self.lacks(Safeguard::CommittedRegistration))
+                && (is_committed || self.lacks(CommittedRegistration))
         };
         if (1..=me.log.len()).any(registers) {
-            steps.push(ModelStep::ClaimRegistration);
+            steps.push(ClaimRegistration);
         }
         for campaign in (1..=state.elections as usize).filter(|at| !state.campaigns[*at].saw_empty)
         {
             if state.was_wiped || (me.replica_state() == Empty && me.is_older_than(campaign)) {
-                steps.push(ModelStep::SayEmpty { campaign });
+                steps.push(SayEmpty { campaign });
             }
         }
     }
@@ -172,23 +168,19 @@ impl Rules {
             return;
         }
         if state.restarts < self.bounds.restarts {
-            steps.push(ModelStep::Restart);
+            steps.push(Restart);
         }
         let is_alone = (0..MAX_REPLICAS).all(|other| other == who || !state.replicas[other].is_bad);
         if state.bad_disks < self.bounds.bad_disks && is_alone {
-            steps.extend([ModelStep::Wipe, ModelStep::Restore]);
+            steps.extend([Wipe, Restore]);
             // One that is not registered would stay a bad disk for as long as it ran.
             let is_registered = state.replicas[who].boot.is_none();
             if self.bounds.replacement && is_registered && !state.replicas[GHOST].is_ghost {
-                steps.extend([false, true].map(|is_clone| ModelStep::Replace { is_clone }));
+                steps.extend([false, true].map(|is_clone| Replace { is_clone }));
             }
         }
         if state.disasters < self.bounds.disasters && is_alone {
-            steps.push(if self.bounds.restoration {
-                ModelStep::RestoreRegion
-            } else {
-                ModelStep::Destroy
-            });
+            steps.push(if self.bounds.restoration { RestoreRegion } else { Destroy });
         }
     }
 
@@ -202,50 +194,41 @@ impl Rules {
         let mut me = state.replicas[who];
         let log_of = |campaign: usize, index| state.campaigns[campaign].log.through(index);
         match step {
-            ModelStep::StartCampaign { term } => self.stand(&mut state, &mut me, term),
-            ModelStep::Vote { campaign } => {
+            StartCampaign { term } => self.stand(&mut state, &mut me, term),
+            Vote { campaign } => {
                 me.enter(state.campaigns[campaign].term);
                 me.vote = Some(campaign as u8);
                 let weight = self.weight_in(&state, &me, state.campaigns[campaign].log);
                 me.votes[campaign].give(0, weight);
             }
-            ModelStep::Win => state.campaigns[me.runs.unwrap() as usize].won = true,
-            ModelStep::Propose | ModelStep::ProposeRegistration => {
+            Win => state.campaigns[me.runs.unwrap() as usize].won = true,
+            Propose | ProposeRegistration => {
                 let Campaign { term, log, .. } = &mut state.campaigns[me.runs.unwrap() as usize];
                 state.records += 1;
                 log.0[log.len() as usize] = *term << 4 | state.records;
                 state.registrations |=
-                    u8::from(matches!(step, ModelStep::ProposeRegistration)) << state.records;
+                    u8::from(matches!(step, ProposeRegistration)) << state.records;
             }
-            ModelStep::Take { campaign, index }
-            | ModelStep::TakeWithoutData { campaign, index } => {
+            Take { campaign, index } | TakeWithoutData { campaign, index } => {
                 me.log.accept(log_of(campaign, index));
-                me.lacks_data = matches!(step, ModelStep::TakeWithoutData { .. });
+                me.lacks_data = matches!(step, TakeWithoutData { .. });
                 self.acknowledge(&state, &mut me, campaign, index);
             }
-            ModelStep::AckUnsynced { campaign, index } => {
-                self.acknowledge(&state, &mut me, campaign, index)
-            }
-            ModelStep::ClaimRegistration => self.register(&mut me),
-            ModelStep::SayEmpty { campaign } => state.campaigns[campaign].saw_empty = true,
-            ModelStep::Replace { is_clone } => {
+            AckUnsynced { campaign, index } => self.acknowledge(&state, &mut me, campaign, index),
+            ClaimRegistration => self.register(&mut me),
+            SayEmpty { campaign } => state.campaigns[campaign].saw_empty = true,
+            Replace { is_clone } => {
                 state.replicas[GHOST] = ModelReplica { is_ghost: true, ..me };
                 me.is_successor = true;
-                self.reboot(
-                    &mut state,
-                    &mut me,
-                    if is_clone { ModelStep::Restore } else { ModelStep::Wipe },
-                );
+                self.reboot(&mut state, &mut me, if is_clone { Restore } else { Wipe });
             }
-            ModelStep::Restart | ModelStep::Wipe | ModelStep::Restore => {
-                self.reboot(&mut state, &mut me, step)
-            }
-            ModelStep::Destroy | ModelStep::RestoreRegion => {
+            Restart | Wipe | Restore => self.reboot(&mut state, &mut me, step),
+            Destroy | RestoreRegion => {
                 self.destroy(&mut state, who / self.bounds.lanes, step);
                 me = state.replicas[who];
             }
         }
-        if matches!(step, ModelStep::Take { .. }) && me == state.replicas[who] {
+        if matches!(step, Take { .. }) && me == state.replicas[who] {
             return None;
         }
         state.replicas[who] = me;
@@ -255,16 +238,12 @@ impl Rules {
     }
 
     fn destroy(&self, state: &mut ModelState, region: usize, fault: ModelStep) {
-        let is_copy = matches!(fault, ModelStep::RestoreRegion);
+        let is_copy = matches!(fault, RestoreRegion);
         let bad_disks = state.bad_disks;
         for at in (0..self.bounds.lanes).map(|lane| region * self.bounds.lanes + lane) {
             let mut replica = state.replicas[at];
-            self.reboot(
-                state,
-                &mut replica,
-                if is_copy { ModelStep::Restore } else { ModelStep::Wipe },
-            );
-            replica.is_copy = is_copy && !self.lacks(Safeguard::OneRestored);
+            self.reboot(state, &mut replica, if is_copy { Restore } else { Wipe });
+            replica.is_copy = is_copy && !self.lacks(OneRestored);
             state.replicas[at] = replica;
         }
         (state.bad_disks, state.disasters) = (bad_disks, state.disasters + 1);
@@ -273,14 +252,14 @@ impl Rules {
     fn reboot(&self, state: &mut ModelState, me: &mut ModelReplica, fault: ModelStep) {
         me.boot = Some(ModelTime { records: state.records, elections: state.elections });
         me.runs = None;
-        if let ModelStep::Restart = fault {
+        if let Restart = fault {
             state.restarts += 1;
             return;
         }
         state.bad_disks += 1;
         (me.term, me.vote, me.log, me.is_bad) = (1, None, ModelLog::default(), true);
-        me.has_not_joined = matches!(fault, ModelStep::Wipe);
-        state.was_wiped |= me.has_not_joined && self.lacks(Safeguard::EmptyNamesCampaign);
+        me.has_not_joined = matches!(fault, Wipe);
+        state.was_wiped |= me.has_not_joined && self.lacks(EmptyNamesCampaign);
     }
 
     fn stand(&self, state: &mut ModelState, me: &mut ModelReplica, term: u8) {
@@ -288,7 +267,7 @@ impl Rules {
         let new = state.elections as usize;
         state.campaigns[new] = Campaign { term, log: me.log, ..Campaign::default() };
         let earlier = (0..new).find(|at| me.campaigned[*at] && state.campaigns[*at].term == term);
-        if let Some(earlier) = earlier.filter(|_| self.lacks(Safeguard::VoteNamesBoot)) {
+        if let Some(earlier) = earlier.filter(|_| self.lacks(VoteNamesBoot)) {
             state.replicas.iter_mut().for_each(|voter| voter.votes[new] = voter.votes[earlier]);
         }
         (me.term, me.vote, me.runs) = (term, Some(state.elections), Some(state.elections));
@@ -306,8 +285,8 @@ impl Rules {
                 weight => weight,
             };
             let is_fresh = me.boot.is_none_or(|boot| log.serial(index) > boot.records);
-            if (log.term(index) == term || self.lacks(Safeguard::OwnTerm))
-                && (is_fresh || weight == Registered || self.lacks(Safeguard::FreshAck))
+            if (log.term(index) == term || self.lacks(OwnTerm))
+                && (is_fresh || weight == Registered || self.lacks(FreshAck))
             {
                 me.acks[term as usize - 1].give(index, weight);
             }
@@ -316,10 +295,10 @@ impl Rules {
 
     fn register(&self, me: &mut ModelReplica) {
         (me.boot, me.is_bad, me.is_copy) = (None, false, false);
-        me.has_not_joined &= self.lacks(Safeguard::JoinFirst);
+        me.has_not_joined &= self.lacks(JoinFirst);
         let promoted = match self.without {
-            Some(Safeguard::VoteKeepsReplicaState) => &mut me.votes[..],
-            Some(Safeguard::AckKeepsReplicaState) => &mut me.acks[..],
+            Some(VoteKeepsReplicaState) => &mut me.votes[..],
+            Some(AckKeepsReplicaState) => &mut me.acks[..],
             _ => &mut [],
         };
         promoted.iter_mut().for_each(|ack| ack.0[0] = ack.0[1]);
@@ -338,8 +317,7 @@ impl Rules {
     /// Drops what can no longer matter, so that more states are alike.
     fn forget(&self, state: &mut ModelState) {
         let is_open: [bool; MAX_CAMPAIGNS] = std::array::from_fn(|at| state.is_open(at));
-        let needs_past =
-            self.lacks(Safeguard::VoteNamesBoot) || self.lacks(Safeguard::NoRepeatVote);
+        let needs_past = self.lacks(VoteNamesBoot) || self.lacks(NoRepeatVote);
         for who in state.running(self.bounds) {
             let replica = &mut state.replicas[who];
             for (at, decided) in state.decided.iter().enumerate() {
@@ -359,8 +337,7 @@ impl Rules {
     /// What a replica's vote or ack counts for.
     fn weight(&self, replica: &ModelReplica) -> ReplicaState {
         match (replica.replica_state(), self.without) {
-            (Unregistered, Some(Safeguard::OneMore))
-            | (Empty, Some(Safeguard::EmptyNotCounted)) => Registered,
+            (Unregistered, Some(OneMore)) | (Empty, Some(EmptyNotCounted)) => Registered,
             (replica_state, _) => replica_state,
         }
     }
@@ -369,7 +346,7 @@ impl Rules {
     fn weight_in(&self, state: &ModelState, replica: &ModelReplica, log: ModelLog) -> ReplicaState {
         let is_retired =
             replica.is_ghost && (1..=log.len()).any(|at| state.is_registration(log, at));
-        if is_retired && !self.lacks(Safeguard::Supersede) { Empty } else { self.weight(replica) }
+        if is_retired && !self.lacks(Supersede) { Empty } else { self.weight(replica) }
     }
 
     fn lacks(&self, safeguard: Safeguard) -> bool {

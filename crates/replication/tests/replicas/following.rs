@@ -206,3 +206,15 @@ fn a_follower_that_only_its_last_choice_hears_is_mostly_served() {
     }
     assert!(head > Index(4_000), "it was served for {head} steps of 6,000");
 }
+
+#[test]
+fn records_that_came_early_follow_those_that_fill_the_gap() {
+    let mut follower = Follower::new(TAPE, [TapeSource::ranked(peer(0), 0)]);
+    let mut tape: Vec<u8> = Vec::new();
+    for message in [8..=9, 5..=6, 3..=5, 1..=2, 7..=7] {
+        let (head, first) = (Index(tape.len() as u64), Index(u64::from(*message.start())));
+        let records = message.map(|number: u8| Bytes::from(vec![number])).collect();
+        tape.extend(follower.received(Instant::ZERO, peer(0), head, first, records).concat());
+    }
+    assert_eq!(tape, [1, 2, 3, 4, 5, 6, 7, 8, 9]);
+}

@@ -101,19 +101,17 @@ impl CopySelector {
 
     /// It has not answered at `at` as soon as is usual.
     pub(super) fn mark_late(&mut self, now: Instant, copy: Peer, at: Position) {
-        let suspicion = self
-            .suspicions
-            .entry(copy)
-            .or_insert(Suspicion { probed: now, ..Suspicion::default() });
+        let suspicion = self.suspect(copy, now);
         suspicion.owes = suspicion.owes.max(at);
     }
 
-    /// A copy that was not yet suspect counts as last `probed` then.
     pub(super) fn mark_slow(&mut self, copy: Peer, probed: Instant) {
-        self.suspicions
-            .entry(copy)
-            .or_insert(Suspicion { probed, ..Suspicion::default() })
-            .is_slow = true;
+        self.suspect(copy, probed).is_slow = true;
+    }
+
+    /// A copy that was not yet suspect counts as last `probed` then.
+    fn suspect(&mut self, copy: Peer, probed: Instant) -> &mut Suspicion {
+        self.suspicions.entry(copy).or_insert(Suspicion { probed, ..Suspicion::default() })
     }
 
     pub(super) fn is_slow(&self, copy: Peer) -> bool {
@@ -193,14 +191,9 @@ mod tests {
             |role: &_| matches!(role, RoleName::Gateway | RoleName::Store(StoreKind::Kv, _));
         file.nodes.iter_mut().for_each(|node| node.roles.retain(|role| !is_workers(role)));
         for at in 0..8 {
-            let (name, roles) =
-                (format!("worker-{at}"), vec![RoleName::Gateway, kv(at), kv(at + 1)]);
-            file.nodes.push(NodeConfig {
-                name,
-                roles,
-                region: "east".into(),
-                ..NodeConfig::default()
-            });
+            let (name, region) = (format!("worker-{at}"), "east".into());
+            let roles = vec![RoleName::Gateway, kv(at), kv(at + 1)];
+            file.nodes.push(NodeConfig { name, roles, region, ..NodeConfig::default() });
         }
         let cluster = Cluster::new(file).unwrap();
         let machines_asked = |gateway| {

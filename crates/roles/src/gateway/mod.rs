@@ -38,8 +38,8 @@ use meridian_protocol::records::PreRead;
 use meridian_protocol::status::{GatewayStatus, Status};
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{
-    AdminCommand, AppendResult, BootId, CorrelationId, Effect, Input, LeaderHint, Message,
-    RelayHop, Role, SendTo,
+    AdminCommand, AppendResult, BootId, CorrelationId, DenialReason, Effect, Input, LeaderHint,
+    Message, RelayHop, Role, SendTo,
 };
 use serde::Serialize;
 use smallvec::SmallVec;
@@ -49,10 +49,11 @@ use self::disk_pressure::DiskPressureView;
 use self::fair_queue::FlowId;
 use self::queries::QueryRouter;
 pub use self::slots::SLOTS_BYTES;
-use self::submitter::{Logged, Submitter};
+use self::submitter::{Logged, SubmitResult, Submitter};
 use self::turns::{TurnClient, TurnState, TurnWait};
 use self::view::RegionState;
 use self::watchdog::{PROBE, Watchdog, is_decision, is_failure};
+use crate::hubs_of;
 
 /// The default limit on the memory of calls in progress.
 const TASK_BYTES: usize = 256 << 20;
@@ -410,8 +411,7 @@ impl Gateway {
                     self.watchdog.on_decided(now, None);
                 }
                 for (id, verdict) in verdicts {
-                    let result = self.submitter.answered(now, id, verdict.map(Logged::Certified));
-                    self.on_logged(now, result);
+                    self.on_log_answer(now, id, verdict.map(Logged::Certified));
                 }
             }
             (Peer::Hub { .. }, Message::HotFields(fields)) => self.turns.on_hot(now, fields),
@@ -420,14 +420,12 @@ impl Gateway {
             }
             (Peer::Hub { .. }, Message::BarrierPassed(ids, block)) => {
                 for id in ids {
-                    let result = self.submitter.answered(now, id, Ok(Logged::Passed(block)));
-                    self.on_logged(now, result);
+                    self.on_log_answer(now, id, Ok(Logged::Passed(block)));
                 }
             }
             (Peer::Hub { .. }, Message::Refused(ids, denial)) => {
                 for id in ids {
-                    let result = self.submitter.answered(now, id, Err(denial));
-                    self.on_logged(now, result);
+                    self.on_log_answer(now, id, Err(denial));
                 }
             }
             (Peer::Stripe { stripe, .. }, Message::Appended(answers)) => {
@@ -435,8 +433,7 @@ impl Gateway {
                     self.watchdog.on_decided(now, Some(stripe));
                 }
                 for AppendResult { correlation_id: id, result } in answers {
-                    let result = self.submitter.answered(now, id, result.map(Logged::Written));
-                    self.on_logged(now, result);
+                    self.on_log_answer(now, id, result.map(Logged::Written));
                 }
             }
             _ => {}
@@ -454,13 +451,23 @@ impl Gateway {
         }
     }
 
-    fn on_logged(&mut self, now: Instant, result: Option<(TaskId, submitter::SubmitResult)>) {
-        match result {
-            Some((PROBE, Ok(Logged::Passed(block)))) => self.on_probe_sealed(block),
-            Some((task, result)) => {
-                self.resume(now, task, |gateway, task| gateway.conclude(now, task, result));
+    fn on_log_answer(
+        &mut self,
+        now: Instant,
+        id: CorrelationId,
+        answer: Result<Logged, DenialReason>,
+    ) {
+        if let Some((task, result)) = self.submitter.answered(now, id, answer) {
+            self.on_logged(now, task, result);
+        }
+    }
+
+    fn on_logged(&mut self, now: Instant, task: TaskId, result: SubmitResult) {
+        match (task, result) {
+            (PROBE, Ok(Logged::Passed(block))) => self.on_probe_sealed(block),
+            (_, result) => {
+                self.resume(now, task, |gateway, task| gateway.conclude(now, task, result))
             }
-            None => {}
         }
     }
 
@@ -473,9 +480,8 @@ impl Gateway {
             self.submitter.heartbeat(now, &self.view, effects);
             self.watch(now);
             self.queries.copies.heartbeat(self.view.head());
-            for lane in self.cluster.lanes() {
-                effects.send(Peer::Hub { region: self.me.region(), lane }, Message::Subscribe);
-            }
+            hubs_of(&self.cluster, self.me.region())
+                .for_each(|hub| effects.send(hub, Message::Subscribe));
         }
         if std::mem::take(&mut self.has_update) {
             for task_id in self.waiting.clone() {
@@ -496,7 +502,7 @@ impl Gateway {
     /// The queueing delay that credit is based on, including this thread's. The lesser of two
     /// heartbeats' lateness is used, since overload delays every heartbeat and a stall only one.
     fn queue(&self) -> Duration {
-        self.view.queue().saturating_add(self.stall_time[0].min(self.stall_time[1]))
+        self.view.queue.saturating_add(self.stall_time[0].min(self.stall_time[1]))
     }
 
     fn sweep(&mut self, now: Instant) {
@@ -513,8 +519,8 @@ impl Gateway {
             self.first_deadline = deadlines.min().unwrap_or(Instant::NEVER);
         }
         self.sweep_pauses(now);
-        for result in self.submitter.sweep(now, &self.view) {
-            self.on_logged(now, Some(result));
+        for (task, result) in self.submitter.sweep(now, &self.view) {
+            self.on_logged(now, task, result);
         }
         self.queries.sweep(now, self.view.head(), self.view.health());
     }

@@ -48,13 +48,10 @@ pub(super) fn gather(
     }
     // Where a re-check cannot be completed the read keeps its age, and will probably expire.
     let mut recheck = Recheck { removals_after, conflicts: Vec::new(), room: OVERTAKEN_COST };
-    let is_rechecked = found.len() > 0
-        && transaction
-            .reads
-            .iter()
-            .zip(found)
-            .all(|(read, state)| recheck.read(read, state).is_some());
-    Some(PreRead { position, inputs, overtaken: is_rechecked.then_some(recheck.conflicts) })
+    let mut reads = transaction.reads.iter().zip(found);
+    let is_complete =
+        reads.len() > 0 && reads.all(|(read, state)| recheck.read(read, state).is_some());
+    Some(PreRead { position, inputs, overtaken: is_complete.then_some(recheck.conflicts) })
 }
 
 fn by_entity<'a, 'b>(fields: &'a [FieldRef<'b>]) -> impl Iterator<Item = &'a [FieldRef<'b>]> {

@@ -39,8 +39,9 @@ struct PendingQuery {
     target: QueryTarget,
     request: QueryRequest,
     deadline: Instant,
-    /// The copy asked last, and how many have been.
-    last: (Peer, u32),
+    /// The copy that was asked last.
+    copy: Peer,
+    tries: u32,
     sent_at: Instant,
     retry_at: Instant,
     phase: QueryPhase,
@@ -100,9 +101,9 @@ impl QueryRouter {
         let request =
             QueryRequest { correlation_id: id, at, once, timeout: deadline - now, budget, query };
         let copy = self.first_choice(now, target, &request);
-        let (last, phase, [sent_at, retry_at]) = ((copy, 0), QueryPhase::Early, [now; 2]);
+        let (tries, phase, sent_at, retry_at) = (0, QueryPhase::Early, now, now);
         let mut pending =
-            PendingQuery { task, target, request, deadline, last, sent_at, retry_at, phase };
+            PendingQuery { task, target, request, deadline, copy, tries, sent_at, retry_at, phase };
         if budget == QueryBudget::Light {
             pending.ask(now, copy, self.home, &mut self.outbox);
             if once <= head && self.has_second_copy(&pending) {
@@ -126,8 +127,7 @@ impl QueryRouter {
 
     /// Tells the copy that is working on it to stop, unless that is the one which has `answered`.
     fn remove(&mut self, id: CorrelationId, answered: Option<Peer>) -> Option<TaskId> {
-        let PendingQuery { task, request, last: (copy, _), sent_at, phase, .. } =
-            self.pending.remove(&id)?;
+        let PendingQuery { task, request, copy, sent_at, phase, .. } = self.pending.remove(&id)?;
         if request.budget > QueryBudget::Light {
             self.slots.leave(sent_at, request.budget, id);
             if phase == QueryPhase::Asked && answered != Some(copy) {
@@ -162,8 +162,14 @@ impl QueryRouter {
     ) -> Option<(TaskId, Result<QueryAnswer, QueryError>)> {
         let task = match answer {
             Err(QueryError::OverBudget(budget)) => self.raise_budget(now, from, id, budget),
-            Err(QueryError::InProgress) => self.wait_longer(now, from, id).and(None),
-            Err(QueryError::Unavailable) => self.refused(now, head, from, id).and(None),
+            Err(QueryError::InProgress) => {
+                self.wait_longer(now, from, id);
+                None
+            }
+            Err(QueryError::Unavailable) => {
+                self.refused(now, head, from, id);
+                None
+            }
             _ => {
                 let pending = self.pending.get(&id)?;
                 if self.has_second_copy(pending) {
@@ -190,35 +196,27 @@ impl QueryRouter {
         // A remote try costs a long round trip, and the two largest budgets have equally few slots.
         let is_last_try = from.region() != self.home && spent > QueryBudget::Light;
         let budget = if is_last_try { QueryBudget::Unlimited } else { spent.next() };
-        (pending.request.budget, pending.last) = (budget, (from, 0));
+        (pending.request.budget, pending.copy, pending.tries) = (budget, from, 0);
         pending.queue(now, &mut self.slots);
         Some(pending.task)
     }
 
     /// Handles a progress report. A copy whose answer is no longer wanted is told to cancel.
-    fn wait_longer(&mut self, now: Instant, from: Peer, id: CorrelationId) -> Option<()> {
-        let Some(pending) = self.pending.get_mut(&id).filter(|it| it.last.0 == from) else {
-            self.cancelled.entry(from).or_default().push(id);
-            return None;
-        };
-        pending.retry_at = pending.retry_at.max(now + BUSY_TIMEOUT);
-        Some(())
+    fn wait_longer(&mut self, now: Instant, from: Peer, id: CorrelationId) {
+        match self.pending.get_mut(&id).filter(|it| it.copy == from) {
+            Some(pending) => pending.retry_at = pending.retry_at.max(now + BUSY_TIMEOUT),
+            None => self.cancelled.entry(from).or_default().push(id),
+        }
     }
 
-    fn refused(
-        &mut self,
-        now: Instant,
-        head: Position,
-        from: Peer,
-        id: CorrelationId,
-    ) -> Option<()> {
+    fn refused(&mut self, now: Instant, head: Position, from: Peer, id: CorrelationId) {
         let pending = self.pending.get_mut(&id);
         if pending.as_ref().is_none_or(|pending| pending.request.at <= head) {
             self.copies.mark_slow(from, now);
         }
-        let pending = pending.filter(|pending| pending.last.0 == from)?;
-        pending.retry_at = now;
-        Some(())
+        if let Some(pending) = pending.filter(|pending| pending.copy == from) {
+            pending.retry_at = now;
+        }
     }
 
     pub(super) fn sweep(&mut self, now: Instant, head: Position, health: RegionHealth) {
@@ -229,7 +227,7 @@ impl QueryRouter {
                 }
                 continue;
             }
-            let (last, _) = pending.last;
+            let last = pending.copy;
             let copy = match pending.target {
                 QueryTarget::Exactly(copy) => copy,
                 QueryTarget::AnyCopy(kind, shard) => {
@@ -255,15 +253,15 @@ impl QueryRouter {
         self.hedge(now);
         while let Some(id) = self.slots.grant(now) {
             let pending = self.pending.get_mut(&id).expect("it leaves the queue when it ends");
-            pending.ask(now, pending.last.0, self.home, &mut self.outbox);
+            pending.ask(now, pending.copy, self.home, &mut self.outbox);
         }
         for (copy, queries) in std::mem::take(&mut self.outbox) {
             effects.send(copy, Message::Queries(queries));
         }
     }
 
-    fn has_second_copy(&self, PendingQuery { target, request, last, .. }: &PendingQuery) -> bool {
-        let is_get = matches!(request.query, Query::Get(_)) && last.0.region() == self.home;
+    fn has_second_copy(&self, PendingQuery { target, request, copy, .. }: &PendingQuery) -> bool {
+        let is_get = matches!(request.query, Query::Get(_)) && copy.region() == self.home;
         is_get
             && !Bug::NeverHedge.is_planted()
             && matches!(*target, QueryTarget::AnyCopy(kind, shard) if self.copies.local((kind, shard)).len() > 1)
@@ -274,7 +272,7 @@ impl QueryRouter {
         let is_light = |pending: &&PendingQuery| pending.request.budget == QueryBudget::Light;
         let unanswered = |id| self.pending.get(&id).filter(is_light);
         while let Some(id) = self.hedges.next_late(now, |id| unanswered(id).is_some()) {
-            let PendingQuery { target, request, last: (first, _), .. } = &self.pending[&id];
+            let PendingQuery { target, request, copy: first, .. } = &self.pending[&id];
             self.copies.mark_late(now, *first, request.once);
             if let QueryTarget::AnyCopy(kind, shard) = *target
                 && let Some(second) = self.copies.second((kind, shard), *first)
@@ -321,11 +319,12 @@ impl PendingQuery {
         });
         let journey = if copy.region() == home { Duration::ZERO } else { REMOTE_TIMEOUT };
         // Backing off keeps a store that is merely busy from being asked ever more often.
-        let backoff = timeout * (1 << self.last.1.min(8)) + journey;
+        let backoff = timeout * (1 << self.tries.min(8)) + journey;
         // But most copies may be out of reach, and the one that is not must be tried soon.
-        let most = timeout.max(BUSY_TIMEOUT) * (1 << (self.last.1 / QUICK_TRIES).min(8));
+        let most = timeout.max(BUSY_TIMEOUT) * (1 << (self.tries / QUICK_TRIES).min(8));
         self.retry_at = now + backoff.min(most);
-        (self.last, self.sent_at, self.phase) = ((copy, self.last.1 + 1), now, QueryPhase::Asked);
+        (self.copy, self.tries) = (copy, self.tries + 1);
+        (self.sent_at, self.phase) = (now, QueryPhase::Asked);
         let request = QueryRequest { timeout: self.deadline - now, ..self.request.clone() };
         outbox.entry(copy).or_default().push(request);
     }

@@ -45,7 +45,7 @@ pub(super) struct RegionState {
     has_snapshot: bool,
     round_trip: Duration,
     /// See [`CertifierProgress::queue`]. Any hub's will do.
-    queue: Duration,
+    pub(super) queue: Duration,
     sequencer: Option<LeaderHint>,
     stripes: Vec<Option<LeaderHint>>,
 }
@@ -92,10 +92,6 @@ impl RegionState {
 
     pub(super) fn round_trip(&self) -> Duration {
         self.round_trip
-    }
-
-    pub(super) fn queue(&self) -> Duration {
-        self.queue
     }
 
     pub(super) fn leader(&self, stripe: Option<Stripe>) -> Option<LeaderHint> {

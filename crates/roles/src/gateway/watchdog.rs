@@ -187,10 +187,8 @@ impl Gateway {
         if is_over {
             (*probe, *probed) = (None, now);
         } else if is_open && matches!(stage, BarrierProbe::Unsent) {
-            *stage = BarrierProbe::Sent(
-                self.submitter.start(now, PROBE, Payload::Barrier, &self.view),
-                now,
-            );
+            let id = self.submitter.start(now, PROBE, Payload::Barrier, &self.view);
+            *stage = BarrierProbe::Sent(id, now);
         }
     }
 

@@ -18,14 +18,12 @@ use bytes::Bytes;
 use meridian_certifier::{Certification, Certifier, ConflictWindow, WindowSize, WriteFilter};
 use meridian_log::lay_out;
 use meridian_model::{BlockId, Cluster, FoldNumber, Index, Instant, Peer, Position, Stripe, codec};
-use meridian_protocol::disk::{RecoveredDisk, SyncId, TapeId};
+use meridian_protocol::disk::{RecoveredDisk, TapeId};
 use meridian_protocol::planted::Bug;
-use meridian_protocol::records::{self, BatchRun, EpochEnd, FoldLayout, VerdictBatch, Watermark};
-use meridian_protocol::{
-    Effect, Message, ScreenRequest, ScreenResponse, SendTo, TapeMessage, TapeOffer,
-};
+use meridian_protocol::records::{self, BatchRun, FoldLayout, VerdictBatch, Watermark};
+use meridian_protocol::{Effect, Message, ScreenRequest, ScreenResponse, SendTo, TapeMessage};
 use meridian_replication::{
-    CommittedTape, DiskQueue, Follower, LinkMonitor, Publisher, RaftGroup, Tape, TapeSource,
+    CommittedTape, DiskQueue, Follower, Publisher, RaftGroup, Tape, TapeSource,
 };
 
 use super::hubs;
@@ -75,10 +73,10 @@ impl PendingCertification {
 pub(super) struct CertifierDriver {
     cluster: Arc<Cluster>,
     window_size: WindowSize,
-    tape: Tape,
-    follower: Follower,
+    pub(super) tape: Tape,
+    pub(super) follower: Follower,
     publisher: Publisher,
-    core: Certifier,
+    pub(super) core: Certifier,
     window: ConflictWindow,
     filter: WriteFilter,
     /// Of the last verdict batch.
@@ -146,14 +144,6 @@ impl CertifierDriver {
         Watermark { fold: self.tape.head().into(), position: self.layout.through }
     }
 
-    pub(super) fn core(&self) -> &Certifier {
-        &self.core
-    }
-
-    pub(super) fn epoch_ends(&self) -> &[EpochEnd] {
-        self.core.epoch_ends()
-    }
-
     /// False between a rebase and the first verdict batch after it.
     pub(super) fn knows_head(&self) -> bool {
         self.tape.head() > self.tape.base()
@@ -161,14 +151,6 @@ impl CertifierDriver {
 
     pub(super) fn fresh_from(&self) -> Position {
         self.window.fresh_from()
-    }
-
-    pub(super) fn offered_head(&self, now: Instant) -> Index {
-        self.follower.offered_head(now).unwrap_or_default()
-    }
-
-    pub(super) fn bytes(&self) -> u64 {
-        self.tape.bytes()
     }
 
     pub(super) fn wake_at(&self) -> Instant {
@@ -179,14 +161,6 @@ impl CertifierDriver {
         repeated
             .filter_map(|at| self.certifications[at].ask_again)
             .fold(self.publisher.wake_at(), Instant::min)
-    }
-
-    pub(super) fn offered(&mut self, now: Instant, from: Peer, offers: &[TapeOffer]) {
-        self.follower.offered(now, from, false, offers);
-    }
-
-    pub(super) fn update_sources(&mut self, links: &LinkMonitor) {
-        self.follower.update_sources(links);
     }
 
     pub(super) fn on_tape_message(
@@ -226,10 +200,6 @@ impl CertifierDriver {
         }
     }
 
-    pub(super) fn on_synced(&mut self, sync: SyncId) {
-        self.tape.on_synced(sync);
-    }
-
     /// Opens as many certifications as there is room for, unless the next verdict batch can be
     /// copied.
     pub(super) fn open_certifications(
@@ -262,16 +232,10 @@ impl CertifierDriver {
             let horizon = self.window.horizon_for(&proposals.layout);
             self.window.extend(fold, &proposals.layout);
             self.filter.add_fold(&proposals);
-            let (certification, is_committed) = (
-                Certification::new(proposals, horizon, &self.cluster, &self.filter),
-                fold <= committed,
-            );
-            self.certifications.push_back(PendingCertification {
-                certification,
-                term,
-                is_committed,
-                ask_again: None,
-            });
+            let certification = Certification::new(proposals, horizon, &self.cluster, &self.filter);
+            let (is_committed, ask_again) = (fold <= committed, None);
+            let pending = PendingCertification { certification, term, is_committed, ask_again };
+            self.certifications.push_back(pending);
         }
     }
 
@@ -359,10 +323,6 @@ impl CertifierDriver {
         self.tape.checkpoint().map_or(0, |(_, state)| state.len())
     }
 
-    pub(super) fn trim(&mut self, through: FoldNumber, disk: &mut DiskQueue) {
-        self.tape.trim(through.into(), disk);
-    }
-
     fn checkpointed(&self) -> Index {
         self.tape.checkpoint().map_or(Index::ZERO, |(index, _)| *index)
     }
@@ -408,11 +368,8 @@ impl CertifierDriver {
         let record = self.copies.front()?;
         let layout: FoldLayout =
             codec::decode_prefix(record).expect("a verdict batch starts with a layout");
-        layout
-            .runs
-            .iter()
-            .all(|run| lane.holds(run.origin, &run.growth))
-            .then_some((record, layout))
+        let is_held = layout.runs.iter().all(|run| lane.holds(run.origin, &run.growth));
+        is_held.then_some((record, layout))
     }
 
     fn copy(

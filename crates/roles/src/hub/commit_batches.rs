@@ -2,13 +2,12 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_model::{Cluster, FoldNumber, Index, Instant, Peer, Stripe, Write, codec};
+use meridian_protocol::Effect;
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{self, Verdict, VerdictBatch};
-use meridian_protocol::{Effect, TapeMessage};
 use meridian_replication::{CommittedTape, Publisher, RecordSource};
 
 /// The latest verdict batches are kept split, since every stripe is about to want them.
@@ -17,23 +16,15 @@ pub(crate) const SPLIT_BYTES: usize = 8 << 20;
 
 pub(super) struct CommitBatchPublisher {
     cluster: Arc<Cluster>,
-    publisher: Publisher,
+    pub(super) publisher: Publisher,
     split: VecDeque<(FoldNumber, Vec<Bytes>)>,
     split_bytes: usize,
 }
 
 impl CommitBatchPublisher {
     pub(super) fn new(cluster: Arc<Cluster>) -> Self {
-        Self {
-            cluster,
-            publisher: Publisher::new(TapeId::CommitBatches),
-            split: VecDeque::new(),
-            split_bytes: 0,
-        }
-    }
-
-    pub(super) fn requested(&mut self, now: Instant, from: Peer, message: &TapeMessage) {
-        self.publisher.requested(now, from, message);
+        let publisher = Publisher::new(TapeId::CommitBatches);
+        Self { cluster, publisher, split: VecDeque::new(), split_bytes: 0 }
     }
 
     pub(super) fn learn(&mut self, fold: FoldNumber, batch: &VerdictBatch) {
@@ -59,14 +50,6 @@ impl CommitBatchPublisher {
             CommitBatchSource { cluster: &self.cluster, split: &self.split, verdict_batches };
         self.publisher.tick(now, &mut source, effects);
     }
-
-    pub(super) fn queues(&self) -> impl Iterator<Item = (Peer, Duration)> {
-        self.publisher.queues()
-    }
-
-    pub(super) fn wake_at(&self) -> Instant {
-        self.publisher.wake_at()
-    }
 }
 
 struct CommitBatchSource<'a> {
@@ -84,13 +67,11 @@ impl RecordSource for CommitBatchSource<'_> {
         let Peer::Stripe { stripe, .. } = reader else {
             unreachable!("only stripes follow commit batches")
         };
-        let part_of = |(fold, batch): (u64, &Bytes)| match self
-            .split
-            .iter()
-            .rfind(|(split, _)| split.0 == fold)
-        {
-            Some((_, commit_batches)) => commit_batches[stripe.index()].clone(),
-            None => split(self.cluster, &records::read(batch)).swap_remove(stripe.index()),
+        let part_of = |(fold, batch): (u64, &Bytes)| {
+            let cached = self.split.iter().rfind(|(split, _)| split.0 == fold);
+            let uncached =
+                || split(self.cluster, &records::read(batch)).swap_remove(stripe.index());
+            cached.map_or_else(uncached, |(_, parts)| parts[stripe.index()].clone())
         };
         let verdict_batches = { self.verdict_batches }.read_for(reader, first, max_bytes);
         (first.0..).zip(&verdict_batches).map(part_of).collect()
@@ -117,10 +98,8 @@ fn split(cluster: &Cluster, batch: &VerdictBatch) -> Vec<Bytes> {
         codec::encode_into(&(start, entries.clone().count()), &mut buffer);
         for writes in entries {
             let Verdict { position, origin, idempotency_key, .. } = writes[0].0;
-            codec::encode_into(
-                &(position, origin, idempotency_key.id.public(), writes.len()),
-                &mut buffer,
-            );
+            let header = (position, origin, idempotency_key.id.public(), writes.len());
+            codec::encode_into(&header, &mut buffer);
             writes.iter().for_each(|(_, write)| codec::encode_into(write, &mut buffer));
         }
         codec::encode_into(import, &mut buffer);
@@ -136,7 +115,7 @@ mod tests {
     use meridian_model::{ClusterId, Entry, Origin, Outcome, Position, Region, RequestId};
     use meridian_protocol::CorrelationId;
     use meridian_protocol::records::{
-        BatchRun, CommitBatch, FoldLayout, ReplyTo, StripeGrowth, StripeLength, Watermark,
+        BatchRun, CommitBatch, FoldLayout, ReplyTo, StripeGrowth, Watermark,
     };
 
     use super::*;
@@ -159,11 +138,8 @@ mod tests {
     #[test]
     fn each_stripe_is_given_its_own_runs_and_writes() {
         let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, 3)).unwrap();
-        let growth = StripeGrowth {
-            stripe: Stripe(1),
-            from: StripeLength::default(),
-            to: StripeLength::default(),
-        };
+        let (from, to) = Default::default();
+        let growth = StripeGrowth { stripe: Stripe(1), from, to };
         let run = BatchRun { origin: Origin::first(Region(0)), growth, first: Position(2) };
         let (after, through) = (Position(1), Position(400));
         let batch = VerdictBatch {
@@ -175,12 +151,8 @@ mod tests {
         for (stripe, commit_batch) in cluster.stripes().zip(split(&cluster, &batch)) {
             let entry = |Verdict { position, origin, idempotency_key, mut writes, .. }| {
                 writes.retain(|write| cluster.stripe_of(&write.entity) == stripe);
-                (!writes.is_empty()).then(|| Entry {
-                    position,
-                    origin,
-                    id: idempotency_key.id.public(),
-                    writes,
-                })
+                let id = idempotency_key.id.public();
+                (!writes.is_empty()).then_some(Entry { position, origin, id, writes })
             };
             let VerdictBatch { layout, horizon, verdicts, import } = batch.clone();
             let runs = Vec::from_iter((stripe == Stripe(1)).then_some(run));

@@ -82,19 +82,13 @@ impl HealthMonitor {
                 self.health = RegionHealth::Open;
             }
         }
-        while self
-            .targets
-            .pop_front_if(|target| now - target.set_at >= allowed(BEHIND_AFTER))
-            .is_some()
-        {
+        let is_overdue = |it: &mut CatchUpTarget| now - it.set_at >= allowed(BEHIND_AFTER);
+        while self.targets.pop_front_if(is_overdue).is_some() {
             self.health = self.health.max(RegionHealth::Behind);
         }
         if (inputs.is_registered && inputs.is_joined) || self.health == RegionHealth::Open {
-            self.targets.push_back(CatchUpTarget {
-                set_at: now,
-                block: inputs.sealed,
-                fold: inputs.known,
-            });
+            let (block, fold) = (inputs.sealed, inputs.known);
+            self.targets.push_back(CatchUpTarget { set_at: now, block, fold });
         }
     }
 

@@ -14,6 +14,7 @@ use meridian_replication::{CommittedTape, FitnessInputs};
 
 use super::health::HealthInputs;
 use super::{Hub, hubs, stripe_replicas};
+use crate::hubs_of;
 
 impl Hub {
     pub(super) fn heartbeat(&mut self, now: Instant, effects: &mut Vec<Effect>) {
@@ -49,7 +50,11 @@ impl Hub {
 
     /// See [`Readiness::queue`].
     fn lane_queue(&self, now: Instant) -> Duration {
-        let local = self.commit_batches.queues().filter(|(it, _)| it.region() == self.me.region());
+        let local = self
+            .commit_batches
+            .publisher
+            .queues()
+            .filter(|(it, _)| it.region() == self.me.region());
         let to_stores =
             local.map(|(replica, queue)| queue.saturating_add(self.lane.store_queue(now, replica)));
         to_stores.max().unwrap_or_default()
@@ -80,12 +85,10 @@ impl Hub {
         let mut inputs = self.merge_lag.review(now, &self.logs.ready, links, &self.backlogs);
         inputs.missing = inputs.missing.max(self.regions_out_of_reach(now));
         self.merger.group.update_fitness(links, inputs);
-        self.logs
-            .mirrors
-            .iter_mut()
-            .flatten()
-            .for_each(|mirror| mirror.follower.update_sources(links));
-        self.certifier.update_sources(links);
+        for mirror in self.logs.mirrors.iter_mut().flatten() {
+            mirror.follower.update_sources(links);
+        }
+        self.certifier.follower.update_sources(links);
 
         let to_voters = hubs(&self.cluster).filter_map(|hub| links.round_trip(hub));
         self.backlogs.round_trip = to_voters.max().unwrap_or_default();
@@ -102,8 +105,7 @@ impl Hub {
     /// elected.
     fn regions_out_of_reach(&self, now: Instant) -> u16 {
         let (region, lanes) = (self.me.region(), self.cluster.lanes());
-        let hears_sequencer =
-            self.links.to_majority_of(lanes.clone().map(|it| self.me.in_lane(it)));
+        let hears_sequencer = self.links.to_majority_of(hubs_of(&self.cluster, region));
         let hears_of_batches = self.cluster.stripes().all(|stripe| {
             let replica = |lane| Peer::Stripe { region, stripe, lane };
             let in_lane = self.me.lane().and_then(|lane| self.links.round_trip(replica(lane)));
@@ -116,15 +118,15 @@ impl Hub {
 
     /// To the nearest hub of each region.
     pub(super) fn round_trips(&self) -> impl Iterator<Item = Option<Duration>> {
-        self.cluster.regions().map(|region| {
-            let hubs = self.cluster.lanes().map(|lane| Peer::Hub { region, lane });
-            hubs.filter_map(|hub| self.links.round_trip(hub)).min()
-        })
+        let nearest = |region| {
+            hubs_of(&self.cluster, region).filter_map(|hub| self.links.round_trip(hub)).min()
+        };
+        self.cluster.regions().map(nearest)
     }
 
     fn health_inputs(&self, now: Instant) -> HealthInputs {
         let reachable = self.round_trips().flatten().count();
-        let offered = self.certifier.offered_head(now);
+        let offered = self.certifier.follower.offered_head(now).unwrap_or_default();
         HealthInputs {
             has_majority: 2 * reachable > self.cluster.regions().len(),
             round_trip: self.round_trip,

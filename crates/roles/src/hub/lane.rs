@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use meridian_model::{BatchNumber, Cluster, Epoch, Instant, Lane, Origin, Peer, Region, Stripe};
+use meridian_model::{Cluster, Epoch, Instant, Lane, Origin, Peer, Region, Stripe};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{StripeGrowth, StripeLength};
 use meridian_protocol::timing::FAILURE_TIMEOUT;
@@ -11,17 +11,11 @@ use meridian_protocol::{DiskPressure, LeaderHint, StripeReport};
 
 use crate::lanes_from;
 
+/// A replica's last report.
 #[derive(Clone, Debug, Default)]
 struct StripeReplicaView {
     heard: Option<Instant>,
-    /// For each region.
-    held: Vec<(Epoch, BatchNumber)>,
-    /// The stripe's count when the replica made this report.
-    control_records: u64,
-    is_checked: bool,
-    reaches_remote_region: bool,
-    store_queue: Option<Duration>,
-    disk_pressure: DiskPressure,
+    report: StripeReport,
 }
 
 impl StripeReplicaView {
@@ -63,25 +57,8 @@ impl LaneView {
     ) {
         let leader = &mut self.leaders[stripe.index()];
         *leader = report.leads.map(|term| LeaderHint { term, lane }).max(*leader);
-        let StripeReport {
-            held,
-            length,
-            is_checked,
-            reaches_remote_region,
-            store_queue,
-            disk_pressure,
-            ..
-        } = report;
-        let (heard, control_records) = (Some(now), length.control_records);
-        self.replicas[stripe.index()][lane.index()] = StripeReplicaView {
-            heard,
-            held,
-            control_records,
-            is_checked,
-            reaches_remote_region,
-            store_queue,
-            disk_pressure,
-        };
+        let (heard, report) = (Some(now), StripeReport { keys: Vec::new(), ..report });
+        self.replicas[stripe.index()][lane.index()] = StripeReplicaView { heard, report };
     }
 
     /// Notes how far each stripe is sealed. Returns whether a replica may have restarted, which
@@ -98,19 +75,20 @@ impl LaneView {
     /// The region's log has been truncated, so old reports' control record counts mean nothing.
     pub(super) fn forget_held(&mut self) {
         for replica in self.replicas.iter_mut().flatten() {
-            (replica.held, replica.is_checked) = (Vec::new(), false);
+            (replica.report.held, replica.report.is_checked) = (Vec::new(), false);
         }
     }
 
     /// Whether every stripe's log is known to be the one that the other regions have.
     pub(super) fn are_checked(&self) -> bool {
-        self.replicas.iter().all(|stripe| stripe.iter().any(|replica| replica.is_checked))
+        self.replicas.iter().all(|stripe| stripe.iter().any(|replica| replica.report.is_checked))
     }
 
     /// Whether some stripe has no live replica that reaches another region.
     pub(super) fn has_isolated_stripe(&self, now: Instant) -> bool {
-        let is_connected =
-            |replica: &StripeReplicaView| replica.is_alive(now) && replica.reaches_remote_region;
+        let is_connected = |replica: &StripeReplicaView| {
+            replica.is_alive(now) && replica.report.reaches_remote_region
+        };
         self.replicas.iter().any(|stripe| !stripe.iter().any(is_connected))
     }
 
@@ -123,19 +101,18 @@ impl LaneView {
     pub(super) fn store_queue(&self, now: Instant, replica: Peer) -> Duration {
         let Peer::Stripe { stripe, lane, .. } = replica else { return Duration::ZERO };
         let replicas = &self.replicas[stripe.index()];
-        let queue =
-            |replica: &StripeReplicaView| replica.store_queue.filter(|_| replica.is_alive(now));
+        let queue = |replica: &StripeReplicaView| {
+            replica.report.store_queue.filter(|_| replica.is_alive(now))
+        };
         let shortest = || replicas.iter().filter_map(queue).min();
         queue(&replicas[lane.index()]).or_else(shortest).unwrap_or_default()
     }
 
     /// For each stripe.
     pub(super) fn disk_pressure(&self, now: Instant) -> Vec<DiskPressure> {
-        let state = |replica: &StripeReplicaView| (replica.disk_pressure, replica.is_alive(now));
-        self.replicas
-            .iter()
-            .map(|stripe| DiskPressure::of_group(stripe.iter().map(state)))
-            .collect()
+        let state = |it: &StripeReplicaView| (it.report.disk_pressure, it.is_alive(now));
+        let of_stripe = |stripe: &Vec<_>| DiskPressure::of_group(stripe.iter().map(state));
+        self.replicas.iter().map(of_stripe).collect()
     }
 
     /// Whether this hub may count some batches as durable in its region: the replica in its own
@@ -149,10 +126,10 @@ impl LaneView {
     pub(super) fn holds(&self, origin: Origin, growth: &StripeGrowth) -> bool {
         let has = |lane: &Lane| {
             let replica = &self.replicas[growth.stripe.index()][lane.index()];
-            let held = replica.held.get(origin.region.index());
+            let held = replica.report.held.get(origin.region.index());
             let covers =
                 |&(epoch, last): &(Epoch, _)| epoch >= origin.epoch && last >= growth.to.batches;
-            replica.control_records >= self.control_records[growth.stripe.index()]
+            replica.report.length.control_records >= self.control_records[growth.stripe.index()]
                 && held.is_some_and(covers)
         };
         let (own, others) = self.lanes.split_first().expect("there is at least one lane");
@@ -172,8 +149,8 @@ impl LaneView {
 
 #[cfg(test)]
 mod tests {
-    use meridian_model::ClusterId;
     use meridian_model::cluster::ClusterFile;
+    use meridian_model::{BatchNumber, ClusterId};
 
     use super::*;
 
@@ -183,17 +160,9 @@ mod tests {
         let mut view = LaneView::new(&Cluster::new(file).unwrap(), Region(0), Lane(0));
         let after = |control_records| StripeLength { control_records, ..StripeLength::default() };
         let report = |control_records| StripeReport {
-            epoch: Epoch(0),
-            leads: None,
             length: after(control_records),
-            released: StripeLength::default(),
-            keys: Vec::new(),
-            awaits_seal: false,
             held: vec![(Epoch(0), BatchNumber(7)); 3],
-            is_checked: true,
-            reaches_remote_region: true,
-            store_queue: None,
-            disk_pressure: DiskPressure::Normal,
+            ..StripeReport::default()
         };
         let to = StripeLength { batches: BatchNumber(7), ..StripeLength::default() };
         let growth = StripeGrowth { stripe: Stripe(0), from: StripeLength::default(), to };

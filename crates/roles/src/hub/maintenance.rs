@@ -18,8 +18,11 @@ const CHECKPOINT_PAUSE: Duration = Duration::from_millis(1);
 impl LogRole for Hub {
     fn log_bytes(&self) -> u64 {
         let mirrors = self.logs.mirrors.iter().flatten().map(|mirror| mirror.tape.bytes());
-        let own =
-            [self.logs.sequencer.group.bytes(), self.merger.group.bytes(), self.certifier.bytes()];
+        let own = [
+            self.logs.sequencer.group.bytes(),
+            self.merger.group.bytes(),
+            self.certifier.tape.bytes(),
+        ];
         mirrors.chain(own).sum()
     }
 
@@ -34,10 +37,8 @@ impl Hub {
     }
 
     fn disk_bytes(&self) -> u64 {
-        let tapes = self
-            .logs
-            .all()
-            .chain([self.merger.group.committed(), self.certifier.verdict_batches()]);
+        let global = [self.merger.group.committed(), self.certifier.verdict_batches()];
+        let tapes = self.logs.all().chain(global);
         self.budget.weigh(self.log_bytes(), tapes.map(CommittedTape::count).sum())
     }
 
@@ -91,6 +92,6 @@ impl Hub {
             }
         }
         self.merger.group.trim(through.into(), &mut self.disk);
-        self.certifier.trim(through, &mut self.disk);
+        self.certifier.tape.trim(through.into(), &mut self.disk);
     }
 }

@@ -42,9 +42,9 @@ use self::hops::Hops;
 use self::lane::LaneView;
 use self::logs::RegionLogs;
 use self::subscribers::GatewaySubscriptions;
-use crate::RoleBudget;
 use crate::checkpoint_schedule::CheckpointSchedule;
 use crate::relay::RelayRouter;
+use crate::{RoleBudget, hubs_of};
 
 /// Blocks looked at in one tick, when catching up.
 const READY_BLOCKS: u64 = 1_024;
@@ -99,8 +99,8 @@ impl Hub {
                 RaftGroupConfig { tape, members, me, boot, tail_bytes, message_bytes, wide_area };
             RaftGroup::open(config, &disk, now)
         };
-        let neighbours = hubs(&cluster).filter(|hub| hub.region() == home).collect();
-        let sequencers = open(TapeId::Blocks(Origin::first(home)), neighbours);
+        let sequencers =
+            open(TapeId::Blocks(Origin::first(home)), hubs_of(&cluster, home).collect());
         let logs = RegionLogs::open(&cluster, home, lane, sequencers, &disk, budget);
         let first = |region| BlockId { origin: Origin::first(region), number: BlockNumber::ZERO };
         let start: Vec<BlockId> = cluster.regions().map(first).collect();
@@ -210,7 +210,7 @@ impl Hub {
         let is_local = from.region() == self.me.region();
         match message {
             Message::Tape(TapeId::CommitBatches, message) => {
-                self.commit_batches.requested(now, from, &message)
+                self.commit_batches.publisher.requested(now, from, &message)
             }
             Message::StripeReport(report)
                 if is_local && report.epoch == self.logs.sequencer.group.epoch() =>
@@ -257,17 +257,9 @@ impl Hub {
         };
         // A transaction with a turn claim must go through the log, which is what updates the wait
         // queue.
-        match self
-            .certifier
-            .core()
-            .remembered_outcome(idempotency_key)
-            .filter(|_| caller.turn_claim.is_none())
-        {
-            Some(first @ Ok(_)) => {
-                self.subscribers.queue_verdict(gateway, caller.correlation_id, first)
-            }
-            _ => false,
-        }
+        let first = self.certifier.core.remembered_outcome(idempotency_key);
+        let first = first.filter(|it| it.is_ok() && caller.turn_claim.is_none());
+        first.is_some_and(|it| self.subscribers.queue_verdict(gateway, caller.correlation_id, it))
     }
 
     fn on_offers(&mut self, now: Instant, from: Peer, leads: bool, offers: &[TapeOffer]) {
@@ -280,7 +272,7 @@ impl Hub {
         for mirror in self.logs.mirrors.iter_mut().flatten() {
             mirror.follower.offered(now, from, leads, offers);
         }
-        self.certifier.offered(now, from, offers);
+        self.certifier.follower.offered(now, from, false, offers);
         if let Some(verdict_batches) =
             offers.iter().find(|offer| offer.tape == TapeId::VerdictBatches)
         {
@@ -302,7 +294,7 @@ impl Hub {
         self.logs.sequencer.group.on_synced(sync, effects);
         self.logs.mirrors.iter_mut().flatten().for_each(|mirror| mirror.tape.on_synced(sync));
         self.merger.group.on_synced(sync, effects);
-        self.certifier.on_synced(sync);
+        self.certifier.tape.on_synced(sync);
     }
 
     /// Takes the stages in the order that a transaction does, so that one tick can carry it from
@@ -335,7 +327,7 @@ impl Hub {
             &mut self.disk,
         ) {
             self.commit_batches.learn(fold, &batch);
-            self.turns.learn(now, &batch, self.certifier.core());
+            self.turns.learn(now, &batch, &self.certifier.core);
             self.subscribers.learn(batch.verdicts);
         }
         self.certifier.open_certifications(&self.merger.group, &blocks, &self.lane);
@@ -426,7 +418,7 @@ impl Role for Hub {
             self.merger.wake_at(),
             self.backlogs.wake_at(),
             self.certifier.wake_at(),
-            self.commit_batches.wake_at(),
+            self.commit_batches.publisher.wake_at(),
             self.subscribers.wake_at(),
             self.turns.wake_at(),
             self.resume_checkpoint_at.unwrap_or(Instant::NEVER),
@@ -442,7 +434,7 @@ impl Role for Hub {
             number: self.logs.of(region.index()).head().into(),
         };
         Status::Hub(HubStatus {
-            ids: self.certifier.core().ids(),
+            ids: self.certifier.core.ids(),
             health: self.health_monitor.health(),
             sequencer: self.logs.sequencer.group.status(),
             merger: self.merger.group.status(),

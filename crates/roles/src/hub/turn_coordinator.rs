@@ -17,7 +17,7 @@ impl Hub {
         requests: Vec<TurnRequest>,
     ) {
         for request in requests {
-            self.turns.request_turn(now, gateway, request, self.certifier.core());
+            self.turns.request_turn(now, gateway, request, &self.certifier.core);
         }
     }
 

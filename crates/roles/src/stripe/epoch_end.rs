@@ -88,12 +88,8 @@ impl StripeReplica {
                 mirror.tape.set_checkpoint(reach.into(), snapshot, &mut self.disk);
             }
         } else if let Some(epoch_end) = self.unfetched() {
-            self.batches.log.install_initial_checkpoint(
-                epoch_end.length(self.stripe),
-                &snapshot,
-                now,
-                &mut self.disk,
-            );
+            let length = epoch_end.length(self.stripe);
+            self.batches.log.install_initial_checkpoint(length, &snapshot, now, &mut self.disk);
         } else if log.region == self.me.region() && self.batches.log.has_gaps() {
             self.batches.log.fill_gaps(&snapshot);
         }
@@ -151,11 +147,8 @@ impl StripeReplica {
         let Some(epoch_end) = self.unfetched().filter(|_| now >= self.transition.next_fetch) else {
             return;
         };
-        let holders: Vec<Peer> = self.remote_replicas().collect();
-        if let Some(next) = self.transition.fetches.checked_rem(holders.len()) {
-            effects.send(holders[next], Message::FetchDedupSnapshot(epoch_end.last.origin));
-        }
-        self.transition.fetches += 1;
+        let log = epoch_end.last.origin;
+        self.fetch_from_next(log, self.remote_replicas().collect(), effects);
         self.transition.next_fetch = now + FETCH_TIMEOUT;
     }
 
@@ -165,11 +158,14 @@ impl StripeReplica {
             return;
         }
         let home = self.me.region();
-        let all = replicas(&self.cluster, self.stripe, Lane(0));
-        let neighbours = all.filter(|peer| peer.region() == home && *peer != self.me);
-        let holders: Vec<Peer> = self.remote_replicas().chain(neighbours).collect();
+        let local = self.cluster.lanes().map(|lane| self.me.in_lane(lane));
+        let holders = self.remote_replicas().chain(local.filter(|peer| *peer != self.me)).collect();
+        self.fetch_from_next(self.batches.origin(home), holders, effects);
+    }
+
+    fn fetch_from_next(&mut self, log: Origin, holders: Vec<Peer>, effects: &mut Vec<Effect>) {
         if let Some(next) = self.transition.fetches.checked_rem(holders.len()) {
-            effects.send(holders[next], Message::FetchDedupSnapshot(self.batches.origin(home)));
+            effects.send(holders[next], Message::FetchDedupSnapshot(log));
         }
         self.transition.fetches += 1;
     }

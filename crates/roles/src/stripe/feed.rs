@@ -31,7 +31,7 @@ struct FeedCache {
 
 pub(super) struct Feed {
     cluster: Arc<Cluster>,
-    publisher: Publisher,
+    pub(super) publisher: Publisher,
     /// The buckets of each reader.
     shards: BTreeSet<Buckets>,
     cache: FeedCache,
@@ -50,10 +50,6 @@ impl Feed {
         self.shards = self.publisher.followers().map(|it| buckets_of(&self.cluster, it)).collect();
     }
 
-    pub(super) fn expedite(&mut self, reader: Peer) {
-        self.publisher.expedite(reader);
-    }
-
     pub(super) fn tick(
         &mut self,
         now: Instant,
@@ -62,30 +58,16 @@ impl Feed {
         batches: &RegionBatches,
         effects: &mut Vec<Effect>,
     ) {
-        let Self { cluster, publisher, shards, cache, is_pressed } = self;
-        publisher.tick(
-            now,
-            &mut FeedSource {
-                cluster,
-                shards,
-                cache,
-                commit_batches,
-                fed,
-                batches,
-                is_pressed: *is_pressed,
-            },
-            effects,
-        );
+        let Self { ref cluster, ref shards, ref mut cache, is_pressed, .. } = *self;
+        let mut source =
+            FeedSource { cluster, shards, cache, commit_batches, fed, batches, is_pressed };
+        self.publisher.tick(now, &mut source, effects);
     }
 
     /// Transactions do not wait for a copy in PostgreSQL.
     pub(super) fn queue(&self) -> Option<Duration> {
         let counts = |store: Peer| is_urgent(store) && self.cluster.postgres(store).is_none();
         self.publisher.queues().filter(|(store, _)| counts(*store)).map(|(_, queue)| queue).max()
-    }
-
-    pub(super) fn wake_at(&self) -> Instant {
-        self.publisher.wake_at()
     }
 }
 

@@ -4,8 +4,8 @@
 //! them, since that might name batches under whose numbers this replica has others.
 
 use meridian_model::{Instant, Peer};
-use meridian_protocol::disk::TapeId;
-use meridian_protocol::{BootId, Effect, SendTo};
+
+use meridian_protocol::Effect;
 
 use super::StripeReplica;
 
@@ -18,18 +18,5 @@ impl StripeReplica {
     pub(super) fn compare_tails(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         let remote = self.remote_replicas();
         self.batches.log.group.compare_tails(now, remote, true, effects);
-    }
-
-    pub(super) fn on_tail_digest_request(
-        &self,
-        from: Peer,
-        tape: TapeId,
-        boot: BootId,
-        effects: &mut Vec<Effect>,
-    ) {
-        if let Some(mirror) = self.batches.mirrors.iter().flatten().find(|it| it.tape.id() == tape)
-        {
-            effects.send(from, mirror.tail_digest(boot));
-        }
     }
 }

@@ -10,7 +10,7 @@ use meridian_replication::{CommittedTape, DiskQueue, Tape};
 use serde::{Deserialize, Serialize};
 
 use super::{StripeReplica, stores};
-use crate::{LogRole, RoleBudget};
+use crate::{LogRole, RoleBudget, hubs_of};
 
 /// Past this many, every other trim point is dropped.
 const TRIM_POINTS: usize = 1_024;
@@ -115,11 +115,8 @@ impl TrimPoints {
 
     fn save(&self, commit_batches: &mut Tape, disk: &mut DiskQueue) {
         let fold = self.passed.last().map(|last| last.fold).unwrap_or_default();
-        commit_batches.set_checkpoint(
-            fold.into(),
-            codec::encode(&(&self.passed, &self.last_runs)),
-            disk,
-        );
+        let state = codec::encode(&(&self.passed, &self.last_runs));
+        commit_batches.set_checkpoint(fold.into(), state, disk);
     }
 }
 
@@ -146,13 +143,9 @@ impl StripeReplica {
 
     /// Call it on every tick. Returns whether it has left work for the next.
     pub(super) fn maintenance(&mut self, now: Instant, effects: &mut Vec<Effect>) -> bool {
+        let (log, checkpoint) = (self.disk_bytes(), self.checkpoint_bytes);
         if self.trim_points.trimming.is_none()
-            && self.checkpoint_schedule.is_due(
-                now,
-                &self.budget,
-                self.disk_bytes(),
-                self.checkpoint_bytes,
-            )
+            && self.checkpoint_schedule.is_due(now, &self.budget, log, checkpoint)
         {
             self.checkpoint(now, effects);
         }
@@ -174,8 +167,8 @@ impl StripeReplica {
         self.fetch_positions(effects);
         let saved =
             Watermark { fold: self.commit_batches.tape.synced().into(), ..Watermark::default() };
-        for lane in self.cluster.lanes() {
-            effects.send(Peer::Hub { region: self.me.region(), lane }, Message::Saved(saved));
+        for hub in hubs_of(&self.cluster, self.me.region()) {
+            effects.send(hub, Message::Saved(saved));
         }
         let base = FoldNumber::from(self.commit_batches.tape.base());
         let mut ahead = self.trim_points.passed.iter().filter(|trim_point| trim_point.fold > base);

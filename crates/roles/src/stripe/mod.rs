@@ -40,13 +40,13 @@ use self::batches::{Availability, RegionBatches};
 use self::epoch_end::EpochTransition;
 use self::feed::Feed;
 use self::maintenance::TrimPoints;
-use self::peers::{commit_batch_sources, hubs_of, replicas, stores};
+use self::peers::{commit_batch_sources, replicas, stores};
 use self::probe::LivenessProbe;
 use self::reports::Reporter;
 use self::screening::ScreenDriver;
-use crate::RoleBudget;
 use crate::checkpoint_schedule::CheckpointSchedule;
 use crate::relay::RelayRouter;
+use crate::{RoleBudget, hubs_of};
 
 /// What one tick may put in order, when catching up.
 const ADVANCE_BYTES: u64 = 1 << 20;
@@ -112,10 +112,7 @@ impl StripeReplica {
         };
         let config = RaftGroupConfig {
             tape: TapeId::Batches(Origin::first(home)),
-            members: cluster
-                .lanes()
-                .map(|lane| Peer::Stripe { region: home, stripe, lane })
-                .collect(),
+            members: cluster.lanes().map(|lane| me.in_lane(lane)).collect(),
             me,
             boot,
             tail_bytes: budget.tail_bytes,
@@ -193,7 +190,7 @@ impl StripeReplica {
             (Peer::Store { .. }, Message::Tape(TapeId::Feed, message)) => {
                 self.feed.requested(now, from, &message);
             }
-            (Peer::Store { .. }, Message::Expedite) => self.feed.expedite(from),
+            (Peer::Store { .. }, Message::Expedite) => self.feed.publisher.expedite(from),
             (_, Message::Tape(TapeId::CommitBatches, message @ TapeMessage::Rebase { .. })) => {
                 self.rebase_commit_batches(now, from, message);
             }
@@ -220,7 +217,10 @@ impl StripeReplica {
                 self.on_dedup_snapshot_fetch(from, log, effects)
             }
             (Peer::Stripe { .. }, Message::RequestTailDigest(tape, boot)) => {
-                self.on_tail_digest_request(from, tape, boot, effects);
+                let mut mirrors = self.batches.mirrors.iter().flatten();
+                if let Some(mirror) = mirrors.find(|it| it.tape.id() == tape) {
+                    effects.send(from, mirror.tail_digest(boot));
+                }
             }
             (Peer::Stripe { .. }, Message::TailDigest(tail_digest)) => {
                 self.batches.log.group.on_tail_digest(from, tail_digest);
@@ -268,17 +268,12 @@ impl StripeReplica {
         let TapeMessage::Rebase { checkpoint: Some((_, checkpoint)), .. } = message.clone() else {
             return;
         };
-        let base = self.commit_batches.tape.base();
+        let old_base = self.commit_batches.tape.base();
         self.commit_batches.receive(now, from, message, &mut self.disk);
-        if self.commit_batches.tape.base() != base {
-            self.trim_points.install_initial_checkpoint(
-                &checkpoint,
-                &mut self.commit_batches.tape,
-                &mut self.disk,
-            );
-            let skipped = self
-                .trim_points
-                .runs_through(self.commit_batches.tape.base().into(), self.me.region());
+        let tape = &mut self.commit_batches.tape;
+        if tape.base() != old_base {
+            self.trim_points.install_initial_checkpoint(&checkpoint, tape, &mut self.disk);
+            let skipped = self.trim_points.runs_through(tape.base().into(), self.me.region());
             skipped.for_each(|run| self.batches.log.on_placed(run));
         }
     }
@@ -334,13 +329,8 @@ impl StripeReplica {
         let is_heartbeat = now >= self.next_heartbeat;
         let report = self.report();
         self.reports.tick(now, report, is_heartbeat, effects);
-        self.feed.tick(
-            now,
-            self.commit_batches.tape.committed(),
-            self.fed.fold,
-            &self.batches,
-            effects,
-        );
+        let commit_batches = self.commit_batches.tape.committed();
+        self.feed.tick(now, commit_batches, self.fed.fold, &self.batches, effects);
         if is_heartbeat {
             self.heartbeat(now, effects);
         }
@@ -369,22 +359,12 @@ impl StripeReplica {
         while bytes < ADVANCE_BYTES {
             let fold = self.fed.fold.next();
             if self.next.is_none() {
-                self.next = self
-                    .commit_batches
-                    .tape
-                    .committed()
-                    .get(fold)
-                    .map(|commit_batch| CommitBatch::outline(&commit_batch));
+                let record = self.commit_batches.tape.committed().get(fold);
+                self.next = record.map(|record| CommitBatch::outline(&record));
             }
-            let availability = self
-                .next
-                .as_ref()
-                .map(|commit_batch| self.batches.availability(&commit_batch.runs));
-            let Some(commit_batch) =
-                self.next.take_if(|_| availability < Some(Availability::Awaited))
-            else {
-                break;
-            };
+            let availability = self.next.as_ref().map(|it| self.batches.availability(&it.runs));
+            let is_ready = availability < Some(Availability::Awaited);
+            let Some(commit_batch) = self.next.take_if(|_| is_ready) else { break };
             if availability == Some(Availability::Gone) {
                 hole = Some(fold);
             }
@@ -434,9 +414,7 @@ impl StripeReplica {
         self.next_heartbeat = now.next_beat(HEARTBEAT);
         self.links.heartbeat(now, effects);
         self.batches.heartbeat();
-        let remote = replicas(&self.cluster, self.stripe, Lane(0))
-            .filter(|peer| peer.region() != self.me.region());
-        let nearest = remote.filter_map(|peer| self.links.round_trip(peer)).min();
+        let nearest = self.remote_replicas().filter_map(|peer| self.links.round_trip(peer)).min();
         self.reaches_remote_region = nearest.is_some();
         self.batches.log.has_slack = nearest >= Some(SLACK);
         let to_hubs = self.links.to_majority_of(hubs_of(&self.cluster, self.me.region()));
@@ -498,7 +476,7 @@ impl Role for StripeReplica {
         let stages = [
             log.wake_at(),
             publisher.wake_at(),
-            self.feed.wake_at(),
+            self.feed.publisher.wake_at(),
             self.reports.wake_at(),
             self.disk.wake_at(),
         ];

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use meridian_model::{Cluster, Lane, Peer, Region, Stripe};
 use meridian_replication::TapeSource;
 
-use crate::lanes_from;
+use crate::{hubs_of, lanes_from};
 
 /// A stripe's replicas in every region, those in `lane` first.
 pub(super) fn replicas(
@@ -17,10 +17,6 @@ pub(super) fn replicas(
     let in_lane =
         move |lane| regions.clone().map(move |region| Peer::Stripe { region, stripe, lane });
     lanes_from(cluster, lane).flat_map(in_lane)
-}
-
-pub(super) fn hubs_of(cluster: &Cluster, region: Region) -> impl Iterator<Item = Peer> + use<> {
-    cluster.lanes().map(move |lane| Peer::Hub { region, lane })
 }
 
 /// The copies, in every region, of the shards that lie inside a stripe.

@@ -26,15 +26,8 @@ pub(super) struct Reporter {
 impl Reporter {
     pub(super) fn new(cluster: &Cluster, region: Region, lane: Lane) -> Self {
         let hub_leads = vec![false; cluster.lanes().len()];
-        Self {
-            region,
-            lane,
-            hub_leads,
-            last: None,
-            due: Instant::NEVER,
-            expedited: None,
-            synced: SyncId::default(),
-        }
+        let (last, expedited, synced) = Default::default();
+        Self { region, lane, hub_leads, last, due: Instant::NEVER, expedited, synced }
     }
 
     pub(super) fn heard(&mut self, from: Peer, leads: bool) {

@@ -76,11 +76,7 @@ impl ScreenDriver {
     ) {
         let screen =
             self.screen.get_or_insert_with(|| Screen::after(fold.previous(), commit_batch.after));
-        if self
-            .speculations
-            .pop_front_if(|speculation| is_right(speculation, &commit_batch.runs))
-            .is_none()
-        {
+        if self.speculations.pop_front_if(|it| is_right(it, &commit_batch.runs)).is_none() {
             roll_back(screen, &mut self.speculations, 0);
             if !apply_runs(screen, &commit_batch.runs, batches) {
                 *screen = Screen::after(fold, commit_batch.through);
@@ -153,10 +149,9 @@ fn is_right(speculation: &[BatchRun], runs: &[BatchRun]) -> bool {
 
 /// Rolls back all the speculations but the first `kept`.
 fn roll_back(screen: &mut Screen, speculations: &mut VecDeque<Vec<BatchRun>>, kept: usize) {
-    speculations
-        .drain(kept..)
-        .rev()
-        .for_each(|runs| screen.roll_back(runs.first().map(|run| run.first)));
+    for runs in speculations.drain(kept..).rev() {
+        screen.roll_back(runs.first().map(|run| run.first));
+    }
 }
 
 /// Moves the screen over its next fold, if that fold's batches are held.

@@ -63,6 +63,11 @@ fn one_batch(writes: usize, first: u64) -> (RegionBatches, BatchRun) {
     (RegionBatches { log, publisher, mirrors, unpacked, received_earlier: Default::default() }, run)
 }
 
+fn probe(before: u64) -> ConflictProbe {
+    let (after, before) = (Position::ZERO, Position(before));
+    ConflictProbe { entity: "e".into(), attributes: Selection::All, after, before, budget: 0 }
+}
+
 /// Where `e` was written before `before`, given the runs of every fold from the first.
 fn request(
     it: &mut ScreenDriver,
@@ -70,14 +75,7 @@ fn request(
     runs: Vec<Vec<BatchRun>>,
     before: u64,
 ) -> Vec<u64> {
-    let (after, before) = (Position::ZERO, Position(before));
-    let probes = vec![ConflictProbe {
-        entity: "e".into(),
-        attributes: Selection::All,
-        after,
-        before,
-        budget: 0,
-    }];
+    let probes = vec![probe(before)];
     let request = ScreenRequest { fold: FoldNumber(runs.len() as u64), term: 1, runs, probes };
     it.on_request(Instant::ZERO, Peer::Hub { region: Region(0), lane: Lane(0) }, request);
     let mut effects = Vec::new();
@@ -118,17 +116,10 @@ fn a_speculation_from_before_an_epoch_end_stays_within_its_positions() {
 
 #[test]
 fn large_requests_wait_only_as_far_as_there_is_room_and_the_earliest_always() {
-    let probe = ConflictProbe {
-        entity: "e".into(),
-        attributes: Selection::All,
-        after: Position::ZERO,
-        before: Position(1),
-        budget: 0,
-    };
     let mut screening = ScreenDriver::after(FoldNumber::ZERO);
     for (fold, bytes, kept) in [(3, 3 << 20, 1), (2, 3 << 20, 2), (4, 3 << 20, 2), (1, 9 << 20, 1)]
     {
-        let probes = vec![probe.clone(); bytes / cost::ATTRIBUTE_OVERHEAD];
+        let probes = vec![probe(1); bytes / cost::ATTRIBUTE_OVERHEAD];
         let request = ScreenRequest { fold: FoldNumber(fold), term: 1, runs: Vec::new(), probes };
         screening.on_request(
             Instant::ZERO,
