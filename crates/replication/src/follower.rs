@@ -295,7 +295,7 @@ impl Follower {
     }
 
     /// If every live source has trimmed what comes after `head`: the lowest of their bases.
-    pub fn is_stranded(&self, now: Instant, head: Index) -> Option<Index> {
+    pub fn stranded_below(&self, now: Instant, head: Index) -> Option<Index> {
         self.alive(now).map(|state| state.base).min().filter(|base| *base > head)
     }
 

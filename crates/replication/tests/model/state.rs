@@ -142,7 +142,7 @@ pub(crate) struct ModelState {
     pub replicas: [ModelReplica; MAX_REPLICAS + 1],
     pub campaigns: [Campaign; MAX_CAMPAIGNS],
     /// For each term, the index that a quorum has acknowledged.
-    pub decided: [u8; MAX_CAMPAIGNS],
+    pub commit_index: [u8; MAX_CAMPAIGNS],
     pub elections: u8,
     pub records: u8,
     pub restarts: u8,
@@ -170,7 +170,15 @@ impl ModelState {
         regions.iter_mut().for_each(|region| region.sort_unstable());
         regions.sort_unstable();
         let counts = [self.elections, self.records, self.restarts, self.bad_disks, self.disasters];
-        (regions, self.campaigns, self.decided, counts, self.was_wiped, ghost, self.registrations)
+        (
+            regions,
+            self.campaigns,
+            self.commit_index,
+            counts,
+            self.was_wiped,
+            ghost,
+            self.registrations,
+        )
     }
 
     /// Those that can take a step.
@@ -206,9 +214,9 @@ impl ModelState {
 
     /// What each leader has committed, with its term.
     pub(crate) fn committed(&self) -> impl Iterator<Item = (u8, ModelLog)> + Clone {
-        let decided = |term: u8| self.decided[term as usize - 1];
+        let commit_index = |term: u8| self.commit_index[term as usize - 1];
         let winners = self.winners().map(|(_, won)| won);
-        let reached = winners.filter(move |won| won.log.len() >= decided(won.term));
-        reached.map(move |won| (won.term, won.log.through(decided(won.term))))
+        let reached = winners.filter(move |won| won.log.len() >= commit_index(won.term));
+        reached.map(move |won| (won.term, won.log.through(commit_index(won.term))))
     }
 }

@@ -194,7 +194,7 @@ impl Rules {
         let mut me = state.replicas[who];
         let log_of = |campaign: usize, index| state.campaigns[campaign].log.through(index);
         match step {
-            StartCampaign { term } => self.stand(&mut state, &mut me, term),
+            StartCampaign { term } => self.start_campaign(&mut state, &mut me, term),
             Vote { campaign } => {
                 me.enter(state.campaigns[campaign].term);
                 me.vote = Some(campaign as u8);
@@ -262,7 +262,7 @@ impl Rules {
         state.was_wiped |= me.has_not_joined && self.lacks(EmptyNamesCampaign);
     }
 
-    fn stand(&self, state: &mut ModelState, me: &mut ModelReplica, term: u8) {
+    fn start_campaign(&self, state: &mut ModelState, me: &mut ModelReplica, term: u8) {
         state.elections += 1;
         let new = state.elections as usize;
         state.campaigns[new] = Campaign { term, log: me.log, ..Campaign::default() };
@@ -278,7 +278,7 @@ impl Rules {
         let Campaign { term, log, saw_empty, .. } = state.campaigns[campaign];
         me.enter(term);
         me.runs.take_if(|own| *own as usize != campaign);
-        for index in state.decided[term as usize - 1] + 1..=through {
+        for index in state.commit_index[term as usize - 1] + 1..=through {
             // A listener may have the log through here, and no further.
             let weight = match self.weight_in(state, me, log.through(index)) {
                 Unregistered if saw_empty && me.is_older_than(campaign) => Registered,
@@ -305,12 +305,13 @@ impl Rules {
     }
 
     fn count(&self, state: &mut ModelState) {
-        for (term, decided) in state.decided.into_iter().enumerate() {
+        for (term, commit_index) in state.commit_index.into_iter().enumerate() {
             let is_held = |index: &u8| {
                 let ack = |holder: usize| state.replicas[holder].acks[term].weight(*index);
                 self.holders.is_quorum(|member| state.best_of(member, ack))
             };
-            state.decided[term] = (decided + 1..=state.records).rfind(is_held).unwrap_or(decided);
+            state.commit_index[term] =
+                (commit_index + 1..=state.records).rfind(is_held).unwrap_or(commit_index);
         }
     }
 
@@ -320,8 +321,8 @@ impl Rules {
         let needs_past = self.lacks(VoteNamesBoot) || self.lacks(NoRepeatVote);
         for who in state.running(self.bounds) {
             let replica = &mut state.replicas[who];
-            for (at, decided) in state.decided.iter().enumerate() {
-                replica.acks[at] = ModelAck(replica.acks[at].0.map(|set| set & !1 << decided));
+            for (at, commit_index) in state.commit_index.iter().enumerate() {
+                replica.acks[at] = ModelAck(replica.acks[at].0.map(|set| set & !1 << commit_index));
                 if !is_open[at] && !needs_past {
                     replica.votes[at] = ModelAck::default();
                 }

@@ -36,7 +36,7 @@ const BYTES_PER_QUEUED_CALL: usize = 8 << 10;
 /// ahead of everybody else. Each heavy class may therefore run only this much cost at once: the
 /// leaders' rate times a round trip.
 const RUNNING_COST: usize = 1 << 20;
-/// Light writes may hold one part in so many of the gateway's memory for calls: a megabyte for each core.
+/// Light writes may hold this fraction of the gateway's memory for calls: a megabyte for each core.
 const PARTS_FOR_WRITES: usize = 64;
 /// Slots for light transactions that are with the sequencer: in the whole cluster, and at least at
 /// each gateway. No stage reports the queue on the way there, and this keeps it short of a resend.
@@ -123,11 +123,7 @@ impl AdmissionQueue {
     }
 
     /// Takes from a holder's calls, and forgets the holder if none is left.
-    fn take<T>(
-        &mut self,
-        holder: &Option<Key>,
-        take: impl FnOnce(&mut FairQueue) -> T,
-    ) -> Option<T> {
+    fn take<T>(&mut self, holder: &Option<Key>, take: impl Fn(&mut FairQueue) -> T) -> Option<T> {
         let calls = &mut self.waiting.get_mut(holder)?.calls;
         let taken = take(calls);
         if calls.is_empty() {
@@ -209,7 +205,7 @@ impl Admission {
     }
 
     pub(super) fn cancel(&mut self, cost: AdmissionCost, flow: &FlowId, task: &Task) {
-        self.queues[cost.queue].take(&task.holder, |calls| calls.remove(flow, task.id));
+        self.queues[cost.queue].take(&task.from.holder, |calls| calls.remove(flow, task.id));
     }
 
     /// The retry hint comes after all of the token's calls that are queued or were refused earlier.
@@ -217,7 +213,7 @@ impl Admission {
         let AdmissionQueue { credit, waiting, .. } = &mut self.queues[cost.queue];
         let each = Duration::from_secs_f64((cost.price * waiting.len()) as f64 / credit.per_s());
         let WaitingCalls { calls, booked_until } =
-            waiting.get_mut(&task.holder).expect("calls wait");
+            waiting.get_mut(&task.from.holder).expect("calls wait");
         let ahead = (each * calls.len() as u32).max(*booked_until - now).max(RETRY_HINT) + each;
         // Hints wrap around. If a whole flood got the longest, the gateway would be idle until
         // then.
@@ -295,16 +291,17 @@ impl Gateway {
         }
         let client =
             task.call.idempotency_key_mut().map(|key| FlowId::Client(key.id.client.clone()));
-        let flow = task.session.map(FlowId::Session).or(client).unwrap_or(FlowId::Alone(task.id));
+        let flow =
+            task.from.session.map(FlowId::Session).or(client).unwrap_or(FlowId::Alone(task.id));
         // A flood cannot keep out a flow that has nothing queued.
         let limit = (self.max_task_bytes / BYTES_PER_QUEUED_CALL).min(limits::QUEUED_CALLS);
-        let calls = &mut queue.waiting.entry(task.holder.clone()).or_default().calls;
+        let calls = &mut queue.waiting.entry(task.from.holder.clone()).or_default().calls;
         if calls.len() >= limit && calls.has(&flow) {
             return Err(self.admission.refuse(now, cost, task));
         }
         calls.push(flow.clone(), task.id);
-        let stood = (now - queue.was_empty).div_duration_f64(STANDING_QUEUE).min(1.0);
-        let timeout = TIMEOUT.0 - (TIMEOUT.0 - TIMEOUT.1).mul_f64(stood);
+        let persistence = (now - queue.was_empty).div_duration_f64(STANDING_QUEUE).min(1.0);
+        let timeout = TIMEOUT.0 - (TIMEOUT.0 - TIMEOUT.1).mul_f64(persistence);
         // Or a long queue would start each call just in time for it to time out as `unknown`.
         let half = (task.deadline - now) / 2;
         let is_heavy = cost.queue >= Priority::Heavy as usize;

@@ -84,8 +84,7 @@ struct TaskId(u64);
 struct Task {
     id: TaskId,
     caller: CallId,
-    holder: Option<Key>,
-    session: Option<u64>,
+    from: CallerId,
     call: Call,
     bookmark: Bookmark,
     started: Instant,
@@ -240,8 +239,7 @@ impl Gateway {
         let task = Task {
             id: self.next_task,
             caller,
-            holder: from.holder,
-            session: from.session,
+            from,
             bytes,
             cost: admission::cost_of(&call, self.cluster.attributes()),
             is_slow: false,
@@ -264,12 +262,10 @@ impl Gateway {
 
     /// Ends each read that has a costly query, and whose caller `has_gone`.
     pub fn drop_unwanted(&mut self, now: Instant, has_gone: impl Fn(CallId) -> bool) {
-        let tasks = self.queries.costly_tasks().filter_map(|task_id| self.tasks.get(&task_id));
+        let tasks = self.queries.costly_tasks().filter_map(|id| self.tasks.get(&id));
         let reads = tasks.filter(|task| !matches!(task.call, Call::Transact { .. }));
-        for task_id in
-            Vec::from_iter(reads.filter(|task| has_gone(task.caller)).map(|task| task.id))
-        {
-            self.resume(now, task_id, |_, _| Err(unavailable("the caller has gone")));
+        for id in Vec::from_iter(reads.filter(|task| has_gone(task.caller)).map(|task| task.id)) {
+            self.resume(now, id, |_, _| Err(unavailable("the caller has gone")));
         }
     }
 
@@ -312,11 +308,10 @@ impl Gateway {
         if matches!(task.stage, TaskStage::Waiting(_)) {
             self.waiting.remove(&task.id);
         }
-        let result = step(self, &mut task).transpose();
-        if result.is_none() && matches!(task.stage, TaskStage::Waiting(_)) {
-            self.waiting.insert(task.id);
-        }
-        let Some(result) = result else {
+        let Some(result) = step(self, &mut task).transpose() else {
+            if matches!(task.stage, TaskStage::Waiting(_)) {
+                self.waiting.insert(task.id);
+            }
             self.first_deadline = self.first_deadline.min(task.due());
             self.tasks.insert(task.id, task);
             return;
@@ -341,10 +336,10 @@ impl Gateway {
     fn resume(
         &mut self,
         now: Instant,
-        task_id: TaskId,
+        id: TaskId,
         step: impl FnOnce(&mut Self, &mut Task) -> TaskResult,
     ) {
-        if let Some(task) = self.tasks.remove(&task_id) {
+        if let Some(task) = self.tasks.remove(&id) {
             self.drive(now, task, step);
         }
     }
@@ -396,8 +391,7 @@ impl Gateway {
             (Peer::Hub { lane, .. }, Message::RegionMetadata(metadata)) => {
                 self.enter(now, metadata.epoch);
                 self.disk_pressure.on_region_metadata(now, lane, &metadata);
-                let has_new_leader = self.view.on_region_metadata(now, lane, metadata);
-                if has_new_leader {
+                if self.view.on_region_metadata(now, lane, metadata) {
                     self.next_sweep = now;
                     self.submitter.recheck_leaders(now);
                 }
@@ -445,9 +439,7 @@ impl Gateway {
     fn enter(&mut self, now: Instant, epoch: Epoch) {
         if self.view.enter(epoch) {
             self.submitter.drop_unsent();
-            for task_id in self.tasks.keys().copied().collect::<Vec<_>>() {
-                self.resume(now, task_id, |gateway, task| gateway.time_out(now, task));
-            }
+            self.time_out_if(now, |_| true);
         }
     }
 
@@ -484,8 +476,8 @@ impl Gateway {
                 .for_each(|hub| effects.send(hub, Message::Subscribe));
         }
         if std::mem::take(&mut self.has_update) {
-            for task_id in self.waiting.clone() {
-                self.resume(now, task_id, |gateway, task| gateway.start(now, task));
+            for id in self.waiting.clone() {
+                self.resume(now, id, |gateway, task| gateway.start(now, task));
             }
         }
         if now >= self.next_sweep {
@@ -505,16 +497,19 @@ impl Gateway {
         self.view.queue.saturating_add(self.stall_time[0].min(self.stall_time[1]))
     }
 
+    fn time_out_if(&mut self, now: Instant, is_over: impl Fn(&Task) -> bool) {
+        for id in Vec::from_iter(self.tasks.values().filter(|it| is_over(it)).map(|it| it.id)) {
+            self.resume(now, id, |gateway, task| gateway.time_out(now, task));
+        }
+    }
+
     fn sweep(&mut self, now: Instant) {
         self.next_sweep = now.next_beat(SWEEP);
         let is_isolated = now - self.heard >= ISOLATED_AFTER;
         if is_isolated || now >= self.first_deadline {
-            let overdue = self.tasks.values().filter(|task| {
+            self.time_out_if(now, |task| {
                 task.due() <= now || is_isolated && now - task.started >= TIMEOUT_IF_ISOLATED
             });
-            for task_id in overdue.map(|task| task.id).collect::<Vec<_>>() {
-                self.resume(now, task_id, |gateway, task| gateway.time_out(now, task));
-            }
             let deadlines = self.tasks.values().map(|task| task.due());
             self.first_deadline = deadlines.min().unwrap_or(Instant::NEVER);
         }

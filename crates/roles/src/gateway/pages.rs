@@ -35,13 +35,13 @@ impl PageCursor {
         let Some(token) = token_of(call) else { return Ok(None) };
         let page = match codec::from_text(Format::PageToken, &token.0) {
             Err(DecodeError::Version(why)) => {
-                return Err(Error::invalid(format!(
-                    "the page token is from another release: {why}"
-                )));
+                let message = format!("the page token is from another release: {why}");
+                return Err(Error::invalid(message));
             }
             page => page.ok(),
         };
-        let page = page.filter(|it: &Self| (it.cluster, it.question) == (cluster, question(call)));
+        let page =
+            page.filter(|it: &Self| (it.cluster, it.question) == (cluster, query_hash(call)));
         let page = page.ok_or_else(|| {
             Error::invalid("the page token is malformed, or is for another query")
         })?;
@@ -65,7 +65,7 @@ impl PageCursor {
             Ok(Some(page)) => page.was_latest,
             _ => snapshot_of(call) == At::Latest,
         };
-        Self { cluster, question: question(call), was_latest, at, after }
+        Self { cluster, question: query_hash(call), was_latest, at, after }
     }
 
     pub(crate) fn token(self) -> PageToken {
@@ -98,7 +98,7 @@ fn snapshot_of(call: &Call) -> At {
 }
 
 /// Hashes a query, leaving out the page size and the order of a search's conditions.
-fn question(call: &Call) -> u64 {
+fn query_hash(call: &Call) -> u64 {
     match call {
         Call::Search { search: Search { equals, text, key_scope }, .. } => {
             let mut equals: Vec<u64> = equals.iter().map(codec::fingerprint).collect();

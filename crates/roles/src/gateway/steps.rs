@@ -210,9 +210,7 @@ impl Gateway {
             }
             Err(error) => return self.on_failure(now, task, error),
         };
-        let TaskStage::Querying(read) = &mut task.stage else {
-            unreachable!("it was not abandoned")
-        };
+        let TaskStage::Querying(read) = &mut task.stage else { unreachable!("it is querying") };
         if let QueryAnswer::Entities { bytes, .. } = answer {
             read.found = read.found.saturating_add(bytes);
         }
@@ -221,7 +219,7 @@ impl Gateway {
         } else if read.answers.iter().filter(|answer| answer.is_none()).count() > 1 {
             self.charge(task, &answer)?;
         }
-        let TaskStage::Querying(read) = &mut task.stage else { unreachable!("it is still asking") };
+        let TaskStage::Querying(read) = &mut task.stage else { unreachable!("it is querying") };
         let part = read.ids.iter().position(|asked| *asked == id);
         read.answers[part.expect("the id is this task's")] = Some(answer);
         if read.answers.iter().any(Option::is_none) {

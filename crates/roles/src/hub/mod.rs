@@ -354,9 +354,7 @@ impl Hub {
     fn find_ready(&mut self) -> bool {
         if self.lane.on_sealed(self.logs.sequencer.lengths()) {
             let remote = self.logs.mirrors.iter().zip(&mut self.logs.ready);
-            remote
-                .filter(|(mirror, _)| mirror.is_some())
-                .for_each(|(_, it)| *it = BlockNumber::ZERO);
+            remote.filter(|(it, _)| it.is_some()).for_each(|(_, it)| *it = BlockNumber::ZERO);
         }
         let mut unfinished = false;
         for region in self.cluster.regions() {

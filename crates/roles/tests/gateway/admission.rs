@@ -170,7 +170,7 @@ fn a_bulk_load_after_a_trickle_is_let_in_at_once() {
 #[test]
 fn a_flood_that_is_refused_is_not_all_told_to_come_back_at_once() {
     let mut rig = AdmissionHarness::with_queue(LONG_QUEUE);
-    (0..5_000).for_each(|session| rig.write(session, "crowd"));
+    (0..5_000).for_each(|session| rig.write(session, "flood"));
     rig.pass(2_000);
     let soon =
         rig.hints.iter().filter(|due| **due < rig.gateway.now + Duration::from_secs(5)).count();

@@ -317,7 +317,7 @@ impl StoreReplica {
 
     /// Starts re-seeding if the feed is gone, and stops if it is back before any harm is done.
     fn check_stranded(&mut self, now: Instant) {
-        let base = self.follower.is_stranded(now, self.apply_queue.head).map(FoldNumber::from);
+        let base = self.follower.stranded_below(now, self.apply_queue.head).map(FoldNumber::from);
         self.stranded_since = base.map(|_| self.stranded_since.unwrap_or(now));
         // A replica of the stripe that has not been heard from yet may still have the records.
         let is_sure = self.stranded_since.is_some_and(|since| now - since >= 2 * FAILURE_TIMEOUT);
