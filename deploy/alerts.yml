@@ -85,7 +85,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.role }} on {{ $labels.instance }} does not say how it is."
+          summary: "{{ $labels.role }} on {{ $labels.instance }} does not report its status."
           runbook: docs/operations/runbook.md#a-node-is-slow-or-stuck
 
       - alert: MeridianStillCatchingUp

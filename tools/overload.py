@@ -55,7 +55,7 @@ def confine(pid, cores):
 
 
 def refusals(nodes):
-    """By kind of call. Those of transactions include hot ones that found their line full."""
+    """By kind of call. Those of transactions include hot ones that found their wait queue full."""
     counts = collections.Counter()
     for _, given in nodes:
         listed = tomllib.loads(Path(given["--cluster"]).read_text())["nodes"]

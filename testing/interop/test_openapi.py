@@ -158,7 +158,7 @@ def test_the_verdicts_of_a_storm_fit(demo, own):
         eventually("a rejection is held for its turn", lambda: "read_again" in fields)
 
 
-def test_refusals_and_doubts_fit(demo, own):
+def test_refusals_and_unknown_outcomes_fit(demo, own):
     west, write = Checked(demo.url("west-1")), {"entity": own, "set": {"a": 1}}
     west.expect(504, "write", **write, timeout_ms=30)
     with demo.fault("cut", "west"):
@@ -204,7 +204,7 @@ def spoiled(json):
                 yield whole
 
 
-def test_the_gateway_turns_away_whatever_the_description_does(api):
+def test_the_gateway_refuses_whatever_the_description_does(api):
     tried = 0
     for call in "write", "transact", "read", "search", "history":
         for body in spoiled(api.request(call)["example"] | {"timeout_ms": 1000}):

@@ -1,4 +1,4 @@
-"""The metrics, the files in deploy/, and completions, each judged by the program that reads it."""
+"""The metrics, the files in deploy/, and completions, each checked by the program that reads it."""
 
 import re
 import signal

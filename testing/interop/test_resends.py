@@ -95,7 +95,7 @@ def test_a_gateway_that_is_slow_is_waited_for(demo, own):
         assert Client(proxy.address, timeout=30).get(own) == {}
 
 
-def test_a_client_that_has_written_abroad_can_read_while_its_home_is_cut_off(demo, own):
+def test_a_client_that_has_written_to_another_region_can_read_while_its_own_is_cut_off(demo, own):
     abroad = demo.client("central")
     client = Client(demo.gateways("east"), other_regions=[demo.gateways("central")], timeout=30)
     with demo.fault("cut", "east"):

@@ -1,7 +1,7 @@
 //! Everything that decodes bytes from a network or a disk, as a list of [`TARGETS`].
 //!
 //! A target is given mutations of real input, and must neither panic nor allocate without bound.
-//! Where a checksum would turn nearly all of them away, it seals them again first. `cargo test` runs
+//! Where a checksum would reject nearly all of them, the target recomputes it first. `cargo test` runs
 //! each for a moment, and `guided/` runs the same ones under libFuzzer.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "some targets are files")]

@@ -1,6 +1,6 @@
-//! A few seconds in the life of a real cluster, as each of its roles saw them.
+//! A few seconds of a real cluster, as each of its roles saw them.
 //!
-//! Roles are pure, so replaying one's inputs brings it back to any moment of that life, with calls
+//! Roles are pure, so replaying one's inputs brings it back to any moment of the run, with calls
 //! in flight and records half way along, in about a millisecond.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -53,12 +53,12 @@ pub(crate) const CALLS: &[(Endpoint, &str)] = &[
 const HOP: Duration = Duration::from_millis(5);
 const FIRST_CALL: Duration = Duration::from_millis(1_500);
 /// The events that a replay goes on for, after the ones that were put in.
-const AFTERMATH: usize = 200;
+const EVENTS_AFTERWARDS: usize = 200;
 
 #[derive(Clone)]
 pub(crate) enum RecordedEvent {
     Message(Peer, Message),
-    Order(AdminCommand),
+    Admin(AdminCommand),
     Call(CallRequest),
     Tick,
 }
@@ -92,41 +92,45 @@ impl Recording {
     /// Makes the calls one after the other.
     fn run(&mut self) {
         let peers: Vec<Peer> = self.cluster.peers().collect();
-        let mut actors: Vec<ReplayedRole> =
+        let mut roles: Vec<ReplayedRole> =
             peers.iter().map(|me| ReplayedRole::new(&self.cluster, *me)).collect();
-        let found =
-            |peer: &Peer| (*peer, vec![RecordedEvent::Order(AdminCommand::Bootstrap(boot(*peer)))]);
-        let mut mail: BTreeMap<Peer, Vec<RecordedEvent>> = peers.iter().map(found).collect();
+        let bootstrap =
+            |peer: &Peer| (*peer, vec![RecordedEvent::Admin(AdminCommand::Bootstrap(boot(*peer)))]);
+        let mut inboxes: BTreeMap<Peer, Vec<RecordedEvent>> = peers.iter().map(bootstrap).collect();
         let gateway = peers.iter().position(|peer| *peer == GATEWAY).expect("there is one");
         let (mut now, mut calls) = (Instant::ZERO, 0);
-        while actors[gateway].finished < self.requests.len() {
+        while roles[gateway].finished < self.requests.len() {
             now = now + HOP;
-            if now - Instant::ZERO >= FIRST_CALL && actors[gateway].finished == calls {
-                mail.entry(GATEWAY)
+            if now - Instant::ZERO >= FIRST_CALL && roles[gateway].finished == calls {
+                inboxes
+                    .entry(GATEWAY)
                     .or_default()
                     .push(RecordedEvent::Call(self.requests[calls].clone()));
                 calls += 1;
             }
-            let mut arrived = std::mem::take(&mut mail);
-            for (me, actor) in peers.iter().zip(&mut actors) {
+            let mut arrived = std::mem::take(&mut inboxes);
+            for (me, role) in peers.iter().zip(&mut roles) {
                 let events = arrived.remove(me).unwrap_or_default();
-                if events.is_empty() && actor.role().wake_at() > now {
+                if events.is_empty() && role.role().wake_at() > now {
                     continue;
                 }
                 for event in events.into_iter().chain([RecordedEvent::Tick]) {
                     if me.region() == GATEWAY.region() {
                         self.histories.entry(*me).or_default().push((now, event.clone()));
                     }
-                    for effect in actor.take(now, event) {
+                    for effect in role.take(now, event) {
                         self.note_records(&effect);
                         if let Effect::Send { to, message } = effect {
-                            mail.entry(to).or_default().push(RecordedEvent::Message(*me, message));
+                            inboxes
+                                .entry(to)
+                                .or_default()
+                                .push(RecordedEvent::Message(*me, message));
                         }
                     }
                 }
             }
         }
-        self.responses = std::mem::take(&mut actors[gateway].responses);
+        self.responses = std::mem::take(&mut roles[gateway].responses);
         assert_eq!(self.responses.len(), CALLS.len() - 1, "only the import comes too late");
     }
 
@@ -166,21 +170,21 @@ impl Recording {
         samples.into_values()
     }
 
-    /// Puts `events` into a role's history, and lets it go on until its next upkeep.
+    /// Puts `events` into a role's history, and lets it go on until its next maintenance.
     pub(crate) fn replay(&self, me: Peer, at: usize, events: Vec<RecordedEvent>) -> ReplayedRole {
         let (before, after) = self.histories[&me].split_at(at);
-        let (mut actor, mut now) = (ReplayedRole::new(&self.cluster, me), after[0].0);
-        let put_in = events.into_iter().map(|event| (after[0].0, event));
-        let after = after.iter().take(AFTERMATH).cloned();
-        for (time, event) in before.iter().cloned().chain(put_in).chain(after) {
+        let (mut role, mut now) = (ReplayedRole::new(&self.cluster, me), after[0].0);
+        let inserted = events.into_iter().map(|event| (after[0].0, event));
+        let after = after.iter().take(EVENTS_AFTERWARDS).cloned();
+        for (time, event) in before.iter().cloned().chain(inserted).chain(after) {
             now = time;
-            actor.take(now, event);
+            role.take(now, event);
         }
         for wait in [0, 200, 1_000, 10_000, 120_000] {
-            actor.take(now + Duration::from_millis(wait), RecordedEvent::Tick);
+            role.take(now + Duration::from_millis(wait), RecordedEvent::Tick);
         }
-        actor.role().status(now);
-        actor
+        role.role().status(now);
+        role
     }
 }
 
@@ -258,7 +262,7 @@ impl ReplayedRole {
             (RecordedEvent::Message(from, message), _) => {
                 inputs.push(Input::Message { from, message })
             }
-            (RecordedEvent::Order(order), _) => inputs.push(Input::Admin(order)),
+            (RecordedEvent::Admin(command), _) => inputs.push(Input::Admin(command)),
             (RecordedEvent::Tick, _) => inputs.push(Input::Tick),
             (RecordedEvent::Call(request), RecordedRole::Gateway(gateway)) => {
                 self.calls += 1;

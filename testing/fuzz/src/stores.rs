@@ -123,7 +123,7 @@ struct Original {
 }
 
 static ORIGINALS: LazyLock<[Original; 4]> =
-    LazyLock::new(|| StoreKind::ALL.map(|kind| original(kind).expect("the store is sound")));
+    LazyLock::new(|| StoreKind::ALL.map(|kind| original(kind).expect("the store is undamaged")));
 
 fn original(kind: StoreKind) -> Result<Original, StoreError> {
     let dir = tempfile::tempdir()?;

@@ -13,7 +13,7 @@ use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 
 /// No input is more than a few kilobytes.
-const MOST_BYTES: isize = 32 << 20;
+const MAX_BYTES: isize = 32 << 20;
 
 thread_local! {
     /// What this thread holds, and the most that it has held.
@@ -53,7 +53,7 @@ fn fuzz(name: &str) {
         HELD.set((0, 0));
         let run = || {
             let got_through = (target.run)(&input);
-            assert!(HELD.get().1 < MOST_BYTES, "it took {} bytes", HELD.get().1);
+            assert!(HELD.get().1 < MAX_BYTES, "it took {} bytes", HELD.get().1);
             got_through
         };
         match catch_unwind(run) {

@@ -1,4 +1,4 @@
-//! A storm on hot containers, offered open loop to the real roles, and what came of it.
+//! Contended transactions on hot containers, offered open loop to the real roles.
 //!
 //! Machines here are never short of CPU, so the figures show the policy alone, and a seed always
 //! gives the same ones. The oracle checks every answer, as in any other run.
@@ -42,7 +42,7 @@ pub struct Contention {
     pub moves_every: Duration,
     /// Plain writes to the same containers' other attributes, for each transaction.
     pub reports: usize,
-    /// It comes a third of the way through, and lasts two seconds.
+    /// It begins a third of the way through, and lasts two seconds.
     pub fault: Option<ContentionFault>,
 }
 
@@ -66,7 +66,7 @@ pub enum ContentionFault {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct ContentionResult {
     pub offered: u64,
-    /// Those that entered the log.
+    /// The attempts that entered the log.
     pub attempts: u64,
     pub refusals: u64,
     /// For each region: all within a second, and those on the ten busiest containers.
@@ -92,53 +92,53 @@ struct Dispatcher {
     rng: SimRng,
     retry_policy: RetryPolicy,
     region: Region,
-    /// Among its region's.
+    /// Its index among its region's clients.
     client: usize,
     container: Key,
     deadline: Duration,
     bookmark: Option<Bookmark>,
-    figures: Rc<RefCell<ContentionResult>>,
+    result: Rc<RefCell<ContentionResult>>,
     /// Shared by all, for ids and serial numbers.
     sequence: Rc<RefCell<u64>>,
 }
 
-pub(crate) async fn run(sim: &Sim, rush: Contention) -> ContentionResult {
-    let figures: Rc<RefCell<ContentionResult>> = Rc::default();
-    sim.world().await_within("the rush to end", rush.length + CONVERGENCE);
+pub(crate) async fn run(sim: &Sim, load: Contention) -> ContentionResult {
+    let result: Rc<RefCell<ContentionResult>> = Rc::default();
+    sim.world().await_within("the load to end", load.length + CONVERGENCE);
     let (mut rng, start, sequence) = (sim.rng(), sim.now(), Rc::default());
-    let weights = (1..=rush.containers).map(|rank| (rank as f64).powf(-ZIPF));
+    let weights = (1..=load.containers).map(|rank| (rank as f64).powf(-ZIPF));
     let sums: Vec<f64> = weights.scan(0.0, |sum, it| Some((*sum += it, *sum).1)).collect();
     let mut tasks =
-        Vec::from_iter(rush.fault.map(|it| sim.spawn(inject_fault(sim.clone(), it, rush))));
-    figures.borrow_mut().busiest_by_second.resize((rush.length + PROMPT).as_secs() as usize + 1, 0);
-    while sim.now() < start + rush.length {
-        let drawn = rng.fraction() * sums[rush.containers - 1];
+        Vec::from_iter(load.fault.map(|it| sim.spawn(inject_fault(sim.clone(), it, load))));
+    result.borrow_mut().busiest_by_second.resize((load.length + PROMPT).as_secs() as usize + 1, 0);
+    while sim.now() < start + load.length {
+        let drawn = rng.fraction() * sums[load.containers - 1];
         let rank = sums.partition_point(|sum| *sum < drawn);
-        let moves = (sim.now() - start).div_duration_f64(rush.moves_every) as usize;
+        let moves = (sim.now() - start).div_duration_f64(load.moves_every) as usize;
         let mut dispatcher = Dispatcher {
             sim: sim.clone(),
             rng: rng.fork(),
-            retry_policy: rush.retry_policy,
+            retry_policy: load.retry_policy,
             region: Region(rng.below(3) as u8),
             client: rng.below(CLIENTS_PER_REGION),
-            container: format!("container/{}", moves * rush.containers + rank).into(),
+            container: format!("container/{}", moves * load.containers + rank).into(),
             deadline: sim.now() + PROMPT,
             bookmark: None,
-            figures: Rc::clone(&figures),
+            result: Rc::clone(&result),
             sequence: Rc::clone(&sequence),
         };
-        (0..rush.reports).for_each(|_| dispatcher.report_position());
+        (0..load.reports).for_each(|_| dispatcher.report_position());
         tasks.push(sim.spawn(dispatcher.run(start, rank < BUSIEST)));
-        sim.sleep(Duration::from_secs_f64(-(1.0 - rng.fraction()).ln() / rush.per_s)).await;
+        sim.sleep(Duration::from_secs_f64(-(1.0 - rng.fraction()).ln() / load.per_s)).await;
     }
     sim.join(&tasks).await;
-    figures.take()
+    result.take()
 }
 
-async fn inject_fault(sim: Sim, mishap: ContentionFault, rush: Contention) {
-    sim.sleep(rush.length / 3).await;
+async fn inject_fault(sim: Sim, kind: ContentionFault, load: Contention) {
+    sim.sleep(load.length / 3).await;
     let cluster = &sim.plan.cluster;
-    let (fault, region) = match mishap {
+    let (fault, region) = match kind {
         ContentionFault::LeaderCrashes => (SimFault::Crash(FaultScope::Node), Region(0)),
         ContentionFault::Cut => (SimFault::Isolate(FaultScope::Region), Region(2)),
     };
@@ -152,12 +152,12 @@ impl Dispatcher {
     async fn run(mut self, start: Duration, is_busiest: bool) {
         let due = self.sim.now() + PROMPT;
         let is_committed = self.reassign().await.is_some() && self.sim.now() <= due;
-        let (figures, region) = (&mut *self.figures.borrow_mut(), self.region.index());
-        figures.offered += 1;
-        figures.commits[region] += u64::from(is_committed);
+        let (result, region) = (&mut *self.result.borrow_mut(), self.region.index());
+        result.offered += 1;
+        result.commits[region] += u64::from(is_committed);
         if is_committed && is_busiest {
-            figures.busiest_commits[region] += 1;
-            figures.busiest_by_second[(self.sim.now() - start).as_secs() as usize] += 1;
+            result.busiest_commits[region] += 1;
+            result.busiest_by_second[(self.sim.now() - start).as_secs() as usize] += 1;
         }
     }
 
@@ -206,8 +206,8 @@ impl Dispatcher {
         for refusals in 0.. {
             let answer = self.call(call.clone()).await?;
             let refusal = answer.as_ref().err().filter(|error| error.code.is_refusal());
-            self.figures.borrow_mut().attempts += u64::from(refusal.is_none());
-            self.figures.borrow_mut().refusals += u64::from(refusal.is_some());
+            self.result.borrow_mut().attempts += u64::from(refusal.is_none());
+            self.result.borrow_mut().refusals += u64::from(refusal.is_some());
             let hint = refusal.and_then(|refusal| refusal.retry_after).unwrap_or(FIRST_BACKOFF);
             match (self.retry_policy, answer) {
                 (RetryPolicy::Plain, Err(error)) if error.code == Code::Unknown => return None,

@@ -35,7 +35,7 @@ impl PathCoverage {
 
     pub(crate) fn verdict(&mut self, verdict: &Verdict) {
         if let Some(turn_claim) = verdict.caller.turn_claim {
-            self.note(if turn_claim.turn.is_some() { "turn: taken" } else { "turn: bid" });
+            self.note(if turn_claim.turn.is_some() { "turn: taken" } else { "turn: claimed" });
         }
         self.note(match &verdict.result {
             Ok(outcome) if outcome.position() < verdict.position => {
@@ -122,7 +122,7 @@ impl PathCoverage {
             (ReplicaState::Empty, ReplicaState::Registered)
                 if after.term > 0 && after.last.0 > 0 =>
             {
-                self.note("recovery: blank replica registered");
+                self.note("recovery: empty replica registered");
             }
             (ReplicaState::Restored, ReplicaState::Registered) => {
                 self.note("recovery: restored disk registered")

@@ -1,10 +1,10 @@
 //! The merger's leader is deposed while its certifiers are asking about folds that will never
 //! commit.
 //!
-//! Its region is cut off, and goes on folding its own traffic, so its screens fill with guesses. The
+//! Its region is cut off, and goes on folding its own traffic, so its screens fill with speculative writes. The
 //! cut ends just as the successor's first folds are on their way: any later, and the region would
-//! copy their verdict batches instead of trying them. Plain writes come only to the losing side, so
-//! the rival folds often have the same runs, which is none, and yet end at different positions.
+//! copy their verdict batches instead of certifying them. Plain writes come only to the losing side, so
+//! the competing folds often have the same (empty) runs, and yet end at different positions.
 
 use std::time::Duration;
 
@@ -25,16 +25,16 @@ pub(crate) async fn run(sim: &Sim, nemesis: &Nemesis) {
     let (Some(node), home) = (cluster.host(deposed), deposed.region()) else { return };
     let links = nemesis.links(SimFault::Isolate(FaultScope::Region), node, &mut rng);
     let client = |region: Region| (region, SimClient::new(sim, region, "partisan"));
-    let mut partisans: Vec<_> = cluster.regions().map(client).collect();
+    let mut clients: Vec<_> = cluster.regions().map(client).collect();
     let writes_from = sim.now() + rng.millis(0..=200);
     let (mut end, aftermath) = (sim.now() + LONGEST, rng.millis(0..=150));
 
     sim.world().network.cut(&links);
     while sim.now() < end {
-        for (region, partisan) in &mut partisans {
-            partisan.fire_transaction();
+        for (region, client) in &mut clients {
+            client.fire_transaction();
             if *region == home && sim.now() >= writes_from {
-                partisan.fire_write(Duration::ZERO);
+                client.fire_write(Duration::ZERO);
             }
         }
         sim.sleep(rng.millis(5..=40)).await;
@@ -45,7 +45,7 @@ pub(crate) async fn run(sim: &Sim, nemesis: &Nemesis) {
     sim.world().network.heal(&links);
 }
 
-/// Of those who say that they lead the merger, the one with the latest term.
+/// The hub that claims to lead the merger in the latest term.
 fn leader(sim: &Sim, world: &World) -> Option<(u64, Peer)> {
     let claim = |peer| match world.status(peer)? {
         Status::Hub(hub) if hub.merger.leader == Some(peer) => Some((hub.merger.term, peer)),

@@ -2,8 +2,8 @@
 //!
 //! Each hazard comes in some of the runs: a node elsewhere that alone copied the region's last
 //! writes, and is down until the new log has grown; parts of the region that were not destroyed;
-//! an old disk that turns up later; an operator who is interrupted; a second operator, whose orders
-//! are late; a [`latecomer`], whose orders come at the worst moment; and a second disaster. In an
+//! an old disk that turns up later; an operator who is interrupted; a second operator, whose commands
+//! are late; a [`latecomer`], whose commands come at the worst moment; and a second disaster. In an
 //! [`erosion`], the disks elsewhere that hold the region's log are wiped first, as fast as is allowed.
 
 use std::cell::Cell;
@@ -31,7 +31,7 @@ const OPERATOR_STEPS: u64 = 100;
 const HAZARD_WINDOW: Duration = Duration::from_millis(1_500);
 /// How long a region is down while it is restored, and then how long it is left to run.
 const RESTORING: Duration = Duration::from_secs(3);
-/// How long a latecomer's orders wait for the new region to give an ack that they could lose.
+/// How long a latecomer's commands wait for the new region to give an ack that they could lose.
 const FAULT_DELAY: Duration = Duration::from_secs(2);
 
 struct Disaster {
@@ -45,13 +45,13 @@ struct Disaster {
 pub(crate) async fn run(sim: &Sim, faults: &[SimFault]) -> Vec<TaskHandle> {
     let (nemesis, mut rng, cluster) = (Nemesis::new(sim), sim.rng(), &sim.plan.cluster);
     let homes = regions_of_nodes(cluster);
-    let (first, clock_peer) = (nemesis.choose_victim(), nemesis.choose_victim());
-    let has_clock_peer = cluster.lanes().len() > 1 && homes[clock_peer] != homes[first];
-    let mut clock_peer = (has_clock_peer && rng.chance(0.7)).then_some(clock_peer);
+    let (first, tail_holder) = (nemesis.choose_victim(), nemesis.choose_victim());
+    let has_tail_holder = cluster.lanes().len() > 1 && homes[tail_holder] != homes[first];
+    let mut tail_holder = (has_tail_holder && rng.chance(0.7)).then_some(tail_holder);
     let mut victims = vec![first];
     if rng.chance(0.3) {
         let other = nemesis.choose_victim();
-        victims.push(if clock_peer.is_some_and(|at| homes[at] == homes[other]) {
+        victims.push(if tail_holder.is_some_and(|at| homes[at] == homes[other]) {
             first
         } else {
             other
@@ -70,7 +70,7 @@ pub(crate) async fn run(sim: &Sim, faults: &[SimFault]) -> Vec<TaskHandle> {
     let mut disaster = Disaster { sim: sim.clone(), nemesis, rng, absent };
     for victim in victims {
         sim.world().await_within("a region to be rebuilt", LOAD * 2 + CONVERGENCE);
-        disaster.inject_hazards(victim, clock_peer.take()).await;
+        disaster.inject_hazards(victim, tail_holder.take()).await;
     }
     bring_back(sim, &disaster.absent);
     let mut world = sim.world();
@@ -80,8 +80,8 @@ pub(crate) async fn run(sim: &Sim, faults: &[SimFault]) -> Vec<TaskHandle> {
     tasks
 }
 
-/// Only two replicas abroad are let copy a region's log, which is enough to fold it. Each is then
-/// wiped, once the last says that it has caught up, and then the region is destroyed.
+/// Only two remote replicas are allowed to copy a region's log, which is enough to fold it. Each is then
+/// wiped, once the previous one reports that it has caught up, and then the region is destroyed.
 pub(crate) async fn erosion(sim: &Sim) -> Vec<TaskHandle> {
     let (nemesis, mut rng, cluster) = (Nemesis::new(sim), sim.rng(), &sim.plan.cluster);
     let tasks = clients::start(sim, sim.now() + LOAD);
@@ -97,16 +97,16 @@ pub(crate) async fn erosion(sim: &Sim) -> Vec<TaskHandle> {
     let remote: Vec<Peer> =
         cluster.peers().filter(holds_it).filter(|peer| peer.region() != region).collect();
     let mut others = remote.clone();
-    let keepers = [(); 2].map(|()| others.remove(rng.below(others.len())));
+    let holders = [(); 2].map(|()| others.remove(rng.below(others.len())));
     others.iter().for_each(|peer| sim.world().starve(*peer, Some(region)));
     sim.sleep(rng.millis(1_000..=3_000)).await;
-    for keeper in keepers {
-        sim.world().starve(keeper, Some(region));
+    for holder in holders {
+        sim.world().starve(holder, Some(region));
         let wipe = nemesis.clone();
         let wiped = sim.spawn(async move {
-            wipe.damage_disk(vec![(keeper, Backup::default())], Duration::ZERO).await
+            wipe.damage_disk(vec![(holder, Backup::default())], Duration::ZERO).await
         });
-        for fed in [&[keeper][..], &remote] {
+        for fed in [&[holder][..], &remote] {
             sim.sleep(HAZARD_WINDOW).await;
             if nemesis.has_bad_disk() {
                 fed.iter().for_each(|peer| sim.world().starve(*peer, None));
@@ -124,8 +124,8 @@ pub(crate) async fn erosion(sim: &Sim) -> Vec<TaskHandle> {
     tasks
 }
 
-/// A region comes back from backups that are older than what the others have of its log. It must do
-/// no harm, and say what is wrong. The operator then does as it says.
+/// A region comes back from backups that are older than what the others have of its log. It must
+/// commit nothing, and report what is wrong. The operator then follows the advice of `status`.
 pub(crate) async fn restoration(sim: &Sim) -> Vec<TaskHandle> {
     let (nemesis, mut rng) = (Nemesis::new(sim), sim.rng());
     let tasks = clients::start(sim, sim.now() + LOAD);
@@ -177,13 +177,13 @@ async fn storm(
     end: Duration,
     absent: Rc<Cell<Option<NodeIndex>>>,
 ) {
-    let (nemesis, mut rng, mut strikes) = (Nemesis::new(&sim), sim.rng(), Vec::new());
+    let (nemesis, mut rng, mut injected) = (Nemesis::new(&sim), sim.rng(), Vec::new());
     while sim.now() < end {
         let span = rng.up_to(Duration::from_secs(2));
-        strikes.push(nemesis.inject(rng.pick(&faults), nemesis.choose_victim(), span));
+        injected.push(nemesis.inject(rng.pick(&faults), nemesis.choose_victim(), span));
         sim.sleep(rng.up_to(Duration::from_secs(3))).await;
     }
-    sim.join(&strikes).await;
+    sim.join(&injected).await;
     bring_back(&sim, &absent);
 }
 
@@ -193,12 +193,12 @@ fn bring_back(sim: &Sim, absent: &Cell<Option<NodeIndex>>) {
 }
 
 impl Disaster {
-    async fn inject_hazards(&mut self, victim: NodeIndex, clock_peer: Option<NodeIndex>) {
+    async fn inject_hazards(&mut self, victim: NodeIndex, tail_holder: Option<NodeIndex>) {
         let (sim, cluster) = (self.sim.clone(), self.sim.plan.cluster.clone());
         let region = regions_of_nodes(&cluster)[victim];
         sim.sleep(self.rng.millis(300..=2_500)).await;
-        if clock_peer.is_some() || self.rng.chance(0.6) {
-            self.grow_a_tail(victim, clock_peer).await;
+        if tail_holder.is_some() || self.rng.chance(0.6) {
+            self.grow_a_tail(victim, tail_holder).await;
         }
         let old_disks = self.nemesis.copy_disks(victim, true);
         self.destroy(victim, region).await;
@@ -212,21 +212,21 @@ impl Disaster {
         sim.sleep(self.rng.millis(0..=1_500)).await;
     }
 
-    /// Cuts the region off, so that its log runs ahead of the folds. Only the witness hears it.
-    async fn grow_a_tail(&mut self, victim: NodeIndex, clock_peer: Option<NodeIndex>) {
+    /// Cuts the region off, so that its log runs ahead of the folds. Only `tail_holder` still copies it.
+    async fn grow_a_tail(&mut self, victim: NodeIndex, tail_holder: Option<NodeIndex>) {
         let mut inside = self.nemesis.nodes(FaultScope::Region, victim);
-        inside.extend(clock_peer);
+        inside.extend(tail_holder);
         let mut links = Vec::new();
         for far in self.nemesis.nodes(FaultScope::Everything, victim) {
             let across = inside.iter().filter(|_| !inside.contains(&far));
             links.extend(across.flat_map(|near| [(*near, far), (far, *near)]));
         }
         self.nemesis.cut(&links, self.rng.millis(200..=1_500)).await;
-        if let Some(clock_peer) = clock_peer {
+        if let Some(tail_holder) = tail_holder {
             let mut world = self.sim.world();
             world.coverage.note("rebuild: a node elsewhere was down with a longer tail");
-            self.sim.plan.cluster.hosted_by(clock_peer).for_each(|peer| world.crash(peer));
-            self.absent.set(Some(clock_peer));
+            self.sim.plan.cluster.hosted_by(tail_holder).for_each(|peer| world.crash(peer));
+            self.absent.set(Some(tail_holder));
         }
     }
 
@@ -252,7 +252,7 @@ impl Disaster {
     }
 
     async fn rebuild(&mut self, region: Region) {
-        let rival = self.rng.chance(0.4).then(|| {
+        let second = self.rng.chance(0.4).then(|| {
             let (sim, start) = (self.sim.clone(), self.rng.millis(0..=800));
             let lag = self.rng.millis(0..=2_000);
             self.sim.world().coverage.note("rebuild: two commands at once");
@@ -261,8 +261,9 @@ impl Disaster {
                 command(&sim, region, OPERATOR_STEPS, lag).await;
             })
         });
-        let is_late = rival.is_none() && self.rng.chance(0.5);
-        let rival = rival.or(is_late.then(|| self.sim.spawn(latecomer(self.sim.clone(), region))));
+        let is_late = second.is_none() && self.rng.chance(0.5);
+        let second =
+            second.or(is_late.then(|| self.sim.spawn(latecomer(self.sim.clone(), region))));
         loop {
             let is_interrupted = self.rng.chance(0.3);
             let steps = if is_interrupted { self.rng.within(1..=30) } else { OPERATOR_STEPS };
@@ -272,42 +273,42 @@ impl Disaster {
             self.sim.world().coverage.note("rebuild: command run again");
             self.sim.sleep(self.rng.millis(0..=1_000)).await;
         }
-        self.sim.join(rival.as_slice()).await;
+        self.sim.join(second.as_slice()).await;
         self.sim.world().coverage.note("rebuild: done");
     }
 
     /// Until then another bad disk would be one too many.
     async fn await_recovery(&self) {
         let (cluster, head) = (&self.sim.plan.cluster, self.sim.world().oracle.head());
-        let is_sound = |world: &World, peer| {
+        let is_recovered = |world: &World, peer| {
             world.status(peer).is_some_and(|it| it.trouble().is_none() && it.position() >= head)
         };
         for peer in cluster.peers().filter(|peer| cluster.host(*peer) != self.absent.get()) {
-            self.sim.until(|world| is_sound(world, peer)).await;
+            self.sim.until(|world| is_recovered(world, peer)).await;
         }
     }
 }
 
-/// One run of `meridian rebuild`, whose orders arrive after `lag`. Returns whether it finished.
+/// One run of `meridian rebuild`, whose commands arrive after `lag`. Returns whether it finished.
 async fn command(sim: &Sim, region: Region, steps: u64, lag: Duration) -> bool {
     let (mut rebuild, mut rng) = (Rebuild::of(region), sim.rng());
     for _ in 0..steps {
         let step = rebuild.next(&sim.plan.cluster, &statuses(sim, &sim.world()));
-        let orders = match step {
-            RebuildStep::Wait(_, orders) => orders,
+        let commands = match step {
+            RebuildStep::Wait(_, commands) => commands,
             RebuildStep::Done(_) => return true,
             RebuildStep::Refuse(why) => panic!("r{region} cannot be rebuilt: {why:?}"),
         };
-        for (peer, order) in orders.into_iter().filter(|_| rng.chance(0.7)) {
-            sim.world().order_after(lag, peer, order);
+        for (peer, admin) in commands.into_iter().filter(|_| rng.chance(0.7)) {
+            sim.world().send_admin_after(lag, peer, admin);
         }
         sim.sleep(OPERATOR_INTERVAL).await;
     }
     false
 }
 
-/// A second command that begins as late as one can, just before the first founds the sequencer. Its
-/// first orders are held up until the region has given an ack that is not yet merged.
+/// A second command that begins as late as one can, just before the first bootstraps the sequencer. Its
+/// first commands are held up until the region has given an ack that is not yet merged.
 async fn latecomer(sim: Sim, region: Region) {
     let mut held = Vec::new();
     loop {
@@ -315,7 +316,7 @@ async fn latecomer(sim: Sim, region: Region) {
             RebuildStep::Wait(RebuildWait::Opening, _)
             | RebuildStep::Done(_)
             | RebuildStep::Refuse(_) => break,
-            RebuildStep::Wait(_, orders) if !orders.is_empty() => held = orders,
+            RebuildStep::Wait(_, commands) if !commands.is_empty() => held = commands,
             RebuildStep::Wait(..) => {}
         }
         sim.sleep(OPERATOR_INTERVAL / 2).await;
@@ -326,9 +327,9 @@ async fn latecomer(sim: Sim, region: Region) {
     }
     let mut world = sim.world();
     if world.oracle.is_merging(region) {
-        world.coverage.note("rebuild: late orders met an unmerged ack");
+        world.coverage.note("rebuild: late commands met an unmerged ack");
     }
-    held.into_iter().for_each(|(peer, order)| world.order(peer, order));
+    held.into_iter().for_each(|(peer, admin)| world.send_admin(peer, admin));
 }
 
 fn statuses<'a>(sim: &Sim, world: &'a World) -> StatusSnapshot<'a> {

@@ -1,6 +1,6 @@
-//! One machine dies or freezes under a stream of cold transactions, to measure what they wait.
+//! One machine dies or freezes under a stream of cold transactions, to measure their latency.
 //!
-//! Gateways go on meanwhile: going round one is the client's business, and that is not simulated.
+//! Gateways keep running, since failing over between them is up to the client, which is not simulated.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use crate::load::SteadyLoad;
 use crate::tasks::Sim;
 use crate::world::World;
 
-/// The merger's lead takes a moment to find the best region.
+/// The merger's leadership takes a moment to find the best region.
 const WARM_UP: Duration = Duration::from_millis(2_500);
 const AFTERMATH: Duration = Duration::from_millis(1_500);
 
@@ -45,7 +45,7 @@ pub struct Outage {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct FailoverResult {
     /// From a transaction's read to its verdict, in any region.
-    pub longest_wait: Duration,
+    pub longest_latency: Duration,
     /// In all groups together.
     pub elections: u64,
 }
@@ -67,10 +67,10 @@ pub(crate) async fn run(sim: &Sim, outage: Outage) -> FailoverResult {
     }
     sim.sleep(sim.rng().millis(300..=400)).await;
 
-    let on_machine = |lever: fn(&mut World, Peer)| {
+    let on_machine = |inject: fn(&mut World, Peer)| {
         let peers = cluster.hosted_by(host.expect("there are that many"));
         let failing = peers.filter(|peer| !matches!(peer, Peer::Gateway { .. }));
-        failing.for_each(|peer| lever(&mut sim.world(), peer));
+        failing.for_each(|peer| inject(&mut sim.world(), peer));
     };
     let leaders_before = leaders(sim);
     match outage.kind {
@@ -84,15 +84,17 @@ pub(crate) async fn run(sim: &Sim, outage: Outage) -> FailoverResult {
             sim.sleep(length).await;
             on_machine(World::resume);
         }
-        OutageKind::Resign => on_machine(|world, peer| world.order(peer, AdminCommand::StepDown)),
+        OutageKind::Resign => {
+            on_machine(|world, peer| world.send_admin(peer, AdminCommand::StepDown))
+        }
     }
     sim.sleep(AFTERMATH).await;
     load.stop();
     sim.join(&tasks).await;
 
-    let longest_wait = load.waits(Duration::ZERO..sim.now()).pop().unwrap_or_default();
+    let longest_latency = load.latencies(Duration::ZERO..sim.now()).pop().unwrap_or_default();
     let elections = leaders_before.difference(&leaders(sim)).count() as u64;
-    FailoverResult { longest_wait, elections }
+    FailoverResult { longest_latency, elections }
 }
 
 /// The machines that run a hub, or those that do not.
@@ -102,7 +104,7 @@ fn hosts(sim: &Sim, with_hub: bool) -> impl Iterator<Item = usize> {
     (0..cluster.nodes().len()).filter(move |node| has_hub(*node) == with_hub)
 }
 
-/// Each with which of its groups it leads, and in what term.
+/// Every leader, with the index of the group that it leads and its term.
 fn leaders(sim: &Sim) -> BTreeSet<(Peer, usize, u64)> {
     let world = sim.world();
     let led_by = |peer| {

@@ -23,7 +23,7 @@ use crate::tasks::Sim;
 use crate::world::regions_of_nodes;
 
 const RATE: u32 = 10;
-/// Silent clients are looked for once a minute.
+/// Long enough for three scans for idle clients, which come once a minute.
 const SWEEPS: Duration = Duration::from_secs(3 * 60);
 /// Between the writes that keep the stripes' time moving.
 const INTERVAL: Duration = Duration::from_millis(100);
@@ -55,9 +55,9 @@ pub(crate) async fn run(sim: &Sim, is_scattered: bool) {
         serial += 1;
         let call = serial_write(shipment(serial % SILENT_CLIENTS), serial, None, Ack::Regional);
         sim.fire(rng.pick(&cluster.gateways(region)), call, TIMEOUT);
-        // A racing machine finds itself late, and hands the lead over. It is given it back.
+        // A racing machine sees stalls and gives up leadership, so its successor steps down.
         if let Some(other) = merger_leader(sim).filter(|it| is_alone && !peers.contains(it)) {
-            sim.world().order(other, AdminCommand::StepDown);
+            sim.world().send_admin(other, AdminCommand::StepDown);
         }
         sim.sleep(INTERVAL).await;
     }

@@ -1,4 +1,4 @@
-//! The faults. Each is a short story: break something, wait, and mend it.
+//! The faults. Each is a short script: break something, wait, and heal it.
 //!
 //! They stay within what `docs/guide/promises.md` allows. That limits only bad disks: a replica group has
 //! one at a time, until that replica says that it has caught up.
@@ -29,14 +29,14 @@ pub(crate) enum SimFault {
     FullDisk(FaultScope),
     /// Nothing gets in or out.
     Isolate(FaultScope),
-    /// It hears, and is not heard; or the other way about.
+    /// It receives and cannot send, or the reverse.
     OneWay(FaultScope),
     /// Two regions cannot talk, though each can to the third. Some links fail only one way.
     RegionLink,
     /// Two nodes of one region cannot talk.
     NodeLink,
     /// A replica cannot talk to the rest of its group, but can to everyone else. A leader is then
-    /// deposed, and goes on being sent work and news.
+    /// deposed, and goes on being sent work and updates.
     CutRoles,
     /// The nodes fall at random into two sides.
     Split,
@@ -129,7 +129,7 @@ impl SimFault {
     }
 }
 
-/// Replicas that stand in for each other. All hubs are one group, because they share the merger.
+/// Replicas that hold the same data. All hubs are one group, because they share the merger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum ReplicaSet {
     Hubs,
@@ -164,7 +164,7 @@ impl Nemesis {
         rng.below(cluster.nodes().len())
     }
 
-    /// The task ends when the fault is mended, and any bad disk has caught up.
+    /// The task ends when the fault is healed, and any bad disk has caught up.
     pub(crate) fn inject(&self, fault: SimFault, victim: NodeIndex, span: Duration) -> TaskHandle {
         self.sim.spawn(self.clone().run_fault(fault, victim, span))
     }
@@ -223,8 +223,10 @@ impl Nemesis {
                 }
             }
             SimFault::HoldStore => {
-                let hold = |world: &mut World, peer| world.order(peer, AdminCommand::Hold(true));
-                let free = |world: &mut World, peer| world.order(peer, AdminCommand::Hold(false));
+                let hold =
+                    |world: &mut World, peer| world.send_admin(peer, AdminCommand::Hold(true));
+                let free =
+                    |world: &mut World, peer| world.send_admin(peer, AdminCommand::Hold(false));
                 self.hold(&[rng.pick(&self.stores())], span, hold, free).await;
             }
             SimFault::Lag(who) => lagging_copies::run(&self.sim, &self, who, span).await,
@@ -233,31 +235,31 @@ impl Nemesis {
                     let steps = world.rng.within(0..=16);
                     world.fail_store_after(peer, Some(steps));
                 };
-                let mend = |world: &mut World, peer| world.fail_store_after(peer, None);
-                self.hold(&rng.some(&self.stores(), 0.3), span, fail, mend).await;
+                let heal = |world: &mut World, peer| world.fail_store_after(peer, None);
+                self.hold(&rng.some(&self.stores(), 0.3), span, fail, heal).await;
             }
-            SimFault::Resign => {
-                own.iter().for_each(|peer| self.sim.world().order(*peer, AdminCommand::StepDown))
-            }
+            SimFault::Resign => own
+                .iter()
+                .for_each(|peer| self.sim.world().send_admin(*peer, AdminCommand::StepDown)),
         }
-        self.sim.world().narrate(format_args!("MENDED {fault:?} at node {victim}"));
+        self.sim.world().narrate(format_args!("HEALED {fault:?} at node {victim}"));
     }
 
-    async fn amnesia(&self, clock_peer: NodeIndex, rng: &mut SimRng) {
-        let [forgetful, absent] = self.group_members(clock_peer)[..] else { return };
+    async fn amnesia(&self, holder: NodeIndex, rng: &mut SimRng) {
+        let [forgetful, absent] = self.group_members(holder)[..] else { return };
         let backups = self.copy_disks(forgetful, rng.chance(0.7));
         let alone = SimFault::Isolate(FaultScope::Node);
         let mut links = self.links(alone, absent, rng);
-        // Otherwise a copy abroad would mostly give the loss away.
+        // Otherwise a copy in another region would usually reveal the loss.
         if rng.chance(0.6) {
-            links.extend(self.links(SimFault::Isolate(FaultScope::Region), clock_peer, rng));
+            links.extend(self.links(SimFault::Isolate(FaultScope::Region), holder, rng));
             links.sort_unstable();
             links.dedup();
         }
         self.cut(&links, rng.millis(200..=1_200)).await;
-        let silence = self.inject(alone, clock_peer, rng.millis(800..=3_500));
+        let isolation = self.inject(alone, holder, rng.millis(800..=3_500));
         self.damage_disk(backups, rng.millis(0..=100)).await;
-        self.sim.join(&[silence]).await;
+        self.sim.join(&[isolation]).await;
     }
 
     async fn stale_leader(&self, sleeper: NodeIndex, rng: &mut SimRng) {
@@ -268,22 +270,22 @@ impl Nemesis {
         self.sim.world().network.cut(&links);
         self.hold(&self.peers(FaultScope::Node, sleeper), nap, World::pause, World::resume).await;
         self.sim.world().network.heal(&links);
-        let silence =
+        let isolation =
             self.inject(SimFault::Isolate(FaultScope::Node), successor, rng.millis(500..=1_500));
         self.damage_disk(backups, Duration::ZERO).await;
-        self.sim.join(&[silence]).await;
+        self.sim.join(&[isolation]).await;
     }
 
     pub(crate) async fn hold(
         &self,
         peers: &[Peer],
         span: Duration,
-        pull: fn(&mut World, Peer),
-        release: fn(&mut World, Peer),
+        begin: fn(&mut World, Peer),
+        end: fn(&mut World, Peer),
     ) {
-        peers.iter().for_each(|peer| pull(&mut self.sim.world(), *peer));
+        peers.iter().for_each(|peer| begin(&mut self.sim.world(), *peer));
         self.sim.sleep(span).await;
-        peers.iter().for_each(|peer| release(&mut self.sim.world(), *peer));
+        peers.iter().for_each(|peer| end(&mut self.sim.world(), *peer));
     }
 
     /// What is sent meanwhile is either lost, or all delivered at the end.
@@ -353,7 +355,7 @@ impl Nemesis {
 
     /// Brings a node back after `span`, with as many of these disks as the promises allow.
     pub(crate) async fn damage_disk(&self, disks: Vec<(Peer, Backup)>, span: Duration) {
-        let (mut peers, mut spoiled) = (Vec::new(), Vec::new());
+        let (mut peers, mut damaged) = (Vec::new(), Vec::new());
         for (peer, disk) in disks {
             let mut world = self.sim.world();
             world.crash(peer);
@@ -361,12 +363,12 @@ impl Nemesis {
             if self.weaken(peer) {
                 world.narrate(format_args!("{peer} gets the bad disk"));
                 world.swap_disk(peer, disk);
-                spoiled.push(peer);
+                damaged.push(peer);
             }
         }
         self.sim.sleep(span).await;
         peers.iter().for_each(|peer| self.sim.world().restart(*peer));
-        for peer in spoiled {
+        for peer in damaged {
             self.await_recovery(peer).await;
         }
     }
@@ -379,7 +381,7 @@ impl Nemesis {
     /// Waits for a bad disk to catch up, after which its group may have another.
     pub(crate) async fn await_recovery(&self, peer: Peer) {
         let head = self.sim.world().oracle.head();
-        let is_sound = |status: &Status| match status {
+        let is_recovered = |status: &Status| match status {
             Status::Store(store) => {
                 store.activity != StoreActivity::Seeding && store.applied.position >= head
             }
@@ -388,7 +390,7 @@ impl Nemesis {
             }
             _ => status.groups().all(|group| group.replica_state == ReplicaState::Registered),
         };
-        self.sim.until(|world| world.status(peer).is_some_and(is_sound)).await;
+        self.sim.until(|world| world.status(peer).is_some_and(is_recovered)).await;
         self.weakened.borrow_mut().retain(|group| Some(*group) != self.group(peer));
         self.sim.world().coverage.note("recovery: from a bad disk");
     }
@@ -417,12 +419,12 @@ impl Nemesis {
     pub(crate) fn group_members(&self, node: NodeIndex) -> Vec<NodeIndex> {
         let cluster = self.cluster();
         let replica = cluster.hosted_by(node).find(|peer| peer.lane().is_some());
-        let is_fellow = |peer: &Peer| {
+        let is_member = |peer: &Peer| {
             let same =
                 |of: Peer| (of.region(), RoleName::from(of)) == (peer.region(), (*peer).into());
             replica.is_some_and(|replica| replica != *peer && same(replica))
         };
-        cluster.peers().filter(is_fellow).filter_map(|peer| cluster.host(peer)).collect()
+        cluster.peers().filter(is_member).filter_map(|peer| cluster.host(peer)).collect()
     }
 
     pub(crate) fn nodes(&self, scope: FaultScope, victim: NodeIndex) -> Vec<NodeIndex> {

@@ -1,7 +1,7 @@
 //! Large values at a steady rate, with no fault, on disks that hold little more than they must keep.
 //!
-//! That is two of the certifier's windows for a stripe replica, and one for a hub. No replica may run
-//! out of room.
+//! That is two of the certifier's windows for a stripe replica, and one for a hub. No replica may
+//! report disk pressure.
 
 use std::time::Duration;
 
@@ -66,15 +66,15 @@ pub(crate) async fn run(sim: &Sim, flood: Flood) {
         let gateway = cluster.gateways(Region((serial % 3) as u8))[0];
         sim.fire(gateway, call, TIMEOUT);
         sim.sleep(Duration::from_secs(1) / VALUES_PER_S).await;
-        cluster.peers().for_each(|peer| assert_has_room(sim, peer));
+        cluster.peers().for_each(|peer| assert_no_disk_pressure(sim, peer));
     }
 }
 
-fn assert_has_room(sim: &Sim, peer: Peer) {
-    let room = match sim.world().status(peer) {
+fn assert_no_disk_pressure(sim: &Sim, peer: Peer) {
+    let pressure = match sim.world().status(peer) {
         Some(Status::Hub(hub)) => hub.disk_pressure,
         Some(Status::Stripe(stripe)) => stripe.disk_pressure,
         _ => return,
     };
-    assert_eq!(room, DiskPressure::Normal, "{peer} has no room");
+    assert_eq!(pressure, DiskPressure::Normal, "{peer} is under disk pressure");
 }

@@ -1,7 +1,7 @@
 //! A region is restored from backups while it is cut off, takes writes, and then rejoins.
 //!
-//! No promise covers that, and nothing can stop it from forking its log. But the fork must stay at
-//! home, the other regions must go on, and `status` must say what to do.
+//! No promise covers that, and nothing can stop it from forking its log. But the fork must stay in that
+//! region, the other regions must go on, and `status` must say what to do.
 
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use crate::scenario::CONVERGENCE;
 use crate::tasks::{Sim, TaskHandle};
 use crate::world::regions_of_nodes;
 
-/// Longer than anything is on its way, so the region starts with no news from abroad.
+/// Longer than any message is in flight, so the region starts with nothing from the others.
 const RESTORING: Duration = Duration::from_secs(1);
 /// Longer than a replica waits for the holders that do not answer.
 const REJOINING: Duration = Duration::from_secs(3);

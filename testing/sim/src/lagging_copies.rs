@@ -1,4 +1,4 @@
-//! Most or all of the copies of one thing fall behind together, while the rest of the cluster is well.
+//! Most or all of the copies of one thing fall behind together, while the rest of the cluster is healthy.
 //!
 //! Faults that strike machines seldom do that. It is when the rules about spare copies are needed:
 //! see [`crate::oracle`].
@@ -17,19 +17,19 @@ use crate::world::World;
 pub(crate) enum LaggingCopies {
     /// Every copy of one shard stops applying, except in one region.
     Shard,
-    /// Only one of a stripe's replicas abroad gets a region's batches.
+    /// Only one of a stripe's remote replicas gets a region's batches.
     Mirrors,
-    /// No replica of one stripe hears the certifiers' questions, so the verdict batches fall behind
+    /// No replica of one stripe receives the certifiers' screen requests, so the verdict batches fall behind
     /// the folds.
     Screens,
-    /// No replica of one stripe gets its shares, so the hubs must keep their verdict batches.
+    /// No replica of one stripe gets its commit batches, so the hubs must keep their verdict batches.
     CommitBatches,
 }
 
 /// Longer than the two windows that even a tiny budget keeps anyway.
 const LEAST: Duration = Duration::from_secs(4);
 
-pub(crate) async fn run(sim: &Sim, nemesis: &Nemesis, laggards: LaggingCopies, span: Duration) {
+pub(crate) async fn run(sim: &Sim, nemesis: &Nemesis, lagging: LaggingCopies, span: Duration) {
     let (cluster, mut rng) = (&sim.plan.cluster, sim.rng());
     let span = span.max(LEAST);
     let home = Region(rng.below(cluster.regions().len()) as u8);
@@ -37,7 +37,7 @@ pub(crate) async fn run(sim: &Sim, nemesis: &Nemesis, laggards: LaggingCopies, s
     let replicas = cluster
         .peers()
         .filter(|peer| matches!(peer, Peer::Stripe { stripe, .. } if *stripe == chosen));
-    match laggards {
+    match lagging {
         LaggingCopies::Shard => {
             let shard = |peer: Peer| match peer {
                 Peer::Store { kind, shard, .. } => Some((kind, shard)),
@@ -46,8 +46,8 @@ pub(crate) async fn run(sim: &Sim, nemesis: &Nemesis, laggards: LaggingCopies, s
             let held = Some(rng.pick(&cluster.peers().filter_map(shard).collect::<Vec<_>>()));
             let copies =
                 cluster.peers().filter(|peer| shard(*peer) == held && peer.region() != home);
-            let hold = |world: &mut World, peer| world.order(peer, AdminCommand::Hold(true));
-            let free = |world: &mut World, peer| world.order(peer, AdminCommand::Hold(false));
+            let hold = |world: &mut World, peer| world.send_admin(peer, AdminCommand::Hold(true));
+            let free = |world: &mut World, peer| world.send_admin(peer, AdminCommand::Hold(false));
             nemesis.hold(&copies.collect::<Vec<_>>(), span, hold, free).await;
         }
         LaggingCopies::Mirrors => {
@@ -60,14 +60,14 @@ pub(crate) async fn run(sim: &Sim, nemesis: &Nemesis, laggards: LaggingCopies, s
             remote.iter().for_each(|peer| sim.world().starve(*peer, None));
         }
         LaggingCopies::Screens | LaggingCopies::CommitBatches => {
-            let is_lost: fn(&Message) -> bool = match laggards {
+            let is_lost: fn(&Message) -> bool = match lagging {
                 LaggingCopies::Screens => |message| matches!(message, Message::ScreenRequest(_)),
                 _ => |message| matches!(message, Message::Tape(TapeId::CommitBatches, _)),
             };
             let replicas: Vec<Peer> = replicas.collect();
-            replicas.iter().for_each(|peer| sim.world().deafen(*peer, is_lost));
+            replicas.iter().for_each(|peer| sim.world().drop_messages(*peer, is_lost));
             sim.sleep(span).await;
-            replicas.iter().for_each(|peer| sim.world().deafen(*peer, |_| false));
+            replicas.iter().for_each(|peer| sim.world().drop_messages(*peer, |_| false));
         }
     }
 }

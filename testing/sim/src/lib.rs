@@ -2,7 +2,7 @@
 //!
 //! One seed decides everything: the shape of the cluster, what its clients do, and what breaks
 //! when. An oracle checks every record and every answer against the promises, and every run must
-//! converge once its faults are mended. The same seed gives the same run.
+//! converge once its faults are healed. The same seed gives the same run.
 //!
 //! Read `scenario.rs` first, then `plan.rs`, `faults.rs` and `oracle/`.
 
@@ -62,13 +62,13 @@ pub const REPLACEMENTS: u64 = 200_000_000;
 pub const ROLLBACKS: u64 = 225_000_000;
 /// From this seed on, leaders are cut off one after another, so that many a fold is replaced.
 pub const DEPOSED_LEADERS: u64 = 250_000_000;
-/// From this seed on, every cluster is so large that its paces are widened.
+/// From this seed on, every cluster is so large that its send intervals are widened.
 pub const WIDE: u64 = 500_000_000;
-/// From this seed on, links break and slow in any pattern, and whoever is owed progress must have it.
+/// From this seed on, links break and slow in any pattern, and every gateway that promise 19 covers must make progress.
 pub const GREY: u64 = 750_000_000;
 /// From this seed on, every run destroys a region and rebuilds it.
 pub const DISASTERS: u64 = 1_000_000_000;
-/// From this one on, every run instead has a crowd that fights over two containers.
+/// From this one on, every run instead has many clients that contend for two containers.
 pub const CROWDS: u64 = 2_000_000_000;
 /// From this one on, some clocks race for minutes, and old requests are then resent.
 pub const FAST_CLOCKS: u64 = 3_000_000_000;
@@ -199,7 +199,7 @@ fn simulate<T: 'static>(
     Ok((output, SimReport { trace: world.trace.hash(), coverage }))
 }
 
-/// Turns a panic into its message and place, so that a sweep can report it with its seed. A run
+/// Turns a panic into its message and location, so that a sweep can report it with its seed. A run
 /// that is being traced also prints it as usual, with a backtrace if the environment asks for one.
 fn catch<T>(detail: Detail, body: impl FnOnce() -> T) -> Result<T, String> {
     thread_local! {

@@ -1,4 +1,4 @@
-//! Plain writes and cold transactions at a steady rate, for the scenarios that measure waits.
+//! Plain writes and cold transactions at a steady rate, for the scenarios that measure latency.
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
@@ -14,7 +14,7 @@ use crate::clients::set;
 use crate::oracle::SERIAL;
 use crate::tasks::Sim;
 
-/// Each in one region.
+/// The rates in each region.
 pub(crate) const WRITES_PER_S: u32 = 100;
 pub(crate) const TRANSACTIONS_PER_S: u32 = 40;
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(2);
@@ -36,36 +36,36 @@ pub(crate) struct SteadyLoad {
     sim: Sim,
     is_on: Rc<Cell<bool>>,
     serial: Rc<Cell<i64>>,
-    /// When each transaction began, and what it waited.
-    waits: Rc<RefCell<Vec<(Duration, Duration)>>>,
+    /// When each transaction began, and its latency.
+    latencies: Rc<RefCell<Vec<(Duration, Duration)>>>,
     reads: Rc<RefCell<Vec<Duration>>>,
 }
 
 impl SteadyLoad {
     pub(crate) fn new(sim: &Sim) -> Self {
-        let (serial, waits, reads) = Default::default();
-        Self { sim: sim.clone(), is_on: Rc::new(Cell::new(true)), serial, waits, reads }
+        let (serial, latencies, reads) = Default::default();
+        Self { sim: sim.clone(), is_on: Rc::new(Cell::new(true)), serial, latencies, reads }
     }
 
-    /// The same load, with its waits counted separately.
+    /// The same load, with its latencies counted separately.
     pub(crate) fn apart(&self) -> Self {
-        Self { waits: Rc::default(), reads: Rc::default(), ..self.clone() }
+        Self { latencies: Rc::default(), reads: Rc::default(), ..self.clone() }
     }
 
     pub(crate) fn stop(&self) {
         self.is_on.set(false);
     }
 
-    /// Of the transactions that began within `span`, sorted. One that did not commit waited for ever.
-    pub(crate) fn waits(&self, span: Range<Duration>) -> Vec<Duration> {
-        let waits = self.waits.borrow();
-        let within = waits.iter().filter(|(began, _)| span.contains(began));
-        let mut waits: Vec<Duration> = within.map(|(_, waited)| *waited).collect();
-        waits.sort_unstable();
-        waits
+    /// Of the transactions that began within `span`, sorted. One that did not commit counts as `MAX`.
+    pub(crate) fn latencies(&self, span: Range<Duration>) -> Vec<Duration> {
+        let latencies = self.latencies.borrow();
+        let within = latencies.iter().filter(|(began, _)| span.contains(began));
+        let mut latencies: Vec<Duration> = within.map(|(_, waited)| *waited).collect();
+        latencies.sort_unstable();
+        latencies
     }
 
-    /// What the transactions' reads alone waited, sorted.
+    /// The latencies of the transactions' reads alone, sorted.
     pub(crate) fn reads(&self) -> Vec<Duration> {
         let mut reads = self.reads.borrow().clone();
         reads.sort_unstable();
@@ -89,7 +89,7 @@ impl SteadyLoad {
             let (load, began) = (self.clone(), self.sim.now());
             attempts.push(self.sim.spawn(async move {
                 let waited = load.reassign(region).await.map(|()| load.sim.now() - began);
-                load.waits.borrow_mut().push((began, waited.unwrap_or(Duration::MAX)));
+                load.latencies.borrow_mut().push((began, waited.unwrap_or(Duration::MAX)));
             }));
             let gap = 2.0 * rng.fraction() / f64::from(TRANSACTIONS_PER_S);
             self.sim.sleep(Duration::from_secs_f64(gap)).await;
@@ -97,7 +97,7 @@ impl SteadyLoad {
         self.sim.join(&attempts).await;
     }
 
-    /// Reads a shipment that nobody else touches, and commits on the strength of that.
+    /// Reads a shipment that nobody else touches, and commits with that read.
     async fn reassign(&self, region: Region) -> Option<()> {
         let serial = self.next();
         let entity = Key::from(format!("shipment/cold-{serial}"));

@@ -18,7 +18,7 @@ use crate::tasks::Sim;
 /// The plain writes that every key-value store can apply in a second, besides the transactions.
 const CAPACITY: u32 = 1_200;
 const BEFORE: Duration = Duration::from_secs(3);
-/// What waits are given to be normal again.
+/// How long latencies are given to return to normal.
 const RECOVERY: Duration = Duration::from_secs(3);
 const AFTER: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -47,8 +47,8 @@ pub struct OverloadResult {
     pub acked: [f64; 3],
     /// Writes, in the whole run.
     pub refused: usize,
-    /// What the transactions waited during the overload, sorted. One that failed waited for ever.
-    pub waits: Vec<Duration>,
+    /// Transactions' latencies during the overload, sorted. One that failed counts as `MAX`.
+    pub latencies: Vec<Duration>,
     /// The longest that any write or transaction waited, of those that began after the recovery.
     pub longest_afterwards: Duration,
 }
@@ -60,7 +60,7 @@ pub(crate) async fn run(sim: &Sim, overload: Overload) -> OverloadResult {
     let (cluster, load, writes) = (&sim.plan.cluster, SteadyLoad::new(sim), WriteTimes::default());
     sim.world().await_within("the overload to end", overload.length + CONVERGENCE);
     cluster.regions().for_each(|region| limit_stores(sim, region, Some(1)));
-    // The merger's lead takes a moment to find the best region.
+    // The merger's leadership takes a moment to find the best region.
     sim.sleep(BEFORE).await;
     let during = sim.now() + BEFORE..sim.now() + BEFORE + overload.length;
     let after = during.end + RECOVERY..during.end + RECOVERY + AFTER;
@@ -97,8 +97,8 @@ fn assess(
     OverloadResult {
         acked: acked.map(|per_s| per_s / f64::from(CAPACITY)),
         refused: writes.iter().filter(|(.., acked)| acked.is_none()).count(),
-        waits: load.waits(during),
-        longest_afterwards: late.chain(load.waits(after.clone())).max().unwrap_or_default(),
+        latencies: load.latencies(during),
+        longest_afterwards: late.chain(load.latencies(after.clone())).max().unwrap_or_default(),
     }
 }
 

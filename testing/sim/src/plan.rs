@@ -29,7 +29,7 @@ pub(crate) struct SimPlan {
     pub(crate) cluster: Arc<Cluster>,
     /// Inside a region, and then between each pair, by the region that the pair leaves out.
     pub(crate) round_trips: (Duration, [Duration; 3]),
-    /// Checkpoints, trimming and forgetting come within seconds instead of hours.
+    /// Checkpoints, trimming and id expiry come within seconds instead of hours.
     pub(crate) tiny: bool,
     /// Disks fill up within seconds, if a fault keeps the log from being trimmed.
     small_disks: bool,
@@ -56,7 +56,7 @@ pub(crate) struct NetworkConditions {
     pub(crate) reorders: bool,
     pub(crate) loss: f64,
     pub(crate) duplication: f64,
-    /// The share of messages that arrive up to seconds late.
+    /// The fraction of messages that arrive up to seconds late.
     pub(crate) stragglers: f64,
 }
 
@@ -82,7 +82,7 @@ pub(crate) enum Scenario {
     Fork,
     /// A region's disks are restored from backups, and its hosts know it.
     Rollback,
-    /// Links break and slow in some pattern, and whoever is owed progress may not stall.
+    /// Links break and slow in some pattern, and the gateways that promise 19 covers may not stall.
     Grey(Option<Incident>),
     /// Some clocks race for minutes, and old requests are then resent.
     FastClocks { is_scattered: bool },
@@ -129,7 +129,7 @@ impl SimPlan {
         std::iter::repeat_with(|| Self::draw(rng)).find(suits).expect("it is endless")
     }
 
-    /// Brisk clients whose transactions need the screens, and faults that leave a leader proposing.
+    /// Busy clients whose transactions need the screens, and faults that leave a leader proposing.
     /// In half of them the only plain writes are those that a [`SimFault::DeposeLeader`] sends.
     pub(crate) fn draw_deposed_leader(rng: &mut SimRng) -> Self {
         let (gap, length) = (rng.millis(1_000..=2_000), Duration::from_secs(7));
@@ -155,9 +155,9 @@ impl SimPlan {
         }
     }
 
-    /// One kind of laggard, while brisk writes press every role to trim its log.
+    /// One kind of copy lags, while steady writes push every role to trim its log.
     pub(crate) fn draw_lags(rng: &mut SimRng) -> Self {
-        let laggards = rng.pick(&[
+        let lagging = rng.pick(&[
             LaggingCopies::Shard,
             LaggingCopies::Mirrors,
             LaggingCopies::Screens,
@@ -165,10 +165,9 @@ impl SimPlan {
         ]);
         let (gap, length) = (Duration::from_secs(1), Duration::from_secs(4));
         let mut actions = vec![ClientAction::Write(Ack::Regional)];
-        actions
-            .extend((laggards == LaggingCopies::Screens).then_some(ClientAction::ReadThenCommit));
+        actions.extend((lagging == LaggingCopies::Screens).then_some(ClientAction::ReadThenCommit));
         Self {
-            scenario: Scenario::Storm { faults: vec![SimFault::Lag(laggards)], gap, length },
+            scenario: Scenario::Storm { faults: vec![SimFault::Lag(lagging)], gap, length },
             actions,
             clients_per_region: 2,
             interval: rng.millis(20..=60),
@@ -208,8 +207,8 @@ impl SimPlan {
         Self { cluster: Arc::new(complete(file)), ..plan }
     }
 
-    /// Any layout on a fair network, whose regions may be as far apart as promise 19 allows.
-    /// Now and then the patterns come in a storm instead, among other faults, to try for a wrong answer.
+    /// Any layout on a good network, whose regions may be as far apart as promise 19 allows.
+    /// Now and then the patterns come in a storm instead, among other faults, to look for a wrong answer.
     pub(crate) fn draw_grey(rng: &mut SimRng) -> Self {
         let mut plan = if rng.chance(0.85) { Self::draw_full(rng) } else { Self::draw(rng) };
         if rng.chance(0.5) {
@@ -290,7 +289,7 @@ impl SimPlan {
         }
     }
 
-    /// Some plan of one stripe and more than one clock, on a fair network.
+    /// Some plan of one stripe and more than one clock, on a good network.
     pub(crate) fn draw_fast_clocks(rng: &mut SimRng) -> Self {
         let suits = |it: &Self| it.cluster.stripes().len() == 1 && it.cluster.lanes().len() > 1;
         let plan = Self::draw_until(rng, suits).with_mild_conditions(rng);
@@ -457,7 +456,7 @@ fn spread(file: &ClusterFile, region: &str, rng: &mut SimRng) -> Vec<NodeConfig>
     nodes(region, hosted)
 }
 
-/// One region of three to eight nodes, over which the roles are dealt at random.
+/// One region of three to eight nodes, over which the roles are placed at random.
 fn scatter(file: &ClusterFile, region: &str, rng: &mut SimRng) -> Vec<NodeConfig> {
     let mut hosted = vec![Vec::new(); rng.within(3..=8) as usize];
     let mut roles = vec![(RoleName::Hub, file.replicas), (RoleName::Gateway, 2)];

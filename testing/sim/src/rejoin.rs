@@ -23,7 +23,7 @@ const CUT: Duration = Duration::from_secs(30);
 const STALL: Duration = Duration::from_secs(4);
 /// Even at its slowest, a backlog is made up in four times the length of its cut.
 const MERGE: Duration = Duration::from_secs(130);
-/// Only the west's writes are large: too thick a tape to be hurried as a thin one is.
+/// Only the west's writes are large: a small backlog would be merged at once, by the minimum credit.
 const WRITE_BYTES: u32 = 12_000;
 
 /// What is wrong from the moment of the west's return.
@@ -42,44 +42,44 @@ pub enum Bottleneck {
     SlowDisks,
 }
 
-/// What the east's and the central region's transactions waited, and how long the merge took.
+/// The latencies of the east's and the central region's transactions, and how long the merge took.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RejoinResult {
-    /// Sorted. One that did not commit waited for ever.
+    /// Sorted. One that did not commit counts as `MAX`.
     pub before: Vec<Duration>,
     pub merging: Vec<Duration>,
     pub merged_in: Duration,
 }
 
-pub(crate) async fn run(sim: &Sim, hindrance: Bottleneck) -> RejoinResult {
+pub(crate) async fn run(sim: &Sim, bottleneck: Bottleneck) -> RejoinResult {
     let load = SteadyLoad::new(sim);
     let bytes = |region| if region == WEST { WRITE_BYTES } else { 8 };
     let write = |region| sim.spawn(load.clone().write(region, bytes(region), Ack::Regional));
     let mut tasks: Vec<TaskHandle> = sim.plan.cluster.regions().map(write).collect();
     tasks.extend([EAST, CENTRAL].map(|region| sim.spawn(load.clone().transact(region))));
     sim.world().await_within("the backlog to be merged", 2 * CALM + CUT + MERGE);
-    // The merger's lead takes a moment to find the best region.
+    // The merger's leadership takes a moment to find the best region.
     sim.sleep(CALM).await;
     let calm = sim.now()..sim.now() + CALM - TIMEOUT / 4;
     sim.sleep(CALM).await;
     cut_off_west(sim).await;
 
     let rejoined = sim.now();
-    apply_bottleneck(sim, hindrance, true);
-    match hindrance {
+    apply_bottleneck(sim, bottleneck, true);
+    match bottleneck {
         Bottleneck::Stall(machines) => stall(sim, machines).await,
         Bottleneck::StallAndSlowWest => stall(sim, 2).await,
         _ => {}
     }
     let counted_from = sim.now();
-    sim.until(|world| is_merged(world, hindrance)).await;
+    sim.until(|world| is_merged(world, bottleneck)).await;
     let merging = counted_from..sim.now();
     load.stop();
-    apply_bottleneck(sim, hindrance, false);
+    apply_bottleneck(sim, bottleneck, false);
     sim.join(&tasks).await;
 
-    let [before, waits] = [calm, merging.clone()].map(|span| load.waits(span));
-    RejoinResult { before, merging: waits, merged_in: merging.end - rejoined }
+    let [before, latencies] = [calm, merging.clone()].map(|span| load.latencies(span));
+    RejoinResult { before, merging: latencies, merged_in: merging.end - rejoined }
 }
 
 async fn cut_off_west(sim: &Sim) {
@@ -105,17 +105,17 @@ async fn stall(sim: &Sim, machines: u8) {
     sim.sleep(STALL / 2).await;
 }
 
-/// Begins a hindrance, or ends it.
-fn apply_bottleneck(sim: &Sim, hindrance: Bottleneck, is_on: bool) {
+/// Begins or ends a bottleneck.
+fn apply_bottleneck(sim: &Sim, bottleneck: Bottleneck, is_on: bool) {
     let mut world = sim.world();
     for peer in sim.plan.cluster.peers() {
-        match (hindrance, peer) {
+        match (bottleneck, peer) {
             (Bottleneck::StuckHub, Peer::Hub { region: EAST, lane: Lane(0) }) => {
                 world.starve(peer, is_on.then_some(WEST));
             }
             (Bottleneck::StallAndSlowWest, Peer::Hub { region: WEST, .. }) => {
-                let lever = if is_on { World::slow_disk } else { World::restore_disk_speed };
-                lever(&mut world, peer);
+                let inject = if is_on { World::slow_disk } else { World::restore_disk_speed };
+                inject(&mut world, peer);
             }
             _ if peer.region() == WEST => {}
             (Bottleneck::SlowStores, Peer::Store { kind: StoreKind::Kv, .. }) => {
@@ -130,10 +130,10 @@ fn apply_bottleneck(sim: &Sim, hindrance: Bottleneck, is_on: bool) {
     }
 }
 
-/// The west is level again. If it is too slow for that, its log is folded to within a second.
-fn is_merged(world: &World, hindrance: Bottleneck) -> bool {
+/// The west has caught up. If it is too slow for that, its log is folded to within a second.
+fn is_merged(world: &World, bottleneck: Bottleneck) -> bool {
     let hub = world.status(Peer::Hub { region: WEST, lane: Lane(0) });
-    match hindrance {
+    match bottleneck {
         Bottleneck::StallAndSlowWest => world.oracle.unfolded(WEST) < WRITES_PER_S as usize,
         _ => matches!(hub, Some(Status::Hub(hub)) if hub.health == RegionHealth::Open),
     }

@@ -1,7 +1,7 @@
 //! A replica's machine is replaced, and the old one goes on running.
 //!
 //! Each node's address for the replica leads to one process or the other. Now and then the network
-//! also splits along that line, so that each process has just enough company for a quorum.
+//! also splits along that line, so that each process has just enough peers for a quorum.
 
 use std::time::Duration;
 
@@ -49,39 +49,41 @@ pub(crate) async fn run(sim: &Sim, nemesis: &Nemesis, victim: NodeIndex, span: D
         sim.world().route_to_old_machine(peer, old_side);
         nemesis.cut(&links, rng.millis(500..=2_500)).await;
     }
-    let last_word = sim.world().stop_old_machine(peer);
-    await_successor(sim, peer, &last_word, had_caught_up).await;
+    let last_status = sim.world().stop_old_machine(peer);
+    await_successor(sim, peer, &last_status, had_caught_up).await;
     nemesis.await_recovery(peer).await;
 }
 
 /// The successor must catch up with no help. But an old machine that had yet to catch up was a
 /// second bad disk, and may have been registered last. If the successor says so, it is restarted.
 async fn await_successor(sim: &Sim, peer: Peer, old: &Status, had_caught_up: bool) {
-    let is_fellow = |other: &Peer| match (peer, *other) {
+    let is_member = |other: &Peer| match (peer, *other) {
         (Peer::Hub { .. }, Peer::Hub { .. }) => true,
         _ => other.lane().is_some_and(|lane| peer.in_lane(lane) == *other),
     };
-    let fellows: Vec<Peer> =
-        sim.plan.cluster.peers().filter(|other| *other != peer && is_fellow(other)).collect();
-    let is_scoped = |world: &World| {
+    let members_of_group: Vec<Peer> =
+        sim.plan.cluster.peers().filter(|other| *other != peer && is_member(other)).collect();
+    let is_superseded = |world: &World| {
         let mut groups = world.status(peer).into_iter().flat_map(Status::groups);
         !had_caught_up && groups.any(|group| group.replica_state == ReplicaState::Superseded)
     };
     sim.sleep(SETTLING).await;
-    sim.until(|world| is_caught_up(world, peer, old, &fellows) || is_scoped(world)).await;
+    sim.until(|world| is_caught_up(world, peer, old, &members_of_group) || is_superseded(world))
+        .await;
     let mut world = sim.world();
-    if is_scoped(&world) {
+    if is_superseded(&world) {
         world.crash(peer);
         world.restart(peer);
     }
 }
 
-/// Whether the successor has decided all that the old machine had, or else all that its fellows have.
-fn is_caught_up(world: &World, successor: Peer, old: &Status, fellows: &[Peer]) -> bool {
+/// Whether the successor has committed all that the old machine had, or else all that its group has.
+fn is_caught_up(world: &World, successor: Peer, old: &Status, members_of_group: &[Peer]) -> bool {
     let Some(new) = world.status(successor) else { return false };
     new.groups().zip(old.groups()).enumerate().all(|(nth, (new, old))| {
         // A hub's first group is its own region's, and its second is the merger.
-        let members = fellows.iter().filter(|it| nth > 0 || it.region() == successor.region());
+        let members =
+            members_of_group.iter().filter(|it| nth > 0 || it.region() == successor.region());
         let last = |it: &Peer| Some(world.status(*it)?.groups().nth(nth)?.last);
         let furthest = members.map(|it| last(it).unwrap_or(old.last)).max().unwrap_or(old.last);
         let has_all = new.committed >= old.last.min(furthest);
@@ -89,7 +91,7 @@ fn is_caught_up(world: &World, successor: Peer, old: &Status, fellows: &[Peer]) 
     })
 }
 
-/// One of the victim's fellows, and perhaps a second region, which the merger would need as well.
+/// Another member of the victim's group, and perhaps a second region, which the merger would need as well.
 fn old_side(nemesis: &Nemesis, victim: NodeIndex, rng: &mut SimRng) -> Vec<NodeIndex> {
     let home = nemesis.nodes(FaultScope::Region, victim);
     let other = rng.pick(&nemesis.nodes(FaultScope::Everything, victim));

@@ -14,7 +14,7 @@ impl SimRng {
         Self(Pcg64Mcg::seed_from_u64(seed))
     }
 
-    /// Dice of its own for one part of the world, so that a change to what one part draws does not
+    /// A separate generator for one part of the world, so that a change to what one part draws does not
     /// reshuffle what all the others do.
     pub(crate) fn fork(&mut self) -> Self {
         Self::new(self.any())

@@ -17,7 +17,7 @@ use crate::scenario::CONVERGENCE;
 use crate::tasks::Sim;
 use crate::world::{World, regions_of_nodes};
 
-/// Longer than anything is on its way.
+/// Longer than any message is in flight.
 const RESTORING: Duration = Duration::from_secs(1);
 /// Time for a replica to give up on the holders that do not answer, and then for an election.
 const HAZARD_WINDOW: Duration = Duration::from_secs(5);
@@ -28,16 +28,16 @@ pub(crate) async fn run(sim: &Sim) {
     let victim = nemesis.choose_victim();
     let homes = regions_of_nodes(cluster);
     let restored = homes[victim];
-    let [partner, laggard] = [1, 2].map(|step| Region((restored.0 + step) % 3));
+    let [partner, absent] = [1, 2].map(|step| Region((restored.0 + step) % 3));
     let mut isolate = |region: Region| {
         let node = homes.iter().position(|home| *home == region).expect("a region has nodes");
         nemesis.links(SimFault::Isolate(FaultScope::Region), node, &mut rng)
     };
-    let (partners_links, laggards_links) = (isolate(partner), isolate(laggard));
+    let (partners_links, absent_links) = (isolate(partner), isolate(absent));
     let peers = nemesis.peers(FaultScope::Region, victim);
 
     sim.sleep(RESTORING).await;
-    sim.world().network.cut(&laggards_links);
+    sim.world().network.cut(&absent_links);
     let backups: Vec<_> = peers.iter().map(|peer| (*peer, sim.world().back_up(*peer))).collect();
     keep_writing(sim, rng.pick(&[partner, restored]), rng.millis(2_000..=3_000)).await;
     peers.iter().for_each(|peer| sim.world().crash(*peer));
@@ -49,16 +49,16 @@ pub(crate) async fn run(sim: &Sim) {
         sim.world().swap_disk(peer, backup.declared(&mut rng));
         sim.world().restart(peer);
     }
-    sim.world().network.heal(&laggards_links);
+    sim.world().network.heal(&absent_links);
     keep_writing(sim, restored, HAZARD_WINDOW).await;
     sim.world().network.heal(&partners_links);
 
     let trouble = |world: &World, peer: &Peer| world.status(*peer).and_then(Status::trouble);
-    let is_well = |world: &World| peers.iter().all(|peer| trouble(world, peer).is_none());
+    let is_healthy = |world: &World| peers.iter().all(|peer| trouble(world, peer).is_none());
     let is_old =
         |world: &World| peers.iter().any(|it| trouble(world, it) == Some(Trouble::OldCopies));
-    sim.until(|world| is_well(world) || is_old(world)).await;
-    if is_well(&sim.world()) {
+    sim.until(|world| is_healthy(world) || is_old(world)).await;
+    if is_healthy(&sim.world()) {
         sim.world().coverage.note("rollback: rejoined by itself");
     } else {
         sim.world().coverage.note("rollback: rebuilt");

@@ -1,4 +1,4 @@
-//! The course of every run: found the cluster, put it through its scenario, and see it converge.
+//! The course of every run: bootstrap the cluster, run its scenario, and wait for it to converge.
 
 use std::time::Duration;
 
@@ -46,9 +46,9 @@ pub(crate) async fn converge(sim: &Sim) {
     sim.world().network.network_conditions = NetworkConditions::default();
     sim.world().await_within("every role to reach the end of the log", CONVERGENCE);
     sim.until(|world| has_converged(sim, world)).await;
-    sim.world().await_within("every region to pass its audit", CONVERGENCE);
-    let audit = |region| sim.spawn(probe::audit(sim.clone(), region));
-    sim.join(&sim.plan.cluster.regions().map(audit).collect::<Vec<_>>()).await;
+    sim.world().await_within("every region to return its final state", CONVERGENCE);
+    let read_final_state = |region| sim.spawn(probe::read_final_state(sim.clone(), region));
+    sim.join(&sim.plan.cluster.regions().map(read_final_state).collect::<Vec<_>>()).await;
     sim.until(|world| world.oracle.is_current()).await;
 }
 
@@ -57,7 +57,7 @@ pub(crate) async fn bootstrap(sim: &Sim) {
     for peer in sim.plan.cluster.peers() {
         let mut world = sim.world();
         let boot = world.status(peer).and_then(|status| Some(status.groups().next()?.boot));
-        boot.into_iter().for_each(|boot| world.order(peer, AdminCommand::Bootstrap(boot)));
+        boot.into_iter().for_each(|boot| world.send_admin(peer, AdminCommand::Bootstrap(boot)));
     }
     sim.until(|world| all(sim, world, |status| status.trouble().is_none())).await;
     if sim.plan.import {
@@ -129,7 +129,7 @@ async fn storm(sim: &Sim, faults: &[SimFault], gap: Duration, length: Duration) 
     }
 }
 
-/// Every ack is in the log, and every role is well and has come to the log's end.
+/// Every ack is in the log, and every role is healthy and has reached the log's end.
 fn has_converged(sim: &Sim, world: &World) -> bool {
     let head = world.oracle.head();
     let is_done = |status: &Status| {

@@ -1,7 +1,7 @@
 //! Every machine freezes now and then for some milliseconds, as those of a crowded host do, to
-//! measure what cold transactions wait.
+//! measure the latency of uncontended transactions.
 //!
-//! Gateways go on meanwhile: going round one is the client's business, and that is not simulated.
+//! Gateways keep running, since failing over between them is up to the client, which is not simulated.
 
 use std::time::Duration;
 
@@ -13,14 +13,14 @@ use crate::load::SteadyLoad;
 use crate::tasks::{Sim, TaskHandle};
 use crate::world::{NodeIndex, World};
 
-/// The merger's lead takes a moment to find the best region.
+/// The merger's leadership takes a moment to find the best region.
 const WARM_UP: Duration = Duration::from_millis(2_500);
 const LENGTH: Duration = Duration::from_secs(10);
 /// Each machine is frozen for 10 to 50 ms at a time, and for a fiftieth of its time in all.
 const STALL_MS: (u64, u64) = (10, 50);
 const SHARE: f64 = 0.02;
 
-/// What one region's transactions waited, each list sorted.
+/// One region's latencies, each list sorted.
 #[derive(Clone, Debug, Default)]
 pub struct RegionLatencies {
     pub reads: Vec<Duration>,
@@ -44,11 +44,11 @@ pub(crate) async fn run(sim: &Sim) -> Vec<RegionLatencies> {
     whole.stop();
     sim.join(&tasks).await;
 
-    let waits = |load: &SteadyLoad| RegionLatencies {
+    let latencies = |load: &SteadyLoad| RegionLatencies {
         reads: load.reads(),
-        transactions: load.waits(span.clone()),
+        transactions: load.latencies(span.clone()),
     };
-    loads.iter().map(waits).collect()
+    loads.iter().map(latencies).collect()
 }
 
 async fn stall_until(sim: Sim, node: NodeIndex, end: Duration) {

@@ -1,4 +1,4 @@
-//! Lets clients, faults and the operator be written as plain `async` stories in simulated time.
+//! Lets clients, faults and the operator be written as plain `async` scripts in simulated time.
 //!
 //! There is one thread, and a task runs only when the event queue says so. A task holds the world
 //! only between its `await`s.
@@ -27,7 +27,7 @@ const HANG_UP: Duration = Duration::from_millis(300);
 
 type SimTask = Pin<Box<dyn Future<Output = ()>>>;
 
-/// One wait of one task. Only the first event to name it ends the wait.
+/// One wait of one task. The first event that names it wakes the task; later ones are ignored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct WaitId {
     task: usize,
@@ -85,11 +85,11 @@ impl Sim {
         }
     }
 
-    pub(crate) fn spawn(&self, story: impl Future<Output = ()> + 'static) -> TaskHandle {
+    pub(crate) fn spawn(&self, script: impl Future<Output = ()> + 'static) -> TaskHandle {
         let ended = Rc::new(Cell::new(false));
         let handle = TaskHandle(ended.clone());
         self.shared.spawned.borrow_mut().push(Box::pin(async move {
-            story.await;
+            script.await;
             ended.set(true);
         }));
         handle

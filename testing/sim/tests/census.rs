@@ -34,8 +34,8 @@ fn a_thousand_nodes_at_peak_keep_within_what_small_machines_can_do() {
     let cluster = thousand_nodes();
     assert!(cluster.nodes().len() >= 1_000);
     let census = take(cluster, load, 2_500);
-    for (part, row) in &census.rows {
-        let (messages, batched, megabytes) = match part {
+    for (kind, row) in &census.rows {
+        let (messages, batched, megabytes) = match kind {
             RoleKind::Hub => (25_000.0, 25_000.0, 64),
             RoleKind::Express => (12_500.0, 1_500.0, 1),
             RoleKind::Stripe => (6_250.0, 6_250.0, 16),
@@ -43,8 +43,8 @@ fn a_thousand_nodes_at_peak_keep_within_what_small_machines_can_do() {
             RoleKind::Store(_) => (1_000.0, 250.0, 16),
             RoleKind::Gateway => (9_000.0, 1_500.0, 1),
         };
-        assert!(row.messages <= messages && row.batched <= batched, "{part}");
-        assert!(row.peers <= 250 && row.memory <= megabytes << 20, "{part}");
+        assert!(row.messages <= messages && row.batched <= batched, "{kind}");
+        assert!(row.peers <= 250 && row.memory <= megabytes << 20, "{kind}");
     }
     for (p99, floor) in census.transactions_p99.into_iter().zip([40, 40, 80]) {
         assert!(p99 <= Duration::from_millis(floor + 60));

@@ -25,7 +25,7 @@ fn storm() -> Contention {
 /// Checks only what was measured. A container takes one commit per turn, and a fair turn takes 53 ms,
 /// so at most 62% of this load can commit; four fifths of that must. A commit may cost two entries in
 /// the log: the rejection that queues its caller, and the attempt in its turn.
-fn assert_weathered(storm: Contention) -> ContentionResult {
+fn assert_no_collapse(storm: Contention) -> ContentionResult {
     let result = contention(1, storm).unwrap();
     assert!(2 * result.committed() >= result.offered, "commits collapsed: {result:?}");
     assert!(result.attempts <= 2 * result.committed(), "a retry storm: {result:?}");
@@ -36,7 +36,7 @@ fn assert_weathered(storm: Contention) -> ContentionResult {
 
 #[test]
 fn every_region_has_its_turns_and_five_times_the_rate_commits_no_fewer() {
-    let usual = assert_weathered(storm());
+    let usual = assert_no_collapse(storm());
     assert!(
         ContentionResult::shares(usual.commits).iter().all(|share| *share >= 0.28),
         "{usual:?}"
@@ -49,28 +49,29 @@ fn every_region_has_its_turns_and_five_times_the_rate_commits_no_fewer() {
 }
 
 #[test]
-fn callers_who_ignore_hints_are_paced_all_the_same() {
-    let figures = assert_weathered(Contention { retry_policy: RetryPolicy::Plain, ..storm() });
-    assert!(figures.refusals <= 10 * figures.offered, "{figures:?}");
+fn callers_who_ignore_hints_are_slowed_all_the_same() {
+    let result = assert_no_collapse(Contention { retry_policy: RetryPolicy::Plain, ..storm() });
+    assert!(result.refusals <= 10 * result.offered, "{result:?}");
 }
 
 #[test]
 fn turns_follow_a_moving_storm_across_many_gateways() {
     let moves_every = Duration::from_secs(3);
-    assert_weathered(Contention { moves_every, gateways_per_region: 30, reports: 1, ..storm() });
+    assert_no_collapse(Contention { moves_every, gateways_per_region: 30, reports: 1, ..storm() });
 }
 
 #[test]
 fn turns_go_on_after_a_leader_crashes_and_through_a_cut() {
-    for mishap in [ContentionFault::LeaderCrashes, ContentionFault::Cut] {
-        let figures = contention(1, Contention { fault: Some(mishap), ..storm() }).unwrap();
-        let [_, before, _, during, _, after, ..] = figures.busiest_by_second[..] else { panic!() };
-        assert!(during >= before / 2 && after >= before * 3 / 4, "{mishap:?}: {figures:?}");
+    for kind in [ContentionFault::LeaderCrashes, ContentionFault::Cut] {
+        let result = contention(1, Contention { fault: Some(kind), ..storm() }).unwrap();
+        let [_, before, _, during, _, after, ..] = result.busiest_by_second[..] else { panic!() };
+        assert!(during >= before / 2 && after >= before * 3 / 4, "{kind:?}: {result:?}");
     }
 }
 
 #[test]
-fn a_crowd_gets_right_answers_through_every_kind_of_fault() {
-    let paths = ["turn: bid", "turn: taken", "turn: caller told to read again", "turn: refused"];
+fn contending_clients_get_right_answers_through_every_kind_of_fault() {
+    let paths =
+        ["turn: claimed", "turn: taken", "turn: caller told to read again", "turn: refused"];
     assert_sweep(CROWDS..CROWDS + 24, &paths);
 }

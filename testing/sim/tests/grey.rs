@@ -2,8 +2,8 @@
 
 use meridian_sim::{GREY, Incident, assert_sweep, incident};
 
-fn rides_out(story: Incident) {
-    (0..4).for_each(|seed| incident(seed, story).unwrap());
+fn rides_out(pattern: Incident) {
+    (0..4).for_each(|seed| incident(seed, pattern).unwrap());
 }
 
 #[test]
@@ -22,7 +22,7 @@ fn a_gateway_that_cannot_reach_its_leaders() {
 }
 
 #[test]
-fn a_gateway_that_cannot_reach_its_leaders_and_is_far_from_their_fellows() {
+fn a_gateway_that_cannot_reach_its_leaders_and_is_far_from_their_followers() {
     rides_out(Incident::DistantGatewayWithoutLeaders);
 }
 
@@ -47,12 +47,12 @@ fn every_round_trip_jumping_to_two_seconds() {
 }
 
 #[test]
-fn a_distant_merger_whose_leader_hears_nothing_from_remote_and_nor_does_a_stripe() {
+fn a_distant_merger_whose_leader_receives_nothing_from_other_regions_and_nor_does_a_stripe() {
     rides_out(Incident::DistantStripeCutOff { outward: false, inward: true, pauses: false });
 }
 
 #[test]
-fn a_distant_merger_whose_leader_pauses_while_a_stripe_can_send_nothing_remote() {
+fn a_distant_merger_whose_leader_pauses_while_a_stripe_cannot_send_to_other_regions() {
     rides_out(Incident::DistantStripeCutOff { outward: true, inward: false, pauses: true });
 }
 
@@ -62,6 +62,6 @@ fn a_distant_merger_whose_leader_pauses_while_the_next_in_line_is_starved() {
 }
 
 #[test]
-fn whoever_is_owed_progress_has_it_under_any_pattern() {
-    assert_sweep(GREY..GREY + 24, &["grey: gateway owed progress"]);
+fn required_progress_is_made_under_any_pattern() {
+    assert_sweep(GREY..GREY + 24, &["grey: progress required of a gateway"]);
 }

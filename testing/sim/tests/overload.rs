@@ -15,49 +15,49 @@ fn even(share: f64) -> [f64; 3] {
 
 fn run(usual: [f64; 3], during: [f64; 3], seconds: u64, hiccup: Option<Hiccup>) -> OverloadResult {
     let length = Duration::from_secs(seconds);
-    let service = overload(1, Overload { usual, during, length, hiccup }).unwrap();
-    let OverloadResult { acked, refused, waits, longest_afterwards } = &service;
+    let result = overload(1, Overload { usual, during, length, hiccup }).unwrap();
+    let OverloadResult { acked, refused, latencies, longest_afterwards } = &result;
     println!(
         "{during:.2?} {hiccup:?}: acked {acked:.2?}, {refused} refused; transactions {:.0?}; \
          then {longest_afterwards:.0?}",
-        [50, 90, 99].map(|percent| percentile(waits, percent))
+        [50, 90, 99].map(|percent| percentile(latencies, percent))
     );
-    service
+    result
 }
 
 #[test]
 fn a_step_from_idle_is_not_refused() {
-    let service = run(even(0.0), even(0.8), 4, None);
-    assert!(service.refused == 0 && service.acked.iter().sum::<f64>() > 0.75);
+    let result = run(even(0.0), even(0.8), 4, None);
+    assert!(result.refused == 0 && result.acked.iter().sum::<f64>() > 0.75);
 }
 
 #[test]
 fn nothing_is_refused_for_a_pause_of_any_machine() {
     for (region, lane) in [(0, 0), (1, 0), (1, 1), (2, 2)] {
         let pause = Hiccup::Pause(Region(region), Lane(lane));
-        let service = run(even(0.8), even(0.8), 1, Some(pause));
-        assert!(service.refused == 0 && service.longest_afterwards < NORMAL);
+        let result = run(even(0.8), even(0.8), 1, Some(pause));
+        assert!(result.refused == 0 && result.longest_afterwards < NORMAL);
     }
 }
 
 #[test]
 fn a_region_with_slow_stores_is_not_shed_and_slows_no_other() {
-    let service = run(even(0.8), even(0.8), 5, Some(Hiccup::SlowStores(Region(2))));
-    assert!(service.refused == 0 && service.acked.iter().all(|share| *share > 0.25));
+    let result = run(even(0.8), even(0.8), 5, Some(Hiccup::SlowStores(Region(2))));
+    assert!(result.refused == 0 && result.acked.iter().all(|share| *share > 0.25));
 }
 
 #[test]
 fn a_burst_keeps_the_stores_busy_and_is_shared_evenly_behind_the_transactions() {
-    let service = run(even(0.7), even(2.0), 20, None);
-    assert!(service.acked.iter().all(|share| *share > 0.3) && service.longest_afterwards < NORMAL);
-    // The slowest are those of the first second, before the gateways have heard of the queue.
-    let [p90, p99] = [90, 99].map(|percent| percentile(&service.waits, percent));
+    let result = run(even(0.7), even(2.0), 20, None);
+    assert!(result.acked.iter().all(|share| *share > 0.3) && result.longest_afterwards < NORMAL);
+    // The slowest are those of the first second, before the gateways have learned of the queue.
+    let [p90, p99] = [90, 99].map(|percent| percentile(&result.latencies, percent));
     assert!(p90 < NORMAL && p99 < 3 * NORMAL);
 }
 
 #[test]
 fn one_regions_flood_leaves_the_others_their_share() {
-    let service = run([1.5, 0.1, 0.1], [1.5, 1.5, 0.1], 15, None);
-    let [_, latecomer, modest] = service.acked;
+    let result = run([1.5, 0.1, 0.1], [1.5, 1.5, 0.1], 15, None);
+    let [_, latecomer, modest] = result.acked;
     assert!(latecomer > 0.25 && modest > 0.09);
 }

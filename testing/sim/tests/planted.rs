@@ -81,7 +81,7 @@ fn a_log_trimmed_when_only_one_region_has_stored_it() {
 }
 
 #[test]
-fn verdict_batches_trimmed_before_the_stripes_have_their_shares() {
+fn verdict_batches_trimmed_before_the_stripes_have_their_commit_batches() {
     assert_caught_from(LAGS, Bug::TrimUnpublished, "trims its verdict batches");
 }
 
@@ -101,14 +101,14 @@ fn a_rejected_write_counted_as_a_conflict() {
 }
 
 #[test]
-fn a_guess_from_a_fold_that_was_replaced() {
+fn speculation_on_a_fold_that_was_replaced() {
     assert_caught_from(DEPOSED_LEADERS, Bug::KeepWrongGuess, "a serial scan");
 }
 
-/// Only the certifiers on the losing side rule wrongly, and theirs is hardly ever the first verdict
+/// Only the certifiers on the losing side certify wrongly, and theirs is hardly ever the first verdict
 /// batch, which is the one that the serial scan checks. The others are checked against that.
 #[test]
-fn a_guess_about_the_successor_of_a_fold_that_was_replaced() {
+fn speculation_on_the_successor_of_a_fold_that_was_replaced() {
     assert_caught_from(DEPOSED_LEADERS, Bug::KeepLaterGuess, "of VerdictBatches");
 }
 
@@ -144,7 +144,7 @@ fn a_merger_that_believes_a_racing_clock() {
 }
 
 #[test]
-fn a_racing_clock_that_any_one_clock_peer_may_confirm() {
+fn a_racing_clock_that_any_one_peer_may_confirm() {
     assert_caught_from(SCATTERED_FAST_CLOCKS, Bug::BelieveAnyClockPeer, "a resend took effect");
 }
 

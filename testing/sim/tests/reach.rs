@@ -4,7 +4,7 @@ use meridian_sim::{DEPOSED_LEADERS, REPLACEMENTS, ROLLBACKS, WIDE, assert_sweep}
 
 #[test]
 fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
-    // The rarest path is taken by one seed in thirty, and any change to a role deals them anew.
+    // The rarest path is taken by one seed in thirty, and any change to a role reshuffles them.
     let paths = [
         "answer: import",
         "answer: resend, without its values",
@@ -22,7 +22,7 @@ fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
         "fault: unsynced writes lost",
         "query: costly one cancelled",
         "recovery: Raft snapshot",
-        "recovery: blank replica registered",
+        "recovery: empty replica registered",
         "recovery: follower rebased",
         "recovery: restart registered",
         "recovery: store re-seeded",

@@ -15,30 +15,30 @@ const SLOWED_S: u64 = 50;
 /// Credit was tuned on the first, so the second shows that the bounds do not depend on that.
 const SEEDS: [u64; 2] = [1, 2];
 
-fn assert_merged(hindrance: Bottleneck, within_s: u64) {
+fn assert_merged(bottleneck: Bottleneck, within_s: u64) {
     thread::scope(|scope| {
         for seed in SEEDS {
-            scope.spawn(move || assert_seed_merged(seed, hindrance, within_s));
+            scope.spawn(move || assert_seed_merged(seed, bottleneck, within_s));
         }
     });
 }
 
-fn assert_seed_merged(seed: u64, hindrance: Bottleneck, within_s: u64) {
-    let RejoinResult { before, merging, merged_in } = rejoin(seed, hindrance).unwrap();
-    let [before, p99] = [&before, &merging].map(|waits| percentile(waits, 99));
+fn assert_seed_merged(seed: u64, bottleneck: Bottleneck, within_s: u64) {
+    let RejoinResult { before, merging, merged_in } = rejoin(seed, bottleneck).unwrap();
+    let [before, p99] = [&before, &merging].map(|latencies| percentile(latencies, 99));
     let failed = merging.iter().filter(|waited| **waited == Duration::MAX).count();
-    let figures = format!(
-        "{hindrance:?}, seed {seed}: merged in {merged_in:.1?}; p99 {before:.0?} and then {p99:.0?}; \
+    let result = format!(
+        "{bottleneck:?}, seed {seed}: merged in {merged_in:.1?}; p99 {before:.0?} and then {p99:.0?}; \
          {failed} of {} failed",
         merging.len()
     );
-    println!("{figures}");
-    assert!(failed == 0 && p99 <= before.mul_f64(1.5), "{figures}");
-    assert!(merged_in <= Duration::from_secs(within_s), "{figures}");
+    println!("{result}");
+    assert!(failed == 0 && p99 <= before.mul_f64(1.5), "{result}");
+    assert!(merged_in <= Duration::from_secs(within_s), "{result}");
 }
 
 #[test]
-fn an_unhindered_backlog_is_merged_in_a_third_of_the_length_of_its_cut() {
+fn with_no_bottleneck_a_backlog_is_merged_in_a_third_of_the_length_of_its_cut() {
     assert_merged(Bottleneck::None, UNHINDERED_S);
 }
 

@@ -32,9 +32,9 @@ fn p99s(bug: Option<Bug>) -> (Duration, Duration) {
             beyond_floors.extend(transactions.into_iter().map(|wait| wait.saturating_sub(floor)));
         }
     }
-    let p99 = |mut waits: Vec<Duration>| {
-        waits.sort_unstable();
-        waits[waits.len() * 99 / 100]
+    let p99 = |mut latencies: Vec<Duration>| {
+        latencies.sort_unstable();
+        latencies[latencies.len() * 99 / 100]
     };
     let p99s = (p99(all_reads), p99(beyond_floors));
     println!("{bug:?}: {p99s:?}");
@@ -42,7 +42,7 @@ fn p99s(bug: Option<Bug>) -> (Duration, Duration) {
 }
 
 #[test]
-fn reads_and_verdicts_go_round_the_stalls() {
+fn reads_and_verdicts_route_around_the_stalls() {
     let (read, transaction) = p99s(None);
     assert!(read <= READ && transaction <= TRANSACTION);
 }

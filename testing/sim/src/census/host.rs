@@ -29,7 +29,7 @@ const CLOCK_SKEW_US: u64 = 500;
 const SYNC: Duration = Duration::from_micros(800);
 /// A store's job, on a thread of its own.
 const JOB: Duration = Duration::from_micros(100);
-/// After founding, for the merger's lead to move to the best region.
+/// After the bootstrap, for the merger's leadership to move to the best region.
 const SETTLING: Duration = Duration::from_secs(4);
 const BOOTSTRAPPING: Duration = Duration::from_secs(30);
 
@@ -37,7 +37,7 @@ type RoleIndex = usize;
 
 enum CensusEvent {
     Arrive(RoleIndex, CensusInput),
-    Turn(RoleIndex),
+    Run(RoleIndex),
     Alarm(RoleIndex),
     /// The next call is due.
     Draw,
@@ -65,8 +65,8 @@ struct CensusRole {
     disk: SimDisk,
     syncing: Option<SyncId>,
     inbox: Vec<CensusInput>,
-    has_turn: bool,
-    last_turn: Duration,
+    is_scheduled: bool,
+    last_run: Duration,
     alarm: Duration,
     count: RoleCounters,
 }
@@ -74,7 +74,7 @@ struct CensusRole {
 struct CensusMachine {
     cores: f64,
     /// Its clock is this far ahead.
-    lead: Duration,
+    skew: Duration,
     busy_until: Duration,
     /// When it last sent to each machine, in bulk or not. What leaves at one instant is one packet.
     sent: UnorderedMap<(usize, bool), Duration>,
@@ -106,15 +106,15 @@ impl CensusHost {
         plan.round_trips.0 = local_round_trip;
         let machine = |cores: Option<u16>| CensusMachine {
             cores: cores.unwrap_or(1).into(),
-            lead: rng.micros(0..=CLOCK_SKEW_US),
+            skew: rng.micros(0..=CLOCK_SKEW_US),
             busy_until: Duration::ZERO,
             sent: UnorderedMap::default(),
         };
         let machines: Vec<_> =
             plan.cluster.nodes().iter().map(|it| it.cores).map(machine).collect();
-        let seat = |peer| {
+        let role = |peer| {
             let process = SimProcess::new(&plan, peer);
-            let now = Instant::ZERO + machines[process.node].lead;
+            let now = Instant::ZERO + machines[process.node].skew;
             CensusRole {
                 peer,
                 node: process.node,
@@ -122,13 +122,13 @@ impl CensusHost {
                 disk: process.tapes,
                 syncing: None,
                 inbox: Vec::new(),
-                has_turn: false,
-                last_turn: Duration::ZERO,
+                is_scheduled: false,
+                last_run: Duration::ZERO,
                 alarm: Duration::MAX,
                 count: RoleCounters::default(),
             }
         };
-        let roles = plan.cluster.peers().map(seat).collect();
+        let roles = plan.cluster.peers().map(role).collect();
         let mut pids = UnorderedMap::default();
         plan.cluster.peers().zip(0..).for_each(|(peer, pid)| _ = pids.insert(peer, pid));
         let (event_queue, traffic) = (EventQueue::new(), CensusTraffic::new(&plan.cluster, load));
@@ -154,7 +154,7 @@ impl CensusHost {
         }
         self.run_for(SETTLING);
         while (0..self.roles.len()).any(|pid| self.status(pid).trouble().is_some()) {
-            assert!(self.event_queue.now() < BOOTSTRAPPING, "the cluster was not founded");
+            assert!(self.event_queue.now() < BOOTSTRAPPING, "the cluster was not bootstrapped");
             self.run_for(SETTLING / 8);
         }
     }
@@ -169,7 +169,7 @@ impl CensusHost {
     }
 
     pub(super) fn start_counting(&mut self) {
-        self.roles.iter_mut().for_each(|seat| seat.count = RoleCounters::default());
+        self.roles.iter_mut().for_each(|role| role.count = RoleCounters::default());
         self.latencies = Latencies::default();
     }
 
@@ -177,8 +177,8 @@ impl CensusHost {
         self.event_queue.after(span, CensusEvent::Pause);
         loop {
             match self.event_queue.advance().expect("there is a pause to come") {
-                CensusEvent::Arrive(pid, mail) => self.arrive(pid, mail),
-                CensusEvent::Turn(pid) => self.turn(pid),
+                CensusEvent::Arrive(pid, input) => self.arrive(pid, input),
+                CensusEvent::Run(pid) => self.run_once(pid),
                 CensusEvent::Alarm(pid) if self.roles[pid].alarm == self.event_queue.now() => {
                     self.roles[pid].alarm = Duration::MAX;
                     self.wake(pid);
@@ -214,7 +214,7 @@ impl CensusHost {
     }
 
     fn clock(&self, pid: RoleIndex) -> Instant {
-        Instant::ZERO + self.event_queue.now() + self.machines[self.roles[pid].node].lead
+        Instant::ZERO + self.event_queue.now() + self.machines[self.roles[pid].node].skew
     }
 
     fn draw(&mut self) {
@@ -227,32 +227,32 @@ impl CensusHost {
     }
 
     fn call(&mut self, gateway: Peer, caller: PendingCall, call: Call, after: Duration) {
-        let (pid, mail) = (self.pid(gateway), CensusInput::Call(Box::new((caller, call))));
+        let (pid, input) = (self.pid(gateway), CensusInput::Call(Box::new((caller, call))));
         self.event_queue
-            .after(after + self.transit_time(gateway, gateway), CensusEvent::Arrive(pid, mail));
+            .after(after + self.transit_time(gateway, gateway), CensusEvent::Arrive(pid, input));
     }
 
-    fn arrive(&mut self, pid: RoleIndex, mail: CensusInput) {
-        self.roles[pid].inbox.push(mail);
+    fn arrive(&mut self, pid: RoleIndex, input: CensusInput) {
+        self.roles[pid].inbox.push(input);
         self.wake(pid);
     }
 
-    /// A role takes one turn in a round at most, and none while its machine is busy.
+    /// A role runs at most once in each interval, and not while its machine is busy.
     fn wake(&mut self, pid: RoleIndex) {
-        let seat = &mut self.roles[pid];
-        if !std::mem::replace(&mut seat.has_turn, true) {
-            let rested = seat.last_turn + LOOP_INTERVAL;
-            let at = rested.max(self.machines[seat.node].busy_until);
+        let role = &mut self.roles[pid];
+        if !std::mem::replace(&mut role.is_scheduled, true) {
+            let rested = role.last_run + LOOP_INTERVAL;
+            let at = rested.max(self.machines[role.node].busy_until);
             self.event_queue
-                .after(at.saturating_sub(self.event_queue.now()), CensusEvent::Turn(pid));
+                .after(at.saturating_sub(self.event_queue.now()), CensusEvent::Run(pid));
         }
     }
 
-    fn turn(&mut self, pid: RoleIndex) {
+    fn run_once(&mut self, pid: RoleIndex) {
         let (time, now, mut effects) = (self.event_queue.now(), self.clock(pid), Vec::new());
-        (self.roles[pid].has_turn, self.roles[pid].last_turn) = (false, time);
-        for mail in std::mem::take(&mut self.roles[pid].inbox) {
-            self.take(pid, now, mail, &mut effects);
+        (self.roles[pid].is_scheduled, self.roles[pid].last_run) = (false, time);
+        for input in std::mem::take(&mut self.roles[pid].inbox) {
+            self.take(pid, now, input, &mut effects);
         }
         self.roles[pid].hosted.role().step(now, Input::Tick, &mut effects);
         for effect in effects {
@@ -267,16 +267,22 @@ impl CensusHost {
             }
         }
         self.dispatch(pid);
-        let seat = &mut self.roles[pid];
-        let sleep = seat.hosted.role().wake_at() - now;
-        if time + sleep < seat.alarm {
-            seat.alarm = time + sleep;
+        let role = &mut self.roles[pid];
+        let sleep = role.hosted.role().wake_at() - now;
+        if time + sleep < role.alarm {
+            role.alarm = time + sleep;
             self.event_queue.after(sleep, CensusEvent::Alarm(pid));
         }
     }
 
-    fn take(&mut self, pid: RoleIndex, now: Instant, mail: CensusInput, effects: &mut Vec<Effect>) {
-        match mail {
+    fn take(
+        &mut self,
+        pid: RoleIndex,
+        now: Instant,
+        input: CensusInput,
+        effects: &mut Vec<Effect>,
+    ) {
+        match input {
             CensusInput::Message(_, _, topic, carrying) => {
                 self.charge(pid, carrying);
                 topic.into_iter().for_each(|topic| _ = self.charge_for_message(pid, topic));
@@ -284,12 +290,12 @@ impl CensusHost {
             CensusInput::Call(_) => _ = self.charge_for_message(pid, Topic::Clients),
             _ => {}
         }
-        let seat = &mut self.roles[pid];
-        match (mail, &mut seat.hosted) {
+        let role = &mut self.roles[pid];
+        match (input, &mut role.hosted) {
             (CensusInput::Input(input), hosted) => {
                 if let Input::Synced(sync) = input {
-                    seat.syncing = None;
-                    seat.disk.sync(sync);
+                    role.syncing = None;
+                    role.disk.sync(sync);
                 }
                 hosted.role().step(now, input, effects);
             }
@@ -307,7 +313,7 @@ impl CensusHost {
                 let bookmark = Some(Bookmark::at(self.plan.cluster.id(), Position(1)));
                 gateway.call(now, CallId(self.calls), CallRequest { call, bookmark, timeout });
             }
-            _ => unreachable!("{} was sent what is meant for another kind of role", seat.peer),
+            _ => unreachable!("{} was sent what is meant for another kind of role", role.peer),
         }
     }
 
@@ -318,8 +324,8 @@ impl CensusHost {
         let bytes = codec::encode(&message);
         let message: Message = codec::decode(&bytes).expect("whatever a role sends can be decoded");
         if here == there {
-            let mail = CensusInput::Input(Input::Message { from, message });
-            return self.event_queue.after(Duration::ZERO, CensusEvent::Arrive(receiver, mail));
+            let input = CensusInput::Input(Input::Message { from, message });
+            return self.event_queue.after(Duration::ZERO, CensusEvent::Arrive(receiver, input));
         }
         for (pid, other) in [(pid, there), (receiver, here)] {
             self.roles[pid].count.machines.insert(other);
@@ -333,22 +339,22 @@ impl CensusHost {
             Some(topic) => self.charge_for_message(pid, topic),
             None => self.charge(pid, 0.0),
         };
-        let mail = CensusInput::Message(from, message, topic, carrying);
+        let input = CensusInput::Message(from, message, topic, carrying);
         self.event_queue
-            .after(queued + self.transit_time(from, to), CensusEvent::Arrive(receiver, mail));
+            .after(queued + self.transit_time(from, to), CensusEvent::Arrive(receiver, input));
     }
 
     /// Starts a sync, or a store's jobs, or sends a gateway's answers.
     fn dispatch(&mut self, pid: RoleIndex) {
-        let seat = &mut self.roles[pid];
-        match &mut seat.hosted {
+        let role = &mut self.roles[pid];
+        match &mut role.hosted {
             SimRole::Log(_) => {
-                if let Some(sync) = seat.disk.wanted().filter(|_| seat.syncing.is_none()) {
-                    seat.syncing = Some(sync);
-                    let (mail, queued) =
+                if let Some(sync) = role.disk.wanted().filter(|_| role.syncing.is_none()) {
+                    role.syncing = Some(sync);
+                    let (input, queued) =
                         (CensusInput::Input(Input::Synced(sync)), self.charge(pid, 0.0));
                     self.charge(pid, SYNC_US);
-                    self.event_queue.after(queued + SYNC, CensusEvent::Arrive(pid, mail));
+                    self.event_queue.after(queued + SYNC, CensusEvent::Arrive(pid, input));
                 }
             }
             SimRole::Store(replica, _) => {

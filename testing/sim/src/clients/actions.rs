@@ -13,7 +13,7 @@ use super::{SimClient, TrackedBookmark, data};
 use crate::oracle::SERIAL;
 use crate::rng::SimRng;
 
-/// The most pages that a client turns before it loses interest.
+/// The most pages of one query that a client fetches.
 const PAGES: usize = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,7 +25,7 @@ pub(crate) enum ClientAction {
     Reassign,
     /// The same, as a condition and a write `from` the old slot.
     ReassignIfFree,
-    /// Reads anything, and commits anything on the strength of it, at once or seconds later.
+    /// Reads anything, and commits anything with that read, at once or seconds later.
     ReadThenCommit,
     SlowReader,
     /// Any conditions and edits, with no reads.
@@ -108,7 +108,7 @@ impl SimClient {
             ClientAction::Resend | ClientAction::Reuse if self.finished.is_empty() => {}
             ClientAction::Resend => {
                 let operation = self.rng.pick(&self.finished);
-                let operation = self.respelled(operation);
+                let operation = self.reordered(operation);
                 let region = self.resend_region(&operation);
                 self.duplicate(&operation, region, Duration::ZERO);
             }
@@ -124,8 +124,8 @@ impl SimClient {
         }
     }
 
-    /// Either an id, or an attribute to set in its stead.
-    fn mark(&mut self) -> (Option<IdempotencyKey>, Option<(Name, Value)>) {
+    /// What identifies a request to the oracle: an id, or else a serial number to write.
+    fn id_or_serial(&mut self) -> (Option<IdempotencyKey>, Option<(Name, Value)>) {
         if self.rng.chance(0.85) {
             return (Some(self.idempotency_key()), None);
         }
@@ -137,7 +137,7 @@ impl SimClient {
     }
 
     fn write(&mut self, ack: Ack) -> Call {
-        let (idempotency_key, serial) = self.mark();
+        let (idempotency_key, serial) = self.id_or_serial();
         let entity = data::entity(&mut self.rng);
         Call::Write { idempotency_key, entity, changes: data::changes(&mut self.rng, serial), ack }
     }
@@ -175,7 +175,7 @@ impl SimClient {
     }
 
     async fn transact(&mut self, mut transaction: Transaction) -> Option<Outcome> {
-        let (idempotency_key, serial) = self.mark();
+        let (idempotency_key, serial) = self.id_or_serial();
         if let Some((name, value)) = serial {
             let target = WriteTarget::Key(data::entity(&mut self.rng));
             transaction.writes.push(data::set(target, &name, Some(value)));

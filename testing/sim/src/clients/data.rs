@@ -1,4 +1,4 @@
-//! What clients talk about: a few entities and fewer values, so that everything is contended.
+//! The data that clients use: a few entities and fewer values, so that everything is contended.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,4 +1,4 @@
-//! Clients, in every region, that keep to the rules of the API and lean on every one of them.
+//! Clients, in every region, that follow the API's rules and rely on all of its guarantees.
 //!
 //! They check nothing themselves, apart from [`probe`]s for progress. They tell the oracle only
 //! what it cannot see in a request: what their bookmark ought to cover.
@@ -28,10 +28,10 @@ use crate::tasks::{Sim, TaskHandle};
 /// Sends of one request before a client puts it aside until the faults are over.
 const MAX_RESENDS: u64 = 4;
 const LOST_ANSWERS: f64 = 0.03;
-/// The share of requests that also go out a second time, up to seconds later, with nobody waiting.
+/// The fraction of requests that also go out a second time, up to seconds later, with nobody waiting.
 const DUPLICATES: f64 = 0.05;
-/// Where ids are reused, the share of requests that race a different one under the same id.
-const RIVALS: f64 = 0.1;
+/// Where ids are reused, the fraction of requests that race a different one under the same id.
+const ID_REUSES: f64 = 0.1;
 
 /// A bookmark, and what it stands for.
 #[derive(Clone, Debug, Default)]
@@ -71,7 +71,7 @@ pub(crate) struct SimClient {
     /// Where clients leave their bookmarks for each other.
     shared_bookmarks: Rc<RefCell<TrackedBookmark>>,
     /// A probe keeps to one gateway until that fails it.
-    turn: usize,
+    gateway_index: usize,
     /// How far it has watched.
     cursor: Option<Position>,
     /// Its operations whose outcomes are still unknown, and those that it knows the end of.
@@ -81,14 +81,14 @@ pub(crate) struct SimClient {
 
 /// Starts the plan's clients. They work until `end`, and then settle every unknown outcome.
 pub(crate) fn start(sim: &Sim, end: Duration) -> Vec<TaskHandle> {
-    let noticeboard: Rc<RefCell<TrackedBookmark>> = Rc::default();
+    let shared_bookmarks: Rc<RefCell<TrackedBookmark>> = Rc::default();
     let mut clients: Vec<SimClient> = Vec::new();
     for region in sim.plan.cluster.regions() {
         for number in 0..sim.plan.clients_per_region {
             let mut client = SimClient::new(sim, region, &format!("client-{number}"));
-            client.shared_bookmarks = noticeboard.clone();
-            if let Some(twin) = clients.last().filter(|_| client.rng.chance(0.3)) {
-                client.identity = twin.identity.clone();
+            client.shared_bookmarks = shared_bookmarks.clone();
+            if let Some(namesake) = clients.last().filter(|_| client.rng.chance(0.3)) {
+                client.identity = namesake.identity.clone();
             } else if sim.plan.tokens && client.rng.chance(0.7) {
                 // They all go by one name, and count from 1. Only their holders keep them apart.
                 let identity = &mut *client.identity.borrow_mut();
@@ -115,7 +115,7 @@ impl SimClient {
             region,
             session: TrackedBookmark::default(),
             shared_bookmarks: Rc::default(),
-            turn: 0,
+            gateway_index: 0,
             cursor: None,
             unknown_outcomes: Vec::new(),
             finished: Vec::new(),
@@ -182,7 +182,7 @@ impl SimClient {
             let region = self.resend_region(&operation);
             self.duplicate(&operation, region, Duration::from_secs(4));
         }
-        if self.sim.plan.actions.contains(&ClientAction::Reuse) && self.rng.chance(RIVALS) {
+        if self.sim.plan.actions.contains(&ClientAction::Reuse) && self.rng.chance(ID_REUSES) {
             self.reuse_id(&operation, Duration::from_millis(10));
         }
         let mut reply = None;
@@ -270,7 +270,7 @@ impl SimClient {
 
     fn request(&mut self, call: Call, session: &TrackedBookmark) -> (CallRequest, CallContext) {
         let timeout = Duration::from_millis(self.rng.pick(&[80, 400, 1_000, 1_000, 1_000, 2_500]));
-        // Whoever lives seconds from the next region learns to wait longer.
+        // Clients use longer timeouts when regions are seconds apart.
         let timeout = timeout * (1 + (2 * self.sim.plan.longest_round_trip()).as_secs() as u32);
         let token = self.identity.borrow().token.clone();
         let context = CallContext { cover: session.cover.clone(), token, ..CallContext::default() };
@@ -304,7 +304,7 @@ pub(crate) fn is_about_quota(error: &Error) -> bool {
     error.message.contains("quota")
 }
 
-/// Whether it would be the same for any resend, to the end of the run.
+/// Whether this error would be the same for any resend, to the end of the run.
 fn is_final(error: &Error) -> bool {
     error.code == Code::TooOld || is_about_reuse(error) || is_about_quota(error)
 }

@@ -1,4 +1,4 @@
-//! Clients that check the promises of progress, and the audit that ends a run.
+//! Clients that check the promises of progress, and read the final state.
 
 use std::time::Duration;
 
@@ -40,7 +40,7 @@ pub(crate) async fn final_answers(sim: Sim, region: Region, end: Duration, needs
     }
 }
 
-/// What a gateway may be owed under promise 19.
+/// What promise 19 may require of a gateway.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum RequiredService {
     /// To each stripe in turn.
@@ -55,21 +55,21 @@ pub(crate) enum RequiredService {
 pub(crate) async fn held_to(
     sim: Sim,
     gateway: Peer,
-    duty: RequiredService,
+    service: RequiredService,
     stall: Duration,
     end: Duration,
 ) {
-    let mut client = SimClient::new(&sim, gateway.region(), &format!("{gateway}-{duty:?}"));
+    let mut client = SimClient::new(&sim, gateway.region(), &format!("{gateway}-{service:?}"));
     let cluster = &sim.plan.cluster;
     let key_in = |shard| {
         let mut keys = (0..).map(|nth| Key::from(format!("shipment/{nth}")));
         keys.find(|key| cluster.shard_of(StoreKind::Kv, key) == shard).expect("it is endless")
     };
     let keys: Vec<Key> = cluster.shards(StoreKind::Kv).map(key_in).collect();
-    let (mut turns, mut session) = (keys.iter().cycle(), TrackedBookmark::default());
+    let (mut keys_in_order, mut session) = (keys.iter().cycle(), TrackedBookmark::default());
     while sim.now() < end {
         let due = sim.now() + stall;
-        let call = |client: &mut SimClient, entity| match duty {
+        let call = |client: &mut SimClient, entity| match service {
             RequiredService::Writes(ack) => {
                 let changes = data::changes(&mut client.rng, None);
                 Call::Write {
@@ -82,7 +82,7 @@ pub(crate) async fn held_to(
             RequiredService::Transactions => client.transaction(false),
             RequiredService::ReadThenCommit => client.transaction(true),
         };
-        let entity = turns.next().expect("it is endless");
+        let entity = keys_in_order.next().expect("it is endless");
         loop {
             let call = call(&mut client, entity.clone());
             let response = client.demand(gateway, call, &TrackedBookmark::default(), due).await;
@@ -91,7 +91,7 @@ pub(crate) async fn held_to(
                 break;
             }
         }
-        if matches!(duty, RequiredService::ReadThenCommit) {
+        if matches!(service, RequiredService::ReadThenCommit) {
             let entities = keys.iter().map(|key| (key.clone(), Selection::All)).collect();
             let read = Call::Read { entities, at: At::Recent };
             client.demand(gateway, read, &session, sim.now() + stall).await;
@@ -129,7 +129,7 @@ pub(crate) async fn slow_reader(sim: Sim) {
     sim.sleep(LONG_THINK_TIME).await;
     let transaction = Transaction { reads, ..Transaction::default() };
     let call = Call::Transact { idempotency_key: Some(client.idempotency_key()), transaction };
-    // Only the entity's removal can overtake it, and the oracle knows whether there was one.
+    // Only the entity's removal can conflict with it, and the oracle knows whether there was one.
     let reply = client.retry_until_answered(call, sim.now()).await;
     if matches!(reply, Reply::Transact(outcome) if outcome.is_committed()) {
         sim.world().coverage.note("client: a minute-old read committed");
@@ -137,7 +137,7 @@ pub(crate) async fn slow_reader(sim: Sim) {
 }
 
 /// Asks every store of one region for all that it has, so that the oracle sees the end state.
-pub(crate) async fn audit(sim: Sim, region: Region) {
+pub(crate) async fn read_final_state(sim: Sim, region: Region) {
     let mut client = SimClient::new(&sim, region, "auditor");
     let (at, limit) = (At::AtLeast(sim.world().oracle.head()), 1_000);
     let search = Search { text: "fish".into(), ..Search::default() };
@@ -213,8 +213,8 @@ impl SimClient {
         request.timeout = TIMEOUT;
         let gateways = self.sim.plan.cluster.gateways(self.region);
         let (_, answer) =
-            self.sim.call(gateways[self.turn % gateways.len()], request, context).await;
-        self.turn += usize::from(answer.is_err());
+            self.sim.call(gateways[self.gateway_index % gateways.len()], request, context).await;
+        self.gateway_index += usize::from(answer.is_err());
         answer.map(|response| response.reply).map_err(|error| error.code)
     }
 }

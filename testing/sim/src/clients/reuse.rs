@@ -28,7 +28,7 @@ impl SimClient {
             }
             other => unreachable!("{other:?} has no id"),
         };
-        // The stamp has been through the door already.
+        // The id is already scoped to its token, so only the check is repeated.
         if self.admit(call.clone()).is_some() {
             let region = if self.rng.chance(0.8) { operation.home } else { self.any_region() };
             self.duplicate(&ClientOperation { call, ..operation.clone() }, region, delay);
@@ -36,7 +36,7 @@ impl SimClient {
     }
 
     /// The same write, perhaps with its attributes in another order, or asking for another ack.
-    pub(super) fn respelled(&mut self, mut operation: ClientOperation) -> ClientOperation {
+    pub(super) fn reordered(&mut self, mut operation: ClientOperation) -> ClientOperation {
         if let Call::Write { changes, ack, .. } = &mut operation.call
             && self.rng.chance(0.5)
         {

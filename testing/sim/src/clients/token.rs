@@ -1,9 +1,9 @@
-//! Some clients hold tokens, and their calls go through the real door.
+//! Some clients hold tokens, and their calls go through the real authorization check.
 //!
-//! The door can only turn a call away, or give it a fence and a scoped id to carry. Whether those
-//! hold is decided far from it: by a certifier at the commit, by each shard of the index, and by
-//! the tables of ids. The oracle is told what the token allows, and never believes the call's own
-//! fence.
+//! That check can only refuse a call, or attach a key scope and a scoped id to it. Those are enforced
+//! elsewhere: by a certifier at the commit, by each shard of the index, and by
+//! the dedup tables. The oracle is told what the token allows, and never trusts the call's own
+//! key scope.
 
 use std::num::NonZeroU32;
 

@@ -30,10 +30,10 @@ pub enum Incident {
     /// Every round trip between regions jumps to 2 s at once.
     AllDistant,
     /// Regions are 2 s apart. The merger's leader, and every replica of a stripe in its region, can
-    /// no longer send abroad, or receive from there, or both. The leader may pause as well. So its
-    /// neighbours stand first, and could not lead.
+    /// no longer send to other regions, or receive from them, or both. The leader may pause as well. So its
+    /// neighbours campaign first, and could not lead.
     DistantStripeCutOff { outward: bool, inward: bool, pauses: bool },
-    /// Regions are 2 s apart. The merger's leader pauses, and its first neighbour in line is starved
+    /// Regions are 2 s apart. The merger's leader pauses, and the neighbour that campaigns first is starved
     /// of another region's blocks, which no link shows.
     DistantSuccessorStarved,
 }
@@ -54,7 +54,7 @@ impl Incident {
             Self::MergerWithoutBatches => {
                 let lane = merger.lane().expect("a hub has a lane").index();
                 let (hub, lost) = ([node(merger)], [stripe[(lane + 1) % 3]]);
-                pattern.sick.insert(stripe[lane], NodeFault::Paused);
+                pattern.node_faults.insert(stripe[lane], NodeFault::Paused);
                 pattern.sever(&hub, &lost);
                 pattern.sever(&lost, &hub);
             }
@@ -74,11 +74,11 @@ impl Incident {
                 }
             }
             Self::StripeLeaderStarved => {
-                pattern.sick.insert(node(stripe_leader), NodeFault::Starved(other_region));
+                pattern.node_faults.insert(node(stripe_leader), NodeFault::Starved(other_region));
             }
             Self::TwoDistantRegions => {
                 let away = all.iter().filter(|node| regions[**node] == Region(1));
-                pattern.sick.extend(away.map(|node| (*node, NodeFault::Paused)));
+                pattern.node_faults.extend(away.map(|node| (*node, NodeFault::Paused)));
                 pattern.reroute([Region(0), Region(2)], Duration::from_millis(640));
             }
             Self::AllDistant => {
@@ -87,7 +87,7 @@ impl Incident {
                 }
             }
             Self::DistantStripeCutOff { outward, inward, pauses } => {
-                pattern.sick.extend(pauses.then_some((node(merger), NodeFault::Paused)));
+                pattern.node_faults.extend(pauses.then_some((node(merger), NodeFault::Paused)));
                 let lost = [&stripe[..], &[node(merger)]].concat();
                 let mut remote = all;
                 remote.retain(|node| regions[*node] != merger.region());
@@ -97,8 +97,8 @@ impl Incident {
             Self::DistantSuccessorStarved => {
                 let mut neighbours = groups(cluster, merger.region()).swap_remove(0);
                 neighbours.retain(|it| *it != node(merger));
-                pattern.sick.insert(node(merger), NodeFault::Paused);
-                pattern.sick.insert(neighbours[0], NodeFault::Starved(other_region));
+                pattern.node_faults.insert(node(merger), NodeFault::Paused);
+                pattern.node_faults.insert(neighbours[0], NodeFault::Starved(other_region));
             }
             Self::DistantLeader => {
                 pattern.slow(&[node(merger)], &all, Duration::from_millis(334));

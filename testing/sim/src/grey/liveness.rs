@@ -1,14 +1,14 @@
-//! Who is owed progress under a pattern, by the words of promise 19 and nothing that a role says.
+//! Which gateways must make progress under a pattern, going only by the words of promise 19.
 //!
 //! "A region goes on if it reaches another, and has machines that all reach each other and hold a
 //! quorum of each of its groups, and a copy of each shard that the call needs can be reached."
-//! Such machines are a **clique**. Every one is tried, and every gateway that could join it is owed.
+//! Such machines are a **clique**. Every one is tried, and every gateway that could join it must serve.
 //!
 //! Where the words leave room, or the system is known to miss them, they are read so:
 //! - A machine that is paused or down is in no clique. One whose disk is full, or that is starved
-//!   of records, holds no part of a quorum and no copy. Its gateway is owed like any other.
+//!   of records, holds no part of a quorum and no copy. Its gateway must serve like any other.
 //! - One region reaches another if each has a clique, their hubs all reach each other, and each
-//!   stripe has one link to its twin.
+//!   stripe has one link to the same stripe there.
 //! - Slow links and disks cost only time, and only to the calls that cannot do without them.
 //! - Regional writes need no other region (promise 5).
 
@@ -29,12 +29,12 @@ pub(super) const STALL: Duration = Duration::from_secs(3);
 const ROUND_TRIPS: u32 = 5;
 /// That is missed with slow links inside a region, or slow disks. An election, a hand-over and
 /// then a call can take nearly this many such round trips, and this many syncs.
-const ROUND_TRIPS_AT_HOME: u32 = 20;
+const LOCAL_ROUND_TRIPS: u32 = 20;
 const SYNCS: u32 = 10;
-/// Any slower, and a transaction's read would leave the certifier's window before it was judged.
-const FURTHEST_AT_HOME: Duration = Duration::from_secs(1);
+/// Any slower, and a transaction's read would leave the certifier's window before it was certified.
+const FURTHEST_LOCAL: Duration = Duration::from_secs(1);
 
-/// A gateway must do this duty, and never take longer than `stall`.
+/// A gateway must give this service, and never take longer than `stall`.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct LivenessRequirement {
     pub gateway: Peer,
@@ -48,13 +48,13 @@ struct HealthyLimits {
     /// A round trip between regions.
     remote: Duration,
     /// What is added to a round trip inside one.
-    at_home: Duration,
+    local: Duration,
     sync: Duration,
 }
 
 impl HealthyLimits {
     fn stall(self) -> Duration {
-        STALL + ROUND_TRIPS * self.remote + ROUND_TRIPS_AT_HOME * self.at_home + SYNCS * self.sync
+        STALL + ROUND_TRIPS * self.remote + LOCAL_ROUND_TRIPS * self.local + SYNCS * self.sync
     }
 }
 
@@ -71,36 +71,36 @@ struct Connectivity<'a> {
 /// Each with the shortest stall that it could be held to.
 pub(super) fn requirements(plan: &SimPlan, pattern: &GreyPattern) -> Vec<LivenessRequirement> {
     let regions = &regions_of_nodes(&plan.cluster);
-    let mut claims: Vec<LivenessRequirement> = Vec::new();
+    let mut requirements: Vec<LivenessRequirement> = Vec::new();
     for limits in healthy_limits(plan, pattern, regions) {
         for (gateway, service) in (Connectivity { plan, pattern, regions, limits }).services() {
-            if !claims.iter().any(|claim| (claim.gateway, claim.service) == (gateway, service)) {
-                claims.push(LivenessRequirement { gateway, service, stall: limits.stall() });
+            if !requirements.iter().any(|it| (it.gateway, it.service) == (gateway, service)) {
+                requirements.push(LivenessRequirement { gateway, service, stall: limits.stall() });
             }
         }
     }
-    claims
+    requirements
 }
 
 /// Every choice of what to count as working, the strictest first.
 fn healthy_limits(plan: &SimPlan, pattern: &GreyPattern, regions: &[Region]) -> Vec<HealthyLimits> {
     let usual = pattern.longest_round_trip(plan);
-    let (mut remote, mut at_home) = (BTreeSet::from([usual]), BTreeSet::from([Duration::ZERO]));
+    let (mut remote, mut local) = (BTreeSet::from([usual]), BTreeSet::from([Duration::ZERO]));
     for &(one, other) in pattern.slowed.keys() {
         let round_trip = pattern.round_trip(plan, regions, one, other);
         if regions[one] == regions[other] {
-            at_home.extend((round_trip <= FURTHEST_AT_HOME).then_some(round_trip));
+            local.extend((round_trip <= FURTHEST_LOCAL).then_some(round_trip));
         } else {
             remote.extend((usual..=FURTHEST).contains(&round_trip).then_some(round_trip));
         }
     }
     let mut all = Vec::new();
     for sync in [Duration::ZERO, SLOW_DISK] {
-        for &at_home in &at_home {
-            all.extend(remote.iter().map(|&remote| HealthyLimits { remote, at_home, sync }));
+        for &local in &local {
+            all.extend(remote.iter().map(|&remote| HealthyLimits { remote, local, sync }));
         }
     }
-    all.sort_by_key(|allowance| allowance.stall());
+    all.sort_by_key(|limits| limits.stall());
     all
 }
 
@@ -126,12 +126,12 @@ impl Connectivity<'_> {
                 own.iter().filter(|own| cliques.len() == 1 || reaches(own)).collect()
             })
             .collect();
-        let mut duties = Vec::new();
+        let mut services = Vec::new();
         for gateway in cluster.regions().flat_map(|region| cluster.gateways(region)) {
             let (node, home) = (self.host(gateway), gateway.region().index());
             let joins = |clique: &Clique| self.all_reach(&[node], &clique.concat());
             let is_connected = connected[home].iter().any(|clique| joins(clique));
-            let owed = [
+            let required = [
                 (RequiredService::Writes(Ack::Regional), cliques[home].iter().any(joins)),
                 (RequiredService::Writes(Ack::Global), is_connected),
                 (RequiredService::Transactions, is_connected),
@@ -140,9 +140,10 @@ impl Connectivity<'_> {
                     is_connected && self.reaches_stores(node, &connected),
                 ),
             ];
-            duties.extend(owed.into_iter().filter_map(|(it, is)| is.then_some((gateway, it))));
+            services
+                .extend(required.into_iter().filter_map(|(it, is)| is.then_some((gateway, it))));
         }
-        duties
+        services
     }
 
     fn cliques(&self, region: Region) -> Vec<Clique> {
@@ -196,17 +197,18 @@ impl Connectivity<'_> {
 
     fn reaches(&self, one: NodeIndex, other: NodeIndex) -> bool {
         let Self { plan, pattern, regions, limits } = self;
-        let most = if regions[one] == regions[other] { limits.at_home } else { limits.remote };
-        let runs =
-            |node| !matches!(pattern.sick.get(node), Some(NodeFault::Paused | NodeFault::Down));
+        let most = if regions[one] == regions[other] { limits.local } else { limits.remote };
+        let runs = |node| {
+            !matches!(pattern.node_faults.get(node), Some(NodeFault::Paused | NodeFault::Down))
+        };
         pattern.round_trip(plan, regions, one, other) <= most
             && [(one, other), (other, one)].iter().all(|link| !pattern.broken.contains(link))
             && [one, other].iter().all(runs)
     }
 
     fn can_write(&self, node: NodeIndex) -> bool {
-        let ailment = self.pattern.sick.get(&node);
-        ailment.is_none_or(|it| *it == NodeFault::SlowDisk && self.limits.sync >= SLOW_DISK)
+        let fault = self.pattern.node_faults.get(&node);
+        fault.is_none_or(|it| *it == NodeFault::SlowDisk && self.limits.sync >= SLOW_DISK)
     }
 
     fn host(&self, peer: Peer) -> NodeIndex {

@@ -19,7 +19,7 @@ use crate::tasks::{Sim, TaskHandle};
 
 /// With no `incident`, the pattern is drawn at random.
 pub(crate) async fn run(sim: &Sim, incident: Option<Incident>) -> Vec<TaskHandle> {
-    // Long enough for the merger's lead to have gone to its best region, as it would have.
+    // Long enough for the merger's leadership to have moved to the best region.
     let warm_up = sim.rng().millis(1_000..=2_000) + 4 * sim.plan.longest_round_trip();
     sim.world().await_within("the warm-up", warm_up + CONVERGENCE);
     sim.sleep(warm_up).await;
@@ -27,20 +27,22 @@ pub(crate) async fn run(sim: &Sim, incident: Option<Incident>) -> Vec<TaskHandle
         Some(incident) => incident.pattern(sim).await,
         None => GreyPattern::draw(sim),
     };
-    let claims = liveness::requirements(&sim.plan, &pattern);
-    let is_final =
-        |claim: &liveness::LivenessRequirement| claim.service == RequiredService::Transactions;
-    assert!(incident.is_none() || claims.iter().any(is_final), "nothing is owed");
-    let longest = claims.iter().map(|claim| claim.stall).fold(liveness::STALL, Duration::max);
-    let (mended, end) = (sim.now() + 2 * longest, sim.now() + 3 * longest);
+    let requirements = liveness::requirements(&sim.plan, &pattern);
+    let is_final = |it: &liveness::LivenessRequirement| it.service == RequiredService::Transactions;
+    assert!(
+        incident.is_none() || requirements.iter().any(is_final),
+        "the incident requires no progress"
+    );
+    let longest = requirements.iter().map(|it| it.stall).fold(liveness::STALL, Duration::max);
+    let (healed, end) = (sim.now() + 2 * longest, sim.now() + 3 * longest);
     sim.world().await_within("the clients to finish", 4 * longest + CONVERGENCE);
 
-    let mut tasks = clients::start(sim, mended);
-    for liveness::LivenessRequirement { gateway, service, stall } in claims {
-        sim.world().narrate(format_args!("{gateway} is owed {service:?} within {stall:.2?}"));
-        sim.world().coverage.note("grey: gateway owed progress");
+    let mut tasks = clients::start(sim, healed);
+    for liveness::LivenessRequirement { gateway, service, stall } in requirements {
+        sim.world().narrate(format_args!("{gateway} must serve {service:?} within {stall:.2?}"));
+        sim.world().coverage.note("grey: progress required of a gateway");
         tasks.push(sim.spawn(clients::probe::held_to(sim.clone(), gateway, service, stall, end)));
     }
-    pattern.hold(sim, mended - sim.now()).await;
+    pattern.hold(sim, healed - sim.now()).await;
     tasks
 }

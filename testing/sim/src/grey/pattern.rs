@@ -27,7 +27,7 @@ pub(super) enum NodeFault {
 /// Links go from one node to another, so each direction fails by itself.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct GreyPattern {
-    pub(super) sick: BTreeMap<NodeIndex, NodeFault>,
+    pub(super) node_faults: BTreeMap<NodeIndex, NodeFault>,
     pub(super) broken: BTreeSet<(NodeIndex, NodeIndex)>,
     /// Added to a link's usual delay.
     pub(super) slowed: BTreeMap<(NodeIndex, NodeIndex), Duration>,
@@ -36,7 +36,7 @@ pub(crate) struct GreyPattern {
 }
 
 impl GreyPattern {
-    /// Mostly a few faults, which leave somebody owed, and now and then very many.
+    /// Mostly a few faults, which leave some progress required, and now and then very many.
     pub(crate) fn draw(sim: &Sim) -> Self {
         let (mut pattern, mut rng) = (Self::default(), sim.rng());
         let targets = GreyTargets::of(&sim.plan.cluster, &sim.world());
@@ -53,12 +53,12 @@ impl GreyPattern {
             0..=2 => {
                 use NodeFault::{Down, FullDisk, Paused, SlowDisk, Starved};
                 let starved = Starved(rng.pick(&targets.regions));
-                let ailments = [Paused, Paused, Down, SlowDisk, FullDisk, starved];
-                self.sick.insert(victim, rng.pick(&ailments));
+                let faults = [Paused, Paused, Down, SlowDisk, FullDisk, starved];
+                self.node_faults.insert(victim, rng.pick(&faults));
             }
             3 => {
-                let ailment = rng.pick(&[NodeFault::Paused, NodeFault::Down]);
-                self.sick.extend(targets.region(home).into_iter().map(|node| (node, ailment)));
+                let fault = rng.pick(&[NodeFault::Paused, NodeFault::Down]);
+                self.node_faults.extend(targets.region(home).into_iter().map(|node| (node, fault)));
             }
             4 => {
                 let round_trip = rng.millis(100..=3_000).min(FURTHEST);
@@ -80,7 +80,7 @@ impl GreyPattern {
                 self.slow(&far, &near, if rng.chance(0.7) { delay } else { Duration::ZERO });
             }
             9 => {
-                // A region keeps only some of its links abroad.
+                // A region keeps only some of its links to other regions.
                 let (own, share) = (targets.region(home), rng.pick(&[0.3, 0.5, 0.7]));
                 let mut remote: Vec<NodeIndex> = (0..targets.regions.len()).collect();
                 remote.retain(|node| !own.contains(node));
@@ -140,20 +140,20 @@ impl GreyPattern {
         detour.unwrap_or_default() + self.slowed.get(&link).copied().unwrap_or_default()
     }
 
-    /// Inflicts it, waits, and mends it.
+    /// Injects the pattern, waits, and heals it.
     pub(crate) async fn hold(&self, sim: &Sim, span: Duration) {
         sim.world().narrate(format_args!("FAULT {self:?}, for {span:.2?}"));
         self.apply(sim, true);
         sim.sleep(span).await;
         self.apply(sim, false);
-        sim.world().narrate(format_args!("MENDED the pattern"));
+        sim.world().narrate(format_args!("HEALED the pattern"));
     }
 
     fn apply(&self, sim: &Sim, begins: bool) {
         let (plan, world) = (&sim.plan, &mut *sim.world());
-        for (node, ailment) in &self.sick {
+        for (node, fault) in &self.node_faults {
             for peer in plan.cluster.hosted_by(*node) {
-                match (ailment, begins) {
+                match (fault, begins) {
                     (NodeFault::Paused, true) => world.pause(peer),
                     (NodeFault::Paused, false) => world.resume(peer),
                     (NodeFault::Down, true) => world.crash(peer),

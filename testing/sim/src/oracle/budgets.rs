@@ -1,6 +1,6 @@
 //! Whether a certifier had any cause to stop a transaction for its cost.
 //!
-//! The answer goes by the transaction's own entities alone. So a certifier that puts one off for
+//! The answer goes by the transaction's own entities alone. So a certifier that defers one for
 //! what others in its fold have cost is caught.
 
 use meridian_model::{

@@ -1,7 +1,7 @@
 //! What a region may do once all its disks are old copies and it is cut off, and nothing more: commit
 //! other records under old numbers, and give regional acks that will be lost.
 //!
-//! The ledger never hears of those records. So if one is copied, folded, ruled on or fed to a store,
+//! Those records never count as final. So if one is copied, folded, certified or fed to a store,
 //! the usual checks fail.
 
 use std::collections::BTreeSet;
@@ -40,10 +40,10 @@ impl Oracle {
         data: &Bytes,
     ) -> bool {
         let (TapeId::Batches(log) | TapeId::Blocks(log)) = tape else { return false };
-        let reel = records::global_tape_id(holder, tape);
-        if self.forks.logs.contains(&log) && self.records.has_another(reel, at, data) {
-            self.forks.tapes.insert(reel);
+        let tape_id = records::global_tape_id(holder, tape);
+        if self.forks.logs.contains(&log) && self.records.has_another(tape_id, at, data) {
+            self.forks.tapes.insert(tape_id);
         }
-        self.forks.tapes.contains(&reel)
+        self.forks.tapes.contains(&tape_id)
     }
 }

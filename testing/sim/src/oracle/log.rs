@@ -20,7 +20,7 @@ pub(super) enum LogPosition {
     Proposal(Proposal),
 }
 
-/// One fold's stretch of the global log: an item for each position.
+/// One fold's part of the global log: an item for each position.
 #[derive(Debug)]
 pub(super) struct FoldSpan {
     pub(super) time: LogTime,
@@ -30,7 +30,7 @@ pub(super) struct FoldSpan {
 #[derive(Debug, Default)]
 pub(super) struct GlobalLog {
     pub(super) head: Position,
-    /// The folds that no certifier has yet written a ruling on.
+    /// The folds that no certifier has yet written a verdict batch for.
     pub(super) uncertified: VecDeque<FoldSpan>,
     fold: Index,
     time: LogTime,
@@ -66,10 +66,10 @@ impl GlobalLog {
     }
 
     /// Returns the last block of each regional log that the fold closes.
-    pub(super) fn fold_is_final(&mut self, ledger: &FinalRecords, number: Index) -> Vec<BlockId> {
+    pub(super) fn fold_is_final(&mut self, records: &FinalRecords, number: Index) -> Vec<BlockId> {
         assert_eq!(number, self.fold.next(), "folds become final in order");
         self.fold = number;
-        let fold: Fold = self.durable(ledger, (TapeId::Folds, None), number);
+        let fold: Fold = self.durable(records, (TapeId::Folds, None), number);
         let in_order = fold.through.is_empty() || fold.time >= self.time;
         assert!(in_order, "log time goes back in fold {number}");
         self.time = self.time.max(fold.time);
@@ -79,14 +79,14 @@ impl GlobalLog {
             let before = std::mem::replace(&mut self.folded[region.index()], through);
             let folded = before.number;
             if origin != before.origin {
-                assert_eq!((origin, last), (before.origin.next(), folded), "a bad closing");
+                assert_eq!((origin, last), (before.origin.next(), folded), "a bad end of an epoch");
                 closed.push(before);
             }
             assert!(folded <= last, "fold {number} takes r{region} back from {folded} to {last}");
             for index in (folded.0 + 1..=last.0).map(Index) {
-                let block: Block = self.durable(ledger, (TapeId::Blocks(origin), None), index);
+                let block: Block = self.durable(records, (TapeId::Blocks(origin), None), index);
                 for growth in &block.growth {
-                    let writes = self.writes(ledger, origin, growth);
+                    let writes = self.writes(records, origin, growth);
                     items.extend(
                         writes.into_iter().map(|write| (region, LogPosition::Write(write))),
                     );
@@ -101,43 +101,44 @@ impl GlobalLog {
 
     fn writes(
         &mut self,
-        ledger: &FinalRecords,
+        records: &FinalRecords,
         origin: Origin,
         growth: &StripeGrowth,
     ) -> Vec<BatchedWrite> {
         let StripeGrowth { stripe, from, to } = *growth;
         let known = self.lengths.insert((origin.region, stripe), to).unwrap_or_default();
         assert_eq!(from, known, "the merge skips or repeats in {origin:?}, stripe {stripe}");
-        let reel = (TapeId::Batches(origin), Some(stripe));
+        let tape_id = (TapeId::Batches(origin), Some(stripe));
         let indexes = (from.batches.0 + 1..=to.batches.0).map(Index);
-        let writes: Vec<BatchedWrite> =
-            indexes.flat_map(|index| self.durable::<Batch>(ledger, reel, index).updates).collect();
+        let writes: Vec<BatchedWrite> = indexes
+            .flat_map(|index| self.durable::<Batch>(records, tape_id, index).updates)
+            .collect();
         assert_eq!(writes.len() as u64, to.writes - from.writes, "a block miscounts: {growth:?}");
         writes
     }
 
     fn durable<T: DeserializeOwned + Default>(
         &self,
-        ledger: &FinalRecords,
-        reel: GlobalTapeId,
+        records: &FinalRecords,
+        tape_id: GlobalTapeId,
         at: Index,
     ) -> T {
         let fold = self.fold;
-        let Some(record) = ledger.get(reel, at) else {
-            panic!("fold {fold} names {at} of {reel:?}, which is not final");
+        let Some(record) = records.get(tape_id, at) else {
+            panic!("fold {fold} names {at} of {tape_id:?}, which is not final");
         };
-        let regions = ledger.regions(reel, at);
+        let regions = records.regions(tape_id, at);
         assert!(
             regions.len() >= self.folded.len().min(2),
-            "not durable: fold {fold} is final, but {at} of {reel:?} is synced only in {regions:?}"
+            "not durable: fold {fold} is final, but {at} of {tape_id:?} is synced only in {regions:?}"
         );
-        let holders = ledger.holders(reel, at);
+        let holders = records.holders(tape_id, at);
         let has_most = |region: &&Region| {
             holders.iter().filter(|holder| holder.region() == **region).count() > self.lanes / 2
         };
         assert!(
             regions.iter().filter(has_most).count() >= self.folded.len().min(2),
-            "no disk to spare: fold {fold} is final, but only {holders:?} have {at} of {reel:?}"
+            "no disk to spare: fold {fold} is final, but only {holders:?} have {at} of {tape_id:?}"
         );
         record
     }

@@ -16,13 +16,14 @@ impl Oracle {
         let batches = |stripe| {
             ((TapeId::Batches(log), Some(stripe)), self.log.length(region, stripe).batches.into())
         };
-        for (reel @ (tape, _), folded) in self.cluster().stripes().map(batches).chain([blocks]) {
-            let copies =
-                others.iter().filter(|(holder, _)| records::global_tape_id(*holder, tape) == reel);
+        for (tape_id @ (tape, _), folded) in self.cluster().stripes().map(batches).chain([blocks]) {
+            let copies = others
+                .iter()
+                .filter(|(holder, _)| records::global_tape_id(*holder, tape) == tape_id);
             let left = copies.map(|(_, disk)| Tape::open(tape, disk, 0).head()).max();
             assert!(
                 left >= Some(folded),
-                "the last copy is gone: {reel:?} is folded through {folded}, and left through {left:?}"
+                "the last copy is gone: {tape_id:?} is folded through {folded}, and left through {left:?}"
             );
         }
     }
@@ -48,11 +49,11 @@ impl Oracle {
     }
 
     pub(super) fn closed(&mut self, last: BlockId) {
-        let heir @ Origin { region, .. } = last.origin.next();
-        self.records.inherit((TapeId::Blocks(heir), None), last.number.into());
+        let next @ Origin { region, .. } = last.origin.next();
+        self.records.inherit((TapeId::Blocks(next), None), last.number.into());
         for stripe in self.cluster().stripes() {
             let folded = self.log.length(region, stripe).batches;
-            self.records.inherit((TapeId::Batches(heir), Some(stripe)), folded.into());
+            self.records.inherit((TapeId::Batches(next), Some(stripe)), folded.into());
             self.sealed.insert((region, stripe), folded);
         }
         for operation in self.operations.values_mut() {
@@ -62,9 +63,14 @@ impl Oracle {
             });
         }
         for ack in &mut self.regional_acks[region.index()] {
-            if let Some(tag) = ack.take_if(|tag| self.operations[tag].batch.is_none()) {
+            if let Some(operation_id) =
+                ack.take_if(|operation_id| self.operations[operation_id].batch.is_none())
+            {
                 let excused = self.destroyed.contains(&last.origin);
-                assert!(excused, "not durable: closing {last:?} lost {tag:?} for no good reason");
+                assert!(
+                    excused,
+                    "not durable: closing {last:?} lost {operation_id:?} for no good reason"
+                );
             }
         }
     }

@@ -1,8 +1,8 @@
-//! The judge of a run. It watches the disks and the gateways, and panics at the first breach.
+//! The oracle of a run. It watches the disks and the gateways, and panics at the first breach.
 //!
-//! It shares no logic with the certifier or the stores. The [`records`] remembers the tapes,
+//! It shares no logic with the certifier or the stores. [`records`] remembers the tapes,
 //! [`log`] lays them out as the global log, [`scan`] runs that through a plain model, and
-//! [`answers`] holds every reply against the model.
+//! [`answers`] checks every reply against the model.
 
 mod answers;
 mod budgets;
@@ -86,7 +86,7 @@ pub(crate) struct Oracle {
     scan: SerialScan,
     state: OracleState,
     operations: BTreeMap<OperationId, TrackedOperation>,
-    asked: BTreeMap<u64, OpenCall>,
+    open_calls: BTreeMap<u64, OpenCall>,
     /// Answers from positions that the scan has yet to reach, in the order that they were given.
     held: VecDeque<(CallId, OpenCall, Result<Reply, Error>)>,
     pages: BTreeMap<u64, PagedQuery>,
@@ -100,7 +100,7 @@ pub(crate) struct Oracle {
     /// for one that was lost with the region.
     regional_acks: Vec<Vec<Option<OperationId>>>,
     destroyed: BTreeSet<Origin>,
-    /// Those that a stripe has committed after its log was closed, not having heard.
+    /// Writes that a stripe committed after its epoch had ended, before it learned of that.
     lost_writes: BTreeSet<(Region, Stripe, OperationId)>,
     forks: Forks,
     saved: SavedPositions,
@@ -116,7 +116,7 @@ impl Oracle {
             scan: SerialScan::new(regions),
             state: OracleState::default(),
             operations: BTreeMap::new(),
-            asked: BTreeMap::new(),
+            open_calls: BTreeMap::new(),
             held: VecDeque::new(),
             pages: BTreeMap::new(),
             ids: UsedIds::default(),
@@ -143,24 +143,30 @@ impl Oracle {
 
     /// Whether this is a plain write that is already in its region's log.
     pub(crate) fn has_logged(&self, call: &Call) -> bool {
-        OperationId::of_call(call).and_then(|tag| self.operations.get(&tag)?.batch).is_some()
+        OperationId::of_call(call)
+            .and_then(|operation_id| self.operations.get(&operation_id)?.batch)
+            .is_some()
     }
 
     /// A write that has had a regional ack, and has no position yet.
     pub(crate) fn unmerged(&self) -> Option<&OperationId> {
-        self.regional_acks.iter().flatten().flatten().find(|tag| self.position_of(tag).is_none())
+        self.regional_acks
+            .iter()
+            .flatten()
+            .flatten()
+            .find(|operation_id| self.position_of(operation_id).is_none())
     }
 
     /// Whether the last write that the region gave a regional ack has no position yet.
     pub(crate) fn is_merging(&self, region: Region) -> bool {
         let last = self.regional_acks[region.index()].last().and_then(Option::as_ref);
-        last.is_some_and(|tag| self.position_of(tag).is_none())
+        last.is_some_and(|operation_id| self.position_of(operation_id).is_none())
     }
 
     /// How many of the region's latest regional acks have no position yet.
     pub(crate) fn unfolded(&self, region: Region) -> usize {
         let acks = self.regional_acks[region.index()].iter().rev().flatten();
-        acks.take_while(|tag| self.position_of(tag).is_none()).count()
+        acks.take_while(|operation_id| self.position_of(operation_id).is_none()).count()
     }
 
     /// `holder` has written this to its disk.
@@ -170,9 +176,9 @@ impl Oracle {
             return;
         }
         for (index, record) in (first.0..).map(Index).zip(records) {
-            let news = self.records.decided(holder, *tape, index, &record.data);
+            let is_new = self.records.decided(holder, *tape, index, &record.data);
             let derived = matches!(tape, TapeId::VerdictBatches | TapeId::CommitBatches);
-            assert!(derived || !news, "{holder} copied {index} of {tape:?} before it was final");
+            assert!(derived || !is_new, "{holder} copied {index} of {tape:?} before it was final");
         }
     }
 
@@ -189,9 +195,9 @@ impl Oracle {
         {
             return;
         }
-        let reel = records::global_tape_id(holder, tape);
+        let tape_id = records::global_tape_id(holder, tape);
         let regions = if tape == TapeId::Folds { self.cluster().regions().len() } else { 1 };
-        let holders = self.records.holders(reel, index);
+        let holders = self.records.holders(tape_id, index);
         let has_most = |region: &Region| {
             let there = holders.iter().filter(|holder| holder.region() == *region);
             there.count() > self.cluster().lanes().len() / 2
@@ -200,19 +206,21 @@ impl Oracle {
             self.cluster().regions().filter(has_most).count() > regions / 2,
             "not durable: {holder} calls {index} of {tape:?} committed, but only {holders:?} have synced it"
         );
-        match reel {
-            (TapeId::Batches(log), Some(stripe)) if self.records.is_lost(reel, index) => {
-                let batch: Batch = self.records.get(reel, index).expect("it was just decided");
-                let tags = batch
+        match tape_id {
+            (TapeId::Batches(log), Some(stripe)) if self.records.is_lost(tape_id, index) => {
+                let batch: Batch = self.records.get(tape_id, index).expect("it was just decided");
+                let operation_ids = batch
                     .updates
                     .iter()
                     .map(|it| OperationId::of_write(Some(&it.idempotency_key), &it.changes));
-                self.lost_writes.extend(tags.flatten().map(|tag| (log.region, stripe, tag)));
+                self.lost_writes.extend(
+                    operation_ids.flatten().map(|operation_id| (log.region, stripe, operation_id)),
+                );
             }
-            _ if self.records.is_lost(reel, index) => {}
+            _ if self.records.is_lost(tape_id, index) => {}
             (TapeId::Batches(origin), Some(stripe)) => self.batch_is_final(origin, stripe, index),
             (TapeId::Blocks(origin), _) => {
-                let block: Block = self.records.get(reel, index).expect("it was just decided");
+                let block: Block = self.records.get(tape_id, index).expect("it was just decided");
                 for growth in block.growth {
                     self.sealed.insert((origin.region, growth.stripe), growth.to.batches);
                 }
@@ -236,19 +244,20 @@ impl Oracle {
         let call = self.as_allowed(request.call.clone(), context.token.as_ref());
         let acked = self.acked;
         let mut send = 0;
-        if let Some(tag) = OperationId::of_call(&call) {
+        if let Some(operation_id) = OperationId::of_call(&call) {
             idempotency_key_of(&call)
                 .into_iter()
-                .for_each(|idempotency_key| self.ids.note(idempotency_key, &tag));
-            let operation = self.operations.entry(tag).or_insert_with(|| TrackedOperation {
-                call: call.clone(),
-                cover: context.cover.clone(),
-                token: context.token.clone(),
-                sends: Vec::new(),
-                batch: None,
-                outcome: None,
-                origin: None,
-            });
+                .for_each(|idempotency_key| self.ids.note(idempotency_key, &operation_id));
+            let operation =
+                self.operations.entry(operation_id).or_insert_with(|| TrackedOperation {
+                    call: call.clone(),
+                    cover: context.cover.clone(),
+                    token: context.token.clone(),
+                    sends: Vec::new(),
+                    batch: None,
+                    outcome: None,
+                    origin: None,
+                });
             // A client whose bookmark was refused resends without it.
             operation.cover.writes.retain(|write| context.cover.writes.contains(write));
             send = operation.sends.len();
@@ -257,37 +266,47 @@ impl Oracle {
         }
         let (bookmark, head) = (request.bookmark.clone(), self.head());
         let epoch = self.log.origin(region).epoch;
-        self.asked
+        self.open_calls
             .insert(id.0, OpenCall { call, bookmark, context, region, epoch, acked, head, send });
     }
 
     fn batch_is_final(&mut self, origin: Origin, stripe: Stripe, index: Index) {
-        let reel = (TapeId::Batches(origin), Some(stripe));
-        let batch: Batch = self.records.get(reel, index).expect("it was just decided");
+        let tape_id = (TapeId::Batches(origin), Some(stripe));
+        let batch: Batch = self.records.get(tape_id, index).expect("it was just decided");
         for update in batch.updates {
-            let (tag, operation) = self
+            let (operation_id, operation) = self
                 .operation(OperationId::of_write(Some(&update.idempotency_key), &update.changes));
             let unchanged = matches!(&operation.call, Call::Write { entity, changes, .. }
                 if *entity == update.entity && by_name(changes) == by_name(&update.changes));
             assert!(unchanged, "{update:?} was logged for {:?}", operation.call);
-            operation.cause(&tag, origin.region);
+            operation.cause(&operation_id, origin.region);
             let earlier = operation.batch.replace((origin.region, stripe, index.into()));
-            assert!(earlier.is_none(), "a resend took effect: {tag:?} was already in {earlier:?}");
-            assert!(!self.stripe_saw_reuse(&tag, origin.region), "{tag:?} ran under a used id");
+            assert!(
+                earlier.is_none(),
+                "a resend took effect: {operation_id:?} was already in {earlier:?}"
+            );
+            assert!(
+                !self.stripe_saw_reuse(&operation_id, origin.region),
+                "{operation_id:?} ran under a used id"
+            );
         }
     }
 
     /// The request behind something that was found in a log.
-    fn operation(&mut self, tag: Option<OperationId>) -> (OperationId, &mut TrackedOperation) {
-        let operation = tag.as_ref().and_then(|tag| self.operations.get_mut(tag));
-        match (tag, operation) {
-            (Some(tag), Some(operation)) => (tag, operation),
-            (tag, _) => panic!("the log holds {tag:?}, which no client sent"),
+    fn operation(
+        &mut self,
+        operation_id: Option<OperationId>,
+    ) -> (OperationId, &mut TrackedOperation) {
+        let operation =
+            operation_id.as_ref().and_then(|operation_id| self.operations.get_mut(operation_id));
+        match (operation_id, operation) {
+            (Some(operation_id), Some(operation)) => (operation_id, operation),
+            (operation_id, _) => panic!("the log holds {operation_id:?}, which no client sent"),
         }
     }
 
-    fn position_of(&self, tag: &OperationId) -> Option<Position> {
-        self.operations[tag].outcome.as_ref().map(|outcome| outcome.position())
+    fn position_of(&self, operation_id: &OperationId) -> Option<Position> {
+        self.operations[operation_id].outcome.as_ref().map(|outcome| outcome.position())
     }
 
     fn cluster(&self) -> &Cluster {

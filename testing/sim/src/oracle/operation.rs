@@ -107,8 +107,10 @@ impl TrackedOperation {
     }
 
     /// The earliest send that can account for its being in this region's log.
-    pub(super) fn cause(&self, tag: &OperationId, region: Region) -> &SendAttempt {
+    pub(super) fn cause(&self, operation_id: &OperationId, region: Region) -> &SendAttempt {
         let cause = self.sends.iter().find(|send| send.region == region && !send.refused);
-        cause.unwrap_or_else(|| panic!("a refusal had an effect: {tag:?} is in r{region}'s log"))
+        cause.unwrap_or_else(|| {
+            panic!("a refusal had an effect: {operation_id:?} is in r{region}'s log")
+        })
     }
 }

@@ -11,7 +11,7 @@ use meridian_protocol::disk::{DiskChange, TapeId};
 use meridian_protocol::records::{self, Batch};
 use serde::de::DeserializeOwned;
 
-/// Names a tape in the whole cluster: each stripe has its own batches and shares.
+/// Names a tape in the whole cluster: each stripe has its own batches and commit batches.
 pub(super) type GlobalTapeId = (TapeId, Option<Stripe>);
 
 pub(super) fn global_tape_id(holder: Peer, tape: TapeId) -> GlobalTapeId {
@@ -21,7 +21,7 @@ pub(super) fn global_tape_id(holder: Peer, tape: TapeId) -> GlobalTapeId {
     }
 }
 
-/// Whether `holder` is in the Raft group that decides this tape, and so may hold a draft of it.
+/// Whether `holder` is in the Raft group that decides this tape, and so may hold uncommitted records.
 pub(crate) fn decides(holder: Peer, tape: TapeId) -> bool {
     match tape {
         TapeId::Batches(origin) | TapeId::Blocks(origin) => origin.region == holder.region(),
@@ -40,22 +40,22 @@ struct RecordSlot {
 #[derive(Debug, Default)]
 pub(super) struct FinalRecords {
     tapes: BTreeMap<GlobalTapeId, Vec<RecordSlot>>,
-    /// For the reels of each rebuilt region, the last record that is really the epoch's before.
+    /// For each tape of a rebuilt region, the last record that belongs to the previous epoch.
     inherited: BTreeMap<GlobalTapeId, Index>,
 }
 
 impl FinalRecords {
-    pub(super) fn inherit(&mut self, reel: GlobalTapeId, through: Index) {
-        self.inherited.insert(reel, through);
+    pub(super) fn inherit(&mut self, tape_id: GlobalTapeId, through: Index) {
+        self.inherited.insert(tape_id, through);
     }
 
     /// Whether this record lies past the end of a log that has been closed.
     pub(super) fn is_lost(&self, (tape, stripe): GlobalTapeId, index: Index) -> bool {
-        let heir = (tape.in_epoch(Epoch(tape.epoch().0 + 1)), stripe);
-        self.inherited.get(&heir).is_some_and(|last| index > *last)
+        let next = (tape.in_epoch(Epoch(tape.epoch().0 + 1)), stripe);
+        self.inherited.get(&next).is_some_and(|last| index > *last)
     }
 
-    /// Returns whether this is news.
+    /// Returns whether this is the first report of the record.
     pub(super) fn decided(&mut self, holder: Peer, tape: TapeId, at: Index, data: &Bytes) -> bool {
         let slot = self.slot(global_tape_id(holder, tape), at);
         let Some(decided) = &slot.decided else {
@@ -66,8 +66,8 @@ impl FinalRecords {
         false
     }
 
-    pub(super) fn has_another(&mut self, reel: GlobalTapeId, at: Index, data: &Bytes) -> bool {
-        self.slot(reel, at).decided.as_ref().is_some_and(|decided| decided != data)
+    pub(super) fn has_another(&mut self, tape_id: GlobalTapeId, at: Index, data: &Bytes) -> bool {
+        self.slot(tape_id, at).decided.as_ref().is_some_and(|decided| decided != data)
     }
 
     pub(super) fn synced(&mut self, holder: Peer, change: &DiskChange) {
@@ -85,38 +85,42 @@ impl FinalRecords {
     /// The final record at `index`. One that Raft added for itself reads as the default.
     pub(super) fn get<T: DeserializeOwned + Default>(
         &self,
-        reel: GlobalTapeId,
+        tape_id: GlobalTapeId,
         index: Index,
     ) -> Option<T> {
-        let data =
-            self.tapes.get(&self.first_in(reel, index))?.get(index.0 as usize)?.decided.as_ref()?;
-        Some(match reel {
+        let data = self
+            .tapes
+            .get(&self.first_in(tape_id, index))?
+            .get(index.0 as usize)?
+            .decided
+            .as_ref()?;
+        Some(match tape_id {
             (TapeId::Batches(_), _) => records::read(&Batch::unpack(data)),
             _ => records::read(data),
         })
     }
 
     /// The replicas on which the final record at `index` has been durable.
-    pub(super) fn holders(&self, reel: GlobalTapeId, index: Index) -> BTreeSet<Peer> {
-        let slot = &self.tapes[&self.first_in(reel, index)][index.0 as usize];
+    pub(super) fn holders(&self, tape_id: GlobalTapeId, index: Index) -> BTreeSet<Peer> {
+        let slot = &self.tapes[&self.first_in(tape_id, index)][index.0 as usize];
         let copies = slot.synced.iter().filter(|(_, data)| Some(data) == slot.decided.as_ref());
         copies.map(|(holder, _)| *holder).collect()
     }
 
-    pub(super) fn regions(&self, reel: GlobalTapeId, index: Index) -> BTreeSet<Region> {
-        self.holders(reel, index).into_iter().map(Peer::region).collect()
+    pub(super) fn regions(&self, tape_id: GlobalTapeId, index: Index) -> BTreeSet<Region> {
+        self.holders(tape_id, index).into_iter().map(Peer::region).collect()
     }
 
-    /// The reel on which this record was first written.
-    fn first_in(&self, mut reel: GlobalTapeId, index: Index) -> GlobalTapeId {
-        while self.inherited.get(&reel).is_some_and(|last| index <= *last) {
-            reel.0 = reel.0.in_epoch(Epoch(reel.0.epoch().0 - 1));
+    /// The tape on which this record was first written.
+    fn first_in(&self, mut tape_id: GlobalTapeId, index: Index) -> GlobalTapeId {
+        while self.inherited.get(&tape_id).is_some_and(|last| index <= *last) {
+            tape_id.0 = tape_id.0.in_epoch(Epoch(tape_id.0.epoch().0 - 1));
         }
-        reel
+        tape_id
     }
 
-    fn slot(&mut self, reel: GlobalTapeId, index: Index) -> &mut RecordSlot {
-        let slots = self.tapes.entry(self.first_in(reel, index)).or_default();
+    fn slot(&mut self, tape_id: GlobalTapeId, index: Index) -> &mut RecordSlot {
+        let slots = self.tapes.entry(self.first_in(tape_id, index)).or_default();
         slots.resize_with(slots.len().max(index.0 as usize + 1), RecordSlot::default);
         &mut slots[index.0 as usize]
     }

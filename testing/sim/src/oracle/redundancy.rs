@@ -24,7 +24,7 @@ impl SavedPositions {
 
 impl Oracle {
     /// A store has saved its state through this fold, a hub its verdict batches, or a stripe
-    /// replica its shares.
+    /// replica its commit batches.
     pub(crate) fn saved(&mut self, peer: Peer, fold: FoldNumber) {
         let known = self.saved.0.entry(peer).or_default();
         *known = fold.max(*known);
@@ -43,7 +43,7 @@ impl Oracle {
 
     /// `holder` is about to write these.
     pub(crate) fn check_redundancy(&self, holder: Peer, status: &Status, changes: &[DiskChange]) {
-        // One that is catching up drops the shares whose batches it has had to skip.
+        // One that is catching up drops the commit batches whose batches it has had to skip.
         let is_skip =
             |it: &DiskChange| matches!(it, DiskChange::Clear { tape: TapeId::Batches(_) });
         let skips = changes.iter().any(is_skip)
@@ -73,16 +73,16 @@ impl Oracle {
     }
 
     /// Screens forget what lies two windows back. Were every certifier to come back from a power
-    /// loss further back than that, none could ever rule again.
+    /// loss further back than that, none could ever certify again.
     fn check_verdict_batch_is_in_reach(&self, certifier: Peer, horizon: FoldNumber) {
         let mut hubs = self.cluster().peers().filter(|peer| matches!(peer, Peer::Hub { .. }));
         assert!(
             hubs.any(|hub| self.saved.of(hub) >= horizon),
-            "{certifier} is a whole window ahead: no certifier has synced the ruling on fold {horizon}"
+            "{certifier} is a whole window ahead: no certifier has synced the verdict batch of fold {horizon}"
         );
     }
 
-    /// A verdict batch cannot be made again once the screens have moved on, nor a share without it.
+    /// A verdict batch cannot be made again once the screens have moved on, nor a commit batch without it.
     fn check_passed_on(&self, hub: Peer, through: Index) {
         let has_it = |peer: &Peer| self.saved.of(*peer) >= through.into();
         for stripe in self.cluster().stripes() {
@@ -92,7 +92,7 @@ impl Oracle {
                 .filter(|peer| matches!(peer, Peer::Stripe { stripe: of, .. } if *of == stripe));
             assert!(
                 replicas.any(|replica| has_it(&replica)),
-                "{hub} trims its verdict batches through {through}, before stripe {stripe} has its shares"
+                "{hub} trims its verdict batches through {through}, before stripe {stripe} has its commit batches"
             );
         }
     }

@@ -1,4 +1,4 @@
-//! What a token's holder may come to: its own ids, and the entities under its prefixes.
+//! What a token's holder may touch: its own ids, and the entities under its prefixes.
 
 use meridian_model::api::Call;
 use meridian_model::{Key, KeyScope, Write};
@@ -7,7 +7,7 @@ use super::{OperationId, Oracle, idempotency_key_of};
 use crate::clients::SimToken;
 
 impl Oracle {
-    /// The call as the model is to run it. Its fence comes from the token, whatever the door gave it.
+    /// The call as the model is to run it. Its key scope comes from the token, and not from the call.
     pub(super) fn as_allowed(&mut self, mut call: Call, token: Option<&SimToken>) -> Call {
         let holder = token.map(|token| token.holder().clone());
         if let Some(idempotency_key) = idempotency_key_of(&call) {
@@ -31,12 +31,13 @@ impl Oracle {
         call
     }
 
-    pub(super) fn check_right_to(&self, tag: &OperationId, writes: &[Write]) {
-        let Some(rights) = self.operations[tag].token.as_ref().map(SimToken::rights) else {
+    pub(super) fn check_right_to(&self, operation_id: &OperationId, writes: &[Write]) {
+        let Some(rights) = self.operations[operation_id].token.as_ref().map(SimToken::rights)
+        else {
             return;
         };
         let stray = writes.iter().find(|write| !is_under(&rights.write, &write.entity));
-        assert_eq!(stray, None, "{tag:?} wrote outside {rights:?}");
+        assert_eq!(stray, None, "{operation_id:?} wrote outside {rights:?}");
     }
 }
 

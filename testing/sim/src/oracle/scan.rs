@@ -1,7 +1,7 @@
 //! Runs the global log through the model, one position at a time, and compares every verdict.
 //!
 //! Each fold is scanned once a certifier has written its verdict batch. The verdict batch is what
-//! is being checked; all that the scan takes from it is leave to expire, forget, refuse or put off,
+//! is being checked; all that the scan takes from it is the choice to expire, forget, refuse or defer,
 //! where that is justified.
 
 use meridian_model::api::Call;
@@ -44,16 +44,15 @@ struct ScannedProposal<'a> {
 }
 
 impl Oracle {
-    /// Scans every fold that has been ruled on since the last call.
-    pub(crate) fn scan(&mut self, tally: &mut PathCoverage) {
+    /// Scans every fold that has been certified since the last call.
+    pub(crate) fn scan(&mut self, coverage: &mut PathCoverage) {
         while let Some(verdict_batch) =
             self.records.get((TapeId::VerdictBatches, None), self.scan.fold.next())
         {
             self.scan.fold += 1;
-            let stretch =
-                self.log.uncertified.pop_front().expect("a certifier rules only on final folds");
-            self.scan_fold(stretch, &verdict_batch);
-            verdict_batch.verdicts.iter().for_each(|verdict| tally.verdict(verdict));
+            let span = self.log.uncertified.pop_front().expect("only final folds are certified");
+            self.scan_fold(span, &verdict_batch);
+            verdict_batch.verdicts.iter().for_each(|verdict| coverage.verdict(verdict));
         }
         self.check_held_answers();
     }
@@ -89,13 +88,14 @@ impl Oracle {
         origin: Region,
         BatchedWrite { idempotency_key, entity, changes }: BatchedWrite,
     ) {
-        let (tag, _) = self.operation(OperationId::of_write(Some(&idempotency_key), &changes));
+        let (operation_id, _) =
+            self.operation(OperationId::of_write(Some(&idempotency_key), &changes));
         let outcome = Outcome::Committed { position: self.scan.head };
-        self.place(tag, origin, outcome, vec![Write { entity, removed: false, changes }]);
+        self.place(operation_id, origin, outcome, vec![Write { entity, removed: false, changes }]);
     }
 
-    fn scan_proposal(&mut self, case: &ScannedProposal<'_>) {
-        let (ScannedProposal { proposal, verdict, .. }, position) = (case, self.scan.head);
+    fn scan_proposal(&mut self, scanned: &ScannedProposal<'_>) {
+        let (ScannedProposal { proposal, verdict, .. }, position) = (scanned, self.scan.head);
         assert_eq!(
             (verdict.position, &verdict.idempotency_key),
             (position, &proposal.idempotency_key)
@@ -103,7 +103,7 @@ impl Oracle {
         let (result, writes) = match &proposal.command {
             Command::Import { recipe } => return self.scan_import(recipe, verdict),
             Command::Transact { transaction, pre_read } => {
-                self.check_verdict(case, transaction, pre_read.as_ref())
+                self.check_verdict(scanned, transaction, pre_read.as_ref())
             }
         };
         assert!(
@@ -128,12 +128,12 @@ impl Oracle {
 
     fn check_verdict(
         &mut self,
-        case: &ScannedProposal<'_>,
+        scanned: &ScannedProposal<'_>,
         logged: &Transaction,
         pre_read: Option<&PreRead>,
     ) -> (Result<Outcome, DenialReason>, Vec<Write>) {
-        let (position, idempotency_key) = (self.scan.head, &case.proposal.idempotency_key);
-        let (tag, operation) =
+        let (position, idempotency_key) = (self.scan.head, &scanned.proposal.idempotency_key);
+        let (operation_id, operation) =
             self.operation(OperationId::of_transaction(Some(idempotency_key), logged));
         let Call::Transact { transaction, .. } = operation.call.clone() else {
             panic!("{logged:?} was logged for {:?}", operation.call);
@@ -141,44 +141,53 @@ impl Oracle {
         let (first, may_pass_its_quota) =
             (operation.outcome.clone(), operation.may_pass_its_quota());
         // A gateway is the client of the ids that it makes up.
-        self.ids.note(idempotency_key, &tag);
-        if case.verdict.result == Err(DenialReason::TooOld)
-            && self.may_be_forgotten(&tag, &idempotency_key.id)
+        self.ids.note(idempotency_key, &operation_id);
+        if scanned.verdict.result == Err(DenialReason::TooOld)
+            && self.may_be_forgotten(&operation_id, &idempotency_key.id)
         {
             return (Err(DenialReason::TooOld), Vec::new());
         } else if let Some(first) = first {
             return (Ok(as_remembered(&first)), Vec::new());
-        } else if self.certifiers_saw_reuse(&tag) {
+        } else if self.certifiers_saw_reuse(&operation_id) {
             return (Err(DenialReason::IdReused), Vec::new());
-        } else if case.verdict.result == Err(DenialReason::OverQuota) && may_pass_its_quota {
+        } else if scanned.verdict.result == Err(DenialReason::OverQuota) && may_pass_its_quota {
             return (Err(DenialReason::OverQuota), Vec::new());
         } else if transaction.reads.iter().any(|read| read.position >= position) {
             return (Err(DenialReason::Malformed), Vec::new());
-        } else if let Err(DenialReason::OverBudget(next)) = case.verdict.result {
-            let budget = case.proposal.budget;
+        } else if let Err(DenialReason::OverBudget(next)) = scanned.verdict.result {
+            let budget = scanned.proposal.budget;
             let since = transaction.reads.iter().map(|read| read.position);
             let since = since.chain(pre_read.map(|it| it.position)).min().unwrap_or(position);
             let is_justified =
                 budgets::may_pass(&self.state, &transaction, since, position, budget);
-            assert!(is_justified && next > budget, "needlessly over budget: {:?}", case.proposal);
+            assert!(
+                is_justified && next > budget,
+                "needlessly over budget: {:?}",
+                scanned.proposal
+            );
             return (Err(DenialReason::OverBudget(next)), Vec::new());
         }
-        let (outcome, writes) = if case.verdict.result == Ok(Outcome::Expired { position }) {
-            self.check_expiry(case, &transaction.reads, pre_read);
+        let (outcome, writes) = if scanned.verdict.result == Ok(Outcome::Expired { position }) {
+            self.check_expiry(scanned, &transaction.reads, pre_read);
             (Outcome::Expired { position }, Vec::new())
         } else {
             serial::run(&self.state, &transaction, position)
         };
-        self.place(tag, case.origin, outcome.clone(), writes.clone());
+        self.place(operation_id, scanned.origin, outcome.clone(), writes.clone());
         (Ok(outcome), writes)
     }
 
-    fn check_expiry(&self, case: &ScannedProposal<'_>, reads: &[Read], pre_read: Option<&PreRead>) {
+    fn check_expiry(
+        &self,
+        scanned: &ScannedProposal<'_>,
+        reads: &[Read],
+        pre_read: Option<&PreRead>,
+    ) {
         let rechecked = pre_read.filter(|pre_read| pre_read.overtaken.is_some());
         let floor = rechecked.map_or(Position::ZERO, |pre_read| pre_read.position);
         let bases = reads.iter().map(|read| read.position.max(floor));
-        let stale = bases.chain(pre_read.map(|e| e.position)).any(|base| base < case.horizon);
-        let late = case.time > case.proposal.deadline;
+        let stale = bases.chain(pre_read.map(|e| e.position)).any(|base| base < scanned.horizon);
+        let late = scanned.time > scanned.proposal.deadline;
         let before_import =
             reads.iter().any(|read| read.position == Position::ZERO) && self.scan.imported;
         // When nothing is broken, nothing is late, and a gateway re-checks whatever is old. Only
@@ -188,10 +197,10 @@ impl Oracle {
         let may_be_late = !calm || self.plan.network_conditions.stragglers > 0.0;
         let justified =
             before_import || (late && may_be_late) || (stale && (!calm || self.plan.tiny));
-        assert!(justified, "needless expiry at {}: {:?}", self.scan.head, case.proposal);
+        assert!(justified, "needless expiry at {}: {:?}", self.scan.head, scanned.proposal);
     }
 
-    /// The horizon must leave the certifier's whole reach to transactions.
+    /// The horizon must leave the certifier's whole window to transactions.
     fn check_horizon(&mut self, VerdictBatch { layout, horizon, .. }: &VerdictBatch) {
         self.scan.ends.push((layout.through, layout.time, layout.weight));
         let Some(fold) = horizon.fold.0.checked_sub(1) else { return };
@@ -202,20 +211,29 @@ impl Oracle {
     }
 
     /// Gives a request its first position, which must come after all that preceded it.
-    fn place(&mut self, tag: OperationId, origin: Region, outcome: Outcome, writes: Vec<Write>) {
-        self.check_right_to(&tag, &writes);
-        let (operation, position) = (&self.operations[&tag], outcome.position());
-        let send = operation.cause(&tag, origin);
+    fn place(
+        &mut self,
+        operation_id: OperationId,
+        origin: Region,
+        outcome: Outcome,
+        writes: Vec<Write>,
+    ) {
+        self.check_right_to(&operation_id, &writes);
+        let (operation, position) = (&self.operations[&operation_id], outcome.position());
+        let send = operation.cause(&operation_id, origin);
         let floor = send.acked.max(operation.cover.position);
-        assert!(position > floor, "real time: {tag:?} is at {position}, not after {floor}");
+        assert!(
+            position > floor,
+            "real time: {operation_id:?} is at {position}, not after {floor}"
+        );
         let merged = self.scan.merged_acks[origin.index()];
         let acked_before = self.regional_acks[origin.index()].iter().take(send.regional_acks);
         for earlier in acked_before.skip(merged).flatten().chain(&operation.cover.writes) {
             let placed = self.position_of(earlier).is_some();
-            assert!(placed, "real time: {tag:?} is at {position}, ahead of {earlier:?}");
+            assert!(placed, "real time: {operation_id:?} is at {position}, ahead of {earlier:?}");
         }
         self.scan.merged_acks[origin.index()] = merged.max(send.regional_acks);
-        let (_, operation) = self.operation(Some(tag));
+        let (_, operation) = self.operation(Some(operation_id));
         (operation.outcome, operation.origin) = (Some(outcome), Some(origin));
         if !writes.is_empty() {
             let id = idempotency_key_of(&operation.call)

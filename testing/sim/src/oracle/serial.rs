@@ -1,7 +1,7 @@
 //! What a transaction must come to, if it is simply run on the whole state before its position.
 //!
-//! This is the certifier's slow twin, and follows `docs/guide/api.md`. It knows nothing of screens,
-//! evidence or horizons, and is built unlike the certifier, so that the two do not share a mistake:
+//! This is a slow reference model of the certifier, and follows `docs/guide/api.md`. It knows nothing of screens,
+//! pre-reads or horizons, and is built unlike the certifier, so that the two do not share a mistake:
 //! it works out every test whether or not that is needed, compares numbers by their decimal digits,
 //! and finds what is written by looking back through a flat list of steps.
 
@@ -126,7 +126,7 @@ impl PriorState<'_> {
         }
     }
 
-    /// Each attribute gets the last word on it since its entity was last removed.
+    /// Each attribute gets its last edit since its entity was last removed.
     fn writes(&self, transaction: &Transaction) -> Result<Vec<Write>, Decline> {
         let mut steps = Vec::new();
         for intent in &transaction.writes {
@@ -134,11 +134,11 @@ impl PriorState<'_> {
         }
         let write = |entity: &Key| {
             let newest_first = steps.iter().rev().filter(|(key, _)| key == entity);
-            let words: Vec<_> = newest_first.clone().map_while(|(_, step)| step.as_ref()).collect();
-            let names: BTreeSet<&Name> = words.iter().map(|(name, _)| name).collect();
-            let last_word = |name: &Name| words.iter().find(|(it, _)| it == name)?.1.as_ref();
-            let changes = names.into_iter().map(|name| (name, last_word(name).map(Value::as_ref)));
-            let removed = words.len() < newest_first.count();
+            let edits: Vec<_> = newest_first.clone().map_while(|(_, step)| step.as_ref()).collect();
+            let names: BTreeSet<&Name> = edits.iter().map(|(name, _)| name).collect();
+            let last_value = |name: &Name| edits.iter().find(|(it, _)| it == name)?.1.as_ref();
+            let changes = names.into_iter().map(|name| (name, last_value(name).map(Value::as_ref)));
+            let removed = edits.len() < newest_first.count();
             Write { entity: entity.clone(), removed, changes: changes.collect() }
         };
         let entities: BTreeSet<&Key> = steps.iter().map(|(entity, _)| entity).collect();

@@ -22,13 +22,13 @@ use crate::trace::headline;
 const SCHEDULING: Duration = Duration::from_micros(800);
 /// The most that a sync or a save takes on a slow disk.
 pub(crate) const SLOW_DISK: Duration = Duration::from_millis(800);
-/// The share of messages that are encoded and decoded on their way.
+/// The fraction of messages that are encoded and decoded on their way.
 const ENCODED: f64 = 0.1;
 
 impl World {
     pub(super) fn boot(&mut self, pid: Pid) {
         let (now, process) = (self.now(), &mut self.processes[pid]);
-        if process.down == 0 && process.life.is_none() {
+        if process.down == 0 && process.volatile.is_none() {
             let clock = SimClock::new(now, self.plan.drift, &mut self.rng);
             match process.start(&self.plan, BootId(self.rng.any()), clock, now) {
                 Ok(()) => self.make_runnable(pid),
@@ -38,20 +38,22 @@ impl World {
     }
 
     pub(super) fn arrive(&mut self, pid: Pid, arrival: ProcessInput) {
-        match (&mut self.processes[pid].life, arrival) {
+        match (&mut self.processes[pid].volatile, arrival) {
             (None, ProcessInput::Call(id, _)) => self.hang_up(id, Code::Unavailable),
             (None, _) => {}
-            (Some(life), ProcessInput::Done(boot, _)) if boot != life.boot => {}
-            (Some(life), arrival) => {
-                life.inbox.push(arrival);
+            (Some(volatile), ProcessInput::Done(boot, _)) if boot != volatile.boot => {}
+            (Some(volatile), arrival) => {
+                volatile.inbox.push(arrival);
                 self.make_runnable(pid);
             }
         }
     }
 
     pub(super) fn make_runnable(&mut self, pid: Pid) {
-        if let Some(life) = self.processes[pid].life.as_mut().filter(|life| !life.runnable) {
-            life.runnable = true;
+        if let Some(volatile) =
+            self.processes[pid].volatile.as_mut().filter(|volatile| !volatile.runnable)
+        {
+            volatile.runnable = true;
             let delay = Duration::from_micros(10) + self.rng.up_to(SCHEDULING);
             self.event_queue.after(delay, SimEvent::Run(pid));
         }
@@ -59,11 +61,11 @@ impl World {
 
     pub(super) fn alarm(&mut self, pid: Pid) {
         let now = self.now();
-        let Some(life) = &mut self.processes[pid].life else { return };
-        if life.alarm.take_if(|alarm| *alarm == now).is_none() {
+        let Some(volatile) = &mut self.processes[pid].volatile else { return };
+        if volatile.alarm.take_if(|alarm| *alarm == now).is_none() {
             return;
         }
-        if life.clock.read(now) >= life.wake_at {
+        if volatile.clock.read(now) >= volatile.wake_at {
             self.make_runnable(pid);
         } else {
             self.set_alarm(pid);
@@ -71,18 +73,18 @@ impl World {
     }
 
     fn set_alarm(&mut self, pid: Pid) {
-        let (now, life) = (self.now(), self.life(pid));
-        let delay = life.clock.until(now, life.wake_at);
-        if life.alarm.is_none_or(|alarm| now + delay < alarm) {
-            life.alarm = Some(now + delay);
+        let (now, volatile) = (self.now(), self.volatile(pid));
+        let delay = volatile.clock.until(now, volatile.wake_at);
+        if volatile.alarm.is_none_or(|alarm| now + delay < alarm) {
+            volatile.alarm = Some(now + delay);
             self.event_queue.after(delay, SimEvent::Alarm(pid));
         }
     }
 
     pub(super) fn run(&mut self, pid: Pid) {
         let process = &mut self.processes[pid];
-        let Some(life) = &mut process.life else { return };
-        life.runnable = false;
+        let Some(volatile) = &mut process.volatile else { return };
+        volatile.runnable = false;
         if process.paused > 0 {
             return;
         }
@@ -104,10 +106,10 @@ impl World {
 
     fn step(&mut self, pid: Pid) -> Vec<Effect> {
         let (time, process) = (self.event_queue.now(), &mut self.processes[pid]);
-        let (me, life) = (process.peer, process.life.as_mut().expect("it is running"));
-        let (now, mut effects) = (life.clock.read(time), Vec::new());
-        for arrival in life.inbox.drain(..) {
-            match (arrival, &mut life.hosted) {
+        let (me, volatile) = (process.peer, process.volatile.as_mut().expect("it is running"));
+        let (now, mut effects) = (volatile.clock.read(time), Vec::new());
+        for arrival in volatile.inbox.drain(..) {
+            match (arrival, &mut volatile.hosted) {
                 (ProcessInput::Input(input), hosted) => {
                     self.trace.print(Detail::Wire, time, format_args!("{me} gets {input:?}"));
                     hosted.role().step(now, input, &mut effects);
@@ -122,14 +124,14 @@ impl World {
                         self.coverage.note("client: write resent after it was logged");
                     }
                     self.oracle.called(id, me.region(), &request, context);
-                    life.calls.insert(id.0, now + request.timeout);
+                    volatile.calls.insert(id.0, now + request.timeout);
                     gateway.call(now, id, request);
                 }
                 _ => unreachable!("{me} was sent what is meant for another kind of role"),
             }
         }
-        life.hosted.role().step(now, Input::Tick, &mut effects);
-        life.wake_at = life.hosted.role().wake_at();
+        volatile.hosted.role().step(now, Input::Tick, &mut effects);
+        volatile.wake_at = volatile.hosted.role().wake_at();
         effects
     }
 
@@ -143,11 +145,11 @@ impl World {
         {
             return;
         }
-        if (self.processes[receiver].is_deaf_to)(&message) {
+        if (self.processes[receiver].drops)(&message) {
             return;
         }
         if matches!(message, Message::FetchDedupSnapshot(log) if self.oracle.is_open(log)) {
-            self.coverage.note("recovery: positions claimed");
+            self.coverage.note("recovery: positions fetched");
         }
         if matches!(message, Message::Cancel(_)) {
             self.coverage.note("query: costly one cancelled");
@@ -173,8 +175,8 @@ impl World {
             self.now(),
             format_args!("{me} writes {changes:?} {sync:?}"),
         );
-        let life = self.processes[pid].life.as_ref().expect("it is running");
-        self.oracle.check_redundancy(me, &life.status, &changes);
+        let volatile = self.processes[pid].volatile.as_ref().expect("it is running");
+        self.oracle.check_redundancy(me, &volatile.status, &changes);
         for change in &changes {
             // A replica may commit a record and trim it, all between two looks at its status.
             if let DiskChange::Trim { tape, through } = change
@@ -182,11 +184,11 @@ impl World {
             {
                 self.show_committed(pid, *tape, *through);
             }
-            // A hub may commit a closing and act on it in the same way.
+            // A hub may commit the end of an epoch and act on it in the same way.
             if let DiskChange::Append { tape: TapeId::Blocks(origin), .. } = change
                 && self.oracle.is_yet_to_open(*origin)
-                && let (time, life) = (self.now(), self.life(pid))
-                && let Status::Hub(hub) = life.hosted.role().status(life.clock.read(time))
+                && let (time, volatile) = (self.now(), self.volatile(pid))
+                && let Status::Hub(hub) = volatile.hosted.role().status(volatile.clock.read(time))
             {
                 self.show_committed(pid, TapeId::Folds, hub.merger.committed);
             }
@@ -200,12 +202,12 @@ impl World {
 
     fn start_sync(&mut self, pid: Pid) {
         let wanted = self.processes[pid].tapes.wanted();
-        if let Some(sync) = wanted.filter(|_| !self.life(pid).syncing) {
-            self.life(pid).syncing = true;
-            let (delay, boot) = (self.disk_delay(pid), self.life(pid).boot);
+        if let Some(sync) = wanted.filter(|_| !self.volatile(pid).syncing) {
+            self.volatile(pid).syncing = true;
+            let (delay, boot) = (self.disk_delay(pid), self.volatile(pid).boot);
             let process = &self.processes[pid];
-            let toil = process.work_time(process.tapes.unsynced_bytes());
-            self.event_queue.after(delay + toil, SimEvent::Synced(pid, boot, sync));
+            let work_time = process.work_time(process.tapes.unsynced_bytes());
+            self.event_queue.after(delay + work_time, SimEvent::Synced(pid, boot, sync));
         }
     }
 
@@ -216,8 +218,8 @@ impl World {
 
     pub(super) fn synced(&mut self, pid: Pid, boot: BootId, sync: SyncId) {
         let process = &mut self.processes[pid];
-        let Some(life) = process.living(boot) else { return };
-        life.syncing = false;
+        let Some(volatile) = process.volatile_of(boot) else { return };
+        volatile.syncing = false;
         for change in process.tapes.sync(sync) {
             self.oracle.synced(process.peer, &change);
         }
@@ -227,9 +229,9 @@ impl World {
 
     /// Takes the role's status, and shows the oracle whatever it now calls committed.
     fn observe(&mut self, pid: Pid) {
-        let (time, me, life) = (self.now(), self.processes[pid].peer, self.life(pid));
-        let now = life.clock.read(time);
-        let status = life.hosted.role().status(now);
+        let (time, me, volatile) = (self.now(), self.processes[pid].peer, self.volatile(pid));
+        let now = volatile.clock.read(time);
+        let status = volatile.hosted.role().status(now);
         let origin = |group: &GroupStatus| Origin { region: me.region(), epoch: group.epoch };
         match &status {
             Status::Hub(hub) => {
@@ -250,16 +252,16 @@ impl World {
             Status::Store(store) => self.oracle.saved(me, store.saved.fold),
             Status::Gateway(_) => {}
         }
-        let life = self.processes[pid].life.as_mut().expect("it is running");
-        self.coverage.transition(me, &life.status, &status);
-        if self.trace.shows(Detail::Scenario) && headline(&life.status) != headline(&status) {
+        let volatile = self.processes[pid].volatile.as_mut().expect("it is running");
+        self.coverage.transition(me, &volatile.status, &status);
+        if self.trace.shows(Detail::Scenario) && headline(&volatile.status) != headline(&status) {
             self.trace.print(Detail::Scenario, time, format_args!("{me} is {}", headline(&status)));
         }
-        life.status = status;
+        volatile.status = status;
     }
 
     fn show_committed(&mut self, pid: Pid, tape: TapeId, through: Index) {
-        let shown = self.life(pid).shown.entry(tape).or_default();
+        let shown = self.volatile(pid).shown.entry(tape).or_default();
         if *shown < through {
             let after = std::mem::replace(shown, through);
             let process = &self.processes[pid];
@@ -270,7 +272,8 @@ impl World {
     }
 
     fn hand_out_jobs(&mut self, pid: Pid) {
-        let VolatileState { hosted: SimRole::Store(replica, _), boot, .. } = self.life(pid) else {
+        let VolatileState { hosted: SimRole::Store(replica, _), boot, .. } = self.volatile(pid)
+        else {
             return;
         };
         let (jobs, boot): (Vec<StoreJob>, _) = (replica.jobs().collect(), *boot);
@@ -288,7 +291,7 @@ impl World {
     /// A store's thread does a job. If the disk fails under it, the process dies and starts again.
     pub(super) fn work(&mut self, pid: Pid, boot: BootId, job: StoreJob) {
         let Some(VolatileState { hosted: SimRole::Store(_, store), .. }) =
-            self.processes[pid].living(boot)
+            self.processes[pid].volatile_of(boot)
         else {
             return;
         };
@@ -307,7 +310,7 @@ impl World {
     fn finish_calls(&mut self, pid: Pid) {
         let (time, process) = (self.event_queue.now(), &mut self.processes[pid]);
         let Some(VolatileState { hosted: SimRole::Gateway(gateway), calls, clock, .. }) =
-            &mut process.life
+            &mut process.volatile
         else {
             return;
         };
@@ -327,7 +330,7 @@ impl World {
         }
     }
 
-    fn life(&mut self, pid: Pid) -> &mut VolatileState {
-        self.processes[pid].life.as_mut().expect("it is running")
+    fn volatile(&mut self, pid: Pid) -> &mut VolatileState {
+        self.processes[pid].volatile.as_mut().expect("it is running")
     }
 }

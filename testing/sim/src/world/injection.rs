@@ -1,4 +1,4 @@
-//! What a fault can do to a process. Faults may overlap, so each lever counts who is holding it.
+//! What a fault can do to a process. Faults may overlap, so each effect counts the faults that hold it.
 
 use std::time::Duration;
 
@@ -79,8 +79,8 @@ impl World {
     }
 
     /// From now on it gets none of these messages.
-    pub(crate) fn deafen(&mut self, peer: Peer, is_lost: fn(&Message) -> bool) {
-        self.process(peer).is_deaf_to = is_lost;
+    pub(crate) fn drop_messages(&mut self, peer: Peer, is_lost: fn(&Message) -> bool) {
+        self.process(peer).drops = is_lost;
     }
 
     /// Every disk of the region has just been lost. The oracle is shown what is left elsewhere.
@@ -93,14 +93,17 @@ impl World {
 
     pub(crate) fn leap_clock(&mut self, peer: Peer, span: Duration) {
         let pid = self.pid(peer);
-        self.processes[pid].life.iter_mut().for_each(|life| life.clock.leap(span));
+        self.processes[pid].volatile.iter_mut().for_each(|volatile| volatile.clock.leap(span));
         self.make_runnable(pid);
     }
 
     pub(crate) fn race_clock(&mut self, peer: Peer, times: u32) {
         self.narrate(format_args!("{peer}'s clock runs at {times} times its rate"));
         let (pid, now) = (self.pid(peer), self.now());
-        self.processes[pid].life.iter_mut().for_each(|life| life.clock.race(now, times));
+        self.processes[pid]
+            .volatile
+            .iter_mut()
+            .for_each(|volatile| volatile.clock.race(now, times));
         self.make_runnable(pid);
     }
 
@@ -111,7 +114,7 @@ impl World {
 
     pub(crate) fn swap_disk(&mut self, peer: Peer, Backup(image, rows): Backup) {
         let process = self.process(peer);
-        assert!(process.life.is_none(), "a disk is swapped only while its process is down");
+        assert!(process.volatile.is_none(), "a disk is swapped only while its process is down");
         (process.tapes, process.rows) = (SimDisk::holding(image), rows);
     }
 
@@ -123,7 +126,7 @@ impl World {
 
     pub(super) fn store_failed(&mut self, pid: Pid, error: &StoreError) {
         let peer = self.processes[pid].peer;
-        assert!(matches!(error, StoreError::Disk(_)), "{peer} has spoiled its own data: {error}");
+        assert!(matches!(error, StoreError::Disk(_)), "{peer} has corrupted its own data: {error}");
         self.narrate(format_args!("{peer} dies while writing"));
         self.coverage.note("fault: store died while saving");
         self.die(pid);
@@ -140,7 +143,7 @@ impl World {
 
     fn die(&mut self, pid: Pid) {
         let process = &mut self.processes[pid];
-        let Some(life) = process.life.take() else { return };
+        let Some(volatile) = process.volatile.take() else { return };
         let unsynced = process.tapes.unsynced();
         let kept = self.rng.below(unsynced + 1);
         let kept = self.rng.pick(&[0, 0, kept, unsynced]);
@@ -148,11 +151,11 @@ impl World {
         for change in process.tapes.crash(kept) {
             self.oracle.synced(process.peer, &change);
         }
-        let unread = life.inbox.iter().filter_map(|arrival| match arrival {
+        let unread = volatile.inbox.iter().filter_map(|arrival| match arrival {
             ProcessInput::Call(id, _) => Some(*id),
             _ => None,
         });
-        for id in life.calls.keys().copied().map(CallId).chain(unread) {
+        for id in volatile.calls.keys().copied().map(CallId).chain(unread) {
             self.coverage.note("fault: call lost with its gateway");
             self.hang_up(id, Code::Unknown);
         }

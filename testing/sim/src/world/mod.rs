@@ -1,4 +1,4 @@
-//! The fake world that hosts the real roles: time, wires, disks and clocks.
+//! The fake world that hosts the real roles: time, links, disks and clocks.
 //!
 //! It does what a node's host does, and no role can tell the difference. Everything that a role
 //! writes, commits or answers is shown to the [`Oracle`] as it happens.
@@ -43,7 +43,7 @@ use crate::trace::Trace;
 use crate::{Detail, PathCoverage};
 
 /// Several times what the busiest healthy run takes. Past this, some role is spinning.
-const MOST_EVENTS: u32 = 20_000_000;
+const MAX_EVENTS: u32 = 20_000_000;
 
 /// A process, by its place in [`World::processes`].
 type Pid = usize;
@@ -119,9 +119,9 @@ impl World {
         self.event_queue.scheduled()
     }
 
-    /// Adds a line to the story of the run.
-    pub(crate) fn narrate(&self, line: fmt::Arguments<'_>) {
-        self.trace.print(Detail::Scenario, self.now(), line);
+    /// Adds a line to the run's trace.
+    pub(crate) fn narrate(&self, slot: fmt::Arguments<'_>) {
+        self.trace.print(Detail::Scenario, self.now(), slot);
     }
 
     /// Fails the run unless this is called again within `limit`.
@@ -132,18 +132,18 @@ impl World {
 
     /// What the role said of itself when it last ran; `None` if it is down.
     pub(crate) fn status(&self, peer: Peer) -> Option<&Status> {
-        self.processes[self.pid(peer)].life.as_ref().map(|life| &life.status)
+        self.processes[self.pid(peer)].volatile.as_ref().map(|volatile| &volatile.status)
     }
 
-    pub(crate) fn order(&mut self, peer: Peer, order: AdminCommand) {
-        self.narrate(format_args!("{peer} is told {order:?}"));
-        self.arrive(self.pid(peer), ProcessInput::Input(Input::Admin(order)));
+    pub(crate) fn send_admin(&mut self, peer: Peer, admin: AdminCommand) {
+        self.narrate(format_args!("{peer} is told {admin:?}"));
+        self.arrive(self.pid(peer), ProcessInput::Input(Input::Admin(admin)));
     }
 
-    pub(crate) fn order_after(&mut self, lag: Duration, peer: Peer, order: AdminCommand) {
-        self.narrate(format_args!("{peer} is told {order:?}, after {lag:?}"));
-        let order = ProcessInput::Input(Input::Admin(order));
-        self.event_queue.after(lag, SimEvent::Arrive(self.pid(peer), order));
+    pub(crate) fn send_admin_after(&mut self, lag: Duration, peer: Peer, admin: AdminCommand) {
+        self.narrate(format_args!("{peer} is told {admin:?}, after {lag:?}"));
+        let admin = ProcessInput::Input(Input::Admin(admin));
+        self.event_queue.after(lag, SimEvent::Arrive(self.pid(peer), admin));
     }
 
     /// Gives a request to a gateway, and ends `wait` when there is an answer to collect.
@@ -171,11 +171,11 @@ impl World {
         self.event_queue.after(delay, SimEvent::Resume(wait));
     }
 
-    /// Runs the roles until it is some task's turn.
+    /// Runs the roles until some task is due.
     pub(crate) fn run_until_resume(&mut self) -> WaitId {
         loop {
             let event = self.event_queue.advance().expect("a live role always has an alarm set");
-            assert!(self.events() < MOST_EVENTS, "no progress: some role is spinning");
+            assert!(self.events() < MAX_EVENTS, "no progress: some role is spinning");
             let (awaited, deadline) = self.deadline;
             assert!(self.now() <= deadline, "no progress: still waiting for {awaited}");
             match event {
@@ -192,8 +192,11 @@ impl World {
 
     /// Prints what every role says of itself.
     pub(crate) fn print_statuses(&self) {
-        for SimProcess { peer, life, .. } in &self.processes {
-            self.narrate(format_args!("{peer}: {:?}", life.as_ref().map(|life| &life.status)));
+        for SimProcess { peer, volatile, .. } in &self.processes {
+            self.narrate(format_args!(
+                "{peer}: {:?}",
+                volatile.as_ref().map(|volatile| &volatile.status)
+            ));
         }
     }
 
@@ -202,9 +205,9 @@ impl World {
     }
 
     fn answer(&mut self, id: CallId, answer: Result<CallResponse, Error>) {
-        if let Some(line) = self.call_slots.get_mut(&id.0) {
-            line.answer = Some(answer);
-            self.event_queue.after(self.rng.micros(50..=1_000), SimEvent::Resume(line.wait));
+        if let Some(slot) = self.call_slots.get_mut(&id.0) {
+            slot.answer = Some(answer);
+            self.event_queue.after(self.rng.micros(50..=1_000), SimEvent::Resume(slot.wait));
         }
     }
 

@@ -1,4 +1,4 @@
-//! The wires between nodes: how long a message takes, and how often it arrives, if at all.
+//! The links between nodes: how long a message takes, and how often it arrives, if at all.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use crate::rng::SimRng;
 /// A node, by its place in the cluster file.
 pub(crate) type NodeIndex = usize;
 
-/// The longest that a message can wander. Its sender may have died and come back meanwhile.
+/// The longest that a message can be delayed. Its sender may have died and come back meanwhile.
 const STRAGGLE: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug, Default)]

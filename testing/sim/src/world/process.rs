@@ -1,4 +1,4 @@
-//! One role of the cluster, with its disk, through all of its lives.
+//! One role of the cluster, with its disk, across restarts.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -56,10 +56,10 @@ pub(crate) struct SimProcess {
     pub(super) slowed: u8,
     /// It is sent none of this region's log, as if the link for bulk data were very slow.
     pub(super) starved_of: Option<Region>,
-    pub(super) is_deaf_to: fn(&Message) -> bool,
+    pub(super) drops: fn(&Message) -> bool,
     /// The most that it can do in a second: positions for a store, and bytes for a tape's disk.
     pub(super) speed: Option<u32>,
-    pub(super) life: Option<VolatileState>,
+    pub(super) volatile: Option<VolatileState>,
 }
 
 /// All that a crash loses.
@@ -94,9 +94,9 @@ impl SimProcess {
             paused: 0,
             slowed: 0,
             starved_of: None,
-            is_deaf_to: |_| false,
+            drops: |_| false,
             speed: None,
-            life: None,
+            volatile: None,
         }
     }
 
@@ -109,7 +109,7 @@ impl SimProcess {
     ) -> Result<(), StoreError> {
         let now = clock.read(now);
         let mut hosted = self.open(plan, boot, now)?;
-        self.life = Some(VolatileState {
+        self.volatile = Some(VolatileState {
             status: hosted.role().status(now),
             hosted,
             boot,
@@ -130,9 +130,9 @@ impl SimProcess {
         self.speed.map_or(Duration::ZERO, |speed| Duration::from_secs(work) / speed)
     }
 
-    /// Its present life, if that is still the one that `boot` began.
-    pub(super) fn living(&mut self, boot: BootId) -> Option<&mut VolatileState> {
-        self.life.as_mut().filter(|life| life.boot == boot)
+    /// Its volatile state, unless it has crashed since `boot`.
+    pub(super) fn volatile_of(&mut self, boot: BootId) -> Option<&mut VolatileState> {
+        self.volatile.as_mut().filter(|volatile| volatile.boot == boot)
     }
 
     pub(crate) fn open(

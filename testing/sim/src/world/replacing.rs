@@ -37,10 +37,10 @@ impl World {
     pub(crate) fn stop_old_machine(&mut self, peer: Peer) -> Status {
         let OldMachine { pid, .. } = self.old_machines.remove(&peer).expect("it has been replaced");
         let gone = SimProcess { down: 1, ..SimProcess::new(&self.plan, peer) };
-        std::mem::replace(&mut self.processes[pid], gone).life.expect("it has run on").status
+        std::mem::replace(&mut self.processes[pid], gone).volatile.expect("it has run on").status
     }
 
-    /// The process that gets what `sender` sends to `to`; `None` if it talks to the sender's rival.
+    /// The process that gets what `sender` sends to `to`; `None` if it talks to the sender's other process.
     pub(super) fn route(&self, sender: Pid, to: Peer) -> Option<Pid> {
         let seen_from = |node: NodeIndex, peer: Peer| match self.old_machines.get(&peer) {
             Some(old) if old.nodes.contains(&node) => old.pid,
