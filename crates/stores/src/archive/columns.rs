@@ -7,12 +7,12 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use meridian_model::{Position, ValueRef, Write};
-use parquet::basic::{Compression, ZstdLevel};
+use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::column::reader::ColumnReaderImpl;
 use parquet::data_type::{BoolType, ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{ColumnChunkMetaData, SortingColumn};
-use parquet::file::properties::WriterProperties;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
@@ -44,7 +44,6 @@ static SCHEMA: LazyLock<SchemaDescriptor> = LazyLock::new(|| {
 });
 
 pub(super) const COLUMNS: usize = 9;
-pub(super) const ZSTD_LEVEL: i32 = 1;
 
 /// The schema's leaves, in order.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,8 +86,20 @@ impl Leaf {
         SCHEMA.column(self as usize)
     }
 
-    /// The codec costs more than it saves on columns that are already packed.
-    pub(super) fn compression(self) -> Compression {
+    /// `None` stands for dictionary encoding.
+    fn encoding(self) -> Option<Encoding> {
+        match self {
+            Self::Entity => Some(Encoding::DELTA_BYTE_ARRAY),
+            Self::Position | Self::Integer => Some(Encoding::DELTA_BINARY_PACKED),
+            Self::String | Self::Bytes => Some(Encoding::DELTA_LENGTH_BYTE_ARRAY),
+            Self::Removed | Self::Float | Self::Boolean => Some(Encoding::PLAIN),
+            Self::Attribute => None,
+        }
+    }
+
+    /// Part of the format: our reader takes the codec from here, and never parses the footer. The
+    /// other columns are compact once encoded.
+    fn compression(self) -> Compression {
         match self {
             Self::String | Self::Bytes => Compression::ZSTD(ZstdLevel::default()),
             _ => Compression::UNCOMPRESSED,
@@ -105,14 +116,30 @@ pub(super) const PRESENT: i16 = 3;
 pub(super) type FileWriter = SerializedFileWriter<Vec<u8>>;
 
 pub(super) fn file_writer() -> Result<FileWriter> {
-    let sorted = [Leaf::Entity, Leaf::Position].map(|leaf| SortingColumn {
-        column_idx: leaf as i32,
-        descending: false,
-        nulls_first: false,
-    });
-    let properties = WriterProperties::builder()
-        .set_sorting_columns(Some(sorted.into()))
+    let mut properties = WriterProperties::builder()
+        .set_statistics_enabled(EnabledStatistics::None)
         .set_offset_index_disabled(true);
+    for leaf in Leaf::ALL {
+        let path = || leaf.column().path().clone();
+        properties = properties.set_column_compression(path(), leaf.compression());
+        if let Some(encoding) = leaf.encoding() {
+            properties = properties
+                .set_column_dictionary_enabled(path(), false)
+                .set_column_encoding(path(), encoding);
+        }
+    }
+    // Statistics on the sort key let other readers skip row groups.
+    let mut sorted = Vec::new();
+    for leaf in [Leaf::Entity, Leaf::Position] {
+        let path = leaf.column().path().clone();
+        properties = properties.set_column_statistics_enabled(path, EnabledStatistics::Chunk);
+        sorted.push(SortingColumn {
+            column_idx: leaf as i32,
+            descending: false,
+            nulls_first: false,
+        });
+    }
+    let properties = properties.set_sorting_columns(Some(sorted));
     FileWriter::new(Vec::new(), SCHEMA.root_schema_ptr(), properties.build().into())
 }
 

@@ -19,12 +19,11 @@ mod columns;
 mod digest;
 mod file;
 mod folder;
-mod integers;
 mod names;
 mod object;
 mod object_writer;
 mod postings;
-mod shred;
+mod row_group;
 mod snapshot;
 #[cfg(test)]
 mod tests;

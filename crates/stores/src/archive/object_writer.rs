@@ -2,6 +2,7 @@
 //!
 //! It is never whole in memory, and its bytes reach the disk at the pace at which they are made.
 
+use bytes::Bytes;
 use meridian_model::{Position, codec};
 
 use super::FORMAT;
@@ -9,10 +10,10 @@ use super::blob_store::{BlobStore, Upload};
 use super::catalog::ArchiveSizes;
 use super::columns::{self, FileWriter};
 use super::file::PartChecksum;
-use super::names::AttributeBits;
+use super::names::{AttributeBits, AttributeMask};
 use super::object::{ObjectMeta, RowGroupMeta};
 use super::postings::{GroupNumber, GroupPosting, PostingHash};
-use super::shred::{Shredded, Shredder};
+use super::row_group::RowGroupBuilder;
 use super::write_buffer::{BufferedWrite, WriteBuffer};
 use crate::StoreError;
 
@@ -24,7 +25,6 @@ pub(super) struct ObjectWriter<'a> {
     object: ObjectMeta,
     upload: Box<dyn Upload>,
     file: FileWriter,
-    shredder: Shredder,
     groups: Vec<RowGroupMeta>,
     postings: Vec<GroupPosting>,
 }
@@ -49,7 +49,6 @@ impl<'a> ObjectWriter<'a> {
             upload: blob_store.upload(&object.file.path)?,
             object,
             file: columns::file_writer().expect(ENCODES),
-            shredder: Shredder::new(),
             groups: Vec::new(),
             postings: Vec::new(),
         }))
@@ -90,41 +89,44 @@ impl<'a> ObjectWriter<'a> {
         rows: &[BufferedWrite<'_>],
         names: &mut AttributeBits,
     ) -> Result<(), StoreError> {
-        self.shred(rows, names);
-        let Shredded { bytes, columns } = self.shredder.finish().expect(ENCODES);
+        let (columns, offset) = (self.split(rows, names), self.file.bytes_written());
+        let metadata = columns.write(&mut self.file).expect(ENCODES);
+        self.file.flush().expect(ENCODES);
+        let length = self.file.bytes_written() - offset;
+        // Before the first row group, this also holds the file's magic number.
+        let written = self.file.inner_mut();
         let positions = rows.iter().map(|write| write.position());
         self.groups.push(RowGroupMeta {
             first_entity: rows[0].key(),
             least_position: positions.clone().min().unwrap_or(Position::ZERO),
             most_position: positions.max().unwrap_or(Position::ZERO),
             rows: rows.len(),
-            offset: self.file.bytes_written() as u64,
-            lengths: std::array::from_fn(|column| columns[column].bytes_written as u32),
-            checksum: crc32c::crc32c(&bytes),
+            offset: offset as u64,
+            lengths: std::array::from_fn(|nth| metadata.column(nth).compressed_size() as u32),
+            checksum: crc32c::crc32c(&written[written.len() - length..]),
         });
         self.object.rows += rows.len() as u64;
         self.object.groups.end = self.object.groups.end.plus(1);
-
-        let mut group = self.file.next_row_group().expect(ENCODES);
-        columns.into_iter().for_each(|column| group.append_column(&bytes, column).expect(ENCODES));
-        group.close().expect(ENCODES);
-        let written = self.file.inner_mut();
         self.object.file.extend(written);
         self.upload.write(written)?;
         written.clear();
         Ok(())
     }
 
-    /// Gives the shredder one group's rows, and adds a posting for each of its entities.
-    fn shred(&mut self, rows: &[BufferedWrite<'_>], names: &mut AttributeBits) {
-        // The rows lie all over memory. Touching them first lets their cache misses overlap.
-        let lines = rows.iter().flat_map(|write| write.0.iter().step_by(64).chain(write.0.last()));
-        std::hint::black_box(lines.fold(0, |sum, byte| sum ^ byte));
+    /// Splits one row group into columns, and adds a posting for each of its entities.
+    fn split(&mut self, rows: &[BufferedWrite<'_>], names: &mut AttributeBits) -> RowGroupBuilder {
+        // The library takes strings as reference-counted slices, so the rows need one owner.
+        let buffer = Bytes::from(Vec::from_iter(rows.iter().map(|write| write.0)).concat());
+        let (mut columns, mut rest) = (RowGroupBuilder::default(), &buffer[..]);
         for writes in rows.chunk_by(|one, next| one.entity() == next.entity()) {
-            let mut touched = self.shredder.push(writes[0], names);
-            writes[1..].iter().for_each(|write| touched.add(self.shredder.push(*write, names)));
+            let mut touched = AttributeMask::NOTHING;
+            for write in writes {
+                let copy = rest.split_off(..write.0.len()).expect("every row was copied");
+                touched.add(columns.push(&buffer, BufferedWrite(copy), names));
+            }
             let (key, group) = (PostingHash::of(writes[0].entity()), self.object.groups.end);
             self.postings.push(GroupPosting { key, group, touched });
         }
+        columns
     }
 }
