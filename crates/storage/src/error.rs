@@ -5,28 +5,28 @@ use meridian_model::codec::DecodeError;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
-    /// A failed write is never retried. Drop the store, and open it again when the disk is well.
+    /// A failed write is never retried. Drop the store, and reopen it once the disk is healthy.
     #[error("the store's disk failed: {0}")]
     Disk(String),
-    /// Drop the store and open it again, which clears away what was half written.
+    /// Drop the store and reopen it, which removes what was half written.
     #[error("the store's disk is full")]
     Full,
-    /// Drop the store and open it again, which finds out whether the last request took effect.
+    /// Drop the store and reopen it, which finds out whether the last request took effect.
     #[error("the store's server failed: {0}")]
     Unreachable(String),
     /// Drop the store and open an empty one, which a sibling will seed.
     #[error("the store's data is damaged: {0}")]
     Damaged(String),
-    /// Another build wrote it. It is sound, so leave it as it is.
+    /// Another release wrote the data. It is intact, so leave it as it is.
     #[error(transparent)]
     Version(#[from] UnknownVersion),
-    /// The store is unharmed, and can go no further until this node can open that recipe.
+    /// The store is intact, but cannot continue until this node can open the import's recipe.
     #[error("the store cannot import {0}")]
     Import(String),
-    /// The store is unharmed. Restore again from chunk 0.
+    /// The store is intact. Restore again from chunk 0.
     #[error("the checkpoint is malformed")]
     BadCheckpoint,
-    /// The store is unharmed. It says this only to a reader who has asked not to wait.
+    /// The store is intact. Only a reader that asked not to block gets this error.
     #[error("a read would have to wait for the disk")]
     WouldBlock,
 }

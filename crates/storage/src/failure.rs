@@ -1,4 +1,4 @@
-//! The ways in which a node gives up: on one boot of a role, on its folder, or altogether.
+//! Failures that restart a role, empty its folder, or stop the whole process.
 
 use std::fmt::Display;
 use std::panic::{self, AssertUnwindSafe};
@@ -11,22 +11,22 @@ use crate::space::is_full;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RoleFailure {
-    /// The role starts again from an empty folder, and its peers refill it.
+    /// The role restarts from an empty folder, and its peers refill it.
     #[error("its data is damaged: {0}")]
     Damaged(String),
-    /// The role starts again from what it had made durable.
+    /// The role restarts from its durable state.
     #[error("its disk is full")]
     Full,
-    /// The role starts again from what it had made durable.
+    /// The role restarts from its durable state.
     #[error("its server failed: {0}")]
     Unreachable(String),
-    /// The role starts again from what it had made durable.
+    /// The role restarts from its durable state.
     #[error("it cannot import {0}")]
     Import(String),
-    /// The process stops. After a failed write or sync, nothing says what the disk holds.
+    /// The process stops. After a failed write or sync, the disk's contents are unknown.
     #[error("its disk failed: {0}")]
     Disk(String),
-    /// The process stops. The data is sound, so it must not be set aside.
+    /// The process stops. The data is intact, so it must not be set aside.
     #[error("{0}. Its data is unchanged; run the release of Meridian that wrote it")]
     Version(#[from] UnknownVersion),
 }
@@ -53,25 +53,26 @@ impl From<StoreError> for RoleFailure {
 }
 
 impl RoleFailure {
-    /// Even for want of room it is fatal: the data may have been dropped, and a second sync would
-    /// then succeed without it.
+    /// A failed sync is fatal even on a full disk: the kernel may have dropped the dirty pages, and
+    /// a second sync would then succeed without them.
     pub fn of_sync(error: std::io::Error) -> Self {
         Self::Disk(error.to_string())
     }
 
-    /// Abandons the role that is being stepped, as far as the nearest [`catch`]. It is not a panic.
+    /// Unwinds out of the role's current step, to the nearest [`catch`], without running the panic
+    /// hook.
     pub fn unwind(self) -> ! {
         panic::resume_unwind(Box::new(self))
     }
 }
 
-/// After an `Err`, whatever `work` was changing must be dropped unseen.
+/// After an `Err`, whatever `work` was changing must be dropped without being used.
 pub fn catch<T>(work: impl FnOnce() -> T) -> Result<T, RoleFailure> {
     panic::catch_unwind(AssertUnwindSafe(work))
         .map_err(|payload| *payload.downcast().unwrap_or_else(|other| panic::resume_unwind(other)))
 }
 
-/// Stops the process at once. To its peers that is a crash, which they are built to survive.
+/// Stops the process at once. Peers see a crash, which they are built to survive.
 pub fn halt(why: impl Display) -> ! {
     tracing::error!("this node is stopping: {why}");
     std::process::exit(1)

@@ -1,4 +1,4 @@
-//! What this crate encodes, for the tests that hold each format to its version.
+//! Describes this crate's disk formats, for the golden-file tests.
 
 use meridian_model::{Format, FormatRegistry};
 
@@ -8,5 +8,5 @@ use crate::log;
 pub fn describe_formats(formats: &mut impl FormatRegistry) {
     log::item::describe_format(formats);
     formats.shape::<manifest::EncodedManifest>(Format::Tables, "manifest");
-    formats.shape::<footer::TableFooter>(Format::Tables, "summary");
+    formats.shape::<footer::TableFooter>(Format::Tables, "footer");
 }

@@ -1,8 +1,7 @@
-//! Logs and tables on disk, behind one file-system trait.
+//! A write-ahead log and an LSM tree, behind one file-system trait.
 //!
-//! A hub or a stripe replica keeps its tapes in a [`log`]. A store keeps its rows in an [`engine`],
-//! which is a log-structured merge tree. Both reach the disk only through a [`volume`], so tests can
-//! cut the power between any two calls.
+//! A hub or a stripe replica keeps its tapes in a [`log`]. A store keeps its rows in an [`engine`].
+//! Both reach the disk only through a [`volume`], so tests can cut the power between any two calls.
 
 pub mod engine;
 mod error;
@@ -16,8 +15,8 @@ pub mod volume;
 pub use error::StoreError;
 pub use formats::describe_formats;
 
-/// Is told of each piece that a scrub has read. It may wait, and says whether to go on.
+/// Called with the size of each read that a scrub makes. It may sleep, and returns false to stop.
 pub type ScrubThrottle<'a> = &'a mut dyn FnMut(usize) -> bool;
 
-/// The size of such a piece.
+/// The usual size of such a read.
 pub const SCRUB_BYTES: usize = 256 << 10;

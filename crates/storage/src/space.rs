@@ -1,8 +1,8 @@
-//! Watches how much of a node's disk is free, whoever is filling it.
+//! Monitors the free space on a node's disk, whoever is using it.
 //!
-//! The last of the disk is a reserve. As it goes, the node gives up first what matters least:
-//! damaged folders and the log kept for slow readers, then new writes, then applying them. So its
-//! own roles leave the logs room to merge and trim, both of which need writes.
+//! The last of the disk is a reserve. As it shrinks, the node sheds what matters least first:
+//! damaged folders and the log kept for slow readers, then new writes, then applying writes. That
+//! leaves the logs enough space to merge and trim, both of which need writes.
 
 #![allow(clippy::disallowed_methods, reason = "it polls the disk")]
 
@@ -19,19 +19,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::failure::spawn_thread;
 
-/// The ending of a role's folder that has been set aside.
+/// The extension of a role's folder that has been set aside as corrupt.
 pub const DAMAGED: &str = "damaged";
 const POLL: Duration = Duration::from_millis(250);
 /// The reserve is a sixteenth of the disk, up to this.
-const MOST_RESERVED: u64 = 1 << 30;
+const MAX_RESERVE: u64 = 1 << 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SpaceLevel {
     Normal,
-    /// Only the reserve is left. Replicas stop leading, and trim all that they may.
+    /// Only the reserve is left. Replicas step down as leaders, and trim all that they may.
     Low,
-    /// Half of that has gone too, or a write has just been turned away. Stores stop applying.
+    /// Half of the reserve has gone too, or a write has just failed for space. Stores stop
+    /// applying.
     Full,
 }
 
@@ -45,11 +46,11 @@ pub struct DiskStatus {
 pub struct SpaceMonitor {
     dir: PathBuf,
     bytes: u64,
-    /// The cluster file allows less than the file system has, so the folder has to be measured.
-    is_rationed: bool,
+    /// The cluster file allows less than the file system has, so the folder's size is measured too.
+    is_capped: bool,
     free: AtomicU64,
-    /// A quota or a lack of inodes does not show in the free space.
-    turned_away: AtomicBool,
+    /// A write failed for space. A quota or a lack of inodes does not show in the free bytes.
+    write_failed: AtomicBool,
 }
 
 impl SpaceMonitor {
@@ -57,20 +58,20 @@ impl SpaceMonitor {
         let system = rustix::fs::statvfs(dir)?;
         let whole = system.f_blocks.saturating_mul(system.f_frsize);
         let bytes = disk_gb.map_or(whole, |gb| whole.min(u64::from(gb.get()) << 30));
-        let (dir, is_rationed, (free, turned_away)) =
+        let (dir, is_capped, (free, write_failed)) =
             (dir.into(), bytes < whole, Default::default());
-        let space = Arc::new(Self { dir, bytes, is_rationed, free, turned_away });
+        let space = Arc::new(Self { dir, bytes, is_capped, free, write_failed });
         space.measure();
         let watched = Arc::downgrade(&space);
-        spawn_thread("disk-gauge", move || keep_measuring(&watched));
+        spawn_thread("space-monitor", move || keep_measuring(&watched));
         Ok(space)
     }
 
-    /// A disk that nothing measures.
+    /// A monitor whose readings never change.
     #[cfg(test)]
     pub(crate) fn fixed(bytes: u64, free: u64) -> Arc<Self> {
-        let (dir, is_rationed, turned_away) = Default::default();
-        Arc::new(Self { dir, bytes, is_rationed, free: free.into(), turned_away })
+        let (dir, is_capped, write_failed) = Default::default();
+        Arc::new(Self { dir, bytes, is_capped, free: free.into(), write_failed })
     }
 
     pub fn bytes(&self) -> u64 {
@@ -78,7 +79,7 @@ impl SpaceMonitor {
     }
 
     pub fn reserve(&self) -> u64 {
-        (self.bytes / 16).min(MOST_RESERVED)
+        (self.bytes / 16).min(MAX_RESERVE)
     }
 
     pub fn level(&self) -> SpaceLevel {
@@ -94,12 +95,12 @@ impl SpaceMonitor {
     }
 
     pub fn ran_out(&self) {
-        self.turned_away.store(true, Relaxed);
+        self.write_failed.store(true, Relaxed);
         self.free.store(0, Relaxed);
     }
 
-    /// Blocks until `write` has had room. Never give it a sync: one that fails may have dropped
-    /// the data, and the next would then succeed without it.
+    /// Retries `write` until there is space. Never pass a sync: see
+    /// [`RoleFailure::of_sync`](crate::failure::RoleFailure::of_sync).
     pub fn retry_until_space<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         loop {
             match write() {
@@ -113,10 +114,10 @@ impl SpaceMonitor {
     fn measure(&self) {
         let Ok(system) = rustix::fs::statvfs(&self.dir) else { return };
         let mut free = system.f_bavail.saturating_mul(system.f_frsize);
-        if self.is_rationed {
+        if self.is_capped {
             free = free.min(self.bytes.saturating_sub(size_of_folder(&self.dir)));
         }
-        self.free.store(if self.turned_away.swap(false, Relaxed) { 0 } else { free }, Relaxed);
+        self.free.store(if self.write_failed.swap(false, Relaxed) { 0 } else { free }, Relaxed);
     }
 }
 
@@ -136,7 +137,7 @@ fn keep_measuring(space: &Weak<SpaceMonitor>) {
     }
 }
 
-/// Deletes whatever has been set aside in a node's folder.
+/// Deletes the folders that have been set aside in a node's folder.
 pub fn discard_damaged(node: &Path) {
     let paths = fs::read_dir(node).into_iter().flatten().flatten().map(|entry| entry.path());
     for path in paths.filter(|path| path.extension().is_some_and(|it| it == DAMAGED)) {
@@ -148,7 +149,7 @@ pub(crate) fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
-/// Files that vanish meanwhile count for nothing.
+/// Ignores files that are deleted meanwhile.
 pub fn size_of_folder(dir: &Path) -> u64 {
     let size = |entry: fs::DirEntry| match entry.metadata() {
         Ok(about) if about.is_dir() => size_of_folder(&entry.path()),

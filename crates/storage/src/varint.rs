@@ -1,6 +1,4 @@
-//! Numbers in as few bytes as they need: seven bits to a byte, lowest first.
-//!
-//! This is the codec's encoding, without its cost, for the loops that go through every row.
+//! LEB128 varints: the same bytes as the codec's, without serde's cost, for per-row loops.
 
 use meridian_model::codec::DecodeError;
 
@@ -13,7 +11,7 @@ pub fn put(mut number: u64, into: &mut Vec<u8>) {
     into.push(number as u8);
 }
 
-/// The length of `bytes`, and then them.
+/// Writes `bytes` with a length prefix.
 #[inline]
 pub fn put_bytes(bytes: &[u8], into: &mut Vec<u8>) {
     put(bytes.len() as u64, into);

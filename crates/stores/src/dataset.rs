@@ -1,6 +1,7 @@
-//! The starting state, `S(0)`. The log carries only a recipe, and each shard builds its own share.
+//! The initial state, `S(0)`. The log carries only a *recipe*, from which each shard builds its
+//! part.
 //!
-//! What a recipe means is for whoever starts a node to say, by the [`Recipes`] that it is given.
+//! Whoever starts a node supplies the [`Recipes`] that interpret a recipe.
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -8,13 +9,13 @@ use std::sync::Arc;
 
 use meridian_model::{Buckets, Changes, Key};
 
-/// The same recipe gives the same data, on every machine and for ever.
+/// Must be deterministic: the same recipe gives the same data on every machine, for ever.
 pub trait Dataset: Send + Sync {
-    /// The entities in `buckets`, in strictly rising order of their keys' bytes. Each has at least
-    /// one attribute, and no removal.
+    /// The entities in `buckets`, in strictly ascending order of key bytes. Each has at least one
+    /// attribute, and no removal.
     fn entities(&self, buckets: Buckets) -> Box<dyn Iterator<Item = (Key, Changes)> + '_>;
 
-    /// About how many entities that is, for showing progress.
+    /// Roughly how many entities that is, for progress reports.
     fn estimate(&self, buckets: Buckets) -> u64;
 }
 
@@ -31,7 +32,7 @@ impl Dataset for BTreeMap<Key, Changes> {
 
 type Opener = dyn Fn(&str) -> Result<Box<dyn Dataset>, String> + Send + Sync;
 
-/// Turns recipes into data. The default understands none.
+/// Turns recipes into datasets. The default accepts none.
 #[derive(Clone, Default)]
 pub struct Recipes(Option<Arc<Opener>>);
 
@@ -46,8 +47,8 @@ impl Recipes {
         })))
     }
 
-    /// An error must never be taken to mean no data. Another node may open the same recipe, and
-    /// the copies of a shard would then differ.
+    /// An error must never be treated as an empty dataset. Another node may succeed with the same
+    /// recipe, and the copies of a shard would then diverge.
     pub fn open(&self, recipe: &str) -> Result<Box<dyn Dataset>, String> {
         self.0.as_ref().ok_or("this node has no source of data to import")?(recipe)
     }

@@ -16,7 +16,7 @@ pub fn term(entity: &str, term: &Term) -> u64 {
     hashed_term(entity, term_hash(term.as_bytes()))
 }
 
-/// What [`hashed_term`] needs to know of a term's bytes.
+/// The hash that [`hashed_term`] takes.
 pub fn term_hash(term: &[u8]) -> u64 {
     xxh3_64(term)
 }

@@ -1,4 +1,4 @@
-//! What this crate encodes, for the tests that hold each format to its version.
+//! Describes this crate's formats, for the golden-file tests.
 
 use bytes::Bytes;
 use meridian_model::{Format, FormatRegistry, Region, RequestId, StoreKind, Write};
@@ -14,10 +14,10 @@ pub fn describe_formats(formats: &mut impl FormatRegistry) {
         formats.shape::<engine_store::transfer::CheckpointChunk<'_>>(format, "chunk");
     }
     formats.shape::<kv::columns::EncodedColumn<'_>>(kv, "column");
-    formats.shape::<index::rows::RowLayout>(index, "shape");
+    formats.shape::<index::rows::RowLayout>(index, "layout");
     formats.shape::<index::page::PackedList<'_>>(index, "list");
     formats.shape::<(Write, Region, Option<RequestId>)>(stream, "record");
-    formats.shape::<stream::size_index::SizeIndex>(stream, "ledger");
+    formats.shape::<stream::size_index::SizeIndex>(stream, "size index");
 
     archive::describe_format(formats);
 }

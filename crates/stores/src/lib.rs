@@ -23,7 +23,7 @@ mod terms;
 mod time_index;
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 pub use archive::{BlobStore, MANIFEST, Upload};
 pub use dataset::{Dataset, Recipes};
@@ -74,12 +74,12 @@ pub fn open(spec: &StoreSpec, medium: Medium<'_>) -> Result<Arc<dyn Store>, Stor
     }
 }
 
-/// Opens an archive whose files are kept somewhere other than a [`Medium`].
+/// Opens an archive on a blob store of the caller's choice.
 pub fn open_archive(
     spec: &StoreSpec,
-    blob_store: Arc<dyn BlobStore>,
+    blobs: Arc<dyn BlobStore>,
 ) -> Result<Arc<dyn Store>, StoreError> {
-    Ok(Arc::new(archive::Archive::on(blob_store, spec)?))
+    Ok(Arc::new(archive::Archive::on(blobs, spec)?))
 }
 
 fn on_engine<S: Schema>(
@@ -88,6 +88,17 @@ fn on_engine<S: Schema>(
 ) -> Result<Arc<dyn Store>, StoreError> {
     Ok(Arc::new(EngineStore::<S>::open(medium.engine(&spec.tuning)?, spec)?))
 }
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
+}
+
+// The unit tests share the integration tests' helpers, which call this crate by its name.
+#[cfg(test)]
+extern crate self as meridian_stores;
+#[cfg(test)]
+#[path = "../tests/common/mod.rs"]
+mod common;
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/guide/your-own-store.md")]

@@ -1,8 +1,7 @@
-//! Holds one attempt at a query to its [`QueryBudget`], shows how far it has got, and can call it
-//! off.
+//! Holds one attempt at a query to its [`QueryBudget`], reports its progress, and can cancel it.
 //!
-//! Work is counted and not timed, so that a simulation repeats. A byte that is read or copied counts
-//! as one unit, and the constants here are rough costs in nanoseconds.
+//! Work is counted and not timed, so that simulations are deterministic. A byte that is read or
+//! copied counts as one unit, and the constants here are rough costs in nanoseconds.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed};
@@ -14,7 +13,7 @@ pub const LOOKUP_WORK: usize = 8 << 10;
 /// Taking the next row or attribute.
 pub const ITEM_WORK: usize = 256;
 
-/// Shared by the one thread that works on an answer and whoever waits for it.
+/// Shared by the one thread that runs a query and whoever waits for it.
 pub struct QueryMeter {
     budget: QueryBudget,
     may_wait: bool,
@@ -36,7 +35,7 @@ impl QueryMeter {
         Self { budget, may_wait: true, spent, percent, is_abandoned, pause }
     }
 
-    /// A lookup that would wait for the disk fails instead, in a store that can tell.
+    /// Makes a lookup fail instead of waiting for the disk, in stores that support this.
     #[must_use]
     pub fn without_waiting(self) -> Self {
         Self { may_wait: false, ..self }
@@ -46,7 +45,7 @@ impl QueryMeter {
         self.may_wait
     }
 
-    /// To be called before the work is done. An error means: stop.
+    /// Call this before doing the work. On an error, the query must stop.
     #[inline]
     pub fn spend(&self, work: usize) -> Result<(), QueryError> {
         let spent = self.spent().saturating_add(work as u64);
@@ -57,7 +56,7 @@ impl QueryMeter {
         if self.is_abandoned() { Err(QueryError::Unavailable) } else { Ok(()) }
     }
 
-    /// To be called before the answer grows to `bytes`.
+    /// Call this before the answer grows to `bytes`.
     #[inline]
     pub fn hold(&self, bytes: usize) -> Result<(), QueryError> {
         if bytes > self.budget.bytes() { Err(QueryError::OverBudget(self.budget)) } else { Ok(()) }
@@ -72,21 +71,21 @@ impl QueryMeter {
         usize::try_from(self.budget.work() - self.spent()).unwrap_or(usize::MAX)
     }
 
-    /// Has [`QueryMeter::show`] call `pause`, which may wait.
+    /// Makes [`Self::report_progress`] call `pause`, which may sleep.
     pub(crate) fn throttle(&self, pause: impl Fn() + Send + Sync + 'static) {
         self.pause.get_or_init(|| Box::new(pause));
     }
 
-    /// For a digest to call every few milliseconds, with an estimate, and with no lock that an apply
-    /// or a query needs. An error means: stop.
-    pub fn show(&self, done: u64, of: u64) -> Result<(), QueryError> {
+    /// A digest calls this every few milliseconds, holding no lock that an apply or a query needs.
+    /// On an error, the digest must stop.
+    pub fn report_progress(&self, done: u64, of: u64) -> Result<(), QueryError> {
         self.pause.get().inspect(|pause| pause());
         let percent = u128::from(done) * 100 / u128::from(of.max(1));
         self.percent.fetch_max(percent.min(99) as u8, Relaxed);
         self.spend(0)
     }
 
-    /// It never falls, and stays below 100.
+    /// Never decreases, and stays below 100.
     pub fn percent(&self) -> u8 {
         self.percent.load(Relaxed)
     }

@@ -1,4 +1,4 @@
-//! What a store is told when it is opened.
+//! A store's identity and settings.
 
 use std::time::Duration;
 
@@ -6,6 +6,7 @@ use meridian_model::{Attributes, Buckets, Cluster, Format, Shard, StoreKind};
 use meridian_storage::engine::{EngineTuning, RESERVED};
 
 use crate::IndexTuning;
+use crate::SaveUrgency;
 
 #[derive(Clone, Debug)]
 pub struct StoreSpec {
@@ -29,30 +30,30 @@ impl StoreSpec {
 /// Copies of a shard may differ in all of these. Durations are in log time.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    /// A position can be asked about for at least this long after it was overtaken.
-    /// The index may keep less: see [`IndexTuning`].
+    /// A position stays readable for at least this long after the log has passed it. The index may
+    /// keep less: see [`IndexTuning`].
     pub retention: Duration,
-    /// A removal keeps its version for at least this long, and never for less than `retention`.
+    /// A tombstone is kept for at least this long, and never for less than `retention`.
     pub removals: Duration,
     /// The stream keeps an entry for this long, in place of `retention`, if `stream_bytes` allows.
     pub stream_retention: Duration,
     /// The most that the stream's entries may take.
     pub stream_bytes: u64,
-    /// The saved mark is not left further behind than this, so that the log can be trimmed.
+    /// The saved watermark lags by at most this much, so that the log can be trimmed.
     pub save_every: Duration,
     /// Unsaved data is worth saving at this size. A store holds up to three times as much.
     pub save_bytes: usize,
-    /// Set aside for what finds rows quickly. An engine takes about 2% of the size of its files.
+    /// Memory for caches. An engine's filters and indexes take about 2% of the size of its files.
     pub cache_bytes: usize,
-    /// An engine's files are about this large, before they are compressed.
+    /// The target size of an SST, before compression.
     pub table_bytes: usize,
     pub chunk_bytes: usize,
     /// A key-value copy gives each attribute of a larger entity a row of its own.
     pub split_bytes: usize,
-    /// For choices that are made by chance, so that no client can foresee them.
+    /// Seeds random choices, so that no client can predict them.
     pub seed: u64,
-    /// See [`EngineTuning::rising_from`].
-    pub rising_from: u8,
+    /// See [`EngineTuning::append_only_from`].
+    pub append_only_from: u8,
     pub index: IndexTuning,
 }
 
@@ -71,26 +72,38 @@ impl Tuning {
             chunk_bytes: 512 << 10,
             split_bytes: 64 << 10,
             seed: 0,
-            rising_from: RESERVED,
+            append_only_from: RESERVED,
             index: IndexTuning::within(memory),
         }
     }
 
-    /// Saves up to a quarter sooner, by `luck`. All the copies of a shard see the same writes, and
-    /// would otherwise save, and then merge, at the same instant.
+    /// Adds jitter, so that saves come up to a quarter sooner. All the copies of a shard see the
+    /// same writes, and would otherwise flush and compact at the same instant.
     #[must_use]
-    pub fn scattered(self, luck: u64) -> Self {
-        let share = 1.0 - (luck % 256) as f64 / 1024.0;
-        let save_bytes = (self.save_bytes as f64 * share) as usize;
-        Self { save_bytes, save_every: self.save_every.mul_f64(share), seed: luck, ..self }
+    pub fn scattered(self, random: u64) -> Self {
+        let fraction = 1.0 - (random % 256) as f64 / 1024.0;
+        let save_bytes = (self.save_bytes as f64 * fraction) as usize;
+        Self { save_bytes, save_every: self.save_every.mul_f64(fraction), seed: random, ..self }
+    }
+
+    /// For a store with `bytes` unsaved, whose last save began `age` ago. An import is saved at
+    /// once, since it is too costly to repeat.
+    pub(crate) fn urgency(&self, bytes: usize, age: Duration, imported: bool) -> SaveUrgency {
+        if bytes >= 2 * self.save_bytes {
+            SaveUrgency::Full
+        } else if bytes >= self.save_bytes || age >= self.save_every || imported {
+            SaveUrgency::Due
+        } else {
+            SaveUrgency::NotNeeded
+        }
     }
 
     pub(crate) fn engine(&self) -> EngineTuning {
-        let Self { save_bytes, table_bytes, rising_from, .. } = *self;
-        EngineTuning { save_bytes, table_bytes, rising_from }
+        let Self { save_bytes, table_bytes, append_only_from, .. } = *self;
+        EngineTuning { save_bytes, table_bytes, append_only_from }
     }
 
-    /// Makes everything that is rare happen often, for tests and the simulator.
+    /// Makes rare events common, for tests and the simulator.
     pub fn tiny() -> Self {
         Self {
             retention: Duration::from_secs(4),
@@ -104,7 +117,7 @@ impl Tuning {
             chunk_bytes: 512,
             split_bytes: 256,
             seed: 0,
-            rising_from: RESERVED,
+            append_only_from: RESERVED,
             index: IndexTuning::tiny(),
         }
     }

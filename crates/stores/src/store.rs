@@ -1,14 +1,15 @@
-//! What every kind of store does for one copy of one shard.
+//! The contract of every kind of store, for one copy of one shard.
 //!
-//! A store has no log of its own: the global log is its write-ahead log. It may lose whatever it
-//! applied since its last save, but never part of it, and it always knows where it stands.
+//! A store has no log of its own: the global log is its write-ahead log. A save makes its data and
+//! its watermark durable atomically. After a crash it resumes from the saved watermark, and so
+//! neither skips nor repeats an entry.
 
 use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 use meridian_model::codec::DecodeError;
 use meridian_model::query::{Query, QueryAnswer, QueryError};
-use meridian_model::{FoldNumber, Position};
+use meridian_model::{FoldNumber, Position, Write};
 use meridian_protocol::records::{FeedBatch, Watermark};
 
 use crate::{Dataset, QueryMeter, ScrubThrottle, StoreError};
@@ -20,9 +21,9 @@ pub trait Store: Send + Sync {
     /// at position 0. A crash before the next save undoes it.
     fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<(), StoreError>;
 
-    /// Applies the batches of consecutive folds, starting at `first`. It ignores their `import`,
-    /// and waits for no save, except that the index may make some in the middle of a large fold.
-    /// Panics if it would skip or repeat: see [`assert_follows`].
+    /// Applies the batches of consecutive folds, starting at `first`, and ignores their `import`.
+    /// It waits for no save, except that the index may save in the middle of a large fold. Panics
+    /// if it would skip or repeat: see [`assert_follows`].
     fn apply(&self, first: FoldNumber, batches: &[FeedBatch]) -> Result<(), StoreError>;
 
     fn applied(&self) -> Watermark;
@@ -32,7 +33,7 @@ pub trait Store: Send + Sync {
 
     fn save_urgency(&self) -> SaveUrgency;
 
-    /// Makes everything applied before the call durable, together with its mark, in one step.
+    /// Atomically makes everything applied before the call durable, together with its watermark.
     fn save(&self) -> Result<(), StoreError>;
 
     /// Answers as of `at`. A position that is not applied yet is `Unavailable`.
@@ -40,37 +41,36 @@ pub trait Store: Send + Sync {
         self.answer_under(&QueryMeter::default(), at, query)
     }
 
-    /// Charges `query_meter` for its work and its answer as it goes, and stops when told to.
+    /// Charges `meter` for its work and its answer as it goes, and stops when the meter says so.
     ///
-    /// A digest shows its progress on `query_meter`. Once it has begun it may take any time: it
-    /// holds on to what it needs, even after `at` is no longer kept, and holds up nothing but a
-    /// restore.
+    /// A digest reports its progress to `meter`, and may take any time: it keeps the snapshot that
+    /// it needs, even after the horizon passes `at`, and blocks nothing but a restore.
     fn answer_under(
         &self,
-        query_meter: &QueryMeter,
+        meter: &QueryMeter,
         at: Position,
         query: &Query,
     ) -> Result<QueryAnswer, AnswerError>;
 
-    /// A copy of the store as it is now, or as it was saved. Later changes do not show in it.
-    /// `None` while the store is importing or restoring.
+    /// A snapshot of the store as it is now, or as it was saved. `None` while the store is
+    /// importing or restoring.
     fn checkpoint(&self) -> Result<Option<Box<dyn Checkpoint>>, StoreError>;
 
-    /// Takes the next chunk of a sibling's checkpoint; number 0 starts over. With the last, the
-    /// store is saved at the checkpoint's mark. Until then it may be `Unavailable`, and a crash
-    /// leaves it either empty or as it was.
+    /// Takes the next chunk of a sibling's checkpoint; number 0 starts over. After the last, the
+    /// store is saved at the checkpoint's watermark. Until then it may be `Unavailable`, and a
+    /// crash leaves it either empty or as it was.
     fn restore(&self, chunk: &Chunk) -> Result<(), StoreError>;
 
-    /// Reads every saved file against its checksum, to find damage that no query has met.
-    fn scrub(&self, pace: ScrubThrottle<'_>) -> Result<(), StoreError>;
+    /// Verifies the checksums of every saved file, to find corruption that no query has met.
+    fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<(), StoreError>;
 }
 
-/// How much a store wants saving.
+/// How urgently a store needs a save.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum SaveUrgency {
     #[default]
     NotNeeded,
-    /// It has gathered enough, or its saved mark is old.
+    /// Enough is unsaved, or the saved watermark is old.
     Due,
     /// Applying more before a save has finished would break its memory budget.
     Full,
@@ -93,7 +93,7 @@ pub struct Chunk {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AnswerError {
-    /// For the asker.
+    /// For the client.
     #[error(transparent)]
     Query(#[from] QueryError),
     /// For the store's host.
@@ -107,7 +107,7 @@ impl From<DecodeError> for AnswerError {
     }
 }
 
-/// The mark that `batch` leads to, if it is the one that comes after `applied`.
+/// The watermark after `batch`. Panics unless `batch` directly follows `applied`.
 pub fn assert_follows(applied: Watermark, fold: FoldNumber, batch: &FeedBatch) -> Watermark {
     assert_eq!(
         (fold, batch.after),
@@ -115,4 +115,8 @@ pub fn assert_follows(applied: Watermark, fold: FoldNumber, batch: &FeedBatch) -
         "a store must neither skip nor repeat"
     );
     Watermark { fold, position: batch.through }
+}
+
+pub(crate) fn writes_of(batch: &FeedBatch) -> impl Iterator<Item = (Position, &Write)> + Clone {
+    batch.entries.iter().flat_map(|entry| entry.writes.iter().map(|write| (entry.position, write)))
 }

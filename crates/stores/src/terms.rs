@@ -1,5 +1,5 @@
-//! The one definition of what finds an entity. The index stores terms, and the key-value store
-//! works them out again so that the two can be compared.
+//! The one definition of an entity's search terms. The index stores terms, and the key-value store
+//! recomputes them so that the two can be compared.
 
 use std::collections::BTreeSet;
 
@@ -33,12 +33,12 @@ impl Term {
         Self::default().set_exact(attribute, value).clone()
     }
 
-    /// `word` is one that [`words`] gave.
+    /// `word` must come from [`words`].
     pub fn word(word: &str) -> Self {
         Self::default().set_word(word).clone()
     }
 
-    /// Becomes, in turn, each term that one attribute gives its entity. They may repeat.
+    /// Visits each term of one attribute, using `self` as the buffer. Terms may repeat.
     pub fn visit_attribute(
         &mut self,
         attributes: &Attributes,

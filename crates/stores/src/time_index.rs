@@ -16,7 +16,7 @@ pub struct TimeIndex {
 }
 
 impl TimeIndex {
-    /// Notes that the log had reached `position` at `time`.
+    /// Records that the log had reached `position` at `time`.
     pub fn advance(&mut self, time: LogTime, position: Position, span: Duration) {
         if self.samples.back().is_none_or(|(last, _)| time - *last > span / STEPS) {
             self.samples.push_back((time, position));
@@ -26,7 +26,7 @@ impl TimeIndex {
         }
     }
 
-    /// A position that the log had reached a whole span ago. It never goes back.
+    /// A position that the log had reached a whole span ago. It never decreases.
     pub fn horizon(&self) -> Position {
         self.horizon
     }

@@ -1,4 +1,6 @@
-//! What the key-value store must do beyond the contract: stay small, stay quick, notice damage.
+//! What the key-value store must do beyond the contract: stay small, stay quick, detect corruption.
+
+mod common;
 
 use std::fs;
 use std::path::Path;
@@ -7,39 +9,29 @@ use std::time::Duration;
 
 use meridian_model::query::{KeyFilter, Query, QueryAnswer, QueryError};
 use meridian_model::{
-    Attributes, Buckets, Entry, Format, LogTime, Position, Region, Selection, StoreKind,
-    UnknownVersion, ValueRef, Write,
+    Format, LogTime, Position, Selection, StoreKind, UnknownVersion, ValueRef, Write,
 };
-use meridian_protocol::records::FeedBatch;
 use meridian_storage::engine::{Engine, MemoryEngine};
-use meridian_stores::{
-    AnswerError, Medium, MemoryDisk, SaveUrgency, Store, StoreError, StoreSpec, Tuning,
-};
+use meridian_stores::{AnswerError, Medium, MemoryDisk, SaveUrgency, Store, StoreError, Tuning};
+
+use crate::common::{first_entity, get_all};
 
 fn open(medium: Medium<'_>) -> Result<Arc<dyn Store>, StoreError> {
-    let (kind, buckets, attributes) = (StoreKind::Kv, Buckets::ALL, Attributes::default());
-    meridian_stores::open(&StoreSpec { kind, buckets, attributes, tuning: Tuning::tiny() }, medium)
+    meridian_stores::open(&common::spec(StoreKind::Kv, Tuning::tiny()), medium)
 }
 
 fn set(entity: &str, attribute: &str, value: &str) -> Write {
-    let changes = [(attribute, Some(ValueRef::String(value)))].into_iter().collect();
-    Write { entity: entity.into(), removed: false, changes }
+    common::set(entity, attribute, ValueRef::String(value))
+}
+
+fn removal(entity: &str) -> Write {
+    Write { entity: entity.into(), removed: true, changes: Default::default() }
 }
 
 /// One fold, a tenth of a second after the last.
 fn apply(store: &dyn Store, writes: impl IntoIterator<Item = Write>) {
-    let applied = store.applied();
-    let entry = |(write, nth)| Entry {
-        position: applied.position + nth,
-        origin: Region(0),
-        id: None,
-        writes: vec![write],
-    };
-    let entries: Vec<Entry> = writes.into_iter().zip(1..).map(entry).collect();
-    let (after, through) = (applied.position, applied.position + entries.len() as u64);
-    let time = LogTime::ZERO + Duration::from_millis(100 * applied.fold.0);
-    let batch = FeedBatch { after, through, time, import: None, entries };
-    store.apply(applied.fold.next(), &[batch]).unwrap();
+    let time = LogTime::ZERO + Duration::from_millis(100 * store.applied().fold.0);
+    common::apply(store, time, writes.into_iter().map(|write| vec![write])).unwrap();
 }
 
 fn fold(store: &dyn Store, writes: impl IntoIterator<Item = Write>) {
@@ -53,7 +45,7 @@ fn tables(folder: &Path) -> Vec<std::path::PathBuf> {
     fs::read_dir(folder.join("tables")).unwrap().map(|file| file.unwrap().path()).collect()
 }
 
-/// The rows of entities come before this key, and what is known of their attributes after it.
+/// The rows of entities sort before this key, and the column dictionary after it.
 const COLUMNS: &[u8] = &[1];
 
 fn rows(disk: &MemoryDisk) -> usize {
@@ -86,10 +78,7 @@ fn removed_entities_leave_nothing_behind() {
     let store = open(Medium::Memory(&disk)).unwrap();
     let keys = || (0..500).map(|nth| format!("e{nth}"));
     fold(&*store, keys().map(|key| set(&key, "a", "1")));
-    fold(
-        &*store,
-        keys().map(|key| Write { entity: key.into(), removed: true, changes: Default::default() }),
-    );
+    fold(&*store, keys().map(|key| removal(&key)));
     (0..70).for_each(|_| fold(&*store, []));
     assert!(rows(&disk) >= 500, "for now, removals keep their versions");
     (0..40).for_each(|_| fold(&*store, []));
@@ -97,20 +86,16 @@ fn removed_entities_leave_nothing_behind() {
 }
 
 #[test]
-fn nor_do_large_ones_that_are_removed_and_made_again() {
+fn split_entities_that_are_removed_and_recreated_leave_nothing_behind() {
     let disk = MemoryDisk::default();
     let (large, all_rows) =
         ("x".repeat(1_000), || MemoryEngine::open(&disk).range(&[2], &[4]).count());
-    let removal = || Write { entity: "e".into(), removed: true, changes: Default::default() };
+
     for life in 0..3 {
         let store = open(Medium::Memory(&disk)).unwrap();
         apply(&*store, (0..50).map(|nth| set("e", &format!("a{life}-{nth}"), &large)));
-        let get = Query::Get(vec![("e".into(), Selection::All)]);
-        let found = store.answer(store.applied().position, &get);
-        assert!(
-            matches!(found, Ok(QueryAnswer::Entities { entities, .. }) if entities[0].cells.len() == 50)
-        );
-        apply(&*store, [removal()]);
+        assert_eq!(first_entity(&*store, store.applied().position, &get_all("e")).cells.len(), 50);
+        apply(&*store, [removal("e")]);
         store.save().unwrap();
     }
     assert!(all_rows() > 150);
@@ -125,7 +110,7 @@ fn forgetting_a_removal_never_brings_the_value_back() {
     let unset =
         |key: String| Write { changes: [("a", None)].into_iter().collect(), ..set(&key, "a", "") };
     let get = Query::Get(keys().map(|key| (key.into(), Selection::All)).collect());
-    // Which rows a sweep is shown depends on how many saves came before it.
+    // Which rows a compaction sees depends on how many saves came before it.
     for saves in 0..8 {
         let store = open(Medium::Memory(&MemoryDisk::default())).unwrap();
         (0..saves).for_each(|_| store.save().unwrap());
@@ -149,16 +134,12 @@ fn a_get_of_a_hot_entity_needs_only_its_last_few_rows() {
     let store = open(Medium::Memory(&disk)).unwrap();
     fold(&*store, [set("hot", "first", "1")]);
     fold(&*store, (0..5_000).map(|nth| set("hot", "again", &nth.to_string())));
-    let (at, get) = (store.applied().position, Query::Get(vec![("hot".into(), Selection::All)]));
+    let (at, get) = (store.applied().position, get_all("hot"));
     let expected = store.answer(at, &get).unwrap();
 
     let engine = MemoryEngine::open(&disk);
-    let newest: Vec<_> = engine
-        .snapshot()
-        .take(40)
-        .chain(engine.range(COLUMNS, &[0xff]))
-        .map(Result::unwrap)
-        .collect();
+    let newest = engine.snapshot().take(40).chain(engine.range(COLUMNS, &[0xff]));
+    let newest = Vec::from_iter(newest.map(Result::unwrap));
     engine.clear(&[]).unwrap();
     engine.load(&mut newest.into_iter()).unwrap();
     engine.seal(&engine.recovered_metadata().unwrap());
@@ -168,7 +149,7 @@ fn a_get_of_a_hot_entity_needs_only_its_last_few_rows() {
 
 /// Some have no column, some no symbols yet, and the last strings are nothing like the first.
 #[test]
-fn what_is_learnt_of_attributes_survives_a_restart_and_a_seeding() {
+fn the_column_dictionary_survives_a_restart_and_a_seeding() {
     let value = |entity: u32, attribute: u32| match entity {
         0..30 => format!("port of call number {}", entity * attribute),
         _ => format!("\0\u{1f69a}{attribute}"),
@@ -177,24 +158,17 @@ fn what_is_learnt_of_attributes_survives_a_restart_and_a_seeding() {
     for entity in 0..32 {
         let store = open(Medium::Memory(&disks[0])).unwrap();
         let write = |nth| set(&format!("e{entity}"), &format!("a{nth:03}"), &value(entity, nth));
-        // Restarting loses the examples so far, so one attribute is given enough at once.
+        // Restarting loses the training sample, so one attribute is given enough at once.
         apply(&*store, (0..20).map(|_| write(entity)).chain((0..entity * 5).map(write)));
         store.save().unwrap();
     }
-    let [source, twin] = disks.each_ref().map(|disk| open(Medium::Memory(disk)).unwrap());
-    apply(&*twin, [set("other", "a100", "numbered differently")]);
-    let mut checkpoint = source.checkpoint().unwrap().unwrap();
-    while twin.saved() != source.saved() {
-        twin.restore(&checkpoint.next_chunk().unwrap()).unwrap();
-    }
-    for (store, entity) in (1..32).flat_map(|entity| [(&source, entity), (&twin, entity)]) {
-        let get = Query::Get(vec![(format!("e{entity}").into(), Selection::All)]);
-        let Ok(QueryAnswer::Entities { entities, .. }) =
-            store.answer(store.applied().position, &get)
-        else {
-            panic!("not the answer to a get")
-        };
-        let found = entities[0].cells.iter().map(|it| (it.attribute.to_string(), it.value.clone()));
+    let [source, replica] = disks.each_ref().map(|disk| open(Medium::Memory(disk)).unwrap());
+    apply(&*replica, [set("other", "a100", "numbered differently")]);
+    common::restore(&*replica, &mut *source.checkpoint().unwrap().unwrap());
+    for (store, entity) in (1..32).flat_map(|entity| [(&source, entity), (&replica, entity)]) {
+        let found =
+            first_entity(&**store, store.applied().position, &get_all(&format!("e{entity}")));
+        let found = found.cells.iter().map(|it| (it.attribute.to_string(), it.value.clone()));
         let cell = |nth| (format!("a{nth:03}"), Some(value(entity, nth).into()));
         assert!(found.eq((0..entity * 5).map(cell)), "e{entity}");
     }
@@ -232,7 +206,7 @@ fn damage_to_any_file_is_reported_or_harmless() {
     });
     fold(&*store, []);
     store.save().unwrap();
-    let (sound, mut reported) = (digest(store).unwrap(), 0);
+    let (intact, mut reported) = (digest(store).unwrap(), 0);
 
     let others = fs::read_dir(folder.path()).unwrap().map(|file| file.unwrap().path());
     for file in
@@ -247,7 +221,7 @@ fn damage_to_any_file_is_reported_or_harmless() {
             fs::write(copy.path().join(file.strip_prefix(&folder).unwrap()), damaged).unwrap();
             match open(Medium::Folder(copy.path())).map_err(AnswerError::from).and_then(digest) {
                 Err(AnswerError::Store(StoreError::Damaged(_))) => reported += 1,
-                found => assert_eq!(found.as_ref(), Ok(&sound), "with damage to {file:?}"),
+                found => assert_eq!(found.as_ref(), Ok(&intact), "with damage to {file:?}"),
             }
         }
     }

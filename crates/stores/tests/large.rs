@@ -1,7 +1,11 @@
-//! Nothing limits an entity's size, so no store may need all of one in memory, or do work in proportion
-//! to it for a question about a part. Nor may any write take much more memory than its size.
+//! Nothing limits an entity's size, so no store may need all of one in memory, or do work in
+//! proportion to its size for a query about a part. Nor may any write take much more memory than
+//! its size.
 //!
-//! The tests limit the whole process's heap, so they have a file of their own and take turns.
+//! The tests limit the whole process's heap, so they have a file of their own and run one at a
+//! time.
+
+mod common;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex};
@@ -9,16 +13,17 @@ use std::time::Duration;
 
 use meridian_model::query::{KeyFilter, Query, QueryAnswer, QueryBudget, QueryError, Search};
 use meridian_model::{
-    Attributes, Buckets, Changes, Entry, Key, KeyScope, LogTime, Name, Position, Region, Selection,
-    StoreKind, ValueRef, Write, limits,
+    Buckets, Changes, Key, KeyScope, LogTime, Name, Position, Selection, StoreKind, ValueRef,
+    Write, limits,
 };
-use meridian_protocol::records::FeedBatch;
-use meridian_stores::{AnswerError, Medium, QueryMeter, SaveUrgency, Store, StoreSpec, Tuning};
+use meridian_stores::{AnswerError, Medium, QueryMeter, SaveUrgency, Store, Tuning};
+
+use crate::common::{first_entity, get_all};
 
 #[global_allocator]
 static HEAP: cap::Cap<std::alloc::System> = cap::Cap::new(std::alloc::System, 160 << 20);
 
-static TURNS: Mutex<()> = Mutex::new(());
+static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
 
 /// Each has the largest value that there can be.
 const ATTRIBUTES: usize = 200;
@@ -31,12 +36,11 @@ fn open_as(kind: StoreKind, folder: &Path) -> Arc<dyn Store> {
     open_with(kind, Tuning::within(16 << 20), folder)
 }
 
-/// It keeps no old versions, so every merge sweeps.
+/// The store keeps no old versions, so every compaction collects garbage.
 fn open_with(kind: StoreKind, tuning: Tuning, folder: &Path) -> Arc<dyn Store> {
     let (retention, removals) = Default::default();
     let tuning = Tuning { retention, removals, ..tuning };
-    let spec = StoreSpec { kind, buckets: Buckets::ALL, attributes: Attributes::freight(), tuning };
-    meridian_stores::open(&spec, Medium::Folder(folder)).unwrap()
+    meridian_stores::open(&common::spec(kind, tuning), Medium::Folder(folder)).unwrap()
 }
 
 fn write(store: &dyn Store, attribute: &str, value: &[u8]) {
@@ -49,14 +53,9 @@ fn change(store: &dyn Store, changes: Changes) {
 
 /// Each item is the writes of one entry.
 fn fold(store: &dyn Store, entries: impl IntoIterator<Item = Vec<Write>>) {
-    let (applied, after) = (store.applied(), store.applied().position);
-    let entry =
-        |(writes, nth)| Entry { position: after + nth, origin: Region(0), id: None, writes };
-    let entries = Vec::from_iter(entries.into_iter().zip(1..).map(entry));
-    let through = after + entries.len() as u64;
-    let time = LogTime::ZERO + Duration::from_millis(through.0);
-    let batch = FeedBatch { after, through, time, entries, ..FeedBatch::default() };
-    store.apply(applied.fold.next(), &[batch]).unwrap();
+    let entries = Vec::from_iter(entries);
+    let through = store.applied().position + entries.len() as u64;
+    common::apply(store, LogTime::ZERO + Duration::from_millis(through.0), entries).unwrap();
     if store.save_urgency() >= SaveUrgency::Due {
         store.save().unwrap();
     }
@@ -85,8 +84,8 @@ fn within(
     store: &dyn Store,
     query: &Query,
 ) -> (Result<QueryAnswer, AnswerError>, u64) {
-    let query_meter = QueryMeter::new(budget);
-    (store.answer_under(&query_meter, store.applied().position, query), query_meter.spent())
+    let meter = QueryMeter::new(budget);
+    (store.answer_under(&meter, store.applied().position, query), meter.spent())
 }
 
 /// Sets or removes a thousand attributes of the whale.
@@ -96,7 +95,7 @@ fn widen(store: &dyn Store, batch: usize, value: Option<ValueRef<'_>>) {
 
 #[test]
 fn reading_a_few_attributes_costs_the_same_however_many_others_there_are() {
-    let (_turn, folder) = (TURNS.lock(), tempfile::tempdir().unwrap());
+    let (_guard, folder) = (ONE_AT_A_TIME.lock(), tempfile::tempdir().unwrap());
     let store = open(folder.path());
     let some = ("whale".into(), Selection::only(["a7", "a5000", "absent"]));
     let costs = [0..20, 20..200].map(|batches| {
@@ -110,7 +109,7 @@ fn reading_a_few_attributes_costs_the_same_however_many_others_there_are() {
     assert_eq!(costs[0], costs[1]);
 
     // Emptying it makes it readable again at once, and whole.
-    let whole = Query::Get(vec![("whale".into(), Selection::All)]);
+    let whole = get_all("whale");
     assert_eq!(within(QueryBudget::Unlimited, &*store, &whole).0, Err(QueryError::TooLarge.into()));
     (1..200).for_each(|batch| widen(&*store, batch, None));
     let (Ok(QueryAnswer::Entities { entities, .. }), _) =
@@ -123,7 +122,7 @@ fn reading_a_few_attributes_costs_the_same_however_many_others_there_are() {
 
 #[test]
 fn every_kind_of_query_stops_at_its_budget_and_a_larger_one_changes_no_answer() {
-    let _turn = TURNS.lock();
+    let _guard = ONE_AT_A_TIME.lock();
     let (entity, limit, after) = (Key::from("whale"), limits::PAGE, Position::ZERO);
     let absent = Selection::only((0..30).map(|nth| format!("absent{nth}")));
     let repeated = Query::Get(vec![(entity.clone(), absent); 100]);
@@ -157,21 +156,13 @@ fn every_kind_of_query_stops_at_its_budget_and_a_larger_one_changes_no_answer() 
 
 #[test]
 fn a_get_is_charged_for_the_later_writes_that_it_steps_over() {
-    let (_turn, folder) = (TURNS.lock(), tempfile::tempdir().unwrap());
-    let (kind, buckets, attributes) = (StoreKind::Kv, Buckets::ALL, Attributes::default());
-    let spec = StoreSpec {
-        kind,
-        buckets,
-        attributes,
-        tuning: Tuning { save_every: Duration::MAX, ..Tuning::default() },
-    };
+    let (_guard, folder) = (ONE_AT_A_TIME.lock(), tempfile::tempdir().unwrap());
+    let tuning = Tuning { save_every: Duration::MAX, ..Tuning::default() };
+    let spec = common::spec(StoreKind::Kv, tuning);
     let store = meridian_stores::open(&spec, Medium::Folder(folder.path())).unwrap();
-    let write = |nth| {
-        let changes = [("n", Some(ValueRef::Integer(nth)))].into_iter().collect();
-        vec![Write { entity: "hot".into(), removed: false, changes }]
-    };
+    let write = |nth| vec![common::set("hot", "n", ValueRef::Integer(nth))];
     fold(&*store, (1..=50_000).map(write));
-    let get = Query::Get(vec![("hot".into(), Selection::All)]);
+    let get = get_all("hot");
     let ask = |budget| store.answer_under(&QueryMeter::new(budget), Position(7), &get);
     assert_eq!(ask(QueryBudget::Light), Err(QueryError::OverBudget(QueryBudget::Light).into()));
     let Ok(QueryAnswer::Entities { entities, .. }) = ask(QueryBudget::Medium) else {
@@ -182,7 +173,7 @@ fn a_get_is_charged_for_the_later_writes_that_it_steps_over() {
 
 #[test]
 fn the_archive_digests_an_entity_in_parts_and_agrees_with_the_key_value_store() {
-    let _turn = TURNS.lock();
+    let _guard = ONE_AT_A_TIME.lock();
     let states = [StoreKind::Kv, StoreKind::Archive].map(|kind| {
         let folder = tempfile::tempdir().unwrap();
         let store = open_as(kind, folder.path());
@@ -198,24 +189,14 @@ fn the_archive_digests_an_entity_in_parts_and_agrees_with_the_key_value_store() 
 
 /// Gives a thousand entities the same description.
 fn describe(first: usize, text: &str) -> Vec<Write> {
-    let changes = Changes::from_iter([("description", Some(ValueRef::String(text)))]);
-    let write = |nth| Write {
-        entity: format!("e{nth:06}").into(),
-        removed: false,
-        changes: changes.clone(),
-    };
+    let write = |nth| common::set(&format!("e{nth:06}"), "description", ValueRef::String(text));
     (first..first + 1_000).map(write).collect()
 }
 
 fn hits(store: &dyn Store, word: &str) -> usize {
     let search = Search { text: word.into(), ..Search::default() };
-    match within(
-        QueryBudget::Unlimited,
-        store,
-        &Query::Search { search, after: None, limit: 2_000 },
-    )
-    .0
-    {
+    let query = Query::Search { search, after: None, limit: 2_000 };
+    match store.answer(store.applied().position, &query) {
         Ok(QueryAnswer::Hits { hits, .. }) => hits.len(),
         other => panic!("{other:?} does not answer a search"),
     }
@@ -223,7 +204,7 @@ fn hits(store: &dyn Store, word: &str) -> usize {
 
 #[test]
 fn one_fold_of_text_that_is_copied_to_many_entities_is_indexed_in_little_memory() {
-    let (_turn, folder) = (TURNS.lock(), tempfile::tempdir().unwrap());
+    let (_guard, folder) = (ONE_AT_A_TIME.lock(), tempfile::tempdir().unwrap());
     let store = open_as(StoreKind::Index, folder.path());
     fold(&*store, (0..6).map(|_| describe(0, &"a ".repeat(1_000))));
     assert_eq!(hits(&*store, "a"), 1_000);
@@ -231,26 +212,25 @@ fn one_fold_of_text_that_is_copied_to_many_entities_is_indexed_in_little_memory(
 
 /// The pages of its words are more than the heap can hold, so some must be saved before it ends.
 #[test]
-fn so_is_one_of_words_that_are_all_different() {
+fn one_fold_of_distinct_words_is_indexed_in_little_memory() {
     index_new_words(48);
 }
 
 /// A stripe refuses writes once 32 MiB wait for a block, and one fold takes them all.
 #[test]
 #[ignore = "it takes minutes"]
-fn and_so_is_all_that_a_stripe_lets_wait_for_one_block() {
+fn the_largest_possible_fold_of_distinct_words_is_indexed_in_little_memory() {
     index_new_words(215);
 }
 
 /// One fold gives each entity 25,000 words of its own.
 fn index_new_words(entities: u32) {
-    let (_turn, folder) = (TURNS.lock(), tempfile::tempdir().unwrap());
+    let (_guard, folder) = (ONE_AT_A_TIME.lock(), tempfile::tempdir().unwrap());
     let store = open_as(StoreKind::Index, folder.path());
     let write = |entity: u32| {
         let text =
             String::from_iter((0..25_000).map(|nth| format!("{:x} ", 25_000 * entity + nth)));
-        let changes = Changes::from_iter([("description", Some(ValueRef::String(&text)))]);
-        vec![Write { entity: entity.to_string().into(), removed: false, changes }]
+        vec![common::set(&entity.to_string(), "description", ValueRef::String(&text))]
     };
     fold(&*store, (0..entities).map(write));
     assert_eq!(["0", "abcde", "ffffff"].map(|word| hits(&*store, word)), [1, 1, 0]);
@@ -258,7 +238,7 @@ fn index_new_words(entities: u32) {
 
 #[test]
 fn an_entity_that_is_larger_than_memory_is_written_read_in_part_and_handed_on() {
-    let (_turn, folder) = (TURNS.lock(), tempfile::tempdir().unwrap());
+    let (_guard, folder) = (ONE_AT_A_TIME.lock(), tempfile::tempdir().unwrap());
     let (store, value) = (open(folder.path()), vec![7; limits::VALUE_BYTES]);
     (0..ATTRIBUTES).for_each(|nth| write(&*store, &format!("a{nth}"), &value));
     store.save().unwrap();
@@ -286,8 +266,8 @@ fn an_entity_that_is_larger_than_memory_is_written_read_in_part_and_handed_on() 
 }
 
 #[test]
-fn so_is_one_with_more_names_than_memory_and_a_sweep_brings_none_of_them_back() {
-    let (_turn, folder) = (TURNS.lock(), tempfile::tempdir().unwrap());
+fn an_entity_with_more_names_than_memory_gets_no_removed_one_back_from_a_compaction() {
+    let (_guard, folder) = (ONE_AT_A_TIME.lock(), tempfile::tempdir().unwrap());
     let (store, name) = (open(folder.path()), |nth: usize| format!("{nth:0128}"));
     let set = |batch: usize, value| {
         let names = Vec::from_iter((1_000 * batch..).take(1_000).map(name));
@@ -302,9 +282,8 @@ fn so_is_one_with_more_names_than_memory_and_a_sweep_brings_none_of_them_back() 
     }
     let names = Vec::from_iter((0..1_000).step_by(25).map(|batch| name(1_000 * batch).into()));
     let get = Query::Get(vec![("whale".into(), Selection::Only(names.clone()))]);
-    let part = store.answer(store.applied().position, &get);
-    let Ok(QueryAnswer::Entities { entities, .. }) = part else { panic!("a part can be read") };
+    let part = first_entity(&*store, store.applied().position, &get);
     for (nth, name) in names.iter().enumerate() {
-        assert_eq!(entities[0].value(name).is_some(), nth % 2 == 0, "{name}");
+        assert_eq!(part.value(name).is_some(), nth % 2 == 0, "{name}");
     }
 }

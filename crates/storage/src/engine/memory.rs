@@ -1,4 +1,4 @@
-//! An engine for the simulator: no threads, no clocks, and a disk that fails on request.
+//! An in-memory engine for the simulator: no threads, no clocks, and a disk that fails on request.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -20,7 +20,7 @@ type MemoryFiles = Arc<BTreeMap<String, Bytes>>;
 type VersionedKey = (Slice, Reverse<Position>);
 type MemoryTable = Arc<BTreeMap<VersionedKey, Slice>>;
 
-/// What survives a [`MemoryEngine`]. Clones are handles to the same disk.
+/// What survives a crash of a [`MemoryEngine`]. Clones are handles to the same disk.
 #[derive(Clone, Default)]
 pub struct MemoryDisk(Arc<Mutex<MemoryMedia>>);
 
@@ -36,20 +36,20 @@ struct MemoryMedia {
 }
 
 impl MemoryDisk {
-    /// Another disk with what this one holds now.
+    /// An independent disk with the same contents.
     #[must_use]
     pub fn copy(&self) -> Self {
         Self(Arc::new(Mutex::new(MemoryMedia { fails_at: None, ..self.media().clone() })))
     }
 
-    /// Lets this many more steps of writing succeed, and fails all that follow, until it is
-    /// mended. A save has a step on each side of the moment at which it takes effect.
+    /// Lets this many more write steps succeed, and fails the rest until [`Self::repair`]. A save
+    /// has one step before it takes effect, and one after.
     pub fn fail_after(&self, steps: u64) {
         let mut media = self.media();
         media.fails_at = Some(media.steps + steps);
     }
 
-    /// From now on, a lookup that comes to a saved row has to wait for it.
+    /// From now on, a lookup of a saved row counts as a page cache miss.
     pub fn stop_caching(&self) {
         self.media().is_uncached = true;
     }
@@ -86,8 +86,8 @@ impl MemoryDisk {
 }
 
 impl MemoryMedia {
-    fn must_read(&self, place: &VersionedKey) -> bool {
-        self.is_uncached && self.rows.contains_key(place)
+    fn must_read(&self, row_key: &VersionedKey) -> bool {
+        self.is_uncached && self.rows.contains_key(row_key)
     }
 
     fn step(&mut self) -> Result<(), StoreError> {
@@ -99,7 +99,7 @@ impl MemoryMedia {
     }
 }
 
-/// Dropping it is a crash.
+/// Dropping the engine simulates a crash.
 pub struct MemoryEngine {
     disk: MemoryDisk,
     recovered_metadata: Option<Vec<u8>>,
@@ -111,10 +111,10 @@ struct MemoryState {
     rows: MemoryTable,
     /// The writes since the last save, oldest first.
     unsaved: Vec<(VersionedKey, Option<Slice>)>,
-    /// How many of those are sealed, and with what note.
+    /// How many of those writes are sealed, and with what metadata.
     sealed: Option<(usize, Vec<u8>)>,
     unsealed_bytes: usize,
-    sweeper: Option<CompactionFilterFactory>,
+    filter_factory: Option<CompactionFilterFactory>,
 }
 
 fn set(rows: &mut MemoryTable, key: VersionedKey, value: Option<Slice>) {
@@ -152,23 +152,27 @@ impl MemoryState {
         }
     }
 
-    /// A real compaction meets only some rows, so every other sweep here skips half of them.
-    fn sweep(&mut self, media: &mut MemoryMedia) {
+    /// A real compaction sees only some rows, so half of these passes skip half of the rows.
+    fn compact(&mut self, media: &mut MemoryMedia) {
         let seed = media.steps;
         let whole = xxh3_64_with_seed(&[], seed).is_multiple_of(2);
-        let reach = if whole { CompactionScope::Oldest } else { CompactionScope::Some };
-        let Some(mut sweep) = self.sweeper.as_ref().map(|sweeper| sweeper(reach)) else { return };
-        let met = |(key, Reverse(version)): &VersionedKey| {
+        let scope = if whole { CompactionScope::Oldest } else { CompactionScope::Some };
+        let Some(mut filter) =
+            self.filter_factory.as_ref().map(|filter_factory| filter_factory(scope))
+        else {
+            return;
+        };
+        let is_seen = |(key, Reverse(version)): &VersionedKey| {
             whole || xxh3_64_with_seed(key, seed ^ version.0 << 32).is_multiple_of(2)
         };
         let mut changes = Vec::new();
-        for (place, value) in media.rows.iter().filter(|(place, _)| met(place)) {
-            match sweep.decide(&place.0, place.1.0, value) {
+        for (row_key, value) in media.rows.iter().filter(|(row_key, _)| is_seen(row_key)) {
+            match filter.decide(&row_key.0, row_key.1.0, value) {
                 FilterDecision::Keep => {}
                 FilterDecision::Replace(value) => {
-                    changes.push((place.clone(), Some(Slice::from(value))))
+                    changes.push((row_key.clone(), Some(Slice::from(value))))
                 }
-                FilterDecision::Remove => changes.push((place.clone(), None)),
+                FilterDecision::Remove => changes.push((row_key.clone(), None)),
             }
         }
         for (key, value) in changes {
@@ -188,9 +192,9 @@ impl Engine for MemoryEngine {
         limits: &mut LookupLimits,
         visit: VersionVisitor<'_>,
     ) -> Result<(), StoreError> {
-        let places = (key.into(), Reverse(at))..=(key.into(), Reverse(Position::ZERO));
-        for (place @ (_, Reverse(version)), value) in self.live().rows.range(places) {
-            if !limits.may_wait && self.disk.media().must_read(place) {
+        let row_keys = (key.into(), Reverse(at))..=(key.into(), Reverse(Position::ZERO));
+        for (row_key @ (_, Reverse(version)), value) in self.live().rows.range(row_keys) {
+            if !limits.may_wait && self.disk.media().must_read(row_key) {
                 return Err(StoreError::WouldBlock);
             }
             if visit(*version, value)?.is_break() {
@@ -205,8 +209,8 @@ impl Engine for MemoryEngine {
         let mut from = Bound::Included((Slice::from(start), Reverse(Position(u64::MAX))));
         Box::new(std::iter::from_fn(move || {
             let next = rows.range::<VersionedKey, _>((from.as_ref(), Bound::Unbounded)).next();
-            let (place @ (key, Reverse(version)), value) = next.filter(|(it, _)| it.0 < end)?;
-            from = Bound::Excluded(place.clone());
+            let (row_key @ (key, Reverse(version)), value) = next.filter(|(it, _)| it.0 < end)?;
+            from = Bound::Excluded(row_key.clone());
             Some(Ok(Row { key: key.clone(), version: *version, value: value.clone() }))
         }))
     }
@@ -231,21 +235,21 @@ impl Engine for MemoryEngine {
         self.live().unsealed_bytes
     }
 
-    fn seal(&self, note: &[u8]) {
+    fn seal(&self, metadata: &[u8]) {
         let mut live = self.live();
-        live.sealed = Some((live.unsaved.len(), note.to_vec()));
+        live.sealed = Some((live.unsaved.len(), metadata.to_vec()));
         live.unsealed_bytes = 0;
     }
 
     fn save(&self) -> Result<(), StoreError> {
         let (mut live, mut media) = (self.live(), self.disk.media());
         media.step()?;
-        let Some((writes, note)) = live.sealed.take() else { return Ok(()) };
-        // Sweeping first shows up a store that drops what only its unsaved state can do without.
-        live.sweep(&mut media);
+        let Some((writes, metadata)) = live.sealed.take() else { return Ok(()) };
+        // Compacting first exposes a filter that drops rows which the saved state still needs.
+        live.compact(&mut media);
         media.step()?;
         live.flush(writes, &mut media);
-        media.metadata = Some(note);
+        media.metadata = Some(metadata);
         media.step()
     }
 
@@ -253,10 +257,10 @@ impl Engine for MemoryEngine {
         self.recovered_metadata.clone()
     }
 
-    fn clear(&self, note: &[u8]) -> Result<(), StoreError> {
+    fn clear(&self, metadata: &[u8]) -> Result<(), StoreError> {
         let (mut live, mut media) = (self.live(), self.disk.media());
         media.step()?;
-        media.metadata = Some(note.to_vec());
+        media.metadata = Some(metadata.to_vec());
         media.step()?;
         (*live, media.rows) = Default::default();
         Ok(())
@@ -277,8 +281,8 @@ impl Engine for MemoryEngine {
 
     fn discard(&self, start: &[u8], end: &[u8]) -> Result<(), StoreError> {
         let (mut live, mut media) = (self.live(), self.disk.media());
-        let spent = media.rows.keys().filter(|it| *start <= *it.0 && *it.0 < *end);
-        for key in Vec::from_iter(spent.cloned()) {
+        let expired = media.rows.keys().filter(|it| *start <= *it.0 && *it.0 < *end);
+        for key in Vec::from_iter(expired.cloned()) {
             media.step()?;
             set(&mut live.rows, key.clone(), None);
             set(&mut media.rows, key, None);
@@ -286,7 +290,7 @@ impl Engine for MemoryEngine {
         Ok(())
     }
 
-    fn set_compaction_filter(&self, sweeper: CompactionFilterFactory) {
-        self.live().sweeper = Some(sweeper);
+    fn set_compaction_filter(&self, filter_factory: CompactionFilterFactory) {
+        self.live().filter_factory = Some(filter_factory);
     }
 }

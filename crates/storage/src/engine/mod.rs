@@ -1,8 +1,8 @@
-//! Ordered rows of bytes, which become durable all at once or not at all.
+//! The storage engine: an ordered, multi-version map of bytes, which is saved atomically.
 //!
-//! A key may have many rows, each with a *version*; a store that needs no history leaves them all at
-//! zero. An engine has no log. Each save carries a small *note*, which is how a store's mark and its
-//! data stay together.
+//! A key may have many rows, each with a *version*, for MVCC; a store that needs no history uses
+//! version zero. The engine has no write-ahead log, since the global log is one. Each save carries
+//! some *metadata*, which is how a store makes its watermark durable together with its data.
 
 pub(crate) mod disk;
 mod memory;
@@ -11,7 +11,7 @@ mod tuning;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-/// Shared bytes. It is made from `&[u8]` or `Vec<u8>`, and holds short ones inline.
+/// Reference-counted bytes, with short ones held inline.
 pub use byteview::ByteView as Slice;
 pub use disk::DiskEngine;
 pub use memory::{MemoryDisk, MemoryEngine};
@@ -25,9 +25,6 @@ use crate::{ScrubThrottle, StoreError};
 pub const KEY_BYTES: usize = u16::MAX as usize;
 pub const RESERVED: u8 = 0xff;
 
-/// A key of the usual length needs no allocation.
-pub type KeyBuf = smallvec::SmallVec<[u8; 32]>;
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row {
     pub key: Slice,
@@ -36,44 +33,42 @@ pub struct Row {
 }
 
 impl Row {
-    /// The row of a key that has no history, or none yet.
+    /// A row at version zero.
     pub fn new(key: &[u8], value: &[u8]) -> Self {
         Self { key: key.into(), version: Position::ZERO, value: value.into() }
     }
 }
 
-/// Rows *in order*: by key, and newest first within a key. They are as they were when it was made,
-/// and no later write or sweep shows in it.
+/// Rows by key, and newest first within a key. It is a snapshot: later writes and compactions do
+/// not show in it.
 pub type Rows = Box<dyn Iterator<Item = Result<Row, StoreError>> + Send>;
 
-/// Is shown a version and its value, and says whether it wants the next older one. It must be
+/// Visits one version of a key, and says whether to continue with the next older one. It must be
 /// quick, and must not call the engine.
 pub type VersionVisitor<'a> =
     &'a mut dyn FnMut(Position, &[u8]) -> Result<ControlFlow<()>, DecodeError>;
 
-/// How far one lookup may go.
 pub struct LookupLimits {
-    /// An engine that has to step over later rows takes one for each, and gives up when none is left.
+    /// Skipping a row that is too new costs one step. The lookup stops when none is left.
     pub steps: usize,
-    /// For the disk. If not, the lookup fails with [`StoreError::WouldBlock`].
+    /// If false, a lookup that needs the disk fails with [`StoreError::WouldBlock`].
     pub may_wait: bool,
+}
+
+impl LookupLimits {
+    const NONE: Self = Self { steps: usize::MAX, may_wait: true };
 }
 
 /// One thread at a time writes and seals. Meanwhile one more may save, and any number may read.
 pub trait Engine: Send + Sync {
-    /// Shows `visit` the rows of `key` that are no later than `at`, newest first.
+    /// Visits the versions of `key` that are no later than `at`, newest first.
     fn versions(
         &self,
         key: &[u8],
         at: Position,
         visit: VersionVisitor<'_>,
     ) -> Result<(), StoreError> {
-        self.versions_within(
-            key,
-            at,
-            &mut LookupLimits { steps: usize::MAX, may_wait: true },
-            visit,
-        )
+        self.versions_within(key, at, &mut { LookupLimits::NONE }, visit)
     }
 
     fn versions_within(
@@ -101,16 +96,13 @@ pub trait Engine: Send + Sync {
         self.range(&[], &[RESERVED])
     }
 
-    /// For showing how far a read of them all has got.
+    /// For progress reports.
     fn approximate_rows(&self) -> u64;
 
-    /// The greatest key that is saved, which may have been deleted.
+    /// The greatest saved key, which may have been deleted.
     fn last_saved_key(&self) -> Option<Slice>;
 
-    /// A hint that `keys` are about to be written.
-    fn prefetch(&self, _keys: &mut dyn Iterator<Item = KeyBuf>) {}
-
-    /// Readers see it at once. `version` is no earlier than any that the key has had.
+    /// Visible to readers at once. `version` must not be less than any earlier one of the key.
     fn put_version(&self, key: &[u8], version: Position, value: &[u8]);
 
     /// For a key that has no history.
@@ -124,56 +116,55 @@ pub trait Engine: Send + Sync {
     /// Roughly the memory taken by what was written since the last seal.
     fn unsealed_bytes(&self) -> usize;
 
-    /// Sets aside everything written so far, with `note`, for the next save. It does no IO.
-    fn seal(&self, note: &[u8]);
+    /// Freezes everything written so far, with `metadata`, for the next save. Does no IO.
+    fn seal(&self, metadata: &[u8]);
 
-    /// Makes all that is sealed durable, in one step.
+    /// Atomically makes everything that is sealed durable.
     fn save(&self) -> Result<(), StoreError>;
 
-    /// The note that was durable when the engine was opened.
+    /// The metadata that was durable when the engine was opened.
     fn recovered_metadata(&self) -> Option<Vec<u8>>;
 
-    /// Saves `note`, and then drops every row and the sweeper. A crash may leave rows behind, so
-    /// the note should say not to trust them. It must not overlap a save.
-    fn clear(&self, note: &[u8]) -> Result<(), StoreError>;
+    /// Saves `metadata`, and then drops every row and the compaction filter. A crash may leave rows
+    /// behind, so the metadata should mark them as invalid. Must not overlap a save.
+    fn clear(&self, metadata: &[u8]) -> Result<(), StoreError>;
 
-    /// Writes rows, which are in order, straight to disk; fastest if they come after all others.
-    /// It may make earlier writes durable without a note, so it is only for use between a `clear`
-    /// and the next save that is to be trusted. `rows` may write to the engine as it goes.
+    /// Bulk-loads sorted rows straight to disk; fastest if they sort after all others. It may make
+    /// earlier writes durable without their metadata, so use it only between a `clear` and the next
+    /// valid save. The iterator may write to the engine.
     fn load(&self, rows: &mut dyn Iterator<Item = Row>) -> Result<(), StoreError>;
 
-    /// Drops saved rows from `start` up to `end`, oldest first, as far as that can be done without
-    /// rewriting any others. It is only for the first of the [rising](crate::engine::EngineTuning::rising_from)
-    /// keys, and must not overlap a save.
+    /// Drops saved rows from `start` up to `end`, as far as whole SSTs allow. Only for the first of
+    /// the [append-only](EngineTuning::append_only_from) keys. Must not overlap a save.
     fn discard(&self, start: &[u8], end: &[u8]) -> Result<(), StoreError>;
 
-    /// From now on, offers rows to `sweeper` as it rewrites them.
-    fn set_compaction_filter(&self, sweeper: CompactionFilterFactory);
+    /// Later compactions pass their rows through a filter from `factory`.
+    fn set_compaction_filter(&self, factory: CompactionFilterFactory);
 
-    /// Reads every saved file against its checksum. An engine with no files has nothing to do.
+    /// Verifies the checksums of every saved file.
     fn scrub(&self, _pace: ScrubThrottle<'_>) -> Result<(), StoreError> {
         Ok(())
     }
 }
 
-/// Starts one sweep.
+/// Makes the filter for one compaction.
 pub type CompactionFilterFactory =
     Arc<dyn Fn(CompactionScope) -> Box<dyn CompactionFilter> + Send + Sync>;
 
-/// Which of the saved rows one sweep is shown.
+/// Which of the saved rows a compaction sees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CompactionScope {
-    /// Between two that it sees there may be others, and there may be older ones.
+    /// Any subset: there may be unseen versions between two rows, and older ones.
     Some,
-    /// With each row, all the older rows of its key.
+    /// The bottommost compaction: with each row, it sees all older rows of the same key.
     Oldest,
 }
 
-/// Drops old versions. It is shown rows in order, and is only for those that are written once.
+/// Garbage-collects old versions. It sees rows in order, and suits only rows that are written once.
 pub trait CompactionFilter: Send {
     fn decide(&mut self, key: &[u8], version: Position, value: &[u8]) -> FilterDecision;
 
-    /// It keeps every version after this one, so there is no gain yet in rewriting those.
+    /// Every version after this is kept, so compacting such versions frees no space yet.
     fn keeps_after(&self) -> Position {
         Position(u64::MAX)
     }

@@ -1,25 +1,26 @@
-//! What an engine on disk is told when it is opened.
+//! The settings of the LSM tree.
 
 #[derive(Clone, Copy, Debug)]
 pub struct EngineTuning {
-    /// About how much is written between one save and the next.
+    /// Roughly the size of a memtable at a save.
     pub save_bytes: usize,
-    /// Its files are about this large, before they are compressed.
+    /// The target size of an SST, before compression.
     pub table_bytes: usize,
-    /// The keys that start with this byte or a greater one are *rising*: each is written once, beyond
-    /// all that are saved, and they go from the front. It compresses them and never merges them.
-    pub rising_from: u8,
+    /// Keys that start with this byte or a greater one are *append-only*: each is written once,
+    /// after all saved keys, and they expire from the front. They are compressed and never
+    /// compacted.
+    pub append_only_from: u8,
 }
 
 impl EngineTuning {
-    pub(super) fn is_rising(&self, key: &[u8]) -> bool {
-        key.first() >= Some(&self.rising_from)
+    pub(super) fn is_append_only(&self, key: &[u8]) -> bool {
+        key.first() >= Some(&self.append_only_from)
     }
 
-    /// Makes everything that is rare happen often.
+    /// Makes rare events common.
     #[cfg(test)]
     pub(super) fn tiny() -> Self {
-        let rising_from = super::RESERVED;
-        Self { save_bytes: 8 << 10, table_bytes: 4 << 10, rising_from }
+        let append_only_from = super::RESERVED;
+        Self { save_bytes: 8 << 10, table_bytes: 4 << 10, append_only_from }
     }
 }

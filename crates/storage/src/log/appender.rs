@@ -1,33 +1,33 @@
-//! Adds to one file so that a sync has as little as possible to do.
+//! Appends to one file with direct IO, so that a sync has as little as possible to do.
 //!
-//! Writes bypass the page cache, and wherever they can they land on blocks that the file already
-//! has. A sync then involves neither the file system's own records nor anybody else's dirty pages.
+//! Writes bypass the page cache, and land on preallocated blocks where they can. A sync then
+//! involves neither the file system's journal nor other files' dirty pages.
 
 use std::io;
 use std::path::Path;
 
 use crate::volume::{BLOCK_BYTES as BLOCK, FileHandle, Volume};
 
-/// While writes are about this small, one that makes the file longer takes zeros along, for the next
-/// ones to land on. With larger ones, writing everything twice would cost the disk more than it saved.
+/// While writes average less than this, one that extends the file also preallocates zeros. With
+/// larger writes, writing everything twice would cost more than it saved.
 const SMALL_BYTES: usize = 6 << 10;
 const ZEROS_BYTES: usize = 128 << 10;
-/// A buffer that one large write grew past this is given back.
+/// A buffer that one large write grew past this size is freed.
 pub(super) const KEPT_BYTES: usize = 4 << 20;
 
 pub(super) struct DirectAppender {
     file: Box<dyn FileHandle>,
-    /// Of the file, which may go on past `end` with zeros, or with what it held in an earlier use.
+    /// The file's length. Beyond `end` it holds zeros, or data from before it was recycled.
     length: usize,
     end: usize,
     usual_bytes: usize,
-    /// The last block as far as `end`. It is written again, with what follows it.
+    /// The partial block before `end`, which the next write rewrites.
     last_block: Vec<u8>,
     buffer: Vec<u8>,
 }
 
 impl DirectAppender {
-    /// Starts from the beginning of the file, which it creates if need be.
+    /// Starts at offset 0, and creates the file if need be.
     pub(super) fn open(volume: &dyn Volume, path: &Path) -> io::Result<Self> {
         let file = volume.open_direct(path)?;
         let length = file.bytes()? as usize;
@@ -45,7 +45,7 @@ impl DirectAppender {
         self.end
     }
 
-    /// If it fails, it may be tried again.
+    /// Safe to retry after a failure.
     pub(super) fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
         let (start, filled) =
             (self.end - self.last_block.len(), self.last_block.len() + bytes.len());

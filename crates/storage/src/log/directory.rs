@@ -1,4 +1,4 @@
-//! A log's folder of numbered files. All that the log asks of a disk goes through its volume.
+//! A log's folder of numbered files. All the log's IO goes through its volume.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -25,7 +25,7 @@ impl LogDirectory {
         Ok(self.volume.list(&self.path)?.into_iter().filter_map(number).collect())
     }
 
-    /// Of a file that nothing needs, so it does not matter if that fails, or does not last.
+    /// For a file that is no longer needed, so the removal may fail or be undone by a crash.
     pub(super) fn remove(&self, file: u64) {
         let _ = self.volume.remove(&self.path_of(file));
     }

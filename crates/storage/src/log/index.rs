@@ -1,4 +1,4 @@
-//! Where each live record and note lies. It is all that a log keeps in memory.
+//! The location of each live record and metadata value. The log keeps nothing else in memory.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -11,11 +11,11 @@ use super::item::{ItemHeader, ItemLocation};
 pub(super) struct LogIndex {
     pub(super) tapes: BTreeMap<TapeId, RecordLocations>,
     pub(super) metadata: BTreeMap<(TapeId, MetadataKey), ItemLocation>,
-    /// Those that are still needed.
+    /// The files that are still needed.
     pub(super) files: BTreeMap<u64, FileExtent>,
 }
 
-/// Where a file's writes lie, after its start, and how they are salted.
+/// The range of a file that holds writes, and the salt of their checksums.
 #[derive(Clone, Copy, Default)]
 pub(super) struct FileExtent {
     pub(super) salt: u32,
@@ -23,7 +23,7 @@ pub(super) struct FileExtent {
     pub(super) end: u32,
 }
 
-/// Of one tape's records.
+/// The locations of one tape's records.
 #[derive(Default)]
 pub(super) struct RecordLocations {
     first: Index,
@@ -31,30 +31,36 @@ pub(super) struct RecordLocations {
 }
 
 impl LogIndex {
-    /// Takes in an item of a write that is durable.
-    pub(super) fn enter(&mut self, label: &ItemHeader, place: ItemLocation) {
-        match *label {
+    /// Indexes one item of a durable write.
+    pub(super) fn insert(&mut self, header: &ItemHeader, location: ItemLocation) {
+        match *header {
             ItemHeader::Start { salt, .. } => {
-                self.files
-                    .insert(place.file, FileExtent { salt, start: place.end(), end: place.end() });
+                self.files.insert(
+                    location.file,
+                    FileExtent { salt, start: location.end(), end: location.end() },
+                );
             }
             ItemHeader::Record { tape, index, .. } => {
-                self.tapes.entry(tape).or_default().replace_from(index, place);
+                self.tapes.entry(tape).or_default().replace_from(index, location);
             }
             ItemHeader::Trim { tape, through } => self.tapes.entry(tape).or_default().trim(through),
-            ItemHeader::Metadata { tape, key } => drop(self.metadata.insert((tape, key), place)),
+            ItemHeader::Metadata { tape, key } => drop(self.metadata.insert((tape, key), location)),
             ItemHeader::Commit { oldest, .. } => {
                 while self.files.first_key_value().is_some_and(|(file, _)| *file < oldest) {
                     self.files.pop_first();
                 }
-                self.files.entry(place.file).or_default().end = place.end();
+                self.files.entry(location.file).or_default().end = location.end();
             }
         }
     }
 
     /// The first file that holds a live record.
     pub(super) fn oldest_record(&self) -> Option<u64> {
-        self.tapes.values().filter_map(|tape| tape.locations.front()).map(|place| place.file).min()
+        self.tapes
+            .values()
+            .filter_map(|tape| tape.locations.front())
+            .map(|location| location.file)
+            .min()
     }
 }
 
@@ -63,19 +69,19 @@ impl RecordLocations {
         (!self.locations.is_empty()).then(|| (self.first + self.locations.len() as u64).previous())
     }
 
-    /// Of the record at `index` and all those after it, if it is held.
+    /// The locations from `index` on; none if that record has been trimmed.
     pub(super) fn from(&self, index: Index) -> impl Iterator<Item = ItemLocation> {
         let skipped = index.0.checked_sub(self.first.0).unwrap_or(u64::MAX);
         self.locations.range(self.locations.len().min(skipped as usize)..).copied()
     }
 
-    fn replace_from(&mut self, index: Index, place: ItemLocation) {
+    fn replace_from(&mut self, index: Index, location: ItemLocation) {
         self.locations.truncate((index - self.first) as usize);
         if self.locations.is_empty() {
             self.first = index;
         }
         assert_eq!(self.first + self.locations.len() as u64, index, "a tape has no gaps");
-        self.locations.push_back(place);
+        self.locations.push_back(location);
     }
 
     fn trim(&mut self, through: Index) {

@@ -1,13 +1,13 @@
-//! What a log file is made of.
+//! The format of a log file.
 //!
 //! ```text
 //! file  = start write*
-//! write = (record | trim | note)* commit
-//! item  = checksum:u32 length:u32 label payload        the checksum covers the rest
+//! write = (record | trim | metadata)* commit
+//! item  = checksum:u32 length:u32 header payload       the checksum covers the rest
 //! ```
 //!
-//! Files are used again without being erased. A checksum therefore also covers where its item lies,
-//! and a salt that is drawn for each use of the file, so that nothing left over can pass for new.
+//! Files are recycled without being erased. So a checksum also covers its item's offset, and a salt
+//! that is drawn for each use of the file, and stale items cannot pass for new ones.
 
 use bytes::Bytes;
 use meridian_model::{Format, FormatRegistry, Index, UnknownVersion, codec};
@@ -15,19 +15,19 @@ use meridian_protocol::disk::{MetadataKey, TapeId};
 use serde::{Deserialize, Serialize};
 
 const HEADER_BYTES: usize = 8;
-/// No commit is longer.
+/// An upper bound on the length of a commit item.
 const COMMIT_BYTES: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum ItemHeader {
-    /// It is salted with the file's number. The file before this one ends at `previous_end`.
-    /// Every version must begin alike as far as `versions`, or others would take it for a tear.
+    /// Salted with the file's number. The previous file ends at `previous_end`. No format version
+    /// may change the bytes through `versions`, or other releases would see a torn write.
     Start {
         versions: [u8; 3],
         salt: u32,
         previous_end: u32,
     },
-    /// It replaces everything from `index` on.
+    /// Replaces the tape's records from `index` on.
     Record {
         tape: TapeId,
         index: Index,
@@ -49,7 +49,6 @@ pub(super) enum ItemHeader {
     },
 }
 
-/// Where an item lies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct ItemLocation {
     pub(super) file: u64,
@@ -70,16 +69,16 @@ pub(super) struct LogItem<'a> {
 }
 
 impl<'a> LogItem<'a> {
-    /// Appends an item that will lie at `offset`, and gives its length.
+    /// Appends an item that will be at `offset` in the file, and returns its length.
     pub(super) fn write(
-        label: &ItemHeader,
+        header: &ItemHeader,
         payload: &Bytes,
         (salt, offset): (u32, u32),
         buffer: &mut Vec<u8>,
     ) -> u32 {
         let start = buffer.len();
         buffer.extend([0; HEADER_BYTES]);
-        codec::encode_into(&(label, payload), buffer);
+        codec::encode_into(&(header, payload), buffer);
         let item = &mut buffer[start..];
         let length = u32::try_from(item.len()).expect("no item is gigabytes long");
         item[4..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
@@ -88,19 +87,19 @@ impl<'a> LogItem<'a> {
         length
     }
 
-    /// What the item at the start of `bytes` claims.
+    /// The unverified length of the item at the start of `bytes`.
     pub(super) fn length(bytes: &[u8]) -> Option<u32> {
         Some(u32::from_le_bytes(*bytes.get(4..)?.first_chunk()?))
     }
 
-    /// The sound item at the start of `bytes`, which were read from `offset`.
+    /// The item at the start of `bytes`, which were read from `offset`, if its checksum matches.
     pub(super) fn read(bytes: &'a [u8], (salt, offset): (u32, u32)) -> Option<Self> {
         let body = verified_body(bytes, salt, offset)?;
         let (header, payload) = codec::decode(body).ok()?;
         Some(Self { header, payload, length: (HEADER_BYTES + body.len()) as u32 })
     }
 
-    /// The first item of the file with this number. Its versions are checked before it is decoded.
+    /// The first item of a file. Its format versions are checked before it is decoded.
     pub(super) fn read_start(bytes: &'a [u8], file: u64) -> Result<Option<Self>, UnknownVersion> {
         if let Some([_variant, header @ ..]) = verified_body(bytes, file as u32, 0) {
             Format::Log.strip_header(header)?;
@@ -125,10 +124,9 @@ fn verified_body(bytes: &[u8], salt: u32, offset: u32) -> Option<&[u8]> {
 /// Whether a write that began after `end` was committed anywhere in `file`.
 pub(super) fn has_later_commit(file: &[u8], salt: u32, end: u32) -> bool {
     (end as usize..file.len()).any(|at| {
-        let item = LogItem::read(&file[at..file.len().min(at + COMMIT_BYTES)], (salt, at as u32));
-        item.is_some_and(
-            |item| matches!(item.header, ItemHeader::Commit { began, .. } if began > end),
-        )
+        let bytes = &file[at..file.len().min(at + COMMIT_BYTES)];
+        let header = LogItem::read(bytes, (salt, at as u32)).map(|item| item.header);
+        matches!(header, Some(ItemHeader::Commit { began, .. }) if began > end)
     })
 }
 
@@ -138,12 +136,7 @@ fn checksum(salt: u32, offset: u32, bytes: &[u8]) -> u32 {
 
 pub(crate) fn describe_format(formats: &mut impl FormatRegistry) {
     formats.shape::<(ItemHeader, Bytes)>(Format::Log, "item");
-    let mut item = Vec::new();
-    LogItem::write(
-        &ItemHeader::Commit { began: 1, oldest: 2 },
-        &"payload".into(),
-        (3, 4),
-        &mut item,
-    );
+    let (header, mut item) = (ItemHeader::Commit { began: 1, oldest: 2 }, Vec::new());
+    LogItem::write(&header, &"payload".into(), (3, 4), &mut item);
     formats.sample(Format::Log, "item with salt 3 at offset 4", &item);
 }

@@ -1,7 +1,8 @@
-//! The disk of one hub or stripe replica: its tapes in one log, and a thread that writes it.
+//! The write-ahead log of one hub or stripe replica: all its tapes in one log, written by one
+//! thread.
 //!
-//! Whatever gathers while one write is syncing goes into the next, as one atomic batch with one
-//! `fdatasync`. So at most one batch is ever unsynced, and only the very end of the log can tear.
+//! It uses group commit: whatever arrives during one sync goes into the next atomic batch, with one
+//! `fdatasync`. So at most one batch is ever unsynced, and only the end of the log can be torn.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it does IO")]
 
@@ -9,8 +10,8 @@ mod appender;
 mod directory;
 mod index;
 pub(crate) mod item;
+mod reader;
 mod recovery;
-mod tapes;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -26,20 +27,21 @@ use prometheus_client::metrics::histogram::Histogram;
 use tokio::sync::mpsc::{Receiver, Sender};
 
 use self::directory::LogDirectory;
-use self::tapes::LogReader;
+use self::reader::LogReader;
 use self::writer::LogWriter;
 use crate::ScrubThrottle;
 use crate::failure::{RoleFailure, halt, spawn_thread};
 use crate::space::SpaceMonitor;
 use crate::volume::FileSystem;
 
-/// With this many writes waiting, the role waits too, and its inbox fills and drops.
+/// Backpressure: with this many writes queued the role waits, and its inbox fills and drops
+/// messages.
 const QUEUED_WRITES: usize = 1_024;
 /// A batch this large takes no more writes.
 const BATCH_BYTES: usize = 8 << 20;
-/// The writer's buffers. What waits for it is its role's, and is counted there.
+/// The memory of the writer's buffers. Queued writes are counted against their role.
 pub const WRITER_BYTES: usize = 2 * BATCH_BYTES + appender::KEPT_BYTES;
-/// What the index takes for each record, in a table that may be half empty.
+/// The index's memory for each record, allowing for a half-empty deque.
 pub const INDEX_BYTES: u64 = 2 * size_of::<item::ItemLocation>() as u64;
 
 #[derive(Clone)]
@@ -49,7 +51,7 @@ pub struct DiskMetrics {
     pub written_bytes: Counter,
 }
 
-/// For a log that nobody watches.
+/// Metrics that are not registered anywhere.
 impl Default for DiskMetrics {
     fn default() -> Self {
         let [sync_seconds, new_file_seconds] = [(); 2].map(|()| Histogram::new([]));
@@ -58,13 +60,14 @@ impl Default for DiskMetrics {
 }
 
 pub struct LogStore {
-    tapes: Arc<LogReader>,
+    reader: Arc<LogReader>,
     writes: Sender<(Vec<DiskChange>, Option<SyncId>)>,
     writer: JoinHandle<()>,
 }
 
 impl LogStore {
-    /// Blocks while it reads the folder. The writing thread `report`s each sync, and any damage.
+    /// Blocks during recovery. The writer thread calls `report` with each sync, and with any
+    /// corruption.
     pub fn open(
         dir: &Path,
         space: &Arc<SpaceMonitor>,
@@ -72,10 +75,10 @@ impl LogStore {
         report: impl Fn(Result<SyncId, RoleFailure>) + Send + 'static,
     ) -> Result<(Self, RecoveredDisk), RoleFailure> {
         let directory = LogDirectory { volume: Arc::new(FileSystem), path: dir.into() };
-        let (tapes, writer) = LogReader::open(directory, space)?;
+        let (reader, writer) = LogReader::open(directory, space)?;
         let found = RecoveredDisk {
-            tapes: tapes.found()?,
-            tape_reader: tapes.clone(),
+            tapes: reader.found()?,
+            tape_reader: reader.clone(),
             identity: Default::default(),
         };
         let (writes, queue) = tokio::sync::mpsc::channel(QUEUED_WRITES);
@@ -85,17 +88,17 @@ impl LogStore {
                 halt(format!("cannot write to {}: {error}", dir.display()));
             }
         });
-        Ok((Self { tapes, writes, writer }, found))
+        Ok((Self { reader, writes, writer }, found))
     }
 
     pub async fn write(&self, changes: Vec<DiskChange>, sync: Option<SyncId>) {
         self.writes.send((changes, sync)).await.expect("the writer outlives its disk");
     }
 
-    /// Each call of it reads the log back once, against its checksums.
+    /// Each call of the result reads the log once, and verifies its checksums.
     pub fn scrub(&self) -> impl FnMut(ScrubThrottle<'_>) -> Result<(), RoleFailure> + Send + use<> {
-        let (tapes, mut oldest) = (Arc::clone(&self.tapes), 0);
-        move |pace| tapes.scrub(&mut oldest, pace)
+        let (reader, mut oldest) = (Arc::clone(&self.reader), 0);
+        move |throttle| reader.scrub(&mut oldest, throttle)
     }
 
     /// Blocks until nothing more will be written or reported.
@@ -124,7 +127,7 @@ fn write(
         last_sync.into_iter().map(Ok).for_each(&report);
         metrics.sync_seconds.observe(started.elapsed().as_secs_f64());
         metrics.written_bytes.inc_by(bytes as u64);
-        writer.make_room()?;
+        writer.free_space()?;
         if writer.is_full() {
             let started = Instant::now();
             writer.start_file()?;

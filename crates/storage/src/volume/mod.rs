@@ -1,10 +1,10 @@
-//! All that a store or a log asks of a file system, so that tests can cut the power between any
-//! two calls.
+//! The file-system trait that logs and stores use, so that tests can cut the power between any two
+//! calls.
 
 #![allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "a store meets the disk")]
 
 mod delete_scheduler;
-#[cfg(any(test, feature = "platter"))]
+#[cfg(any(test, feature = "sim-volume"))]
 pub mod sim_volume;
 pub mod slow;
 mod throttled;
@@ -19,25 +19,24 @@ use std::path::{Path, PathBuf};
 pub use delete_scheduler::DeleteScheduler;
 pub use throttled::{ThrottledWriter, WritePriority};
 
-/// A direct write must start and end on a multiple of this, both in the file and in memory.
+/// The alignment of a direct write's offset, length and memory.
 pub const BLOCK_BYTES: usize = 4_096;
 
-/// A change to a folder's names is durable only once that folder has been synced.
+/// Creating, renaming or removing a file is durable only once its folder has been synced.
 pub trait Volume: Send + Sync {
-    /// It may exist already.
+    /// The folder may exist already.
     fn create_folder(&self, folder: &Path) -> Result<()>;
     fn list(&self, folder: &Path) -> Result<Vec<PathBuf>>;
     fn sync_folder(&self, folder: &Path) -> Result<()>;
-    /// Empties the file, if there is one.
+    /// Truncates the file if it exists.
     fn create(&self, path: &Path) -> Result<Box<dyn FileHandle>>;
     fn open(&self, path: &Path) -> Result<Box<dyn FileHandle>>;
-    /// For writes of whole blocks, which bypass the page cache where the file system allows it.
-    /// Creates the file, or keeps what it holds.
+    /// Opens or creates a file for aligned writes, with `O_DIRECT` where the file system allows it.
     fn open_direct(&self, path: &Path) -> Result<Box<dyn FileHandle>>;
     fn rename(&self, from: &Path, to: &Path) -> Result<()>;
     fn remove(&self, path: &Path) -> Result<()>;
 
-    /// For a large file that nobody has open. Its space may come back a little later.
+    /// For a large file that nobody has open. Its space may be freed a little later.
     fn remove_throttled(&self, path: &Path, _: &DeleteScheduler) -> Result<()> {
         self.remove(path)
     }
@@ -48,26 +47,26 @@ pub trait Volume: Send + Sync {
         file.read(0, &mut bytes).map(|()| bytes)
     }
 
-    /// A crash leaves the old contents or the new; and once it has returned, the new.
+    /// Atomically and durably replaces a file's contents.
     fn replace(&self, path: &Path, contents: &[u8]) -> Result<()> {
-        let draft = path.with_added_extension("new");
-        let mut file = self.create(&draft)?;
+        let temporary = path.with_added_extension("new");
+        let mut file = self.create(&temporary)?;
         file.append(contents)?;
         file.sync()?;
-        self.rename(&draft, path)?;
+        self.rename(&temporary, path)?;
         self.sync_parent(path)
     }
 
-    /// Makes it durable that `path` is in its folder, or that it is not.
+    /// Makes the creation or removal of `path` durable.
     fn sync_parent(&self, path: &Path) -> Result<()> {
         path.parent().map_or(Ok(()), |parent| self.sync_folder(parent))
     }
 
-    /// The same for each folder above it too, since any of those may be new.
+    /// Syncs every folder above `path`, since any of them may be new.
     fn sync_ancestors(&self, path: &Path) -> Result<()> {
         use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
         path.ancestors().try_for_each(|path| match self.sync_parent(path) {
-            // It is not a folder that we could have added to.
+            // We could not have created anything in such a folder.
             Err(error)
                 if matches!(error.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem) =>
             {
@@ -86,8 +85,8 @@ pub trait FileHandle: Send + Sync {
     fn write(&mut self, at: u64, bytes: &[u8]) -> Result<()>;
     fn sync(&mut self) -> Result<()>;
 
-    /// Reads, and says true, unless that would wait for the disk. The disk may then be asked anyway,
-    /// so that a later read waits less.
+    /// Returns false instead of blocking on the disk. The kernel may start the read anyway, so that
+    /// a later one waits less.
     fn read_cached(&self, at: u64, into: &mut [u8]) -> Result<bool> {
         self.read(at, into).map(|()| true)
     }
@@ -112,7 +111,7 @@ impl Volume for FileSystem {
 
     fn sync_folder(&self, folder: &Path) -> Result<()> {
         slow::wait();
-        // That is the parent of a bare name.
+        // The parent of a bare name is the empty path.
         let is_current = folder.as_os_str().is_empty();
         File::open(if is_current { Path::new(".") } else { folder })?.sync_all()
     }
@@ -145,8 +144,8 @@ impl Volume for FileSystem {
         fs::remove_file(path)
     }
 
-    fn remove_throttled(&self, path: &Path, delete_scheduler: &DeleteScheduler) -> Result<()> {
-        delete_scheduler.remove(path)
+    fn remove_throttled(&self, path: &Path, deleter: &DeleteScheduler) -> Result<()> {
+        deleter.remove(path)
     }
 }
 
@@ -178,7 +177,7 @@ impl FileHandle for File {
         match preadv2(self, &mut [std::io::IoSliceMut::new(into)], at, ReadWriteFlags::NOWAIT) {
             Ok(read) => Ok(read == into.len()),
             Err(Errno::AGAIN) => Ok(false),
-            // Not every file system can tell. A real failure will come again.
+            // Not every file system supports the flag. A real failure will recur here.
             Err(_) => self.read_exact_at(into, at).map(|()| true),
         }
     }

@@ -1,4 +1,5 @@
-//! A file system in memory that remembers what has been synced, and how it stood after every step.
+//! A simulated file system that tracks what has been synced, and records its state after every
+//! step.
 
 use std::collections::BTreeMap;
 use std::io::{Error, ErrorKind, Result};
@@ -9,13 +10,13 @@ use bytes::Bytes;
 
 use super::{BLOCK_BYTES, FileHandle, Volume};
 
-/// What a disk writes whole or not at all.
+/// The unit that a disk writes atomically.
 const SECTOR_BYTES: usize = 512;
 
 /// A file's number, or `None` for a folder.
 type Inode = Option<usize>;
 
-/// Names that one step gave to something, or took away. A rename does both.
+/// The names that one step linked or unlinked. A rename does both.
 type NameChanges = Vec<(PathBuf, Option<Inode>)>;
 
 #[derive(Clone, Default)]
@@ -35,7 +36,7 @@ struct SimFile {
 }
 
 impl SimFile {
-    /// Keeps none, half or all of its growth; and any of the sectors that were written in place.
+    /// Keeps none, half or all of the unsynced growth, and any subset of the overwritten sectors.
     fn after_power_loss(&self, survives: &mut impl FnMut() -> bool) -> Self {
         let growth = self.now.len() - self.synced.len();
         let length = self.synced.len() + growth * (0..2).filter(|_| survives()).count() / 2;
@@ -55,8 +56,8 @@ impl SimFile {
     }
 }
 
-fn rename(names: &mut BTreeMap<PathBuf, Inode>, naming: &NameChanges) {
-    for (path, node) in naming {
+fn rename(names: &mut BTreeMap<PathBuf, Inode>, changes: &NameChanges) {
+    for (path, node) in changes {
         match node {
             Some(node) => names.insert(path.clone(), *node),
             None => names.remove(path),
@@ -65,10 +66,10 @@ fn rename(names: &mut BTreeMap<PathBuf, Inode>, naming: &NameChanges) {
 }
 
 impl VolumeState {
-    /// What is left if the power goes now. Whatever is not synced lasts only if it `survives`.
+    /// The state after a power loss. Each unsynced change remains only if `survives` returns true.
     pub fn after_power_loss(&self, mut survives: impl FnMut() -> bool) -> Self {
         let mut names = self.synced_names.clone();
-        self.unsynced.iter().filter(|_| survives()).for_each(|naming| rename(&mut names, naming));
+        self.unsynced.iter().filter(|_| survives()).for_each(|changes| rename(&mut names, changes));
         let all = names.clone();
         names.retain(|path, _| {
             path.ancestors().all(|above| above.parent().is_none() || all.contains_key(above))
@@ -77,12 +78,12 @@ impl VolumeState {
         Self { files, synced_names: names.clone(), names, unsynced: Vec::new() }
     }
 
-    fn name(&mut self, naming: NameChanges) {
-        rename(&mut self.names, &naming);
-        self.unsynced.push(naming);
+    fn name(&mut self, changes: NameChanges) {
+        rename(&mut self.names, &changes);
+        self.unsynced.push(changes);
     }
 
-    /// Creates it if need be.
+    /// Creates the file if need be.
     fn file(&mut self, path: &Path) -> usize {
         self.node(path).ok().flatten().unwrap_or_else(|| {
             self.name(vec![(path.into(), Some(Some(self.files.len())))]);
@@ -100,9 +101,8 @@ impl VolumeState {
 pub struct SimVolume(Arc<Mutex<VolumeHistory>>);
 
 struct VolumeHistory {
-    /// The last is the present.
+    /// The last is the current state.
     states: Vec<VolumeState>,
-    /// The one step that fails.
     failing: Option<usize>,
 }
 
@@ -116,7 +116,7 @@ impl SimVolume {
         self.0.lock().unwrap().states.len() - 1
     }
 
-    /// At the start, and after each step.
+    /// The state at the start, and after each step.
     pub fn states(&self) -> Vec<VolumeState> {
         self.0.lock().unwrap().states.clone()
     }
@@ -154,8 +154,8 @@ impl Volume for SimVolume {
 
     fn sync_folder(&self, folder: &Path) -> Result<()> {
         self.step(|VolumeState { unsynced, synced_names, .. }| {
-            let within = unsynced.extract_if(.., |naming| naming[0].0.parent() == Some(folder));
-            within.for_each(|naming| rename(synced_names, &naming));
+            let within = unsynced.extract_if(.., |changes| changes[0].0.parent() == Some(folder));
+            within.for_each(|changes| rename(synced_names, &changes));
             Ok(())
         })
     }

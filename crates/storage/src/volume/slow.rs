@@ -1,7 +1,6 @@
-//! Makes this process's disk slow, for the demo and the benchmark.
+//! Injects sync latency into this process, for the demo and the benchmark.
 //!
-//! Nothing outside a process can do that without privileges. So it is done here, below everything
-//! that could tell the difference.
+//! Doing so from outside needs privileges, so it is done here, below all the code under test.
 
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
@@ -13,7 +12,7 @@ pub fn delay_syncs(ms: u32) {
     DELAY_MS.store(ms, Ordering::Relaxed);
 }
 
-/// Call it before each sync.
+/// Called before each sync.
 pub fn wait() {
     if let ms @ 1.. = DELAY_MS.load(Ordering::Relaxed) {
         std::thread::sleep(Duration::from_millis(ms.into()));

@@ -1,7 +1,7 @@
-//! The one way in which a store writes a large file.
+//! A rate-limited writer, which stores use for every large file.
 //!
-//! The log shares the disk, and each of its syncs waits behind whatever is already on its way
-//! there. So a file goes in small pieces, each synced before the next, with a pause between them.
+//! The log shares the disk, and each of its syncs waits behind the IO already in flight. So a file
+//! is written in small pieces, each synced before the next, with a pause between them.
 
 use std::io::{Result, Write};
 use std::time::{Duration, Instant};
@@ -12,7 +12,7 @@ const PIECE_BYTES: usize = 512 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WritePriority {
-    /// About 20 MB a second. Stores write at once often, and faster ones would fill the disk then.
+    /// About 20 MB a second. Many stores often write at once, and must not saturate the disk.
     Low,
     /// About 100 MB a second, for a writer that is falling behind or is waited for.
     Normal,
@@ -25,7 +25,7 @@ impl WritePriority {
         if is_behind { Self::Normal } else { Self::Low }
     }
 
-    /// From the start of one piece to the start of the next.
+    /// The interval between the starts of two pieces.
     fn piece_every(self) -> Duration {
         match self {
             Self::Low => Duration::from_millis(25),
@@ -35,23 +35,23 @@ impl WritePriority {
     }
 }
 
-/// What it is given is durable after a `flush`, and may be lost without one.
+/// Written bytes are durable only after a `flush`.
 pub struct ThrottledWriter<H> {
     file: Box<dyn FileHandle>,
-    /// It is asked before each pause.
-    write_priority: H,
+    /// Called before each pause.
+    priority: H,
     is_seldom_read: bool,
     piece: Vec<u8>,
     last_piece_at: Option<Instant>,
 }
 
 impl<H: Fn() -> WritePriority> ThrottledWriter<H> {
-    pub fn new(file: Box<dyn FileHandle>, write_priority: H) -> Self {
-        Self { file, write_priority, is_seldom_read: false, piece: Vec::new(), last_piece_at: None }
+    pub fn new(file: Box<dyn FileHandle>, priority: H) -> Self {
+        Self { file, priority, is_seldom_read: false, piece: Vec::new(), last_piece_at: None }
     }
 
-    /// Each piece of such a file leaves the page cache once it is synced. The next then goes through
-    /// the same memory, and pushes out nothing that gets need.
+    /// Evicts each piece from the page cache once it is synced, so that writing a cold file does
+    /// not evict the blocks that gets need.
     #[must_use]
     pub fn seldom_read(self, is_seldom_read: bool) -> Self {
         Self { is_seldom_read, ..self }
@@ -70,9 +70,7 @@ impl<H: Fn() -> WritePriority> Write for ThrottledWriter<H> {
 
     fn flush(&mut self) -> Result<()> {
         if let Some(last) = self.last_piece_at {
-            std::thread::sleep(
-                (self.write_priority)().piece_every().saturating_sub(last.elapsed()),
-            );
+            std::thread::sleep((self.priority)().piece_every().saturating_sub(last.elapsed()));
         }
         self.last_piece_at = Some(Instant::now());
         self.file.append(&self.piece)?;

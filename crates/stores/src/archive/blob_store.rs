@@ -1,6 +1,6 @@
-//! Where the archive's files lie: a folder, the simulator's disk, or a server.
+//! Where the archive's files are kept: a local folder, the simulator's disk, or an object store.
 //!
-//! A file appears whole or not at all, and is durable by the time the call that made it returns.
+//! A file appears atomically, and is durable by the time the call that created it returns.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,22 +10,26 @@ use bytes::Bytes;
 use crate::{MemoryDisk, StoreError};
 
 pub trait BlobStore: Send + Sync {
-    fn put(&self, path: &str, bytes: Bytes) -> Result<(), StoreError>;
+    fn put(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        let mut upload = self.upload(path)?;
+        upload.write(&bytes)?;
+        upload.finish()
+    }
 
     /// For a file that may not fit in memory.
     fn upload(&self, path: &str) -> Result<Box<dyn Upload>, StoreError>;
 
-    /// Exactly that range. A file that is missing or too short is damage.
+    /// Reads exactly `range`. A missing or short file counts as corruption.
     fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes, StoreError>;
 
-    /// The size of every file under `folder`, which may be empty for the whole blob store.
+    /// The size of every file under `folder`; an empty name lists everything.
     fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>, StoreError>;
 
-    /// A crash may undo it.
+    /// A crash may undo the deletion.
     fn delete(&self, path: &str) -> Result<(), StoreError>;
 }
 
-/// Dropping it leaves no file.
+/// Dropping an unfinished upload leaves no file.
 pub trait Upload: Send {
     fn write(&mut self, bytes: &[u8]) -> Result<(), StoreError>;
 
@@ -37,10 +41,6 @@ pub(super) fn damaged(path: &str, problem: impl std::fmt::Display) -> StoreError
 }
 
 impl BlobStore for MemoryDisk {
-    fn put(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
-        self.set_file(path, Some(bytes))
-    }
-
     fn upload(&self, path: &str) -> Result<Box<dyn Upload>, StoreError> {
         Ok(Box::new(MemoryUpload { disk: self.clone(), path: path.into(), bytes: Vec::new() }))
     }
@@ -76,6 +76,6 @@ impl Upload for MemoryUpload {
     }
 
     fn finish(self: Box<Self>) -> Result<(), StoreError> {
-        self.disk.put(&self.path, self.bytes.into())
+        self.disk.set_file(&self.path, Some(self.bytes.into()))
     }
 }

@@ -1,8 +1,8 @@
-//! Everything that is on the blob store at one moment, and the manifest that makes it count.
+//! The archive's files at one moment, and the manifest that commits them.
 //!
 //! `manifest.json` is the only file that is ever replaced, and replacing it is the atomic step of a
-//! save. It lists the newest objects itself, and the rest through immutable *pages*, so that a save
-//! does not write out the whole list.
+//! save. It lists the newest objects directly, and the rest through immutable *pages*, like
+//! Iceberg's manifest list, so that a save does not rewrite the whole list.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,13 +24,13 @@ use crate::{StoreError, Tuning};
 pub const MANIFEST: &str = "manifest.json";
 pub(super) const PAGE_FOLDER: &str = "pages";
 
-/// How large things are cut. They shrink with the memory budget, so that tests meet every edge.
+/// Size limits. They shrink with the memory budget, so that tests reach every boundary.
 #[derive(Clone, Copy)]
 pub(super) struct ArchiveSizes {
-    /// The bytes of a row group's writes. A lookup decodes at least this much.
+    /// The raw size of a row group. A lookup decodes at least one row group.
     pub(super) group_bytes: usize,
     block_postings: usize,
-    /// What one save moves in each merge: several times what it can add.
+    /// The postings that each merge moves during one save: several times what a save can add.
     merge_postings: usize,
     page_objects: usize,
 }
@@ -53,7 +53,7 @@ pub(super) struct ArchiveCatalog {
     pub(super) names: AttributeBits,
     /// In order of position, with no write in two of them.
     pub(super) objects: Vec<Arc<ObjectMeta>>,
-    /// Oldest first. Together they cover, once, every row group that was not imported.
+    /// Oldest first. Together they index each row group once, apart from those of the import.
     pub(super) runs: Vec<Arc<PostingRun>>,
     pages: Vec<FileRef>,
     /// How many of the objects are listed in pages.
@@ -69,7 +69,7 @@ pub(super) struct ArchiveManifest {
     objects: Vec<Arc<ObjectMeta>>,
     index: Vec<RunHeader>,
     attributes: AttributeBits,
-    /// Of the other fields' values, in the binary encoding.
+    /// The CRC of the other fields, in the binary encoding.
     checksum: u32,
 }
 
@@ -88,7 +88,7 @@ impl ArchiveManifest {
             serde_json::from_slice(json).map_err(|why| damaged(MANIFEST, why))?;
         match Self::parse_as_current(json) {
             Ok(manifest) if format == FORMAT.version() => Ok(manifest),
-            // Only this version has that checksum, so it is the number that has been spoilt.
+            // The checksum is valid for the current version, so the version number is corrupt.
             Ok(_) => Err(damaged(MANIFEST, codec::DecodeError::Checksum)),
             Err(damage) => Err(FORMAT.check(format).map_or_else(StoreError::from, |()| damage)),
         }
@@ -122,20 +122,19 @@ impl ArchiveCatalog {
 
     /// Reads the manifest, given the size of each file on the blob store.
     pub(super) fn load(
-        blob_store: &dyn BlobStore,
+        blobs: &dyn BlobStore,
         sizes: &BTreeMap<String, u64>,
     ) -> Result<Self, StoreError> {
         let size = sizes.get(MANIFEST).ok_or_else(|| damaged(MANIFEST, "it is missing"))?;
-        let manifest = ArchiveManifest::parse(&blob_store.read(MANIFEST, 0..*size)?)?;
+        let manifest = ArchiveManifest::parse(&blobs.read(MANIFEST, 0..*size)?)?;
         let mut objects = Vec::new();
         for file in &manifest.pages {
-            let page = file.read_on(blob_store, &mut FileRef::default(), usize::MAX)?;
+            let page = file.read_next(blobs, &mut FileRef::default(), usize::MAX)?;
             let page: ManifestPage =
                 serde_json::from_slice(&page).map_err(|why| damaged(&file.path, why))?;
             objects.extend(page.objects);
         }
-        let runs =
-            manifest.index.into_iter().map(|run| PostingRun::open(blob_store, run).map(Arc::new));
+        let runs = manifest.index.into_iter().map(|run| PostingRun::open(blobs, run).map(Arc::new));
         let catalog = Self {
             mark: manifest.saved,
             time: manifest.log_time,
@@ -154,14 +153,14 @@ impl ArchiveCatalog {
     /// Makes this the catalog that a restart will find.
     pub(super) fn commit(
         &mut self,
-        blob_store: &dyn BlobStore,
+        blobs: &dyn BlobStore,
         sizes: ArchiveSizes,
     ) -> Result<(), StoreError> {
         while let Some(objects) = self.objects.get(self.paged..self.paged + sizes.page_objects) {
             let page = json(&ManifestPage { objects: objects.into() });
             let mut file = FileRef::of(String::new(), &page);
             file.path = format!("{PAGE_FOLDER}/{:08}-{:08x}.json", self.pages.len(), file.crc32c);
-            blob_store.put(&file.path, page.into())?;
+            blobs.put(&file.path, page.into())?;
             self.pages.push(file);
             self.paged += sizes.page_objects;
         }
@@ -176,37 +175,36 @@ impl ArchiveCatalog {
             checksum: 0,
         };
         manifest.with_checksum();
-        blob_store.put(MANIFEST, json(&manifest).into())
+        blobs.put(MANIFEST, json(&manifest).into())
     }
 
-    /// Shelves and indexes one more object, unless there are no `writes`.
+    /// Writes and indexes one more object, unless there are no `writes`.
     pub(super) fn append(
         &mut self,
-        blob_store: &dyn BlobStore,
+        blobs: &dyn BlobStore,
         sizes: ArchiveSizes,
         writes: &WriteBuffer,
     ) -> Result<(), StoreError> {
-        let Some(draft) = ObjectWriter::begin(blob_store, writes, self.groups(), sizes)? else {
+        let Some(writer) = ObjectWriter::begin(blobs, writes, self.groups(), sizes)? else {
             return Ok(());
         };
-        let (object, postings) = draft.write(&mut self.names)?;
+        let (object, postings) = writer.write(&mut self.names)?;
         if object.is_imported() {
             self.objects.push(object.into());
             return Ok(());
         }
         let groups = object.groups.clone();
-        let run =
-            PostingRun::create(blob_store, &object.file, groups, postings, sizes.block_postings)?;
+        let run = PostingRun::create(blobs, &object.file, groups, postings, sizes.block_postings)?;
         self.objects.push(object.into());
         self.runs.push(run.into());
         Ok(())
     }
 
-    /// Takes a step in merging the oldest runs of each tier that has enough. A merge that is too
-    /// long for one save stays `under_way`, by tier, so that it never holds up the next.
+    /// Advances the merge of the oldest runs in each full tier. A merge that is too long for one
+    /// save stays in `under_way`, by tier, so that it never holds up the next save.
     pub(super) fn merge(
         &mut self,
-        blob_store: &dyn BlobStore,
+        blobs: &dyn BlobStore,
         sizes: ArchiveSizes,
         under_way: &mut BTreeMap<u8, RunMerge>,
     ) -> Result<(), StoreError> {
@@ -217,9 +215,9 @@ impl ArchiveCatalog {
             let Some(runs) = self.runs[first..].first_chunk().filter(is_alike) else { continue };
             let mut merge = match under_way.remove(&tier) {
                 Some(merge) => merge,
-                None => RunMerge::begin(blob_store, runs, sizes.block_postings)?,
+                None => RunMerge::begin(blobs, runs, sizes.block_postings)?,
             };
-            if merge.step(blob_store, sizes.merge_postings)? {
+            if merge.step(blobs, sizes.merge_postings)? {
                 self.runs.splice(first..first + FAN_IN, [merge.finish()?.into()]);
             } else {
                 under_way.insert(tier, merge);
@@ -237,7 +235,7 @@ impl ArchiveCatalog {
         &self.objects[..self.objects.partition_point(|object| object.is_imported())]
     }
 
-    /// The first row group that neither the import nor a run accounts for.
+    /// The first row group that is neither imported nor covered by a run.
     pub(super) fn indexed(&self) -> GroupNumber {
         let imported = self.imported().last().map(|object| object.groups.end);
         self.runs.last().map(|run| run.header.groups.end).or(imported).unwrap_or_default()

@@ -1,6 +1,6 @@
-//! The Parquet schema, and how a row group's columns become writes again.
+//! The Parquet schema, the writer's settings, and the decoding of row groups.
 //!
-//! The schema is a promise to those who read the objects with their own tools.
+//! The schema is a public interface, for those who read the objects with their own tools.
 
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
@@ -107,7 +107,7 @@ impl Leaf {
     }
 }
 
-/// Parquet's definition levels for a value's field: how much of its path is there.
+/// Parquet's definition levels for the fields of a value.
 pub(super) const NO_CHANGES: i16 = 0;
 pub(super) const NULL_VALUE: i16 = 1;
 pub(super) const OTHER_TYPE: i16 = 2;
@@ -157,7 +157,7 @@ struct DecodedColumn<T> {
     repetition: Vec<i16>,
 }
 
-/// A write, borrowed from wherever it lies.
+/// A borrowed write.
 #[derive(Clone, Copy)]
 pub(super) struct ArchiveRow<'a> {
     pub(super) position: Position,
@@ -182,8 +182,9 @@ impl ColumnChunks {
         mut visit: impl FnMut(ArchiveRow<'_>),
     ) -> Result<()> {
         let entities = self.read::<ByteArrayType>(Leaf::Entity, 0..self.rows)?.values;
-        let place = |key: &str| entities.partition_point(|entity| entity.data() < key.as_bytes());
-        let rows = place(first)..end.map_or(entities.len(), place);
+        let index_of =
+            |key: &str| entities.partition_point(|entity| entity.data() < key.as_bytes());
+        let rows = index_of(first)..end.map_or(entities.len(), index_of);
         let positions = self.read::<Int64Type>(Leaf::Position, rows.clone())?.values;
         let removed = self.read::<BoolType>(Leaf::Removed, rows.clone())?.values;
         let attributes = self.read::<ByteArrayType>(Leaf::Attribute, rows.clone())?;
@@ -250,28 +251,28 @@ struct ValueColumns {
 }
 
 impl ValueColumns {
-    /// One for each change, and one for a write with none.
+    /// One element for each change, and one for a write with no changes.
     fn in_order(&self) -> Result<Vec<Option<ValueRef<'_>>>> {
         let mut all = vec![None; self.strings.definition.len()];
-        self.strings.place(&mut all, |text| text.as_utf8().map(ValueRef::String))?;
-        self.integers.place(&mut all, |number| Ok(ValueRef::Integer(*number)))?;
-        self.floats.place(&mut all, |number| Ok(ValueRef::Float(*number)))?;
-        self.booleans.place(&mut all, |flag| Ok(ValueRef::Boolean(*flag)))?;
-        self.bytes.place(&mut all, |bytes| Ok(ValueRef::Bytes(bytes.data())))?;
+        self.strings.interleave(&mut all, |text| text.as_utf8().map(ValueRef::String))?;
+        self.integers.interleave(&mut all, |number| Ok(ValueRef::Integer(*number)))?;
+        self.floats.interleave(&mut all, |number| Ok(ValueRef::Float(*number)))?;
+        self.booleans.interleave(&mut all, |flag| Ok(ValueRef::Boolean(*flag)))?;
+        self.bytes.interleave(&mut all, |bytes| Ok(ValueRef::Bytes(bytes.data())))?;
         Ok(all)
     }
 }
 
 impl<T> DecodedColumn<T> {
-    /// Puts this column's values among those of the other types.
-    fn place<'a>(
+    /// Interleaves this column's values with those of the other types.
+    fn interleave<'a>(
         &'a self,
         all: &mut [Option<ValueRef<'a>>],
         convert: impl Fn(&'a T) -> Result<ValueRef<'a>>,
     ) -> Result<()> {
         let own = all.iter_mut().zip(&self.definition).filter(|(_, level)| **level == PRESENT);
-        for ((place, _), value) in own.zip(&self.values) {
-            *place = Some(convert(value)?);
+        for ((slot, _), value) in own.zip(&self.values) {
+            *slot = Some(convert(value)?);
         }
         Ok(())
     }

@@ -1,9 +1,9 @@
-//! The archive's digest, worked out from every byte that it holds.
+//! The archive's digest, computed from every byte that it holds.
 //!
-//! The state needs all the writes of an attribute together, and they lie in many objects. So the
-//! attributes are taken a *window* at a time: each pass replays the objects, oldest first, reading only
-//! the row groups in its window, and narrows the window whenever it outgrows its memory. A window may
-//! begin or end inside an entity, which may be larger than memory.
+//! The state needs all the writes of an attribute together, and those are spread over many objects.
+//! So the attributes are processed one key range at a time: each pass replays the objects, oldest
+//! first, reads only the row groups in its range, and narrows the range whenever it outgrows its
+//! memory. A range may begin or end inside an entity, since an entity may be larger than memory.
 
 use std::collections::BTreeMap;
 
@@ -16,10 +16,10 @@ use super::object::ObjectMeta;
 use super::snapshot::ArchiveSnapshot;
 use crate::{AnswerError, digest};
 
-/// What a cell takes in its map, whose nodes are about half full.
+/// A cell's memory in a B-tree whose nodes are about half full.
 const CELL_BYTES: usize = 2 * size_of::<(u64, u64)>();
 
-/// An attribute: its entity, and the hash of its name. The sums of an entity's writes go with 0.
+/// An entity, and the hash of an attribute's name. The range that includes hash 0 sums the writes.
 type AttributeBound = (Key, u64);
 
 pub(super) fn digest(
@@ -27,34 +27,34 @@ pub(super) fn digest(
     changes_after: Position,
     memory: usize,
 ) -> Result<Digest, AnswerError> {
-    // Only outside readers use the footers, so nothing else would notice damage in one.
+    // Only outside readers use the Parquet footers, so nothing else would notice corruption in one.
     for file in snapshot.catalog.files() {
-        file.verify(snapshot.blob_store)?;
-        snapshot.query_meter.show(0, 1)?;
+        file.verify(snapshot.blobs)?;
+        snapshot.meter.report_progress(0, 1)?;
     }
     let (mut state, mut changes, mut rows) = (0_u64, 0_u64, 0);
     let all_rows = snapshot.catalog.objects.iter().map(|object| object.rows).sum();
     let mut next = Some(AttributeBound::default());
     while let Some(first) = next {
         let sums = BTreeMap::new();
-        let mut window = AttributeRange { first, end: None, sums, bytes: 0, memory, changes_after };
+        let mut range = AttributeRange { first, end: None, sums, bytes: 0, memory, changes_after };
         for object in &snapshot.catalog.objects {
-            window.replay(snapshot, object)?;
-            snapshot.query_meter.show(rows, all_rows)?;
+            range.replay(snapshot, object)?;
+            snapshot.meter.report_progress(rows, all_rows)?;
         }
         let unsaved = snapshot.unsaved.all().take_while(|(position, _)| *position <= snapshot.at);
         for (position, Write { entity, removed, changes }) in unsaved {
-            if window.meets(&entity) {
+            if range.overlaps(&entity) {
                 let changes = &Vec::from_iter(changes.iter());
-                window.add(ArchiveRow { position, entity: &entity, removed, changes });
+                range.add(ArchiveRow { position, entity: &entity, removed, changes });
             }
         }
-        for tally in window.sums.values() {
-            state = tally.cells.values().fold(state, |sum, cell| sum.wrapping_add(*cell));
-            changes = changes.wrapping_add(tally.changes);
-            rows += tally.rows;
+        for sums in range.sums.values() {
+            state = sums.cells.values().fold(state, |sum, cell| sum.wrapping_add(*cell));
+            changes = changes.wrapping_add(sums.changes);
+            rows += sums.rows;
         }
-        next = window.end;
+        next = range.end;
     }
     Ok(Digest { state: Some(state), terms: None, changes: Some(changes) })
 }
@@ -87,15 +87,15 @@ impl AttributeRange {
         if object.first_position > snapshot.at {
             return Ok(());
         }
-        let groups = object.directory(snapshot.blob_store)?;
+        let groups = object.directory(snapshot.blobs)?;
         let later = groups.partition_point(|group| group.first_entity < self.first.0);
         for group in &groups[later.saturating_sub(1)..] {
             if self.ends_by(&group.first_entity, 0) {
                 break;
             }
             let (first, end) = (self.first.0.clone(), self.end.clone().map(|it| it.0 + "\0"));
-            object.scan(snapshot.blob_store, group, &first, end.as_deref(), |row| {
-                if row.position <= snapshot.at && self.meets(row.entity) {
+            object.scan(snapshot.blobs, group, &first, end.as_deref(), |row| {
+                if row.position <= snapshot.at && self.overlaps(row.entity) {
                     self.add(row);
                 }
             })?;
@@ -107,7 +107,7 @@ impl AttributeRange {
         self.end.as_ref().is_some_and(|end| (&*end.0, end.1) <= (entity, name))
     }
 
-    fn meets(&self, entity: &str) -> bool {
+    fn overlaps(&self, entity: &str) -> bool {
         *self.first.0 <= *entity && !self.ends_by(entity, 0)
     }
 
@@ -115,20 +115,20 @@ impl AttributeRange {
         let ArchiveRow { position, entity, removed, changes } = row;
         let least = if self.first.0 == entity { self.first.1 } else { 0 };
         let end = self.end.as_ref().filter(|end| end.0 == entity).map(|end| end.1);
-        let tally = self.sums.entry(entity.into()).or_insert_with(|| {
+        let sums = self.sums.entry(entity.into()).or_insert_with(|| {
             self.bytes += EntitySums::weight(entity);
             EntitySums::default()
         });
         if least == 0 {
-            tally.rows += 1;
+            sums.rows += 1;
             if position > self.changes_after {
                 let write = digest::write(position, &row.to_write());
-                tally.changes = tally.changes.wrapping_add(write);
+                sums.changes = sums.changes.wrapping_add(write);
             }
         }
-        self.bytes -= CELL_BYTES * tally.cells.len();
+        self.bytes -= CELL_BYTES * sums.cells.len();
         if removed {
-            tally.cells.clear();
+            sums.cells.clear();
         }
         for &(name, value) in changes {
             let hash = xxh3_64(name.as_bytes());
@@ -136,19 +136,19 @@ impl AttributeRange {
                 continue;
             }
             match value {
-                Some(it) => tally.cells.insert(hash, digest::cell(entity, name, it, position)),
-                None => tally.cells.remove(&hash),
+                Some(it) => sums.cells.insert(hash, digest::cell(entity, name, it, position)),
+                None => sums.cells.remove(&hash),
             };
         }
-        self.bytes += CELL_BYTES * tally.cells.len();
+        self.bytes += CELL_BYTES * sums.cells.len();
         self.narrow();
     }
 
-    /// Gives up the last entities; and if only one is left, its last attributes.
+    /// Drops the last entities from the range; or if only one is left, its last attributes.
     fn narrow(&mut self) {
         while self.bytes > self.memory && self.sums.len() > 1 {
-            let (last, tally) = self.sums.pop_last().expect("it has several");
-            self.bytes -= EntitySums::weight(&last) + CELL_BYTES * tally.cells.len();
+            let (last, sums) = self.sums.pop_last().expect("it has several");
+            self.bytes -= EntitySums::weight(&last) + CELL_BYTES * sums.cells.len();
             self.end = Some((last, 0));
         }
         while self.bytes > self.memory
@@ -162,7 +162,7 @@ impl AttributeRange {
 }
 
 impl EntitySums {
-    /// Before it has any cell.
+    /// The memory of an entry with no cells.
     fn weight(entity: &str) -> usize {
         2 * size_of::<(Key, Self)>() + entity.len()
     }

@@ -1,4 +1,4 @@
-//! A file that the manifest names, with the size and checksum that it must have.
+//! A file that the manifest lists, with its expected size and checksum.
 
 use std::ops::Range;
 
@@ -20,9 +20,9 @@ pub(super) struct FileRef {
     pub(super) crc32c: u32,
 }
 
-/// Ties a sealed part of a file to whatever points at it. A seal shows only that the part is
-/// sound, and so is the same part of another archive's file. This is no CRC, since all sealed
-/// bytes have the same one.
+/// Ties a checksummed part of a file to whatever points at it. The part's own CRC would also pass
+/// for the same part of another archive's file. This is not a CRC, because all data that ends in
+/// its own CRC has the same one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct PartChecksum(u32);
 
@@ -50,26 +50,27 @@ impl FileRef {
 
     pub(super) fn unseal<T: DeserializeOwned>(
         &self,
-        blob_store: &dyn BlobStore,
-        place: Range<u64>,
+        blobs: &dyn BlobStore,
+        range: Range<u64>,
         expected: PartChecksum,
     ) -> Result<T, StoreError> {
-        let sealed = blob_store.read(&self.path, place)?;
+        let sealed = blobs.read(&self.path, range)?;
         if PartChecksum::of(&sealed) != expected {
             return Err(damaged(&self.path, "it is not what the manifest names"));
         }
         codec::unseal(FORMAT, &sealed).map_err(|why| damaged(&self.path, why))
     }
 
-    /// Reads on from the part already `seen`. The last piece is given only if the whole is sound.
-    pub(super) fn read_on(
+    /// Reads the piece after the part already `seen`. The last piece is returned only if the whole
+    /// file's checksum matches.
+    pub(super) fn read_next(
         &self,
-        blob_store: &dyn BlobStore,
+        blobs: &dyn BlobStore,
         seen: &mut Self,
-        most: usize,
+        max_bytes: usize,
     ) -> Result<Bytes, StoreError> {
-        let end = self.bytes.min(seen.bytes.saturating_add(most as u64));
-        let piece = blob_store.read(&self.path, seen.bytes..end)?;
+        let end = self.bytes.min(seen.bytes.saturating_add(max_bytes as u64));
+        let piece = blobs.read(&self.path, seen.bytes..end)?;
         seen.extend(&piece);
         if end == self.bytes && seen.crc32c != self.crc32c {
             return Err(damaged(&self.path, "its checksum does not match"));
@@ -77,19 +78,19 @@ impl FileRef {
         Ok(piece)
     }
 
-    pub(super) fn verify(&self, blob_store: &dyn BlobStore) -> Result<(), StoreError> {
-        self.scrub(blob_store, &mut |_| true).map(drop)
+    pub(super) fn verify(&self, blobs: &dyn BlobStore) -> Result<(), StoreError> {
+        self.scrub(blobs, &mut |_| true).map(drop)
     }
 
-    /// Whether it read to the end.
+    /// Returns false if `throttle` stopped the scrub.
     pub(super) fn scrub(
         &self,
-        blob_store: &dyn BlobStore,
-        pace: ScrubThrottle<'_>,
+        blobs: &dyn BlobStore,
+        throttle: ScrubThrottle<'_>,
     ) -> Result<bool, StoreError> {
         let mut seen = Self::default();
         while seen.bytes < self.bytes {
-            if !pace(self.read_on(blob_store, &mut seen, SCRUB_BYTES)?.len()) {
+            if !throttle(self.read_next(blobs, &mut seen, SCRUB_BYTES)?.len()) {
                 return Ok(false);
             }
         }

@@ -1,7 +1,7 @@
-//! A blob store in a folder on this machine.
+//! A blob store in a local folder.
 //!
-//! A file is drafted under another name, gently, since the log shares the disk. It is renamed once
-//! it is durable, so a crash leaves a whole file or a draft; and drafts go at the next opening.
+//! A file is written under a temporary name, rate-limited because the log shares the disk, and is
+//! renamed once it is durable. Temporary files left by a crash are deleted at the next startup.
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
@@ -18,7 +18,7 @@ use super::blob_store::{BlobStore, Upload, damaged};
 use super::{FOLDERS, object};
 use crate::StoreError;
 
-/// It ends a draft's name, so that no outside reader takes one for an object.
+/// The suffix of a temporary file, so that no outside reader takes one for an object.
 const TEMPORARY: &str = "#draft";
 
 pub(super) struct LocalBlobStore {
@@ -39,14 +39,14 @@ impl LocalBlobStore {
         }
         volume.sync_folder(root)?;
         volume.sync_parent(root)?;
-        let blob_store = Self { volume, root: root.into(), keeps_up };
-        for draft in blob_store.names("")?.iter().filter(|name| name.ends_with(TEMPORARY)) {
-            blob_store.delete(draft)?;
+        let blobs = Self { volume, root: root.into(), keeps_up };
+        for temporary in blobs.names("")?.iter().filter(|name| name.ends_with(TEMPORARY)) {
+            blobs.delete(temporary)?;
         }
-        Ok(blob_store)
+        Ok(blobs)
     }
 
-    /// Of files and drafts.
+    /// Includes temporary files.
     fn names(&self, folder: &str) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
         for path in self.volume.list(&self.root.join(folder))? {
@@ -62,7 +62,7 @@ impl LocalBlobStore {
     }
 }
 
-/// Tells a disk that fails from a file that is not what the manifest says.
+/// Adds the path to a report of corruption. Other IO errors pass through.
 fn unreadable(path: &str, error: io::Error) -> StoreError {
     match error.into() {
         StoreError::Damaged(why) => damaged(path, why),
@@ -71,23 +71,17 @@ fn unreadable(path: &str, error: io::Error) -> StoreError {
 }
 
 impl BlobStore for LocalBlobStore {
-    fn put(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
-        let mut upload = self.upload(path)?;
-        upload.write(&bytes)?;
-        upload.finish()
-    }
-
     fn upload(&self, path: &str) -> Result<Box<dyn Upload>, StoreError> {
-        let draft = self.root.join([path, TEMPORARY].concat());
-        // Even an import is made more slowly than a brisk writer takes it.
+        let temporary = self.root.join([path, TEMPORARY].concat());
+        // Even an import produces bytes more slowly than normal priority allows.
         let keeps_up = Arc::clone(&self.keeps_up);
-        let write_priority = move || WritePriority::normal_if(!keeps_up.load(Relaxed));
-        let file = ThrottledWriter::new(self.volume.create(&draft)?, write_priority)
+        let priority = move || WritePriority::normal_if(!keeps_up.load(Relaxed));
+        let file = ThrottledWriter::new(self.volume.create(&temporary)?, priority)
             .seldom_read(path.starts_with(object::FOLDER));
         Ok(Box::new(LocalUpload {
             volume: Arc::clone(&self.volume),
             file,
-            temporary: Some(draft),
+            temporary: Some(temporary),
             path: self.root.join(path),
         }))
     }
@@ -118,7 +112,7 @@ impl BlobStore for LocalBlobStore {
 struct LocalUpload<H> {
     volume: Arc<dyn Volume>,
     file: ThrottledWriter<H>,
-    /// `None` once it has been renamed.
+    /// `None` once the file has been renamed.
     temporary: Option<PathBuf>,
     path: PathBuf,
 }
@@ -138,7 +132,7 @@ impl<H: Fn() -> WritePriority + Send> Upload for LocalUpload<H> {
 
 impl<H> Drop for LocalUpload<H> {
     fn drop(&mut self) {
-        // If this fails, the next opening clears it away.
-        self.temporary.take().map(|draft| self.volume.remove(&draft));
+        // If this fails, the next startup deletes the file.
+        self.temporary.take().map(|temporary| self.volume.remove(&temporary));
     }
 }

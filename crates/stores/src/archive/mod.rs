@@ -1,17 +1,17 @@
 //! The archive: every write there has ever been, in Parquet objects that any tool can read.
 //!
 //! ```text
-//! manifest.json        the saved mark, and the files that count
+//! manifest.json        the saved watermark, and the live files
 //! pages/*.json         the older part of the manifest's list of objects
 //! objects/*.parquet    one for each save that had writes; several, at position 0, for an import
 //! index/*.postings     which row groups hold each entity, apart from those of an import
 //! ```
 //!
-//! - An object is written once and never merged, so the objects hold each write exactly once.
-//! - Every file is durable before the manifest names it, and no name is used for other bytes.
-//! - A file is deleted only when neither the manifest nor any reader here names it. For an object
-//!   that means that its save crashed, or that the whole copy is being seeded afresh.
-//! - Nothing is decoded before its checksum has been checked.
+//! - An object is immutable and never compacted, so the objects hold each write exactly once.
+//! - Every file is durable before the manifest lists it, and no name is reused for other contents.
+//! - A file is deleted only when neither the manifest nor any reader here refers to it. For an
+//!   object, that means that its save crashed, or that the whole copy is being seeded again.
+//! - Nothing is decoded before its checksum has been verified.
 
 mod blob_store;
 mod catalog;
@@ -32,7 +32,7 @@ mod write_buffer;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Arc, Mutex, Weak};
 
 pub use blob_store::{BlobStore, Upload};
 pub use catalog::MANIFEST;
@@ -47,6 +47,8 @@ use snapshot::ArchiveSnapshot;
 use transfer::{ArchiveExport, ArchiveRestore, ChunkBody};
 use write_buffer::{SpareSegments, WriteBuffer};
 
+use crate::lock;
+use crate::store::writes_of;
 use crate::{
     AnswerError, Checkpoint, Chunk, Dataset, Medium, QueryMeter, SaveUrgency, ScrubThrottle, Store,
     StoreError, StoreSpec, assert_follows,
@@ -55,28 +57,27 @@ use crate::{
 const FORMAT: Format = Format::Store(StoreKind::Archive);
 const FOLDERS: [&str; 3] = [object::FOLDER, postings::FOLDER, catalog::PAGE_FOLDER];
 
-/// An import's objects need not be large to be found quickly, and small ones are quicker to make.
+/// The size of an import's objects. Small ones are as quick to search, and quicker to write.
 const IMPORT_BYTES: usize = 32 << 20;
 
 /// Locks are taken in the order of the fields.
 pub(crate) struct Archive {
-    blob_store: Arc<dyn BlobStore>,
+    blobs: Arc<dyn BlobStore>,
     spec: StoreSpec,
     sizes: ArchiveSizes,
     writer: Mutex<ArchiveWriter>,
     /// Never held during IO.
     live: Mutex<ArchiveState>,
-    /// It is following the log, and the next save is far from due. A folder then takes its time.
+    /// True while the next save is far from due. A local blob store then writes at low priority.
     keeps_up: Arc<AtomicBool>,
 }
 
 /// Held by whoever changes the blob store.
 #[derive(Default)]
 struct ArchiveWriter {
-    /// Every catalog that someone may still be reading.
+    /// Every catalog that a reader may still be using.
     published: Vec<Weak<ArchiveCatalog>>,
-    /// An object or a page may be on the blob store only because an old catalog was still being
-    /// read.
+    /// Some objects or pages may have been kept only for the readers of an old catalog.
     has_orphans: bool,
     incoming: Option<ArchiveRestore>,
     merges: BTreeMap<u8, RunMerge>,
@@ -84,25 +85,25 @@ struct ArchiveWriter {
 
 #[derive(Default)]
 struct ArchiveState {
-    /// What the manifest says.
+    /// The catalog in the durable manifest.
     saved: Arc<ArchiveCatalog>,
-    /// The same, but for an import that is not saved yet. `None` while it is being replaced.
+    /// The same, or one with an unsaved import. `None` during an import or a restore.
     current: Option<Arc<ArchiveCatalog>>,
     unsaved: WriteBuffer,
     spares: SpareSegments,
     applied: Watermark,
     time: LogTime,
-    /// When the last save began, and the memory taken by what has been applied since.
-    cut_at: LogTime,
-    uncut_bytes: usize,
-    /// An import is too costly to risk doing twice.
+    /// The log time at which the last save began.
+    save_began: LogTime,
+    unsaved_bytes: usize,
+
     imported: bool,
 }
 
 impl ArchiveState {
     fn new(saved: Arc<ArchiveCatalog>, serving: bool) -> Self {
         let (applied, time, current) = (saved.mark, saved.time, serving.then(|| saved.clone()));
-        Self { saved, current, applied, time, cut_at: time, ..Self::default() }
+        Self { saved, current, applied, time, save_began: time, ..Self::default() }
     }
 }
 
@@ -114,26 +115,22 @@ impl ArchiveWriter {
         catalog
     }
 
-    /// Deletes the files in `folders` that no catalog in use names.
-    fn remove_orphans(
-        &self,
-        blob_store: &dyn BlobStore,
-        folders: &[&str],
-    ) -> Result<(), StoreError> {
+    /// Deletes the files in `folders` that no live catalog lists.
+    fn remove_orphans(&self, blobs: &dyn BlobStore, folders: &[&str]) -> Result<(), StoreError> {
         let in_use: Vec<_> = self.published.iter().filter_map(Weak::upgrade).collect();
         for folder in folders {
-            let mut orphans = blob_store.list(folder)?;
+            let mut orphans = blobs.list(folder)?;
             for file in in_use.iter().flat_map(|catalog| catalog.files()) {
                 orphans.remove(&file.path);
             }
-            orphans.keys().try_for_each(|path| blob_store.delete(path))?;
+            orphans.keys().try_for_each(|path| blobs.delete(path))?;
         }
         Ok(())
     }
 
-    fn remove_all_orphans(&mut self, blob_store: &dyn BlobStore) -> Result<(), StoreError> {
+    fn remove_all_orphans(&mut self, blobs: &dyn BlobStore) -> Result<(), StoreError> {
         self.has_orphans = self.published.iter().filter(|it| it.strong_count() > 0).count() > 1;
-        self.remove_orphans(blob_store, &FOLDERS)
+        self.remove_orphans(blobs, &FOLDERS)
     }
 }
 
@@ -144,10 +141,6 @@ pub(crate) fn describe_format(formats: &mut impl FormatRegistry) {
     formats.shape::<Vec<postings::GroupPosting>>(FORMAT, "postings");
     formats.shape::<Vec<postings::FencePointer>>(FORMAT, "fences");
     formats.shape::<(u64, ChunkBody)>(FORMAT, "chunk");
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no holder panics")
 }
 
 impl Archive {
@@ -163,45 +156,44 @@ impl Archive {
         }
     }
 
-    pub(crate) fn on(blob_store: Arc<dyn BlobStore>, spec: &StoreSpec) -> Result<Self, StoreError> {
+    pub(crate) fn on(blobs: Arc<dyn BlobStore>, spec: &StoreSpec) -> Result<Self, StoreError> {
         let (sizes, mut writer) = (ArchiveSizes::new(&spec.tuning), ArchiveWriter::default());
-        let mut files = blob_store.list("")?;
-        // From now on there is always a manifest, so files without one are never taken for orphans.
+        let mut files = blobs.list("")?;
+        // A manifest always precedes other files, so a lost one cannot make them look like orphans.
         if !files.keys().any(|path| FOLDERS.iter().any(|folder| path.starts_with(folder)))
             && !files.contains_key(catalog::MANIFEST)
         {
-            ArchiveCatalog::default().commit(&*blob_store, sizes)?;
-            files = blob_store.list("")?;
+            ArchiveCatalog::default().commit(&*blobs, sizes)?;
+            files = blobs.list("")?;
         }
-        let live =
-            ArchiveState::new(writer.publish(ArchiveCatalog::load(&*blob_store, &files)?), true);
-        writer.remove_all_orphans(&*blob_store)?;
+        let live = ArchiveState::new(writer.publish(ArchiveCatalog::load(&*blobs, &files)?), true);
+        writer.remove_all_orphans(&*blobs)?;
         let (writer, live, keeps_up) = (writer.into(), live.into(), Arc::default());
-        Ok(Self { blob_store, spec: spec.clone(), sizes, writer, live, keeps_up })
+        Ok(Self { blobs, spec: spec.clone(), sizes, writer, live, keeps_up })
     }
 
-    /// Saves `catalog` in place of everything that the archive had.
+    /// Commits `catalog` in place of everything that the archive had.
     fn replace(
         &self,
-        keeper: &mut ArchiveWriter,
+        writer: &mut ArchiveWriter,
         mut catalog: ArchiveCatalog,
         serving: bool,
     ) -> Result<(), StoreError> {
-        keeper.merges.clear();
+        writer.merges.clear();
         self.keeps_up.store(false, Ordering::Relaxed);
-        catalog.commit(&*self.blob_store, self.sizes)?;
-        *lock(&self.live) = ArchiveState::new(keeper.publish(catalog), serving);
-        keeper.remove_all_orphans(&*self.blob_store)
+        catalog.commit(&*self.blobs, self.sizes)?;
+        *lock(&self.live) = ArchiveState::new(writer.publish(catalog), serving);
+        writer.remove_all_orphans(&*self.blobs)
     }
 }
 
 impl Store for Archive {
     fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<(), StoreError> {
-        let (mut keeper, mark) = (lock(&self.writer), self.applied());
+        let (mut writer, mark) = (lock(&self.writer), self.applied());
         assert_eq!(mark.position, Position::ZERO, "only an empty log imports");
         done.store(0, Ordering::Relaxed);
         let mut catalog = ArchiveCatalog::empty(mark);
-        self.replace(&mut keeper, catalog.clone(), false)?;
+        self.replace(&mut writer, catalog.clone(), false)?;
         let mut entities = dataset.entities(self.spec.buckets).peekable();
         let mut spares = SpareSegments::default();
         while entities.peek().is_some() {
@@ -213,11 +205,11 @@ impl Store for Archive {
                 bytes += writes.extend([(Position::ZERO, &write)].into_iter(), &mut spares);
                 done.fetch_add(1, Ordering::Relaxed);
             }
-            catalog.append(&*self.blob_store, self.sizes, &writes)?;
+            catalog.append(&*self.blobs, self.sizes, &writes)?;
             spares = writes.into_spares();
         }
         let mut live = lock(&self.live);
-        (live.current, live.imported) = (Some(keeper.publish(catalog)), true);
+        (live.current, live.imported) = (Some(writer.publish(catalog)), true);
         Ok(())
     }
 
@@ -227,11 +219,10 @@ impl Store for Archive {
             assert!(live.current.is_some(), "nothing is applied half way through a restore");
             live.applied = assert_follows(live.applied, first + nth, batch);
             live.time = live.time.max(batch.time);
-            let writes = (batch.entries.iter())
-                .flat_map(|entry| entry.writes.iter().map(|write| (entry.position, write)));
-            live.uncut_bytes += live.unsaved.extend(writes, &mut live.spares);
+
+            live.unsaved_bytes += live.unsaved.extend(writes_of(batch), &mut live.spares);
             self.keeps_up
-                .store(live.uncut_bytes < self.spec.tuning.save_bytes / 2, Ordering::Relaxed);
+                .store(live.unsaved_bytes < self.spec.tuning.save_bytes / 2, Ordering::Relaxed);
         }
         Ok(())
     }
@@ -245,47 +236,38 @@ impl Store for Archive {
     }
 
     fn save_urgency(&self) -> SaveUrgency {
-        let (live, tuning) = (lock(&self.live), &self.spec.tuning);
-        if live.uncut_bytes >= 2 * tuning.save_bytes {
-            SaveUrgency::Full
-        } else if live.uncut_bytes >= tuning.save_bytes
-            || live.time - live.cut_at >= tuning.save_every
-            || live.imported
-        {
-            SaveUrgency::Due
-        } else {
-            SaveUrgency::NotNeeded
-        }
+        let live = lock(&self.live);
+        self.spec.tuning.urgency(live.unsaved_bytes, live.time - live.save_began, live.imported)
     }
 
     fn save(&self) -> Result<(), StoreError> {
-        let (mut keeper, mut live) = (lock(&self.writer), lock(&self.live));
+        let (mut writer, mut live) = (lock(&self.writer), lock(&self.live));
         let Some(mut catalog) = live.current.as_deref().cloned() else { return Ok(()) };
         (catalog.mark, catalog.time) = (live.applied, live.time);
-        (live.cut_at, live.uncut_bytes, live.imported) = (live.time, 0, false);
+        (live.save_began, live.unsaved_bytes, live.imported) = (live.time, 0, false);
         self.keeps_up.store(true, Ordering::Relaxed);
         let cut = live.unsaved.cut();
         drop(live);
 
-        catalog.append(&*self.blob_store, self.sizes, &cut)?;
-        catalog.merge(&*self.blob_store, self.sizes, &mut keeper.merges)?;
-        catalog.commit(&*self.blob_store, self.sizes)?;
+        catalog.append(&*self.blobs, self.sizes, &cut)?;
+        catalog.merge(&*self.blobs, self.sizes, &mut writer.merges)?;
+        catalog.commit(&*self.blobs, self.sizes)?;
 
-        let (catalog, mut live) = (keeper.publish(catalog), lock(&self.live));
+        let (catalog, mut live) = (writer.publish(catalog), lock(&self.live));
         (live.saved, live.current) = (Arc::clone(&catalog), Some(catalog));
-        live.unsaved.forget(&cut);
+        live.unsaved.remove_saved(&cut);
         live.spares = cut.into_spares();
         drop(live);
-        if keeper.has_orphans {
-            keeper.remove_all_orphans(&*self.blob_store)
+        if writer.has_orphans {
+            writer.remove_all_orphans(&*self.blobs)
         } else {
-            keeper.remove_orphans(&*self.blob_store, &[postings::FOLDER])
+            writer.remove_orphans(&*self.blobs, &[postings::FOLDER])
         }
     }
 
     fn answer_under(
         &self,
-        query_meter: &QueryMeter,
+        meter: &QueryMeter,
         at: Position,
         query: &Query,
     ) -> Result<QueryAnswer, AnswerError> {
@@ -293,8 +275,7 @@ impl Store for Archive {
         let catalog = live.current.clone().filter(|_| at <= live.applied.position);
         let (catalog, unsaved) = (catalog.ok_or(QueryError::Unavailable)?, live.unsaved.clone());
         drop(live);
-        let snapshot =
-            ArchiveSnapshot { blob_store: &*self.blob_store, catalog, unsaved, at, query_meter };
+        let snapshot = ArchiveSnapshot { blobs: &*self.blobs, catalog, unsaved, at, meter };
         match query {
             Query::History { entity, after, limit } => snapshot.history(entity, *after, *limit),
             Query::Get(entities) => snapshot.get(entities),
@@ -302,42 +283,39 @@ impl Store for Archive {
                 let memory = self.spec.tuning.save_bytes;
                 Ok(QueryAnswer::Digest(digest::digest(&snapshot, *changes_after, memory)?))
             }
-            Query::Scan { .. } | Query::Search { .. } | Query::Events { .. } => {
-                Err(QueryError::Unsupported.into())
-            }
+            _ => Err(QueryError::Unsupported.into()),
         }
     }
 
     fn checkpoint(&self) -> Result<Option<Box<dyn Checkpoint>>, StoreError> {
         let live = lock(&self.live);
-        let (blob_store, chunk_bytes) =
-            (Arc::clone(&self.blob_store), self.spec.tuning.chunk_bytes);
+        let (blobs, chunk_bytes) = (Arc::clone(&self.blobs), self.spec.tuning.chunk_bytes);
         let saved = live.current.is_some().then(|| Arc::clone(&live.saved));
-        Ok(saved.map(|saved| Box::new(ArchiveExport::new(blob_store, saved, chunk_bytes)) as _))
+        Ok(saved.map(|saved| Box::new(ArchiveExport::new(blobs, saved, chunk_bytes)) as _))
     }
 
     fn restore(&self, chunk: &Chunk) -> Result<(), StoreError> {
-        let mut keeper = lock(&self.writer);
-        let (mut incoming, piece) = (keeper.incoming.take(), ChunkBody::unpack(chunk)?);
+        let mut writer = lock(&self.writer);
+        let (mut incoming, piece) = (writer.incoming.take(), ChunkBody::unpack(chunk)?);
         if chunk.number == 0 {
             incoming = Some(ArchiveRestore::default());
-            self.replace(&mut keeper, ArchiveCatalog::default(), false)?;
+            self.replace(&mut writer, ArchiveCatalog::default(), false)?;
         }
         let incoming = incoming.filter(|incoming| incoming.chunks == chunk.number);
         let mut incoming = incoming.ok_or(StoreError::BadCheckpoint)?;
-        if let Some(catalog) = incoming.take(&*self.blob_store, piece)? {
-            return self.replace(&mut keeper, catalog, true);
+        if let Some(catalog) = incoming.take(&*self.blobs, piece)? {
+            return self.replace(&mut writer, catalog, true);
         }
-        keeper.incoming = Some(incoming);
+        writer.incoming = Some(incoming);
         Ok(())
     }
 
-    fn scrub(&self, pace: ScrubThrottle<'_>) -> Result<(), StoreError> {
-        // Holding a catalog keeps its files, so each is held only for as long as one file takes.
+    fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<(), StoreError> {
+        // Holding a catalog keeps its files, so a catalog is held for only one file at a time.
         for nth in 0.. {
             let catalog = Arc::clone(&lock(&self.live).saved);
             let Some(file) = catalog.files().nth(nth) else { break };
-            if !file.scrub(&*self.blob_store, pace)? {
+            if !file.scrub(&*self.blobs, throttle)? {
                 break;
             }
         }

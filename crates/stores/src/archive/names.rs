@@ -1,13 +1,14 @@
-//! Gives attribute names a bit each, so that the index can say what a row group did to an entity.
+//! Assigns each attribute name a bit, so that a posting can say which attributes a row group
+//! changes.
 //!
-//! A name keeps its bit for ever. Those that come after the bits have run out share one.
+//! A name keeps its bit for ever. Names that arrive after the bits have run out share one bit.
 
 use meridian_model::{Name, UnorderedMap};
 use serde::{Deserialize, Serialize};
 
-/// The bits that stand for no one name.
+/// `REMOVAL` and `OTHER`.
 const RESERVED: usize = 2;
-const MOST_NAMES: usize = u128::BITS as usize - RESERVED;
+const MAX_NAMES: usize = u128::BITS as usize - RESERVED;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct AttributeMask(u128);
@@ -24,12 +25,12 @@ impl AttributeMask {
         self.0 |= more.0;
     }
 
-    /// Takes out one attribute, unless its bit is shared.
+    /// Clears one attribute's bit, unless that bit is shared.
     pub(super) fn take(&mut self, attribute: Self) {
         self.0 &= !attribute.0 | Self::OTHER.0;
     }
 
-    pub(super) fn meets(self, other: Self) -> bool {
+    pub(super) fn overlaps(self, other: Self) -> bool {
         self.0 & other.0 != 0
     }
 }
@@ -46,10 +47,10 @@ impl AttributeBits {
         self.bits.get(name).copied().unwrap_or(AttributeMask::OTHER)
     }
 
-    /// The same as [`AttributeBits::bit`], after giving the name a bit if one is left.
+    /// Like [`AttributeBits::bit`], but first assigns the name a bit if one is free.
     pub(super) fn learn(&mut self, name: &str) -> AttributeMask {
         let mut bit = self.bit(name);
-        if bit == AttributeMask::OTHER && self.in_order.len() < MOST_NAMES {
+        if bit == AttributeMask::OTHER && self.in_order.len() < MAX_NAMES {
             bit = AttributeMask(1 << (RESERVED + self.in_order.len()));
             self.in_order.push(name.into());
             self.bits.insert(name.into(), bit);

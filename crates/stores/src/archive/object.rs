@@ -1,8 +1,8 @@
 //! One Parquet object: the writes of a range of positions, sorted by entity and then position.
 //!
-//! Between its last row group and its footer lies a *directory*, which other readers never see. It
-//! has each row group's place and checksum, so that a lookup need not parse the footer, and decodes
-//! nothing that it has not checked.
+//! Between its last row group and its footer is a *directory*, which other readers ignore. It has
+//! each row group's offset and checksum, so a lookup need not parse the footer, and verifies all
+//! that it decodes.
 
 use std::ops::Range;
 
@@ -17,7 +17,7 @@ use crate::StoreError;
 
 pub(super) const FOLDER: &str = "objects";
 
-/// What the manifest says of an object.
+/// An object's entry in the manifest.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct ObjectMeta {
     pub(super) file: FileRef,
@@ -28,11 +28,11 @@ pub(super) struct ObjectMeta {
     pub(super) groups: Range<GroupNumber>,
     pub(super) directory: Range<u64>,
     pub(super) directory_hash: PartChecksum,
-    /// A hash of what it was made from.
+    /// A hash of the writes that the object was made from.
     pub(super) source: u64,
 }
 
-/// What an object's directory says of a row group.
+/// A row group's entry in its object's directory.
 #[derive(Serialize, Deserialize)]
 pub(super) struct RowGroupMeta {
     pub(super) first_entity: Key,
@@ -45,29 +45,26 @@ pub(super) struct RowGroupMeta {
 }
 
 impl ObjectMeta {
-    /// Names sort by position. The source is part of one, so no name is used for other bytes.
+    /// Names sort by position. They include `source`, so no name is reused for other contents.
     pub(super) fn path(&self) -> String {
         let (first, last) = (self.first_position.0, self.last_position.0);
         let (group, source) = (self.groups.start.0, self.source);
         format!("{FOLDER}/{first:016}-{last:016}-{group:08}-{source:016x}.parquet")
     }
 
-    /// Such objects hold each entity once and in order, so they need no postings.
+    /// Imported objects hold each entity once and in key order, so they need no postings.
     pub(super) fn is_imported(&self) -> bool {
         self.last_position == Position::ZERO
     }
 
-    pub(super) fn directory(
-        &self,
-        blob_store: &dyn BlobStore,
-    ) -> Result<Vec<RowGroupMeta>, StoreError> {
-        self.file.unseal(blob_store, self.directory.clone(), self.directory_hash)
+    pub(super) fn directory(&self, blobs: &dyn BlobStore) -> Result<Vec<RowGroupMeta>, StoreError> {
+        self.file.unseal(blobs, self.directory.clone(), self.directory_hash)
     }
 
     /// Visits a group's rows of the entities from `first` up to, but not including, `end`.
     pub(super) fn scan(
         &self,
-        blob_store: &dyn BlobStore,
+        blobs: &dyn BlobStore,
         group: &RowGroupMeta,
         first: &str,
         end: Option<&str>,
@@ -75,7 +72,7 @@ impl ObjectMeta {
     ) -> Result<(), StoreError> {
         let path = &self.file.path;
         let length: u64 = group.lengths.into_iter().map(u64::from).sum();
-        let mut bytes = blob_store.read(path, group.offset..group.offset.saturating_add(length))?;
+        let mut bytes = blobs.read(path, group.offset..group.offset.saturating_add(length))?;
         if crc32c::crc32c(&bytes) != group.checksum {
             return Err(damaged(path, "a row group's checksum does not match"));
         }

@@ -1,6 +1,4 @@
-//! An object on its way to the blob store, one row group at a time.
-//!
-//! It is never whole in memory, and its bytes reach the disk at the pace at which they are made.
+//! Streams an object to the blob store, one row group at a time, so it is never whole in memory.
 
 use bytes::Bytes;
 use meridian_model::{Position, codec};
@@ -30,9 +28,9 @@ pub(super) struct ObjectWriter<'a> {
 }
 
 impl<'a> ObjectWriter<'a> {
-    /// `None` if there are no `writes`. Its row groups are numbered from `first`.
+    /// `None` if there are no `writes`. Row groups are numbered from `first`.
     pub(super) fn begin(
-        blob_store: &dyn BlobStore,
+        blobs: &dyn BlobStore,
         writes: &'a WriteBuffer,
         first: GroupNumber,
         ArchiveSizes { group_bytes, .. }: ArchiveSizes,
@@ -46,7 +44,7 @@ impl<'a> ObjectWriter<'a> {
         Ok(Some(Self {
             writes,
             group_bytes,
-            upload: blob_store.upload(&object.file.path)?,
+            upload: blobs.upload(&object.file.path)?,
             object,
             file: columns::file_writer().expect(ENCODES),
             groups: Vec::new(),
@@ -54,7 +52,7 @@ impl<'a> ObjectWriter<'a> {
         }))
     }
 
-    /// Returns the object, which is then durable, and what the index must learn of it.
+    /// Returns the object, which is then durable, and its postings.
     pub(super) fn write(
         mut self,
         names: &mut AttributeBits,
@@ -115,6 +113,9 @@ impl<'a> ObjectWriter<'a> {
 
     /// Splits one row group into columns, and adds a posting for each of its entities.
     fn split(&mut self, rows: &[BufferedWrite<'_>], names: &mut AttributeBits) -> RowGroupBuilder {
+        // The rows are scattered in memory. Touching them first overlaps their cache misses.
+        let lines = rows.iter().flat_map(|write| write.0.iter().step_by(64).chain(write.0.last()));
+        std::hint::black_box(lines.fold(0, |sum, byte| sum ^ byte));
         // The library takes strings as reference-counted slices, so the rows need one owner.
         let buffer = Bytes::from(Vec::from_iter(rows.iter().map(|write| write.0)).concat());
         let (mut columns, mut rest) = (RowGroupBuilder::default(), &buffer[..]);

@@ -1,9 +1,8 @@
-//! The index: which row groups hold an entity's writes.
+//! The archive's index, from an entity to the row groups that hold its writes.
 //!
-//! It is a few immutable *runs* of postings, each for a range of row groups, and sorted by the
-//! hash of the key and then by group. Runs are merged in tiers, so their number grows with the
-//! logarithm of the number of objects. A posting may be for another key with the same hash; that
-//! costs a read, and changes no answer.
+//! It is a few immutable *runs* of postings, each for a range of row groups, and sorted by key hash
+//! and then by group. Runs are merged in tiers, so their number is logarithmic in the number of
+//! objects. A hash collision costs a read, and changes no answer.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,18 +22,18 @@ pub(super) const FOLDER: &str = "index";
 /// This many runs of one tier become one of the next.
 pub(super) const FAN_IN: usize = 4;
 
-/// 48 bits of hash: in a shard of a hundred million keys, one in three million shares its own.
+/// 48 bits of hash: in a shard of 100 million keys, one key in three million collides.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct PostingHash(u64);
 
 impl PostingHash {
     pub(super) fn of(key: &[u8]) -> Self {
-        // The low bits chose the shard, so they say little here.
+        // The low bits chose the shard, so they are skipped.
         Self(xxh3_64(key) >> 16)
     }
 }
 
-/// Counts the row groups of all objects. An entity's later writes are never in an earlier group.
+/// Numbers row groups across all objects. An entity's later writes are never in an earlier group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct GroupNumber(pub(super) u64);
 
@@ -57,13 +56,13 @@ impl GroupPosting {
     }
 }
 
-/// What the manifest says of a run. Its file is sealed blocks of postings, then sealed fences.
+/// A run's entry in the manifest. Its file has checksummed blocks, and then their fence pointers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RunHeader {
     pub(super) file: FileRef,
     pub(super) groups: Range<GroupNumber>,
     pub(super) tier: u8,
-    /// A hash of what it was made from, so that no name is used for other bytes.
+    /// A hash of the run's inputs, so that no name is reused for other contents.
     source: u64,
     fences_at: u64,
     fences_hash: PartChecksum,
@@ -76,7 +75,7 @@ impl RunHeader {
     }
 }
 
-/// A block's first posting, and its place in the file.
+/// A block's first posting, offset and checksum.
 #[derive(Serialize, Deserialize)]
 pub(super) struct FencePointer {
     first: (PostingHash, GroupNumber),
@@ -90,26 +89,26 @@ pub(super) struct PostingRun {
 }
 
 impl PostingRun {
-    pub(super) fn open(blob_store: &dyn BlobStore, header: RunHeader) -> Result<Self, StoreError> {
-        let place = header.fences_at..header.file.bytes;
-        Ok(Self { fences: header.file.unseal(blob_store, place, header.fences_hash)?, header })
+    pub(super) fn open(blobs: &dyn BlobStore, header: RunHeader) -> Result<Self, StoreError> {
+        let range = header.fences_at..header.file.bytes;
+        Ok(Self { fences: header.file.unseal(blobs, range, header.fences_hash)?, header })
     }
 
     /// Writes the run for one object.
     pub(super) fn create(
-        blob_store: &dyn BlobStore,
+        blobs: &dyn BlobStore,
         object: &FileRef,
         groups: Range<GroupNumber>,
         mut postings: Vec<GroupPosting>,
         block_postings: usize,
     ) -> Result<Self, StoreError> {
         postings.sort_unstable_by_key(GroupPosting::order);
-        postings.dedup_by(|twin, kept| {
-            let same = twin.order() == kept.order();
-            kept.touched.add(if same { twin.touched } else { AttributeMask::NOTHING });
+        postings.dedup_by(|duplicate, kept| {
+            let same = duplicate.order() == kept.order();
+            kept.touched.add(if same { duplicate.touched } else { AttributeMask::NOTHING });
             same
         });
-        let mut writer = RunWriter::new(blob_store, groups, 0, &[object], block_postings)?;
+        let mut writer = RunWriter::new(blobs, groups, 0, &[object], block_postings)?;
         postings.into_iter().try_for_each(|posting| writer.push(posting))?;
         writer.finish()
     }
@@ -117,7 +116,7 @@ impl PostingRun {
     /// The postings of `key` within `groups`, in order. Blocks are read as they are needed.
     pub(super) fn find<'a>(
         &'a self,
-        blob_store: &'a dyn BlobStore,
+        blobs: &'a dyn BlobStore,
         key: PostingHash,
         groups: Range<GroupNumber>,
     ) -> impl DoubleEndedIterator<Item = Result<GroupPosting, StoreError>> + 'a {
@@ -126,21 +125,16 @@ impl PostingRun {
         let start = self.fences.partition_point(|fence| fence.first <= wanted.start);
         let end = self.fences.partition_point(|fence| fence.first < wanted.end);
         let blocks = if wanted.is_empty() { 0..0 } else { start.saturating_sub(1)..end };
-        blocks.flat_map(move |block| match self.block(blob_store, block) {
+        blocks.flat_map(move |block| match self.block(blobs, block) {
             Ok(all) => all.into_iter().filter(|it| wanted.contains(&it.order())).map(Ok).collect(),
             Err(error) => vec![Err(error)],
         })
     }
 
-    fn block(
-        &self,
-        blob_store: &dyn BlobStore,
-        block: usize,
-    ) -> Result<Vec<GroupPosting>, StoreError> {
+    fn block(&self, blobs: &dyn BlobStore, block: usize) -> Result<Vec<GroupPosting>, StoreError> {
         let (file, fence) = (&self.header.file, &self.fences[block]);
         let end = self.fences.get(block + 1).map_or(self.header.fences_at, |next| next.offset);
-        let mut postings: Vec<GroupPosting> =
-            file.unseal(blob_store, fence.offset..end, fence.hash)?;
+        let mut postings: Vec<GroupPosting> = file.unseal(blobs, fence.offset..end, fence.hash)?;
         let mut key = fence.first.0;
         for posting in &mut postings {
             key.0 = key.0.wrapping_add(posting.key.0);
@@ -150,7 +144,7 @@ impl PostingRun {
     }
 }
 
-/// Writes one run with the postings of consecutive others, holding a block of each at a time.
+/// Merges consecutive runs into one, holding one block of each at a time.
 pub(super) struct RunMerge {
     inputs: [MergeInput; FAN_IN],
     writer: RunWriter,
@@ -159,20 +153,20 @@ pub(super) struct RunMerge {
 struct MergeInput {
     run: Arc<PostingRun>,
     unread: Range<usize>,
-    /// What is left of the block in hand.
+    /// The rest of the current block.
     block: std::vec::IntoIter<GroupPosting>,
 }
 
 impl RunMerge {
     pub(super) fn begin(
-        blob_store: &dyn BlobStore,
+        blobs: &dyn BlobStore,
         runs: &[Arc<PostingRun>; FAN_IN],
         block_postings: usize,
     ) -> Result<Self, StoreError> {
         let (first, last) = (&runs[0].header, &runs[FAN_IN - 1].header);
         let (groups, tier) = (first.groups.start..last.groups.end, first.tier.saturating_add(1));
         let sources = runs.each_ref().map(|run| &run.header.file);
-        let writer = RunWriter::new(blob_store, groups, tier, &sources, block_postings)?;
+        let writer = RunWriter::new(blobs, groups, tier, &sources, block_postings)?;
         let input = |run: Arc<PostingRun>| MergeInput {
             unread: 0..run.fences.len(),
             run,
@@ -181,10 +175,10 @@ impl RunMerge {
         Ok(Self { inputs: runs.clone().map(input), writer })
     }
 
-    /// Moves up to so many postings. Returns whether none is left.
+    /// Moves at most this many postings. Returns whether the merge is complete.
     pub(super) fn step(
         &mut self,
-        blob_store: &dyn BlobStore,
+        blobs: &dyn BlobStore,
         postings: usize,
     ) -> Result<bool, StoreError> {
         for _ in 0..postings {
@@ -192,7 +186,7 @@ impl RunMerge {
                 if block.as_slice().is_empty()
                     && let Some(next) = unread.next()
                 {
-                    *block = run.block(blob_store, next)?.into_iter();
+                    *block = run.block(blobs, next)?.into_iter();
                 }
             }
             let blocks = self.inputs.iter_mut().map(|input| &mut input.block);
@@ -219,7 +213,7 @@ struct RunWriter {
 
 impl RunWriter {
     fn new(
-        blob_store: &dyn BlobStore,
+        blobs: &dyn BlobStore,
         groups: Range<GroupNumber>,
         tier: u8,
         sources: &[&FileRef],
@@ -229,7 +223,7 @@ impl RunWriter {
         let (file, fences_at, fences_hash) = Default::default();
         let mut header = RunHeader { file, groups, tier, source, fences_at, fences_hash };
         header.file.path = header.path();
-        let upload = blob_store.upload(&header.file.path)?;
+        let upload = blobs.upload(&header.file.path)?;
         let run = PostingRun { header, fences: Vec::new() };
         Ok(Self { run, upload, block: Vec::new(), block_postings })
     }
@@ -239,7 +233,7 @@ impl RunWriter {
         if self.block.len() >= self.block_postings { self.end_block() } else { Ok(()) }
     }
 
-    /// Each hash is stored as its distance from the one before, which takes half the bytes.
+    /// Hashes are delta-encoded, which halves their size.
     fn end_block(&mut self) -> Result<(), StoreError> {
         let Some(first) = self.block.first().map(GroupPosting::order) else { return Ok(()) };
         let mut before = first.0;

@@ -1,6 +1,6 @@
 //! The archive at one position, and the lookups of one entity in it.
 //!
-//! A lookup reads a block or so of each run of the index, and then only the row groups that add
+//! A lookup reads about one block of each run of postings, and then only the row groups that add
 //! something to its answer.
 
 use std::collections::BTreeMap;
@@ -18,17 +18,17 @@ use super::write_buffer::{BufferedWrite, WriteBuffer};
 use crate::answers::{self, GetBuilder, SelectedNames};
 use crate::{AnswerError, ITEM_WORK, LOOKUP_WORK, QueryMeter, StoreError};
 
-/// Decoding costs this much for each byte of a row group as it is stored.
+/// The work charged for each stored byte of a row group that is decoded.
 const DECODING_WORK: usize = 4;
 
 type HistoryChange = Result<(Position, Write), AnswerError>;
 
 pub(super) struct ArchiveSnapshot<'a> {
-    pub(super) blob_store: &'a dyn BlobStore,
+    pub(super) blobs: &'a dyn BlobStore,
     pub(super) catalog: Arc<ArchiveCatalog>,
     pub(super) unsaved: WriteBuffer,
     pub(super) at: Position,
-    pub(super) query_meter: &'a QueryMeter,
+    pub(super) meter: &'a QueryMeter,
 }
 
 impl ArchiveSnapshot<'_> {
@@ -54,17 +54,18 @@ impl ArchiveSnapshot<'_> {
             if full && !changes.is_empty() {
                 return Ok(QueryAnswer::History { changes, more: true });
             }
-            self.query_meter.hold(bytes)?;
+            self.meter.hold(bytes)?;
             changes.push((position, write));
         }
         Ok(QueryAnswer::History { changes, more: false })
     }
 
     pub(super) fn get(&self, asked: &[(Key, Selection)]) -> Result<QueryAnswer, AnswerError> {
-        answers::charge_for_names(self.query_meter, asked)?;
-        let mut found = GetBuilder::new(self.query_meter, asked.len());
+        answers::charge_for_names(self.meter, asked)?;
+        let mut found = GetBuilder::new(self.meter, asked.len());
         for (nth, (entity, selection)) in asked.iter().enumerate() {
-            let StateBuilder { cells, removed_at, .. } = self.rewind(entity, selection)?;
+            let StateBuilder { cells, removed_at, .. } =
+                self.replay_backwards(entity, selection)?;
             for (name, (version, value)) in &cells {
                 found.push((name, *version, value.as_ref().map(Value::as_ref)))?;
             }
@@ -73,41 +74,41 @@ impl ArchiveSnapshot<'_> {
         Ok(found.finish(self.at, Position::ZERO))
     }
 
-    /// Goes back through an entity's writes, passing over row groups that hold nothing but
-    /// attributes whose last write it has already met.
-    fn rewind<'a>(
+    /// Replays an entity's writes from the newest backwards, and skips the row groups that change
+    /// only attributes whose last write is already known.
+    fn replay_backwards<'a>(
         &'a self,
         entity: &'a str,
         selection: &'a Selection,
     ) -> Result<StateBuilder<'a>, AnswerError> {
-        let mut rewind =
-            StateBuilder::new(&self.catalog.names, SelectedNames::new(selection), self.query_meter);
-        rewind.undo(self.unsaved_of(entity, None)?)?;
+        let mut state =
+            StateBuilder::new(&self.catalog.names, SelectedNames::new(selection), self.meter);
+        state.add_earlier(self.unsaved_of(entity, None)?)?;
         let mut lookup = EntityLookup::new(self, entity, None)?;
         let mut postings = lookup.postings();
-        while rewind.removed_at.is_none()
+        while state.removed_at.is_none()
             && let Some(posting) = postings.next_back().transpose()?
         {
-            self.query_meter.spend(ITEM_WORK)?;
-            if posting.touched.meets(rewind.unknown) {
-                rewind.undo(lookup.writes(posting.group)?.into_iter().map(Ok))?;
+            self.meter.spend(ITEM_WORK)?;
+            if posting.touched.overlaps(state.unknown) {
+                state.add_earlier(lookup.writes(posting.group)?.into_iter().map(Ok))?;
             }
         }
-        Ok(rewind)
+        Ok(state)
     }
 
-    /// An entity's unsaved writes after a position, through the snapshot's.
+    /// An entity's unsaved writes in `(after, self.at]`.
     fn unsaved_of<'a>(
         &'a self,
         entity: &'a str,
         after: Option<Position>,
     ) -> Result<impl DoubleEndedIterator<Item = HistoryChange> + 'a, QueryError> {
-        // Several keys' hashes are compared in a nanosecond.
-        self.query_meter.spend(self.unsaved.writes() / 4)?;
+        // The scan compares several key hashes per nanosecond.
+        self.meter.spend(self.unsaved.writes() / 4)?;
         let unpack = move |write: BufferedWrite<'_>| {
             let is_wanted = self.spans(after, write.position());
             let work = if is_wanted { ITEM_WORK + write.0.len() } else { ITEM_WORK / 8 };
-            let change = self.query_meter.spend(work).map(|()| is_wanted.then(|| write.unpack()));
+            let change = self.meter.spend(work).map(|()| is_wanted.then(|| write.unpack()));
             change.map_err(Into::into).transpose()
         };
         Ok(self.unsaved.of(entity).filter_map(unpack))
@@ -118,8 +119,7 @@ impl ArchiveSnapshot<'_> {
         let objects = self.catalog.imported();
         let earlier = &objects[..objects.partition_point(|it| *it.first_entity <= *entity)];
         let Some(object) = earlier.last() else { return Ok(None) };
-        let later =
-            object.directory(self.blob_store)?.partition_point(|it| *it.first_entity <= *entity);
+        let later = object.directory(self.blobs)?.partition_point(|it| *it.first_entity <= *entity);
         Ok(later.checked_sub(1).map(|nth| object.groups.start.plus(nth)))
     }
 
@@ -128,12 +128,12 @@ impl ArchiveSnapshot<'_> {
     }
 }
 
-/// One entity's saved writes after a position, through the snapshot's.
+/// One entity's saved writes in `(after, snapshot.at]`.
 struct EntityLookup<'a> {
     snapshot: &'a ArchiveSnapshot<'a>,
     entity: &'a str,
     after: Option<Position>,
-    /// The directory that was read last, and which object it is of.
+    /// The directory that was read last, with its object's index.
     directory: Option<(usize, Vec<RowGroupMeta>)>,
 }
 
@@ -143,14 +143,14 @@ impl<'a> EntityLookup<'a> {
         entity: &'a str,
         after: Option<Position>,
     ) -> Result<Self, QueryError> {
-        snapshot.query_meter.spend(LOOKUP_WORK * (1 + snapshot.catalog.runs.len()))?;
+        snapshot.meter.spend(LOOKUP_WORK * (1 + snapshot.catalog.runs.len()))?;
         Ok(Self { snapshot, entity, after, directory: None })
     }
 
     fn postings(
         &self,
     ) -> impl DoubleEndedIterator<Item = Result<GroupPosting, StoreError>> + use<'a> {
-        let ArchiveSnapshot { blob_store, catalog, at, .. } = self.snapshot;
+        let ArchiveSnapshot { blobs, catalog, at, .. } = self.snapshot;
         let objects = &catalog.objects;
         let edge = |nth: usize| objects.get(nth).map_or(catalog.groups(), |it| it.groups.start);
         let start = edge(objects.partition_point(|it| Some(it.last_position) <= self.after));
@@ -161,20 +161,18 @@ impl<'a> EntityLookup<'a> {
             let posting = |group| GroupPosting { key, group, touched: AttributeMask::EVERYTHING };
             snapshot.imported_group(entity).map(|group| group.map(posting)).transpose()
         });
-        imported
-            .chain(catalog.runs.iter().flat_map(move |run| run.find(*blob_store, key, start..end)))
+        imported.chain(catalog.runs.iter().flat_map(move |run| run.find(*blobs, key, start..end)))
     }
 
     fn writes(&mut self, number: GroupNumber) -> Result<Vec<(Position, Write)>, AnswerError> {
-        let ArchiveSnapshot { blob_store, catalog, at, query_meter, .. } = self.snapshot;
+        let ArchiveSnapshot { blobs, catalog, at, meter, .. } = self.snapshot;
         let nth = catalog.objects.partition_point(|object| object.groups.end <= number);
         let object = &catalog.objects[nth];
         let directory = match &mut self.directory {
             Some((of, directory)) if *of == nth => directory,
             other => {
-                query_meter
-                    .spend(object.directory.end.saturating_sub(object.directory.start) as usize)?;
-                &mut other.insert((nth, object.directory(*blob_store)?)).1
+                meter.spend(object.directory.end.saturating_sub(object.directory.start) as usize)?;
+                &mut other.insert((nth, object.directory(*blobs)?)).1
             }
         };
         let group = directory.get((number.0 - object.groups.start.0) as usize);
@@ -183,15 +181,15 @@ impl<'a> EntityLookup<'a> {
             return Ok(Vec::new());
         }
         let stored: usize = group.lengths.iter().map(|length| *length as usize).sum();
-        query_meter.spend(LOOKUP_WORK + DECODING_WORK * stored)?;
+        meter.spend(LOOKUP_WORK + DECODING_WORK * stored)?;
         let (next_key, mut writes) = ([self.entity, "\0"].concat(), Vec::new());
-        object.scan(*blob_store, group, self.entity, Some(&next_key), |row| {
+        object.scan(*blobs, group, self.entity, Some(&next_key), |row| {
             if self.snapshot.spans(self.after, row.position) {
                 writes.push((row.position, row.to_write()));
             }
         })?;
-        // How far they were compressed is known only now.
-        query_meter.spend(writes.iter().map(|(_, write)| DECODING_WORK * write.weight()).sum())?;
+        // The uncompressed size is known only now.
+        meter.spend(writes.iter().map(|(_, write)| DECODING_WORK * write.weight()).sum())?;
         Ok(writes)
     }
 }
@@ -200,8 +198,8 @@ impl<'a> EntityLookup<'a> {
 struct StateBuilder<'a> {
     names: &'a AttributeBits,
     wanted: SelectedNames<'a>,
-    query_meter: &'a QueryMeter,
-    /// What an earlier write could still add.
+    meter: &'a QueryMeter,
+    /// The attributes that an earlier write could still supply.
     unknown: AttributeMask,
     cells: BTreeMap<Name, (Position, Option<Value>)>,
     /// Removed attributes count in full, since each must be remembered to the end.
@@ -210,36 +208,25 @@ struct StateBuilder<'a> {
 }
 
 impl<'a> StateBuilder<'a> {
-    fn new(
-        names: &'a AttributeBits,
-        wanted: SelectedNames<'a>,
-        query_meter: &'a QueryMeter,
-    ) -> Self {
+    fn new(names: &'a AttributeBits, wanted: SelectedNames<'a>, meter: &'a QueryMeter) -> Self {
         let mut unknown = AttributeMask::REMOVAL;
         match wanted.names() {
             None => unknown.add(AttributeMask::EVERYTHING),
             Some(only) => only.iter().for_each(|name| unknown.add(names.bit(name))),
         }
-        Self {
-            names,
-            wanted,
-            query_meter,
-            unknown,
-            cells: BTreeMap::new(),
-            bytes: 0,
-            removed_at: None,
-        }
+        let (cells, bytes, removed_at) = Default::default();
+        Self { names, wanted, meter, unknown, cells, bytes, removed_at }
     }
 
-    /// `writes` are in order, and all earlier than those it has had.
-    fn undo(
+    /// `writes` are in log order, and all earlier than those already added.
+    fn add_earlier(
         &mut self,
         writes: impl DoubleEndedIterator<Item = HistoryChange>,
     ) -> Result<(), AnswerError> {
         for change in writes.rev() {
             let (version, write) = change?;
             for (name, value) in write.changes.iter() {
-                self.query_meter.spend(ITEM_WORK / 4)?;
+                self.meter.spend(ITEM_WORK / 4)?;
                 if !self.wanted.contains(name) || self.cells.contains_key(name) {
                     continue;
                 }
@@ -247,7 +234,7 @@ impl<'a> StateBuilder<'a> {
                 if self.bytes > limits::ANSWER_BYTES {
                     return Err(QueryError::TooLarge.into());
                 }
-                self.query_meter.hold(self.bytes)?;
+                self.meter.hold(self.bytes)?;
                 self.unknown.take(self.names.bit(name));
                 self.cells.insert(name.into(), (version, value.map(ValueRef::to_owned)));
             }
@@ -256,7 +243,7 @@ impl<'a> StateBuilder<'a> {
                 break;
             }
         }
-        // Names that share a bit are known only when all are.
+        // A shared bit can be cleared only once every selected name is known.
         if self.wanted.names().is_some_and(|names| names.len() == self.cells.len()) {
             self.unknown = AttributeMask::REMOVAL;
         }

@@ -1,4 +1,4 @@
-//! What the archive promises beyond the contract of every store: files, damage and cost.
+//! What the archive promises beyond the contract of every store: its files, corruption and cost.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use meridian_model::query::EntityState;
-use meridian_model::{Attributes, Buckets, Changes, Entry, Region, Selection, StoreKind, ValueRef};
+use meridian_model::{StoreKind, ValueRef};
 use meridian_storage::volume::sim_volume::{SimVolume, VolumeState};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::RowAccessor;
@@ -15,15 +15,11 @@ use rand_pcg::Pcg64Mcg;
 
 use super::blob_store::Upload;
 use super::*;
+use crate::common::{self, first_entity, get_all, restore};
 use crate::{MemoryDisk, Tuning};
 
 fn spec(tuning: Tuning) -> StoreSpec {
-    StoreSpec {
-        kind: StoreKind::Archive,
-        buckets: Buckets::ALL,
-        attributes: Attributes::default(),
-        tuning,
-    }
+    common::spec(StoreKind::Archive, tuning)
 }
 
 fn open(disk: &MemoryDisk) -> Result<Archive, StoreError> {
@@ -31,22 +27,12 @@ fn open(disk: &MemoryDisk) -> Result<Archive, StoreError> {
 }
 
 fn set(entity: &str, attribute: &str, value: i64) -> Write {
-    let changes = [(attribute, Some(ValueRef::Integer(value)))].into_iter().collect();
-    Write { entity: entity.into(), removed: false, changes }
+    common::set(entity, attribute, ValueRef::Integer(value))
 }
 
 /// Applies one fold, with a position for each write, and saves it.
 fn save(archive: &Archive, writes: impl IntoIterator<Item = Write>) -> Result<(), StoreError> {
-    let Watermark { fold, position: after } = archive.applied();
-    let entry = |(write, nth)| Entry {
-        position: after + nth,
-        origin: Region(0),
-        id: None,
-        writes: vec![write],
-    };
-    let entries: Vec<_> = writes.into_iter().zip(1..).map(entry).collect();
-    let through = after + entries.len() as u64;
-    archive.apply(fold.next(), &[FeedBatch { after, through, entries, ..FeedBatch::default() }])?;
+    common::apply(archive, LogTime::ZERO, writes.into_iter().map(|write| vec![write]))?;
     archive.save()
 }
 
@@ -59,10 +45,7 @@ fn history(entity: &str, after: Option<u64>, limit: u32) -> Query {
 }
 
 fn get(archive: &Archive, entity: &str, at: Position) -> EntityState {
-    match archive.answer(at, &Query::Get(vec![(entity.into(), Selection::All)])) {
-        Ok(QueryAnswer::Entities { mut entities, .. }) => entities.remove(0),
-        other => panic!("{other:?}"),
-    }
+    first_entity(archive, at, &get_all(entity))
 }
 
 fn objects(disk: &MemoryDisk) -> BTreeMap<String, Bytes> {
@@ -131,12 +114,12 @@ fn a_crashed_save_leaves_nothing_behind() {
 }
 
 #[test]
-fn a_draft_on_a_real_disk_is_removed() {
+fn a_temporary_file_on_a_real_disk_is_removed() {
     let folder = tempfile::tempdir().unwrap();
     let open = || Archive::open(&spec(Tuning::tiny()), Medium::Folder(folder.path())).unwrap();
     let archive = open();
     save(&archive, shipments(0..5)).unwrap();
-    std::mem::forget(archive.blob_store.upload("objects/cut-short.parquet").unwrap());
+    std::mem::forget(archive.blobs.upload("objects/cut-short.parquet").unwrap());
     let count = || fs::read_dir(folder.path().join(object::FOLDER)).unwrap().count();
     assert_eq!(count(), 2);
     open();
@@ -145,18 +128,18 @@ fn a_draft_on_a_real_disk_is_removed() {
 
 #[test]
 fn a_flipped_bit_anywhere_is_reported_and_never_served() {
-    let sound = MemoryDisk::default();
-    let archive = open(&sound).unwrap();
+    let intact = MemoryDisk::default();
+    let archive = open(&intact).unwrap();
     (0..5).for_each(|_| save(&archive, shipments(0..3)).unwrap());
     let at = archive.applied().position;
     let queries = [0, 1, 2].map(|n| history(&format!("shipment/{n}"), None, 100));
     let answers = queries.each_ref().map(|query| archive.answer(at, query));
     let is_damage = |error| matches!(error, AnswerError::Store(StoreError::Damaged(_)));
-    for (path, bytes) in sound.files().iter() {
+    for (path, bytes) in intact.files().iter() {
         for byte in 0..bytes.len() {
-            let (disk, mut spoiled) = (sound.copy(), bytes.to_vec());
-            spoiled[byte] ^= 1 << (byte % 8);
-            disk.put(path, spoiled.into()).unwrap();
+            let (disk, mut corrupted) = (intact.copy(), bytes.to_vec());
+            corrupted[byte] ^= 1 << (byte % 8);
+            disk.put(path, corrupted.into()).unwrap();
             let noticed = open(&disk).map_err(AnswerError::from).and_then(|archive| {
                 for (query, right) in queries.iter().zip(&answers) {
                     let answer = archive.answer(at, query);
@@ -170,7 +153,7 @@ fn a_flipped_bit_anywhere_is_reported_and_never_served() {
 }
 
 #[test]
-fn a_sound_file_of_the_same_size_from_another_archive_is_never_served() {
+fn an_intact_file_of_the_same_size_from_another_archive_is_never_served() {
     let filled = |entity: &str, value| {
         let disk = MemoryDisk::default();
         save(&open(&disk).unwrap(), [set("a", "weight", value), set(entity, "weight", 0)]).unwrap();
@@ -185,11 +168,11 @@ fn a_sound_file_of_the_same_size_from_another_archive_is_never_served() {
             files.into_iter().find(|(path, _)| path.starts_with(folder)).unwrap()
         };
         // A checksum's encoding is now and then a byte shorter.
-        let ((path, own), mut strangers) = (file(&mine), others.iter().map(|it| file(it).1));
-        let stranger = strangers.find(|it| it.len() == own.len()).unwrap();
+        let ((path, own), mut foreigners) = (file(&mine), others.iter().map(|it| file(it).1));
+        let foreign = foreigners.find(|it| it.len() == own.len()).unwrap();
         let disk = mine.copy();
         let running = open(&disk).unwrap();
-        disk.put(&path, stranger).unwrap();
+        disk.put(&path, foreign).unwrap();
         for archive in [Ok(running), open(&disk)] {
             let answer = (|| archive?.answer(Position(1), &query))();
             assert!(matches!(answer, Err(AnswerError::Store(StoreError::Damaged(_)))), "{path}");
@@ -199,11 +182,11 @@ fn a_sound_file_of_the_same_size_from_another_archive_is_never_served() {
 
 #[test]
 fn a_lost_or_shortened_file_is_damage_and_nothing_is_deleted_for_it() {
-    let sound = MemoryDisk::default();
-    (0..5).for_each(|_| save(&open(&sound).unwrap(), shipments(0..3)).unwrap());
-    for (path, bytes) in sound.files().iter() {
+    let intact = MemoryDisk::default();
+    (0..5).for_each(|_| save(&open(&intact).unwrap(), shipments(0..3)).unwrap());
+    for (path, bytes) in intact.files().iter() {
         for remains in [None, Some(bytes.slice(..bytes.len() - 1))] {
-            let disk = sound.copy();
+            let disk = intact.copy();
             disk.set_file(path, remains).unwrap();
             let files = disk.files();
             assert!(matches!(open(&disk), Err(StoreError::Damaged(_))), "{path}");
@@ -233,16 +216,10 @@ fn a_checkpoint_keeps_its_files_through_a_seeding_and_no_longer() {
     let [archive, sibling] = [&disk, &MemoryDisk::default()].map(|disk| open(disk).unwrap());
     save(&archive, shipments(0..50)).unwrap();
     save(&sibling, shipments(0..60)).unwrap();
-    let copy = |from: &mut dyn Checkpoint, to: &Archive| loop {
-        let chunk = from.next_chunk().unwrap();
-        to.restore(&chunk).unwrap();
-        if chunk.last {
-            break;
-        }
-    };
+
     let mut old = archive.checkpoint().unwrap().unwrap();
-    copy(&mut *sibling.checkpoint().unwrap().unwrap(), &archive);
-    copy(&mut *old, &sibling);
+    restore(&archive, &mut *sibling.checkpoint().unwrap().unwrap());
+    restore(&sibling, &mut *old);
     assert_eq!([&archive, &sibling].map(|it| it.applied().position.0), [60, 50]);
     assert_eq!(objects(&disk).len(), 2);
     drop(old);
@@ -262,29 +239,22 @@ fn attributes_past_the_last_bit_are_still_found() {
 fn answers_stay_within_their_size() {
     let archive = open(&MemoryDisk::default()).unwrap();
     let value = vec![7; meridian_model::limits::VALUE_BYTES];
-    let large = |n: u32| {
-        let changes = Changes::from_iter([(n.to_string(), Some(ValueRef::Bytes(&value)))]);
-        Write { entity: "large".into(), removed: false, changes }
-    };
+    let large = |n: u32| common::set("large", &n.to_string(), ValueRef::Bytes(&value));
     save(&archive, (0..17).map(large)).unwrap();
     let page = archive.answer(Position(17), &history("large", None, 100));
     assert!(matches!(page, Ok(QueryAnswer::History { changes, more: true }) if changes.len() == 1));
-    let whole = archive.answer(Position(17), &Query::Get(vec![("large".into(), Selection::All)]));
+    let whole = archive.answer(Position(17), &get_all("large"));
     assert_eq!(whole, Err(QueryError::TooLarge.into()));
 }
 
 /// Counts the reads of a disk.
 #[derive(Default)]
-struct Meter(MemoryDisk, AtomicU64);
+struct CountingStore(MemoryDisk, AtomicU64);
 
-impl BlobStore for Meter {
+impl BlobStore for CountingStore {
     fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
         self.1.fetch_add(1, Ordering::Relaxed);
         self.0.read(path, range)
-    }
-
-    fn put(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
-        self.0.put(path, bytes)
     }
 
     fn upload(&self, path: &str) -> Result<Box<dyn Upload>, StoreError> {
@@ -302,7 +272,7 @@ impl BlobStore for Meter {
 
 #[test]
 fn a_thousand_objects_and_a_million_changes_cost_a_lookup_few_reads() {
-    let meter = Arc::new(Meter::default());
+    let meter = Arc::new(CountingStore::default());
     let archive = Archive::on(meter.clone(), &spec(Tuning::default())).unwrap();
     save(&archive, [set("hot", "born", 1), set("cold", "born", 1)]).unwrap();
     // 1,023 objects leave three runs in every tier, which is the most there can be.
@@ -316,11 +286,10 @@ fn a_thousand_objects_and_a_million_changes_cost_a_lookup_few_reads() {
         archive.answer(at, &query).unwrap();
         meter.1.load(Ordering::Relaxed)
     };
-    let whole = |entity: &str| Query::Get(vec![(entity.into(), Selection::All)]);
     for (at, query) in [
-        (newest, whole("hot")),
-        (middle, whole("hot")),
-        (newest, whole("cold")),
+        (newest, get_all("hot")),
+        (middle, get_all("hot")),
+        (newest, get_all("cold")),
         (newest, history("cold", None, 100)),
         (newest, history("absent", None, 100)),
         (newest, history("hot", None, 100)),
@@ -333,7 +302,7 @@ fn a_thousand_objects_and_a_million_changes_cost_a_lookup_few_reads() {
     assert!(versions.eq([Position(1), middle]));
 }
 
-/// The pages are written by hand and read by the library, so this compares the two.
+/// Covers the boundaries of Parquet's delta blocks and bit widths.
 #[test]
 fn values_of_every_type_and_width_come_back_from_full_row_groups() {
     let archive = Archive::open(&spec(Tuning::default()), Medium::Memory(&MemoryDisk::default()));
@@ -404,22 +373,22 @@ fn a_long_merge_is_spread_over_saves_and_a_restart_begins_it_again() {
 
 #[test]
 fn a_folder_may_be_killed_or_lose_power_at_any_step_and_again_as_it_reopens() {
-    let open = |sim_volume: &SimVolume| {
+    let open = |volume: &SimVolume| {
         let folder =
-            LocalBlobStore::open(Arc::new(sim_volume.clone()), "/archive".as_ref(), Arc::default());
+            LocalBlobStore::open(Arc::new(volume.clone()), "/archive".as_ref(), Arc::default());
         Archive::on(Arc::new(folder.unwrap()), &spec(Tuning::tiny())).unwrap()
     };
-    let sim_volume = SimVolume::new(VolumeState::default(), None);
-    let (archive, mut saved_at) = (open(&sim_volume), Vec::new());
+    let volume = SimVolume::new(VolumeState::default(), None);
+    let (archive, mut saved_at) = (open(&volume), Vec::new());
     // Enough for pages, and for runs to be merged and deleted.
     for round in 0..10 {
         save(&archive, shipments(round * 7..round * 7 + 7)).unwrap();
-        saved_at.push(sim_volume.steps());
+        saved_at.push(volume.steps());
     }
-    // Gives the disk that it recovered on, and the saves that it found.
+    // Returns the disk that it recovered on, and the number of saves that it found.
     let check = |state: VolumeState, at_least: usize| {
-        let sim_volume = SimVolume::new(state, None);
-        let archive = open(&sim_volume);
+        let volume = SimVolume::new(state, None);
+        let archive = open(&volume);
         let Watermark { fold, position } = archive.saved();
         assert!(fold.0 as usize >= at_least, "a save was lost");
         archive.scrub(&mut |_| true).unwrap();
@@ -427,17 +396,31 @@ fn a_folder_may_be_killed_or_lose_power_at_any_step_and_again_as_it_reopens() {
         assert!(
             matches!(changes, QueryAnswer::History { changes, .. } if changes.len() as u64 == fold.0)
         );
-        (sim_volume, fold.0 as usize)
+        (volume, fold.0 as usize)
     };
-    for (step, state) in sim_volume.states().into_iter().enumerate() {
+    for (step, state) in volume.states().into_iter().enumerate() {
         let saves = saved_at.partition_point(|at| *at <= step);
         let (reopened, found) = check(state, saves);
         let rng = &mut Pcg64Mcg::seed_from_u64(step as u64);
         for (again, state) in reopened.states().iter().enumerate() {
-            for luck in [0.0, 0.5, 0.5] {
+            for chance in [0.0, 0.5, 0.5] {
                 let promised = if again == reopened.steps() { found } else { saves };
-                check(state.after_power_loss(|| rng.random_bool(luck)), promised);
+                check(state.after_power_loss(|| rng.random_bool(chance)), promised);
             }
         }
     }
+}
+
+#[test]
+fn a_row_group_may_outgrow_its_dictionary() {
+    let disk = MemoryDisk::default();
+    let archive = Archive::open(&spec(Tuning::default()), Medium::Memory(&disk)).unwrap();
+    let changes = (0..10_000).map(|n| (format!("{n:0128}"), Some(ValueRef::String("fish"))));
+    let wide = Write { entity: "z".into(), removed: false, changes: changes.collect() };
+    save(&archive, (0..3_000).map(|n| set(&format!("e{n}"), "a", n)).chain([wide.clone()]))
+        .unwrap();
+    let at = Position(3_001);
+    let answer = archive.answer(at, &history("z", None, 9));
+    assert!(answer == Ok(QueryAnswer::History { changes: vec![(at, wide)], more: false }));
+    assert_eq!(get(&archive, "e999", at).value("a"), Some(&999.into()));
 }

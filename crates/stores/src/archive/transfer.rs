@@ -1,4 +1,4 @@
-//! A checkpoint of the archive: its saved objects and runs, byte for byte, and then its mark.
+//! A checkpoint of the archive: its saved objects and runs, byte for byte, and then its watermark.
 
 use std::sync::Arc;
 
@@ -17,7 +17,7 @@ use super::postings::{PostingRun, RunHeader};
 use crate::StoreError::{self, BadCheckpoint};
 use crate::{Checkpoint, Chunk};
 
-/// What a chunk holds, beside its number.
+/// A chunk's contents, after its number.
 #[derive(Serialize, Deserialize)]
 pub(super) enum ChunkBody {
     /// The next bytes of a file.
@@ -50,23 +50,23 @@ impl TransferFile {
 }
 
 pub(super) struct ArchiveExport {
-    blob_store: Arc<dyn BlobStore>,
-    /// Holding it keeps its files on the blob store.
+    blobs: Arc<dyn BlobStore>,
+    /// Holding the catalog keeps its files from being deleted.
     catalog: Arc<ArchiveCatalog>,
     chunk_bytes: usize,
     chunks: u64,
     parts: usize,
-    /// What has been sent of the next part.
+    /// The size and checksum of what has been sent of the current file.
     sent: FileRef,
 }
 
 impl ArchiveExport {
     pub(super) fn new(
-        blob_store: Arc<dyn BlobStore>,
+        blobs: Arc<dyn BlobStore>,
         catalog: Arc<ArchiveCatalog>,
         chunk_bytes: usize,
     ) -> Self {
-        Self { blob_store, catalog, chunk_bytes, chunks: 0, parts: 0, sent: FileRef::default() }
+        Self { blobs, catalog, chunk_bytes, chunks: 0, parts: 0, sent: FileRef::default() }
     }
 
     fn next_piece(&mut self) -> Result<ChunkBody, StoreError> {
@@ -76,7 +76,7 @@ impl ArchiveExport {
             Some(Some(run)) => TransferFile::Run(run.header.clone()),
             Some(None) => return Ok(ChunkBody::End(*mark, *time, names.clone())),
         };
-        let bytes = part.file().read_on(&*self.blob_store, &mut self.sent, self.chunk_bytes)?;
+        let bytes = part.file().read_next(&*self.blobs, &mut self.sent, self.chunk_bytes)?;
         if self.sent.bytes == part.file().bytes {
             (self.parts, self.sent) = (self.parts + 1, FileRef::default());
         }
@@ -101,7 +101,7 @@ impl Checkpoint for ArchiveExport {
 pub(super) struct ArchiveRestore {
     pub(super) chunks: u64,
     catalog: ArchiveCatalog,
-    /// The file that is arriving, and what has come of it.
+    /// The file that is arriving, and its size and checksum so far.
     file: Option<(Box<dyn Upload>, FileRef)>,
 }
 
@@ -109,12 +109,12 @@ impl ArchiveRestore {
     /// Returns the catalog, not yet committed, if this was the last piece.
     pub(super) fn take(
         &mut self,
-        blob_store: &dyn BlobStore,
+        blobs: &dyn BlobStore,
         piece: ChunkBody,
     ) -> Result<Option<ArchiveCatalog>, StoreError> {
         self.chunks += 1;
         match piece {
-            ChunkBody::Of(part, bytes) => self.receive(blob_store, part, &bytes).map(|()| None),
+            ChunkBody::Of(part, bytes) => self.receive(blobs, part, &bytes).map(|()| None),
             ChunkBody::End(..)
                 if self.file.is_some() || self.catalog.indexed() != self.catalog.groups() =>
             {
@@ -130,11 +130,11 @@ impl ArchiveRestore {
 
     fn receive(
         &mut self,
-        blob_store: &dyn BlobStore,
+        blobs: &dyn BlobStore,
         part: TransferFile,
         bytes: &[u8],
     ) -> Result<(), StoreError> {
-        // The path is worked out here, so that no chunk can choose where it is written.
+        // The path is recomputed here, so that a chunk cannot choose where it is written.
         let (path, groups, next) = match &part {
             TransferFile::Object(object) => (object.path(), &object.groups, self.catalog.groups()),
             TransferFile::Run(run) => (run.path(), &run.groups, self.catalog.indexed()),
@@ -144,7 +144,7 @@ impl ArchiveRestore {
         }
         let (mut upload, mut arrived) = match self.file.take() {
             Some(begun) => begun,
-            None => (blob_store.upload(&path)?, FileRef::empty(path)),
+            None => (blobs.upload(&path)?, FileRef::empty(path)),
         };
         upload.write(bytes)?;
         arrived.extend(bytes);
@@ -158,9 +158,7 @@ impl ArchiveRestore {
         upload.finish()?;
         match part {
             TransferFile::Object(object) => self.catalog.objects.push(object),
-            TransferFile::Run(run) => {
-                self.catalog.runs.push(PostingRun::open(blob_store, run)?.into())
-            }
+            TransferFile::Run(run) => self.catalog.runs.push(PostingRun::open(blobs, run)?.into()),
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
-//! The writes that are applied and not yet in an object, packed end to end.
+//! The writes that are applied but not yet in an object, packed end to end.
 //!
-//! They are written thousands of times for each time they are read, so they have no index: a
-//! lookup scans a list of their keys' hashes. A clone is a cheap snapshot.
+//! Writes outnumber reads by thousands to one, so there is no index: a lookup scans a list of key
+//! hashes. A clone is a cheap snapshot.
 
 use std::sync::Arc;
 
@@ -11,14 +11,15 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 const SEGMENT_BYTES: usize = 128 << 10;
 
-/// What a write takes beside its bytes: its hash, its end, and its place while it is sorted.
+/// A write's memory beyond its bytes: its hash, its end offset, and its sort key.
 const WRITE_OVERHEAD: usize = 8 + size_of::<SortKey>();
 
 /// In order of position.
 #[derive(Clone, Default)]
 pub(super) struct WriteBuffer(Vec<Arc<Segment>>);
 
-/// The segments of the last save, emptied. Fresh memory costs more than filling it does.
+/// The segments of the last save, emptied for reuse. Faulting in new pages costs more than filling
+/// them.
 #[derive(Default)]
 pub(super) struct SpareSegments(Vec<Segment>);
 
@@ -29,7 +30,7 @@ struct Segment {
     text: Vec<u8>,
 }
 
-/// A write as it lies in memory: `position removed key_length key changes`.
+/// An encoded write: `position removed key_length key changes`.
 #[derive(Clone, Copy)]
 pub(super) struct BufferedWrite<'a>(pub(super) &'a [u8]);
 
@@ -71,10 +72,10 @@ impl<'a> BufferedWrite<'a> {
     }
 }
 
-/// Where a write lies, behind enough of its key to sort it by.
+/// A prefix of a write's key, and the write's location.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct SortKey {
-    /// The key's first bytes, and then its length if they are all of it.
+    /// The key's first bytes, followed by its length, capped at `HEAD_BYTES + 1`.
     head: (u128, u64),
     segment: u32,
     nth: u32,
@@ -84,14 +85,14 @@ impl SortKey {
     const HEAD_BYTES: usize = 23;
 
     fn head(key: &[u8]) -> (u128, u64) {
-        let (mut head, shown) = ([0; Self::HEAD_BYTES + 1], key.len().min(Self::HEAD_BYTES));
-        head[..shown].copy_from_slice(&key[..shown]);
+        let (mut head, taken) = ([0; Self::HEAD_BYTES + 1], key.len().min(Self::HEAD_BYTES));
+        head[..taken].copy_from_slice(&key[..taken]);
         head[Self::HEAD_BYTES] = key.len().min(Self::HEAD_BYTES + 1) as u8;
         let (high, low) = (head.first_chunk(), head.last_chunk());
         (u128::from_be_bytes(*high.expect("it fits")), u64::from_be_bytes(*low.expect("it fits")))
     }
 
-    fn is_cut_short(&self) -> bool {
+    fn is_truncated(&self) -> bool {
         usize::from(self.head.1 as u8) > Self::HEAD_BYTES
     }
 }
@@ -108,12 +109,12 @@ impl Segment {
 }
 
 fn hash(entity: &str) -> u32 {
-    // The low bits chose the shard, so they say little here.
+    // The low bits chose the shard, so they are skipped.
     (xxh3_64(entity.as_bytes()) >> 32) as u32
 }
 
 impl WriteBuffer {
-    /// Returns the memory that they take.
+    /// Returns the memory that the writes take.
     pub(super) fn extend<'a>(
         &mut self,
         writes: impl Iterator<Item = (Position, &'a Write)>,
@@ -128,7 +129,7 @@ impl WriteBuffer {
             if self.0.last().is_none_or(is_full) {
                 self.0.push(spares.0.pop().unwrap_or_default().into());
             }
-            // A snapshot seldom shares it, and it is small.
+            // This copies the segment if a snapshot shares it, which is rare.
             let Segment { hashes, ends, text } = Arc::make_mut(self.0.last_mut().expect("pushed"));
             text.reserve_exact(SEGMENT_BYTES.max(size(next)) - text.len());
             while let Some((position, write)) =
@@ -143,14 +144,15 @@ impl WriteBuffer {
         bytes
     }
 
-    /// A snapshot that later writes do not join, so that it can be forgotten.
+    /// A snapshot that ends on a segment boundary, so that `remove_saved` can drop exactly its
+    /// writes.
     pub(super) fn cut(&mut self) -> Self {
         let cut = self.clone();
         self.0.push(Arc::default());
         cut
     }
 
-    pub(super) fn forget(&mut self, cut: &Self) {
+    pub(super) fn remove_saved(&mut self, cut: &Self) {
         self.0.drain(..cut.0.len());
     }
 
@@ -200,17 +202,18 @@ impl WriteBuffer {
 
     /// By entity, and then by position.
     pub(super) fn sorted(&self) -> impl Iterator<Item = BufferedWrite<'_>> {
-        let mut places = Vec::with_capacity(self.writes());
+        let mut sort_keys = Vec::with_capacity(self.writes());
         for (held, segment) in self.0.iter().zip(0..) {
             let heads = held.writes().map(|write| SortKey::head(write.entity()));
-            places.extend(heads.zip(0..).map(|(head, nth)| SortKey { head, segment, nth }));
+            sort_keys.extend(heads.zip(0..).map(|(head, nth)| SortKey { head, segment, nth }));
         }
-        places.sort_unstable();
-        let write = |place: SortKey| self.0[place.segment as usize].get(place.nth as usize);
-        for alike in places.chunk_by_mut(|one, next| one.is_cut_short() && one.head == next.head) {
-            alike.sort_by_key(|place| write(*place).entity());
+        sort_keys.sort_unstable();
+        let write = |key: SortKey| self.0[key.segment as usize].get(key.nth as usize);
+        for alike in sort_keys.chunk_by_mut(|one, next| one.is_truncated() && one.head == next.head)
+        {
+            alike.sort_by_key(|key| write(*key).entity());
         }
-        places.into_iter().map(write)
+        sort_keys.into_iter().map(write)
     }
 
     fn packed(&self) -> impl DoubleEndedIterator<Item = BufferedWrite<'_>> {

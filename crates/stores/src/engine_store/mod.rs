@@ -1,17 +1,19 @@
-//! A [`Store`] made of an [`Engine`] and a [`Schema`].
+//! A [`Store`] built from an [`Engine`] and a [`Schema`].
 //!
-//! The schema says how entries become rows, and rows answers. This module does the rest:
-//! - A save is cut between two batches, or two [`parts`] of one, and the engine's note holds the
-//!   mark of that cut.
-//! - Sweeps use the horizon that is *saved*, so a store that resumes keeps what it claims to.
-//! - The note says when an import or a restore is under way. Rows found with such a note are
-//!   thrown away.
+//! The schema maps entries to rows, and rows to answers. This module does the rest:
+//!
+//! - A save is taken between two batches, or two [`parts`] of one, and its watermark is stored in
+//!   the engine's metadata.
+//! - Compaction uses the *saved* horizon, so a store that restarts still has every version it
+//!   claims.
+//! - The metadata records an import or a restore in progress. Rows found in that state are
+//!   discarded.
 
 pub(crate) mod parts;
 pub(crate) mod transfer;
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard};
+use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard};
 
 use meridian_model::query::{Query, QueryAnswer, QueryError};
 use meridian_model::{FoldNumber, LogTime, Position, codec};
@@ -21,6 +23,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use transfer::EngineExport;
 use transfer::EngineRestore;
 
+use crate::lock;
 use crate::{
     AnswerError, Checkpoint, Chunk, Dataset, QueryMeter, SaveUrgency, ScrubThrottle, Store,
     StoreError, StoreSpec, TimeIndex, Tuning, assert_follows,
@@ -30,61 +33,64 @@ use crate::{
 ///
 /// `import`, `apply` and `seal` never overlap each other. `answer` overlaps all but `import`.
 pub trait Schema: Sized + Send + Sync + 'static {
-    /// If rows may be far larger than their writes: the size of the [`parts`] that it takes a fold in.
+    /// If rows may be far larger than their writes: the size of the [`parts`] that a fold is
+    /// applied in.
     const PART_BYTES: Option<usize> = None;
 
-    /// Takes up the rows that `engine` holds, which are none or those of a save.
+    /// `engine` is empty, or holds the rows of a save.
     fn open(engine: Arc<dyn Engine>, spec: &StoreSpec) -> Result<Self, StoreError>;
 
     /// Fills an empty engine. To bound its memory it may call [`Engine::load`].
     fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<(), StoreError>;
 
-    /// Answers at earlier positions must not change, even half way through. `horizon` is the one
-    /// that readers are already held to.
+    /// Must not change answers at earlier positions, even half way through. Readers are already
+    /// limited to `horizon`.
     fn apply(&self, batch: &FeedBatch, horizon: Horizon) -> Result<(), StoreError>;
 
-    /// Writes to the engine whatever it has buffered, ahead of a save or a checkpoint.
+    /// Writes any buffered rows to the engine, before a save or a checkpoint.
     fn seal(&self) -> Result<(), StoreError> {
         Ok(())
     }
 
-    /// The memory that `seal` would give to the engine.
+    /// The size of what `seal` would write.
     fn buffered_bytes(&self) -> usize {
         0
     }
 
-    /// The oldest position that it can answer at, if it forgets for reasons other than age.
+    /// The oldest position that can be read, if history is dropped for reasons other than age.
     fn floor(&self) -> Position {
         Position::ZERO
     }
 
-    /// Something to drop the rows that no answer within `horizon` needs.
-    fn compaction_filter(&self, horizon: Horizon) -> Option<CompactionFilterFactory>;
-
-    /// Asked after `seal`: the [rising](crate::Tuning::rising_from) keys before this one may go once
-    /// that save, and with it `horizon`, is durable.
-    fn spent_before(&self, _horizon: Horizon) -> Option<Vec<u8>> {
+    /// A filter that drops the rows that no answer within `horizon` needs.
+    fn compaction_filter(&self, _horizon: Horizon) -> Option<CompactionFilterFactory> {
         None
     }
 
-    /// `view.at` was kept when the call began. Call [`QueryView::check`] after the last read has
-    /// been started, in case it no longer is.
+    /// Called after `seal`. The [append-only](crate::Tuning::append_only_from) keys before the
+    /// result are discarded once that save, and with it `horizon`, is durable.
+    fn expired_before(&self, _horizon: Horizon) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// `view.at` was within the horizon when the call began. Call [`QueryView::check`] after
+    /// starting the last read, in case the horizon has passed it since.
     fn answer(&self, view: &QueryView<'_>, query: &Query) -> Result<QueryAnswer, AnswerError>;
 }
 
-/// What a store may forget.
+/// The MVCC garbage-collection horizon.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Horizon {
-    /// Nobody may ask about a position before this.
+    /// The oldest position that may be read.
     pub oldest: Position,
-    /// Removals at or before this may lose their versions. It is never past `oldest`.
+    /// Tombstones at or before this may be dropped. It is never past `oldest`.
     pub removals_after: Position,
 }
 
-/// A query's position, and its window on what the store keeps.
+/// A query's position and meter, with access to the store's current horizon.
 pub struct QueryView<'a> {
     pub at: Position,
-    pub query_meter: &'a QueryMeter,
+    pub meter: &'a QueryMeter,
     progress: &'a Mutex<SharedProgress>,
 }
 
@@ -103,11 +109,11 @@ impl QueryView<'_> {
     }
 }
 
-/// Where a store stands, and what it may forget. It is saved with the rows, as the engine's note.
+/// A store's watermark and horizon. It is saved with the rows, as the engine's metadata.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StoreHeader {
     /// False from the start of an import or a restore until the first save after it.
-    whole: bool,
+    is_valid: bool,
     mark: Watermark,
     time: LogTime,
     versions: TimeIndex,
@@ -116,7 +122,7 @@ pub struct StoreHeader {
 }
 
 impl StoreHeader {
-    /// Panics if `batch` is not the next.
+    /// Panics if `batch` is not the next in the log.
     pub fn advance(&mut self, fold: FoldNumber, batch: &FeedBatch, tuning: &Tuning) {
         self.mark = assert_follows(self.mark, fold, batch);
         self.time = self.time.max(batch.time);
@@ -134,20 +140,20 @@ impl StoreHeader {
     }
 }
 
-/// What holds once a save is durable.
+/// What becomes true once a save is durable.
 struct SavePoint {
     mark: Watermark,
     horizon: Horizon,
-    spent_before: Option<Vec<u8>>,
+    expired_before: Option<Vec<u8>>,
 }
 
-/// What other threads may know without waiting for the writer.
+/// What other threads can read without waiting for the writer.
 #[derive(Clone, Copy, Default)]
 struct SharedProgress {
     applied: Watermark,
     horizon: Horizon,
     saved: Watermark,
-    save_urgency: SaveUrgency,
+    urgency: SaveUrgency,
 }
 
 #[derive(Default)]
@@ -168,16 +174,13 @@ pub struct EngineStore<S> {
     progress: Mutex<SharedProgress>,
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no holder panics")
-}
-
 impl<S: Schema> EngineStore<S> {
     pub fn open(engine: Arc<dyn Engine>, spec: &StoreSpec) -> Result<Self, StoreError> {
-        let note = engine.recovered_metadata();
-        let header: StoreHeader =
-            note.map_or(Ok(StoreHeader::default()), |note| codec::unseal(spec.format(), &note))?;
-        if !header.whole {
+        let metadata = engine.recovered_metadata();
+        let header: StoreHeader = metadata.map_or(Ok(StoreHeader::default()), |metadata| {
+            codec::unseal(spec.format(), &metadata)
+        })?;
+        if !header.is_valid {
             engine.clear(&codec::seal(spec.format(), &header))?;
         }
         let store = Self {
@@ -208,49 +211,28 @@ impl<S: Schema> EngineStore<S> {
     fn resume(&self, writer: &mut StoreWriter, header: StoreHeader) -> Result<(), StoreError> {
         let schema = S::open(Arc::clone(&self.engine), &self.spec)?;
         let (mark, horizon) = (header.mark, header.horizon());
-        schema
-            .compaction_filter(horizon)
-            .into_iter()
-            .for_each(|sweeper| self.engine.set_compaction_filter(sweeper));
-        *lock(&self.progress) = SharedProgress {
-            applied: mark,
-            horizon,
-            saved: mark,
-            save_urgency: SaveUrgency::NotNeeded,
-        };
-        let header = StoreHeader { whole: true, ..header };
+        if let Some(factory) = schema.compaction_filter(horizon) {
+            self.engine.set_compaction_filter(factory);
+        }
+        *lock(&self.progress) =
+            SharedProgress { applied: mark, horizon, saved: mark, urgency: SaveUrgency::NotNeeded };
+        let header = StoreHeader { is_valid: true, ..header };
         *writer = StoreWriter { sealed_at: header.time, header, incoming: None };
         self.set_schema(Some(schema));
         Ok(())
     }
 
-    /// Stops serving and drops every row. A crash will now resume at `mark`, which is position 0.
+    /// Stops serving and drops every row. A restart will now resume at `mark`, whose position is 0.
     fn empty(&self, mark: Watermark) -> Result<(), StoreError> {
         self.set_schema(None);
-        self.engine.clear(&codec::seal(
-            self.spec.format(),
-            &StoreHeader { mark, ..StoreHeader::default() },
-        ))?;
+        let header = StoreHeader { mark, ..StoreHeader::default() };
+        self.engine.clear(&codec::seal(self.spec.format(), &header))?;
         *lock(&self.progress) =
             SharedProgress { applied: mark, saved: mark, ..SharedProgress::default() };
         Ok(())
     }
 
-    fn save_urgency_of(&self, writer: &StoreWriter, schema: &S) -> SaveUrgency {
-        let tuning = &self.spec.tuning;
-        let bytes = self.engine.unsealed_bytes() + schema.buffered_bytes();
-        if bytes >= 2 * tuning.save_bytes {
-            SaveUrgency::Full
-        } else if bytes >= tuning.save_bytes
-            || writer.header.time - writer.sealed_at >= tuning.save_every
-        {
-            SaveUrgency::Due
-        } else {
-            SaveUrgency::NotNeeded
-        }
-    }
-
-    /// Unless the last batch `ends_fold`, that fold is still to come.
+    /// Unless `ends_fold`, the last batch is only a part, and its fold does not count as applied.
     fn apply_at_once(
         &self,
         first: FoldNumber,
@@ -268,29 +250,26 @@ impl<S: Schema> EngineStore<S> {
             writer.header.mark.fold = writer.header.mark.fold.previous();
         }
         writer.header.floor = writer.header.floor.max(schema.floor());
-        // An import is too costly to risk doing twice.
+
         let imported = batches.iter().any(|batch| batch.import.is_some());
-        let save_urgency = self.save_urgency_of(&writer, schema).max(if imported {
-            SaveUrgency::Due
-        } else {
-            SaveUrgency::NotNeeded
-        });
-        let mut standing = lock(&self.progress);
-        (standing.applied, standing.horizon) = (writer.header.mark, writer.header.horizon());
-        standing.save_urgency = standing.save_urgency.max(save_urgency);
+        let bytes = self.engine.unsealed_bytes() + schema.buffered_bytes();
+        let urgency = tuning.urgency(bytes, writer.header.time - writer.sealed_at, imported);
+        let mut progress = lock(&self.progress);
+        (progress.applied, progress.horizon) = (writer.header.mark, writer.header.horizon());
+        progress.urgency = progress.urgency.max(urgency);
         Ok(())
     }
 
-    /// Cuts the next save.
+    /// Fixes the contents of the next save.
     fn seal(&self) -> Result<Option<SavePoint>, StoreError> {
         let mut writer = lock(&self.writer);
         let Some(schema) = &*self.schema() else { return Ok(None) };
         schema.seal()?;
         self.engine.seal(&codec::seal(self.spec.format(), &writer.header));
         writer.sealed_at = writer.header.time;
-        lock(&self.progress).save_urgency = SaveUrgency::NotNeeded;
+        lock(&self.progress).urgency = SaveUrgency::NotNeeded;
         let (mark, horizon) = (writer.header.mark, writer.header.horizon());
-        Ok(Some(SavePoint { mark, horizon, spent_before: schema.spent_before(horizon) }))
+        Ok(Some(SavePoint { mark, horizon, expired_before: schema.expired_before(horizon) }))
     }
 }
 
@@ -332,32 +311,31 @@ impl<S: Schema> Store for EngineStore<S> {
     }
 
     fn save_urgency(&self) -> SaveUrgency {
-        lock(&self.progress).save_urgency
+        lock(&self.progress).urgency
     }
 
     fn save(&self) -> Result<(), StoreError> {
         let _saving = lock(&self.saving);
-        let Some(SavePoint { mark, horizon, spent_before }) = self.seal()? else { return Ok(()) };
+        let Some(SavePoint { mark, horizon, expired_before }) = self.seal()? else { return Ok(()) };
         self.engine.save()?;
         lock(&self.progress).saved = mark;
         let Some(schema) = &*self.schema() else { return Ok(()) };
-        schema
-            .compaction_filter(horizon)
-            .into_iter()
-            .for_each(|sweeper| self.engine.set_compaction_filter(sweeper));
-        spent_before
-            .map_or(Ok(()), |end| self.engine.discard(&[self.spec.tuning.rising_from], &end))
+        if let Some(factory) = schema.compaction_filter(horizon) {
+            self.engine.set_compaction_filter(factory);
+        }
+        expired_before
+            .map_or(Ok(()), |end| self.engine.discard(&[self.spec.tuning.append_only_from], &end))
     }
 
     fn answer_under(
         &self,
-        query_meter: &QueryMeter,
+        meter: &QueryMeter,
         at: Position,
         query: &Query,
     ) -> Result<QueryAnswer, AnswerError> {
         // The lock is contended only when the rows are about to be replaced.
         let schema = self.schema.try_read().map_err(|_| QueryError::Unavailable)?;
-        let view = QueryView { at, query_meter, progress: &self.progress };
+        let view = QueryView { at, meter, progress: &self.progress };
         let schema = schema.as_ref().filter(|_| at <= view.newest());
         let schema = schema.ok_or(QueryError::Unavailable)?;
         view.check(at)?;
@@ -373,12 +351,7 @@ impl<S: Schema> Store for EngineStore<S> {
         let Some(schema) = &*self.schema() else { return Ok(None) };
         schema.seal()?;
         let (header, rows) = (writer.header.clone(), self.engine.snapshot());
-        Ok(Some(Box::new(EngineExport::new(
-            self.spec.format(),
-            header,
-            rows,
-            self.spec.tuning.chunk_bytes,
-        ))))
+        Ok(Some(Box::new(EngineExport::new(self.spec.format(), header, rows, &self.spec.tuning))))
     }
 
     fn restore(&self, chunk: &Chunk) -> Result<(), StoreError> {
@@ -402,7 +375,7 @@ impl<S: Schema> Store for EngineStore<S> {
         self.resume(&mut writer, header)
     }
 
-    fn scrub(&self, pace: ScrubThrottle<'_>) -> Result<(), StoreError> {
-        self.engine.scrub(pace)
+    fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<(), StoreError> {
+        self.engine.scrub(throttle)
     }
 }

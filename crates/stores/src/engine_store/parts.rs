@@ -1,8 +1,8 @@
-//! Cuts a large fold into parts, so that a store can be saved before it has applied all of it.
+//! Splits a large fold into parts, so that a store can save before it has applied the whole fold.
 //!
-//! A fold may hold tens of megabytes, and the index makes rows of thirty times the size of new text.
-//! A store that stops between two parts has the mark of the fold before, with the position of the last
-//! entry that it applied. It is sent the fold again like any other, and takes the [`rest`].
+//! A fold may hold tens of megabytes, and the index expands new text thirtyfold. A store that stops
+//! between two parts has the watermark of the previous fold, with the position of the last entry
+//! that it applied. It is sent the fold again as usual, and applies only the [`rest`].
 
 use meridian_model::{Entry, Position, Write};
 use meridian_protocol::records::FeedBatch;
@@ -15,7 +15,8 @@ pub(super) fn is_over(batch: &FeedBatch, bytes: usize) -> bool {
     batch.entries.iter().map(weight).sum::<usize>() > bytes
 }
 
-/// Each but the last ends with the entry that takes it to `bytes`. There is at least one.
+/// Each part but the last ends with the entry that brings it to `bytes`. There is at least one
+/// part.
 pub(super) fn split(batch: &FeedBatch, bytes: usize) -> Vec<FeedBatch> {
     let FeedBatch { after, through, time, .. } = *batch;
     let empty = |after| FeedBatch { after, through, time, ..FeedBatch::default() };
@@ -33,8 +34,7 @@ pub(super) fn split(batch: &FeedBatch, bytes: usize) -> Vec<FeedBatch> {
     parts
 }
 
-/// What is left of `batch` for a store that has `reached` the end of one of its parts. For any other
-/// store, that is all of it.
+/// The entries of `batch` after `reached`, if that is inside the batch; otherwise the whole batch.
 pub(crate) fn rest(mut batch: FeedBatch, reached: Position) -> FeedBatch {
     if batch.after < reached
         && let Ok(last) = batch.entries.binary_search_by_key(&reached, |entry| entry.position)

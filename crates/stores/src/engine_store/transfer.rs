@@ -1,30 +1,22 @@
-//! A checkpoint of an engine: its rows in order, in sealed chunks, with the header in the last.
+//! A checkpoint of an engine: its sorted rows in checksummed chunks, with the header in the last.
 
 use bytes::Bytes;
 use meridian_model::{Format, Position, codec};
 use meridian_protocol::records::Watermark;
 use meridian_storage::engine::{KEY_BYTES, RESERVED, Row, Rows};
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use super::StoreHeader;
+use crate::Tuning;
 use crate::{Checkpoint, Chunk, StoreError};
+use meridian_model::codec::RawBytes;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CheckpointChunk<'a> {
     number: u64,
     #[serde(borrow)]
-    rows: Vec<(RawChunkBytes<'a>, Position, RawChunkBytes<'a>)>,
+    rows: Vec<(RawBytes<'a>, Position, RawBytes<'a>)>,
     header: Option<StoreHeader>,
-}
-
-/// Bytes that are copied whole, and not one at a time.
-#[derive(Deserialize)]
-struct RawChunkBytes<'a>(&'a [u8]);
-
-impl Serialize for RawChunkBytes<'_> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(self.0)
-    }
 }
 
 pub(crate) struct EngineExport {
@@ -36,8 +28,15 @@ pub(crate) struct EngineExport {
 }
 
 impl EngineExport {
-    pub(crate) fn new(format: Format, header: StoreHeader, rows: Rows, chunk_bytes: usize) -> Self {
-        Self { format, header: StoreHeader { whole: true, ..header }, rows, chunk_bytes, sent: 0 }
+    pub(crate) fn new(format: Format, header: StoreHeader, rows: Rows, tuning: &Tuning) -> Self {
+        let chunk_bytes = tuning.chunk_bytes;
+        Self {
+            format,
+            header: StoreHeader { is_valid: true, ..header },
+            rows,
+            chunk_bytes,
+            sent: 0,
+        }
     }
 }
 
@@ -58,14 +57,14 @@ impl Checkpoint for EngineExport {
         self.sent += 1;
         let rows = rows
             .iter()
-            .map(|row| (RawChunkBytes(&row.key), row.version, RawChunkBytes(&row.value)))
+            .map(|row| (RawBytes(&row.key), row.version, RawBytes(&row.value)))
             .collect();
         let body = CheckpointChunk { number, rows, header: last.then(|| self.header.clone()) };
         Ok(Chunk { number, data: Bytes::from(codec::seal(self.format, &body)), last })
     }
 }
 
-/// Checks chunks, and gathers their rows until they are worth a table.
+/// Verifies chunks, and buffers their rows until there are enough for a bulk load.
 #[derive(Default)]
 pub(super) struct EngineRestore {
     taken: u64,
@@ -90,7 +89,7 @@ impl EngineRestore {
             return Err(StoreError::BadCheckpoint);
         }
         self.taken += 1;
-        for (RawChunkBytes(key), version, RawChunkBytes(value)) in body.rows {
+        for (RawBytes(key), version, RawBytes(value)) in body.rows {
             let follows = (key, self.last_version) > (&self.last_key[..], version);
             if !follows || key[0] == RESERVED || key.len() > KEY_BYTES {
                 return Err(StoreError::BadCheckpoint);

@@ -1,14 +1,16 @@
-//! The recent changes again, on disk, so that a restart keeps every position.
+//! A durable copy of the recent changes, so that a restart can still answer at every recent
+//! position.
 //!
-//! It is read only when the index is opened. Its keys rise, so a row is written once, and goes once
-//! a save has recorded that all of it is settled. One that is partly settled is read whole, which
-//! does no harm.
+//! It is read only at startup. Its keys are append-only: a row is written once, and is discarded
+//! once a save records that all its changes are flushed. Replaying a partly flushed row is
+//! harmless.
 //!
 //! ```text
 //! row   length   (step  entity  column)*   value*
 //! ```
-//! A step is how far a record's position is past the one before. The values lie together because
-//! they compress better so.
+//!
+//! A step is the difference from the previous record's position. The values are stored together
+//! because they compress better that way.
 
 use meridian_model::codec::{self, DecodeError};
 use meridian_model::{Position, ValueRef};
@@ -18,7 +20,7 @@ use meridian_storage::varint;
 use super::rows::{ColumnId, DocId, RowTable, damaged};
 use crate::StoreError;
 
-/// Large enough that a common value is met many times in one row.
+/// Large enough that a common value occurs many times in one row.
 const ROW_BYTES: usize = 256 << 10;
 
 /// One write to one column of one entity.
@@ -30,12 +32,12 @@ pub(super) struct ChangeLogRecord<'a> {
     pub(super) value: Option<ValueRef<'a>>,
 }
 
-/// The row in hand.
+/// The row that is being built.
 #[derive(Default)]
 pub(super) struct ChangeLog {
     heads: Vec<u8>,
     values: Vec<u8>,
-    /// The position of the last record in it.
+    /// The position of the row's last record.
     last: Position,
 }
 
@@ -54,14 +56,14 @@ pub(super) fn replay(
     for row in engine.range(&key_after(flushed), &[RESERVED]) {
         let row = row?;
         let records = decode(&row.value).ok().filter(|records| records.iter().all(&is_known));
-        visit(&records.ok_or_else(|| damaged("a spooled row is malformed"))?);
+        visit(&records.ok_or_else(|| damaged("a row of the change log is malformed"))?);
     }
     Ok(())
 }
 
 impl ChangeLog {
     pub(super) fn push(&mut self, engine: &dyn Engine, record: ChangeLogRecord<'_>) {
-        // No position is split, so no two rows have the same key.
+        // A position is never split between rows, so no two rows have the same key.
         if self.buffered_bytes() >= ROW_BYTES && record.position > self.last {
             self.flush(engine);
         }
@@ -95,9 +97,7 @@ fn decode(mut values: &[u8]) -> Result<Vec<ChangeLogRecord<'_>>, DecodeError> {
     while !heads.is_empty() {
         position.0 = position.0.wrapping_add(varint::take(&mut heads)?);
         let mut narrow = || varint::take(&mut heads)?.try_into().or(Err(DecodeError::Malformed));
-        let (entity, column, value);
-        (entity, column) = (narrow()?, narrow()?);
-        (value, values) = postcard::take_from_bytes(values).or(Err(DecodeError::Malformed))?;
+        let (entity, column, value) = (narrow()?, narrow()?, codec::take(&mut values)?);
         records.push(ChangeLogRecord { position, entity, column, value });
     }
     Ok(records)

@@ -30,11 +30,11 @@ impl IndexColumns {
     }
 
     pub(super) fn named(&self, name: &str) -> Option<ColumnId> {
-        // There are few, and most differ from `name` in length.
+        // A linear search: there are few names, and most differ from `name` in length.
         self.names.iter().position(|known| known == name).map(|column| column as ColumnId)
     }
 
-    /// Visits the terms that `value` gives its entity, spelling each in `scratch`. They may repeat.
+    /// Visits the terms of `value`, encoding each in `scratch`. They may repeat.
     pub(super) fn terms(
         &self,
         column: ColumnId,
@@ -47,7 +47,7 @@ impl IndexColumns {
         }
     }
 
-    /// Visits each column that `write` writes, with its new value.
+    /// Visits each column that `write` changes, with its new value.
     pub(super) fn written<'a>(
         &self,
         write: &'a Write,
@@ -62,7 +62,7 @@ impl IndexColumns {
         }
     }
 
-    /// The terms that a hit must have, each with the columns that could give it.
+    /// The terms that a hit must have, each with the columns that could supply it.
     pub(super) fn wanted(&self, search: &Search) -> Vec<(Term, &[ColumnId])> {
         let exact = search.equals.iter().map(|(name, value)| {
             let column = self.named(name).map(|column| column as usize);

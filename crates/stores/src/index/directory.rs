@@ -1,9 +1,9 @@
-//! Numbers entities in the order that the log first makes them searchable, for ever.
+//! Assigns permanent doc ids to entities, in the order that the log first makes them searchable.
 //!
-//! *Key pages* list the keys by number. *Buckets* lead the other way: they pair numbers with
-//! fingerprints, and a match is confirmed on its key page. Both are so small (about a dozen bytes
-//! an entity) that their caches usually hold them all, and then a write costs the engine no read.
-//! They are filled in one pass at opening, which is far cheaper than a miss for each.
+//! *Key pages* map doc ids to keys. *Hash buckets* map keys to doc ids: they hold fingerprints, and
+//! a match is confirmed on the key page. Both are small (about a dozen bytes an entity), so their
+//! caches usually hold everything, and a write then needs no engine read. The caches are warmed by
+//! one scan at startup, which is far cheaper than a miss for each entry.
 
 use std::hint::black_box;
 use std::sync::Arc;
@@ -11,66 +11,66 @@ use std::sync::Arc;
 use meridian_model::Key;
 use meridian_storage::engine::Engine;
 
-use super::key_page::{self, KEYS_PER_PAGE, KeyReader, place};
+use super::key_page::{self, KEYS_PER_PAGE, KeyReader, page_and_slot};
 use super::rows::{DocId, RowLayout, RowTable, damaged, group_in};
 use crate::StoreError;
 
-/// Two bytes of a key's hash, and its entity.
+/// Two bytes of a key's hash, and its doc id.
 pub(super) type DirectoryEntry = [u8; 6];
 
 /// A key's bucket, and its fingerprint there.
 pub(super) type BucketSlot = (u16, [u8; 2]);
 
-pub(super) fn locate(shape: RowLayout, key: &str) -> BucketSlot {
-    let [a, b, c, d, ..] = shape.hash(key.as_bytes()).to_le_bytes();
+pub(super) fn locate(layout: RowLayout, key: &str) -> BucketSlot {
+    let [a, b, c, d, ..] = layout.hash(key.as_bytes()).to_le_bytes();
     (u16::from_le_bytes([a, b]), [c, d])
 }
 
-pub(super) fn pointer([a, b]: [u8; 2], entity: DocId) -> DirectoryEntry {
+pub(super) fn entry([a, b]: [u8; 2], entity: DocId) -> DirectoryEntry {
     let [c, d, e, f] = entity.to_le_bytes();
     [a, b, c, d, e, f]
 }
 
-fn rank(pointer: &DirectoryEntry) -> u16 {
-    u16::from_be_bytes([pointer[0], pointer[1]])
+fn rank(entry: &DirectoryEntry) -> u16 {
+    u16::from_be_bytes([entry[0], entry[1]])
 }
 
-/// About where a fingerprint lies among `count` that are sorted, since they are spread evenly.
+/// The likely index of a fingerprint among `count` sorted ones, which are uniformly distributed.
 fn expected(fingerprint: [u8; 2], count: usize) -> usize {
     (usize::from(u16::from_be_bytes(fingerprint)) * count) >> u16::BITS
 }
 
-/// How many pointers of a sorted bucket come before those with this fingerprint.
+/// The number of entries in a sorted bucket that are less than `fingerprint`.
 fn seek(bucket: &[u8], fingerprint: [u8; 2]) -> usize {
-    let (pointers, wanted) = (bucket.as_chunks().0, u16::from_be_bytes(fingerprint));
-    let (before, after) = pointers.split_at(expected(fingerprint, pointers.len()));
-    let back = before.iter().rev().take_while(|pointer| rank(pointer) >= wanted).count();
-    before.len() - back + after.iter().take_while(|pointer| rank(pointer) < wanted).count()
+    let (entries, wanted) = (bucket.as_chunks().0, u16::from_be_bytes(fingerprint));
+    let (before, after) = entries.split_at(expected(fingerprint, entries.len()));
+    let back = before.iter().rev().take_while(|entry| rank(entry) >= wanted).count();
+    before.len() - back + after.iter().take_while(|entry| rank(entry) < wanted).count()
 }
 
 fn matches(bucket: &[u8], fingerprint: [u8; 2]) -> impl Iterator<Item = DocId> {
     let rest: &[DirectoryEntry] = &bucket.as_chunks().0[seek(bucket, fingerprint)..];
-    let matching = rest.iter().take_while(move |pointer| pointer[..2] == fingerprint);
+    let matching = rest.iter().take_while(move |entry| entry[..2] == fingerprint);
     matching.map(|&[_, _, a, b, c, d]| DocId::from_le_bytes([a, b, c, d]))
 }
 
 pub(super) struct EntityDirectory {
     engine: Arc<dyn Engine>,
-    shape: RowLayout,
+    layout: RowLayout,
     entities: u32,
-    /// Each is sorted by fingerprint.
+    /// Each bucket is sorted by fingerprint.
     buckets: DirectoryCache,
     key_pages: DirectoryCache,
     /// The keys of the last key page, until it is full.
     open_key_page: Vec<Key>,
-    /// The engine lacks some of them.
-    behind: bool,
+    /// The open key page has keys that are not in the engine yet.
+    is_dirty: bool,
 }
 
 impl EntityDirectory {
     pub(super) fn open(
         engine: Arc<dyn Engine>,
-        shape: RowLayout,
+        layout: RowLayout,
         entities: u32,
         cache_bytes: usize,
     ) -> Result<Self, StoreError> {
@@ -80,32 +80,34 @@ impl EntityDirectory {
         let (mut buckets, mut key_pages) =
             (DirectoryCache::new(cache_bytes / 2), DirectoryCache::new(cache_bytes / 2));
         buckets.fill(&*engine, RowTable::Buckets, u32::from(u16::MAX) + 1, sorted)?;
-        key_pages.fill(&*engine, RowTable::KeyPages, place(entities).0, |key_page| key_page)?;
-        Ok(Self { engine, shape, entities, buckets, key_pages, open_key_page, behind: false })
+        key_pages
+            .fill(&*engine, RowTable::KeyPages, page_and_slot(entities).0, |key_page| key_page)?;
+        Ok(Self { engine, layout, entities, buckets, key_pages, open_key_page, is_dirty: false })
     }
 
     pub(super) fn entities(&self) -> u32 {
         self.entities
     }
 
-    /// Also touches the memory that finding the keys will need, so that the cache misses overlap.
+    /// Also prefetches the memory that [`Self::find`] will read, so that the cache misses overlap.
     pub(super) fn locate<'a>(&self, keys: impl Iterator<Item = &'a str>) -> Vec<BucketSlot> {
-        let located: Vec<BucketSlot> = keys.map(|key| locate(self.shape, key)).collect();
+        let located: Vec<BucketSlot> = keys.map(|key| locate(self.layout, key)).collect();
         let bucket =
             |&(bucket, fingerprint): &BucketSlot| (self.buckets.peek(bucket.into()), fingerprint);
         let buckets: Vec<_> = located.iter().map(bucket).collect();
-        touch(
-            buckets
-                .iter()
-                .map(|(bucket, fingerprint)| bucket.get(expected(*fingerprint, bucket.len()))),
-        );
-        let first =
-            |&(bucket, fingerprint): &(_, _)| matches(bucket, fingerprint).next().map(place);
-        let places: Vec<_> = buckets.iter().filter_map(first).collect();
+        prefetch(buckets.iter().map(|(bytes, hash)| bytes.get(expected(*hash, bytes.len()))));
+        let first = |&(bucket, fingerprint): &(_, _)| {
+            matches(bucket, fingerprint).next().map(page_and_slot)
+        };
+        let slots: Vec<_> = buckets.iter().filter_map(first).collect();
         let key_page =
-            |&(key_page, line): &(u32, _)| (self.key_pages.peek(key_page as usize), line);
-        let key_pages: Vec<_> = places.iter().map(key_page).collect();
-        touch(key_pages.iter().flat_map(|(key_page, line)| key_page::landmarks(key_page, *line)));
+            |&(key_page, slot): &(u32, _)| (self.key_pages.peek(key_page as usize), slot);
+        let key_pages: Vec<_> = slots.iter().map(key_page).collect();
+        prefetch(
+            key_pages
+                .iter()
+                .flat_map(|(key_page, slot)| key_page::prefetch_targets(key_page, *slot)),
+        );
         located
     }
 
@@ -115,18 +117,18 @@ impl EntityDirectory {
         (bucket, fingerprint): BucketSlot,
     ) -> Result<Option<DocId>, StoreError> {
         let engine = &*self.engine;
-        let pointers = self.buckets.get(bucket.into(), || read_bucket(engine, bucket))?;
-        for entity in matches(pointers, fingerprint) {
+        let entries = self.buckets.get(bucket.into(), || read_bucket(engine, bucket))?;
+        for entity in matches(entries, fingerprint) {
             if entity >= self.entities {
                 return Err(damaged("a bucket points past the last entity"));
             }
-            let (key_page, line) = place(entity);
-            let found = if key_page == place(self.entities).0 {
-                self.open_key_page.get(line).is_some_and(|open| open == key)
+            let (key_page, slot) = page_and_slot(entity);
+            let found = if key_page == page_and_slot(self.entities).0 {
+                self.open_key_page.get(slot).is_some_and(|open| open == key)
             } else {
                 let key_page =
                     self.key_pages.get(key_page as usize, || key_page::read(engine, key_page))?;
-                let (prefix, suffix) = key_page::line(key_page, line)?;
+                let (prefix, suffix) = key_page::key_at(key_page, slot)?;
                 key.as_bytes().strip_prefix(prefix) == Some(suffix)
             };
             if found {
@@ -136,7 +138,7 @@ impl EntityDirectory {
         Ok(None)
     }
 
-    /// Numbers a key that [`EntityDirectory::find`] did not find.
+    /// Assigns a doc id to a key that [`Self::find`] did not find.
     pub(super) fn add(
         &mut self,
         key: &Key,
@@ -144,13 +146,13 @@ impl EntityDirectory {
     ) -> Result<DocId, StoreError> {
         let entity = self.entities;
         self.entities = one_more(entity)?;
-        let pointer = pointer(fingerprint, entity);
-        self.engine.put(&RowTable::Buckets.key(bucket.into(), entity.into()), &pointer);
-        self.buckets.insert(bucket.into(), &pointer, |held| {
+        let entry = entry(fingerprint, entity);
+        self.engine.put(&RowTable::Buckets.key(bucket.into(), entity.into()), &entry);
+        self.buckets.insert(bucket.into(), &entry, |held| {
             seek(held, fingerprint) * size_of::<DirectoryEntry>()
         });
         self.open_key_page.push(key.clone());
-        self.behind = true;
+        self.is_dirty = true;
         if self.open_key_page.len() == KEYS_PER_PAGE as usize {
             self.publish();
             self.open_key_page.clear();
@@ -158,9 +160,9 @@ impl EntityDirectory {
         Ok(entity)
     }
 
-    /// Lets [`KeyReader`] see every key that was added.
+    /// Makes every added key visible to [`KeyReader`].
     pub(super) fn publish(&mut self) {
-        if std::mem::take(&mut self.behind) {
+        if std::mem::take(&mut self.is_dirty) {
             self.engine
                 .put(&key_page::row_key(self.entities - 1), &key_page::write(&self.open_key_page));
         }
@@ -172,7 +174,7 @@ pub(super) fn one_more(entities: u32) -> Result<u32, StoreError> {
     entities.checked_add(1).ok_or_else(full)
 }
 
-fn touch<'a>(bytes: impl Iterator<Item = Option<&'a u8>>) {
+fn prefetch<'a>(bytes: impl Iterator<Item = Option<&'a u8>>) {
     black_box(bytes.flatten().fold(0, |sum, byte| sum ^ byte));
 }
 
@@ -183,15 +185,15 @@ fn sorted(mut bucket: Vec<u8>) -> Vec<u8> {
 }
 
 fn read_bucket(engine: &dyn Engine, bucket: u16) -> Result<Vec<u8>, StoreError> {
-    let mut pointers = Vec::new();
+    let mut entries = Vec::new();
     for row in RowTable::Buckets.group(engine, bucket.into()) {
-        pointers.extend_from_slice(&row?.value);
+        entries.extend_from_slice(&row?.value);
     }
-    Ok(sorted(pointers))
+    Ok(sorted(entries))
 }
 
-/// Byte strings by number. Each stands for dozens of unrelated entities, so none is much hotter
-/// than another, and they are evicted simply in turn.
+/// A cache of byte strings by number. Each string covers dozens of unrelated entities, so none is
+/// much hotter than another, and eviction is round-robin.
 struct DirectoryCache {
     slots: Vec<Option<Vec<u8>>>,
     next_victim: usize,
@@ -204,7 +206,8 @@ impl DirectoryCache {
         Self { slots: Vec::new(), next_victim: 0, bytes: 0, limit }
     }
 
-    /// Takes the table's groups below `count`, each with its rows joined, until it is full.
+    /// Loads the table's groups below `count`, each with its rows concatenated, until the cache is
+    /// full.
     fn fill(
         &mut self,
         engine: &dyn Engine,
@@ -215,7 +218,7 @@ impl DirectoryCache {
         let mut joined = Vec::new();
         for row in engine.range(&table.key(0, 0), &table.key(count, 0)) {
             let row = row?;
-            // The last group is left out, with all that follow it: they are read when needed.
+            // The last group is left out. It and any later ones are read on demand.
             while self.slots.len() < group_in(&row.key)? as usize {
                 if self.bytes > self.limit {
                     return Ok(());
@@ -246,16 +249,16 @@ impl DirectoryCache {
         }
     }
 
-    /// Empty unless that string is held.
+    /// Empty unless that string is cached.
     fn peek(&self, number: usize) -> &[u8] {
         self.slots.get(number).and_then(Option::as_deref).unwrap_or_default()
     }
 
-    /// Does nothing unless that string is held.
-    fn insert(&mut self, number: usize, more: &[u8], place: impl FnOnce(&[u8]) -> usize) {
+    /// Does nothing unless that string is cached.
+    fn insert(&mut self, number: usize, more: &[u8], offset_of: impl FnOnce(&[u8]) -> usize) {
         if let Some(Some(bytes)) = self.slots.get_mut(number) {
-            let place = place(bytes);
-            bytes.splice(place..place, more.iter().copied());
+            let offset = offset_of(bytes);
+            bytes.splice(offset..offset, more.iter().copied());
             self.bytes += more.len();
         }
     }

@@ -1,12 +1,12 @@
-//! Moves old changes out of memory and into the pages, a little with every batch.
+//! Flushes old changes from memory into the posting pages, a little with every batch.
 //!
-//! This is the only place where a stale posting is removed, and it is found by its entity, so no
-//! write has to know the value that it replaces. One pass rewrites every page that has one; the
-//! pass is put off until there are enough changes to pay for it.
+//! This is the only place where a stale posting is removed. It is found by its doc id, so no write
+//! has to know the value that it replaces. One pass rewrites every page that has a stale posting,
+//! and is deferred until there are enough changes to pay for it.
 //!
-//! A page is rewritten only for entities that have a recent change at or before `through`, and
-//! whoever asks about `through` or later takes those from memory. So a half-finished posting flush
-//! shows in no answer, and one that a crash cuts short is simply begun again.
+//! A page changes only for entities that have a recent change at or before `through`, and queries
+//! at `through` or later take those from memory. So a half-finished flush shows in no answer, and a
+//! flush that a crash interrupts is simply restarted.
 
 use std::iter::Peekable;
 use std::sync::RwLock;
@@ -20,14 +20,14 @@ use super::rows::{RowLayout, RowTable, Zone, number_in};
 use super::{IndexShared, read, write};
 use crate::StoreError;
 
-/// What visiting a page, and forgetting a change, count for against a step's bytes.
+/// The effort, in bytes, charged for visiting a page and for dropping a change.
 const PAGE_EFFORT: usize = 256;
 const CHANGE_EFFORT: usize = 16;
 
-/// One zone's pages, as they would be with a [`ZoneDelta`] made.
+/// Iterates over one zone's pages with a [`ZoneDelta`] applied.
 pub(super) struct PatchedZone {
     pages: Peekable<Rows>,
-    zone_delta: ZoneDelta,
+    delta: ZoneDelta,
 }
 
 pub(super) struct PatchedPage {
@@ -37,12 +37,12 @@ pub(super) struct PatchedPage {
 }
 
 impl PatchedZone {
-    pub(super) fn new(engine: &dyn Engine, zone: Zone, zone_delta: ZoneDelta) -> Self {
-        Self { pages: RowTable::Pages.group(engine, zone).peekable(), zone_delta }
+    pub(super) fn new(engine: &dyn Engine, zone: Zone, delta: ZoneDelta) -> Self {
+        Self { pages: RowTable::Pages.group(engine, zone).peekable(), delta }
     }
 
     pub(super) fn next_page(&mut self) -> Result<Option<PatchedPage>, StoreError> {
-        let ZoneDelta { superseded, added, .. } = &mut self.zone_delta;
+        let ZoneDelta { superseded, added, .. } = &mut self.delta;
         let stored = match self.pages.peek() {
             Some(row) => Some(number_in(&row.as_ref().map_err(Clone::clone)?.key)?),
             None => None,
@@ -62,25 +62,29 @@ pub(super) struct PostingFlush {
     /// The zones still to be rewritten, the first of which may be `open`.
     zones: std::ops::Range<Zone>,
     open: Option<PatchedZone>,
-    /// The first zone's, until that is open. Making it at one go would hold up searches.
-    zone_delta: ZoneDelta,
+    /// The first zone's delta, built in steps because building it at once would block searches.
+    delta: ZoneDelta,
 }
 
 impl PostingFlush {
-    /// From now on, nobody may ask about a position before `through`.
-    pub(super) fn begin(shared: &RwLock<IndexShared>, shape: RowLayout, through: Position) -> Self {
+    /// From now on, positions before `through` cannot be read.
+    pub(super) fn begin(
+        shared: &RwLock<IndexShared>,
+        layout: RowLayout,
+        through: Position,
+    ) -> Self {
         let mut shared = write(shared);
         shared.floor = shared.floor.max(through);
-        let zones = 0..shape.zones(shared.entities);
-        Self { through, zones, open: None, zone_delta: ZoneDelta::default() }
+        let zones = 0..layout.zones(shared.entities);
+        Self { through, zones, open: None, delta: ZoneDelta::default() }
     }
 
-    /// Works through about `effort` bytes. Returns whether it has finished.
+    /// Does about `effort` bytes of work. Returns whether the flush is complete.
     pub(super) fn step(
         &mut self,
         engine: &dyn Engine,
         shared: &RwLock<IndexShared>,
-        shape: RowLayout,
+        layout: RowLayout,
         mut effort: usize,
     ) -> Result<bool, StoreError> {
         while !self.zones.is_empty() {
@@ -88,13 +92,12 @@ impl PostingFlush {
                 return Ok(false);
             }
             if self.open.is_some() {
-                effort = effort.saturating_sub(PAGE_EFFORT + self.rewrite_page(engine, shape)?);
+                effort = effort.saturating_sub(PAGE_EFFORT + self.rewrite_page(engine, layout)?);
                 continue;
             }
-            let (zone, zone_delta) = (self.zones.start, &mut self.zone_delta);
-            if read(shared).recent.as_of(self.through).gather(zone_delta, shape, zone, &mut effort)
-            {
-                self.open = Some(PatchedZone::new(engine, zone, std::mem::take(zone_delta)));
+            let (zone, delta) = (self.zones.start, &mut self.delta);
+            if read(shared).recent.as_of(self.through).gather(delta, layout, zone, &mut effort) {
+                self.open = Some(PatchedZone::new(engine, zone, std::mem::take(delta)));
             }
         }
         let IndexShared { recent, pages, .. } = &mut *write(shared);
@@ -103,23 +106,27 @@ impl PostingFlush {
         let count = left.min(effort.div_ceil(CHANGE_EFFORT));
         recent.forget(count);
         if count == left {
-            recent.tidy();
+            recent.prune();
         }
         Ok(count == left)
     }
 
     /// Returns the page's size.
-    fn rewrite_page(&mut self, engine: &dyn Engine, shape: RowLayout) -> Result<usize, StoreError> {
+    fn rewrite_page(
+        &mut self,
+        engine: &dyn Engine,
+        layout: RowLayout,
+    ) -> Result<usize, StoreError> {
         let (zone, pages) = (self.zones.start, self.open.as_mut().expect("a zone is open"));
         // Every change supersedes something, so with nothing superseded the zone is up to date.
-        let untouched = pages.zone_delta.superseded.is_empty();
+        let untouched = pages.delta.superseded.is_empty();
         let Some(PatchedPage { hash, old, lists }) =
             (if untouched { None } else { pages.next_page()? })
         else {
             (self.open, self.zones.start) = (None, zone + 1);
             return Ok(0);
         };
-        let (key, new) = (RowTable::Pages.key(zone, hash), page::write(shape, &lists));
+        let (key, new) = (RowTable::Pages.key(zone, hash), page::write(layout, &lists));
         if lists.is_empty() {
             engine.delete(&key);
         } else if old.as_deref() != Some(&new) {

@@ -1,7 +1,7 @@
-//! Builds the directory and the pages of `S(0)` directly.
+//! Bulk-loads the directory and the posting pages of `S(0)`.
 //!
-//! Entities arrive in the order of their numbers, so lists grow sorted, and each zone is finished
-//! before the next begins. Nothing needs an external sort.
+//! Entities arrive in doc id order, so posting lists grow sorted, and each zone is finished before
+//! the next begins. No external sort is needed.
 
 use std::collections::BTreeMap;
 
@@ -16,12 +16,12 @@ use super::page::{self, PostingList, Superseded};
 use super::rows::{ColumnId, RowLayout, RowTable, ZoneOffset};
 use crate::{StoreError, Term};
 
-/// What a list takes in memory beside its term and its offsets.
+/// A posting list's memory beyond its term and its offsets.
 const LIST_BYTES: usize = 128;
 
 pub(super) struct IndexBuilder<'a> {
     engine: &'a dyn Engine,
-    shape: RowLayout,
+    layout: RowLayout,
     columns: &'a IndexColumns,
     /// Lists, key pages and buckets are each written out when they take this much memory.
     limit: usize,
@@ -32,19 +32,19 @@ pub(super) struct IndexBuilder<'a> {
     scratch: Term,
     open_key_page: Vec<Key>,
     key_pages: BulkLoad<'a>,
-    pointers: Vec<(u16, DirectoryEntry)>,
+    entries: Vec<(u16, DirectoryEntry)>,
 }
 
 impl<'a> IndexBuilder<'a> {
     pub(super) fn new(
         engine: &'a dyn Engine,
-        shape: RowLayout,
+        layout: RowLayout,
         columns: &'a IndexColumns,
         limit: usize,
     ) -> Self {
         Self {
             engine,
-            shape,
+            layout,
             columns,
             limit,
             entities: 0,
@@ -53,13 +53,13 @@ impl<'a> IndexBuilder<'a> {
             lists_bytes: 0,
             open_key_page: Vec::new(),
             key_pages: BulkLoad::new(engine, limit),
-            pointers: Vec::new(),
+            entries: Vec::new(),
         }
     }
 
     pub(super) fn add(&mut self, key: Key, attributes: &Changes) -> Result<(), StoreError> {
         let (entity, mut searchable) = (self.entities, false);
-        let offset = self.shape.split(entity).1;
+        let offset = self.layout.split(entity).1;
         for (name, value) in attributes.iter() {
             let Some(column) = self.columns.named(name).filter(|_| value.is_some()) else {
                 continue;
@@ -71,22 +71,22 @@ impl<'a> IndexBuilder<'a> {
             return Ok(());
         }
         self.entities = directory::one_more(entity)?;
-        let (bucket, fingerprint) = directory::locate(self.shape, &key);
-        self.pointers.push((bucket, directory::pointer(fingerprint, entity)));
+        let (bucket, fingerprint) = directory::locate(self.layout, &key);
+        self.entries.push((bucket, directory::entry(fingerprint, entity)));
         self.open_key_page.push(key);
         if self.open_key_page.len() == KEYS_PER_PAGE as usize {
             self.close_key_page()?;
         }
-        if self.lists_bytes >= self.limit || self.shape.split(self.entities).1 == 0 {
+        if self.lists_bytes >= self.limit || self.layout.split(self.entities).1 == 0 {
             self.write_lists()?;
         }
-        if size_of_val(&self.pointers[..]) >= self.limit {
+        if size_of_val(&self.entries[..]) >= self.limit {
             self.write_buckets()?;
         }
         Ok(())
     }
 
-    /// Returns how many entities were numbered.
+    /// Returns the number of doc ids assigned.
     pub(super) fn finish(mut self) -> Result<u32, StoreError> {
         self.write_lists()?;
         self.write_buckets()?;
@@ -118,42 +118,42 @@ impl<'a> IndexBuilder<'a> {
     }
 
     fn write_lists(&mut self) -> Result<(), StoreError> {
-        let zone = self.shape.split(self.entities.saturating_sub(1)).0;
+        let zone = self.layout.split(self.entities.saturating_sub(1)).0;
         let mut pages = BTreeMap::<_, Vec<_>>::new();
         for (column, lists) in (0..).zip(&mut self.lists) {
             for (term, mut offsets) in lists.drain(..) {
                 offsets.dedup();
                 let list = PostingList { term: term.as_bytes().to_vec(), column, offsets };
-                pages.entry(self.shape.hash(&list.term)).or_default().push(list);
+                pages.entry(self.layout.hash(&list.term)).or_default().push(list);
             }
         }
         self.lists_bytes = 0;
         let mut load = BulkLoad::new(self.engine, self.limit);
         for (hash, added) in pages {
-            // A zone with many terms is written in several goes.
+            // A zone with many terms is written in several passes.
             let key = RowTable::Pages.key(zone, hash);
             let lists = page::amend(self.engine.get(&key)?.as_deref(), &Superseded::new(), added)?;
-            load.push(&key, &page::write(self.shape, &lists))?;
+            load.push(&key, &page::write(self.layout, &lists))?;
         }
         load.flush()
     }
 
     fn write_buckets(&mut self) -> Result<(), StoreError> {
-        let first = u64::from(self.entities) - self.pointers.len() as u64;
-        self.pointers.sort_unstable_by_key(|&(bucket, [a, b, c, d, e, f])| {
+        let first = u64::from(self.entities) - self.entries.len() as u64;
+        self.entries.sort_unstable_by_key(|&(bucket, [a, b, c, d, e, f])| {
             u64::from(bucket) << 48 | u64::from_be_bytes([0, 0, a, b, c, d, e, f])
         });
         let mut load = BulkLoad::new(self.engine, self.limit);
-        for same in self.pointers.chunk_by(|a, b| a.0 == b.0) {
-            let row: Vec<u8> = same.iter().flat_map(|(_, pointer)| *pointer).collect();
+        for same in self.entries.chunk_by(|a, b| a.0 == b.0) {
+            let row: Vec<u8> = same.iter().flat_map(|(_, entry)| *entry).collect();
             load.push(&RowTable::Buckets.key(same[0].0.into(), first), &row)?;
         }
-        self.pointers.clear();
+        self.entries.clear();
         load.flush()
     }
 }
 
-/// Rows of rising keys, on their way to [`Engine::load`].
+/// Buffers sorted rows for [`Engine::load`].
 struct BulkLoad<'a> {
     engine: &'a dyn Engine,
     rows: Vec<Row>,

@@ -1,4 +1,4 @@
-//! The keys of 64 entities with consecutive numbers, in one row.
+//! The keys of 64 entities with consecutive doc ids, in one row.
 //!
 //! ```text
 //! key page   end*65  prefix  suffix*      where the prefix and each key's suffix end, as two bytes
@@ -14,16 +14,16 @@ pub(super) const KEYS_PER_PAGE: u32 = 64;
 
 const ENDS_BYTES: usize = 2 * (1 + KEYS_PER_PAGE as usize);
 
-/// An entity's key page, and its line there.
-pub(super) fn place(entity: DocId) -> (u32, usize) {
+/// An entity's key page, and its slot in that page.
+pub(super) fn page_and_slot(entity: DocId) -> (u32, usize) {
     (entity / KEYS_PER_PAGE, (entity % KEYS_PER_PAGE) as usize)
 }
 
 pub(super) fn row_key(entity: DocId) -> [u8; 13] {
-    RowTable::KeyPages.key(place(entity).0, 0)
+    RowTable::KeyPages.key(page_and_slot(entity).0, 0)
 }
 
-/// There must be a key. The lines after the last end at 0.
+/// `keys` must not be empty. Unused slots have an end offset of 0.
 pub(super) fn write(keys: &[Key]) -> Vec<u8> {
     let mut prefix = keys[0].as_bytes();
     for key in keys {
@@ -41,24 +41,24 @@ pub(super) fn write(keys: &[Key]) -> Vec<u8> {
 
 pub(super) fn read(engine: &dyn Engine, key_page: u32) -> Result<Vec<u8>, StoreError> {
     let row = engine.get(&RowTable::KeyPages.key(key_page, 0))?;
-    Ok(row.ok_or_else(|| damaged("a sheet of keys is missing"))?.to_vec())
+    Ok(row.ok_or_else(|| damaged("a key page is missing"))?.to_vec())
 }
 
-/// A key, in two parts.
-pub(super) fn line(key_page: &[u8], line: usize) -> Result<(&[u8], &[u8]), StoreError> {
+/// A key, as the page's common prefix and the key's own suffix.
+pub(super) fn key_at(key_page: &[u8], slot: usize) -> Result<(&[u8], &[u8]), StoreError> {
     let end = |nth| Some(usize::from(u16::from_le_bytes(*key_page.as_chunks().0.get(nth)?)));
     let parts =
-        || Some((key_page.get(ENDS_BYTES..end(0)?)?, key_page.get(end(line)?..end(line + 1)?)?));
-    parts().ok_or_else(|| damaged("a sheet of keys is too short"))
+        || Some((key_page.get(ENDS_BYTES..end(0)?)?, key_page.get(end(slot)?..end(slot + 1)?)?));
+    parts().ok_or_else(|| damaged("a key page is too short"))
 }
 
-/// Bytes near those that [`line`] will read, found without reading any.
-pub(super) fn landmarks(key_page: &[u8], line: usize) -> [Option<&u8>; 4] {
-    let suffix = key_page.len().saturating_sub(ENDS_BYTES) * line / KEYS_PER_PAGE as usize;
-    [0, 2 * line, ENDS_BYTES, ENDS_BYTES + suffix].map(|place| key_page.get(place))
+/// Bytes to prefetch for [`key_at`], located without reading the page.
+pub(super) fn prefetch_targets(key_page: &[u8], slot: usize) -> [Option<&u8>; 4] {
+    let suffix = key_page.len().saturating_sub(ENDS_BYTES) * slot / KEYS_PER_PAGE as usize;
+    [0, 2 * slot, ENDS_BYTES, ENDS_BYTES + suffix].map(|offset| key_page.get(offset))
 }
 
-/// Reads keys by number. It is quickest if the numbers rise.
+/// Reads keys by doc id. It is fastest if the ids ascend.
 pub(super) struct KeyReader<'a> {
     engine: &'a dyn Engine,
     held: Option<u32>,
@@ -70,17 +70,17 @@ impl<'a> KeyReader<'a> {
         Self { engine, held: None, key_page: Vec::new() }
     }
 
-    /// Whether getting it would read nothing.
+    /// Whether `get` would need no read.
     pub(super) fn has(&self, entity: DocId) -> bool {
-        self.held == Some(place(entity).0)
+        self.held == Some(page_and_slot(entity).0)
     }
 
     pub(super) fn get(&mut self, entity: DocId) -> Result<Key, StoreError> {
-        let (key_page, nth) = place(entity);
+        let (key_page, nth) = page_and_slot(entity);
         if self.held != Some(key_page) {
             (self.key_page, self.held) = (read(self.engine, key_page)?, Some(key_page));
         }
-        let (prefix, suffix) = line(&self.key_page, nth)?;
+        let (prefix, suffix) = key_at(&self.key_page, nth)?;
         Key::from_utf8([prefix, suffix].concat()).map_err(|_| damaged("a key is not UTF-8"))
     }
 }

@@ -1,8 +1,9 @@
-//! The terms of the recent changes, each with its postings.
+//! The term dictionary of the recent changes, with each term's postings.
 //!
-//! Between two batches other work empties the processor's caches, so finding a term misses them
-//! three times: in the table, in its entry, and in its spelling. One after another, those misses
-//! were the largest cost of a write. So a batch's terms are found together, a step at a time.
+//! Other work evicts it from the CPU caches between batches, so finding a term takes three cache
+//! misses: the hash table, the entry, and the term's bytes. In series, those were the largest cost
+//! of a write. So a batch's terms are looked up together, one step at a time, and the misses
+//! overlap.
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -15,16 +16,16 @@ use indexmap::map::RawEntryApiV1;
 use super::rows::DocId;
 use crate::Term;
 
-/// What a term takes beside its bytes: half of it here, and half while it is being settled.
+/// A term's memory beyond its bytes: half here, and half while it is being flushed.
 const TERM_BYTES: usize = 256;
 
-/// Postings are filed once their terms take this much. It is more than a usual batch has.
-const NOTED_BYTES: usize = 64 << 10;
+/// Pending postings are inserted once their terms take this much, which is more than a usual batch.
+const PENDING_BYTES: usize = 64 << 10;
 
-/// A change's number. It wraps, since far fewer than 2^31 are ever held.
+/// A change's sequence number. It may wrap, since far fewer than 2^31 changes are ever held.
 pub(super) type ChangeNumber = u32;
 
-/// Says that a change gave its entity some term.
+/// Records that a change gave its entity some term.
 #[derive(Clone, Copy)]
 pub(super) struct Posting {
     pub(super) entity: DocId,
@@ -39,9 +40,9 @@ pub(super) struct Lexicon {
     /// In order of first use, whatever the hasher's seed.
     terms: IndexMap<Box<[u8]>, Postings, foldhash::fast::RandomState>,
     bytes: usize,
-    /// The postings that are not filed yet, each with its term's hash and place in `spellings`.
-    noted: Vec<(Posting, u64, Range<usize>)>,
-    spellings: Vec<u8>,
+    /// The postings that are not inserted yet, each with its term's hash and range in `term_bytes`.
+    pending: Vec<(Posting, u64, Range<usize>)>,
+    term_bytes: Vec<u8>,
 }
 
 impl Lexicon {
@@ -58,33 +59,33 @@ impl Lexicon {
         self.terms.len()
     }
 
-    /// A term keeps its place until `tidy`, which may give it an earlier one.
+    /// A term keeps its index until `prune`, which may lower it.
     pub(super) fn nth(&self, nth: usize) -> Option<(&[u8], &Postings)> {
         self.terms.get_index(nth).map(|(term, postings)| (&**term, postings))
     }
 
-    /// It counts from the next [`Lexicon::file`], if not sooner. A change may give the same term twice.
-    pub(super) fn note(&mut self, term: &Term, posting: Posting) {
-        let (start, hash) = (self.spellings.len(), self.terms.hasher().hash_one(term.as_bytes()));
-        self.spellings.extend_from_slice(term.as_bytes());
-        self.noted.push((posting, hash, start..self.spellings.len()));
-        if self.spellings.len() >= NOTED_BYTES {
-            self.file();
+    /// Takes effect by the next [`Self::insert_pending`]. A change may give the same term twice.
+    pub(super) fn add(&mut self, term: &Term, posting: Posting) {
+        let (start, hash) = (self.term_bytes.len(), self.terms.hasher().hash_one(term.as_bytes()));
+        self.term_bytes.extend_from_slice(term.as_bytes());
+        self.pending.push((posting, hash, start..self.term_bytes.len()));
+        if self.term_bytes.len() >= PENDING_BYTES {
+            self.insert_pending();
         }
     }
 
-    pub(super) fn file(&mut self) {
-        let Self { terms, bytes, noted, spellings } = self;
+    pub(super) fn insert_pending(&mut self) {
+        let Self { terms, bytes, pending, term_bytes } = self;
         let guess =
             |(_, hash, _): &(_, u64, _)| terms.raw_entry_v1().index_from_hash(*hash, |_| true);
-        let guesses: Vec<Option<usize>> = noted.iter().map(guess).collect();
+        let guesses: Vec<Option<usize>> = pending.iter().map(guess).collect();
         let entries = guesses.iter().filter_map(|guess| terms.get_index((*guess)?));
         black_box(entries.fold(0, |sum, (term, postings)| {
             let ends = [term.first(), term.last()].map(|byte| byte.copied().unwrap_or(0));
             sum ^ u32::from(ends[0] ^ ends[1]) ^ postings.back().map_or(0, |last| last.change)
         }));
-        for ((posting, _, place), guess) in noted.drain(..).zip(guesses) {
-            let term = &spellings[place];
+        for ((posting, _, range), guess) in pending.drain(..).zip(guesses) {
+            let term = &term_bytes[range];
             let is_right =
                 |guess: &usize| terms.get_index(*guess).is_some_and(|it| **it.0 == *term);
             let number = guess.filter(is_right).or_else(|| terms.get_index_of(term));
@@ -98,11 +99,11 @@ impl Lexicon {
                 *bytes += size_of::<Posting>();
             }
         }
-        spellings.clear();
+        term_bytes.clear();
     }
 
-    /// Drops each term's first postings, as far as they are `forgotten`.
-    pub(super) fn tidy(&mut self, forgotten: impl Fn(&Posting) -> bool) {
+    /// Drops each term's leading postings that are `forgotten`.
+    pub(super) fn prune(&mut self, forgotten: impl Fn(&Posting) -> bool) {
         self.terms.retain(|_, postings| {
             postings.drain(..postings.partition_point(&forgotten));
             postings.shrink_to(2 * postings.len());

@@ -1,9 +1,9 @@
-//! The inverted index: which entities have these values and these words, at any recent position?
+//! The inverted index: finds the entities with given values and words, at any recent position.
 //!
-//! Entities get dense numbers ([`directory`]), which are their ordinals. Each searchable attribute
-//! is a *column*. The last minute or two of changes are held in memory with their history
-//! ([`recent`]) and copied to disk in bulk ([`change_log`]). Everything older lies on disk without
-//! history, as sorted lists and bitmaps ([`page`]), into which changes are moved ([`flush`]).
+//! Entities get dense doc ids ([`directory`]), which also order the hits. Each searchable attribute
+//! is a *column*, like a Lucene field. The last minute or two of changes are held in memory with
+//! their history ([`recent`]), and logged to disk in bulk ([`change_log`]). Older changes are
+//! flushed ([`flush`]) into posting lists and bitmaps that have no history ([`page`]).
 //!
 //! One rule joins the two. **If a column of an entity has a recent change at or before P, the last
 //! such change gives its terms at P. Otherwise the pages do.** A write therefore only appends: it
@@ -23,7 +23,7 @@ pub(crate) mod rows;
 mod search;
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::Duration;
 
 use change_log::{ChangeLog, ChangeLogRecord};
@@ -35,12 +35,13 @@ use key_page::KeyReader;
 use meridian_model::query::{Digest, Query, QueryAnswer, QueryError, Search};
 use meridian_model::{Buckets, Key, Position, ValueRef, codec};
 use meridian_protocol::records::FeedBatch;
-use meridian_storage::engine::{CompactionFilterFactory, Engine};
+use meridian_storage::engine::Engine;
 use page_cache::PageCache;
 use recent::{RecentChanges, ZoneDelta};
 use rows::{RowLayout, RowTable, Zone, damaged};
 use search::{HitPage, Searcher};
 
+use crate::lock;
 use crate::{
     AnswerError, Dataset, Horizon, QueryView, Schema, StoreError, StoreSpec, TimeIndex, Tuning,
     digest,
@@ -51,16 +52,16 @@ use crate::{
 pub struct IndexTuning {
     /// History costs the index memory, so it may keep less than other stores do.
     pub retention: Duration,
-    /// Rather than let recent changes take more than this, it keeps less history still.
+    /// The memory limit for recent changes. The index shortens its history to stay within it.
     pub recent_bytes: usize,
     /// For the directory's caches, and before that for an import.
     pub directory_bytes: usize,
-    /// A posting flush waits for as many changes as there are entities, within these bounds.
+    /// A flush waits for as many changes as there are entities, within these bounds.
     pub flush_after: (usize, usize),
-    /// The bytes of pages that a posting flush works through for each change that is applied.
+    /// The bytes of pages that a flush rewrites for each change that is applied.
     pub flush_effort: usize,
-    /// For a new index. One that exists keeps its own.
-    pub shape: RowLayout,
+    /// For a new index. An existing index keeps its own layout.
+    pub layout: RowLayout,
 }
 
 impl IndexTuning {
@@ -72,7 +73,7 @@ impl IndexTuning {
             directory_bytes: memory / 2 * 5 - recent_bytes,
             flush_after: (1 << 14, 1 << 23),
             flush_effort: 1_024,
-            shape: RowLayout::DEFAULT,
+            layout: RowLayout::DEFAULT,
         }
     }
 
@@ -83,26 +84,26 @@ impl IndexTuning {
             directory_bytes: 8 << 10,
             flush_after: (8, 64),
             flush_effort: 64,
-            shape: RowLayout::TINY,
+            layout: RowLayout::TINY,
         }
     }
 }
 
-/// Every batch counts as this many changes more, so that a posting flush ends on a quiet shard too.
+/// Every batch counts as this many extra changes, so that a flush finishes on a quiet shard too.
 const IDLE_EFFORT: usize = 64;
 
-/// For the pace of settling, a long value counts as a change for each this many of its bytes.
+/// In pacing a flush, a long value counts as one change for each this many bytes.
 const CHANGE_BYTES: usize = 32;
 
-/// Each byte of the last eighth of memory that is taken pays for this much effort. That is enough to
-/// settle all the rest, so no apply finds memory gone and has to finish a posting flush at one go.
-const HURRY: usize = 10;
+/// The flush effort charged for each byte taken from the last eighth of memory. It is enough to
+/// flush all the rest, so no apply runs out of memory and has to finish a flush in one go.
+const LOW_MEMORY_EFFORT: usize = 10;
 
-/// A batch is applied in steps of this many bytes of values. Each word may take fifty times its size
-/// in memory, so room is made between steps; and searches get their turn.
+/// A batch is applied in steps of this many bytes of values. A word may take fifty times its size
+/// in memory, so memory is freed between steps, and searches can run then.
 const STEP_BYTES: usize = 128 << 10;
 
-/// A digest holds up the writer for as long as settling would for this many changes.
+/// A digest blocks the writer for as long as flushing this many changes would.
 const DIGEST_EFFORT: usize = 64;
 
 /// The index as a [`Schema`], for an [`EngineStore`](crate::EngineStore) to run.
@@ -110,7 +111,7 @@ pub struct Index {
     engine: Arc<dyn Engine>,
     tuning: IndexTuning,
     buckets: Buckets,
-    shape: RowLayout,
+    layout: RowLayout,
     columns: IndexColumns,
     writer: Mutex<IndexWriter>,
     shared: RwLock<IndexShared>,
@@ -119,11 +120,11 @@ pub struct Index {
 struct IndexWriter {
     directory: EntityDirectory,
     change_log: ChangeLog,
-    timeline: TimeIndex,
+    time_index: TimeIndex,
     posting_flush: Option<PostingFlush>,
-    /// The pages show every change through here.
+    /// The pages include every change through here.
     flushed: Position,
-    /// The count of entities, and `flushed`, as the engine has them.
+    /// The number of entities, and `flushed`, as last written to the engine.
     sealed: (u32, Position),
 }
 
@@ -132,7 +133,7 @@ struct IndexShared {
     recent: RecentChanges,
     pages: PageCache,
     entities: u32,
-    /// The pages may show changes through here.
+    /// The pages may include changes through here, so earlier positions cannot be read.
     floor: Position,
 }
 
@@ -144,7 +145,7 @@ fn write(shared: &RwLock<IndexShared>) -> RwLockWriteGuard<'_, IndexShared> {
     shared.write().expect("no writer panics")
 }
 
-/// The first of `records` that make one step, and the size of their values.
+/// Splits off the records of one step, and returns them with the size of their values.
 fn take_step<'a, 'b>(
     records: &mut &'a [ChangeLogRecord<'b>],
 ) -> (&'a [ChangeLogRecord<'b>], usize) {
@@ -162,11 +163,11 @@ impl Schema for Index {
 
     fn open(engine: Arc<dyn Engine>, spec: &StoreSpec) -> Result<Self, StoreError> {
         let (tuning, columns) = (spec.tuning.index, IndexColumns::new(&spec.attributes));
-        let saved = engine.get(&RowTable::Shape.key(0, 0))?;
+        let saved = engine.get(&RowTable::Layout.key(0, 0))?;
         let saved = saved.map(|row| codec::decode(&row)).transpose()?;
-        let (shape, (entities, flushed)) = saved.unwrap_or((tuning.shape, (0, Position::ZERO)));
-        if ![RowLayout::DEFAULT, RowLayout::TINY].contains(&shape) {
-            return Err(damaged("the rows have an unknown shape"));
+        let (layout, (entities, flushed)) = saved.unwrap_or((tuning.layout, (0, Position::ZERO)));
+        if ![RowLayout::DEFAULT, RowLayout::TINY].contains(&layout) {
+            return Err(damaged("the rows have an unknown layout"));
         }
         let mut recent = RecentChanges::default();
         let is_known = |record: &ChangeLogRecord<'_>| {
@@ -175,42 +176,40 @@ impl Schema for Index {
         change_log::replay(&*engine, flushed, is_known, |records| {
             recent.record(records, &columns)
         })?;
+        let directory =
+            EntityDirectory::open(engine.clone(), layout, entities, tuning.directory_bytes)?;
         let writer = Mutex::new(IndexWriter {
-            directory: EntityDirectory::open(
-                Arc::clone(&engine),
-                shape,
-                entities,
-                tuning.directory_bytes,
-            )?,
+            directory,
             change_log: ChangeLog::default(),
-            timeline: TimeIndex::default(),
+            time_index: TimeIndex::default(),
             posting_flush: None,
             flushed,
             sealed: (entities, flushed),
         });
-        let pages = PageCache::new(shape, spec.tuning.cache_bytes);
+        let pages = PageCache::new(layout, spec.tuning.cache_bytes);
         let shared = RwLock::new(IndexShared { recent, pages, entities, floor: Position::ZERO });
-        Ok(Self { engine, tuning, buckets: spec.buckets, shape, columns, writer, shared })
+        Ok(Self { engine, tuning, buckets: spec.buckets, layout, columns, writer, shared })
     }
 
     fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<(), StoreError> {
         let memory = self.tuning.directory_bytes;
-        let mut importer = IndexBuilder::new(&*self.engine, self.shape, &self.columns, memory / 3);
+        let mut importer = IndexBuilder::new(&*self.engine, self.layout, &self.columns, memory / 3);
         for (key, attributes) in dataset.entities(self.buckets) {
             importer.add(key, &attributes)?;
             done.fetch_add(1, Ordering::Relaxed);
         }
         let (entities, engine) = (importer.finish()?, Arc::clone(&self.engine));
-        self.writer().directory = EntityDirectory::open(engine, self.shape, entities, memory)?;
+        lock(&self.writer).directory =
+            EntityDirectory::open(engine, self.layout, entities, memory)?;
         write(&self.shared).entities = entities;
         Ok(())
     }
 
     fn apply(&self, batch: &FeedBatch, horizon: Horizon) -> Result<(), StoreError> {
-        let writer = &mut *self.writer();
+        let writer = &mut *lock(&self.writer);
         let records = self.resolve(&mut writer.directory, batch)?;
-        let expired = horizon.oldest.max(writer.timeline.horizon());
-        writer.timeline.advance(batch.time, batch.through, self.tuning.retention);
+        let expired = horizon.oldest.max(writer.time_index.horizon());
+        writer.time_index.advance(batch.time, batch.through, self.tuning.retention);
         let (mut rest, mut changes) = (&records[..], IDLE_EFFORT);
         loop {
             let (step, bytes) = take_step(&mut rest);
@@ -224,7 +223,8 @@ impl Schema for Index {
 
             changes += step.len().max(bytes / CHANGE_BYTES);
             let whole = rest.first().map_or(batch.after, |next| next.position.previous());
-            let effort = std::mem::take(&mut changes) * self.tuning.flush_effort + grown * HURRY;
+            let effort =
+                std::mem::take(&mut changes) * self.tuning.flush_effort + grown * LOW_MEMORY_EFFORT;
             self.flush(writer, expired, whole, effort)?;
             if rest.is_empty() {
                 return Ok(());
@@ -233,29 +233,25 @@ impl Schema for Index {
     }
 
     fn seal(&self) -> Result<(), StoreError> {
-        let writer = &mut *self.writer();
+        let writer = &mut *lock(&self.writer);
         writer.change_log.flush(&*self.engine);
         let now = (writer.directory.entities(), writer.flushed);
         if std::mem::replace(&mut writer.sealed, now) != now {
-            self.engine.put(&RowTable::Shape.key(0, 0), &codec::encode(&(self.shape, now)));
+            self.engine.put(&RowTable::Layout.key(0, 0), &codec::encode(&(self.layout, now)));
         }
         Ok(())
     }
 
     fn buffered_bytes(&self) -> usize {
-        self.writer().change_log.buffered_bytes()
+        lock(&self.writer).change_log.buffered_bytes()
     }
 
     fn floor(&self) -> Position {
         read(&self.shared).floor
     }
 
-    fn compaction_filter(&self, _: Horizon) -> Option<CompactionFilterFactory> {
-        None
-    }
-
-    fn spent_before(&self, _: Horizon) -> Option<Vec<u8>> {
-        Some(change_log::key_after(self.writer().flushed).into())
+    fn expired_before(&self, _: Horizon) -> Option<Vec<u8>> {
+        Some(change_log::key_after(lock(&self.writer).flushed).into())
     }
 
     fn answer(&self, view: &QueryView<'_>, query: &Query) -> Result<QueryAnswer, AnswerError> {
@@ -274,15 +270,14 @@ impl Schema for Index {
 
 impl Index {
     pub(crate) fn spec(spec: &StoreSpec) -> StoreSpec {
-        let tuning = Tuning { rising_from: RowTable::ChangeLog as u8, ..spec.tuning };
+        let tuning = Tuning { append_only_from: RowTable::ChangeLog as u8, ..spec.tuning };
         StoreSpec { tuning, ..spec.clone() }
     }
 
-    fn writer(&self) -> MutexGuard<'_, IndexWriter> {
-        self.writer.lock().expect("no holder panics")
-    }
-
-    fn kept(&self, view: &QueryView<'_>) -> Result<RwLockReadGuard<'_, IndexShared>, QueryError> {
+    fn retained(
+        &self,
+        view: &QueryView<'_>,
+    ) -> Result<RwLockReadGuard<'_, IndexShared>, QueryError> {
         let shared = read(&self.shared);
         let oldest = view.check(view.at)?.oldest.max(shared.floor);
         if view.at < oldest {
@@ -302,19 +297,18 @@ impl Index {
             return Err(QueryError::Unsupported.into());
         }
         loop {
-            // While this is held, no posting flush passes the position.
-            let shared = self.kept(view)?;
-            let (engine, pages, shape) = (&*self.engine, &shared.pages, self.shape);
-            let (zones, recent) = (shape.zones(shared.entities), shared.recent.as_of(view.at));
-            let searcher =
-                Searcher { engine, pages, shape, zones, recent, query_meter: view.query_meter };
+            // While this lock is held, no flush passes the query's position.
+            let shared = self.retained(view)?;
+            let (engine, pages, layout) = (&*self.engine, &shared.pages, self.layout);
+            let (zones, recent) = (layout.zones(shared.entities), shared.recent.as_of(view.at));
+            let searcher = Searcher { engine, pages, layout, zones, recent, meter: view.meter };
             if let Some(answer) = searcher.search(&terms, &mut hits)? {
                 return Ok(answer);
             }
         }
     }
 
-    /// The batch's changes to columns, with keys turned into numbers.
+    /// The batch's changes to columns, with keys resolved to doc ids.
     fn resolve<'a>(
         &self,
         directory: &mut EntityDirectory,
@@ -333,7 +327,7 @@ impl Index {
             }
         }
         let located = directory.locate(writes.iter().map(|(key, _)| key.as_str()));
-        let mut kept = 0;
+        let mut retained = 0;
         for ((key, own), located) in writes.into_iter().zip(located) {
             let entity = match directory.find(key, located)? {
                 Some(entity) => entity,
@@ -341,17 +335,17 @@ impl Index {
                 None => directory.add(key, located)?,
             };
             for nth in own {
-                records[kept] = ChangeLogRecord { entity, ..records[nth] };
-                kept += 1;
+                records[retained] = ChangeLogRecord { entity, ..records[nth] };
+                retained += 1;
             }
         }
-        records.truncate(kept);
+        records.truncate(retained);
         directory.publish();
         Ok(records)
     }
 
-    /// Gives a posting flush `effort`, or whatever it takes if memory has run out. It may then go
-    /// as far as `applied`, through which every change has been recorded.
+    /// Advances the flush by `effort`, or as far as it takes if memory has run out. In that case it
+    /// may flush through `applied`, up to which every change has been recorded.
     fn flush(
         &self,
         writer: &mut IndexWriter,
@@ -361,11 +355,11 @@ impl Index {
     ) -> Result<(), StoreError> {
         loop {
             if writer.posting_flush.is_none() {
-                let begin = |through| PostingFlush::begin(&self.shared, self.shape, through);
+                let begin = |through| PostingFlush::begin(&self.shared, self.layout, through);
                 writer.posting_flush = self.due(expired, applied).map(begin);
             }
             let Some(posting_flush) = &mut writer.posting_flush else { return Ok(()) };
-            if posting_flush.step(&*self.engine, &self.shared, self.shape, effort)? {
+            if posting_flush.step(&*self.engine, &self.shared, self.layout, effort)? {
                 writer.flushed = writer.flushed.max(posting_flush.through);
                 writer.posting_flush = None;
             }
@@ -375,12 +369,12 @@ impl Index {
         }
     }
 
-    /// From this size on, recent changes are settled whether or not their history has expired.
+    /// From this size on, recent changes are flushed even if their history has not expired.
     fn nearly_full(&self) -> usize {
         self.tuning.recent_bytes / 8 * 7
     }
 
-    /// The position to settle through, if it is time to.
+    /// The position to flush through, if a flush is due.
     fn due(&self, expired: Position, applied: Position) -> Option<Position> {
         let IndexShared { recent, entities, .. } = &*read(&self.shared);
         let (fewest, most) = self.tuning.flush_after;
@@ -393,30 +387,31 @@ impl Index {
         }
     }
 
-    /// Takes a snapshot of every zone before it reads any. A posting flush may get to the pages
-    /// first, but that changes only what the zone delta replaces; after that it changes nothing.
+    /// Takes a snapshot of every zone before reading any. A flush that runs before a snapshot
+    /// changes only postings that the zone's delta replaces, and a later flush does not show.
     fn digest(&self, view: &QueryView<'_>) -> Result<u64, AnswerError> {
-        let entities = self.kept(view)?.entities;
-        let (count, mut zones, mut sum) = (self.shape.zones(entities), Vec::new(), 0u64);
+        let entities = self.retained(view)?.entities;
+        let (count, mut zones, mut sum) = (self.layout.zones(entities), Vec::new(), 0u64);
         for zone in 0..count {
             zones.push(PatchedZone::new(&*self.engine, zone, self.zone_delta(view, zone)?));
         }
-        drop(self.kept(view)?);
+        drop(self.retained(view)?);
         for (zone, pages) in (0..count).zip(zones) {
             sum = sum.wrapping_add(self.digest_zone(view, zone, pages, entities)?);
-            view.query_meter.show(u64::from(zone) + 1, count.into())?;
+            view.meter.report_progress(u64::from(zone) + 1, count.into())?;
         }
         Ok(sum)
     }
 
-    /// It lets go of the lock between steps, since the writer waits for that.
+    /// Releases the lock between steps, since the writer waits for it.
     fn zone_delta(&self, view: &QueryView<'_>, zone: Zone) -> Result<ZoneDelta, QueryError> {
-        let mut zone_delta = ZoneDelta::default();
+        let mut delta = ZoneDelta::default();
         loop {
-            view.query_meter.show(0, 1)?;
-            let (shared, mut effort) = (self.kept(view)?, DIGEST_EFFORT * self.tuning.flush_effort);
-            if shared.recent.as_of(view.at).gather(&mut zone_delta, self.shape, zone, &mut effort) {
-                return Ok(zone_delta);
+            view.meter.report_progress(0, 1)?;
+            let (shared, mut effort) =
+                (self.retained(view)?, DIGEST_EFFORT * self.tuning.flush_effort);
+            if shared.recent.as_of(view.at).gather(&mut delta, self.layout, zone, &mut effort) {
+                return Ok(delta);
             }
         }
     }
@@ -429,11 +424,11 @@ impl Index {
         entities: u32,
     ) -> Result<u64, AnswerError> {
         let mut keys = KeyReader::new(&*self.engine);
-        let numbers = (self.shape.join(zone, 0)..entities).take(self.shape.zone_size());
+        let numbers = (self.layout.join(zone, 0)..entities).take(self.layout.zone_size());
         let keys = numbers.map(|entity| keys.get(entity)).collect::<Result<Vec<Key>, _>>()?;
         let mut sum = 0u64;
         while let Some(page) = pages.next_page()? {
-            view.query_meter.show(0, 1)?;
+            view.meter.report_progress(0, 1)?;
             for columns in page.lists.chunk_by(|a, b| a.term == b.term) {
                 let mut offsets: Vec<_> = columns.iter().flat_map(|list| &list.offsets).collect();
                 offsets.sort();

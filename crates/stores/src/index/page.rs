@@ -1,41 +1,37 @@
-//! Settled postings. A page holds one zone's lists for every term of one hash: nearly always one
-//! term, with a list for each column that it occurs in.
+//! Flushed postings. A page holds one zone's posting lists for every term with one hash: nearly
+//! always one term, with a list for each column that it occurs in.
 //!
-//! A search reads a page where it lies, without unpacking it.
+//! A search reads a page in place, without decoding its lists.
 
 use std::collections::BTreeMap;
 
 use meridian_model::codec::{self, DecodeError};
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use super::rows::{ColumnId, RowLayout, ZoneOffset};
 use crate::StoreError;
+use meridian_model::codec::RawBytes;
 
 /// The entities of one zone that have one term in one column.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct PostingList {
     pub(super) term: Vec<u8>,
     pub(super) column: ColumnId,
-    /// Strictly rising.
+    /// Strictly ascending.
     pub(super) offsets: Vec<ZoneOffset>,
 }
 
-/// A [`PostingList`] as it lies on a page.
+/// A [`PostingList`] as it is stored.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PackedList<'a> {
-    #[serde(serialize_with = "whole")]
-    pub(super) term: &'a [u8],
+    #[serde(borrow)]
+    pub(super) term: RawBytes<'a>,
     pub(super) column: ColumnId,
     pub(super) count: usize,
     /// `members` is a bitmap of the zone if that is smaller, and otherwise three bytes an offset.
     dense: bool,
-    #[serde(serialize_with = "whole")]
-    members: &'a [u8],
-}
-
-/// Gives the bytes that serde would, but in one copy.
-fn whole<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_bytes(bytes)
+    #[serde(borrow)]
+    members: RawBytes<'a>,
 }
 
 fn widen(&[low, middle, high]: &[u8; 3]) -> ZoneOffset {
@@ -43,13 +39,14 @@ fn widen(&[low, middle, high]: &[u8; 3]) -> ZoneOffset {
 }
 
 impl PackedList<'_> {
-    /// Those of `candidates` that it has, in order. They must be the ones that are `marked`.
+    /// The `candidates` that are in this list, in order. `marked` must be the bitmap of
+    /// `candidates`.
     pub(super) fn among(&self, candidates: &[ZoneOffset], marked: &Bitmap) -> Vec<ZoneOffset> {
-        /// A binary search costs about as much as passing over this many offsets.
+        /// A binary search costs about as much as scanning this many offsets.
         const SEARCH_COST: usize = 32;
         let candidates = candidates.iter().copied();
         let mut found: Vec<ZoneOffset> = if self.dense {
-            candidates.filter(|offset| has_bit(self.members, *offset)).collect()
+            candidates.filter(|offset| has_bit(self.members.0, *offset)).collect()
         } else if candidates.len() * SEARCH_COST < self.count {
             candidates.filter(|it| self.sparse().binary_search_by_key(it, widen).is_ok()).collect()
         } else {
@@ -64,7 +61,7 @@ impl PackedList<'_> {
         if !self.dense {
             return offsets.extend(self.sparse().iter().map(widen));
         }
-        for (word, first) in self.members.as_chunks().0.iter().zip((0..).step_by(64)) {
+        for (word, first) in self.members.0.as_chunks().0.iter().zip((0..).step_by(64)) {
             let mut word = u64::from_le_bytes(*word);
             while word != 0 {
                 offsets.push(first + word.trailing_zeros());
@@ -74,7 +71,7 @@ impl PackedList<'_> {
     }
 
     fn sparse(&self) -> &[[u8; 3]] {
-        self.members.as_chunks().0
+        self.members.0.as_chunks().0
     }
 }
 
@@ -82,13 +79,13 @@ pub(super) fn read(page: &[u8]) -> Result<Vec<PackedList<'_>>, DecodeError> {
     codec::decode(page)
 }
 
-pub(super) fn write(shape: RowLayout, lists: &[PostingList]) -> Vec<u8> {
+pub(super) fn write(layout: RowLayout, lists: &[PostingList]) -> Vec<u8> {
     let mut page = Vec::new();
     codec::encode_into(&lists.len(), &mut page);
     for PostingList { term, column, offsets } in lists {
-        let dense = offsets.len() * 3 > shape.zone_size() / 8;
+        let dense = offsets.len() * 3 > layout.zone_size() / 8;
         let members = if dense {
-            let mut bitmap = Bitmap::new(shape);
+            let mut bitmap = Bitmap::new(layout);
             offsets.iter().for_each(|offset| bitmap.insert(*offset));
             bitmap.0
         } else {
@@ -96,19 +93,17 @@ pub(super) fn write(shape: RowLayout, lists: &[PostingList]) -> Vec<u8> {
             offsets.iter().map(narrow).collect::<Vec<_>>().into_flattened()
         };
         let (column, count) = (*column, offsets.len());
-        codec::encode_into(
-            &PackedList { term, column, count, dense, members: &members },
-            &mut page,
-        );
+        let (term, members) = (RawBytes(term), RawBytes(&members));
+        codec::encode_into(&PackedList { term, column, count, dense, members }, &mut page);
     }
     page
 }
 
-/// For each column, the entities of one zone whose settled postings are out of date.
+/// For each column, the entities of one zone whose flushed postings are stale.
 pub(super) type Superseded = BTreeMap<ColumnId, Bitmap>;
 
-/// The lists on `page`, less what is `superseded`, and with what is `added`. They come in order of
-/// term and column, and none is empty.
+/// The lists on `page`, minus what is `superseded`, plus what is `added`. They are sorted by term
+/// and column, and none is empty.
 pub(super) fn amend(
     page: Option<&[u8]>,
     superseded: &Superseded,
@@ -121,7 +116,7 @@ pub(super) fn amend(
         if let Some(superseded) = superseded.get(&packed.column) {
             offsets.retain(|offset| !superseded.contains(*offset));
         }
-        lists.push(PostingList { term: packed.term.to_vec(), column: packed.column, offsets });
+        lists.push(PostingList { term: packed.term.0.to_vec(), column: packed.column, offsets });
     }
     lists.retain(|list| !list.offsets.is_empty());
     lists.sort_by(|a, b| (&a.term, a.column).cmp(&(&b.term, b.column)));
@@ -141,8 +136,8 @@ pub(super) fn amend(
 pub(super) struct Bitmap(Vec<u8>);
 
 impl Bitmap {
-    pub(super) fn new(shape: RowLayout) -> Self {
-        Self(vec![0; shape.zone_size() / 8])
+    pub(super) fn new(layout: RowLayout) -> Self {
+        Self(vec![0; layout.zone_size() / 8])
     }
 
     pub(super) fn insert(&mut self, offset: ZoneOffset) {
@@ -155,7 +150,7 @@ impl Bitmap {
         has_bit(&self.0, offset)
     }
 
-    /// Takes out `all`, which are all that it has.
+    /// Empties the bitmap quickly, given `all` of its members.
     pub(super) fn clear(&mut self, all: &[ZoneOffset]) {
         for offset in all {
             self.0.get_mut(*offset as usize / 8).into_iter().for_each(|byte| *byte = 0);

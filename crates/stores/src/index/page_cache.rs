@@ -1,12 +1,12 @@
-//! Keeps the pages of common terms in memory. Such a page is a bitmap of a whole zone, and a search
-//! may want one bit of it, so reading and checking them was most of what searches cost.
+//! Caches the pages of common terms. Such a page is a bitmap of a whole zone, of which a search may
+//! need one bit, so reading and verifying these pages was most of a search's cost.
 //!
-//! A page here may be older than a posting flush that is under way, which shows in no answer. But
-//! all must be dropped before that posting flush forgets a change.
+//! A cached page may predate a flush in progress, which changes no answer. But the cache must be
+//! cleared before that flush drops any change from memory.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::Mutex;
 
 use meridian_model::Position;
 use meridian_model::codec::DecodeError;
@@ -14,13 +14,14 @@ use meridian_storage::engine::{Engine, Slice};
 
 use super::rows::{RowLayout, RowTable, Zone};
 use crate::StoreError;
+use crate::lock;
 
-/// A page is kept if it is at least this share of a bitmap.
-const LEAST_SHARE: usize = 4;
+/// A page is cached if its size is at least this fraction of a bitmap's.
+const MIN_FRACTION: usize = 4;
 
 pub(super) struct PageCache {
-    least_bytes: usize,
-    /// It starts afresh at this size. The commonest terms are the first to come back.
+    min_bytes: usize,
+    /// The cache is emptied at this size. The commonest terms are the first to come back.
     limit: usize,
     held: Mutex<CachedPostingPages>,
 }
@@ -32,24 +33,24 @@ struct CachedPostingPages {
 }
 
 impl PageCache {
-    pub(super) fn new(shape: RowLayout, limit: usize) -> Self {
-        Self { least_bytes: shape.zone_size() / 8 / LEAST_SHARE, limit, held: Mutex::default() }
+    pub(super) fn new(layout: RowLayout, limit: usize) -> Self {
+        Self { min_bytes: layout.zone_size() / 8 / MIN_FRACTION, limit, held: Mutex::default() }
     }
 
-    /// Shows `visit` any page, common or not, if it exists.
+    /// Visits a page, cached or not, if it exists.
     pub(super) fn read(
         &self,
         engine: &dyn Engine,
         (zone, hash): (Zone, u64),
         mut visit: impl FnMut(&[u8]) -> Result<(), DecodeError>,
     ) -> Result<(), StoreError> {
-        let known = self.held().pages.get(&(zone, hash)).cloned();
+        let known = lock(&self.held).pages.get(&(zone, hash)).cloned();
         if let Some(page) = known {
             return Ok(visit(&page)?);
         }
         engine.versions(&RowTable::Pages.key(zone, hash), Position::ZERO, &mut |_, page| {
-            if page.len() >= self.least_bytes {
-                let held = &mut *self.held();
+            if page.len() >= self.min_bytes {
+                let held = &mut *lock(&self.held);
                 if held.bytes + page.len() > self.limit {
                     *held = CachedPostingPages::default();
                 }
@@ -60,12 +61,8 @@ impl PageCache {
         })
     }
 
-    /// No search may be under way, which is what `&mut` proves.
+    /// `&mut` proves that no search is in progress.
     pub(super) fn clear(&mut self) {
         self.held = Mutex::default();
-    }
-
-    fn held(&self) -> MutexGuard<'_, CachedPostingPages> {
-        self.held.lock().expect("no holder panics")
     }
 }

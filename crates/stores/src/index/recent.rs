@@ -1,8 +1,8 @@
-//! The changes that are not settled yet, in memory, with all their history.
+//! The changes that are not flushed yet, in memory, with all their history.
 //!
 //! A *change* is one write to one column of one entity. Changes are numbered in log order, and
 //! those of one entity and column are chained together. So a position is just a count of changes,
-//! and a change *stands* there if it is among them and its successor is not.
+//! and a change is *current* there if it is among them and its successor is not.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -15,11 +15,11 @@ use super::page::{Bitmap, PostingList, Superseded};
 use super::rows::{ColumnId, DocId, RowLayout, Zone};
 use crate::Term;
 
-/// Changes are kept in runs of this many, so that growing never copies them.
-const RUN: usize = 4_096;
+/// Changes are stored in chunks of this many, so that growth never copies them.
+const CHUNK: usize = 4_096;
 
-/// Looking at a change or a posting counts as a byte of effort, and taking one as this many.
-const TAKING_EFFORT: usize = 16;
+/// Examining a change or a posting costs one byte of effort, and copying one costs this many.
+const COPY_EFFORT: usize = 16;
 
 /// What a change takes in `latest`, on average.
 const LATEST_BYTES: usize = 8;
@@ -28,17 +28,17 @@ struct ColumnChange {
     position: Position,
     entity: DocId,
     column: ColumnId,
-    /// How many changes back and forward its neighbours in the chain are; 0 if there is none.
+    /// The distances to the previous and the next change in the chain; 0 if there is none.
     previous: u32,
     next: u32,
 }
 
 #[derive(Default)]
 pub(super) struct RecentChanges {
-    runs: VecDeque<Vec<ColumnChange>>,
-    /// The number of the first change of the first run.
+    chunks: VecDeque<Vec<ColumnChange>>,
+    /// The number of the first change of the first chunk.
     origin: ChangeNumber,
-    /// How many changes of the first run are forgotten.
+    /// How many changes of the first chunk have been dropped.
     skipped: usize,
     len: usize,
     /// By column: the end of each entity's chain.
@@ -56,15 +56,15 @@ impl RecentChanges {
         self.len * (size_of::<ColumnChange>() + LATEST_BYTES) + self.lexicon.bytes()
     }
 
-    /// The position of the change that has this many before it.
+    /// The position of the `nth` change that is held.
     pub(super) fn position(&self, nth: usize) -> Position {
         self.change(nth).position
     }
 
     /// Adds changes, in log order.
     ///
-    /// Nearly every step here misses the processor's cache. So each is done for all the records
-    /// in a short loop of its own, where the misses overlap.
+    /// Nearly every step here misses the CPU cache. So each step is a short loop over all the
+    /// records, in which the misses overlap.
     pub(super) fn record(&mut self, records: &[ChangeLogRecord<'_>], columns: &IndexColumns) {
         let (start, first) = (self.len, self.first());
         let numbers = (start..).map(|nth| first.wrapping_add(nth as u32));
@@ -81,34 +81,35 @@ impl RecentChanges {
         }
         for (slot, &back) in (self.skipped + start..).zip(&links).filter(|(_, back)| **back != 0) {
             let before = slot - back as usize;
-            self.runs[before / RUN][before % RUN].next = back;
+            self.chunks[before / CHUNK][before % CHUNK].next = back;
         }
 
         let mut scratch = Term::default();
         for (&ChangeLogRecord { entity, column, value, .. }, change) in records.iter().zip(numbers)
         {
-            let note = |term: &Term| self.lexicon.note(term, Posting { entity, change });
-            columns.terms(column, value, &mut scratch, note);
+            let add = |term: &Term| self.lexicon.add(term, Posting { entity, change });
+            columns.terms(column, value, &mut scratch, add);
         }
-        self.lexicon.file();
+        self.lexicon.insert_pending();
     }
 
     fn push(&mut self, change: ColumnChange) {
-        if self.runs.back().is_none_or(|run| run.len() == RUN) {
-            self.runs.push_back(Vec::with_capacity(RUN));
+        if self.chunks.back().is_none_or(|chunk| chunk.len() == CHUNK) {
+            self.chunks.push_back(Vec::with_capacity(CHUNK));
         }
-        self.runs[(self.skipped + self.len) / RUN].push(change);
+        self.chunks[(self.skipped + self.len) / CHUNK].push(change);
         self.len += 1;
     }
 
     pub(super) fn as_of(&self, position: Position) -> AsOf<'_> {
         let is_included = |change: &ColumnChange| change.position <= position;
-        let whole = self.runs.partition_point(|run| run.get(RUN - 1).is_some_and(is_included));
-        let part = self.runs.get(whole).map_or(0, |run| run.partition_point(is_included));
-        AsOf { recent: self, len: (whole * RUN + part).saturating_sub(self.skipped) }
+        let whole =
+            self.chunks.partition_point(|chunk| chunk.get(CHUNK - 1).is_some_and(is_included));
+        let part = self.chunks.get(whole).map_or(0, |chunk| chunk.partition_point(is_included));
+        AsOf { recent: self, len: (whole * CHUNK + part).saturating_sub(self.skipped) }
     }
 
-    /// Drops the oldest changes. Their postings count for nothing, and stay until `tidy`.
+    /// Drops the oldest changes. Their postings are ignored, and stay until `prune`.
     pub(super) fn forget(&mut self, count: usize) {
         for nth in 0..count {
             let ColumnChange { entity, column, next, .. } = *self.change(nth);
@@ -118,16 +119,16 @@ impl RecentChanges {
         }
         self.len -= count;
         self.skipped += count;
-        while self.skipped >= RUN {
-            self.runs.pop_front();
-            self.skipped -= RUN;
-            self.origin = self.origin.wrapping_add(RUN as u32);
+        while self.skipped >= CHUNK {
+            self.chunks.pop_front();
+            self.skipped -= CHUNK;
+            self.origin = self.origin.wrapping_add(CHUNK as u32);
         }
     }
 
-    pub(super) fn tidy(&mut self) {
+    pub(super) fn prune(&mut self) {
         let first = self.first();
-        self.lexicon.tidy(|posting| rank(posting.change, first) < 0);
+        self.lexicon.prune(|posting| rank(posting.change, first) < 0);
     }
 
     fn first(&self) -> ChangeNumber {
@@ -136,28 +137,28 @@ impl RecentChanges {
 
     fn change(&self, nth: usize) -> &ColumnChange {
         let slot = self.skipped + nth;
-        &self.runs[slot / RUN][slot % RUN]
+        &self.chunks[slot / CHUNK][slot % CHUNK]
     }
 }
 
-/// How many changes lie between the first and this one; negative if it is forgotten.
+/// A change's index among those held; negative if it has been dropped.
 fn rank(change: ChangeNumber, first: ChangeNumber) -> isize {
     change.wrapping_sub(first).cast_signed() as isize
 }
 
-/// The changes through one position.
+/// A snapshot: the changes through one position.
 #[derive(Clone, Copy)]
 pub(super) struct AsOf<'a> {
     recent: &'a RecentChanges,
     len: usize,
 }
 
-/// What one zone's pages must lose and gain to show the state at some position.
+/// The postings to remove from and add to one zone's pages, to bring them to some position.
 pub(super) struct ZoneDelta {
     pub(super) superseded: Superseded,
     /// By page.
     pub(super) added: BTreeMap<u64, Vec<PostingList>>,
-    /// It has yet to take account of the terms, and of the changes, whose places are below these.
+    /// How many terms, and how many changes, are still to be processed. Both count down.
     terms: usize,
     changes: usize,
 }
@@ -174,27 +175,27 @@ impl<'a> AsOf<'a> {
         self.len
     }
 
-    /// Everything that is held for a term, to be passed to the methods below.
+    /// All the postings held for a term, to be passed to the methods below.
     pub(super) fn postings(self, term: &Term) -> &'a Postings {
         static NONE: Postings = Postings::new();
         self.recent.lexicon.get(term).unwrap_or(&NONE)
     }
 
-    /// Those that were made by now, whether or not they still stand.
-    pub(super) fn made(self, postings: &Postings) -> impl Iterator<Item = Posting> {
+    /// The postings within the snapshot, including stale ones.
+    pub(super) fn visible(self, postings: &Postings) -> impl Iterator<Item = Posting> {
         let first = self.recent.first();
         let edge = |nth: usize| postings.partition_point(|p| rank(p.change, first) < nth as isize);
         postings.range(edge(0)..edge(self.len)).copied()
     }
 
-    /// The column of a posting that was `made`, if it still stands.
+    /// The column of a posting that is `visible`, unless a later change has superseded it.
     pub(super) fn current(self, posting: Posting) -> Option<ColumnId> {
         let nth = rank(posting.change, self.recent.first()) as usize;
         let ColumnChange { column, next, .. } = *self.recent.change(nth);
         (next == 0 || nth + next as usize >= self.len).then_some(column)
     }
 
-    /// Whether the entity's column has the term; `None` if only the settled pages know.
+    /// Whether the entity's column has the term; `None` if only the flushed pages can tell.
     pub(super) fn has(self, postings: &Postings, entity: DocId, column: ColumnId) -> Option<bool> {
         let first = self.recent.first();
         let latest = self.recent.latest.get(column as usize)?.get(&entity)?;
@@ -206,28 +207,29 @@ impl<'a> AsOf<'a> {
         Some(postings.binary_search_by_key(&(nth as isize), |p| rank(p.change, first)).is_ok())
     }
 
-    /// Spends some `effort` on a zone delta, and returns whether it is complete.
+    /// Spends some `effort` on building a zone's delta, and returns whether it is complete.
     ///
-    /// Changes may be settled and forgotten between two calls, if the pages are read after the last.
-    /// That moves the rest to earlier places, so it goes backwards and misses none. It takes terms
-    /// before changes, so whatever it supersedes it has replaced. But it may then add a posting twice,
-    /// or one that the pages have.
+    /// Changes may be flushed and dropped between two calls, provided that the pages are read after
+    /// the last call. Dropping lowers the indexes of the rest, so this goes backwards and misses
+    /// none. It processes terms before changes, so it has a replacement for whatever it supersedes.
+    /// But it may then add a posting twice, or one that the pages already have.
     pub(super) fn gather(
         self,
-        zone_delta: &mut ZoneDelta,
-        shape: RowLayout,
+        delta: &mut ZoneDelta,
+        layout: RowLayout,
         zone: Zone,
         effort: &mut usize,
     ) -> bool {
-        let ZoneDelta { superseded, added, terms, changes } = zone_delta;
+        let ZoneDelta { superseded, added, terms, changes } = delta;
         (*terms, *changes) = (self.recent.lexicon.len().min(*terms), self.len.min(*changes));
-        let offset_of = |entity| Some(shape.split(entity)).filter(|at| at.0 == zone).map(|at| at.1);
+        let offset_of =
+            |entity| Some(layout.split(entity)).filter(|at| at.0 == zone).map(|at| at.1);
         let mut found = Vec::new();
         while *terms > 0 && *effort > 0 {
             *terms -= 1;
             let (term, postings) = self.recent.lexicon.nth(*terms).expect("it has that many");
             found.clear();
-            self.made(postings).for_each(|posting| {
+            self.visible(postings).for_each(|posting| {
                 let offset = offset_of(posting.entity);
                 found.extend(offset.and_then(|offset| Some((self.current(posting)?, offset))));
             });
@@ -236,16 +238,16 @@ impl<'a> AsOf<'a> {
                 let offsets = same.iter().map(|(_, offset)| *offset).collect();
                 let list = PostingList { term: term.to_vec(), column: same[0].0, offsets };
                 // A term nearly always has a page to itself.
-                added.entry(shape.hash(term)).or_insert_with(|| Vec::with_capacity(1)).push(list);
+                added.entry(layout.hash(term)).or_insert_with(|| Vec::with_capacity(1)).push(list);
             }
-            *effort = effort.saturating_sub(postings.len() + (found.len() + 1) * TAKING_EFFORT);
+            *effort = effort.saturating_sub(postings.len() + (found.len() + 1) * COPY_EFFORT);
         }
         while *changes > 0 && *effort > 0 {
             let (change, mut cost) = (self.recent.change(*changes - 1), 1);
             if let Some(offset) = offset_of(change.entity) {
-                let bitmap = superseded.entry(change.column).or_insert_with(|| Bitmap::new(shape));
+                let bitmap = superseded.entry(change.column).or_insert_with(|| Bitmap::new(layout));
                 bitmap.insert(offset);
-                cost = TAKING_EFFORT;
+                cost = COPY_EFFORT;
             }
             (*changes, *effort) = (*changes - 1, effort.saturating_sub(cost));
         }
@@ -267,23 +269,23 @@ mod tests {
             let (position, value) = (Position(u64::from(entity) + 1), Some(ValueRef::String(word)));
             ChangeLogRecord { position, entity, column: 0, value }
         }));
-        let gather = |recent: &RecentChanges, zone_delta: &mut ZoneDelta, mut effort| {
-            recent.as_of(Position(15)).gather(zone_delta, RowLayout::TINY, 0, &mut effort)
+        let gather = |recent: &RecentChanges, delta: &mut ZoneDelta, mut effort| {
+            recent.as_of(Position(15)).gather(delta, RowLayout::TINY, 0, &mut effort)
         };
         for steps in 0..35 {
-            let (mut recent, mut zone_delta) = <(RecentChanges, ZoneDelta)>::default();
+            let (mut recent, mut delta) = <(RecentChanges, ZoneDelta)>::default();
             recent.record(&records, &IndexColumns::new(&attributes));
-            assert!((0..steps).all(|_| !gather(&recent, &mut zone_delta, 1)));
+            assert!((0..steps).all(|_| !gather(&recent, &mut delta, 1)));
             recent.forget(5);
-            recent.tidy();
-            let more = (1..).find(|_| gather(&recent, &mut zone_delta, 1)).unwrap();
+            recent.prune();
+            let more = (1..).find(|_| gather(&recent, &mut delta, 1)).unwrap();
             assert!((25..=35).contains(&(steps + more)), "{steps} steps and then {more}");
             for (offset, word) in (0..).zip(&words) {
                 let is_it = |list: &PostingList| {
                     list.term == Term::word(word).as_bytes() && list.offsets == [offset]
                 };
-                let is_added = zone_delta.added.values().flatten().any(is_it);
-                let is_superseded = zone_delta.superseded[&0].contains(offset);
+                let is_added = delta.added.values().flatten().any(is_it);
+                let is_superseded = delta.superseded[&0].contains(offset);
                 match offset {
                     // The pages have these by now.
                     ..5 => assert!(is_added || !is_superseded),
@@ -297,20 +299,20 @@ mod tests {
     #[test]
     fn numbers_may_wrap() {
         let mut recent =
-            RecentChanges { origin: ChangeNumber::MAX - RUN as u32, ..RecentChanges::default() };
-        let records = (1..=3 * RUN).map(|nth| {
+            RecentChanges { origin: ChangeNumber::MAX - CHUNK as u32, ..RecentChanges::default() };
+        let records = (1..=3 * CHUNK).map(|nth| {
             let value = Some(ValueRef::String(["even", "odd"][nth % 2]));
             ChangeLogRecord { position: Position(nth as u64), entity: 7, column: 0, value }
         });
         let attributes = Attributes { text: ["notes".into()].into(), ..Attributes::default() };
         recent.record(&records.collect::<Vec<_>>(), &IndexColumns::new(&attributes));
-        recent.forget(RUN - 5);
-        for position in RUN - 10..RUN + 10 {
+        recent.forget(CHUNK - 5);
+        for position in CHUNK - 10..CHUNK + 10 {
             let then = recent.as_of(Position(position as u64));
-            let (even, held) = (then.postings(&Term::word("even")), position > RUN - 5);
+            let (even, held) = (then.postings(&Term::word("even")), position > CHUNK - 5);
             assert_eq!(then.has(even, 7, 0), held.then_some(position % 2 == 0));
-            let standing = then.made(even).filter_map(|posting| then.current(posting));
-            assert_eq!(standing.count(), usize::from(held && position % 2 == 0));
+            let current = then.visible(even).filter_map(|posting| then.current(posting));
+            assert_eq!(current.count(), usize::from(held && position % 2 == 0));
         }
     }
 }

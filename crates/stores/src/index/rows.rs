@@ -1,4 +1,4 @@
-//! The keys of the index's rows, and the two numbers that shape them.
+//! The keys of the index's rows, and the parameters of their layout.
 
 use meridian_storage::engine::{Engine, Rows, prefix_end};
 use serde::{Deserialize, Serialize};
@@ -6,16 +6,16 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::StoreError;
 
-/// An entity's number in this shard, which is its ordinal.
+/// An entity's dense number in this shard, which is its `Ordinal` in search results.
 pub(super) type DocId = u32;
 /// A searchable attribute's number.
 pub(super) type ColumnId = u32;
-/// A range of entities that is indexed by itself.
+/// A range of doc ids with its own posting lists, like a Roaring container.
 pub(super) type Zone = u32;
-/// An entity's place in its zone.
+/// A doc id's offset in its zone.
 pub(super) type ZoneOffset = u32;
 
-/// How rows are cut. It is saved with them, and shows in no answer.
+/// Saved with the rows. It affects no answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowLayout {
     zone_bits: u8,
@@ -44,7 +44,7 @@ impl RowLayout {
         zone << self.zone_bits | offset
     }
 
-    /// Says where to look for a key or a term, never that it was found.
+    /// Keys and terms may collide, so a match must always be confirmed.
     pub(super) fn hash(self, bytes: &[u8]) -> u64 {
         xxh3_64(bytes) & self.hash_mask
     }
@@ -53,14 +53,14 @@ impl RowLayout {
 /// A row's key is its table, a group and a number within the group.
 #[derive(Clone, Copy)]
 pub(super) enum RowTable {
-    Shape = 1,
-    /// By bucket, and then by the first entity in the row.
+    Layout = 1,
+    /// By bucket, and then by the first doc id in the row.
     Buckets,
     /// By key page.
     KeyPages,
     /// By zone, and then by the hash of the terms on the page.
     Pages,
-    /// By the last position in the row. These keys rise, so they come last.
+    /// By the last position in the row. These keys are append-only, so they must sort last.
     ChangeLog,
 }
 

@@ -1,10 +1,10 @@
-//! Answers a search one zone at a time, and stops as soon as its page is full.
+//! Runs a conjunctive search one zone at a time, and stops as soon as its page of hits is full.
 //!
-//! In each zone the rarest term proposes candidates, and the others cheaply strike out most of
-//! them. Neither step cares whether a settled posting is stale: the few candidates that are left are each
-//! checked exactly.
+//! In each zone the rarest term proposes candidates, and the other terms cheaply eliminate most of
+//! them. Neither step checks whether a flushed posting is stale: the few candidates that are left
+//! are each checked exactly.
 //!
-//! The writer waits while a search looks at the recent changes, so a long one pauses between steps.
+//! The writer waits while a search reads the recent changes, so a long search yields between steps.
 
 use std::cell::OnceCell;
 
@@ -21,26 +21,26 @@ use super::recent::AsOf;
 use super::rows::{ColumnId, DocId, RowLayout, Zone, ZoneOffset};
 use crate::{AnswerError, ITEM_WORK, LOOKUP_WORK, QueryMeter, Term};
 
-/// Checking a candidate exactly costs about as much as passing over this many recent postings.
+/// Checking a candidate exactly costs about as much as scanning this many recent postings.
 const CHECK_COST: usize = 64;
 
-/// Passing over one posting.
+/// The work of scanning one posting.
 const POSTING_WORK: usize = 2;
 
 /// A zone in which every entity is a candidate takes this many steps.
 const ZONE_STEPS: usize = 32;
 
-/// A search pauses at the end of the step in which it has done this much work.
-const TURN_WORK: u64 = QueryBudget::Medium.work() / 4;
+/// A search yields at the end of the step in which it has done this much work.
+const YIELD_WORK: u64 = QueryBudget::Medium.work() / 4;
 
-/// What a hit counts for in a page, besides its key.
+/// A hit's size in a page, beyond its key.
 const HIT_OVERHEAD: usize = 32;
 
-/// One page of hits, in the making.
+/// Builds one page of hits.
 pub(super) struct HitPage<'a> {
     key_scope: &'a KeyScope,
     limit: usize,
-    /// The entities before this one have been looked at.
+    /// The first doc id that has not been examined.
     next: DocId,
     found: Vec<(Ordinal, Key)>,
     bytes: usize,
@@ -54,20 +54,15 @@ impl<'a> HitPage<'a> {
         Self { key_scope, limit, next, found: Vec::new(), bytes: 0 }
     }
 
-    /// False if it is a hit for the next page.
-    fn offer(
-        &mut self,
-        entity: DocId,
-        key: Key,
-        query_meter: &QueryMeter,
-    ) -> Result<bool, QueryError> {
+    /// Returns false if the hit belongs to the next page.
+    fn offer(&mut self, entity: DocId, key: Key, meter: &QueryMeter) -> Result<bool, QueryError> {
         if !self.key_scope.admits(&key) && !Bug::SearchOutsideScope.is_planted() {
             return Ok(true);
         } else if self.found.len() == self.limit || self.bytes >= limits::PAGE_BYTES {
             return Ok(false);
         }
         self.bytes += HIT_OVERHEAD + key.len();
-        query_meter.hold(self.bytes)?;
+        meter.hold(self.bytes)?;
         self.found.push((Ordinal(entity.into()), key));
         Ok(true)
     }
@@ -81,10 +76,10 @@ impl<'a> HitPage<'a> {
 pub(super) struct Searcher<'a> {
     pub(super) engine: &'a dyn Engine,
     pub(super) pages: &'a PageCache,
-    pub(super) shape: RowLayout,
+    pub(super) layout: RowLayout,
     pub(super) zones: Zone,
     pub(super) recent: AsOf<'a>,
-    pub(super) query_meter: &'a QueryMeter,
+    pub(super) meter: &'a QueryMeter,
 }
 
 /// A term that a hit must have, in any of these columns.
@@ -93,44 +88,44 @@ struct Clause<'a> {
     columns: &'a [ColumnId],
     postings: &'a Postings,
     by_zone: OnceCell<Vec<Vec<Posting>>>,
-    /// About how many postings it had in the zone where its page was last read.
+    /// Roughly how many postings the term has in the zone whose page was read last.
     size: usize,
     /// For each column, the candidates of that zone that the page has, in order.
     flushed: Vec<(ColumnId, Vec<ZoneOffset>)>,
 }
 
 impl Searcher<'_> {
-    /// There must be at least one term. `None` if it has paused, and is to be called again.
+    /// There must be at least one term. Returns `None` if it has yielded, and must be called again.
     pub(super) fn search(
         &self,
         terms: &[(Term, &[ColumnId])],
         hits: &mut HitPage<'_>,
     ) -> Result<Option<QueryAnswer>, AnswerError> {
-        let (began, first) = (self.query_meter.spent(), self.shape.split(hits.next).0);
+        let (began, first) = (self.meter.spent(), self.layout.split(hits.next).0);
         let clauses = terms.iter().map(|(term, columns)| self.clause(first, term, columns));
         let mut clauses = clauses.collect::<Result<Vec<_>, _>>()?;
-        let (mut keys, mut marks) = (KeyReader::new(self.engine), Bitmap::new(self.shape));
-        while let (zone, from) = self.shape.split(hits.next)
+        let (mut keys, mut marks) = (KeyReader::new(self.engine), Bitmap::new(self.layout));
+        while let (zone, from) = self.layout.split(hits.next)
             && zone < self.zones
         {
             clauses.sort_by_key(|clause| clause.size);
             let (proposed, rest) = self.propose(zone, from, &mut clauses[0])?;
             for offset in self.eliminate(zone, proposed, &mut clauses[1..], &mut marks)? {
-                let entity = self.shape.join(zone, offset);
-                self.query_meter.spend(ITEM_WORK * clauses.len())?;
-                if clauses.iter().all(|clause| self.holds(clause, entity)) {
-                    self.query_meter.spend(if keys.has(entity) { 0 } else { LOOKUP_WORK / 2 })?;
-                    if !hits.offer(entity, keys.get(entity)?, self.query_meter)? {
+                let entity = self.layout.join(zone, offset);
+                self.meter.spend(ITEM_WORK * clauses.len())?;
+                if clauses.iter().all(|clause| self.contains(clause, entity)) {
+                    self.meter.spend(if keys.has(entity) { 0 } else { LOOKUP_WORK / 2 })?;
+                    if !hits.offer(entity, keys.get(entity)?, self.meter)? {
                         return Ok(Some(hits.answer(true)));
                     }
                 }
             }
             hits.next = match rest {
-                Some(offset) => self.shape.join(zone, offset),
-                None if zone + 1 < self.zones => self.shape.join(zone + 1, 0),
+                Some(offset) => self.layout.join(zone, offset),
+                None if zone + 1 < self.zones => self.layout.join(zone + 1, 0),
                 None => break,
             };
-            if self.query_meter.spent() - began >= TURN_WORK {
+            if self.meter.spent() - began >= YIELD_WORK {
                 return Ok(None);
             }
         }
@@ -149,7 +144,8 @@ impl Searcher<'_> {
         Ok(clause)
     }
 
-    /// Notes the size of the clause's lists, and what `choose` takes from each.
+    /// Reads the clause's page, and records the size of its lists and what `choose` takes from
+    /// each.
     fn read(
         &self,
         zone: Zone,
@@ -157,11 +153,11 @@ impl Searcher<'_> {
         choose: impl Fn(&PackedList<'_>) -> Vec<ZoneOffset>,
     ) -> Result<(), AnswerError> {
         let term = clause.term.as_bytes();
-        self.query_meter.spend(LOOKUP_WORK + term.len())?;
+        self.meter.spend(LOOKUP_WORK + term.len())?;
         clause.size = clause.postings.len() / self.zones.max(1) as usize;
         clause.flushed.clear();
-        self.pages.read(self.engine, (zone, self.shape.hash(term)), |page| {
-            for list in page::read(page)?.iter().filter(|list| list.term == term) {
+        self.pages.read(self.engine, (zone, self.layout.hash(term)), |page| {
+            for list in page::read(page)?.iter().filter(|list| list.term.0 == term) {
                 clause.size += list.count;
                 clause.flushed.push((list.column, choose(list)));
             }
@@ -177,8 +173,8 @@ impl Searcher<'_> {
         from: ZoneOffset,
         rarest: &mut Clause<'_>,
     ) -> Result<(Vec<ZoneOffset>, Option<ZoneOffset>), AnswerError> {
-        let most = self.shape.zone_size() / ZONE_STEPS;
-        self.query_meter.spend(rarest.size)?;
+        let most = self.layout.zone_size() / ZONE_STEPS;
+        self.meter.spend(rarest.size)?;
         self.read(zone, rarest, |list| {
             let mut offsets = Vec::new();
             list.unpack_into(&mut offsets);
@@ -187,10 +183,10 @@ impl Searcher<'_> {
             offsets
         })?;
         let mut candidates: Vec<ZoneOffset> = rarest.flushed().collect();
-        // A busy entity has had every term at some time. Only those that stand count.
-        let stands = |posting: &&Posting| self.recent.current(**posting).is_some();
-        let recent = self.recent_in(zone, rarest)?.iter().filter(stands);
-        let offsets = recent.map(|posting| self.shape.split(posting.entity).1);
+        // A busy entity has had every term at some time, so only current postings count.
+        let is_current = |posting: &&Posting| self.recent.current(**posting).is_some();
+        let recent = self.recent_in(zone, rarest)?.iter().filter(is_current);
+        let offsets = recent.map(|posting| self.layout.split(posting.entity).1);
         candidates.extend(offsets.filter(|offset| *offset >= from));
         let mut candidates = distinct(candidates);
         let rest = candidates.get(most).copied();
@@ -198,8 +194,8 @@ impl Searcher<'_> {
         Ok((candidates, rest))
     }
 
-    /// Leaves every hit and a few that are not, in order. The last and largest pages are not read at
-    /// all if no candidate gets that far. `marks` is empty before and after.
+    /// Keeps every hit and a few false positives, in order. The last and largest pages are not read
+    /// if no candidate gets that far. `marks` is empty before and after.
     fn eliminate(
         &self,
         zone: Zone,
@@ -211,19 +207,19 @@ impl Searcher<'_> {
             if candidates.is_empty() {
                 break;
             }
-            self.query_meter.spend(POSTING_WORK * candidates.len())?;
+            self.meter.spend(POSTING_WORK * candidates.len())?;
             candidates.iter().for_each(|offset| marks.insert(*offset));
             self.read(zone, clause, |list| list.among(&candidates, marks))?;
             let mut left: Vec<ZoneOffset> = clause.flushed().collect();
             if clause.postings.len() < candidates.len() * CHECK_COST * self.zones as usize {
-                let offset = |posting: &Posting| self.shape.split(posting.entity).1;
+                let offset = |posting: &Posting| self.layout.split(posting.entity).1;
                 let recent = self.recent_in(zone, clause)?.iter().map(offset);
                 left.extend(recent.filter(|offset| marks.contains(*offset)));
             } else {
-                self.query_meter.spend(POSTING_WORK * CHECK_COST * candidates.len())?;
-                let holds =
-                    |offset: &&ZoneOffset| self.holds(clause, self.shape.join(zone, **offset));
-                left.extend(candidates.iter().filter(holds));
+                self.meter.spend(POSTING_WORK * CHECK_COST * candidates.len())?;
+                let contains =
+                    |offset: &&ZoneOffset| self.contains(clause, self.layout.join(zone, **offset));
+                left.extend(candidates.iter().filter(contains));
             }
             marks.clear(&candidates);
             candidates = distinct(left);
@@ -237,21 +233,21 @@ impl Searcher<'_> {
         clause: &'a Clause<'_>,
     ) -> Result<&'a [Posting], QueryError> {
         let in_zone = clause.by_zone.get().map(|by_zone| by_zone[zone as usize].len());
-        self.query_meter.spend(POSTING_WORK * in_zone.unwrap_or(clause.postings.len()))?;
+        self.meter.spend(POSTING_WORK * in_zone.unwrap_or(clause.postings.len()))?;
         let by_zone = clause.by_zone.get_or_init(|| {
             let usual = clause.postings.len() / self.zones as usize;
             let mut by_zone = Vec::from_iter((0..self.zones).map(|_| Vec::with_capacity(usual)));
-            self.recent.made(clause.postings).for_each(|posting| {
-                by_zone[self.shape.split(posting.entity).0 as usize].push(posting);
+            self.recent.visible(clause.postings).for_each(|posting| {
+                by_zone[self.layout.split(posting.entity).0 as usize].push(posting);
             });
             by_zone
         });
         Ok(&by_zone[zone as usize])
     }
 
-    /// For a candidate of the zone where the clause's page was last read.
-    fn holds(&self, clause: &Clause<'_>, entity: DocId) -> bool {
-        let offset = self.shape.split(entity).1;
+    /// The exact check, for a candidate of the zone whose page was read last.
+    fn contains(&self, clause: &Clause<'_>, entity: DocId) -> bool {
+        let offset = self.layout.split(entity).1;
         clause.columns.iter().any(|&column| {
             let has =
                 |(its, list): &(_, Vec<_>)| *its == column && list.binary_search(&offset).is_ok();
@@ -278,30 +274,31 @@ mod tests {
     use std::collections::BTreeMap;
 
     use meridian_model::query::{Query, Search};
-    use meridian_model::{Attributes, Buckets, Changes, Key, Position, StoreKind, ValueRef};
+    use meridian_model::{Changes, Key, Position, StoreKind, ValueRef};
 
     use super::*;
     use crate::index::Index;
     use crate::index::rows::RowTable;
-    use crate::{EngineStore, Medium, MemoryDisk, Store, StoreError, StoreSpec, Tuning};
+    use crate::{EngineStore, Medium, MemoryDisk, Store, StoreError, Tuning};
 
     #[test]
     fn a_common_term_is_read_only_where_the_page_lies() {
-        let (attributes, tuning) = (Attributes::freight(), Tuning::tiny());
-        let spec = StoreSpec { kind: StoreKind::Index, buckets: Buckets::ALL, attributes, tuning };
+        let tuning = Tuning::tiny();
+        let spec = crate::common::spec(StoreKind::Index, tuning);
         let engine = Medium::Memory(&MemoryDisk::default()).engine(&tuning).unwrap();
         let store = EngineStore::<Index>::open(engine.clone(), &spec).unwrap();
         let fish = Changes::from_iter([("description", Some(ValueRef::String("fish")))]);
         let entities = (0..1_000).map(|number| (Key::from(number.to_string()), fish.clone()));
         store.import(&entities.collect::<BTreeMap<_, _>>(), &0.into()).unwrap();
-        let shape = tuning.index.shape;
-        for zone in (0..shape.zones(1_000)).filter(|zone| *zone != 3) {
-            engine.put(&RowTable::Pages.key(zone, shape.hash(Term::word("fish").as_bytes())), &[9]);
+        let layout = tuning.index.layout;
+        for zone in (0..layout.zones(1_000)).filter(|zone| *zone != 3) {
+            engine
+                .put(&RowTable::Pages.key(zone, layout.hash(Term::word("fish").as_bytes())), &[9]);
         }
 
         let ask = |limit| {
             let search = Search { text: "fish".into(), ..Search::default() };
-            let after = Some(Ordinal(shape.join(3, 0).into()));
+            let after = Some(Ordinal(layout.join(3, 0).into()));
             store.answer(Position::ZERO, &Query::Search { search, after, limit })
         };
         assert!(

@@ -1,7 +1,7 @@
-//! The limits and sums that every copy must agree on, whatever it is made of.
+//! Builders for answers, which hold every implementation of the store to the same limits and sums.
 //!
-//! Each builder here takes one cell at a time, and charges for it before it keeps it. So no store
-//! needs a whole entity in memory to find out that it is too large.
+//! Each builder takes one cell at a time, and charges for it before keeping it. So no store needs a
+//! whole entity in memory to find out that it is too large.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +11,7 @@ use meridian_model::{Attributes, Key, Name, Position, Selection, cost, limits};
 use super::ShortVec;
 use crate::{ITEM_WORK, QueryMeter, Term, digest};
 
-/// An answer has this much of removed attributes at most, and says that the rest are forgotten.
+/// An answer holds at most this many bytes of tombstones, and reports the rest as forgotten.
 /// Otherwise an entity would stay too large to read after it had been emptied.
 const REMOVALS_BYTES: usize = limits::PAGE_BYTES;
 
@@ -44,9 +44,9 @@ impl<'a> SelectedNames<'a> {
     }
 }
 
-/// The answer to a get, in the making.
+/// Builds the answer to a get.
 pub struct GetBuilder<'a> {
-    query_meter: &'a QueryMeter,
+    meter: &'a QueryMeter,
     entities: Vec<EntityState>,
     packer: CellPacker,
     bytes: usize,
@@ -55,28 +55,28 @@ pub struct GetBuilder<'a> {
 
 impl<'a> GetBuilder<'a> {
     #[inline]
-    pub fn new(query_meter: &'a QueryMeter, entities: usize) -> Self {
+    pub fn new(meter: &'a QueryMeter, entities: usize) -> Self {
         let entities = std::iter::repeat_with(EntityState::default).take(entities).collect();
-        Self { query_meter, entities, packer: CellPacker::default(), bytes: 0, removals_bytes: 0 }
+        Self { meter, entities, packer: CellPacker::default(), bytes: 0, removals_bytes: 0 }
     }
 
-    /// Adds to the entity in hand. Its cells come in order of name.
+    /// Adds a cell to the current entity, in order of name.
     #[inline]
     pub fn push(&mut self, cell: CellRef<'_>) -> Result<(), QueryError> {
         let (weight, is_removal) = (cell_weight(cell), cell.2.is_none());
         *(if is_removal { &mut self.removals_bytes } else { &mut self.bytes }) += weight;
-        self.query_meter.spend(weight)?;
+        self.meter.spend(weight)?;
         if self.bytes > limits::ANSWER_BYTES {
             return Err(QueryError::TooLarge);
         }
-        self.query_meter.hold(self.bytes + self.removals_bytes.min(REMOVALS_BYTES))?;
+        self.meter.hold(self.bytes + self.removals_bytes.min(REMOVALS_BYTES))?;
         if !is_removal || self.removals_bytes <= REMOVALS_BYTES {
             self.packer.push(cell);
         }
         Ok(())
     }
 
-    /// The entity in hand is the `nth` that was asked for.
+    /// Ends the current entity, which is the `nth` that was asked for.
     #[inline]
     pub fn end_entity(&mut self, nth: usize, removed_at: Option<Position>) {
         self.entities[nth] = EntityState { cells: self.packer.take(), removed_at };
@@ -89,9 +89,9 @@ impl<'a> GetBuilder<'a> {
     }
 }
 
-/// One page of a scan, in the making. It splits an entity only if that alone overfills it.
+/// Builds one page of a scan. An entity spans pages only if it is larger than a page.
 pub struct ScanBuilder<'a> {
-    query_meter: &'a QueryMeter,
+    meter: &'a QueryMeter,
     limit: usize,
     entities: Vec<(Key, EntityState)>,
     /// The entity whose cells are in `packer`.
@@ -102,12 +102,12 @@ pub struct ScanBuilder<'a> {
 }
 
 impl<'a> ScanBuilder<'a> {
-    pub fn new(query_meter: &'a QueryMeter, limit: u32) -> Self {
+    pub fn new(meter: &'a QueryMeter, limit: u32) -> Self {
         let (limit, packer) = (limit.max(1) as usize, CellPacker::default());
-        Self { query_meter, limit, entities: Vec::new(), open: None, packer, bytes: 0, more: false }
+        Self { meter, limit, entities: Vec::new(), open: None, packer, bytes: 0, more: false }
     }
 
-    /// Whether it has been shown a cell that is for the next page. It then takes no more.
+    /// Whether a cell has been left for the next page. Further cells are then ignored.
     pub fn is_full(&self) -> bool {
         self.more
     }
@@ -129,7 +129,7 @@ impl<'a> ScanBuilder<'a> {
             return Ok(());
         }
         self.bytes += weight;
-        self.query_meter.spend(weight).and(self.query_meter.hold(self.bytes))?;
+        self.meter.spend(weight).and(self.meter.hold(self.bytes))?;
         self.open.get_or_insert_with(|| entity.clone());
         self.packer.push(cell);
         Ok(())
@@ -149,12 +149,12 @@ impl<'a> ScanBuilder<'a> {
     }
 }
 
-/// A digest in the making. Entities may come in any order, each with all of its cells together.
+/// Builds a digest. Entities may come in any order, but each with all of its cells together.
 pub struct DigestBuilder<'a> {
     attributes: &'a Attributes,
     state: u64,
     terms: u64,
-    /// The entity in hand, and the terms of it that have been counted.
+    /// The current entity, and its terms that have been counted.
     entity: Key,
     counted: BTreeSet<Term>,
     scratch: Term,
@@ -187,15 +187,12 @@ impl From<DigestBuilder<'_>> for QueryAnswer {
     }
 }
 
-/// Charges for sorting out what a get asks for, before that is done.
+/// Charges for sorting a get's keys and names, before that is done.
 #[inline]
-pub fn charge_for_names(
-    query_meter: &QueryMeter,
-    wanted: &[(Key, Selection)],
-) -> Result<(), QueryError> {
+pub fn charge_for_names(meter: &QueryMeter, wanted: &[(Key, Selection)]) -> Result<(), QueryError> {
     let names = |(_, selection): &(Key, Selection)| match selection {
         Selection::All => 1,
         Selection::Only(names) => names.len(),
     };
-    query_meter.spend(ITEM_WORK * wanted.iter().map(names).sum::<usize>())
+    meter.spend(ITEM_WORK * wanted.iter().map(names).sum::<usize>())
 }

@@ -1,9 +1,9 @@
-//! What this copy has learnt about attributes, so that rows need not spell them out.
+//! This copy's dictionary of attribute names, and their string compression tables.
 //!
-//! The first names that it meets are given numbers, and are its *columns*. Once a column has had
-//! enough strings, it is given [`Symbols`] for them. Neither ever changes, and each is written to
-//! the engine before any row that relies on it, so saves and checkpoints carry them. Copies may
-//! learn differently; no answer shows it.
+//! The first names that a copy sees are numbered, and are its *columns*. Once a column has had
+//! enough strings, [`Symbols`] are trained on them. Neither ever changes, and each is written to
+//! the engine before any row that relies on it, so saves and checkpoints include them. Copies may
+//! have different dictionaries; no answer depends on that.
 
 use std::sync::OnceLock;
 
@@ -17,17 +17,17 @@ use super::row::{self, AttributeRef, CellEncoding, RawCell};
 use super::symbols::{SymbolEncoder, Symbols};
 use crate::{StoreError, Tuning};
 
-/// Later names are spelled out in every cell.
+/// Later names are stored inline in every cell.
 pub(super) const COLUMNS: usize = 127;
 
-/// Symbols are found from this much text, and from no more of one string than this.
-const EXAMPLES_BYTES: usize = 16 << 10;
-const EXAMPLE_BYTES: usize = 512;
+/// The size of a column's training sample, and the most that is taken from one string.
+const TRAINING_BYTES: usize = 16 << 10;
+const SAMPLE_BYTES: usize = 512;
 
-/// Writes are packed in groups of about this size, which stay in the processor's nearest cache.
+/// Writes are compressed in groups of about this size, which fit in the L1 cache.
 const GROUP_BYTES: usize = 4 << 10;
 
-/// For readers, who take no lock.
+/// The readers' side, which takes no lock.
 pub(super) struct KvColumns([OnceLock<KvColumn>; COLUMNS]);
 
 struct KvColumn {
@@ -38,14 +38,14 @@ struct KvColumn {
 /// A column's row: its name, and its symbols if it has them.
 pub(crate) type EncodedColumn<'a> = (&'a str, Option<Vec<u64>>);
 
-/// For the writer.
+/// The writer's side.
 pub(super) struct ColumnTrainer {
-    /// In the order of their numbers.
-    examples: IndexMap<Name, TrainingSamples, foldhash::fast::RandomState>,
+    /// By column number.
+    samples: IndexMap<Name, TrainingSamples, foldhash::fast::RandomState>,
     enough_bytes: usize,
 }
 
-/// The cells of consecutive writes.
+/// The encoded cells of consecutive writes.
 pub(super) struct CellBuffer {
     bytes: Vec<u8>,
     /// Where each write's cells end.
@@ -53,30 +53,30 @@ pub(super) struct CellBuffer {
 }
 
 impl CellBuffer {
-    /// For each write in turn.
+    /// Yields each write's cells.
     pub(super) fn iter(&self) -> impl Iterator<Item = &[u8]> {
         let starts = std::iter::once(&0).chain(&self.ends);
         starts.zip(&self.ends).map(|(start, end)| &self.bytes[*start..*end])
     }
 }
 
-/// A change on its way to becoming a cell.
+/// A change that is waiting for its string to be compressed.
 struct PendingCell<'a> {
     attribute: AttributeRef<'a>,
     value: Option<ValueRef<'a>>,
-    /// The packer has been given it.
-    is_packed: bool,
+    /// The string has been given to the encoder.
+    is_compressed: bool,
 }
 
 impl PendingCell<'_> {
     #[inline]
     fn write<'a>(self, codes: &mut impl Iterator<Item = &'a [u8]>, into: &mut Vec<u8>) {
-        let codes = if self.is_packed { codes.next() } else { None };
+        let codes = if self.is_compressed { codes.next() } else { None };
         match (self.attribute, codes, self.value) {
             (AttributeRef::Column(number), Some(codes), Some(text))
                 if codes.len() <= text.size() =>
             {
-                row::put_packed_cell(number, codes, into);
+                row::put_compressed_cell(number, codes, into);
             }
             _ => row::put_cell(self.attribute, self.value, into),
         }
@@ -94,18 +94,18 @@ pub(super) fn open(
     tuning: &Tuning,
 ) -> Result<(KvColumns, ColumnTrainer), StoreError> {
     let columns = KvColumns(std::array::from_fn(|_| OnceLock::new()));
-    let enough_bytes = EXAMPLES_BYTES.min(tuning.table_bytes / 16);
-    let mut learner = ColumnTrainer { examples: IndexMap::default(), enough_bytes };
+    let enough_bytes = TRAINING_BYTES.min(tuning.table_bytes / 16);
+    let mut trainer = ColumnTrainer { samples: IndexMap::default(), enough_bytes };
     for (number, slot) in (0..).zip(&columns.0) {
         let Some(row) = engine.get(&row::column_key(number))? else { break };
         let (name, symbols): EncodedColumn = codec::decode(&row)?;
-        if learner.examples.insert(name.into(), TrainingSamples::default()).is_some() {
+        if trainer.samples.insert(name.into(), TrainingSamples::default()).is_some() {
             return Err(DecodeError::Malformed.into());
         }
         let symbols = symbols.map_or_else(OnceLock::new, |it| Box::new(Symbols::new(&it)).into());
         slot.get_or_init(|| KvColumn { name: name.into(), symbols });
     }
-    Ok((columns, learner))
+    Ok((columns, trainer))
 }
 
 impl KvColumns {
@@ -116,7 +116,7 @@ impl KvColumns {
     pub(super) fn name<'a>(&'a self, attribute: AttributeRef<'a>) -> Result<&'a str, DecodeError> {
         match attribute {
             AttributeRef::Column(number) => Ok(&self.column(number)?.name),
-            AttributeRef::Spelled(name) => str::from_utf8(name).map_err(|_| DecodeError::Malformed),
+            AttributeRef::Inline(name) => str::from_utf8(name).map_err(|_| DecodeError::Malformed),
         }
     }
 
@@ -128,18 +128,18 @@ impl KvColumns {
         match (cell.form, cell.attribute) {
             (CellEncoding::Removal, _) => Ok(None),
             (CellEncoding::Plain, _) => codec::decode(cell.value).map(Some),
-            (CellEncoding::Packed, AttributeRef::Column(number)) => {
+            (CellEncoding::Compressed, AttributeRef::Column(number)) => {
                 let symbols = self.column(number)?.symbols.get().ok_or(DecodeError::Malformed)?;
                 let text = str::from_utf8(symbols.unpack(cell.value, buffer)?);
                 Ok(Some(ValueRef::String(text.map_err(|_| DecodeError::Malformed)?)))
             }
-            (CellEncoding::Packed, AttributeRef::Spelled(_)) => Err(DecodeError::Malformed),
+            (CellEncoding::Compressed, AttributeRef::Inline(_)) => Err(DecodeError::Malformed),
         }
     }
 }
 
 impl ColumnTrainer {
-    /// Makes a cell of each change of each of `writes`.
+    /// Encodes each change of each of `writes` as a cell.
     pub(super) fn cells<'a>(
         &mut self,
         (engine, columns): (&dyn Engine, &KvColumns),
@@ -150,7 +150,7 @@ impl ColumnTrainer {
             .fold((0, 0), |(count, bytes), changes| (count + 1, bytes + changes.as_bytes().len()));
         let mut cells =
             CellBuffer { bytes: Vec::with_capacity(bytes), ends: Vec::with_capacity(count) };
-        let mut packer = SymbolEncoder::with_capacity(bytes.min(GROUP_BYTES));
+        let mut encoder = SymbolEncoder::with_capacity(bytes.min(GROUP_BYTES));
         let mut pending = Vec::with_capacity(bytes.min(GROUP_BYTES) / 16);
         let (mut writes, mut counts) = (writes.peekable(), ShortVec::new());
         while writes.peek().is_some() {
@@ -160,74 +160,71 @@ impl ColumnTrainer {
             {
                 let before = pending.len();
                 for change in changes.iter() {
-                    pending.push(self.take(engine, columns, change, &mut packer));
+                    pending.push(self.take(engine, columns, change, &mut encoder));
                 }
                 counts.push(pending.len() - before);
                 taken += changes.as_bytes().len();
             }
-            let (mut codes, mut changes) = (packer.pack(), pending.drain(..));
+            let (mut codes, mut changes) = (encoder.pack(), pending.drain(..));
             for count in counts.drain(..) {
                 changes.by_ref().take(count).for_each(|it| it.write(&mut codes, &mut cells.bytes));
                 cells.ends.push(cells.bytes.len());
             }
             drop(codes);
-            packer.clear();
+            encoder.clear();
         }
         cells
     }
 
-    /// Numbers the change's name, and either gives its string to `packer` or learns from it.
+    /// Numbers the change's name, and either gives its string to `encoder` or samples it for
+    /// training.
     #[inline]
     fn take<'a, 'b>(
         &mut self,
         engine: &dyn Engine,
         columns: &'b KvColumns,
         (name, value): (&'a str, Option<ValueRef<'a>>),
-        packer: &mut SymbolEncoder<'b>,
+        encoder: &mut SymbolEncoder<'b>,
     ) -> PendingCell<'a> {
         let Some(number) = self.number(engine, columns, name) else {
-            let attribute = AttributeRef::Spelled(name.as_bytes());
-            return PendingCell { attribute, value, is_packed: false };
+            let attribute = AttributeRef::Inline(name.as_bytes());
+            return PendingCell { attribute, value, is_compressed: false };
         };
-        let (column, mut is_packed) = (columns.column(number).expect("it has a number"), false);
+        let (column, mut is_compressed) = (columns.column(number).expect("it has a number"), false);
         if let Some(ValueRef::String(text)) = value {
             match column.symbols.get() {
                 Some(symbols) => {
-                    packer.add(symbols, text.as_bytes());
-                    is_packed = true;
+                    encoder.add(symbols, text.as_bytes());
+                    is_compressed = true;
                 }
-                None => self.learn(engine, number, column, text),
+                None => self.sample(engine, number, column, text),
             }
         }
-        PendingCell { attribute: AttributeRef::Column(number), value, is_packed }
+        PendingCell { attribute: AttributeRef::Column(number), value, is_compressed }
     }
 
     #[inline]
     fn number(&mut self, engine: &dyn Engine, columns: &KvColumns, name: &str) -> Option<u8> {
-        let number = self.examples.get_index_of(name).or_else(|| {
-            let number = self.examples.len();
-            columns
-                .0
-                .get(number)?
-                .get_or_init(|| KvColumn { name: name.into(), symbols: OnceLock::new() });
-            engine.put(
-                &row::column_key(number as u8),
-                &codec::encode::<EncodedColumn>(&(name, None)),
-            );
-            Some(self.examples.insert_full(name.into(), TrainingSamples::default()).0)
-        });
-        number.map(|number| number as u8)
+        if let Some(number) = self.samples.get_index_of(name) {
+            return Some(number as u8);
+        }
+        let number = self.samples.len();
+        let slot = columns.0.get(number)?;
+        slot.get_or_init(|| KvColumn { name: name.into(), symbols: OnceLock::new() });
+        engine.put(&row::column_key(number as u8), &codec::encode::<EncodedColumn>(&(name, None)));
+        self.samples.insert(name.into(), TrainingSamples::default());
+        Some(number as u8)
     }
 
-    fn learn(&mut self, engine: &dyn Engine, number: u8, column: &KvColumn, text: &str) {
-        let examples = &mut self.examples[usize::from(number)];
-        if Symbols::is_example(text) {
-            let text = &text.as_bytes()[..text.len().min(EXAMPLE_BYTES)];
-            examples.bytes += text.len();
-            examples.texts.push(text.to_vec());
+    fn sample(&mut self, engine: &dyn Engine, number: u8, column: &KvColumn, text: &str) {
+        let samples = &mut self.samples[usize::from(number)];
+        if Symbols::is_sample(text) {
+            let text = &text.as_bytes()[..text.len().min(SAMPLE_BYTES)];
+            samples.bytes += text.len();
+            samples.texts.push(text.to_vec());
         }
-        if examples.bytes >= self.enough_bytes {
-            let found = Symbols::find(&std::mem::take(examples).texts);
+        if samples.bytes >= self.enough_bytes {
+            let found = Symbols::train(&std::mem::take(samples).texts);
             column.symbols.get_or_init(|| Symbols::new(&found).into());
             let stored: EncodedColumn = (&column.name, Some(found));
             engine.put(&row::column_key(number), &codec::encode(&stored));

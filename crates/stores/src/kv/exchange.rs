@@ -1,7 +1,8 @@
-//! Lets a key-value copy that is not made of these rows seed one that is, and be seeded by it.
+//! Converts checkpoints, so that a key-value copy on other storage can seed a native one, and the
+//! reverse.
 //!
-//! A checkpoint is the engine's own rows, which keeps seeding cheap between the usual copies. Any
-//! other [`Store`] of this kind gives and takes [`EntityVersion`]s, and this module translates.
+//! A checkpoint is the engine's own rows, which keeps seeding cheap between native copies. Any
+//! other key-value [`Store`] produces and consumes [`EntityVersion`]s, and this module translates.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::iter::Peekable;
@@ -24,10 +25,10 @@ use crate::{
     Tuning,
 };
 
-/// A whole entity, from one write until its next.
+/// A whole entity, from one write until the next.
 ///
-/// A large entity is *split* instead. It then has one version with no cells, which lasts until it is
-/// removed, and each of its attributes has versions of its own, with one cell.
+/// A large entity is *split* instead. It then has one version with no cells, which lasts until the
+/// entity is removed, and each of its attributes has versions of its own, with one cell.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EntityVersion {
     pub entity: Key,
@@ -37,42 +38,42 @@ pub struct EntityVersion {
 }
 
 impl EntityVersion {
-    /// Its name, if this is a version of one attribute.
+    /// The attribute's name, if this is a version of one attribute.
     pub fn attribute(&self) -> Option<&str> {
         self.split_at.and_then(|_| self.state.cells.borrowed().next()).map(|(name, ..)| name)
     }
 }
 
-/// Each with the position at which it was overtaken, if it has been.
+/// Each version comes with the position at which it was superseded, if it has been.
 pub type Versions =
     Box<dyn Iterator<Item = Result<(EntityVersion, Option<Position>), StoreError>> + Send>;
 
-/// `versions` are all that a position within the horizon of `header` can see. Those of entities come
-/// first, by key; and then those of attributes, by `split_at`, key and name. The newer comes first.
+/// `versions` must be all those visible within the horizon of `header`: first the entities', by
+/// key; and then the attributes', by `split_at`, key and name. Newer versions come first.
 pub fn checkpoint(
     header: StoreHeader,
     versions: Versions,
     tuning: &Tuning,
 ) -> Result<Box<dyn Checkpoint>, StoreError> {
     let engine = MemoryEngine::open(&MemoryDisk::default());
-    let (columns, learner) = columns::open(&engine, tuning)?;
+    let (columns, trainer) = columns::open(&engine, tuning)?;
     let (versions, splits) = (versions.peekable(), BTreeMap::new());
-    let mut packer = RowEncoder { versions, engine, columns, learner, splits, learnt: None };
+    let mut packer = RowEncoder { versions, engine, columns, trainer, splits, middle_rows: None };
     let rows = std::iter::from_fn(move || packer.next_row());
     let format = Format::Store(StoreKind::Kv);
-    Ok(Box::new(EngineExport::new(format, header, Box::new(rows), tuning.chunk_bytes)))
+    Ok(Box::new(EngineExport::new(format, header, Box::new(rows), tuning)))
 }
 
 /// Turns versions into rows, in the order of their keys.
 struct RowEncoder {
     versions: Peekable<Versions>,
-    /// Collects the rows of columns and of splits, which lie between entities and attributes.
+    /// Collects the rows of columns and of splits, which sort between entities and attributes.
     engine: MemoryEngine,
     columns: KvColumns,
-    learner: ColumnTrainer,
+    trainer: ColumnTrainer,
     splits: BTreeMap<(Position, Key), SplitId>,
-    /// What is left of those rows, once the entities are done.
-    learnt: Option<Rows>,
+    /// Iterates over those rows, once the entities are done.
+    middle_rows: Option<Rows>,
 }
 
 impl RowEncoder {
@@ -83,8 +84,9 @@ impl RowEncoder {
         if let Some(next) = self.versions.next_if(is_entity) {
             return Some(next.map(|(version, until)| self.entity_row(version, until)));
         }
-        let learnt = self.learnt.get_or_insert_with(|| self.engine.snapshot()).next();
-        learnt.or_else(|| Some(self.versions.next()?.and_then(|(it, _)| self.attribute_row(it))))
+        let middle_rows = self.middle_rows.get_or_insert_with(|| self.engine.snapshot()).next();
+        middle_rows
+            .or_else(|| Some(self.versions.next()?.and_then(|(it, _)| self.attribute_row(it))))
     }
 
     fn entity_row(&mut self, version: EntityVersion, until: Option<Position>) -> Row {
@@ -98,27 +100,27 @@ impl RowEncoder {
         } else {
             let change = |(name, _, value): CellRef<'_>| Changes::from_iter([(name, value)]);
             let changes = Vec::from_iter(state.cells.borrowed().map(change));
-            let cells = self.learner.cells((&self.engine, &self.columns), changes.iter());
+            let cells = self.trainer.cells((&self.engine, &self.columns), changes.iter());
             let cells = state.cells.borrowed().map(|(_, version, _)| version).zip(cells.iter());
             row::write_image(since, state.removed_at, cells, &mut image);
         }
         Row { version: since, ..Row::new(&row::key(&entity), &image) }
     }
 
-    /// It is too late to learn a column, so the name is spelled out.
+    /// The columns' rows have been sent already, so the name is stored inline.
     fn attribute_row(&self, version: EntityVersion) -> Result<Row, StoreError> {
         let EntityVersion { entity, since, split_at, state } = version;
         let split = split_at.and_then(|at| self.splits.get(&(at, entity)));
         let (split, (name, version, value)) =
             split.zip(state.cells.borrowed().next()).ok_or(DecodeError::Malformed)?;
         let (mut whole, mut image) = (Vec::new(), Vec::new());
-        row::put_cell(AttributeRef::Spelled(name.as_bytes()), value, &mut whole);
+        row::put_cell(AttributeRef::Inline(name.as_bytes()), value, &mut whole);
         row::write_image(since, None, [(version, &whole[..])].into_iter(), &mut image);
         Ok(Row { version: since, ..Row::new(&split.attribute_key(name), &image) })
     }
 }
 
-/// Holds a sibling's checkpoint until it is whole, since no row can be read before the last.
+/// Holds a sibling's checkpoint until it is complete, since no row can be decoded before then.
 pub struct StagingStore {
     engine: Arc<dyn Engine>,
     store: EngineStore<Kv>,
@@ -141,21 +143,21 @@ impl StagingStore {
         let header = self.store.header();
         let entities = self.engine.range(&row::key(""), &row::column_key(0));
         let rows: Rows = Box::new(entities.chain(split::all_attributes(&*self.engine)));
-        let mut unpacker = RowDecoder {
+        let mut decoder = RowDecoder {
             rows: rows.peekable(),
             columns: columns::open(&*self.engine, &self.tuning)?.0,
             oldest: header.horizon().oldest,
             chain: VecDeque::new(),
             newer: None,
             splits: BTreeMap::new(),
-            merge: RowMerger::new(),
+            merge: RowMerger::default(),
         };
-        let versions = std::iter::from_fn(move || unpacker.next_version().transpose());
+        let versions = std::iter::from_fn(move || decoder.next_version().transpose());
         Ok(Some((header, Box::new(versions))))
     }
 }
 
-/// Turns rows into versions, holding only those back to the next image.
+/// Turns rows into versions, buffering only as far back as the next image.
 struct RowDecoder {
     rows: Peekable<Rows>,
     columns: KvColumns,
@@ -163,7 +165,7 @@ struct RowDecoder {
     chain: VecDeque<Row>,
     /// The last row that was turned into a version.
     newer: Option<Row>,
-    /// The entity of each split that a kept position can see, and when that was removed.
+    /// For each split that is visible within the horizon: its entity, and when that was removed.
     splits: BTreeMap<SplitId, (Key, Option<Position>)>,
     merge: RowMerger,
 }
@@ -173,7 +175,7 @@ impl RowDecoder {
         while let Some(row) = self.next_row()? {
             let newer = self.newer.replace(row.clone()).filter(|newer| newer.key == row.key);
             let until = newer.map(|newer| newer.version);
-            // Rows that no kept position can see may have been swept, and are only parts of later ones.
+            // Rows below the horizon may be partly garbage-collected, and only feed later versions.
             if until.is_none_or(|until| until > self.oldest)
                 && let Some(version) = self.version(&row, until)?
             {
@@ -183,7 +185,7 @@ impl RowDecoder {
         Ok(None)
     }
 
-    /// It leaves in `chain` the older rows that this one needs.
+    /// Leaves in `chain` the older rows that the returned one needs.
     fn next_row(&mut self) -> Result<Option<Row>, StoreError> {
         if self.chain.is_empty() {
             let is_older = |chain: &VecDeque<Row>, row: &Result<Row, _>| {
@@ -227,9 +229,7 @@ impl RowDecoder {
         }
         let entity = row::entity_of(&row.key)?;
         self.splits.extend(merge.split.map(|split| (split, (entity.clone(), until))));
-        Ok(Some((
-            EntityVersion { entity, since, split_at: merge.split.map(|it| it.at), state },
-            until,
-        )))
+        let split_at = merge.split.map(|split| split.at);
+        Ok(Some((EntityVersion { entity, since, split_at, state }, until)))
     }
 }

@@ -1,13 +1,14 @@
-//! Drops what no kept position can see.
+//! MVCC garbage collection: the compaction filter that drops what no retained position can see.
 //!
-//! A cell goes once a newer row, itself no later than the oldest kept position, has written the
-//! same attribute or is an image. That holds whatever other rows the sweep was not shown. So an
-//! entity that is left alone shrinks to one cell for each attribute, without ever being read.
+//! A cell is dropped once a newer row, itself at or before the horizon, has written the same
+//! attribute or is an image. That is safe whichever rows the compaction does not see. So an idle
+//! entity shrinks to one cell for each attribute, without ever being read.
 //!
-//! An old removal goes only where nothing is left for it to hide: in an image, or in a sweep that
-//! reaches the entity's oldest row.
+//! An old tombstone is dropped only where it has nothing left to hide: in an image, or in a
+//! bottommost compaction.
 //!
-//! Each attribute of a large entity is swept as an entity of its own, until its split is forgotten.
+//! Each attribute of a split entity is treated as an entity of its own, until the split has
+//! expired.
 
 use meridian_model::Position;
 use meridian_model::codec::DecodeError;
@@ -20,24 +21,18 @@ use crate::Horizon;
 
 pub(super) struct VersionGc {
     horizon: Horizon,
-    reach: CompactionScope,
+    scope: CompactionScope,
     splits: VisibleSplits,
-    /// The entity in hand, and what its rows within the horizon have said so far.
+    /// The current key, and what its rows at or before the horizon have covered so far.
     key: Vec<u8>,
-    settled: ResolvedAttributes,
-    is_whole: bool,
+    resolved: ResolvedAttributes,
+    has_image: bool,
 }
 
 impl VersionGc {
-    pub(super) fn new(horizon: Horizon, reach: CompactionScope, splits: VisibleSplits) -> Self {
-        Self {
-            horizon,
-            reach,
-            splits,
-            key: Vec::new(),
-            settled: ResolvedAttributes::new(),
-            is_whole: false,
-        }
+    pub(super) fn new(horizon: Horizon, scope: CompactionScope, splits: VisibleSplits) -> Self {
+        let (key, resolved, has_image) = Default::default();
+        Self { horizon, scope, splits, key, resolved, has_image }
     }
 
     fn decide_row(
@@ -46,11 +41,11 @@ impl VersionGc {
         position: Position,
         value: &[u8],
     ) -> Result<FilterDecision, DecodeError> {
-        let sees_all = self.reach == CompactionScope::Oldest;
+        let is_bottommost = self.scope == CompactionScope::Oldest;
         if let [kind @ (row::SPLIT | row::ATTRIBUTE), ..] = key {
             let is_visible = self.splits.contains(SplitId::in_key(key)?);
             // The row that ends a split must outlast the one that began it.
-            if !is_visible && (sees_all || *kind == row::ATTRIBUTE) {
+            if !is_visible && (is_bottommost || *kind == row::ATTRIBUTE) {
                 return Ok(FilterDecision::Remove);
             } else if *kind == row::SPLIT {
                 return Ok(FilterDecision::Keep);
@@ -61,39 +56,39 @@ impl VersionGc {
         }
         if key != self.key {
             key.clone_into(&mut self.key);
-            (self.settled, self.is_whole) = (ResolvedAttributes::new(), false);
-            // Most rows are imported, and were never written since. Columns are kept here too.
+            (self.resolved, self.has_image) = (ResolvedAttributes::default(), false);
+            // A fast path: most rows were imported and never written again. It also keeps columns.
             if position == Position::ZERO {
                 return Ok(FilterDecision::Keep);
             }
         }
-        if self.is_whole {
+        if self.has_image {
             return Ok(FilterDecision::Remove);
         }
         let mut version = EntityRow::parse(position, value)?;
-        self.is_whole = version.is_image();
+        self.has_image = version.is_image();
         if version.split.is_some() {
             return Ok(FilterDecision::Keep);
         }
         let is_old = |removal| removal <= self.horizon.removals_after;
         let (mut kept, mut all) = (Vec::with_capacity(16), 0);
         while let Some(cell) = version.next_cell()? {
-            let is_spent = (self.is_whole || sees_all)
+            let is_expired = (self.has_image || is_bottommost)
                 && cell.form == CellEncoding::Removal
                 && is_old(cell.version);
-            if self.settled.insert(cell.attribute) && !is_spent {
+            if self.resolved.insert(cell.attribute) && !is_expired {
                 kept.push((cell.version, cell.whole));
             }
             all += 1;
         }
         Ok(match kept.len() {
-            0 if !self.is_whole || (sees_all && version.removed_at.is_none_or(is_old)) => {
+            0 if !self.has_image || (is_bottommost && version.removed_at.is_none_or(is_old)) => {
                 FilterDecision::Remove
             }
             count if count == all => FilterDecision::Keep,
             _ => {
                 let mut rest = Vec::with_capacity(value.len());
-                if self.is_whole {
+                if self.has_image {
                     row::write_image(position, version.removed_at, kept.into_iter(), &mut rest);
                 } else {
                     row::begin_delta(&mut rest);
@@ -107,7 +102,7 @@ impl VersionGc {
 
 impl CompactionFilter for VersionGc {
     fn decide(&mut self, key: &[u8], position: Position, value: &[u8]) -> FilterDecision {
-        // A row that makes no sense is left for a reader to report.
+        // A malformed row is left for a reader to report.
         self.decide_row(key, position, value).unwrap_or(FilterDecision::Keep)
     }
 

@@ -1,18 +1,18 @@
-//! Decides which writes are stored as images, so that no read has to go through many deltas.
+//! Decides which writes are stored as images, so that no read has to merge a long chain of deltas.
 //!
-//! It is only a guess, in fixed memory, and is not saved: any choice gives the same answers.
+//! It is a heuristic, in fixed memory, and is not saved: any choice gives the same answers.
 
 use meridian_model::Position;
-use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// An entity that keeps its slot gets an image after this many writes.
 const DELTAS: u16 = 32;
 
-/// Any other write gets one by chance, which bounds the deltas of entities that lose their slots.
+/// Any other write gets an image at random, which bounds the chains of entities that lose their
+/// slots.
 const ONE_IN: u64 = 128;
 
-/// A large image has to be earned by one write for each this many of its bytes.
+/// A large image is rewritten less often: after one write for each this many of its bytes.
 const BYTES_PER_DELTA: usize = 64;
 
 /// A large write counts once more for each this many of its bytes, which bounds the deltas' size.
@@ -32,18 +32,11 @@ pub(super) struct ImagePolicy {
 
 impl ImagePolicy {
     pub(super) fn within(bytes: usize, seed: u64) -> Self {
-        Self {
-            slots: vec![DeltaCounter::default(); (bytes / size_of::<DeltaCounter>()).max(1)],
-            seed,
-        }
+        let slots = (bytes / size_of::<DeltaCounter>()).max(1);
+        Self { slots: vec![DeltaCounter::default(); slots], seed }
     }
 
-    pub(super) fn prefetch<'a>(&self, entities: impl Iterator<Item = &'a str>) {
-        let places: SmallVec<[usize; 64]> = entities.map(|entity| self.place(entity).0).collect();
-        std::hint::black_box(places.iter().fold(0, |sum, at| sum ^ self.slots[*at].tag));
-    }
-
-    /// Counts a write of so many `bytes`, and says whether it should be an image.
+    /// Counts a write of this size, and returns whether it should be an image.
     pub(super) fn wants_image(&mut self, entity: &str, position: Position, bytes: usize) -> bool {
         let writes = u16::try_from(1 + bytes / BYTES_PER_WRITE).unwrap_or(u16::MAX);
         let (seed, (slot, tag)) = (self.seed, self.slot(entity));
@@ -55,20 +48,15 @@ impl ImagePolicy {
         slot.left == 0
     }
 
-    pub(super) fn imaged(&mut self, entity: &str, bytes: usize) {
+    pub(super) fn record_image(&mut self, entity: &str, bytes: usize) {
         let earned = u16::try_from(bytes / BYTES_PER_DELTA).unwrap_or(u16::MAX);
         self.slot(entity).0.left = earned.max(DELTAS);
     }
 
+    /// The entity's slot, and its tag.
     fn slot(&mut self, entity: &str) -> (&mut DeltaCounter, u16) {
-        let (at, tag) = self.place(entity);
-        (&mut self.slots[at], tag)
-    }
-
-    /// The number of the entity's slot, and its tag.
-    fn place(&self, entity: &str) -> (usize, u16) {
-        // With no seed, this would be the hash that chose the shard.
-        let hash = xxh3_64_with_seed(entity.as_bytes(), 1);
-        (hash as usize % self.slots.len(), (hash >> 48) as u16)
+        // Seeded, to be independent of the hash that chose the shard.
+        let (hash, slots) = (xxh3_64_with_seed(entity.as_bytes(), 1), self.slots.len());
+        (&mut self.slots[hash as usize % slots], (hash >> 48) as u16)
     }
 }

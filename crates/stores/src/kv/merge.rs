@@ -1,5 +1,5 @@
-//! Puts an entity together from its rows, newest first. Those of a large entity end at once, in an
-//! image that says where its attributes are.
+//! Rebuilds an entity from its rows, newest first. A split entity has only an image that points to
+//! its attributes' rows.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -15,69 +15,58 @@ use super::row::{AttributeRef, EntityRow, RawCell};
 use super::split::SplitId;
 use crate::ITEM_WORK;
 
-/// The attributes that newer rows have already settled.
+/// The attributes that newer rows have already written.
+#[derive(Default)]
 pub(super) struct ResolvedAttributes {
-    columns: [bool; COLUMNS],
-    spelled: BTreeSet<Vec<u8>>,
+    /// A bit for each column.
+    columns: u128,
+    inline: BTreeSet<Vec<u8>>,
 }
 
 impl ResolvedAttributes {
-    pub(super) fn new() -> Self {
-        Self { columns: [false; COLUMNS], spelled: BTreeSet::new() }
-    }
-
-    /// Whether `attribute` is new.
+    /// Returns whether `attribute` is new.
     #[inline]
     pub(super) fn insert(&mut self, attribute: AttributeRef<'_>) -> bool {
         match attribute {
             AttributeRef::Column(number) => {
-                !std::mem::replace(&mut self.columns[usize::from(number)], true)
+                const { assert!(COLUMNS <= u128::BITS as usize) };
+                let is_new = self.columns & 1 << number == 0;
+                self.columns |= 1 << number;
+                is_new
             }
-            AttributeRef::Spelled(name) => {
-                !self.spelled.contains(name) && self.spelled.insert(name.to_vec())
+            AttributeRef::Inline(name) => {
+                !self.inline.contains(name) && self.inline.insert(name.to_vec())
             }
         }
     }
 }
 
 /// The newest cell of each attribute, among the rows seen so far.
+#[derive(Default)]
 pub(super) struct RowMerger {
     resolved: ResolvedAttributes,
-    /// Each one's version, and where it has been copied to in `cells`.
+    /// Each cell's version, and its range in `cells`.
     winners: ShortVec<(Position, Range<usize>)>,
     cells: SmallVec<[u8; 512]>,
     buffer: Vec<u8>,
-    /// What its rows have cost, for a [`QueryMeter`](crate::QueryMeter).
+    /// The cost of the rows so far, for a [`QueryMeter`](crate::QueryMeter).
     pub(super) work: usize,
     pub(super) split: Option<SplitId>,
     pub(super) removed_at: Option<Position>,
     /// An image has been seen, so older rows do not matter.
-    is_whole: bool,
+    has_image: bool,
 }
 
 impl RowMerger {
-    pub(super) fn new() -> Self {
-        Self {
-            resolved: ResolvedAttributes::new(),
-            winners: ShortVec::new(),
-            cells: SmallVec::new(),
-            buffer: Vec::new(),
-            work: 0,
-            split: None,
-            removed_at: None,
-            is_whole: false,
-        }
-    }
-
     pub(super) fn wants_more(&self) -> bool {
-        !self.is_whole
+        !self.has_image
     }
 
     pub(super) fn bytes(&self) -> usize {
         self.cells.len()
     }
 
-    /// Takes in the next older row, for the attributes that are `wanted`.
+    /// Merges in the next older row, for the attributes that are `wanted`.
     pub(super) fn add(
         &mut self,
         position: Position,
@@ -85,13 +74,13 @@ impl RowMerger {
         wanted: impl Fn(AttributeRef<'_>) -> bool,
     ) -> Result<(), DecodeError> {
         let mut row = EntityRow::parse(position, value)?;
-        (self.is_whole, self.removed_at, self.split) = (row.is_image(), row.removed_at, row.split);
+        (self.has_image, self.removed_at, self.split) = (row.is_image(), row.removed_at, row.split);
         self.work += ITEM_WORK + value.len();
         while let Some(RawCell { attribute, version, whole, .. }) = row.next_cell()? {
             let wins = match attribute {
                 AttributeRef::Column(_) => self.resolved.insert(attribute) && wanted(attribute),
-                // These cost more to remember than to look for.
-                AttributeRef::Spelled(_) => {
+                // Recording an inline name costs more than testing it, so test first.
+                AttributeRef::Inline(_) => {
                     self.work += ITEM_WORK;
                     wanted(attribute) && self.resolved.insert(attribute)
                 }
@@ -104,12 +93,12 @@ impl RowMerger {
         Ok(())
     }
 
-    /// As they are stored, each with its version.
+    /// The cells in their stored form, each with its version.
     pub(super) fn cells(&self) -> impl Iterator<Item = (Position, &[u8])> {
-        self.winners.iter().map(|(version, place)| (*version, &self.cells[place.clone()]))
+        self.winners.iter().map(|(version, range)| (*version, &self.cells[range.clone()]))
     }
 
-    /// Shows `visit` the cells whose names are `wanted`, in order of name.
+    /// Decodes and visits the cells whose names are `wanted`, in order of name.
     pub(super) fn unpack<E: From<DecodeError>>(
         &mut self,
         columns: &KvColumns,
@@ -117,8 +106,8 @@ impl RowMerger {
         mut visit: impl FnMut(CellRef<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut named = ShortVec::new();
-        for (version, place) in &self.winners {
-            let cell = RawCell::take(*version, &mut &self.cells[place.clone()])?;
+        for (version, range) in &self.winners {
+            let cell = RawCell::take(*version, &mut &self.cells[range.clone()])?;
             named.extend(Some((columns.name(cell.attribute)?, cell)).filter(|it| wanted(it.0)));
         }
         named.sort_unstable_by(|(one, _), (other, _)| one.bytes().cmp(other.bytes()));
@@ -128,9 +117,9 @@ impl RowMerger {
     }
 
     pub(super) fn clear(&mut self) {
-        self.resolved = ResolvedAttributes::new();
+        self.resolved = ResolvedAttributes::default();
         self.cells.clear();
         self.winners.clear();
-        (self.removed_at, self.split, self.is_whole, self.work) = (None, None, false, 0);
+        (self.removed_at, self.split, self.has_image, self.work) = (None, None, false, 0);
     }
 }

@@ -1,15 +1,15 @@
-//! The key-value store: every attribute's value and version, at any recent position.
+//! The key-value store: every attribute's value and version at any recent position, by MVCC.
 //!
-//! A write is stored in one row and without a read: a *delta*. A get starts at its
-//! position and merges older and older rows, until it meets an *image*, which holds the whole
-//! entity. Imported entities are images, and so is an occasional write ([`image_policy`]).
-//! Names are numbered and strings are shortened, a cell at a time ([`columns`]), so the work is done
-//! once: merges only copy cells, and a get unpacks only those that it returns.
+//! A write is blind: it is stored as one *delta* row, like a RocksDB merge operand. A get starts at
+//! its position and merges older and older rows until it meets an *image*, which holds the whole
+//! entity. Imported entities are images, and so is an occasional write ([`image_policy`]). Each
+//! attribute's *cell* is compressed separately, once ([`columns`]): compactions only copy cells,
+//! and a get decodes only those that it returns.
 //!
 //! An entity that grows large is given a row for each attribute instead ([`split`]).
 //!
-//! A row is written once, and only [`gc`] changes it. That alters no answer at a kept position,
-//! except by forgetting a removal from before the horizon for those.
+//! A row is written once, and only [`gc`] changes it. That alters no answer at a retained position,
+//! except by forgetting tombstones that are past their own horizon.
 
 pub mod answers;
 pub(crate) mod columns;
@@ -34,14 +34,16 @@ use meridian_protocol::records::FeedBatch;
 use meridian_storage::engine::{CompactionFilterFactory, Engine, Row};
 use split::{SplitId, Splits, VisibleSplits};
 
+use crate::lock;
+use crate::store::writes_of;
 use crate::{
     AnswerError, Dataset, Horizon, QueryMeter, QueryView, Schema, StoreError, StoreSpec, Tuning,
 };
 
-/// An import packs this many entities together.
+/// An import encodes this many entities together.
 const IMPORT_STEP: usize = 32;
 
-/// One for each attribute of an entity or a write, which as a rule fit on the stack.
+/// Has an element for each attribute of an entity or a write, and usually fits on the stack.
 type ShortVec<T> = smallvec::SmallVec<[T; 16]>;
 
 pub(crate) struct Kv {
@@ -69,7 +71,7 @@ impl Schema for Kv {
         let (image_policy, splits) =
             (ImagePolicy::within(cache_bytes / 32, seed), Splits::open(&*engine)?);
         let (columns, trainer) = columns::open(&*engine, &spec.tuning)?;
-        let (merge, visible) = (RowMerger::new(), splits.visible.clone());
+        let (merge, visible) = (RowMerger::default(), splits.visible.clone());
         let writer =
             KvWriter { trainer, image_policy, splits, merge, key: vec![], value: vec![] }.into();
         let (buckets, attributes) = (spec.buckets, spec.attributes.clone());
@@ -77,8 +79,7 @@ impl Schema for Kv {
     }
 
     fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<(), StoreError> {
-        let KvWriter { trainer, key, value, .. } =
-            &mut *self.writer.lock().expect("no holder panics");
+        let KvWriter { trainer, key, value, .. } = &mut *lock(&self.writer);
         let mut entities = dataset.entities(self.buckets);
         let next_rows = || {
             let some = Vec::from_iter(entities.by_ref().take(IMPORT_STEP));
@@ -97,17 +98,11 @@ impl Schema for Kv {
     }
 
     fn apply(&self, batch: &FeedBatch, _: Horizon) -> Result<(), StoreError> {
-        let mut writer = self.writer.lock().expect("no holder panics");
-        let writes = batch
-            .entries
-            .iter()
-            .flat_map(|entry| entry.writes.iter().map(|write| (entry.position, write)));
+        let mut writer = lock(&self.writer);
+        let writes = writes_of(batch);
         let changes = writes.clone().map(|(_, write)| &write.changes);
         let cells = writer.trainer.cells((&*self.engine, &self.columns), changes);
-        // Each write misses the processor's cache twice. In a tight loop those waits overlap.
-        let entities = writes.clone().map(|(_, write)| write.entity.as_str());
-        writer.image_policy.prefetch(entities.clone());
-        self.engine.prefetch(&mut entities.map(row::key));
+
         writes
             .zip(cells.iter())
             .try_for_each(|((at, write), cells)| self.write(&mut writer, at, write, cells))
@@ -116,7 +111,7 @@ impl Schema for Kv {
     fn compaction_filter(&self, horizon: Horizon) -> Option<CompactionFilterFactory> {
         self.splits.forget_through(horizon.oldest);
         let splits = self.splits.clone();
-        Some(Arc::new(move |reach| Box::new(gc::VersionGc::new(horizon, reach, splits.clone()))))
+        Some(Arc::new(move |scope| Box::new(gc::VersionGc::new(horizon, scope, splits.clone()))))
     }
 
     fn answer(&self, view: &QueryView<'_>, query: &Query) -> Result<QueryAnswer, AnswerError> {
@@ -132,7 +127,7 @@ impl Schema for Kv {
 }
 
 impl Kv {
-    /// `cells` are those of the write's changes.
+    /// `cells` is the encoding of the write's changes.
     fn write(
         &self,
         writer: &mut KvWriter,
@@ -157,7 +152,7 @@ impl Kv {
         if (is_large || (!write.removed && image_policy.wants_image(entity, at, value.len())))
             && self.make_image(merge, (key, at), value, is_large)?
         {
-            image_policy.imaged(entity, value.len().min(self.split_bytes));
+            image_policy.record_image(entity, value.len().min(self.split_bytes));
             if merge.bytes() > self.split_bytes {
                 let split = splits.begin(engine, entity, at);
                 self.write_attributes(split, at, value)?;
@@ -168,9 +163,9 @@ impl Kv {
         Ok(())
     }
 
-    /// Turns `value`, the row that is about to be written, into an image of the whole entity, and
-    /// says whether it has. Unless it `must`, it does not wait for the disk: a busy entity's next
-    /// write tries again, and finds its rows in the cache by then.
+    /// Turns `value`, the row about to be written, into an image, and returns whether it did.
+    /// Unless it `must`, it does not wait for the disk: a busy entity's next write tries again, and
+    /// finds its rows in the page cache by then.
     fn make_image(
         &self,
         merge: &mut RowMerger,
@@ -178,13 +173,12 @@ impl Kv {
         value: &mut Vec<u8>,
         must: bool,
     ) -> Result<bool, StoreError> {
-        let query_meter =
+        let meter =
             if must { QueryMeter::default() } else { QueryMeter::default().without_waiting() };
         merge.clear();
         merge.add(at, value, |_| true)?;
         if merge.wants_more()
-            && let Err(AnswerError::Store(error)) =
-                self.merge(merge, (key, at), &query_meter, |_| true)
+            && let Err(AnswerError::Store(error)) = self.merge(merge, (key, at), &meter, |_| true)
         {
             return if error == StoreError::WouldBlock { Ok(false) } else { Err(error) };
         }

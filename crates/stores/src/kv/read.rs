@@ -1,4 +1,4 @@
-//! The key-value store's answers.
+//! The key-value store's gets, scans and digests.
 
 use std::collections::BTreeMap;
 use std::iter::Peekable;
@@ -15,10 +15,10 @@ use super::split::{self, SplitId};
 use super::{Kv, ShortVec};
 use crate::{AnswerError, ITEM_WORK, LOOKUP_WORK, QueryMeter, QueryView};
 
-/// Stepping over a row that is later than the position asked at.
+/// The work of skipping a version that is newer than the query's position.
 const STEP_WORK: usize = 32;
 
-/// Starting on a range may mean sorting all that is unsaved, which is too much for a light get.
+/// Opening a range may sort the whole memtable, which is too much for a light get.
 const RANGE_WORK: usize = QueryBudget::Light.work() as usize;
 
 impl Kv {
@@ -27,19 +27,19 @@ impl Kv {
         &self,
         merge: &mut RowMerger,
         (key, at): (&[u8], Position),
-        query_meter: &QueryMeter,
+        meter: &QueryMeter,
         wanted: impl Fn(AttributeRef<'_>) -> bool,
     ) -> Result<(), AnswerError> {
-        query_meter.spend(LOOKUP_WORK)?;
-        // If it stops short, then it has counted more than is left, and the charge below fails.
-        let (left, most_steps) = (query_meter.left(), query_meter.left() / STEP_WORK + 1);
-        let mut limits = LookupLimits { steps: most_steps, may_wait: query_meter.may_wait() };
+        meter.spend(LOOKUP_WORK)?;
+        // A lookup that stops early has counted more work than is left, so the charge below fails.
+        let (left, most_steps) = (meter.left(), meter.left() / STEP_WORK + 1);
+        let mut limits = LookupLimits { steps: most_steps, may_wait: meter.may_wait() };
         self.engine.versions_within(key, at, &mut limits, &mut |position, value| {
             merge.add(position, value, &wanted)?;
             let goes_on = merge.wants_more() && merge.work <= left;
             Ok(if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
         })?;
-        Ok(query_meter.spend(merge.work + (most_steps - limits.steps) * STEP_WORK)?)
+        Ok(meter.spend(merge.work + (most_steps - limits.steps) * STEP_WORK)?)
     }
 
     pub(super) fn get(
@@ -47,27 +47,27 @@ impl Kv {
         view: &QueryView<'_>,
         asked: &[(Key, Selection)],
     ) -> Result<QueryAnswer, AnswerError> {
-        answers::charge_for_names(view.query_meter, asked)?;
+        answers::charge_for_names(view.meter, asked)?;
         let (mut found, mut merge) =
-            (GetBuilder::new(view.query_meter, asked.len()), RowMerger::new());
+            (GetBuilder::new(view.meter, asked.len()), RowMerger::default());
         let mut order: ShortVec<usize> = (0..asked.len()).collect();
         order.sort_unstable_by_key(|nth| &asked[*nth].0);
-        // An entity is put together once, however often it is asked for.
+        // An entity is merged once, however often it is asked for.
         for same in order.chunk_by(|one, next| asked[*one].0 == asked[*next].0) {
             let (entity, selection) = &asked[same[0]];
             let mut wanted = SelectedNames::new(selection);
-            // One that has no name is taken, so that it is reported.
+            // A cell with an unknown column is kept, so that the corruption is reported.
             let is_wanted = |attribute: AttributeRef<'_>| {
                 let is_selective = same.len() == 1 && wanted.names().is_some();
                 !is_selective || self.columns.name(attribute).map_or(true, |it| wanted.contains(it))
             };
             merge.clear();
             if entity.len() <= limits::KEY_BYTES {
-                self.merge(&mut merge, (&row::key(entity), view.at), view.query_meter, is_wanted)?;
+                self.merge(&mut merge, (&row::key(entity), view.at), view.meter, is_wanted)?;
             }
             for &nth in same {
                 if nth != same[0] {
-                    view.query_meter.spend(merge.work)?;
+                    view.meter.spend(merge.work)?;
                     wanted = SelectedNames::new(&asked[nth].1);
                 }
                 match merge.split {
@@ -104,15 +104,11 @@ impl Kv {
             }
             return Ok(());
         };
-        let mut merge = RowMerger::new();
+        let mut merge = RowMerger::default();
         for name in names.iter().filter(|name| name.len() <= limits::NAME_BYTES) {
             merge.clear();
-            self.merge(
-                &mut merge,
-                (&split.attribute_key(name), view.at),
-                view.query_meter,
-                |_| true,
-            )?;
+            let key = split.attribute_key(name);
+            self.merge(&mut merge, (&key, view.at), view.meter, |_| true)?;
             self.take(&mut merge, wanted, found)?;
         }
         Ok(())
@@ -124,7 +120,7 @@ impl Kv {
         split: SplitId,
         after: Option<&Name>,
     ) -> Result<EntityIterator<'a>, AnswerError> {
-        view.query_meter.spend(RANGE_WORK)?;
+        view.meter.spend(RANGE_WORK)?;
         let first = split.attribute_key("");
         let start = after.map_or(first.clone(), |it| split.attribute_key(&format!("{it}\0")));
         EntityIterator::new(self.engine.range(&start, &prefix_end(&first)), view)
@@ -139,7 +135,7 @@ impl Kv {
     ) -> Result<QueryAnswer, AnswerError> {
         let rows = self.rows_for(filter, after, after_attribute.is_some());
         let (mut walk, mut page) =
-            (EntityIterator::new(rows, view)?, ScanBuilder::new(view.query_meter, limit));
+            (EntityIterator::new(rows, view)?, ScanBuilder::new(view.meter, limit));
         let matches = |key: &[u8]| row::entity_of(key).map_or(true, |it| filter.matches(&it));
         while let Some(key) = walk.next_key(matches)? {
             let entity = row::entity_of(&key)?;
@@ -170,12 +166,10 @@ impl Kv {
         if names.into_iter().flatten().any(|name| name.len() > limits::KEY_BYTES) {
             return Box::new(std::iter::empty());
         }
-        let start = row::key(filter.entity.as_ref().unwrap_or(&filter.prefix));
-        let end = filter
-            .entity
-            .as_ref()
-            .map_or_else(|| prefix_end(&start).into(), |it| row::key_after(it));
-        // No key lies between one that is too long and its first bytes.
+        let only = filter.entity.as_deref();
+        let start = row::key(only.unwrap_or(&filter.prefix));
+        let end = only.map_or_else(|| prefix_end(&start).into(), row::key_after);
+        // No valid key sorts between an overlong key and its truncation.
         let after = after.map(|key| &key[..key.ceil_char_boundary(limits::KEY_BYTES)]);
         let resume = after.map(if includes_after { row::key } else { row::key_after });
         self.engine.range(&start.max(resume.unwrap_or_default()), &end)
@@ -196,13 +190,13 @@ impl Kv {
         };
         let mut large = BTreeMap::new();
         while let Some(key) = entities.next_key(|_| true)? {
-            view.query_meter.show(entities.passed, rows)?;
+            view.meter.report_progress(entities.passed, rows)?;
             let entity = row::entity_of(&key)?;
             add(&entity, &mut entities.merge)?;
             large.extend(entities.merge.split.map(|split| (split, entity)));
         }
         while let Some(key) = attributes.next_key(|_| true)? {
-            view.query_meter.show(entities.passed + attributes.passed, rows)?;
+            view.meter.report_progress(entities.passed + attributes.passed, rows)?;
             if let Some(entity) = large.get(&SplitId::in_key(&key)?) {
                 add(entity, &mut attributes.merge)?;
             }
@@ -211,26 +205,26 @@ impl Kv {
     }
 }
 
-/// Goes through entities, or the attributes of large ones, as they were at one position.
+/// Iterates over entities, or the attributes of split ones, as of one position.
 struct EntityIterator<'a> {
     rows: Peekable<Rows>,
     at: Position,
-    query_meter: &'a QueryMeter,
+    meter: &'a QueryMeter,
     /// The rows of the key that was last returned.
     merge: RowMerger,
-    /// How many rows it has read.
+    /// The number of rows read so far.
     passed: u64,
 }
 
 impl<'a> EntityIterator<'a> {
-    /// `rows` cannot change now, so the walk may last longer than its position is kept.
+    /// `rows` is a snapshot, so the iteration may continue after the horizon passes its position.
     fn new(rows: Rows, view: &'a QueryView<'_>) -> Result<Self, AnswerError> {
         view.check(view.at)?;
-        let (at, query_meter) = (view.at, view.query_meter);
-        Ok(Self { rows: rows.peekable(), at, query_meter, merge: RowMerger::new(), passed: 0 })
+        let (at, meter) = (view.at, view.meter);
+        Ok(Self { rows: rows.peekable(), at, meter, merge: RowMerger::default(), passed: 0 })
     }
 
-    /// A key that is not `wanted` comes out empty.
+    /// For a key that is not `wanted`, `merge` is left empty.
     fn next_key(&mut self, wanted: impl Fn(&[u8]) -> bool) -> Result<Option<Slice>, AnswerError> {
         let Some(first) = self.rows.peek() else { return Ok(None) };
         let key = first.as_ref().map_err(Clone::clone)?.key.clone();
@@ -239,12 +233,12 @@ impl<'a> EntityIterator<'a> {
         while let Some(row) = self.rows.next_if(|row| !row.as_ref().is_ok_and(|it| it.key != key)) {
             let row = row?;
             self.passed += 1;
-            self.query_meter.spend(ITEM_WORK + row.value.len())?;
+            self.meter.spend(ITEM_WORK + row.value.len())?;
             if is_wanted && row.version <= self.at && self.merge.wants_more() {
                 self.merge.add(row.version, &row.value, |_| true)?;
             }
         }
-        self.query_meter.spend(self.merge.work)?;
+        self.meter.spend(self.merge.work)?;
         Ok(Some(key))
     }
 }

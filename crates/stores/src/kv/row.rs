@@ -1,4 +1,4 @@
-//! The key-value store's rows.
+//! The format of the key-value store's rows.
 //!
 //! ```text
 //! key     0  entity                      and the row's version is the write's position
@@ -12,16 +12,18 @@
 //! cell    4 * column + form  name?  value?
 //! ```
 //!
-//! Columns count from 1 there, and 0 is followed by a name. A cell can be passed over, or copied
-//! to another row, without knowing anything about its column.
+//! In a cell, columns count from 1, and 0 is followed by an inline name. A cell can be skipped, or
+//! copied to another row, without looking up its column.
 
 use meridian_model::codec::{self, DecodeError};
 use meridian_model::{Key, Position, ValueRef};
-use meridian_storage::engine::KeyBuf;
 use meridian_storage::varint;
 
 use super::columns::COLUMNS;
 use super::split::SplitId;
+
+/// A key of the usual length needs no allocation.
+type KeyBuf = smallvec::SmallVec<[u8; 32]>;
 
 const ENTITY: u8 = 0;
 const COLUMN: u8 = 1;
@@ -61,7 +63,7 @@ pub(super) fn entity_of(key: &[u8]) -> Result<Key, DecodeError> {
     entity.ok_or(DecodeError::Malformed)
 }
 
-/// Begins a row to which cells are then added.
+/// Begins a row to which cells are then appended.
 pub(super) fn begin_delta(into: &mut Vec<u8>) {
     into.clear();
     into.push(DELTA);
@@ -87,7 +89,7 @@ pub(super) fn write_image<'a>(
     }
 }
 
-/// Its row's version must be that of `split`.
+/// The row's version must be `split.at`.
 pub(super) fn write_split_image(removed_at: Option<Position>, split: SplitId, into: &mut Vec<u8>) {
     into.clear();
     codec::encode_into(&(SPLIT_IMAGE, removed_at, split.number), into);
@@ -97,7 +99,7 @@ pub(super) fn write_split_image(removed_at: Option<Position>, split: SplitId, in
 pub(super) enum AttributeRef<'a> {
     /// Below [`COLUMNS`].
     Column(u8),
-    Spelled(&'a [u8]),
+    Inline(&'a [u8]),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -105,8 +107,8 @@ pub(super) enum CellEncoding {
     Removal,
     /// A [`ValueRef`], encoded.
     Plain,
-    /// A string, in its column's symbols.
-    Packed,
+    /// A string, compressed with its column's symbols.
+    Compressed,
 }
 
 pub(super) fn put_cell(
@@ -114,11 +116,8 @@ pub(super) fn put_cell(
     value: Option<ValueRef<'_>>,
     into: &mut Vec<u8>,
 ) {
-    put_head(
-        attribute,
-        if value.is_some() { CellEncoding::Plain } else { CellEncoding::Removal },
-        into,
-    );
+    let form = if value.is_some() { CellEncoding::Plain } else { CellEncoding::Removal };
+    put_head(attribute, form, into);
     if let Some(value) = value {
         varint::put(codec::encoded_len(&value) as u64, into);
         codec::encode_into(&value, into);
@@ -126,8 +125,8 @@ pub(super) fn put_cell(
 }
 
 #[inline]
-pub(super) fn put_packed_cell(column: u8, codes: &[u8], into: &mut Vec<u8>) {
-    put_head(AttributeRef::Column(column), CellEncoding::Packed, into);
+pub(super) fn put_compressed_cell(column: u8, codes: &[u8], into: &mut Vec<u8>) {
+    put_head(AttributeRef::Column(column), CellEncoding::Compressed, into);
     varint::put_bytes(codes, into);
 }
 
@@ -137,7 +136,7 @@ fn put_head(attribute: AttributeRef<'_>, form: CellEncoding, into: &mut Vec<u8>)
         AttributeRef::Column(number) => {
             varint::put(4 * (u64::from(number) + 1) + form as u64, into)
         }
-        AttributeRef::Spelled(name) => {
+        AttributeRef::Inline(name) => {
             into.push(form as u8);
             varint::put_bytes(name, into);
         }
@@ -150,31 +149,28 @@ pub(super) struct EntityRow<'a> {
     position: Position,
     /// Only an image has one.
     pub(super) removed_at: Option<Position>,
-    /// Where the attributes are instead, if this is the image of a large entity.
+    /// Set if this is the image of a split entity, whose attributes have their own rows.
     pub(super) split: Option<SplitId>,
     kind: u8,
     cells: &'a [u8],
 }
 
-/// Most cells are passed over, so their text is left unchecked until it is wanted.
+/// Most cells are skipped, so their text is not validated until it is needed.
 #[derive(Clone, Copy)]
 pub(super) struct RawCell<'a> {
     pub(super) attribute: AttributeRef<'a>,
     pub(super) version: Position,
     pub(super) form: CellEncoding,
     pub(super) value: &'a [u8],
-    /// All of it, as it is stored.
+    /// The whole cell, as it is stored.
     pub(super) whole: &'a [u8],
 }
 
 impl<'a> EntityRow<'a> {
     #[inline]
     pub(super) fn parse(position: Position, value: &'a [u8]) -> Result<Self, DecodeError> {
-        let (kind, rest) = value.split_first().ok_or(DecodeError::Malformed)?;
-        let (removed_at, cells) = match *kind {
-            DELTA => (None, rest),
-            _ => postcard::take_from_bytes(rest).map_err(|_| DecodeError::Malformed)?,
-        };
+        let (kind, mut cells) = value.split_first().ok_or(DecodeError::Malformed)?;
+        let removed_at = if *kind == DELTA { None } else { codec::take(&mut cells)? };
         if *kind == SPLIT_IMAGE {
             let split = Some(SplitId { at: position, number: codec::decode(cells)? });
             return Ok(Self { position, removed_at, split, kind: *kind, cells: &[] });
@@ -202,11 +198,11 @@ impl<'a> RawCell<'a> {
         let start = *rest;
         let head = varint::take(rest)?;
         let attribute = match head / 4 {
-            0 => AttributeRef::Spelled(varint::take_bytes(rest)?),
+            0 => AttributeRef::Inline(varint::take_bytes(rest)?),
             column if column <= COLUMNS as u64 => AttributeRef::Column(column as u8 - 1),
             _ => return Err(DecodeError::Malformed),
         };
-        let form = [CellEncoding::Removal, CellEncoding::Plain, CellEncoding::Packed]
+        let form = [CellEncoding::Removal, CellEncoding::Plain, CellEncoding::Compressed]
             .get(head as usize % 4);
         let form = *form.ok_or(DecodeError::Malformed)?;
         let value = if form == CellEncoding::Removal { &[] } else { varint::take_bytes(rest)? };

@@ -1,15 +1,15 @@
 //! Large entities, which have a row for each attribute.
 //!
 //! Plain writes are acked before any store sees them, so nothing can limit an entity's size. Once
-//! its image would pass [`Tuning::split_bytes`](crate::Tuning::split_bytes) it is *split*, and stays
-//! so until it is removed. Writing or reading an attribute of it then costs the same however many
-//! others it has. Copies may split at different positions; no answer shows it.
+//! its image would exceed [`Tuning::split_bytes`](crate::Tuning::split_bytes) it is *split*, and
+//! stays so until it is removed. Writing or reading one attribute then costs the same however many
+//! others there are. Copies may split at different positions; no answer depends on that.
 //!
-//! Each split has an id, which starts its attributes' keys. A removal touches none of those rows: it
-//! only ends the split, and sweeps drop them once no kept position can see it.
+//! Each split has an id, which prefixes its attributes' keys. A removal touches none of those rows:
+//! it only ends the split, and compactions drop the rows once no retained position can see it.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 
 use meridian_model::codec::DecodeError;
 use meridian_model::{Key, Position, UnorderedMap};
@@ -17,6 +17,7 @@ use meridian_storage::engine::{Engine, Rows};
 
 use super::row::{ATTRIBUTE, SPLIT};
 use crate::StoreError;
+use crate::lock;
 
 /// No id is used twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,7 +38,7 @@ impl SplitId {
         [&[ATTRIBUTE][..], &at, &number, name.as_bytes()].concat()
     }
 
-    /// Of either kind of key.
+    /// Parses a split's own key, or that of one of its attributes.
     pub(super) fn in_key(key: &[u8]) -> Result<Self, DecodeError> {
         let parse = || {
             let (at, rest) = key.get(1..)?.split_first_chunk()?;
@@ -53,27 +54,23 @@ pub(super) fn all_attributes(engine: &dyn Engine) -> Rows {
     engine.range(&[ATTRIBUTE], &[ATTRIBUTE + 1])
 }
 
-/// The splits that a kept position can see, each with the removal that ended it, if any has.
+/// The splits that a retained position can see, each with the removal that ended it, if any.
 #[derive(Clone, Default)]
 pub(super) struct VisibleSplits(Arc<Mutex<BTreeMap<SplitId, Option<Position>>>>);
 
 impl VisibleSplits {
     pub(super) fn contains(&self, split: SplitId) -> bool {
-        self.lock().contains_key(&split)
+        lock(&self.0).contains_key(&split)
     }
 
-    /// `oldest` must be of a horizon that is saved.
+    /// `oldest` must come from a saved horizon.
     pub(super) fn forget_through(&self, oldest: Position) {
-        self.lock().retain(|_, ended| ended.is_none_or(|ended| ended > oldest));
-    }
-
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<SplitId, Option<Position>>> {
-        self.0.lock().expect("no holder panics")
+        lock(&self.0).retain(|_, ended| ended.is_none_or(|ended| ended > oldest));
     }
 }
 
-/// The writer's list of the entities that are split now. It takes a key for each that has been
-/// given 64 KiB, which is less than the engine's own filters and indexes take for that much.
+/// The writer's map of the entities that are split now. It holds one key for each 64 KiB or more of
+/// data, which is less than the engine's Bloom filters and indexes take.
 #[derive(Default)]
 pub(super) struct Splits {
     current: UnorderedMap<Key, SplitId>,
@@ -87,11 +84,11 @@ impl Splits {
         for row in engine.range(&[SPLIT], &[SPLIT + 1]) {
             let row = row?;
             let split = SplitId::in_key(&row.key)?;
-            // The newest row of each comes first.
+            // The newest row of each split comes first.
             if splits.visible.contains(split) {
                 continue;
             }
-            splits.visible.lock().insert(split, row.value.is_empty().then_some(row.version));
+            lock(&splits.visible.0).insert(split, row.value.is_empty().then_some(row.version));
             if !row.value.is_empty() {
                 let entity = Key::from_utf8(&*row.value).map_err(|_| DecodeError::Malformed)?;
                 splits.current.insert(entity, split);
@@ -109,7 +106,7 @@ impl Splits {
         let number = if self.last.at == at { self.last.number + 1 } else { 0 };
         self.last = SplitId { at, number };
         self.current.insert(entity.clone(), self.last);
-        self.visible.lock().insert(self.last, None);
+        lock(&self.visible.0).insert(self.last, None);
         engine.put_version(&self.last.key(), at, entity.as_bytes());
         self.last
     }
@@ -117,7 +114,7 @@ impl Splits {
     /// Does nothing unless the entity is split.
     pub(super) fn end(&mut self, engine: &dyn Engine, entity: &str, at: Position) {
         if let Some(split) = self.current.remove(entity) {
-            self.visible.lock().insert(split, Some(at));
+            lock(&self.visible.0).insert(split, Some(at));
             engine.put_version(&split.key(), at, &[]);
         }
     }

@@ -1,8 +1,8 @@
-//! Shortens the strings of one attribute, each by itself, with a table of their commonest pieces.
+//! FSST compression for the strings of one attribute, each of which can be decoded by itself.
 //!
-//! This is FSST: a byte stands for one of 255 *symbols* of up to eight bytes, or escapes the next.
-//! The library finds the symbols. Its coder takes 160 KiB for each table and trusts what it reads,
-//! so the coding is done here, in 7 KiB, and is safe with any table and any codes.
+//! A code byte stands for one of 255 *symbols* of up to eight bytes, or escapes the next byte. The
+//! library trains the symbols. Its coder takes 160 KiB for each table and trusts its input, so the
+//! coder is written here: it takes 7 KiB, and is safe with any table and any codes.
 
 use meridian_model::codec::DecodeError;
 
@@ -13,13 +13,13 @@ pub(super) struct Symbols {
     /// By code, first byte lowest. A symbol ends at its last byte that is not zero.
     words: [u64; 256],
     lengths: [u8; 256],
-    /// A code to try, by a text's first byte, by its first two, and by its first three.
+    /// Candidate codes, by a text's first byte, by its first two, and by its first three.
     singles: [u8; 256],
     pairs: [u8; SLOTS],
     longer: [u8; SLOTS],
 }
 
-/// No two pairs of digits share a slot, and no two pairs of small letters.
+/// No two pairs of digits share a slot, and no two pairs of lowercase letters.
 fn pair_slot(word: u64) -> usize {
     (usize::from(word as u8) * 41 + usize::from((word >> 8) as u8)) % SLOTS
 }
@@ -29,14 +29,14 @@ fn longer_slot(word: u64) -> usize {
 }
 
 impl Symbols {
-    /// Whether `text` can be learnt from.
-    pub(super) fn is_example(text: &str) -> bool {
+    /// Whether `text` can be used for training.
+    pub(super) fn is_sample(text: &str) -> bool {
         !text.is_empty() && !text.contains('\0')
     }
 
-    /// The symbols that suit `examples`. It takes a few milliseconds.
-    pub(super) fn find(examples: &[Vec<u8>]) -> Vec<u64> {
-        let found = fsst::Compressor::train(&examples.iter().map(Vec::as_slice).collect());
+    /// Trains symbols on `samples`, which takes a few milliseconds.
+    pub(super) fn train(samples: &[Vec<u8>]) -> Vec<u64> {
+        let found = fsst::Compressor::train(&samples.iter().map(Vec::as_slice).collect());
         found.symbol_table().iter().map(|symbol| symbol.to_u64()).collect()
     }
 
@@ -61,8 +61,8 @@ impl Symbols {
         table
     }
 
-    /// A code for the start of `word`, and how much of it that covers. Which kind it will be is
-    /// anyone's guess, so there are no branches.
+    /// A code for the start of `word`, and how many bytes it covers. The symbol's length is
+    /// unpredictable, so this is branchless.
     #[inline]
     fn longest(&self, word: u64) -> (u8, usize) {
         use std::hint::select_unpredictable as select;
@@ -74,7 +74,7 @@ impl Symbols {
         select((longer != ESCAPE) & (agreed >= length), (longer, length), short)
     }
 
-    /// The text for `codes`, made in `buffer`.
+    /// Decodes `codes` into `buffer`.
     #[inline]
     pub(super) fn unpack<'a>(
         &self,
@@ -97,20 +97,20 @@ impl Symbols {
     }
 }
 
-/// Packs many strings at once.
+/// Compresses many strings at once.
 ///
-/// Where a symbol starts depends on the one before it, and each takes three loads in a row to
-/// find. Taking a step of each string in turn lets the processor overlap those.
+/// Where a symbol starts depends on the one before it, and finding each takes three dependent
+/// loads. Interleaving the strings lets the CPU overlap those loads.
 pub(super) struct SymbolEncoder<'a> {
     /// For each string: its text, eight zeros, and room for its codes. No symbol ends in a zero, so
     /// none can reach past the text.
     buffer: Vec<u8>,
-    lanes: Vec<EncoderSlot<'a>>,
-    /// The numbers of the lanes that have text left.
+    slots: Vec<EncoderSlot<'a>>,
+    /// The indexes of the slots that have text left.
     unfinished: Vec<usize>,
 }
 
-/// One string's places in the buffer.
+/// One string's offsets in the buffer.
 struct EncoderSlot<'a> {
     symbols: &'a Symbols,
     read: usize,
@@ -121,10 +121,9 @@ struct EncoderSlot<'a> {
 impl<'a> SymbolEncoder<'a> {
     const PADDING: usize = 8;
 
-    /// With room for about so many `bytes` of text.
     pub(super) fn with_capacity(bytes: usize) -> Self {
-        let (lanes, unfinished) = (Vec::with_capacity(bytes / 16), Vec::with_capacity(bytes / 16));
-        Self { buffer: Vec::with_capacity(4 * bytes), lanes, unfinished }
+        let (slots, unfinished) = (Vec::with_capacity(bytes / 16), Vec::with_capacity(bytes / 16));
+        Self { buffer: Vec::with_capacity(4 * bytes), slots, unfinished }
     }
 
     #[inline]
@@ -132,37 +131,37 @@ impl<'a> SymbolEncoder<'a> {
         let (read, end) = (self.buffer.len(), self.buffer.len() + text.len());
         self.buffer.extend_from_slice(text);
         self.buffer.resize(end + Self::PADDING + 2 * text.len(), 0);
-        self.unfinished.extend((read < end).then_some(self.lanes.len()));
-        self.lanes.push(EncoderSlot { symbols, read, end, written: end + Self::PADDING });
+        self.unfinished.extend((read < end).then_some(self.slots.len()));
+        self.slots.push(EncoderSlot { symbols, read, end, written: end + Self::PADDING });
     }
 
-    /// Gives each string's codes, in the order that they were added.
+    /// Returns each string's codes, in the order that the strings were added.
     pub(super) fn pack(&mut self) -> impl Iterator<Item = &[u8]> {
-        let (buffer, lanes) = (&mut self.buffer[..], &mut self.lanes[..]);
+        let (buffer, slots) = (&mut self.buffer[..], &mut self.slots[..]);
         let mut unfinished = &mut self.unfinished[..];
         while !unfinished.is_empty() {
             let mut left = 0;
             for nth in 0..unfinished.len() {
-                let lane = &mut lanes[unfinished[nth]];
-                let EncoderSlot { symbols, read, end, written } = *lane;
+                let slot = &mut slots[unfinished[nth]];
+                let EncoderSlot { symbols, read, end, written } = *slot;
                 let word = u64::from_le_bytes(*buffer[read..].first_chunk().expect("padded"));
                 let (code, length) = symbols.longest(word);
                 buffer[written..][..2].copy_from_slice(&[code, word as u8]);
-                lane.read = read + length;
-                lane.written = written + 1 + usize::from(code == ESCAPE);
-                // When a string ends is anyone's guess too.
+                slot.read = read + length;
+                slot.written = written + 1 + usize::from(code == ESCAPE);
+                // Branchless, since where a string ends is unpredictable too.
                 unfinished[left] = unfinished[nth];
                 left += usize::from(read + length < end);
             }
             unfinished = &mut unfinished[..left];
         }
         self.unfinished.clear();
-        self.lanes.iter().map(|lane| &self.buffer[lane.end + Self::PADDING..lane.written])
+        self.slots.iter().map(|slot| &self.buffer[slot.end + Self::PADDING..slot.written])
     }
 
     pub(super) fn clear(&mut self) {
         self.buffer.clear();
-        self.lanes.clear();
+        self.slots.clear();
     }
 }
 
@@ -174,10 +173,10 @@ mod tests {
     use super::*;
 
     fn round_trip(symbols: &Symbols, text: &[u8]) -> usize {
-        let (texts, mut packer) =
+        let (texts, mut encoder) =
             ([&text[..text.len() / 2], text], SymbolEncoder::with_capacity(0));
-        texts.iter().for_each(|text| packer.add(symbols, text));
-        let codes = Vec::from_iter(packer.pack());
+        texts.iter().for_each(|text| encoder.add(symbols, text));
+        let codes = Vec::from_iter(encoder.pack());
         for (codes, text) in codes.iter().zip(texts) {
             assert_eq!(symbols.unpack(codes, &mut Vec::new()), Ok(text));
         }
@@ -207,7 +206,7 @@ mod tests {
     fn texts_like_the_examples_shrink() {
         let time =
             |nth: u32| format!("2027-01-{:02}T10:{:02}:00Z", nth % 31, nth % 60).into_bytes();
-        let symbols = Symbols::new(&Symbols::find(&Vec::from_iter((0..800).map(time))));
+        let symbols = Symbols::new(&Symbols::train(&Vec::from_iter((0..800).map(time))));
         assert!((800..900).all(|nth| round_trip(&symbols, &time(nth)) <= 7));
     }
 }

@@ -1,5 +1,5 @@
-//! One blocking connection. Any failure of it is [`StoreError::Unreachable`], which costs the copy
-//! time and nothing else.
+//! One blocking connection. Any failure is [`StoreError::Unreachable`], which delays the copy but
+//! loses nothing.
 
 use std::collections::BTreeMap;
 use std::pin::Pin;
@@ -16,22 +16,22 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::StoreError;
 
-/// How long a server may be silent before the connection is given up, unless the URL says.
+/// How long a server may be silent before the connection is dropped, unless the URL sets a timeout.
 const TIMEOUT: Duration = Duration::from_secs(20);
 
-/// The URL's own options come after these. A plan is made once, perhaps while the table is empty,
-/// so it must use the indexes whatever the statistics say.
+/// The URL's own options override these. A statement is planned once, perhaps while the table is
+/// empty, so it must use the indexes whatever the statistics say.
 const OPTIONS: &str = "-c search_path=meridian -c client_min_messages=warning -c jit=off \
     -c enable_seqscan=off -c enable_hashjoin=off -c enable_mergejoin=off -c enable_bitmapscan=off";
 
-/// A commit must be durable, since the log is trimmed behind it. Temporary tables come last, so
-/// that a caller of `whole_position` cannot put one in its way.
+/// A commit must be durable, since the log is trimmed behind it. `pg_temp` is searched last, so
+/// that a caller of `whole_position` cannot shadow its tables.
 const SETTINGS: &str = "SELECT set_config('synchronous_commit', 'on', false)
         WHERE current_setting('synchronous_commit') = 'off';
     SELECT set_config('search_path', current_setting('search_path') || ',pg_temp', false);
     SET default_transaction_isolation = 'read committed'";
 
-/// Started by the first copy to open, and so at the low priority that stores are opened at.
+/// Started by the first copy to open, so its thread inherits a store's low priority.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(1).thread_name("postgres");
@@ -47,7 +47,7 @@ pub(crate) struct PgConnection {
     prepared: BTreeMap<&'static str, Statement>,
 }
 
-/// The server sends them only as fast as they are taken.
+/// A stream of rows, with backpressure on the server.
 pub(crate) struct PgRows(Pin<Box<RowStream>>);
 
 impl PgConnection {
@@ -76,7 +76,7 @@ impl PgConnection {
         wait(self.client.batch_execute(statements))
     }
 
-    /// Gives the number of rows that it changed.
+    /// Returns the number of rows changed.
     pub(crate) fn execute(
         &mut self,
         sql: &'static str,

@@ -1,17 +1,18 @@
 //! A copy of the key-value store that is kept in PostgreSQL, where SQL can read it.
 //!
 //! It is a [`Store`] like any other: one copy of one shard, fed by its stripe, seeded by a sibling,
-//! and compared by `verify`. All the shards share [two tables](tables.sql), and never wait for each other.
+//! and compared by `verify`. All the shards share [two tables](tables.sql), and never wait for each
+//! other.
 //!
 //! - A row is one *version* of an entity: its whole state, from one write until the next.
 //! - A shard's rows and its position change in one SQL transaction, so applying is also saving.
-//! - A transaction of Meridian's spans shards, which take it at different moments. The view
-//!   `entities` therefore shows the versions at the latest position that all the shards hold.
-//! - Opening a copy writes its boot in the shard's row, and every later transaction looks for it
-//!   there. So nothing is written by an earlier boot, or read from a server that has gone back.
+//! - A Meridian transaction spans shards, which apply it at different moments. The view `entities`
+//!   therefore shows the versions at the latest position that all the shards hold.
+//! - Opening a copy writes its boot id in the shard's row, as a fencing token that every later
+//!   transaction checks. So an earlier boot cannot write, and a rolled-back server is not read.
 
 mod connection;
-mod formats;
+
 mod read;
 mod row;
 mod store;
@@ -21,15 +22,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use meridian_model::{Cluster, ClusterId, Peer, Shard, StoreKind};
+use meridian_model::{Cluster, ClusterId, Format, FormatRegistry, Peer, Shard, StoreKind, codec};
 use meridian_protocol::BootId;
 use tokio_postgres::Config;
 
 use self::connection::PgConnection;
-pub use self::formats::describe_formats;
 use crate::{Store, StoreError, StoreSpec};
 
-/// Where one copy is kept, and whose it is. Making one sends no request.
+/// Where one copy is kept, and which node owns it. Creating this sends no request.
 #[derive(Clone)]
 pub struct PgShard {
     database: Config,
@@ -61,18 +61,18 @@ impl PgShard {
         Ok(Some(Self { database, cluster: cluster.id(), node, shard, shards }))
     }
 
-    /// The copy as it was last committed; or an empty one. While it is being seeded, it keeps its
-    /// sibling's checkpoint in the folder `landing`.
+    /// Opens the copy as it was last committed, or an empty one. While it is being seeded, it keeps
+    /// its sibling's checkpoint in the folder `staging`.
     pub fn open(
         &self,
         spec: &StoreSpec,
         boot: BootId,
-        landing: &Path,
+        staging: &Path,
     ) -> Result<Arc<dyn Store>, StoreError> {
-        Ok(Arc::new(store::Postgres::open(PgLease { place: self.clone(), boot }, spec, landing)?))
+        Ok(Arc::new(store::Postgres::open(PgLease { place: self.clone(), boot }, spec, staging)?))
     }
 
-    /// Whether the copy could be opened now. It changes nothing.
+    /// Checks that the copy could be opened now, and changes nothing.
     pub fn check(&self) -> Result<(), StoreError> {
         write::begin_claim(&PgLease { place: self.clone(), boot: BootId(0) }).map(drop)
     }
@@ -89,7 +89,7 @@ impl PgShard {
     }
 }
 
-/// One boot's hold on its place.
+/// A shard, with the boot id that fences out its earlier owners.
 struct PgLease {
     place: PgShard,
     boot: BootId,
@@ -103,4 +103,12 @@ impl PgLease {
     fn lost() -> StoreError {
         StoreError::Unreachable("the shard's row in PostgreSQL is not as this node left it".into())
     }
+}
+
+/// Describes the PostgreSQL copy's formats, for the golden-file tests.
+pub fn describe_formats(formats: &mut impl FormatRegistry) {
+    formats.shape::<crate::StoreHeader>(Format::Postgres, "header");
+    formats.shape::<crate::exchange::EntityVersion>(Format::Postgres, "state");
+    let tables = codec::fingerprint(include_str!("tables.sql"));
+    formats.sample(Format::Postgres, "hash of tables.sql", &tables.to_le_bytes());
 }

@@ -1,7 +1,7 @@
-//! How a version is spelt in the table `versions`.
+//! How a version is encoded in the table `versions`.
 //!
-//! It is there twice. `attributes` is for people. `state` is for the store, since JSON has no
-//! place for an attribute's version, and cannot tell every value from every other.
+//! It is stored twice. `attributes` is JSON, for SQL users. `state` is for the store, since JSON
+//! has no room for an attribute's version, and cannot distinguish every type of value.
 
 use meridian_api::json;
 use meridian_model::query::{Cell, EntityState};
@@ -30,7 +30,7 @@ pub(crate) fn bigint(position: Position) -> i64 {
     position.0.cast_signed()
 }
 
-/// PostgreSQL's text cannot hold a zero byte. This keeps texts distinct, and in the same order.
+/// PostgreSQL's text cannot hold a zero byte. This escaping keeps strings distinct and in order.
 pub(crate) fn escape(text: &str) -> String {
     text.replace('\x01', "\x01\x02").replace('\0', "\x01\x01")
 }
@@ -39,12 +39,12 @@ pub(crate) fn column<'a, T: FromSql<'a>>(row: &'a Row, name: &str) -> Result<T, 
     row.try_get(name).map_err(unreachable)
 }
 
-/// From a row's `state`, which has a checksum.
+/// Decodes a row's `state`, and verifies its checksum.
 pub(crate) fn version(row: &Row) -> Result<EntityVersion, StoreError> {
     Ok(codec::unseal(Format::Postgres, column(row, "state")?)?)
 }
 
-/// Makes `version` the next, forgetting the removals that are due.
+/// Applies `write` to `version`, and drops the tombstones at or before `due`.
 pub(crate) fn advance(version: &mut EntityVersion, at: Position, write: &Write, due: Position) {
     let (since, state) = (&mut version.since, &mut version.state);
     *since = at;
@@ -62,17 +62,17 @@ pub(crate) fn advance(version: &mut EntityVersion, at: Position, write: &Write, 
     }
 }
 
-/// `None` if nothing is left of the entity or the attribute, so that its row may go in time.
+/// `None` if nothing is left of the entity or the attribute, so that its row can expire.
 fn attributes(version: &EntityVersion) -> Option<String> {
     let (state, is_split) = (&version.state, version.split_at.is_some());
-    let spelt = |cell: &Cell| {
+    let to_json = |cell: &Cell| {
         let value = match cell.value.as_ref()? {
             Value::String(text) => escape(text).into(),
             other => json::value(Some(other.as_ref())),
         };
         Some((escape(&cell.attribute), value))
     };
-    let object: serde_json::Map<_, _> = state.cells.iter().filter_map(spelt).collect();
+    let object: serde_json::Map<_, _> = state.cells.iter().filter_map(to_json).collect();
     let exists = !object.is_empty() || (is_split && version.attribute().is_none());
     exists.then(|| serde_json::Value::Object(object).to_string())
 }
@@ -89,7 +89,7 @@ pub(crate) struct Inserts {
     attributes: Vec<Option<String>>,
     states: Vec<Vec<u8>>,
     bytes: usize,
-    /// How many it has had in all.
+    /// The total number of rows added, including those already sent.
     pub(crate) added: usize,
 }
 

@@ -1,9 +1,9 @@
-//! The store trait, on one connection that writes and as many as there are readers.
+//! The store trait, on one connection for the writer and a pool for readers.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 
 use meridian_model::query::{Query, QueryAnswer, QueryError};
 use meridian_model::{FoldNumber, Position};
@@ -14,43 +14,41 @@ use super::connection::PgConnection;
 use super::read::{self, PgSnapshot};
 use super::write::PgWriter;
 use crate::exchange::StagingStore;
+use crate::lock;
 use crate::{
     AnswerError, Checkpoint, Chunk, Dataset, Medium, QueryMeter, SaveUrgency, ScrubThrottle, Store,
     StoreError, StoreSpec,
 };
 
 pub(crate) struct Postgres {
-    claim: Arc<PgLease>,
+    lease: Arc<PgLease>,
     spec: StoreSpec,
     writer: Mutex<PgWriter>,
-    /// What is committed, and whether `save` has been called since. That is how a host learns of it.
+    /// What is committed. A save is reported as due after each commit, since that is how the host
+    /// learns of a new saved watermark.
     progress: Mutex<(Watermark, SaveUrgency)>,
-    /// Never more than have been in use at once, which the desks limit.
+    /// Never more than have been in use at once, which the job classes limit.
     idle: Mutex<Vec<PgConnection>>,
     staging: Mutex<Option<StagingStore>>,
     staging_folder: PathBuf,
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no holder panics")
-}
-
 impl Postgres {
     pub(crate) fn open(
-        claim: PgLease,
+        lease: PgLease,
         spec: &StoreSpec,
-        landing: &Path,
+        staging: &Path,
     ) -> Result<Self, StoreError> {
-        let claim = Arc::new(claim);
-        let writer = PgWriter::open(Arc::clone(&claim), spec)?;
+        let lease = Arc::new(lease);
+        let writer = PgWriter::open(Arc::clone(&lease), spec)?;
         let store = Self {
-            claim,
+            lease,
             spec: spec.clone(),
             progress: Mutex::new((writer.header.mark(), SaveUrgency::NotNeeded)),
             writer: Mutex::new(writer),
             idle: Mutex::default(),
             staging: Mutex::default(),
-            staging_folder: landing.to_owned(),
+            staging_folder: staging.to_owned(),
         };
         store.clear_staging(&mut None)?;
         Ok(store)
@@ -67,11 +65,11 @@ impl Postgres {
     }
 
     fn connect(&self) -> Result<PgConnection, StoreError> {
-        PgConnection::open(&self.claim.place.database)
+        PgConnection::open(&self.lease.place.database)
     }
 
-    fn clear_staging(&self, landing: &mut Option<StagingStore>) -> Result<(), StoreError> {
-        *landing = None;
+    fn clear_staging(&self, staging: &mut Option<StagingStore>) -> Result<(), StoreError> {
+        *staging = None;
         match std::fs::remove_dir_all(&self.staging_folder) {
             Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
             _ => Ok(()),
@@ -107,7 +105,7 @@ impl Store for Postgres {
 
     fn answer_under(
         &self,
-        query_meter: &QueryMeter,
+        meter: &QueryMeter,
         at: Position,
         query: &Query,
     ) -> Result<QueryAnswer, AnswerError> {
@@ -116,17 +114,17 @@ impl Store for Postgres {
         }
         let idle = lock(&self.idle).pop();
         let mut snapshot =
-            PgSnapshot::begin(idle.map_or_else(|| self.connect(), Ok)?, &self.claim)?;
+            PgSnapshot::begin(idle.map_or_else(|| self.connect(), Ok)?, &self.lease)?;
         // A query that fails may have left rows unread, so its connection is not kept.
-        let answer = match (snapshot.check(at), query) {
+        let answer = match (snapshot.query(at, meter), query) {
             (Err(error), _) => Err(error),
-            (Ok(()), Query::Get(asked)) => Ok(snapshot.get((at, query_meter), asked)?),
-            (Ok(()), Query::Scan { filter, after, after_attribute, limit }) => {
+            (Ok(mut reader), Query::Get(asked)) => Ok(reader.get(asked)?),
+            (Ok(mut reader), Query::Scan { filter, after, after_attribute, limit }) => {
                 let after = (after.as_ref(), after_attribute.as_ref());
-                Ok(snapshot.scan((at, query_meter), (self.spec.buckets, filter), after, *limit)?)
+                Ok(reader.scan((self.spec.buckets, filter), after, *limit)?)
             }
-            (Ok(()), Query::Digest { .. }) => Ok(snapshot.digest(at, &self.spec, query_meter)?),
-            (Ok(()), _) => Err(QueryError::Unsupported),
+            (Ok(mut reader), Query::Digest { .. }) => Ok(reader.digest(&self.spec)?),
+            (Ok(_), _) => Err(QueryError::Unsupported),
         };
         let connection = snapshot.end()?;
         lock(&self.idle).push(connection);
@@ -134,22 +132,22 @@ impl Store for Postgres {
     }
 
     fn checkpoint(&self) -> Result<Option<Box<dyn Checkpoint>>, StoreError> {
-        PgSnapshot::begin(self.connect()?, &self.claim)?.checkpoint(&self.spec)
+        PgSnapshot::begin(self.connect()?, &self.lease)?.checkpoint(&self.spec)
     }
 
     fn restore(&self, chunk: &Chunk) -> Result<(), StoreError> {
-        let mut landing = lock(&self.staging);
+        let mut staging = lock(&self.staging);
         if chunk.number == 0 {
-            self.clear_staging(&mut landing)?;
-            *landing = Some(StagingStore::open(&self.spec, Medium::Folder(&self.staging_folder))?);
+            self.clear_staging(&mut staging)?;
+            *staging = Some(StagingStore::open(&self.spec, Medium::Folder(&self.staging_folder))?);
         }
-        let landed = landing.as_ref().ok_or(StoreError::BadCheckpoint)?.take(chunk)?;
-        let Some((header, versions)) = landed else { return Ok(()) };
+        let staged = staging.as_ref().ok_or(StoreError::BadCheckpoint)?.take(chunk)?;
+        let Some((header, versions)) = staged else { return Ok(()) };
         self.write(|writer| writer.restore(header, versions))?;
-        self.clear_staging(&mut landing)
+        self.clear_staging(&mut staging)
     }
 
-    fn scrub(&self, pace: ScrubThrottle<'_>) -> Result<(), StoreError> {
-        read::scrub(self.connect()?, self.spec.buckets, pace)
+    fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<(), StoreError> {
+        read::scrub(self.connect()?, self.spec.buckets, throttle)
     }
 }

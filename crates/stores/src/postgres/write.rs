@@ -1,4 +1,4 @@
-//! Every change to a shard. Each is one SQL transaction, which begins with the shard's own row.
+//! Changes to a shard. Each is one SQL transaction, which begins by updating the shard's own row.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,49 +12,50 @@ use super::PgLease;
 use super::connection::PgConnection;
 use super::row::{self, FOR_EVER, Inserts, bigint, column, escape};
 use crate::exchange::{EntityVersion, Versions};
+use crate::store::writes_of;
 use crate::{Dataset, Horizon, StoreError, StoreHeader, StoreSpec, answers};
 
-/// One step drops this many spent rows more than it adds, so that none takes long.
-const SWEEP_ROWS: usize = 1_000;
+/// One apply deletes at most this many more dead rows than it adds, so that none takes long.
+const GARBAGE_ROWS: usize = 1_000;
 
-/// A node that hangs in the middle of a step loses its locks, so that its successor can open.
-const IMPATIENT: &str = "SET idle_in_transaction_session_timeout = '60s'";
+/// A node that hangs in mid-transaction loses its locks, so that its successor can open the copy.
+const IDLE_TIMEOUT: &str = "SET idle_in_transaction_session_timeout = '60s'";
 
-const SURVEY: &str = "SELECT quote_ident(schema) AS schema,
+const INSPECT_SCHEMA: &str = "SELECT quote_ident(schema) AS schema,
         to_regnamespace(quote_ident(schema)) IS NOT NULL AS has_schema,
         to_regclass('shards') IS NOT NULL AS has_tables,
         current_setting('server_encoding') = 'UTF8' AS is_utf8
     FROM split_part(current_setting('search_path'), ',', 1) AS schema";
 
-const RIVAL: &str = "SELECT node, cluster <> $2 AS is_foreign FROM shards
+const OTHER_OWNER: &str = "SELECT node, cluster <> $2 AS is_foreign FROM shards
     WHERE cluster <> $2 OR (shard = $1 AND node <> $3) LIMIT 1";
 
 const CLAIM: &str =
     "INSERT INTO shards (shard, of, cluster, node, boot) VALUES ($1, $2, $3, $4, $5)
     ON CONFLICT (shard) DO UPDATE SET boot = excluded.boot RETURNING header";
 
-const MOVE: &str =
+const ADVANCE: &str =
     "UPDATE shards SET position = $3, oldest = $4, header = $5 WHERE shard = $1 AND boot = $2";
 
 const CLEAR: &str = "DELETE FROM versions WHERE bucket >= $1 AND bucket < $2";
 
 /// A split entity's own row lasts until the entity is removed.
-const OVERTAKE: &str =
+const SUPERSEDE: &str =
     "UPDATE versions SET until = CASE WHEN split_at IS NULL THEN first ELSE until END
     FROM unnest($1::text[], $2::bigint[]) AS written (entity, first)
     WHERE key = entity AND name = '' AND until = 9223372036854775807 RETURNING state";
 
-const OVERTAKE_ATTRIBUTES: &str =
+const SUPERSEDE_ATTRIBUTES: &str =
     "UPDATE versions SET until = $2 FROM unnest($3::text[]) AS written
     WHERE key = $1 AND name = written AND until = 9223372036854775807";
 
-const OVERTAKE_SPLIT: &str =
+const SUPERSEDE_SPLIT: &str =
     "UPDATE versions SET until = $2 WHERE key = $1 AND until = 9223372036854775807";
 
 /// The newest versions are fetched for this many entities at a time, since each may be 64 KiB.
-const OVERTAKEN_AT_ONCE: usize = 256;
+const SUPERSEDED_AT_ONCE: usize = 256;
 
-const SWEEP: &str = "DELETE FROM versions WHERE ctid = ANY (ARRAY(
+const COLLECT_GARBAGE: &str = "DELETE FROM versions WHERE ctid = ANY (ARRAY(
     SELECT ctid FROM versions
         WHERE until < 9223372036854775807 AND until <= $3 AND bucket >= $1 AND bucket < $2
     UNION ALL SELECT ctid FROM versions
@@ -62,26 +63,26 @@ const SWEEP: &str = "DELETE FROM versions WHERE ctid = ANY (ARRAY(
         AND bucket >= $1 AND bucket < $2
     LIMIT $5))";
 
-/// Those of one entity, in order.
+/// The writes to one entity, in order.
 type EntityWrites<'a> = Vec<(Position, &'a Write)>;
 
-/// After an error it must be dropped.
+/// Must be dropped after an error.
 pub(crate) struct PgWriter {
-    claim: Arc<PgLease>,
+    lease: Arc<PgLease>,
     spec: StoreSpec,
     connection: PgConnection,
     pub(crate) header: StoreHeader,
-    /// No row is left that this horizon has no need of.
-    swept: Horizon,
+    /// Every row that is dead under this horizon has been deleted.
+    collected: Horizon,
 }
 
 impl PgWriter {
-    pub(crate) fn open(claim: Arc<PgLease>, spec: &StoreSpec) -> Result<Self, StoreError> {
-        let (connection, header) = begin_claim(&claim)?;
+    pub(crate) fn open(lease: Arc<PgLease>, spec: &StoreSpec) -> Result<Self, StoreError> {
+        let (connection, header) = begin_claim(&lease)?;
         connection.run("COMMIT")?;
-        let (spec, swept) = (spec.clone(), Horizon::default());
-        let mut writer = Self { claim, spec, connection, header, swept };
-        // Rows at position 0 are of an import whose fold was not applied, or of a discarded copy.
+        let (spec, collected) = (spec.clone(), Horizon::default());
+        let mut writer = Self { lease, spec, connection, header, collected };
+        // Rows at position 0 are from an import whose fold was not applied, or a discarded copy.
         if writer.header.mark().position == Position::ZERO {
             writer.replace(writer.header.clone(), std::iter::empty())?;
         }
@@ -109,7 +110,7 @@ impl PgWriter {
         header: StoreHeader,
         versions: Versions,
     ) -> Result<(), StoreError> {
-        self.swept = Horizon::default();
+        self.collected = Horizon::default();
         self.replace(header, versions)
     }
 
@@ -123,33 +124,31 @@ impl PgWriter {
             header.advance(first + nth, batch, &self.spec.tuning);
         }
         let mut by_entity = BTreeMap::<&Key, EntityWrites<'_>>::new();
-        for entry in batches.iter().flat_map(|batch| &batch.entries) {
-            for write in &entry.writes {
-                by_entity.entry(&write.entity).or_default().push((entry.position, write));
-            }
+        for (at, write) in batches.iter().flat_map(writes_of) {
+            by_entity.entry(&write.entity).or_default().push((at, write));
         }
         self.begin(&header)?;
         let (by_entity, mut inserts) = (Vec::from_iter(by_entity), Inserts::default());
-        for some in by_entity.chunks(OVERTAKEN_AT_ONCE) {
-            let mut newest = self.overtake(some)?;
+        for some in by_entity.chunks(SUPERSEDED_AT_ONCE) {
+            let mut newest = self.supersede(some)?;
             for (entity, writes) in some {
                 let version = newest.remove(*entity).unwrap_or_else(|| absent(entity));
                 self.write(&mut inserts, version, writes, header.horizon())?;
             }
         }
         inserts.flush(&mut self.connection)?;
-        self.sweep(header.horizon(), inserts.added)?;
+        self.collect_garbage(header.horizon(), inserts.added)?;
         self.commit(header)
     }
 
-    /// Ends the newest version of each entity at its first write, and gives those versions.
-    fn overtake(
+    /// Ends the newest version of each entity at its first write, and returns those versions.
+    fn supersede(
         &mut self,
         by_entity: &[(&Key, EntityWrites<'_>)],
     ) -> Result<BTreeMap<Key, EntityVersion>, StoreError> {
         let firsts = by_entity.iter().map(|(key, writes)| (escape(key), bigint(writes[0].0)));
         let (keys, firsts): (Vec<_>, Vec<_>) = firsts.unzip();
-        let rows = self.connection.query(OVERTAKE, &[&keys, &firsts])?;
+        let rows = self.connection.query(SUPERSEDE, &[&keys, &firsts])?;
         rows.map(|row| row::version(&row?).map(|it| (it.entity.clone(), it))).collect()
     }
 
@@ -163,7 +162,7 @@ impl PgWriter {
     ) -> Result<(), StoreError> {
         for (nth, &(at, write)) in writes.iter().enumerate() {
             if version.split_at.is_some() {
-                self.overtake_split(inserts, at, write)?;
+                self.supersede_split(inserts, at, write)?;
             }
             version.split_at.take_if(|_| write.removed);
             row::advance(&mut version, at, write, horizon.removals_after);
@@ -179,7 +178,7 @@ impl PgWriter {
     }
 
     /// Ends the rows of a split entity that `write` replaces.
-    fn overtake_split(
+    fn supersede_split(
         &mut self,
         inserts: &mut Inserts,
         at: Position,
@@ -188,10 +187,10 @@ impl PgWriter {
         inserts.flush(&mut self.connection)?;
         let (key, at) = (escape(&write.entity), bigint(at));
         if write.removed {
-            return self.connection.execute(OVERTAKE_SPLIT, &[&key, &at]);
+            return self.connection.execute(SUPERSEDE_SPLIT, &[&key, &at]);
         }
         let names = Vec::from_iter(write.changes.iter().map(|(name, _)| escape(name)));
-        self.connection.execute(OVERTAKE_ATTRIBUTES, &[&key, &at, &names])
+        self.connection.execute(SUPERSEDE_ATTRIBUTES, &[&key, &at, &names])
     }
 
     /// Moves each cell of `version` to a row of its own, splitting the entity if that is new.
@@ -211,16 +210,18 @@ impl PgWriter {
         })
     }
 
-    fn sweep(&mut self, horizon: Horizon, added: usize) -> Result<(), StoreError> {
-        if horizon == self.swept {
+    fn collect_garbage(&mut self, horizon: Horizon, added: usize) -> Result<(), StoreError> {
+        if horizon == self.collected {
             return Ok(());
         }
         let (start, end) = self.buckets();
         let (oldest, removals) = (bigint(horizon.oldest), bigint(horizon.removals_after));
-        let most = (added + SWEEP_ROWS) as i64;
-        let dropped = self.connection.execute(SWEEP, &[&start, &end, &oldest, &removals, &most])?;
-        if dropped < most as u64 {
-            self.swept = horizon;
+        let max_rows = (added + GARBAGE_ROWS) as i64;
+        let dropped = self
+            .connection
+            .execute(COLLECT_GARBAGE, &[&start, &end, &oldest, &removals, &max_rows])?;
+        if dropped < max_rows as u64 {
+            self.collected = horizon;
         }
         Ok(())
     }
@@ -245,10 +246,11 @@ impl PgWriter {
     /// The lock on the shard's row keeps a later boot waiting until this transaction has ended.
     fn begin(&mut self, next: &StoreHeader) -> Result<(), StoreError> {
         let (shard, boot, header) =
-            (self.claim.place.number(), self.claim.boot(), codec::seal(Format::Postgres, next));
+            (self.lease.place.number(), self.lease.boot(), codec::seal(Format::Postgres, next));
         let (position, oldest) = (bigint(next.mark().position), bigint(next.horizon().oldest));
         self.connection.run("BEGIN")?;
-        let moved = self.connection.execute(MOVE, &[&shard, &boot, &position, &oldest, &header])?;
+        let moved =
+            self.connection.execute(ADVANCE, &[&shard, &boot, &position, &oldest, &header])?;
         if moved == 1 { Ok(()) } else { Err(PgLease::lost()) }
     }
 
@@ -263,14 +265,14 @@ impl PgWriter {
     }
 }
 
-/// Nothing has changed until the connection commits.
-pub(crate) fn begin_claim(claim: &PgLease) -> Result<(PgConnection, StoreHeader), StoreError> {
-    let mut connection = PgConnection::open(&claim.place.database)?;
-    connection.run(IMPATIENT)?;
+/// Nothing changes until the caller commits.
+pub(crate) fn begin_claim(lease: &PgLease) -> Result<(PgConnection, StoreHeader), StoreError> {
+    let mut connection = PgConnection::open(&lease.place.database)?;
+    connection.run(IDLE_TIMEOUT)?;
     connection
         .run("BEGIN; SELECT pg_advisory_xact_lock(hashtext(current_setting('search_path')))")?;
     create_tables(&mut connection)?;
-    let header = take_over(&mut connection, claim)?;
+    let header = take_over(&mut connection, lease)?;
     Ok((connection, header))
 }
 
@@ -279,9 +281,9 @@ fn absent(entity: &Key) -> EntityVersion {
     EntityVersion { entity: entity.clone(), since, split_at, state }
 }
 
-/// Asking first spares a role the right to create what is already there.
+/// Checks first, so that a database role needs no right to create what already exists.
 fn create_tables(connection: &mut PgConnection) -> Result<(), StoreError> {
-    let found = connection.row(SURVEY, &[])?.ok_or_else(PgLease::lost)?;
+    let found = connection.row(INSPECT_SCHEMA, &[])?.ok_or_else(PgLease::lost)?;
     if !column::<bool>(&found, "is_utf8")? {
         return Err(StoreError::Unreachable("the database's encoding must be UTF8".into()));
     }
@@ -294,17 +296,17 @@ fn create_tables(connection: &mut PgConnection) -> Result<(), StoreError> {
     Ok(())
 }
 
-/// Two nodes that shared a place would count as two safe copies, and be one.
-fn take_over(connection: &mut PgConnection, claim: &PgLease) -> Result<StoreHeader, StoreError> {
-    let (place, shard) = (&claim.place, claim.place.number());
-    if let Some(rival) = connection.row(RIVAL, &[&shard, &place.cluster.0, &place.node])? {
-        let node: &str = column(&rival, "node")?;
-        let whose = if column(&rival, "is_foreign")? { "another" } else { "this" };
+/// Refuses a shard that another node owns: two nodes would count as two safe copies, and be one.
+fn take_over(connection: &mut PgConnection, lease: &PgLease) -> Result<StoreHeader, StoreError> {
+    let (place, shard) = (&lease.place, lease.place.number());
+    if let Some(owner) = connection.row(OTHER_OWNER, &[&shard, &place.cluster.0, &place.node])? {
+        let node: &str = column(&owner, "node")?;
+        let whose = if column(&owner, "is_foreign")? { "another" } else { "this" };
         return Err(StoreError::Unreachable(format!(
             "that schema is kept by {node} of {whose} cluster; use another, or drop it"
         )));
     }
-    let (of, boot) = (place.shards as i16, claim.boot());
+    let (of, boot) = (place.shards as i16, lease.boot());
     let own = connection.row(CLAIM, &[&shard, &of, &place.cluster.0, &place.node, &boot])?;
     header(&own.ok_or_else(PgLease::lost)?)
 }

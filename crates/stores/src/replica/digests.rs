@@ -1,9 +1,9 @@
-//! Digests, which read a whole store and so may outlast any one call.
+//! Digest jobs, which read a whole store and so may outlast any one call.
 //!
-//! An *audit* is one store's part in one `verify`. The first query that names it starts it. That
-//! query and the later ones each wait a moment for the result, and are otherwise told how far it
-//! has got. An audit that nobody asks about is given up, and so is its result: none is ever given
-//! to another `verify`, which must read the store for itself.
+//! A job is one store's part in one `verify`, and is started by the first query with that id. Each
+//! query waits briefly for the result, and otherwise gets a progress report. A job that nobody
+//! polls is abandoned. No result is given to another `verify`, which must read the store for
+//! itself.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,28 +16,28 @@ use meridian_protocol::CorrelationId;
 use super::job::{JobClass, JobKind, QueryResponse, QueuedQuery, StoreJob};
 use crate::QueryMeter;
 
-/// Queries for further audits, and further queries for one, are refused.
+/// Queries for further jobs, and further queries for one job, are refused.
 const MAX_JOBS: usize = 32;
 const MAX_WAITERS: usize = 16;
 
 /// How long a query waits for the result.
 const WAIT: Duration = Duration::from_secs(1);
 
-/// A call may spend this long waiting for another store before it asks this one again.
-const LAPSE: Duration = limits::TIMEOUT;
+/// A job expires this long after its last poll. A caller may spend that long on another store.
+const EXPIRY: Duration = limits::TIMEOUT;
 
 #[derive(Default)]
 pub(super) struct DigestJobs {
     known: BTreeMap<VerifyId, DigestJob>,
-    jobs_out: usize,
+    in_flight: usize,
 }
 
 struct DigestJob {
-    /// Its position, and the one that changes count from. A `verify` may start over at later ones.
+    /// The digest's position, and its `changes_after`. A `verify` may restart at later ones.
     scope: (Position, Position),
     stage: DigestStage,
-    query_meter: Arc<QueryMeter>,
-    /// Each with the time by which it is answered.
+    meter: Arc<QueryMeter>,
+    /// Each with the deadline for its reply.
     waiters: Vec<(Peer, CorrelationId, Instant)>,
     asked_at: Instant,
 }
@@ -45,54 +45,50 @@ struct DigestJob {
 enum DigestStage {
     Queued,
     Reading,
-    Over(QueryResponse),
+    Done(QueryResponse),
 }
 
 impl Drop for DigestJob {
     fn drop(&mut self) {
-        self.query_meter.abandon();
+        self.meter.abandon();
     }
 }
 
 impl DigestJobs {
-    /// Whether it was taken on. The store has reached its position.
-    pub(super) fn ask(&mut self, now: Instant, question: &QueuedQuery, until: Instant) -> bool {
-        let Query::Digest { verify_id: id, changes_after } = question.query else { return false };
-        let scope = (question.at, changes_after);
-        if self.known.get(&id).is_none_or(|audit| audit.scope < scope) && self.make_room(id) {
-            let (stage, query_meter, waiters) = (DigestStage::Queued, Arc::default(), Vec::new());
-            self.known.insert(id, DigestJob { scope, stage, query_meter, waiters, asked_at: now });
+    /// Returns whether the query was accepted. The store must have reached its position.
+    pub(super) fn ask(&mut self, now: Instant, request: &QueuedQuery, until: Instant) -> bool {
+        let Query::Digest { verify_id: id, changes_after } = request.query else { return false };
+        let scope = (request.at, changes_after);
+        if self.known.get(&id).is_none_or(|job| job.scope < scope) && self.make_room(id) {
+            let (stage, meter, waiters) = (DigestStage::Queued, Arc::default(), Vec::new());
+            self.known.insert(id, DigestJob { scope, stage, meter, waiters, asked_at: now });
         }
-        let fits =
-            |audit: &&mut DigestJob| audit.scope == scope && audit.waiters.len() < MAX_WAITERS;
-        let Some(audit) = self.known.get_mut(&id).filter(fits) else { return false };
+        let fits = |job: &&mut DigestJob| job.scope == scope && job.waiters.len() < MAX_WAITERS;
+        let Some(job) = self.known.get_mut(&id).filter(fits) else { return false };
         let wait = WAIT.min((until.max(now) - now) / 2);
-        audit.waiters.push((question.from, question.correlation_id, now + wait));
-        audit.asked_at = now;
+        job.waiters.push((request.from, request.correlation_id, now + wait));
+        job.asked_at = now;
         true
     }
 
-    /// If need be, it forgets the result that was asked for longest ago.
+    /// If need be, evicts the finished job that was polled longest ago.
     fn make_room(&mut self, id: VerifyId) -> bool {
         if self.known.len() < MAX_JOBS || self.known.contains_key(&id) {
             return true;
         }
-        let over =
-            self.known.iter().filter(|(_, audit)| matches!(audit.stage, DigestStage::Over(_)));
-        let stalest = over.min_by_key(|(_, audit)| audit.asked_at).map(|(id, _)| *id);
-        stalest.and_then(|id| self.known.remove(&id)).is_some()
+        let over = self.known.iter().filter(|(_, job)| matches!(job.stage, DigestStage::Done(_)));
+        let oldest = over.min_by_key(|(_, job)| job.asked_at).map(|(id, _)| *id);
+        oldest.and_then(|id| self.known.remove(&id)).is_some()
     }
 
-    /// `query_meter` tells which audit it was, if that is still wanted.
-    pub(super) fn finished(&mut self, query_meter: &Arc<QueryMeter>, response: QueryResponse) {
-        self.jobs_out -= 1;
+    /// `meter` identifies the job, if it still exists.
+    pub(super) fn finished(&mut self, meter: &Arc<QueryMeter>, response: QueryResponse) {
+        self.in_flight -= 1;
         if response == Err(QueryError::Unavailable) {
-            // That may pass, so the next query tries again.
-            self.known.retain(|_, audit| !Arc::ptr_eq(&audit.query_meter, query_meter));
-        } else if let Some(audit) =
-            self.known.values_mut().find(|it| Arc::ptr_eq(&it.query_meter, query_meter))
-        {
-            audit.stage = DigestStage::Over(response);
+            // The failure may be transient, so the next query starts a new job.
+            self.known.retain(|_, job| !Arc::ptr_eq(&job.meter, meter));
+        } else if let Some(job) = self.known.values_mut().find(|it| Arc::ptr_eq(&it.meter, meter)) {
+            job.stage = DigestStage::Done(response);
         }
     }
 
@@ -102,31 +98,29 @@ impl DigestJobs {
         jobs: &mut Vec<StoreJob>,
         mut answer: impl FnMut(Peer, CorrelationId, QueryResponse),
     ) {
-        self.known.retain(|_, audit| now - audit.asked_at <= LAPSE);
-        for (id, audit) in &mut self.known {
-            if matches!(audit.stage, DigestStage::Queued)
-                && self.jobs_out < JobClass::Digest.width()
+        self.known.retain(|_, job| now - job.asked_at <= EXPIRY);
+        for (id, job) in &mut self.known {
+            if matches!(job.stage, DigestStage::Queued) && self.in_flight < JobClass::Digest.width()
             {
-                (audit.stage, self.jobs_out) = (DigestStage::Reading, self.jobs_out + 1);
-                let ((at, changes_after), query_meter) =
-                    (audit.scope, Arc::clone(&audit.query_meter));
+                (job.stage, self.in_flight) = (DigestStage::Reading, self.in_flight + 1);
+                let ((at, changes_after), meter) = (job.scope, Arc::clone(&job.meter));
                 let query = Query::Digest { verify_id: *id, changes_after };
-                jobs.push(StoreJob(JobKind::Digest { at, query, query_meter }));
+                jobs.push(StoreJob(JobKind::Digest { at, query, meter }));
             }
-            let is_over = matches!(audit.stage, DigestStage::Over(_));
+            let is_done = matches!(job.stage, DigestStage::Done(_));
             for (to, correlation_id, _) in
-                audit.waiters.extract_if(.., |asker| is_over || asker.2 <= now)
+                job.waiters.extract_if(.., |(_, _, due)| is_done || *due <= now)
             {
-                let response = match &audit.stage {
-                    DigestStage::Over(response) => response.clone(),
-                    _ => Ok(QueryAnswer::Digesting { percent: audit.query_meter.percent() }),
+                let response = match &job.stage {
+                    DigestStage::Done(response) => response.clone(),
+                    _ => Ok(QueryAnswer::Digesting { percent: job.meter.percent() }),
                 };
                 answer(to, correlation_id, response);
             }
         }
     }
 
-    /// Their queries will be sent again.
+    /// The gateways will resend their queries.
     pub(super) fn abandon_all(&mut self) {
         self.known.clear();
     }

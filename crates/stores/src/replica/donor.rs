@@ -1,8 +1,8 @@
-//! Hands checkpoints to siblings, as fast as they pull.
+//! The sending side of seeding: serves checkpoints to siblings, as fast as they pull.
 //!
-//! A checkpoint can be read only once, so the last window of its chunks is kept for pulls that
-//! are repeated. A late first pull can start a second checkpoint under the name of one that is
-//! gone, so each chunk says which [`CheckpointId`] it is of.
+//! A checkpoint can be read only once, so the last window of its chunks is kept for repeated pulls.
+//! A delayed first pull can start a second checkpoint under an expired transfer's number, so each
+//! chunk carries its [`CheckpointId`].
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -14,16 +14,16 @@ use super::job::{JobKind, StoreJob};
 use super::recipient::WINDOW;
 use crate::{Checkpoint, Chunk, Store, StoreError};
 
-/// Each holds a window of chunks, and keeps old files from being deleted.
+/// Each transfer holds a window of chunks, and keeps old files from being deleted.
 pub(super) const MAX_TRANSFERS: usize = 3;
 
-/// A transfer that is not pulled for this long is forgotten.
+/// A transfer that is not pulled for this long expires.
 const LEASE: Duration = Duration::from_secs(30);
 
-/// Tells one checkpoint from every other.
+/// Unique among all checkpoints.
 pub(crate) type CheckpointId = (BootId, u64);
 
-/// Who pulls, and the number that they chose.
+/// The recipient, and the transfer number that it chose.
 type TransferKey = (Peer, u64);
 
 struct SeedTransfer {
@@ -31,15 +31,15 @@ struct SeedTransfer {
     at_least: FoldNumber,
     /// `None` before the first job, during any, and after the last.
     checkpoint: Option<Box<dyn Checkpoint>>,
-    /// How many chunks have been cut, and how many asked for.
-    cut: u64,
+    /// How many chunks have been read, and how many asked for.
+    read: u64,
     wanted: u64,
     recent: VecDeque<Chunk>,
     pulled: Instant,
 }
 
 impl SeedTransfer {
-    fn is_all_cut(&self) -> bool {
+    fn is_all_read(&self) -> bool {
         self.recent.back().is_some_and(|chunk| chunk.last)
     }
 }
@@ -47,10 +47,10 @@ impl SeedTransfer {
 pub(super) struct Donor {
     last_checkpoint_id: CheckpointId,
     transfers: BTreeMap<TransferKey, SeedTransfer>,
-    job_out: bool,
+    is_reading: bool,
 }
 
-/// The job of cutting one more chunk.
+/// The job of reading one more chunk.
 pub(super) struct ChunkJob {
     checkpoint_id: CheckpointId,
     at_least: FoldNumber,
@@ -59,7 +59,7 @@ pub(super) struct ChunkJob {
 
 pub(super) struct ChunkResult {
     checkpoint_id: CheckpointId,
-    /// `None` if the store has no checkpoint that is late enough.
+    /// `None` if the store has no checkpoint that is recent enough.
     chunk: Option<Chunk>,
     checkpoint: Option<Box<dyn Checkpoint>>,
 }
@@ -80,10 +80,10 @@ impl ChunkJob {
 
 impl Donor {
     pub(super) fn new(boot: BootId) -> Self {
-        Self { last_checkpoint_id: (boot, 0), transfers: BTreeMap::new(), job_out: false }
+        Self { last_checkpoint_id: (boot, 0), transfers: BTreeMap::new(), is_reading: false }
     }
 
-    /// `at_least` is `None` if this copy is in no state to start a transfer.
+    /// `at_least` is `None` if this copy cannot start a transfer now.
     pub(super) fn pulled(
         &mut self,
         now: Instant,
@@ -97,7 +97,7 @@ impl Donor {
         }
         let Some(transfer) = self.transfers.get_mut(&name) else { return decline(name, effects) };
         transfer.pulled = now;
-        transfer.wanted = transfer.wanted.max(number.saturating_add(1).min(transfer.cut + WINDOW));
+        transfer.wanted = transfer.wanted.max(number.saturating_add(1).min(transfer.read + WINDOW));
         if let Some(chunk) = transfer.recent.iter().find(|chunk| chunk.number == number) {
             send(name, chunk, effects);
         }
@@ -109,7 +109,7 @@ impl Donor {
         }
         if self.transfers.len() == MAX_TRANSFERS {
             let spent =
-                self.transfers.iter().filter(|(old, it)| old.0 == name.0 || it.is_all_cut());
+                self.transfers.iter().filter(|(old, it)| old.0 == name.0 || it.is_all_read());
             let Some((&old, _)) = spent.min_by_key(|(_, transfer)| transfer.pulled) else { return };
             self.transfers.remove(&old);
         }
@@ -118,7 +118,7 @@ impl Donor {
             checkpoint_id: self.last_checkpoint_id,
             at_least,
             checkpoint: None,
-            cut: 0,
+            read: 0,
             wanted: 0,
             recent: VecDeque::new(),
             pulled: now,
@@ -127,32 +127,30 @@ impl Donor {
     }
 
     pub(super) fn job(&mut self) -> Option<StoreJob> {
-        if self.job_out {
+        if self.is_reading {
             return None;
         }
-        let hungry =
-            self.transfers.values_mut().filter(|it| it.cut < it.wanted && !it.is_all_cut());
+        let unfinished =
+            self.transfers.values_mut().filter(|it| it.read < it.wanted && !it.is_all_read());
         let SeedTransfer { checkpoint_id, at_least, checkpoint, .. } =
-            hungry.min_by_key(|it| it.pulled)?;
-        self.job_out = true;
+            unfinished.min_by_key(|it| it.pulled)?;
+        self.is_reading = true;
         let (checkpoint_id, at_least, checkpoint) = (*checkpoint_id, *at_least, checkpoint.take());
         Some(StoreJob(JobKind::ReadChunk(ChunkJob { checkpoint_id, at_least, checkpoint })))
     }
 
-    pub(super) fn cut(&mut self, cut: ChunkResult, effects: &mut Vec<Effect>) {
-        self.job_out = false;
-        let found = self
-            .transfers
-            .iter_mut()
-            .find(|(_, transfer)| transfer.checkpoint_id == cut.checkpoint_id);
+    pub(super) fn chunk_read(&mut self, read: ChunkResult, effects: &mut Vec<Effect>) {
+        self.is_reading = false;
+        let mut transfers = self.transfers.iter_mut();
+        let found = transfers.find(|(_, it)| it.checkpoint_id == read.checkpoint_id);
         let Some((&name, transfer)) = found else { return };
-        let Some(chunk) = cut.chunk else {
+        let Some(chunk) = read.chunk else {
             self.transfers.remove(&name);
             return decline(name, effects);
         };
         send(name, &chunk, effects);
-        transfer.checkpoint = cut.checkpoint;
-        transfer.cut += 1;
+        transfer.checkpoint = read.checkpoint;
+        transfer.read += 1;
         transfer.recent.push_back(chunk);
         if transfer.recent.len() as u64 > WINDOW {
             transfer.recent.pop_front();

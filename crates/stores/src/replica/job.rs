@@ -22,7 +22,7 @@ use crate::{AnswerError, Chunk, QueryMeter, Recipes, SaveUrgency, Store, StoreEr
 const MESSAGE_BYTES: usize = 1 << 20;
 const SMALL_APPLY_BYTES: usize = 192 << 10;
 
-/// Jobs at one job class must never wait for those at another.
+/// Each class has its own threads: its jobs must never wait for those of another class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum JobClass {
     /// Applies, imports and restores.
@@ -30,7 +30,7 @@ pub enum JobClass {
     Save,
     /// Light gets, which transactions wait for, and events. No get waits for the disk here.
     Urgent,
-    /// The gets that have to, one to a job.
+    /// The gets that must wait for the disk, one to a job.
     Disk,
     /// Light searches, histories and scans.
     Query,
@@ -38,7 +38,7 @@ pub enum JobClass {
     Costly(QueryBudget),
     /// Reads of the whole store, which may take minutes.
     Digest,
-    /// Cuts a checkpoint into chunks for a sibling.
+    /// Reads a checkpoint's chunks for a sibling.
     Checkpoint,
 }
 
@@ -56,7 +56,7 @@ impl JobClass {
         Self::Checkpoint,
     ];
 
-    /// The most jobs that are ever out at once, and so the most threads worth having.
+    /// The most jobs that ever run at once, and so the most threads worth having.
     pub fn width(self) -> usize {
         match self {
             // Enough to keep a solid-state disk busy.
@@ -79,18 +79,18 @@ pub(super) enum JobKind {
     },
     Save,
     Answer {
-        job_class: JobClass,
-        questions: Vec<WaitingQuery>,
+        class: JobClass,
+        requests: Vec<WaitingQuery>,
     },
-    /// One query, which the replica can watch and stop.
+    /// One query, which the replica can monitor and cancel.
     AnswerCostly {
-        question: QueuedQuery,
-        query_meter: Arc<QueryMeter>,
+        request: QueuedQuery,
+        meter: Arc<QueryMeter>,
     },
     Digest {
         at: Position,
         query: Query,
-        query_meter: Arc<QueryMeter>,
+        meter: Arc<QueryMeter>,
     },
     ReadChunk(ChunkJob),
     Restore {
@@ -115,17 +115,17 @@ pub struct JobDone {
 }
 
 pub(super) enum JobOutcome {
-    /// Unless it is `whole`, the job stopped at a record that made no sense.
+    /// Unless it is `complete`, the job stopped at a malformed record.
     Applied {
         mark: Watermark,
-        whole: bool,
-        save_urgency: SaveUrgency,
+        complete: bool,
+        urgency: SaveUrgency,
     },
     Saved {
         mark: Watermark,
-        save_urgency: SaveUrgency,
+        urgency: SaveUrgency,
     },
-    /// With the gets that it left for [`JobClass::Disk`].
+    /// With the gets that were deferred to [`JobClass::Disk`].
     Answered(JobClass, Vec<WaitingQuery>),
     AnsweredCostly(Arc<QueryMeter>),
     Digested(Arc<QueryMeter>, QueryResponse),
@@ -151,28 +151,28 @@ impl StoreJob {
         match &self.0 {
             JobKind::Apply { .. } | JobKind::Restore { .. } => JobClass::Apply,
             JobKind::Save => JobClass::Save,
-            JobKind::Answer { job_class, .. } => *job_class,
-            JobKind::AnswerCostly { question, .. } => JobClass::Costly(question.budget),
+            JobKind::Answer { class, .. } => *class,
+            JobKind::AnswerCostly { request, .. } => JobClass::Costly(request.budget),
             JobKind::Digest { .. } => JobClass::Digest,
             JobKind::ReadChunk(_) => JobClass::Checkpoint,
         }
     }
 
-    /// Whether it is only urgent queries, or a few records to apply.
+    /// Whether the job is only urgent queries, or a few records to apply.
     pub fn is_small(&self) -> bool {
         match &self.0 {
             JobKind::Apply { records, .. } => {
                 records.iter().map(Bytes::len).sum::<usize>() <= SMALL_APPLY_BYTES
             }
-            JobKind::Answer { job_class, .. } => *job_class == JobClass::Urgent,
+            JobKind::Answer { class, .. } => *class == JobClass::Urgent,
             _ => false,
         }
     }
 
-    /// Has a digest call `pause` often, at points where it keeps nobody waiting.
+    /// Makes a digest call `pause` often, at points where it blocks nobody.
     pub fn throttle(&self, pause: impl Fn() + Send + Sync + 'static) {
-        if let JobKind::Digest { query_meter, .. } = &self.0 {
-            query_meter.throttle(pause);
+        if let JobKind::Digest { meter, .. } = &self.0 {
+            meter.throttle(pause);
         }
     }
 
@@ -181,41 +181,37 @@ impl StoreJob {
         let mut replies = Vec::new();
         let outcome = match self.0 {
             JobKind::Apply { records, kind, importer } => {
-                let whole = apply(store, kind, &records, &importer)?;
+                let complete = apply(store, kind, &records, &importer)?;
                 JobOutcome::Applied {
                     mark: store.applied(),
-                    whole,
-                    save_urgency: store.save_urgency(),
+                    complete,
+                    urgency: store.save_urgency(),
                 }
             }
             JobKind::Save => {
                 store.save()?;
-                JobOutcome::Saved { mark: store.saved(), save_urgency: store.save_urgency() }
+                JobOutcome::Saved { mark: store.saved(), urgency: store.save_urgency() }
             }
-            JobKind::Answer { job_class, questions } => {
+            JobKind::Answer { class, requests } => {
                 let mut left = Vec::new();
-                replies = answer(store, job_class, questions, &mut left)?;
-                JobOutcome::Answered(job_class, left)
+                replies = answer(store, class, requests, &mut left)?;
+                JobOutcome::Answered(class, left)
             }
-            JobKind::AnswerCostly {
-                question: QueuedQuery { from, correlation_id, at, query, .. },
-                query_meter,
-            } => {
-                let answers = vec![(
-                    correlation_id,
-                    for_asker(store.answer_under(&query_meter, at, &query))?,
-                )];
-                if !query_meter.is_abandoned() {
+            JobKind::AnswerCostly { request, meter } => {
+                let QueuedQuery { from, correlation_id, at, query, .. } = request;
+                let response = for_client(store.answer_under(&meter, at, &query))?;
+                let answers = vec![(correlation_id, response)];
+                if !meter.is_abandoned() {
                     let applied = store.applied().position;
                     replies.push((from, Message::Answers { applied, answers }));
                 }
-                JobOutcome::AnsweredCostly(query_meter)
+                JobOutcome::AnsweredCostly(meter)
             }
-            JobKind::Digest { at, query, query_meter } => {
-                let response = for_asker(store.answer_under(&query_meter, at, &query))?;
-                JobOutcome::Digested(query_meter, response)
+            JobKind::Digest { at, query, meter } => {
+                let response = for_client(store.answer_under(&meter, at, &query))?;
+                JobOutcome::Digested(meter, response)
             }
-            JobKind::ReadChunk(cutting) => JobOutcome::ChunkRead(cutting.run(store)?),
+            JobKind::ReadChunk(job) => JobOutcome::ChunkRead(job.run(store)?),
             JobKind::Restore { transfer, chunk } => {
                 let progress = match store.restore(&chunk) {
                     Ok(()) if chunk.last => RestoreProgress::Finished,
@@ -231,7 +227,7 @@ impl StoreJob {
     }
 }
 
-/// Whether every record was applied.
+/// Returns whether every record was applied.
 fn apply(
     store: &dyn Store,
     kind: StoreKind,
@@ -258,7 +254,7 @@ fn apply(
     Ok(batches.len() == records.len())
 }
 
-/// A store panics at a batch that does not fit, and nothing from the network may cause that.
+/// A store panics on a batch that does not follow, and nothing from the network may cause a panic.
 fn is_well_formed(reached: Position, batch: &FeedBatch) -> bool {
     let positions = batch.entries.iter().map(|entry| entry.position);
     let bounded = [batch.after].into_iter().chain(positions).chain([batch.through.next()]);
@@ -269,8 +265,8 @@ fn is_well_formed(reached: Position, batch: &FeedBatch) -> bool {
         && writes.all(|write| write.entity.len() <= limits::KEY_BYTES)
 }
 
-/// Sorts what the asker is told from what the host is.
-fn for_asker(result: Result<QueryAnswer, AnswerError>) -> Result<QueryResponse, StoreError> {
+/// Separates the errors that go to the client from those that go to the host.
+fn for_client(result: Result<QueryAnswer, AnswerError>) -> Result<QueryResponse, StoreError> {
     match result {
         Ok(answer) => Ok(Ok(answer)),
         Err(AnswerError::Query(error)) => Ok(Err(error)),
@@ -280,19 +276,18 @@ fn for_asker(result: Result<QueryAnswer, AnswerError>) -> Result<QueryResponse, 
 
 fn answer(
     store: &dyn Store,
-    job_class: JobClass,
-    questions: Vec<WaitingQuery>,
+    class: JobClass,
+    requests: Vec<WaitingQuery>,
     left: &mut Vec<WaitingQuery>,
 ) -> Result<Vec<(Peer, Message)>, StoreError> {
     let mut replies = Vec::new();
     let mut gathered = BTreeMap::<Peer, (Vec<_>, usize)>::new();
     let message = |answers| Message::Answers { applied: store.applied().position, answers };
-    for waiting in questions {
-        let QueuedQuery { from, correlation_id, at, budget, ref query } = waiting.question;
-        let query_meter = QueryMeter::new(budget);
-        let query_meter =
-            if job_class == JobClass::Urgent { query_meter.without_waiting() } else { query_meter };
-        let result = match for_asker(store.answer_under(&query_meter, at, query)) {
+    for waiting in requests {
+        let QueuedQuery { from, correlation_id, at, budget, ref query } = waiting.request;
+        let meter = QueryMeter::new(budget);
+        let meter = if class == JobClass::Urgent { meter.without_waiting() } else { meter };
+        let result = match for_client(store.answer_under(&meter, at, query)) {
             Err(StoreError::WouldBlock) => {
                 left.push(waiting);
                 continue;
@@ -310,7 +305,7 @@ fn answer(
     Ok(replies)
 }
 
-/// Runs an import, and shows its progress to the replica meanwhile.
+/// Runs an import, and reports its progress to the replica meanwhile.
 pub(super) struct Importer {
     recipes: Recipes,
     buckets: Buckets,
@@ -330,10 +325,8 @@ impl Importer {
     }
 
     fn import(&self, store: &dyn Store, recipe: &str) -> Result<(), StoreError> {
-        let dataset = self
-            .recipes
-            .open(recipe)
-            .map_err(|why| StoreError::Import(format!("{recipe:?}: {why}")))?;
+        let refusal = |why| StoreError::Import(format!("{recipe:?}: {why}"));
+        let dataset = self.recipes.open(recipe).map_err(refusal)?;
         self.of.store(dataset.estimate(self.buckets).max(1), Relaxed);
         store.import(&*dataset, &self.done)?;
         self.of.store(0, Relaxed);
@@ -343,18 +336,18 @@ impl Importer {
 
 #[cfg(test)]
 mod tests {
-    use meridian_model::{Attributes, Changes, Entry, Region, ValueRef, Write};
+    use meridian_model::ValueRef;
 
     use super::*;
-    use crate::{Medium, MemoryDisk, StoreSpec, Tuning};
+    use crate::{Medium, MemoryDisk, Tuning, common};
 
     /// One fold of 1.6 MB, in which each of ten entities is described twice.
     fn large_fold() -> Bytes {
         let entry = |nth: u64| {
             let text = format!("word{nth} {}", "fish ".repeat(16_000));
-            let changes = Changes::from_iter([("description", Some(ValueRef::String(&text)))]);
-            let write = Write { entity: (nth % 10).to_string().into(), removed: false, changes };
-            Entry { position: Position(2 * nth), origin: Region(0), id: None, writes: vec![write] }
+            let write =
+                common::set(&(nth % 10).to_string(), "description", ValueRef::String(&text));
+            common::entry(Position(2 * nth), vec![write])
         };
         let entries = (1..=20).map(entry).collect();
         codec::encode(&FeedBatch { through: Position(41), entries, ..FeedBatch::default() })
@@ -362,10 +355,10 @@ mod tests {
 
     #[test]
     fn an_index_that_crashes_in_the_middle_of_a_fold_takes_the_rest_of_it() {
-        let (attributes, mut tuning) = (Attributes::freight(), Tuning::tiny());
-        // So that some of the fold is settled into pages before each save.
+        let mut tuning = Tuning::tiny();
+        // So that some of the fold is flushed into pages before each save.
         tuning.index.recent_bytes = 1 << 10;
-        let spec = StoreSpec { kind: StoreKind::Index, buckets: Buckets::ALL, attributes, tuning };
+        let spec = common::spec(StoreKind::Index, tuning);
         let open = |disk: &MemoryDisk| crate::open(&spec, Medium::Memory(disk)).unwrap();
         let (fold, importer) = ([large_fold()], Importer::new(Recipes::default(), Buckets::ALL));
         let state = |store: &dyn Store| {

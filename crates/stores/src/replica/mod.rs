@@ -1,14 +1,14 @@
 //! The role that runs one copy of one shard: it follows a feed, answers queries, and re-seeds.
 //!
 //! A [`StoreReplica`] never touches its [`Store`]. It hands out [`StoreJob`]s, which its host runs
-//! wherever it likes and gives back as [`JobDone`], in any order:
+//! on any thread and returns as [`JobDone`], in any order:
 //!
 //! ```text
 //! step(inputs)*, done(..)*, step(Tick)  ->  jobs()  ->  job.run(store)  ->  done(..)
 //! ```
 //!
-//! No [`JobClass`] ever has more jobs out than its width, so a host's queues need no limits of
-//! their own. Whatever has to wait, waits here, where it can be batched, refused or dropped.
+//! No [`JobClass`] ever has more jobs in flight than its width, so a host's queues need no limits.
+//! Work queues here instead, where it can be batched, refused or dropped.
 
 mod digests;
 pub(crate) mod donor;
@@ -40,45 +40,45 @@ pub use job::{JobClass, JobDone, StoreJob};
 use queries::QueryScheduler;
 use recipient::Recipient;
 
-/// How often the stripe is told what it may trim.
+/// How often the saved watermark is sent to the stripe, which trims by it.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 
 /// What one job applies, so that a store that is catching up still moves in small steps.
 const APPLY_BYTES: usize = 256 << 10;
 const APPLY_RECORDS: usize = 1_024;
 
-/// The publisher's window keeps the backlog well below this. Records past it are asked for again.
+/// The publisher's window keeps the queue well below this. Records past it are requested again.
 const BACKLOG_BYTES: usize = 32 << 20;
-/// The most that waits in a replica: its feed, its parked queries, and a line at each of six job
-/// classes.
+/// The most memory that a replica queues: its feed, its parked queries, and six job classes'
+/// queues.
 pub const REPLICA_BYTES: usize = BACKLOG_BYTES + EARLY_BYTES + 7 * queries::QUEUE_BYTES;
-/// The most chunks of checkpoints that it holds. It either seeds others or is seeded, and then has fewer.
+/// The most checkpoint chunks that a replica holds, as a donor. A recipient holds fewer.
 pub const SEEDING_CHUNKS: usize = donor::MAX_TRANSFERS * recipient::WINDOW as usize;
 
 pub struct StoreReplica {
     kind: StoreKind,
-    /// The replicas in every region: none trims what is not saved in two.
+    /// The stripe's replicas in every region, since none trims what is not saved in two regions.
     stripe: Vec<Peer>,
     siblings: Vec<Peer>,
     importer: Arc<Importer>,
     follower: Follower,
-    /// The last record that had arrived when it last asked for the next in a hurry. It is `None` if
-    /// it never does that: a key-value store's feed is prompt anyway, and a stream's readers always wait.
+    /// The feed's head at the last `Expedite`. `None` for the stores that never send one: a
+    /// key-value store's feed is prompt anyway, and a stream's readers always wait.
     expedited_after: Option<Index>,
     apply_queue: ApplyQueue,
     applied: Watermark,
     saved: Watermark,
-    save_urgency: SaveUrgency,
+    urgency: SaveUrgency,
     /// A fold that a stripe replica has asked to have saved.
     wanted: FoldNumber,
-    /// Whether a job is out at [`JobClass::Apply`], and at [`JobClass::Save`].
+    /// Whether a job is in flight in [`JobClass::Apply`], and in [`JobClass::Save`].
     applying: bool,
     saving: bool,
     held: bool,
     low_on_disk: bool,
     stranded_since: Option<Instant>,
     recipient: Option<Recipient>,
-    /// Names the next transfer that this replica asks for.
+    /// The number of the next transfer that this replica asks for.
     transfer: u64,
     seedings: u64,
     donor: Donor,
@@ -140,7 +140,7 @@ impl StoreReplica {
     ) -> Self {
         let Peer::Store { region, kind, shard, copy } = me else { panic!("{me} is not a store") };
         let stripe = cluster.shard_stripe(kind, shard);
-        // Without a replica on this node, shards and copies divide themselves between the two
+        // Without a stripe replica on this node, shards and copies are spread over the two
         // followers. The leader has the gateways and the other regions to serve.
         let spread = shard.index() + usize::from(copy) + kind as usize;
         let source = |lane: Lane| {
@@ -149,9 +149,9 @@ impl StoreReplica {
                 return TapeSource::ranked(peer, 0);
             }
             let lanes = cluster.lanes().len();
-            let turn =
+            let rank =
                 if spread.is_multiple_of(2) { lane.index() } else { lanes - 1 - lane.index() };
-            TapeSource::ranked(peer, 1 + turn as u8).or_as_leader(u8::MAX)
+            TapeSource::ranked(peer, 1 + rank as u8).or_as_leader(u8::MAX)
         };
         let follower = Follower::new(TapeId::Feed, cluster.lanes().map(source));
         let copies = cluster.regions().flat_map(|region| cluster.copies(region, kind, shard));
@@ -170,7 +170,7 @@ impl StoreReplica {
             apply_queue: ApplyQueue::after(store.applied()),
             applied: store.applied(),
             saved: store.saved(),
-            save_urgency: store.save_urgency(),
+            urgency: store.save_urgency(),
             wanted: FoldNumber::ZERO,
             applying: false,
             saving: false,
@@ -189,7 +189,7 @@ impl StoreReplica {
         }
     }
 
-    /// Drain it after each `Tick`.
+    /// Must be drained after each `Tick`.
     pub fn jobs(&mut self) -> impl Iterator<Item = StoreJob> + '_ {
         self.jobs.drain(..)
     }
@@ -198,22 +198,22 @@ impl StoreReplica {
     pub fn done(&mut self, now: Instant, mut done: JobDone) {
         done.replies().for_each(|(to, message)| self.outbox.send(to, message));
         match done.outcome {
-            JobOutcome::Applied { mark, whole, save_urgency } => {
-                (self.applying, self.applied, self.save_urgency) = (false, mark, save_urgency);
-                if !whole {
+            JobOutcome::Applied { mark, complete, urgency } => {
+                (self.applying, self.applied, self.urgency) = (false, mark, urgency);
+                if !complete {
                     self.apply_queue = ApplyQueue::after(mark);
                 }
             }
-            JobOutcome::Saved { mark, save_urgency } => {
-                (self.saving, self.saved, self.save_urgency) = (false, mark, save_urgency);
+            JobOutcome::Saved { mark, urgency } => {
+                (self.saving, self.saved, self.urgency) = (false, mark, urgency);
                 self.report_at = now;
             }
-            JobOutcome::Answered(job_class, left) => self.queries.answered(job_class, left),
-            JobOutcome::AnsweredCostly(query_meter) => self.queries.answered_costly(&query_meter),
-            JobOutcome::Digested(query_meter, response) => {
-                self.queries.digests.finished(&query_meter, response)
+            JobOutcome::Answered(class, left) => self.queries.answered(class, left),
+            JobOutcome::AnsweredCostly(meter) => self.queries.answered_costly(&meter),
+            JobOutcome::Digested(meter, response) => {
+                self.queries.digests.finished(&meter, response)
             }
-            JobOutcome::ChunkRead(cut) => self.donor.cut(cut, &mut self.outbox),
+            JobOutcome::ChunkRead(result) => self.donor.chunk_read(result, &mut self.outbox),
             JobOutcome::Restored { transfer, progress, applied, saved } => {
                 (self.applying, self.applied, self.saved) = (false, applied, saved);
                 let recipient = self.recipient.as_mut().expect("it stays while a restore is out");
@@ -221,7 +221,7 @@ impl StoreReplica {
                     self.stop_seeding();
                     self.apply_queue = ApplyQueue::after(applied);
                     self.seedings += 1;
-                    self.save_urgency = SaveUrgency::NotNeeded;
+                    self.urgency = SaveUrgency::NotNeeded;
                 }
             }
         }
@@ -237,7 +237,7 @@ impl StoreReplica {
                 }
             }
             Message::Queries(asked) => self.queries.admit(now, from, asked, self.applied.position),
-            // A store that trails would never reach a fold that kept moving on.
+            // A lagging store would never reach a target that kept moving forwards.
             Message::Save(fold) if self.wanted <= self.saved.fold || fold < self.wanted => {
                 self.wanted = fold;
             }
@@ -289,7 +289,7 @@ impl StoreReplica {
         }
         if !self.applying
             && !self.is_stopped()
-            && self.save_urgency < SaveUrgency::Full
+            && self.urgency < SaveUrgency::Full
             && self.apply_queue.bytes > 0
         {
             self.applying = true;
@@ -297,34 +297,36 @@ impl StoreReplica {
             self.jobs.push(StoreJob(JobKind::Apply { records, kind: self.kind, importer }));
         }
         let is_wanted = self.saved.fold < self.wanted && self.wanted <= self.applied.fold;
-        if !self.saving && (self.save_urgency >= SaveUrgency::Due || is_wanted) {
+        if !self.saving && (self.urgency >= SaveUrgency::Due || is_wanted) {
             self.saving = true;
             self.jobs.push(StoreJob(JobKind::Save));
         }
     }
 
-    /// Asks once for each message of the feed, and only when it has nothing left to apply.
+    /// Asks for the feed early while queries wait for it: once for each feed message, and only when
+    /// there is nothing left to apply.
     fn expedite(&mut self, effects: &mut Vec<Effect>) {
-        let is_starved = self.queries.are_parked() && !self.applying && self.apply_queue.bytes == 0;
+        let is_awaited = self.queries.are_parked() && !self.applying && self.apply_queue.bytes == 0;
         if let Some(asked) =
             self.expedited_after.as_mut().filter(|it| **it != self.apply_queue.head)
-            && let Some(source) = self.follower.source().filter(|_| is_starved)
+            && let Some(source) = self.follower.source().filter(|_| is_awaited)
         {
             *asked = self.apply_queue.head;
             effects.send(source, Message::Expedite);
         }
     }
 
-    /// Starts re-seeding if the feed is gone, and stops if it is back before any harm is done.
+    /// Starts re-seeding if the feed has been trimmed past this copy, and stops if the feed is back
+    /// before the store has been changed.
     fn check_stranded(&mut self, now: Instant) {
         let base = self.follower.stranded_below(now, self.apply_queue.head).map(FoldNumber::from);
         self.stranded_since = base.map(|_| self.stranded_since.unwrap_or(now));
         // A replica of the stripe that has not been heard from yet may still have the records.
         let is_sure = self.stranded_since.is_some_and(|since| now - since >= 2 * FAILURE_TIMEOUT);
-        let is_still =
+        let is_idle =
             !self.applying && !self.saving && !self.is_stopped() && self.apply_queue.bytes == 0;
         match (&mut self.recipient, base) {
-            (None, Some(base)) if is_sure && is_still => {
+            (None, Some(base)) if is_sure && is_idle => {
                 self.recipient = Some(Recipient::new(now, base, self.transfer));
             }
             (Some(recipient), Some(base)) => recipient.need(base),

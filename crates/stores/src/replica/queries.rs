@@ -1,12 +1,12 @@
-//! Queries that wait: first for their position, and then for a place at their job class.
+//! Query scheduling: a query waits first for its position, and then in its job class's queue.
 //!
-//! Each of those queues has its own limit. So a flood of searches, or of reads that are ahead of
-//! the store, cannot crowd out a get that could be answered now. Anyone can ask for a position
-//! that will never come, so when too many wait, the one that is furthest ahead is refused.
+//! Each queue has its own limit. So a flood of searches, or of reads that are ahead of the store,
+//! cannot crowd out a get that could be answered now. A client can ask for a position that will
+//! never come, so when too many queries are parked, the one that is furthest ahead is refused.
 //!
-//! A costly query may take seconds. Its gateway is told so at every heartbeat, for as long as its
-//! job class makes progress, and so need not ask another copy. It is stopped once nobody waits for
-//! it.
+//! A costly query may take seconds. While its job class makes progress, its gateway gets a
+//! keep-alive at every heartbeat, and need not try another copy. It is cancelled once nobody waits
+//! for it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -26,17 +26,17 @@ pub(super) const QUEUE_BYTES: usize = 8 << 20;
 const URGENT_JOB_BYTES: usize = 5 << 10;
 
 pub(super) struct WaitingQuery {
-    pub(super) question: QueuedQuery,
+    pub(super) request: QueuedQuery,
     until: Instant,
     weight: usize,
 }
 
-/// A costly query that a job is working on.
+/// A costly query that a job is running.
 struct RunningQuery {
-    asker: (Peer, CorrelationId),
+    caller: (Peer, CorrelationId),
     until: Instant,
-    query_meter: Arc<QueryMeter>,
-    /// At the last heartbeat.
+    meter: Arc<QueryMeter>,
+    /// The work spent as of the last heartbeat.
     spent: Option<u64>,
 }
 
@@ -44,7 +44,7 @@ struct RunningQuery {
 struct JobQueue {
     waiting: VecDeque<WaitingQuery>,
     bytes: usize,
-    jobs_out: usize,
+    in_flight: usize,
     running: Vec<RunningQuery>,
 }
 
@@ -79,9 +79,9 @@ impl QueryScheduler {
     ) {
         for QueryRequest { correlation_id, at, once, timeout, budget, query } in asked {
             let weight = size_of::<WaitingQuery>() + query.cost();
-            let question = QueuedQuery { from, correlation_id, at, budget, query };
+            let request = QueuedQuery { from, correlation_id, at, budget, query };
             let waiting =
-                WaitingQuery { question, until: now + timeout.min(limits::TIMEOUT), weight };
+                WaitingQuery { request, until: now + timeout.min(limits::TIMEOUT), weight };
             if once.max(at) <= applied {
                 self.enqueue(now, waiting);
                 continue;
@@ -98,24 +98,24 @@ impl QueryScheduler {
         }
     }
 
-    pub(super) fn answered(&mut self, job_class: JobClass, left: Vec<WaitingQuery>) {
-        self.queues.entry(job_class).or_default().jobs_out -= 1;
+    pub(super) fn answered(&mut self, class: JobClass, left: Vec<WaitingQuery>) {
+        self.queues.entry(class).or_default().in_flight -= 1;
         left.into_iter().for_each(|waiting| self.join(JobClass::Disk, waiting));
     }
 
-    pub(super) fn answered_costly(&mut self, query_meter: &Arc<QueryMeter>) {
-        for line in self.queues.values_mut() {
-            let done = line.running.extract_if(.., |it| Arc::ptr_eq(&it.query_meter, query_meter));
-            line.jobs_out -= done.count();
+    pub(super) fn answered_costly(&mut self, meter: &Arc<QueryMeter>) {
+        for queue in self.queues.values_mut() {
+            let done = queue.running.extract_if(.., |it| Arc::ptr_eq(&it.meter, meter));
+            queue.in_flight -= done.count();
         }
     }
 
-    /// Only costly queries are worth looking for.
+    /// Only costly queries are worth cancelling.
     pub(super) fn cancel(&mut self, from: Peer, correlation_ids: &[CorrelationId]) {
-        for (_, line) in
-            self.queues.iter_mut().filter(|(job_class, _)| matches!(job_class, JobClass::Costly(_)))
+        for (_, queue) in
+            self.queues.iter_mut().filter(|(class, _)| matches!(class, JobClass::Costly(_)))
         {
-            line.drop_if(|asker, _| asker.0 == from && correlation_ids.contains(&asker.1));
+            queue.drop_if(|caller, _| caller.0 == from && correlation_ids.contains(&caller.1));
         }
     }
 
@@ -131,8 +131,8 @@ impl QueryScheduler {
             self.parked_bytes -= waiting.weight;
             self.enqueue(now, waiting);
         }
-        for (job_class, line) in &mut self.queues {
-            jobs.extend(std::iter::from_fn(|| line.job(now, *job_class)));
+        for (class, queue) in &mut self.queues {
+            jobs.extend(std::iter::from_fn(|| queue.job(now, *class)));
         }
         self.digests.tick(now, jobs, |to, correlation_id, response| {
             self.replies.entry(to).or_default().push((correlation_id, response));
@@ -142,18 +142,15 @@ impl QueryScheduler {
         }
     }
 
-    /// Drops the queries that nobody waits for any more, and reports on the costly ones.
+    /// Drops expired queries, and sends keep-alives for the costly ones.
     pub(super) fn heartbeat(&mut self, now: Instant) {
         self.remove(|until| until < now);
-        for line in self.queues.values_mut() {
-            let has_moved =
-                |it: &mut RunningQuery| it.spent.replace(it.query_meter.spent()) != it.spent;
-            if line.running.iter_mut().map(has_moved).fold(false, |any, moved| any | moved) {
-                for (to, correlation_id) in line.askers() {
-                    self.replies
-                        .entry(to)
-                        .or_default()
-                        .push((correlation_id, Err(QueryError::InProgress)));
+        for queue in self.queues.values_mut() {
+            let has_moved = |it: &mut RunningQuery| it.spent.replace(it.meter.spent()) != it.spent;
+            if queue.running.iter_mut().map(has_moved).fold(false, |any, moved| any | moved) {
+                for (to, correlation_id) in queue.callers() {
+                    let keep_alive = (correlation_id, Err(QueryError::InProgress));
+                    self.replies.entry(to).or_default().push(keep_alive);
                 }
             }
         }
@@ -169,109 +166,110 @@ impl QueryScheduler {
     }
 
     pub(super) fn waiting(&self) -> usize {
-        self.parked.len() + self.queues.values().map(|line| line.waiting.len()).sum::<usize>()
+        self.parked.len() + self.queues.values().map(|queue| queue.waiting.len()).sum::<usize>()
     }
 
-    /// `goes` is given the time until which a query is wanted.
-    fn remove(&mut self, goes: impl Fn(Instant) -> bool) -> Vec<WaitingQuery> {
-        let parked = self.parked.extract_if(.., |_, waiting| goes(waiting.until));
+    /// `should_drop` is given each query's deadline.
+    fn remove(&mut self, should_drop: impl Fn(Instant) -> bool) -> Vec<WaitingQuery> {
+        let parked = self.parked.extract_if(.., |_, waiting| should_drop(waiting.until));
         let mut removed: Vec<WaitingQuery> = parked.map(|(_, waiting)| waiting).collect();
         self.parked_bytes -= removed.iter().map(|waiting| waiting.weight).sum::<usize>();
-        for line in self.queues.values_mut() {
-            removed.extend(line.drop_if(|_, until| goes(until)));
+        for queue in self.queues.values_mut() {
+            removed.extend(queue.drop_if(|_, until| should_drop(until)));
         }
         removed
     }
 
     fn enqueue(&mut self, now: Instant, waiting: WaitingQuery) {
-        match job_class_of(&waiting.question) {
-            JobClass::Digest if self.digests.ask(now, &waiting.question, waiting.until) => {}
+        match job_class_of(&waiting.request) {
+            JobClass::Digest if self.digests.ask(now, &waiting.request, waiting.until) => {}
             JobClass::Digest => self.refuse(&waiting),
-            job_class => self.join(job_class, waiting),
+            class => self.join(class, waiting),
         }
     }
 
-    fn join(&mut self, job_class: JobClass, waiting: WaitingQuery) {
-        let QueuedQuery { from, correlation_id, budget, .. } = waiting.question;
-        let line = self.queues.entry(job_class).or_default();
-        if budget > QueryBudget::Light && line.askers().any(|asker| asker == (from, correlation_id))
+    fn join(&mut self, class: JobClass, waiting: WaitingQuery) {
+        let QueuedQuery { from, correlation_id, budget, .. } = waiting.request;
+        let queue = self.queues.entry(class).or_default();
+        if budget > QueryBudget::Light
+            && queue.callers().any(|caller| caller == (from, correlation_id))
         {
             return;
-        } else if line.bytes >= QUEUE_BYTES {
+        } else if queue.bytes >= QUEUE_BYTES {
             return self.refuse(&waiting);
         }
-        line.bytes += waiting.weight;
-        line.waiting.push_back(waiting);
+        queue.bytes += waiting.weight;
+        queue.waiting.push_back(waiting);
     }
 
-    fn refuse(&mut self, WaitingQuery { question, .. }: &WaitingQuery) {
-        let refusal = (question.correlation_id, Err(QueryError::Unavailable));
-        self.replies.entry(question.from).or_default().push(refusal);
+    fn refuse(&mut self, WaitingQuery { request, .. }: &WaitingQuery) {
+        let refusal = (request.correlation_id, Err(QueryError::Unavailable));
+        self.replies.entry(request.from).or_default().push(refusal);
     }
 }
 
 impl JobQueue {
-    /// Who waits for each query that is waiting or running.
-    fn askers(&self) -> impl Iterator<Item = (Peer, CorrelationId)> {
-        let running = self.running.iter().filter(|it| !it.query_meter.is_abandoned());
-        let waiting = self.waiting.iter().map(|it| (it.question.from, it.question.correlation_id));
-        running.map(|it| it.asker).chain(waiting)
+    /// The sender and id of each query that is waiting or running.
+    fn callers(&self) -> impl Iterator<Item = (Peer, CorrelationId)> {
+        let running = self.running.iter().filter(|it| !it.meter.is_abandoned());
+        let waiting = self.waiting.iter().map(|it| (it.request.from, it.request.correlation_id));
+        running.map(|it| it.caller).chain(waiting)
     }
 
-    /// Stops those that are running, and gives those that were waiting.
+    /// Cancels the matching queries that are running, and returns those that were waiting.
     fn drop_if(
         &mut self,
-        goes: impl Fn((Peer, CorrelationId), Instant) -> bool,
+        should_drop: impl Fn((Peer, CorrelationId), Instant) -> bool,
     ) -> VecDeque<WaitingQuery> {
-        let running = self.running.iter().filter(|it| goes(it.asker, it.until));
-        running.for_each(|it| it.query_meter.abandon());
-        let goes =
-            |it: &WaitingQuery| goes((it.question.from, it.question.correlation_id), it.until);
+        let running = self.running.iter().filter(|it| should_drop(it.caller, it.until));
+        running.for_each(|it| it.meter.abandon());
+        let should_drop =
+            |it: &WaitingQuery| should_drop((it.request.from, it.request.correlation_id), it.until);
         let gone: VecDeque<WaitingQuery>;
-        (gone, self.waiting) = self.waiting.drain(..).partition(goes);
+        (gone, self.waiting) = self.waiting.drain(..).partition(should_drop);
         self.bytes -= gone.iter().map(|waiting| waiting.weight).sum::<usize>();
         gone
     }
 
-    fn job(&mut self, now: Instant, job_class: JobClass) -> Option<StoreJob> {
-        if self.jobs_out == job_class.width() {
+    fn job(&mut self, now: Instant, class: JobClass) -> Option<StoreJob> {
+        if self.in_flight == class.width() {
             return None;
         }
         let first = self.pop(now)?;
-        self.jobs_out += 1;
-        if let JobClass::Costly(budget) = job_class {
-            let WaitingQuery { question, until, .. } = first;
-            let (asker, query_meter) =
-                ((question.from, question.correlation_id), Arc::new(QueryMeter::new(budget)));
+        self.in_flight += 1;
+        if let JobClass::Costly(budget) = class {
+            let WaitingQuery { request, until, .. } = first;
+            let (caller, meter) =
+                ((request.from, request.correlation_id), Arc::new(QueryMeter::new(budget)));
             self.running.push(RunningQuery {
-                asker,
+                caller,
                 until,
-                query_meter: Arc::clone(&query_meter),
+                meter: Arc::clone(&meter),
                 spent: None,
             });
-            return Some(StoreJob(JobKind::AnswerCostly { question, query_meter }));
+            return Some(StoreJob(JobKind::AnswerCostly { request, meter }));
         }
-        let (mut bytes, mut questions) = (first.weight, vec![first]);
-        while job_class == JobClass::Urgent
+        let (mut bytes, mut requests) = (first.weight, vec![first]);
+        while class == JobClass::Urgent
             && bytes < URGENT_JOB_BYTES
             && let Some(next) = self.pop(now)
         {
             bytes += next.weight;
-            questions.push(next);
+            requests.push(next);
         }
-        Some(StoreJob(JobKind::Answer { job_class, questions }))
+        Some(StoreJob(JobKind::Answer { class, requests }))
     }
 
-    /// The first that is still wanted.
+    /// The first query that has not expired.
     fn pop(&mut self, now: Instant) -> Option<WaitingQuery> {
         let popped = std::iter::from_fn(|| self.waiting.pop_front());
         popped.inspect(|waiting| self.bytes -= waiting.weight).find(|it| it.until >= now)
     }
 }
 
-/// A replica that is dropped leaves no thread working for it.
+/// Dropping a replica cancels its running queries.
 impl Drop for RunningQuery {
     fn drop(&mut self) {
-        self.query_meter.abandon();
+        self.meter.abandon();
     }
 }

@@ -1,7 +1,7 @@
-//! Pulls a checkpoint from a sibling, a window of chunks at a time, and feeds it to the store.
+//! The receiving side of seeding: pulls a checkpoint from a sibling, a window of chunks at a time.
 //!
-//! Chunks may be lost, repeated or overtaken. A sibling that declines, falls silent or changes its
-//! checkpoint is dropped, and the transfer starts over with the next one.
+//! Chunks may be lost, duplicated or reordered. If a sibling declines, times out or changes its
+//! checkpoint, the transfer restarts with the next sibling.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,14 +15,14 @@ use super::donor::CheckpointId;
 use super::job::{JobKind, StoreJob};
 use crate::Chunk;
 
-/// Chunks asked for and not yet restored. At 512 KiB each, 120 ms of them is 70 MB/s.
+/// Chunks requested and not yet restored. At 512 KiB each, a 120 ms round trip allows 70 MB/s.
 pub(super) const WINDOW: u64 = 16;
 
-/// What is missing is asked for again after this much silence, and then twice as much, and so on.
+/// Missing chunks are requested again after this much silence, with exponential backoff.
 const RETRY: Duration = Duration::from_millis(400);
 const RETRIES: u32 = 3;
 
-/// What the store made of a chunk.
+/// The result of restoring one chunk.
 pub(super) enum RestoreProgress {
     Taken,
     Finished,
@@ -31,8 +31,8 @@ pub(super) enum RestoreProgress {
 
 pub(super) struct Recipient {
     at_least: FoldNumber,
-    /// Counts the siblings tried, round and round.
-    turn: usize,
+    /// Chooses the sibling, round-robin.
+    sibling: usize,
     attempt: SeedAttempt,
     has_touched_store: bool,
 }
@@ -40,14 +40,14 @@ pub(super) struct Recipient {
 #[derive(Default)]
 struct SeedAttempt {
     transfer: u64,
-    /// `None` until it has started.
+    /// `None` until the first pull.
     source: Option<Peer>,
-    /// `None` until the first chunk has come. No other is asked for before then.
+    /// `None` until the first chunk has arrived. No other chunk is requested before then.
     checkpoint_id: Option<CheckpointId>,
     /// How many chunks have been asked for, and how many given to the store.
     asked: u64,
     given: u64,
-    /// How many there are, once the last has come.
+    /// The number of chunks, once the last has arrived.
     total: Option<u64>,
     arrived: BTreeMap<u64, Chunk>,
     quiet_since: Instant,
@@ -57,7 +57,7 @@ struct SeedAttempt {
 impl Recipient {
     pub(super) fn new(now: Instant, at_least: FoldNumber, transfer: u64) -> Self {
         let attempt = SeedAttempt { transfer, quiet_since: now, ..SeedAttempt::default() };
-        Self { at_least, turn: 0, attempt, has_touched_store: false }
+        Self { at_least, sibling: 0, attempt, has_touched_store: false }
     }
 
     /// The feed now starts after `base`.
@@ -65,7 +65,7 @@ impl Recipient {
         self.at_least = base;
     }
 
-    /// If so, there is no way back to what the store held before.
+    /// If so, the store's earlier contents are gone.
     pub(super) fn has_touched_store(&self) -> bool {
         self.has_touched_store
     }
@@ -76,7 +76,7 @@ impl Recipient {
 
     pub(super) fn receive(&mut self, now: Instant, from: Peer, seeding: &SeedMessage) {
         let current = (self.attempt.source, self.attempt.transfer);
-        let goes_on = match *seeding {
+        let can_continue = match *seeding {
             SeedMessage::Chunk { transfer, chunk, ref data, last }
                 if (Some(from), transfer) == current =>
             {
@@ -85,7 +85,7 @@ impl Recipient {
             SeedMessage::Declined { transfer } => (Some(from), transfer) != current,
             _ => true,
         };
-        if !goes_on {
+        if !can_continue {
             self.start_over(now);
         }
     }
@@ -95,7 +95,7 @@ impl Recipient {
         if siblings.is_empty() || now < attempt.quiet_since {
             return;
         }
-        let source = *attempt.source.get_or_insert(siblings[self.turn % siblings.len()]);
+        let source = *attempt.source.get_or_insert(siblings[self.sibling % siblings.len()]);
         let Some(chunks) = attempt.chunks_to_pull(now) else { return self.start_over(now) };
         for chunk in chunks {
             let pull =
@@ -104,7 +104,7 @@ impl Recipient {
         }
     }
 
-    /// The next chunk for the store, if it has come. Only one such job may be out.
+    /// The next chunk for the store, if it has arrived. Only one such job may be in flight.
     pub(super) fn job(&mut self) -> Option<StoreJob> {
         let chunk = self.attempt.arrived.remove(&self.attempt.given)?;
         self.attempt.given += 1;
@@ -112,7 +112,7 @@ impl Recipient {
         Some(StoreJob(JobKind::Restore { transfer: self.attempt.transfer, chunk }))
     }
 
-    /// Whether the store is whole again.
+    /// Returns whether the restore is complete.
     pub(super) fn restored(
         &mut self,
         now: Instant,
@@ -126,7 +126,7 @@ impl Recipient {
     }
 
     fn start_over(&mut self, now: Instant) {
-        self.turn += 1;
+        self.sibling += 1;
         // The pause keeps siblings that all decline from being asked in a tight loop.
         let (transfer, quiet_since) = (self.next_transfer(), now + HEARTBEAT);
         self.attempt = SeedAttempt { transfer, quiet_since, ..SeedAttempt::default() };
@@ -134,12 +134,12 @@ impl Recipient {
 }
 
 impl SeedAttempt {
-    /// Whether the transfer can go on.
+    /// Returns whether the transfer can continue.
     fn take(&mut self, now: Instant, number: u64, data: &[u8], last: bool) -> bool {
         if !(self.given..self.asked).contains(&number) {
             return true;
         }
-        let Ok((revision, data)) = codec::decode::<(CheckpointId, Bytes)>(data) else {
+        let Ok((checkpoint_id, data)) = codec::decode::<(CheckpointId, Bytes)>(data) else {
             return false;
         };
         if last {
@@ -147,7 +147,7 @@ impl SeedAttempt {
         }
         self.arrived.insert(number, Chunk { number, data, last });
         (self.quiet_since, self.retries) = (now, 0);
-        *self.checkpoint_id.get_or_insert(revision) == revision
+        *self.checkpoint_id.get_or_insert(checkpoint_id) == checkpoint_id
     }
 
     /// `None` if the source has been silent for too long.

@@ -1,10 +1,10 @@
-//! One generation of one copy, as the archive sees it.
+//! One generation of one copy, as a [`BlobStore`], fenced against earlier boots.
 //!
-//! A request can land long after its sender has given up or been killed. A late manifest would name
-//! files that the next boot has tidied away. So each manifest is written on condition that it
-//! replaces the one last written here, and each boot begins by rewriting the one that it finds.
-//! A boot that was only paused would take its successor's files for orphans, so a listing is given
-//! only if the manifest is still this boot's afterwards.
+//! A request can land long after its sender has timed out or been killed. A late manifest would
+//! list files that the next boot has deleted as orphans. So each manifest is a conditional put on
+//! the one last written here, and each boot begins by rewriting the manifest that it finds. A boot
+//! that was only paused would take its successor's files for orphans, so a listing is returned only
+//! if the manifest is still this boot's afterwards.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -17,45 +17,44 @@ use object_store::path::Path;
 use object_store::{Error, GetOptions, MultipartUpload, ObjectStore, ObjectStoreExt, PutMode};
 
 use super::{RUNTIME, S3Folder, unreachable, wait};
+use crate::lock;
 use crate::{BlobStore, MANIFEST, StoreError, Upload};
 
-/// S3 refuses smaller parts, but for the last; and some servers want them all alike.
+/// S3 refuses smaller parts, except for the last; and some servers want them all the same size.
 const PART_BYTES: usize = 8 << 20;
 
 pub(crate) struct S3BlobStore {
     folder: S3Folder,
-    /// What the next manifest must replace.
+    /// The precondition for writing the next manifest.
     condition: Mutex<PutMode>,
 }
 
 impl S3BlobStore {
     pub(crate) fn claim(folder: S3Folder) -> Result<Self, StoreError> {
-        let mut blob_store = Self { folder, condition: PutMode::Create.into() };
-        let found = match wait(blob_store.folder.server.get(&blob_store.path(MANIFEST))) {
-            Err(Error::NotFound { .. }) => return Ok(blob_store),
+        let mut blobs = Self { folder, condition: PutMode::Create.into() };
+        let found = match wait(blobs.folder.server.get(&blobs.path(MANIFEST))) {
+            Err(Error::NotFound { .. }) => return Ok(blobs),
             found => found.map_err(unreachable)?,
         };
         let (e_tag, version) = (found.meta.e_tag.clone(), found.meta.version.clone());
-        blob_store.condition =
-            PutMode::Update(object_store::UpdateVersion { e_tag, version }).into();
-        blob_store.replace_manifest(&wait(found.bytes()).map_err(unreachable)?)?;
-        Ok(blob_store)
+        blobs.condition = PutMode::Update(object_store::UpdateVersion { e_tag, version }).into();
+        blobs.replace_manifest(&wait(found.bytes()).map_err(unreachable)?)?;
+        Ok(blobs)
     }
 
     fn replace_manifest(&self, json: &[u8]) -> Result<(), StoreError> {
-        // The condition is on a hash of the bytes, so no two manifests may have the same ones.
-        // Random white space sees to that, and leaves it the same JSON.
+        // An ETag is a hash of the bytes, so no two manifests may be identical. Random trailing
+        // white space ensures that, and does not change the JSON.
         let salt = (0..64).map(|_| if rand::random() { b' ' } else { b'\t' });
         let salted: Vec<u8> = json.trim_ascii_end().iter().copied().chain(salt).collect();
-        let (mut condition, path) =
-            (self.condition.lock().expect("no holder panics"), self.path(MANIFEST));
+        let (mut condition, path) = (lock(&self.condition), self.path(MANIFEST));
         let put = self.folder.server.put_opts(&path, salted.into(), condition.clone().into());
         *condition = PutMode::Update(wait(put).map_err(unreachable)?.into());
         Ok(())
     }
 
     fn require_own_manifest(&self) -> Result<(), StoreError> {
-        let if_match = match &*self.condition.lock().expect("no holder panics") {
+        let if_match = match &*lock(&self.condition) {
             PutMode::Update(own) => own.e_tag.clone(),
             PutMode::Create | PutMode::Overwrite => None,
         };
@@ -96,7 +95,7 @@ impl BlobStore for S3BlobStore {
             Ok(_) => StoreError::Unreachable(format!("{path}: the answer was cut short")),
             Err(error) => unreachable(error),
         };
-        // A range that is past the end fails like anything else. Asking again tells them apart.
+        // A range past the end fails like any other error, so a HEAD request tells them apart.
         let damaged = |problem| Err(StoreError::Damaged(format!("{path}: {problem}")));
         match wait(server.head(&at)) {
             Ok(file) if file.size < range.end => damaged("it is too short"),
@@ -166,7 +165,7 @@ impl Upload for S3Upload {
 }
 
 impl Drop for S3Upload {
-    /// The server would keep the parts, unseen.
+    /// Aborts the upload, or the server would keep its parts for ever.
     fn drop(&mut self) {
         if let Some(mut parts) = self.parts.take() {
             RUNTIME.spawn(async move { parts.abort().await });

@@ -5,10 +5,10 @@
 //! ```
 //!
 //! - Each copy of a shard has a folder of its own, and nothing else writes there.
-//! - The highest *generation* is the copy. One that is found damaged is left as it is, for a person
-//!   to study or delete, and the copy starts again in the next.
-//! - A server that fails is [`StoreError::Unreachable`], which costs the copy time and nothing else.
-//!   Only a file that the server says is missing or short is damage.
+//! - The highest *generation* is the live one. A corrupt generation is left as it is, for an
+//!   operator to study or delete, and the copy starts again in the next.
+//! - A server failure is [`StoreError::Unreachable`], which delays the copy but loses nothing. Only
+//!   a file that the server reports as missing or short counts as corruption.
 
 mod blob_store;
 
@@ -30,13 +30,13 @@ use crate::{BlobStore, StoreError};
 const RETRIES: usize = 5;
 const RETRY_FOR: Duration = Duration::from_secs(10);
 
-/// Started by the first archive to open, and so at the low priority that archives run at.
+/// Started by the first archive to open, so its thread inherits an archive's low priority.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(1).thread_name("s3").enable_all().build().expect("a thread can start")
 });
 
-/// A place on an S3 server. Making one sends no request.
+/// A prefix in an S3 bucket. Creating this sends no request.
 #[derive(Clone)]
 pub struct S3Folder {
     server: Arc<dyn ObjectStore>,
@@ -51,7 +51,7 @@ impl S3Folder {
         let place = url.strip_prefix("s3://").unwrap_or_default();
         let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
         ensure!(!bucket.is_empty(), "{url:?} is not s3://BUCKET/PREFIX");
-        // This fails only if there already is one.
+        // This fails only if a provider is already installed.
         #[expect(deprecated, reason = "its successor is a much larger build")]
         let _ = rustls::crypto::ring::default_provider().install_default();
         let retry =
@@ -66,12 +66,13 @@ impl S3Folder {
         Self { path: self.path.clone().join(name), ..self.clone() }
     }
 
-    /// The files of the copy that is kept here. Whoever opened it before can no longer save, or tidy.
+    /// Opens the copy that is kept here. Whoever opened it before can no longer save or delete
+    /// orphans.
     pub fn open(&self) -> Result<Arc<dyn BlobStore>, StoreError> {
         Ok(Arc::new(S3BlobStore::claim(self.join(&self.generation()?.to_string()))?))
     }
 
-    /// Makes the copy empty, without deleting anything. Gives the place of what it held.
+    /// Makes the copy empty, without deleting anything. Returns the folder of its old contents.
     pub fn set_aside(&self) -> Result<Self, StoreError> {
         let damaged = self.generation()?;
         let first_file = self.join(&(damaged + 1).to_string()).path.join("begun");

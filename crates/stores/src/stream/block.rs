@@ -1,8 +1,8 @@
-//! The writes of consecutive entries, packed in much the same way in memory and on disk.
+//! A block of events: the writes of consecutive entries, laid out alike in memory and on disk.
 //!
-//! A *header* lists each write's bucket and position, so a subscriber passes over other people's
+//! A *header* lists each write's bucket and position, so a subscriber skips other subscribers'
 //! writes at two bytes each. The writes themselves are divided by bucket among *partitions*, which
-//! are compressed apart, so one that has fallen behind unpacks little more than its own.
+//! are compressed separately, so a lagging subscriber decompresses little more than its own writes.
 
 use std::ops::Range;
 
@@ -17,14 +17,14 @@ pub(super) struct EventBlock {
     shard: Buckets,
     buckets: Vec<Bucket>,
     positions: Vec<Position>,
-    /// Where each write's record lies in its partition.
+    /// The range of each write's record in its partition.
     spans: Vec<Range<u32>>,
-    /// A block that was read from the disk has only those that were asked for.
+    /// A block that was read from disk has only the partitions that were asked for.
     partitions: [Vec<u8>; PARTITIONS as usize],
     bytes: usize,
 }
 
-/// A write as it is stored: its entity comes first, and the rest only if that matches.
+/// An encoded write. Its entity comes first, so the rest is decoded only if that matches.
 pub(super) struct EventRecord<'a> {
     pub(super) position: Position,
     bytes: &'a [u8],
@@ -32,7 +32,7 @@ pub(super) struct EventRecord<'a> {
 
 impl<'a> EventRecord<'a> {
     pub(super) fn entity(&self) -> Result<&'a str, DecodeError> {
-        postcard::from_bytes(self.bytes).map_err(|_| DecodeError::Malformed)
+        codec::decode_prefix(self.bytes)
     }
 
     pub(super) fn bytes(&self) -> usize {
@@ -74,12 +74,12 @@ impl EventBlock {
         self.bytes
     }
 
-    /// `None` if it is empty.
+    /// `None` if the block is empty.
     pub(super) fn last(&self) -> Option<Position> {
         self.positions.last().copied()
     }
 
-    /// The writes to `buckets` that are after one position, and at or before another.
+    /// The writes to `buckets` in `(after, through]`.
     pub(super) fn select(
         &self,
         buckets: Buckets,
@@ -96,7 +96,7 @@ impl EventBlock {
         })
     }
 
-    /// The engine compresses and checksums it. Positions are given as steps, which repeat.
+    /// Positions are delta-encoded. The engine compresses and checksums the row.
     pub(super) fn encode_header(&self, row: &mut Vec<u8>) {
         codec::encode_into(&self.buckets, row);
         let mut last = Position::ZERO;
@@ -106,33 +106,31 @@ impl EventBlock {
         }
     }
 
-    /// Those that are not empty, with their numbers.
+    /// The partitions that are not empty, with their numbers.
     pub(super) fn partitions(&self) -> impl Iterator<Item = (u8, &Vec<u8>)> {
         (0..).zip(&self.partitions).filter(|(_, records)| !records.is_empty())
     }
 
-    /// Keeps its memory, unless a large entry has made that more than `most_bytes`.
-    pub(super) fn clear(&mut self, most_bytes: usize) {
+    /// Keeps the allocations, unless a large entry has grown them past `max_bytes`.
+    pub(super) fn clear(&mut self, max_bytes: usize) {
         self.buckets.clear();
         self.positions.clear();
         self.spans.clear();
         self.bytes = 0;
         for records in &mut self.partitions {
             records.clear();
-            records.shrink_to(most_bytes / usize::from(PARTITIONS));
+            records.shrink_to(max_bytes / usize::from(PARTITIONS));
         }
     }
 
-    /// Has `read` fetch each partition that has writes to `wanted`, given its number and its size.
+    /// Decodes a header, and `read`s each partition with writes to `wanted`, by number and size.
     pub(super) fn decode<E: From<DecodeError>>(
-        header: &[u8],
+        mut rest: &[u8],
         shard: Buckets,
         wanted: Buckets,
         mut read: impl FnMut(u8, usize) -> Result<Vec<u8>, E>,
     ) -> Result<Self, E> {
-        let (buckets, mut rest): (Vec<Bucket>, _) =
-            postcard::take_from_bytes(header).map_err(|_| DecodeError::Malformed)?;
-        let mut block = Self { buckets, ..Self::new(shard) };
+        let mut block = Self { buckets: codec::take(&mut rest)?, ..Self::new(shard) };
         let (mut position, mut sizes) = (0_u64, [(0_u32, false); PARTITIONS as usize]);
         for &bucket in &block.buckets {
             let (size, is_wanted) = &mut sizes[block.partition_of(bucket)];

@@ -1,9 +1,9 @@
-//! The event stream: the committed entries by position, for as long as time and bytes allow.
+//! The event stream: the committed entries by position, with retention by time and by size.
 //!
 //! Entries are packed into [`EventBlock`]s, and each block is a few rows of the engine, keyed by
 //! its last position. The newest blocks also stay in memory, so a subscriber that keeps up never
-//! meets the engine. Old blocks go a whole table at a time, and only once a save has recorded that
-//! nobody may ask for them.
+//! reads the engine. Old blocks are dropped a whole SST at a time, once a saved horizon has passed
+//! them.
 
 mod block;
 mod page;
@@ -14,16 +14,17 @@ mod tests;
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use block::{EventBlock, PARTITIONS};
 use meridian_model::query::{Digest, Query, QueryAnswer, QueryError};
 use meridian_model::{Buckets, Position, codec};
 use meridian_protocol::records::FeedBatch;
-use meridian_storage::engine::{CompactionFilterFactory, Engine};
+use meridian_storage::engine::Engine;
 use page::EventPage;
 use size_index::SizeIndex;
 
+use crate::lock;
 use crate::{
     AnswerError, Dataset, Horizon, LOOKUP_WORK, QueryView, Schema, StoreError, StoreSpec, Tuning,
     digest,
@@ -34,7 +35,7 @@ const AFTER_BLOCKS: [u8; 1] = [BLOCK_TAG + 1];
 
 const BLOCK_BYTES: usize = 256 << 10;
 
-/// Tables are never merged, so larger saves would gain nothing, and would keep taking fresh memory.
+/// These SSTs are never compacted, so larger saves would gain nothing and take more memory.
 const SAVE_BYTES: usize = 16 << 20;
 
 fn block_key(last: Position) -> [u8; 9] {
@@ -47,8 +48,7 @@ fn partition_key(block_key: &[u8], number: u8) -> Vec<u8> {
     [block_key, &[number]].concat()
 }
 
-/// Each save ends with the ledger, right behind its last block. So keys only ever rise, and no
-/// table is rewritten.
+/// Each save ends with the size index, directly after its last block. So keys stay append-only.
 fn size_index_key(last: Position) -> Vec<u8> {
     partition_key(&block_key(last), PARTITIONS)
 }
@@ -61,23 +61,24 @@ pub(crate) struct EventStream {
     tail: RwLock<StreamTail>,
 }
 
-/// Every write after `after`.
+/// The in-memory tail: every write after `after`.
 struct StreamTail {
     after: Position,
     /// These are in the engine too.
     closed: VecDeque<Arc<EventBlock>>,
     closed_bytes: usize,
     open: EventBlock,
-    /// Where a header is encoded. Fresh memory costs more than filling it does.
+    /// A reusable buffer for encoding headers.
     row: Vec<u8>,
 }
 
 impl EventStream {
-    /// The stream outlasts the other stores' old versions, so that subscribers can be away longer.
+    /// The stream has a longer retention than the other stores, so that subscribers can be away
+    /// longer.
     pub(crate) fn spec(spec: &StoreSpec) -> StoreSpec {
         let retention = spec.tuning.stream_retention;
         let save_bytes = spec.tuning.save_bytes.min(SAVE_BYTES);
-        let tuning = Tuning { retention, save_bytes, rising_from: BLOCK_TAG, ..spec.tuning };
+        let tuning = Tuning { retention, save_bytes, append_only_from: BLOCK_TAG, ..spec.tuning };
         StoreSpec { tuning, ..spec.clone() }
     }
 
@@ -89,11 +90,7 @@ impl EventStream {
         self.tail.write().expect("no writer panics")
     }
 
-    fn size_index(&self) -> MutexGuard<'_, SizeIndex> {
-        self.size_index.lock().expect("no holder panics")
-    }
-
-    /// Gives the open block to the engine.
+    /// Writes the open block to the engine.
     fn close(&self, tail: &mut StreamTail) {
         let Some(last) = tail.open.last() else { return };
         let block = std::mem::replace(&mut tail.open, EventBlock::new(self.buckets));
@@ -105,7 +102,7 @@ impl EventStream {
             self.engine.put(&partition_key(&block_key(last), number), records);
             bytes += records.len();
         }
-        self.size_index().add(last, bytes as u64, self.tuning.stream_bytes);
+        lock(&self.size_index).add(last, bytes as u64, self.tuning.stream_bytes);
         tail.closed_bytes += block.bytes();
         tail.closed.push_back(block.into());
         while tail.closed_bytes > self.tuning.save_bytes / 2
@@ -118,8 +115,8 @@ impl EventStream {
         tail.open.clear(2 * BLOCK_BYTES);
     }
 
-    /// Shows `visit` each block with writes after `after`, through `through`, together with the
-    /// position that it has been shown everything up to. It may select only from `buckets`.
+    /// Visits each block with writes in `(after, through]`, passing the position up to which
+    /// earlier blocks reached. The visitor may select only from `buckets`.
     fn walk(
         &self,
         view: &QueryView<'_>,
@@ -160,10 +157,10 @@ impl EventStream {
         seen: Position,
     ) -> Result<Arc<EventBlock>, AnswerError> {
         let missing = || StoreError::Damaged(format!("the stream has no block after {seen}"));
-        // A byte is unpacked, and then copied.
-        let charge = |bytes: usize| view.query_meter.spend(LOOKUP_WORK + 2 * bytes);
+        // A byte is decompressed, and then copied.
+        let charge = |bytes: usize| view.meter.spend(LOOKUP_WORK + 2 * bytes);
         let mut rows = self.engine.range(&block_key(seen.next()), &AFTER_BLOCKS);
-        // Had the next block been dropped just now, a later one would come in its place.
+        // If the next block had just been dropped, the range would start at a later one.
         view.check(after)?;
         let header = rows.next().transpose()?.ok_or_else(missing)?;
         charge(LOOKUP_WORK + 2 * header.value.len())?;
@@ -176,12 +173,12 @@ impl EventStream {
         Ok(Some(block).filter(|block| block.last() > Some(seen)).ok_or_else(missing)?.into())
     }
 
-    /// Each block is a walk of its own, so the stream may drop those that have been read.
+    /// Each block is a separate walk, so the stream may drop the blocks that have been read.
     fn digest(&self, view: &QueryView<'_>, after: Position) -> Result<Digest, AnswerError> {
         view.check(after)?;
         let (mut sum, mut done) = (0_u64, after);
         while done < view.at {
-            view.query_meter.show(done - after, view.at - after)?;
+            view.meter.report_progress(done - after, view.at - after)?;
             let _ = self.walk(view, Buckets::ALL, done, view.at, |block, seen| {
                 for record in block.select(Buckets::ALL, seen, view.at) {
                     sum = sum.wrapping_add(digest::write(record.position, &record.decode()?.0));
@@ -196,16 +193,16 @@ impl EventStream {
 
 impl Schema for EventStream {
     fn open(engine: Arc<dyn Engine>, spec: &StoreSpec) -> Result<Self, StoreError> {
-        let ledger = engine.last_saved_key().map_or(Ok(None), |key| engine.get(&key))?;
-        let ledger = ledger.map(|row| codec::decode::<SizeIndex>(&row));
-        let ledger = ledger.transpose()?.unwrap_or_default();
+        let sizes = engine.last_saved_key().map_or(Ok(None), |key| engine.get(&key))?;
+        let sizes = sizes.map(|row| codec::decode::<SizeIndex>(&row));
+        let sizes = sizes.transpose()?.unwrap_or_default();
         let StoreSpec { buckets, tuning, .. } = *spec;
         let (open, (closed, row)) = (EventBlock::new(buckets), Default::default());
-        let tail = StreamTail { after: ledger.last(), closed, closed_bytes: 0, open, row };
-        Ok(Self { engine, buckets, tuning, size_index: ledger.into(), tail: tail.into() })
+        let tail = StreamTail { after: sizes.last(), closed, closed_bytes: 0, open, row };
+        Ok(Self { engine, buckets, tuning, size_index: sizes.into(), tail: tail.into() })
     }
 
-    /// The starting state is no event.
+    /// The initial state produces no events.
     fn import(&self, _: &dyn Dataset, _: &AtomicU64) -> Result<(), StoreError> {
         Ok(())
     }
@@ -224,8 +221,8 @@ impl Schema for EventStream {
     fn seal(&self) -> Result<(), StoreError> {
         self.close(&mut self.tail_mut());
         if self.engine.unsealed_bytes() > 0 {
-            let ledger = self.size_index();
-            self.engine.put(&size_index_key(ledger.last()), &codec::encode(&*ledger));
+            let sizes = lock(&self.size_index);
+            self.engine.put(&size_index_key(sizes.last()), &codec::encode(&*sizes));
         }
         Ok(())
     }
@@ -235,14 +232,10 @@ impl Schema for EventStream {
     }
 
     fn floor(&self) -> Position {
-        self.size_index().floor
+        lock(&self.size_index).floor
     }
 
-    fn compaction_filter(&self, _: Horizon) -> Option<CompactionFilterFactory> {
-        None
-    }
-
-    fn spent_before(&self, horizon: Horizon) -> Option<Vec<u8>> {
+    fn expired_before(&self, horizon: Horizon) -> Option<Vec<u8>> {
         Some(block_key(horizon.oldest.next()).into())
     }
 
@@ -250,7 +243,7 @@ impl Schema for EventStream {
         match query {
             Query::Events { filter, after, limit } => {
                 let newest = view.newest().max(*after);
-                let mut page = EventPage::new(filter, view.query_meter, *limit, (*after, newest));
+                let mut page = EventPage::new(filter, view.meter, *limit, (*after, newest));
                 let walked = self.walk(view, page.buckets, *after, newest, |block, seen| {
                     page.gather(block, seen)
                 });
@@ -259,9 +252,7 @@ impl Schema for EventStream {
             Query::Digest { changes_after, .. } => {
                 Ok(QueryAnswer::Digest(self.digest(view, *changes_after)?))
             }
-            Query::Get(_) | Query::Scan { .. } | Query::Search { .. } | Query::History { .. } => {
-                Err(QueryError::Unsupported.into())
-            }
+            _ => Err(QueryError::Unsupported.into()),
         }
     }
 }

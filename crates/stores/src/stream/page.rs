@@ -1,4 +1,4 @@
-//! One answer to [`Query::Events`](meridian_model::query::Query::Events), as it is gathered.
+//! Builds one answer to [`Query::Events`](meridian_model::query::Query::Events).
 
 use std::ops::ControlFlow;
 
@@ -10,7 +10,7 @@ use crate::{AnswerError, ITEM_WORK, QueryMeter};
 
 pub(super) struct EventPage<'a> {
     filter: &'a KeyFilter,
-    query_meter: &'a QueryMeter,
+    meter: &'a QueryMeter,
     /// No write outside these can match.
     pub(super) buckets: Buckets,
     limit: usize,
@@ -18,14 +18,14 @@ pub(super) struct EventPage<'a> {
     entries: Vec<Entry>,
     bytes: usize,
     after: Position,
-    /// It has every match through here.
+    /// The page has every match through here.
     through: Position,
 }
 
 impl<'a> EventPage<'a> {
     pub(super) fn new(
         filter: &'a KeyFilter,
-        query_meter: &'a QueryMeter,
+        meter: &'a QueryMeter,
         limit: u32,
         (after, newest): (Position, Position),
     ) -> Self {
@@ -35,20 +35,10 @@ impl<'a> EventPage<'a> {
             None => filter.buckets,
         };
         let (limit, entries) = (limit.max(1) as usize, Vec::new());
-        Self {
-            filter,
-            query_meter,
-            buckets,
-            limit,
-            newest,
-            entries,
-            bytes: 0,
-            after,
-            through: after,
-        }
+        Self { filter, meter, buckets, limit, newest, entries, bytes: 0, after, through: after }
     }
 
-    /// Takes the matches in `block` that are after `after`. It has had all those before.
+    /// Adds the matches in `block` that are after `after`. Earlier ones have been added already.
     pub(super) fn gather(
         &mut self,
         block: &EventBlock,
@@ -57,7 +47,7 @@ impl<'a> EventPage<'a> {
         let KeyFilter { entity, prefix, .. } = self.filter;
         for record in block.select(self.buckets, after, self.newest) {
             self.through = record.position.previous();
-            self.query_meter.spend(ITEM_WORK / 8)?;
+            self.meter.spend(ITEM_WORK / 8)?;
             let (position, key) = (record.position, record.entity()?);
             if entity.as_ref().is_some_and(|only| only != key) || !key.starts_with(&**prefix) {
                 continue;
@@ -68,9 +58,7 @@ impl<'a> EventPage<'a> {
                 return Ok(ControlFlow::Break(()));
             }
             self.bytes += cost::ATTRIBUTE_OVERHEAD + record.bytes();
-            self.query_meter
-                .spend(ITEM_WORK + record.bytes())
-                .and(self.query_meter.hold(self.bytes))?;
+            self.meter.spend(ITEM_WORK + record.bytes()).and(self.meter.hold(self.bytes))?;
             let (write, origin, id) = record.decode()?;
             match self.entries.last_mut().filter(|_| !is_new) {
                 Some(entry) => entry.writes.push(write),
@@ -81,8 +69,9 @@ impl<'a> EventPage<'a> {
         Ok(ControlFlow::Continue(()))
     }
 
-    /// A page can end anywhere, so one that has spent its budget gives what it has. But a light one
-    /// is too short for a subscriber to catch up by, and asks for more.
+    /// A page can end anywhere, so a query that has spent its budget returns what it has. But a
+    /// light budget is too small for a subscriber to catch up with, so that one fails and is
+    /// retried with more.
     pub(super) fn finish(
         mut self,
         walked: Result<ControlFlow<()>, AnswerError>,

@@ -10,7 +10,7 @@ const STEPS: u64 = 64;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct SizeIndex {
-    /// The blocks after this position fit the budget. It never goes back.
+    /// The blocks after this position fit the budget. It never decreases.
     pub(super) floor: Position,
     /// Those blocks, a step at a time: the last position of each step, and its bytes.
     steps: VecDeque<(Position, u64)>,

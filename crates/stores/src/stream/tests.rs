@@ -4,33 +4,27 @@ use std::fs;
 use std::time::Duration;
 
 use meridian_model::query::{KeyFilter, QueryBudget};
-use meridian_model::{Attributes, Entry, Region, StoreKind, ValueRef, Write, limits};
+use meridian_model::{StoreKind, ValueRef, limits};
 use rand::{Rng, SeedableRng};
 
 use super::*;
+use crate::common;
 use crate::{Medium, MemoryDisk, QueryMeter, SaveUrgency, Store};
 
 fn open(medium: Medium<'_>, save_bytes: usize, stream_bytes: u64) -> Arc<dyn Store> {
     let stream_retention = Duration::from_secs(3_600);
     let tuning = Tuning { save_bytes, stream_bytes, stream_retention, ..Tuning::tiny() };
-    let (buckets, attributes) = (Buckets::ALL, Attributes::default());
-    crate::open(&StoreSpec { kind: StoreKind::Stream, buckets, attributes, tuning }, medium)
-        .unwrap()
+    crate::open(&common::spec(StoreKind::Stream, tuning), medium).unwrap()
 }
 
 /// Applies this many folds of one write each, whose values do not compress.
 fn fill(store: &dyn Store, folds: u64, value_bytes: usize) {
     let mut value = vec![0; value_bytes];
     for _ in 0..folds {
-        let applied = store.applied();
-        let (after, position) = (applied.position, applied.position.next());
+        let position = store.applied().position.next();
         rand_pcg::Pcg64Mcg::seed_from_u64(position.0).fill_bytes(&mut value);
-        let changes = [("photo", Some(ValueRef::Bytes(&value)))].into_iter().collect();
-        let writes =
-            vec![Write { entity: format!("shipment/{position}").into(), removed: false, changes }];
-        let entries = vec![Entry { position, origin: Region(0), id: None, writes }];
-        let batch = FeedBatch { after, through: position, entries, ..FeedBatch::default() };
-        store.apply(applied.fold.next(), &[batch]).unwrap();
+        let write = common::set(&format!("shipment/{position}"), "photo", ValueRef::Bytes(&value));
+        common::apply(store, meridian_model::LogTime::ZERO, [vec![write]]).unwrap();
         if store.save_urgency() >= SaveUrgency::Due {
             store.save().unwrap();
         }
@@ -48,7 +42,7 @@ fn events(store: &dyn Store, prefix: &str, after: u64) -> Result<(Vec<u64>, u64)
     }
 }
 
-/// Follows the stream from the oldest position that it names, and returns how many entries it has.
+/// Follows the stream from its oldest position, and returns how many entries it has.
 fn kept(store: &dyn Store) -> u64 {
     let Err(AnswerError::Query(QueryError::TooOld { oldest, newest })) = events(store, "", 0)
     else {
@@ -116,16 +110,16 @@ fn subscribers_that_share_the_buckets_share_the_cost_of_catching_up() {
     let store = open(Medium::Memory(&MemoryDisk::default()), 2 << 20, u64::MAX);
     fill(&*store, 4_000, 1_000);
     let work = |buckets| {
-        let (query_meter, filter) =
+        let (meter, filter) =
             (QueryMeter::default(), KeyFilter { buckets, ..KeyFilter::default() });
         let (mut after, mut found) = (Position::ZERO, 0);
         while after < store.applied().position {
             let query = Query::Events { filter: filter.clone(), after, limit: limits::PAGE };
-            let answer = store.answer_under(&query_meter, after, &query);
+            let answer = store.answer_under(&meter, after, &query);
             let Ok(QueryAnswer::Events { entries, through }) = answer else { panic!("{answer:?}") };
             (after, found) = (through, found + entries.len());
         }
-        (found, query_meter.spent())
+        (found, meter.spent())
     };
     let (_, alone) = work(Buckets::ALL);
     let (found, together): (Vec<_>, Vec<_>) = (0..64).map(|it| work(Buckets::part(it, 64))).unzip();

@@ -1,4 +1,5 @@
-//! Puts every kind of query that a store answers to it and to the model, at one position.
+//! Compares a store with the reference model at one position, on every kind of query that it
+//! answers.
 
 use meridian_model::query::{Digest, EntityState, Query, QueryAnswer, QueryError};
 use meridian_model::{Key, Position, StoreKind};

@@ -30,7 +30,7 @@ impl StoreDisk {
         self.memory().fail_after(steps);
     }
 
-    pub(crate) fn mend(&self) {
+    pub(crate) fn repair(&self) {
         self.memory().repair();
     }
 

@@ -76,7 +76,7 @@ impl StoreHarness {
     }
 
     /// Checks the ends of what `store` keeps, and every `stride`th position between.
-    pub(crate) fn examine(&mut self, store: &dyn Store, stride: usize) {
+    pub(crate) fn check(&mut self, store: &dyn Store, stride: usize) {
         let (applied, oldest) = (store.applied(), oldest(store));
         assert_eq!(applied, self.model.mark(applied.fold));
         assert!(oldest <= self.model.position_ago(applied.fold, Tuning::tiny().retention));

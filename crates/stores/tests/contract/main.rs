@@ -1,4 +1,4 @@
-//! The contract suite, on the four stores. `meridian-postgres` runs it too, with a `disk` of its own.
+//! The contract suite, on the four stores. `tests/postgres` runs it too, with a `disk` of its own.
 
 mod compare;
 mod disk;

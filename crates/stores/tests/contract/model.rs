@@ -1,4 +1,4 @@
-//! The slow, obvious store: it keeps the whole log, and replays it for every question.
+//! The reference model of a store: it keeps the whole log, and replays it for every query.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,7 +21,7 @@ pub(crate) fn attributes() -> Attributes {
 #[derive(Default)]
 pub(crate) struct ReferenceStore {
     pub(crate) dataset: BTreeMap<Key, Changes>,
-    /// The first is that of fold 1.
+    /// Starts with fold 1.
     pub(crate) feed: Vec<FeedBatch>,
 }
 
@@ -45,16 +45,15 @@ impl ReferenceStore {
     /// Every write through `at`, starting with the import.
     pub(crate) fn writes(&self, at: Position) -> impl Iterator<Item = (Position, Write)> {
         let held = self.dataset.iter().filter(|(key, _)| BUCKETS.holds(key));
-        let imported = held.map(|(key, changes)| {
-            (
-                Position::ZERO,
-                Write { entity: key.clone(), removed: false, changes: changes.clone() },
-            )
+        let imported = held.map(|(key, changes)| Write {
+            entity: key.clone(),
+            removed: false,
+            changes: changes.clone(),
         });
         let entries = self.entries().take_while(move |entry| entry.position <= at);
-        imported.chain(
-            entries.flat_map(|it| it.writes.iter().map(|write| (it.position, write.clone()))),
-        )
+        let logged =
+            entries.flat_map(|it| it.writes.iter().map(|write| (it.position, write.clone())));
+        imported.map(|write| (Position::ZERO, write)).chain(logged)
     }
 
     pub(crate) fn state(&self, at: Position) -> ReferenceState {

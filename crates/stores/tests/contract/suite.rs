@@ -18,17 +18,17 @@ macro_rules! contract {
     ($($name:ident: $kind:ident),* $(,)?) => {$(
         mod $name {
             crate::suite::contract!(@tests $kind:
-                answers_at_every_kept_position,
+                answers_at_every_retained_position,
                 an_entity_larger_than_a_page_is_like_any_other,
                 resumes_from_a_real_disk,
                 resumes_after_a_failure_at_every_step,
                 answers_while_it_applies_and_saves,
-                a_checkpoint_makes_a_twin,
+                a_checkpoint_makes_an_equal_copy,
                 a_broken_restore_is_never_served,
                 a_malformed_checkpoint_is_refused,
-                an_idle_store_saves_its_mark,
+                an_idle_store_saves_its_watermark,
                 refuses_what_it_cannot_answer,
-                a_digest_shows_progress_and_can_be_called_off,
+                a_digest_reports_progress_and_can_be_cancelled,
                 #[should_panic(expected = "neither skip nor repeat")] will_not_skip,
                 #[should_panic(expected = "neither skip nor repeat")] will_not_repeat
             );
@@ -45,56 +45,54 @@ macro_rules! contract {
 
 pub(crate) use contract;
 
-type ContractResult = Result<(), StoreError>;
-
-pub(crate) fn answers_at_every_kept_position(kind: StoreKind) {
+pub(crate) fn answers_at_every_retained_position(kind: StoreKind) {
     for seed in 0..4 {
-        let mut rig = StoreHarness::new(kind, seed);
-        let store = rig.open(&StoreDisk::fallible());
+        let mut harness = StoreHarness::new(kind, seed);
+        let store = harness.open(&StoreDisk::fallible());
         for fold in [5, 60, 250] {
-            rig.follow(&*store, fold).unwrap();
-            rig.examine(&*store, 1);
+            harness.follow(&*store, fold).unwrap();
+            harness.check(&*store, 1);
         }
     }
 }
 
 pub(crate) fn an_entity_larger_than_a_page_is_like_any_other(kind: StoreKind) {
-    let (mut rig, disk) = (StoreHarness::new(kind, 40), StoreDisk::real());
+    let (mut harness, disk) = (StoreHarness::new(kind, 40), StoreDisk::real());
     let entity =
-        std::iter::repeat_with(|| rig.traffic.key()).find(|key| BUCKETS.holds(key)).unwrap();
+        std::iter::repeat_with(|| harness.traffic.key()).find(|key| BUCKETS.holds(key)).unwrap();
     let value = "x".repeat(limits::PAGE_BYTES / 10);
     // It grows, loses some attributes, is removed, and grows again.
     for nth in 0..40 {
         let value = (nth % 7 != 6).then_some(ValueRef::String(&value));
         let changes = [(format!("part{}", nth % 17), value)].into_iter().collect();
         let writes = vec![Write { entity: entity.clone(), removed: nth == 22, changes }];
-        let mut batch = rig.traffic.empty_batch(1);
+        let mut batch = harness.traffic.empty_batch(1);
         batch.entries =
             vec![Entry { position: batch.through, origin: Region(0), id: None, writes }];
-        rig.model.feed.push(batch);
+        harness.model.feed.push(batch);
     }
-    let store = rig.open(&disk);
-    rig.follow(&*store, 40).unwrap();
-    rig.examine(&*store, 3);
+    let store = harness.open(&disk);
+    harness.follow(&*store, 40).unwrap();
+    harness.check(&*store, 3);
     store.save().unwrap();
     let other = StoreDisk::real();
-    let twin = rig.open(&other);
-    chunks(&*store, || ()).1.iter().for_each(|chunk| twin.restore(chunk).unwrap());
-    rig.follow(&*twin, 60).unwrap();
-    rig.examine(&*twin, 13);
+    let replica = harness.open(&other);
+    chunks(&*store, || ()).1.iter().for_each(|chunk| replica.restore(chunk).unwrap());
+    harness.follow(&*replica, 60).unwrap();
+    harness.check(&*replica, 13);
 }
 
 pub(crate) fn resumes_from_a_real_disk(kind: StoreKind) {
     for seed in 4..6 {
-        let (mut rig, disk) = (StoreHarness::new(kind, seed), StoreDisk::real());
+        let (mut harness, disk) = (StoreHarness::new(kind, seed), StoreDisk::real());
         let mut saved = Watermark::default();
         for fold in [2, 4, 30, 100, 200, 300] {
-            let store = rig.open(&disk);
+            let store = harness.open(&disk);
             assert_eq!((store.applied(), store.saved()), (saved, saved));
-            rig.examine(&*store, 29);
-            rig.follow(&*store, fold).unwrap();
-            rig.apply(&*store, 1).unwrap();
-            rig.examine(&*store, 29);
+            harness.check(&*store, 29);
+            harness.follow(&*store, fold).unwrap();
+            harness.apply(&*store, 1).unwrap();
+            harness.check(&*store, 29);
             saved = store.saved();
         }
     }
@@ -103,38 +101,38 @@ pub(crate) fn resumes_from_a_real_disk(kind: StoreKind) {
 pub(crate) fn resumes_after_a_failure_at_every_step(kind: StoreKind) {
     const FOLDS: u64 = 110;
     for step in 0.. {
-        let (mut rig, disk) = (StoreHarness::new(kind, 7), StoreDisk::fallible());
+        let (mut harness, disk) = (StoreHarness::new(kind, 7), StoreDisk::fallible());
         disk.fail_after(step);
-        let marks = match rig.try_open(&disk) {
-            Ok(store) if rig.follow(&*store, FOLDS).is_ok() => return assert!(step > 10),
+        let marks = match harness.try_open(&disk) {
+            Ok(store) if harness.follow(&*store, FOLDS).is_ok() => return assert!(step > 10),
             Ok(store) => [store.saved(), store.applied()],
             Err(_) => [Watermark::default(); 2],
         };
-        disk.mend();
-        let store = rig.open(&disk);
+        disk.repair();
+        let store = harness.open(&disk);
         assert!(marks.contains(&store.applied()), "{:?} after step {step}", store.applied());
-        rig.examine(&*store, 61);
-        rig.follow(&*store, marks[1].fold.0 + 5).unwrap();
-        rig.examine(&*store, 61);
+        harness.check(&*store, 61);
+        harness.follow(&*store, marks[1].fold.0 + 5).unwrap();
+        harness.check(&*store, 61);
     }
 }
 
 pub(crate) fn answers_while_it_applies_and_saves(kind: StoreKind) {
-    let (mut rig, disk) = (StoreHarness::new(kind, 9), StoreDisk::real());
-    let store = rig.open(&disk);
-    rig.follow(&*store, 10).unwrap();
+    let (mut harness, disk) = (StoreHarness::new(kind, 9), StoreDisk::real());
+    let store = harness.open(&disk);
+    harness.follow(&*store, 10).unwrap();
     // All at one log time, so that the position being examined cannot expire meanwhile.
-    rig.grow(300);
-    let time = rig.model.feed[9].time;
-    rig.model.feed[10..].iter_mut().for_each(|batch| batch.time = time);
-    let (model, is_over) = (&rig.model, AtomicBool::new(false));
+    harness.grow(300);
+    let time = harness.model.feed[9].time;
+    harness.model.feed[10..].iter_mut().for_each(|batch| batch.time = time);
+    let (model, is_over) = (&harness.model, AtomicBool::new(false));
     std::thread::scope(|threads| {
         threads.spawn(|| {
             while !is_over.load(Ordering::Relaxed) {
                 store.save().unwrap();
             }
         });
-        let examiner = threads.spawn(|| {
+        let checker = threads.spawn(|| {
             let mut traffic = RandomFeed::new(0);
             while store.applied().fold < FoldNumber(300) {
                 let (at, oldest) = (store.applied().position, Position::ZERO);
@@ -151,65 +149,65 @@ pub(crate) fn answers_while_it_applies_and_saves(kind: StoreKind) {
                 }
             }
         });
-        let results = [applier.join(), examiner.join()];
+        let results = [applier.join(), checker.join()];
         is_over.store(true, Ordering::Relaxed);
         assert!(results.iter().all(Result::is_ok));
     });
     drop(store);
-    rig.examine(&*rig.open(&disk), 97);
+    harness.check(&*harness.open(&disk), 97);
 }
 
-pub(crate) fn a_checkpoint_makes_a_twin(kind: StoreKind) {
+pub(crate) fn a_checkpoint_makes_an_equal_copy(kind: StoreKind) {
     for (seed, disk) in [
         (10, StoreDisk::fallible as fn() -> StoreDisk),
         (11, StoreDisk::fallible),
         (13, StoreDisk::real),
     ] {
-        let (mut rig, disks) = (StoreHarness::new(kind, seed), [disk(), disk()]);
-        let [source, twin] = [rig.open(&disks[0]), rig.open(&disks[1])];
-        rig.follow(&*twin, 20).unwrap();
-        rig.apply(&*twin, 2).unwrap();
-        rig.follow(&*source, 120).unwrap();
-        rig.apply(&*source, 2).unwrap();
+        let (mut harness, disks) = (StoreHarness::new(kind, seed), [disk(), disk()]);
+        let [source, replica] = [harness.open(&disks[0]), harness.open(&disks[1])];
+        harness.follow(&*replica, 20).unwrap();
+        harness.apply(&*replica, 2).unwrap();
+        harness.follow(&*source, 120).unwrap();
+        harness.apply(&*source, 2).unwrap();
         let saved = source.saved().fold;
-        let go_on = || rig.follow(&*source, (source.applied().fold.0 + 3).min(200)).unwrap();
+        let go_on = || harness.follow(&*source, (source.applied().fold.0 + 3).min(200)).unwrap();
         let (fold, chunks) = chunks(&*source, go_on);
         assert!((saved..=FoldNumber(122)).contains(&fold));
         assert!(chunks.len() > 3, "chunks are bounded");
 
         // A transfer that is given up half way does no harm to the next.
         let attempts = chunks[..chunks.len() / 2].iter().chain(&chunks);
-        attempts.for_each(|chunk| twin.restore(chunk).unwrap());
-        assert_eq!([twin.applied(), twin.saved()], [rig.model.mark(fold); 2]);
-        rig.examine(&*twin, 31);
-        drop(twin);
-        let twin = rig.open(&disks[1]);
-        assert_eq!(twin.applied().fold, fold);
+        attempts.for_each(|chunk| replica.restore(chunk).unwrap());
+        assert_eq!([replica.applied(), replica.saved()], [harness.model.mark(fold); 2]);
+        harness.check(&*replica, 31);
+        drop(replica);
+        let replica = harness.open(&disks[1]);
+        assert_eq!(replica.applied().fold, fold);
 
-        [&source, &twin].into_iter().for_each(|store| rig.follow(&**store, 200).unwrap());
-        rig.examine(&*twin, 31);
+        [&source, &replica].into_iter().for_each(|store| harness.follow(&**store, 200).unwrap());
+        harness.check(&*replica, 31);
         // Pages of a search may come from different copies, so they must agree on its order.
         for _ in 0..20 {
-            let query = Query::Search { search: rig.traffic.search(), after: None, limit: 100 };
+            let query = Query::Search { search: harness.traffic.search(), after: None, limit: 100 };
             let at = source.applied().position;
-            assert_eq!(twin.answer(at, &query), source.answer(at, &query));
+            assert_eq!(replica.answer(at, &query), source.answer(at, &query));
         }
     }
 }
 
 pub(crate) fn a_broken_restore_is_never_served(kind: StoreKind) {
-    let mut rig = StoreHarness::new(kind, 15);
-    let (source, before) = (rig.open(&StoreDisk::fallible()), StoreDisk::fallible());
-    rig.follow(&*source, 40).unwrap();
+    let mut harness = StoreHarness::new(kind, 15);
+    let (source, before) = (harness.open(&StoreDisk::fallible()), StoreDisk::fallible());
+    harness.follow(&*source, 40).unwrap();
     let (fold, chunks) = chunks(&*source, || ());
-    let old = rig.open(&before);
-    rig.follow(&*old, 15).unwrap();
-    let marks = [Watermark::default(), old.saved(), rig.model.mark(fold)];
+    let old = harness.open(&before);
+    harness.follow(&*old, 15).unwrap();
+    let marks = [Watermark::default(), old.saved(), harness.model.mark(fold)];
     for step in 0.. {
         let disk = before.copy();
-        let store = rig.open(&disk);
+        let store = harness.open(&disk);
         disk.fail_after(step);
-        let outcome: ContractResult = chunks.iter().try_for_each(|chunk| {
+        let outcome: Result<(), StoreError> = chunks.iter().try_for_each(|chunk| {
             store.restore(chunk)?;
             let at = store.applied().position;
             if !chunk.last && store.answer(at, &Query::digest(at)).is_ok() {
@@ -218,12 +216,12 @@ pub(crate) fn a_broken_restore_is_never_served(kind: StoreKind) {
             Ok(())
         });
         drop(store);
-        disk.mend();
-        let store = rig.open(&disk);
+        disk.repair();
+        let store = harness.open(&disk);
         assert!(marks.contains(&store.applied()));
-        rig.examine(&*store, 53);
-        rig.follow(&*store, 45).unwrap();
-        rig.examine(&*store, 53);
+        harness.check(&*store, 53);
+        harness.follow(&*store, 45).unwrap();
+        harness.check(&*store, 53);
         if outcome.is_ok() {
             return assert!(step > 2);
         }
@@ -231,51 +229,50 @@ pub(crate) fn a_broken_restore_is_never_served(kind: StoreKind) {
 }
 
 pub(crate) fn a_malformed_checkpoint_is_refused(kind: StoreKind) {
-    let mut rig = StoreHarness::new(kind, 17);
-    let [source, twin] = [(); 2].map(|()| rig.open(&StoreDisk::fallible()));
-    rig.follow(&*source, 30).unwrap();
+    let mut harness = StoreHarness::new(kind, 17);
+    let [source, replica] = [(); 2].map(|()| harness.open(&StoreDisk::fallible()));
+    harness.follow(&*source, 30).unwrap();
     let (_, chunks) = chunks(&*source, || ());
-    let restore =
-        |chunks: &[Chunk]| -> ContractResult { chunks.iter().try_for_each(|it| twin.restore(it)) };
+    let restore = |chunks: &[Chunk]| chunks.iter().try_for_each(|it| replica.restore(it));
     for _ in 0..30 {
-        let mut spoiled = chunks.clone();
-        let victim = rig.traffic.rng.random_range(1..chunks.len() - 1);
+        let mut corrupted = chunks.clone();
+        let victim = harness.traffic.rng.random_range(1..chunks.len() - 1);
         let mut data = chunks[victim].data.to_vec();
-        let byte = rig.traffic.rng.random_range(0..data.len());
+        let byte = harness.traffic.rng.random_range(0..data.len());
         data[byte] ^= 1;
         match byte % 3 {
-            0 => spoiled[victim].data = data.into(),
-            1 => spoiled[victim].last = true,
-            _ => drop(spoiled.remove(victim)),
+            0 => corrupted[victim].data = data.into(),
+            1 => corrupted[victim].last = true,
+            _ => drop(corrupted.remove(victim)),
         }
-        assert_eq!(restore(&spoiled), Err(StoreError::BadCheckpoint));
+        assert_eq!(restore(&corrupted), Err(StoreError::BadCheckpoint));
     }
     restore(&chunks).unwrap();
-    rig.examine(&*twin, 17);
+    harness.check(&*replica, 17);
 }
 
-pub(crate) fn an_idle_store_saves_its_mark(kind: StoreKind) {
+pub(crate) fn an_idle_store_saves_its_watermark(kind: StoreKind) {
     for disk in [StoreDisk::fallible(), StoreDisk::real()] {
-        let mut rig = StoreHarness::new(kind, 18);
-        rig.grow(10);
-        rig.model.feed.extend((0..200).map(|_| rig.traffic.empty_batch(0)));
-        let store = rig.open(&disk);
-        rig.follow(&*store, 210).unwrap();
+        let mut harness = StoreHarness::new(kind, 18);
+        harness.grow(10);
+        harness.model.feed.extend((0..200).map(|_| harness.traffic.empty_batch(0)));
+        let store = harness.open(&disk);
+        harness.follow(&*store, 210).unwrap();
         let saved = store.saved();
-        let time = |fold: FoldNumber| rig.model.feed[fold.0 as usize - 1].time;
+        let time = |fold: FoldNumber| harness.model.feed[fold.0 as usize - 1].time;
         let slack = Tuning::tiny().save_every + Duration::from_secs(1);
         assert!(time(FoldNumber(210)) - time(saved.fold) <= slack);
         drop(store);
-        let store = rig.open(&disk);
+        let store = harness.open(&disk);
         assert_eq!(store.applied(), saved);
-        rig.examine(&*store, 7);
+        harness.check(&*store, 7);
     }
 }
 
 pub(crate) fn refuses_what_it_cannot_answer(kind: StoreKind) {
-    let mut rig = StoreHarness::new(kind, 20);
-    let store = rig.open(&StoreDisk::fallible());
-    rig.follow(&*store, 200).unwrap();
+    let mut harness = StoreHarness::new(kind, 20);
+    let store = harness.open(&StoreDisk::fallible());
+    harness.follow(&*store, 200).unwrap();
     let (oldest, newest) = (oldest(&*store), store.applied().position);
     let digest = |at| store.answer(at, &Query::digest(at));
     assert_eq!(digest(newest.next()), Err(QueryError::Unavailable.into()));
@@ -285,31 +282,31 @@ pub(crate) fn refuses_what_it_cannot_answer(kind: StoreKind) {
     }
     let foreign = match kind {
         StoreKind::Kv | StoreKind::Archive => {
-            Query::Search { search: rig.traffic.search(), after: None, limit: 1 }
+            Query::Search { search: harness.traffic.search(), after: None, limit: 1 }
         }
         StoreKind::Index | StoreKind::Stream => Query::Get(Vec::new()),
     };
     assert_eq!(store.answer(newest, &foreign), Err(QueryError::Unsupported.into()));
 }
 
-pub(crate) fn a_digest_shows_progress_and_can_be_called_off(kind: StoreKind) {
-    let mut rig = StoreHarness::new(kind, 21);
-    let store = rig.open(&StoreDisk::fallible());
-    rig.follow(&*store, 200).unwrap();
-    let (query_meter, query) = (QueryMeter::default(), Query::digest(oldest(&*store)));
-    let digest = || store.answer_under(&query_meter, store.applied().position, &query);
+pub(crate) fn a_digest_reports_progress_and_can_be_cancelled(kind: StoreKind) {
+    let mut harness = StoreHarness::new(kind, 21);
+    let store = harness.open(&StoreDisk::fallible());
+    harness.follow(&*store, 200).unwrap();
+    let (meter, query) = (QueryMeter::default(), Query::digest(oldest(&*store)));
+    let digest = || store.answer_under(&meter, store.applied().position, &query);
     digest().unwrap();
-    assert!((30..100).contains(&query_meter.percent()), "{}", query_meter.percent());
-    query_meter.abandon();
+    assert!((30..100).contains(&meter.percent()), "{}", meter.percent());
+    meter.abandon();
     assert_eq!(digest(), Err(QueryError::Unavailable.into()));
 }
 
 fn apply_after_five(kind: StoreKind, fold: usize) {
-    let mut rig = StoreHarness::new(kind, 22);
-    let store = rig.open(&StoreDisk::fallible());
-    rig.grow(7);
-    rig.follow(&*store, 5).unwrap();
-    store.apply(FoldNumber(fold as u64), &rig.model.feed[fold - 1..fold]).unwrap();
+    let mut harness = StoreHarness::new(kind, 22);
+    let store = harness.open(&StoreDisk::fallible());
+    harness.grow(7);
+    harness.follow(&*store, 5).unwrap();
+    store.apply(FoldNumber(fold as u64), &harness.model.feed[fold - 1..fold]).unwrap();
 }
 
 pub(crate) fn will_not_skip(kind: StoreKind) {

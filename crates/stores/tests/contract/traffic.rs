@@ -1,4 +1,4 @@
-//! Random feeds and queries, over few enough keys and values that they keep meeting.
+//! Random feeds and queries, over few enough keys and values that they often collide.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -57,12 +57,9 @@ impl RandomFeed {
             let (writes, origin) = (self.writes(), Region(self.rng.random_range(0..3)));
             let id = RequestId { client: "depot".into(), sequence: position.0 };
             let id = self.rng.random_bool(0.5).then_some(id);
-            batch.entries.extend((!writes.is_empty()).then_some(Entry {
-                position,
-                origin,
-                id,
-                writes,
-            }));
+            if !writes.is_empty() {
+                batch.entries.push(Entry { position, origin, id, writes });
+            }
         }
         batch
     }

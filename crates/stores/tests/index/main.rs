@@ -1,5 +1,7 @@
-//! The index against its slow twin.
+//! The index against its reference model.
 
+#[path = "../common/mod.rs"]
+mod common;
 mod overtaken;
 mod reference;
 mod world;
@@ -9,10 +11,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use meridian_model::query::{Ordinal, QueryError, Search};
-use meridian_model::{
-    Changes, Entry, FoldNumber, Key, KeyScope, LogTime, Position, Region, ValueRef, Write,
-};
-use meridian_protocol::records::FeedBatch;
+use meridian_model::{Changes, FoldNumber, Key, KeyScope, LogTime, Position, ValueRef, Write};
 use meridian_stores::{IndexTuning, Medium, MemoryDisk, Store, Tuning, open};
 use rand::RngExt;
 use world::{IndexWorld, digest, page, spec};
@@ -35,8 +34,8 @@ impl IndexCopy {
         self.store = open(&spec(self.tuning), Medium::Memory(&self.disk)).unwrap();
     }
 
-    /// Catches up with the log, after whatever else befalls it.
-    fn live(&mut self, world: &mut IndexWorld) {
+    /// Catches up with the log, after perhaps saving or crashing.
+    fn step(&mut self, world: &mut IndexWorld) {
         match world.rng.random_range(0..30) {
             0 => self.crash(),
             1 => {
@@ -51,14 +50,7 @@ impl IndexCopy {
     }
 
     fn seed_from(&self, sibling: &Self) {
-        let mut checkpoint = sibling.store.checkpoint().unwrap().unwrap();
-        loop {
-            let chunk = checkpoint.next_chunk().unwrap();
-            self.store.restore(&chunk).unwrap();
-            if chunk.last {
-                return;
-            }
-        }
+        common::restore(&*self.store, &mut *sibling.store.checkpoint().unwrap().unwrap());
     }
 }
 
@@ -74,11 +66,11 @@ impl IndexReader {
     fn new(world: &mut IndexWorld, oldest: Position) -> Self {
         let at = Position(world.rng.random_range(oldest.0..=world.end().0));
         let search = world.search();
-        Self { at, expected: world.twin.search(at, &search), search, after: None }
+        Self { at, expected: world.reference.search(at, &search), search, after: None }
     }
 
     /// Checks the next page, and says whether there is another.
-    fn turn(&mut self, store: &dyn Store, limit: u32) -> Result<bool, QueryError> {
+    fn next_page(&mut self, store: &dyn Store, limit: u32) -> Result<bool, QueryError> {
         let (hits, more) = page(store, self.at, &self.search, self.after, limit)?;
         let expected: Vec<_> =
             self.expected.drain(..self.expected.len().min(limit as usize)).collect();
@@ -97,7 +89,7 @@ fn churn(seed: u64, tunings: [Tuning; 3], kept: Duration) -> usize {
     let (mut readers, mut too_old) = (Vec::<IndexReader>::new(), 0);
     for _ in 0..200 {
         world.grow();
-        copies.iter_mut().for_each(|copy| copy.live(&mut world));
+        copies.iter_mut().for_each(|copy| copy.step(&mut world));
         let one = world.rng.random_range(0..3);
         if world.rng.random_ratio(1, 40) {
             copies[one].seed_from(&copies[(one + 1) % 3]);
@@ -111,13 +103,13 @@ fn churn(seed: u64, tunings: [Tuning; 3], kept: Duration) -> usize {
         let oldest = world.ago(Tuning::tiny().retention);
         readers.extend((0..4).map(|_| IndexReader::new(&mut world, oldest)));
         readers.retain_mut(|reader| {
-            let turned = reader.turn(store, world.rng.random_range(1..40));
-            turned.map_err(|error| may_refuse(reader.at, error)).unwrap_or(false)
+            let result = reader.next_page(store, world.rng.random_range(1..40));
+            result.map_err(|error| may_refuse(reader.at, error)).unwrap_or(false)
         });
         if world.rng.random_ratio(1, 5) {
             let at = Position(world.rng.random_range(oldest.0..=world.end().0));
             match digest(store, at) {
-                Ok(sum) => assert_eq!(sum, world.twin.digest(at), "seed {seed} at {at}"),
+                Ok(sum) => assert_eq!(sum, world.reference.digest(at), "seed {seed} at {at}"),
                 Err(error) => may_refuse(at, error),
             }
         }
@@ -132,8 +124,8 @@ fn tuned(change: impl FnOnce(&mut IndexTuning)) -> Tuning {
 }
 
 #[test]
-fn pages_match_the_twin_whichever_copy_gives_them() {
-    let roomy = tuned(|index| index.shape = Tuning::default().index.shape);
+fn pages_match_the_model_whichever_copy_gives_them() {
+    let roomy = tuned(|index| index.layout = Tuning::default().index.layout);
     let slow = tuned(|index| (index.flush_effort, index.directory_bytes) = (8, 600));
     for seed in 0..12 {
         churn(seed, [Tuning::tiny(), roomy, slow], Tuning::tiny().retention);
@@ -173,7 +165,7 @@ fn steady_churn_takes_steady_disk() {
 }
 
 #[test]
-fn on_a_real_disk_readers_race_with_settlements_and_saves() {
+fn on_a_real_disk_readers_race_with_flushes_and_saves() {
     let mut world = IndexWorld::new(7, 700);
     (0..600).for_each(|_| world.grow());
     let log = std::mem::take(&mut world.log);
@@ -181,7 +173,7 @@ fn on_a_real_disk_readers_race_with_settlements_and_saves() {
     let tuning = tuned(|index| index.retention = Duration::from_millis(500));
     let store = open(&spec(tuning), Medium::Folder(folder.path())).unwrap();
     world.feed(&*store).unwrap();
-    let (twin, searches) = (world.twin.clone(), [(); 50].map(|()| world.search()));
+    let (reference, searches) = (world.reference.clone(), [(); 50].map(|()| world.search()));
     let answered = AtomicUsize::new(0);
     // Each reads for as long as the writer runs, which in turn waits for them to be answered.
     let read = |writing: &dyn Fn() -> bool, right: &dyn Fn(Position, &Search) -> Option<bool>| {
@@ -198,10 +190,12 @@ fn on_a_real_disk_readers_race_with_settlements_and_saves() {
     std::thread::scope(|scope| {
         let searcher = scope.spawn(|| {
             read(&writing, &|at, search| {
-                Some(page(&*store, at, search, None, 1_000).ok()?.0 == twin.search(at, search))
+                Some(page(&*store, at, search, None, 1_000).ok()?.0 == reference.search(at, search))
             });
         });
-        scope.spawn(|| read(&writing, &|at, _| Some(digest(&*store, at).ok()? == twin.digest(at))));
+        scope.spawn(|| {
+            read(&writing, &|at, _| Some(digest(&*store, at).ok()? == reference.digest(at)))
+        });
         for (batch, fold) in log.chunks(1).zip(1..) {
             while answered.load(Ordering::Relaxed) < fold && !searcher.is_finished() {
                 std::thread::yield_now();
@@ -215,7 +209,7 @@ fn on_a_real_disk_readers_race_with_settlements_and_saves() {
     drop(store);
     let store = open(&spec(tuning), Medium::Folder(folder.path())).unwrap();
     let end = log[log.len() - 1].through;
-    assert_eq!(digest(&*store, end), Ok(twin.digest(end)));
+    assert_eq!(digest(&*store, end), Ok(reference.digest(end)));
 }
 
 #[test]
@@ -228,20 +222,14 @@ fn values_and_words_longer_than_any_row_key_are_told_apart() {
         std::collections::BTreeMap::from([("a".into(), title('a')), ("b".into(), title('b'))]);
     store.import(&imported, &AtomicU64::new(0)).unwrap();
     let writes = vec![Write { entity: "a".into(), removed: false, changes: title('c') }];
-    let entries = vec![Entry { position: Position(1), origin: Region(0), id: None, writes }];
-    let (after, through) = (Position::ZERO, Position(1));
-    let batch = FeedBatch { after, through, time: LogTime::ZERO, import: None, entries };
-    store.apply(FoldNumber(1), &[batch]).unwrap();
+    common::apply(&*store, LogTime::ZERO, [writes]).unwrap();
 
     for (at, last, expected) in
         [(0, 'a', "a"), (0, 'b', "b"), (0, 'c', ""), (1, 'a', ""), (1, 'b', "b"), (1, 'c', "a")]
     {
         let by_word = Search { text: long(last), ..Search::default() };
-        let by_value = Search {
-            equals: vec![("title".into(), long(last).into())],
-            text: "".into(),
-            ..Default::default()
-        };
+        let by_value =
+            Search { equals: vec![("title".into(), long(last).into())], ..Default::default() };
         for search in [by_word, by_value] {
             let (hits, _) = page(&*store, Position(at), &search, None, 9).unwrap();
             assert_eq!(hits.iter().map(|(_, key)| key.as_str()).collect::<String>(), expected);
@@ -256,20 +244,16 @@ fn odd_queries_get_plain_answers() {
     world.feed(&*copy.store).unwrap();
     let ask = |search: &Search, after, limit| page(&*copy.store, world.end(), search, after, limit);
     let fish = Search { text: "fish".into(), ..Search::default() };
-    let unlisted = Search {
-        equals: vec![("plain".into(), "fish".into())],
-        text: "".into(),
-        ..Default::default()
-    };
+    let unlisted = Search { equals: vec![("plain".into(), "fish".into())], ..Default::default() };
 
     assert_eq!(ask(&Search::default(), None, 5), Err(QueryError::Unsupported));
     assert_eq!(ask(&unlisted, None, 5), Ok((vec![], false)));
     assert_eq!(ask(&fish, None, 0), ask(&fish, None, 1));
-    assert_eq!(ask(&fish, None, u32::MAX), Ok((world.twin.search(world.end(), &fish), false)));
+    assert_eq!(ask(&fish, None, u32::MAX), Ok((world.reference.search(world.end(), &fish), false)));
     let scoped =
         Search { key_scope: KeyScope::Prefixes(["thing/2".into()].into()), ..fish.clone() };
-    let inside = world.twin.search(world.end(), &scoped);
-    assert!((2..world.twin.search(world.end(), &fish).len()).contains(&inside.len()));
+    let inside = world.reference.search(world.end(), &scoped);
+    assert!((2..world.reference.search(world.end(), &fish).len()).contains(&inside.len()));
     assert_eq!(ask(&scoped, None, 1), Ok((inside[..1].to_vec(), true)));
     assert_eq!(ask(&scoped, None, inside.len() as u32), Ok((inside, false)));
     for after in [1 << 20, u32::MAX.into(), 1 << 32, u64::MAX] {

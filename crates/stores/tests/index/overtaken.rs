@@ -1,4 +1,4 @@
-//! A digest holds no lock while it reads, so a settlement can pass it.
+//! A digest holds no lock while it reads, so a posting flush can pass it.
 
 use std::sync::{Arc, Mutex};
 
@@ -21,16 +21,16 @@ enum HookPoint {
     Reading,
 }
 
-/// An engine that springs a trap at one moment of a digest.
+/// An engine that runs a hook at one point of a digest.
 struct HookedEngine {
     engine: Arc<dyn Engine>,
-    trap: Mutex<Option<(HookPoint, ReadHook)>>,
+    hook: Mutex<Option<(HookPoint, ReadHook)>>,
 }
 
 impl HookedEngine {
     fn reach(&self, moment: &HookPoint) {
-        let trap = self.trap.lock().unwrap().take_if(|(when, _)| when == moment);
-        trap.into_iter().for_each(|(_, spring)| spring());
+        let hook = self.hook.lock().unwrap().take_if(|(when, _)| when == moment);
+        hook.into_iter().for_each(|(_, run)| run());
     }
 }
 
@@ -66,21 +66,21 @@ impl Engine for HookedEngine {
         put_version(key: &[u8], version: Position, value: &[u8]);
         delete(key: &[u8]);
         unsealed_bytes() -> usize;
-        seal(note: &[u8]);
+        seal(add: &[u8]);
         save() -> Result<(), StoreError>;
         recovered_metadata() -> Option<Vec<u8>>;
-        clear(note: &[u8]) -> Result<(), StoreError>;
+        clear(add: &[u8]) -> Result<(), StoreError>;
         load(rows: &mut dyn Iterator<Item = Row>) -> Result<(), StoreError>;
         discard(start: &[u8], end: &[u8]) -> Result<(), StoreError>;
-        set_compaction_filter(sweeper: CompactionFilterFactory);
+        set_compaction_filter(factory: CompactionFilterFactory);
     }
 }
 
 /// A digest of the newest position, and the right one, if `folds` are applied at `moment`.
 fn digest_during(moment: HookPoint, folds: usize) -> (Result<u64, QueryError>, u64) {
-    let tuning = tuned(|index| index.shape = Tuning::default().index.shape);
+    let tuning = tuned(|index| index.layout = Tuning::default().index.layout);
     let engine = Medium::Memory(&MemoryDisk::default()).engine(&tuning).unwrap();
-    let engine = Arc::new(HookedEngine { engine, trap: Mutex::default() });
+    let engine = Arc::new(HookedEngine { engine, hook: Mutex::default() });
     let store = Arc::new(EngineStore::<Index>::open(engine.clone(), &spec(tuning)).unwrap());
     let run = |world: &mut IndexWorld, store: &EngineStore<Index>, folds| {
         for _ in 0..folds {
@@ -91,22 +91,22 @@ fn digest_during(moment: HookPoint, folds: usize) -> (Result<u64, QueryError>, u
     let mut world = IndexWorld::new(3, 100);
     run(&mut world, &store, 60);
     let (at, writer) = (world.end(), store.clone());
-    let expected = world.twin.digest(at);
-    *engine.trap.lock().unwrap() =
+    let expected = world.reference.digest(at);
+    *engine.hook.lock().unwrap() =
         Some((moment, Box::new(move || run(&mut world, &writer, folds))));
     let found = digest(&*store, at);
-    assert!(engine.trap.lock().unwrap().is_none(), "the trap was sprung");
+    assert!(engine.hook.lock().unwrap().is_none(), "the trap was sprung");
     (found, expected)
 }
 
 #[test]
-fn a_settlement_behind_a_digest_does_not_change_it() {
+fn a_flush_behind_a_digest_does_not_change_it() {
     let (found, expected) = digest_during(HookPoint::Snapshot, 35);
     assert_eq!(found, Ok(expected));
 }
 
 #[test]
-fn a_digest_that_a_settlement_passes_is_refused() {
+fn a_digest_that_a_flush_passes_is_refused() {
     assert!(matches!(digest_during(HookPoint::Snapshot, 100).0, Err(QueryError::TooOld { .. })));
 }
 

@@ -1,5 +1,5 @@
-//! The slow, obvious index: it keeps every state whole, and looks at every entity. It shares not
-//! even the idea of a term with the real one, except to work out a digest.
+//! The reference model of the index: it keeps every state whole, and scans every entity. It uses no
+//! terms, except to compute a digest.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! A random log that is hard on an index, and the twin that has applied it.
+//! A random log that stresses an index, and the reference model that has applied it.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use meridian_model::query::{Ordinal, Query, QueryAnswer, QueryError, Search};
 use meridian_model::{
-    Attributes, Buckets, Changes, Entry, FoldNumber, Key, LogTime, Name, Position, Region,
-    StoreKind, Value, Write,
+    Attributes, Buckets, Changes, FoldNumber, Key, LogTime, Name, Position, StoreKind, Value, Write,
 };
 use meridian_protocol::records::FeedBatch;
 use meridian_stores::{AnswerError, Store, StoreError, StoreSpec, Tuning};
@@ -31,7 +30,7 @@ pub(crate) fn spec(tuning: Tuning) -> StoreSpec {
 
 pub(crate) struct IndexWorld {
     pub(crate) rng: Pcg64Mcg,
-    pub(crate) twin: ReferenceIndex,
+    pub(crate) reference: ReferenceIndex,
     pub(crate) log: Vec<FeedBatch>,
     imported: BTreeMap<Key, Changes>,
     entities: u32,
@@ -40,13 +39,14 @@ pub(crate) struct IndexWorld {
 impl IndexWorld {
     /// Half of the entities are imported, and the rest appear as they are written.
     pub(crate) fn new(seed: u64, entities: u32) -> Self {
-        let (rng, twin) =
+        let (rng, reference) =
             (Pcg64Mcg::seed_from_u64(seed), ReferenceIndex::new(spec(Tuning::tiny()).attributes));
-        let mut world = Self { rng, twin, log: Vec::new(), imported: BTreeMap::new(), entities };
+        let mut world =
+            Self { rng, reference, log: Vec::new(), imported: BTreeMap::new(), entities };
         let imported = (0..entities).step_by(2).map(|number| (key(number), world.changes(0.0)));
         world.imported = imported.filter(|(_, changes)| !changes.is_empty()).collect();
         for (entity, changes) in world.imported.clone() {
-            world.twin.write(Position::ZERO, &Write { entity, removed: false, changes });
+            world.reference.write(Position::ZERO, &Write { entity, removed: false, changes });
         }
         world
     }
@@ -69,9 +69,9 @@ impl IndexWorld {
             let writes = (0..self.rng.random_range(1..3)).map(|_| self.write());
             let writes: BTreeMap<_, _> =
                 writes.map(|write| (write.entity.clone(), write)).collect();
-            writes.values().for_each(|write| self.twin.write(position, write));
+            writes.values().for_each(|write| self.reference.write(position, write));
             let writes = writes.into_values().collect();
-            entries.push(Entry { position, origin: Region(0), id: None, writes });
+            entries.push(crate::common::entry(position, writes));
         }
         let through = position + self.rng.random_range(1..3);
         let time = LogTime::ZERO + FOLD * self.log.len() as u32;

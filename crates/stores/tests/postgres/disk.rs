@@ -1,4 +1,4 @@
-//! A schema for each store under test, behind a relay that can drop its connections to order.
+//! A schema for each store under test, behind a relay that can drop its connections on request.
 
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
@@ -72,7 +72,7 @@ impl StoreDisk {
         allowed.store(steps.saturating_mul(REQUESTS_PER_STEP), Relaxed);
     }
 
-    pub(crate) fn mend(&self) {
+    pub(crate) fn repair(&self) {
         self.fail_after(u64::MAX);
     }
 

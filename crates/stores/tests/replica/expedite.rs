@@ -54,7 +54,7 @@ fn run(search_every: u64) -> (u64, usize) {
         let (now, mut effects) = (Instant::from_micros(1_000 * tick), Vec::new());
         let tapes =
             vec![TapeOffer { tape: TapeId::Feed, base: Index::ZERO, head: Index(tick - 1) }];
-        let mut mail = Vec::from_iter(
+        let mut inbox = Vec::from_iter(
             (tick % 100 == 1).then_some((source, Message::Offers { leads: true, tapes })),
         );
         if tick % search_every == 0 {
@@ -70,16 +70,16 @@ fn run(search_every: u64) -> (u64, usize) {
                 budget,
                 query,
             };
-            mail.push((GATEWAY, Message::Queries(vec![asked])));
+            inbox.push((GATEWAY, Message::Queries(vec![asked])));
         }
         for effect in sent {
             match effect {
                 Effect::Send { to: ME, message } => {
                     feeds += 1;
-                    mail.push((source, message));
+                    inbox.push((source, message));
                 }
-                Effect::Send { message: Message::Tape(_, flow), .. } => {
-                    publisher.requested(now, ME, &flow)
+                Effect::Send { message: Message::Tape(_, message), .. } => {
+                    publisher.requested(now, ME, &message)
                 }
                 Effect::Send { message: Message::Expedite, .. } => publisher.expedite(ME),
                 Effect::Send { message: Message::Answers { answers, .. }, .. } => {
@@ -93,7 +93,7 @@ fn run(search_every: u64) -> (u64, usize) {
         for job in Vec::from_iter(replica.jobs()) {
             replica.done(now, job.run(&*store).unwrap());
         }
-        for (from, message) in mail {
+        for (from, message) in inbox {
             replica.step(now, Input::Message { from, message }, &mut effects);
         }
         replica.step(now, Input::Tick, &mut effects);

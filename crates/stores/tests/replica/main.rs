@@ -1,5 +1,7 @@
 //! The role that runs one copy of a shard.
 
+#[path = "../common/mod.rs"]
+mod common;
 mod expedite;
 mod seeding;
 mod world;
@@ -15,11 +17,8 @@ use meridian_protocol::status::StoreActivity;
 use meridian_protocol::{AdminCommand, CorrelationId, Input, Message, TapeMessage};
 use meridian_stores::JobClass;
 
+use crate::common::get_all as get;
 use world::{GATEWAY, ME, NEAR, ReplicaWorld, stripe};
-
-fn get(entity: &str) -> Query {
-    Query::Get(vec![(entity.into(), Selection::All)])
-}
 
 /// The `n` that the get with this correlation id found.
 fn found(world: &ReplicaWorld, correlation_id: u64) -> Option<Value> {
@@ -39,10 +38,8 @@ fn following(folds: usize) -> ReplicaWorld {
 #[test]
 fn follows_the_stripe_replica_on_its_own_node() {
     let world = following(10);
-    let follows = world
-        .sent
-        .iter()
-        .filter(|(_, _, it)| matches!(it, Message::Tape(_, TapeMessage::Follow { .. })));
+    let is_follow = |it: &Message| matches!(it, Message::Tape(_, TapeMessage::Follow { .. }));
+    let follows = world.sent.iter().filter(|(_, _, message)| is_follow(message));
     let sources: BTreeSet<Peer> = follows.map(|(_, to, _)| *to).collect();
     assert_eq!(sources, [stripe(Region(0), 1)].into());
 }
@@ -155,13 +152,7 @@ fn a_costly_query_is_reported_on_only_while_its_job_class_moves_and_is_stopped_w
     world.ask_within(QueryBudget::Heavy, [1, 2, 3, 3], 3, &get("entity/1"));
     world.until(|world| world.answers().len() == 3);
     assert!(world.answers().values().all(|answer| **answer == Err(QueryError::InProgress)));
-    let answers = |world: &ReplicaWorld| -> Vec<u64> {
-        let sent = world.sent.iter().flat_map(|(_, _, message)| match message {
-            Message::Answers { answers, .. } => &answers[..],
-            _ => &[],
-        });
-        sent.map(|(correlation_id, _)| correlation_id.0).collect()
-    };
+    let answers = |world: &ReplicaWorld| Vec::from_iter(world.replies().map(|(id, _)| id));
     world.run_for(1_000);
     assert_eq!(answers(&world), [1, 2, 3]);
 
@@ -187,9 +178,9 @@ fn queries_for_a_far_position_give_way_to_one_for_the_next() {
 #[test]
 fn a_digest_outlasts_its_queries_and_is_given_only_to_its_own_verify() {
     let mut world = following(3);
-    let audit = |id| Query::Digest { verify_id: VerifyId(id), changes_after: Position(3) };
+    let digest_of = |id| Query::Digest { verify_id: VerifyId(id), changes_after: Position(3) };
     let ask = |world: &mut ReplicaWorld, correlation_id, id| {
-        world.ask([correlation_id], 3, &audit(id));
+        world.ask([correlation_id], 3, &digest_of(id));
         world.until(|world| world.answers().contains_key(&correlation_id));
         world.answers()[&correlation_id].clone()
     };
@@ -269,7 +260,7 @@ fn a_recipe_that_it_cannot_open_is_an_error_and_not_an_empty_import() {
     assert!(world.answers().values().all(|answer| answer.is_err()));
 }
 
-/// With two writes after the import, and a get of what it brings.
+/// A world with two writes after the import, and a get of an imported entity.
 fn importing(recipe: &str) -> ReplicaWorld {
     let mut world = ReplicaWorld::new(0, &[ME]);
     world.feed.records.push(codec::encode(&FeedBatch::default()));
@@ -280,17 +271,17 @@ fn importing(recipe: &str) -> ReplicaWorld {
 }
 
 #[test]
-fn a_record_that_makes_no_sense_is_asked_for_again() {
+fn a_malformed_record_is_requested_again() {
     let (after, through) = (Position(3), Position(4));
-    let senseless = [
+    let malformed = [
         FeedBatch { after: Position(2), through, ..FeedBatch::default() },
         FeedBatch { after, through: Position(1), ..FeedBatch::default() },
         FeedBatch { after, through, import: Some("1".into()), ..FeedBatch::default() },
     ];
-    for record in senseless.iter().map(codec::encode).chain([Bytes::from_static(b"\xff")]) {
+    for record in malformed.iter().map(codec::encode).chain([Bytes::from_static(b"\xff")]) {
         let mut world = following(3);
-        let flow = TapeMessage::Records { first: Index(4), records: vec![record] };
-        let (from, message) = (stripe(Region(0), 1), Message::Tape(TapeId::Feed, flow));
+        let message = TapeMessage::Records { first: Index(4), records: vec![record] };
+        let (from, message) = (stripe(Region(0), 1), Message::Tape(TapeId::Feed, message));
         world.input(ME, Input::Message { from, message });
         world.write(2);
         world.ask([1], 5, &get("entity/4"));
@@ -302,7 +293,7 @@ fn a_record_that_makes_no_sense_is_asked_for_again() {
 #[test]
 fn crashes_and_a_bad_network_skip_and_repeat_nothing() {
     let mut world = ReplicaWorld::new(1, &[ME, NEAR]);
-    world.trouble = 0.1;
+    world.fault_rate = 0.1;
     world.fold(Some("50"), Vec::new());
     for round in 0..30 {
         world.write(40);

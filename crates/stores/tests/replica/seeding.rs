@@ -63,7 +63,7 @@ fn keeps_a_long_link_full() {
 fn outlives_a_donor_that_dies_on_a_bad_network() {
     for seed in 0..10 {
         let mut world = stranded(seed, &[NEAR, FAR[0], FAR[1]]);
-        world.trouble = 0.1;
+        world.fault_rate = 0.1;
         world.until(|world| chunks_from(world, NEAR) + chunks_from(world, FAR[0]) > 40);
         world.copies.remove(&NEAR);
         world.copies.remove(&FAR[0]);
@@ -89,7 +89,7 @@ fn never_mixes_two_checkpoints() {
     world.stuck = vec![JobClass::Checkpoint];
     world.fold(None, Vec::new());
     world.run_for(20);
-    // The donor restarts, and a stray copy of the first pull makes it cut a later checkpoint.
+    // The donor restarts, and a duplicate of the first pull makes it take a later checkpoint.
     world.copies[&NEAR].store.save().unwrap();
     world.start(NEAR);
     let is_pull = |message: &Message| matches!(message, Message::Seeding(SeedMessage::Pull { .. }));

@@ -1,4 +1,4 @@
-//! Real replicas of one key-value shard, in three regions, fed by a stripe that is made up.
+//! Real replicas of one key-value shard, in three regions, fed by a fake stripe.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use meridian_model::cluster::{ClusterFile, NodeConfig, Shards};
 use meridian_model::query::{Query, QueryAnswer, QueryBudget, QueryError};
 use meridian_model::{
     Changes, Cluster, ClusterId, Entry, Index, Instant, Key, Lane, LogTime, Peer, Position, Region,
-    Shard, StoreKind, Stripe, ValueRef, Write, codec,
+    Shard, StoreKind, Stripe, ValueRef, codec,
 };
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::FeedBatch;
@@ -51,13 +51,9 @@ fn cluster() -> Cluster {
         region: region.into(),
         peer: format!("node{nth}:1"),
         api: format!("node{nth}:2"),
-        cores: None,
-        disk_gb: None,
-        prefault_mib: None,
-        express: false,
-        postgres: None,
+
         roles: roles.split(' ').map(|role| role.to_owned().try_into().unwrap()).collect(),
-        via: BTreeMap::new(),
+        ..NodeConfig::default()
     };
     let nodes = places.chain([("east", "kv/0")]).enumerate().map(node).collect();
     let (id, shards, attributes) = (ClusterId(1), Shards::each(1), Default::default());
@@ -105,10 +101,10 @@ pub(crate) struct ReplicaWorld {
     pub(crate) now: Instant,
     pub(crate) feed: FakeFeed,
     pub(crate) copies: BTreeMap<Peer, TestCopy>,
-    /// Jobs at these job classes do not finish.
+    /// Jobs of these classes do not finish.
     pub(crate) stuck: Vec<JobClass>,
     /// The chance that a message is lost, and that one is repeated; it also turns on reordering.
-    pub(crate) trouble: f64,
+    pub(crate) fault_rate: f64,
     /// Everything that was sent: from, to, and what.
     pub(crate) sent: Vec<(Peer, Peer, Message)>,
     /// Why a copy could not import. Its job is dropped, as its host would drop it.
@@ -116,7 +112,7 @@ pub(crate) struct ReplicaWorld {
     cluster: Cluster,
     pub(crate) disks: BTreeMap<Peer, MemoryDisk>,
     stripes: BTreeMap<Peer, Publisher>,
-    /// By when they arrive, their places in `sent`.
+    /// Indexes into `sent`, by arrival time.
     in_flight: BTreeMap<Instant, Vec<usize>>,
     rng: Pcg64Mcg,
 }
@@ -130,7 +126,7 @@ impl ReplicaWorld {
             feed: FakeFeed::default(),
             copies: BTreeMap::new(),
             stuck: Vec::new(),
-            trouble: 0.0,
+            fault_rate: 0.0,
             sent: Vec::new(),
             failed_import: None,
             stripes: stripes.map(|peer| (peer, Publisher::new(TapeId::Feed))).collect(),
@@ -166,9 +162,8 @@ impl ReplicaWorld {
 
     pub(crate) fn write_to(&mut self, entity: &str) {
         let position = self.feed.position.next();
-        let (entity, changes) = (entity.into(), changes(position.0 as i64));
-        let writes = vec![Write { entity, removed: false, changes }];
-        self.fold(None, vec![Entry { position, origin: Region(0), id: None, writes }]);
+        let write = crate::common::set(entity, "n", ValueRef::Integer(position.0 as i64));
+        self.fold(None, vec![crate::common::entry(position, vec![write])]);
     }
 
     pub(crate) fn fold(&mut self, import: Option<&str>, entries: Vec<Entry>) {
@@ -219,12 +214,17 @@ impl ReplicaWorld {
         self.input(ME, Input::Message { from: GATEWAY, message });
     }
 
-    pub(crate) fn answers(&self) -> BTreeMap<u64, &Result<QueryAnswer, QueryError>> {
+    /// Every reply so far, in order, with its correlation id.
+    pub(crate) fn replies(&self) -> impl Iterator<Item = (u64, &Result<QueryAnswer, QueryError>)> {
         let answers = self.sent.iter().flat_map(|(_, _, message)| match message {
             Message::Answers { answers, .. } => &answers[..],
             _ => &[],
         });
-        answers.map(|(correlation_id, result)| (correlation_id.0, result)).collect()
+        answers.map(|(id, result)| (id.0, result))
+    }
+
+    pub(crate) fn answers(&self) -> BTreeMap<u64, &Result<QueryAnswer, QueryError>> {
+        self.replies().collect()
     }
 
     pub(crate) fn status(&self, copy: Peer) -> StoreStatus {
@@ -262,7 +262,9 @@ impl ReplicaWorld {
         for place in self.in_flight.remove(&self.now).unwrap_or_default() {
             let (from, to, message) = self.sent[place].clone();
             match (self.stripes.get_mut(&to), message) {
-                (Some(stripe), Message::Tape(_, flow)) => stripe.requested(self.now, from, &flow),
+                (Some(stripe), Message::Tape(_, message)) => {
+                    stripe.requested(self.now, from, &message)
+                }
                 (_, message) => self.input(to, Input::Message { from, message }),
             }
         }
@@ -290,7 +292,7 @@ impl ReplicaWorld {
     fn tick_copy(&mut self, me: Peer) {
         let TestCopy { replica, store, jobs } = self.copies.get_mut(&me).unwrap();
         let finishes = |job: &mut StoreJob| {
-            !self.stuck.contains(&job.job_class()) && !self.rng.random_bool(self.trouble)
+            !self.stuck.contains(&job.job_class()) && !self.rng.random_bool(self.fault_rate)
         };
         for job in jobs.extract_if(.., finishes) {
             match job.run(&**store) {
@@ -303,20 +305,18 @@ impl ReplicaWorld {
         let TestCopy { replica, jobs, .. } = self.copies.get_mut(&me).unwrap();
         assert!(replica.wake_at() > self.now, "an idle replica sleeps");
         jobs.extend(replica.jobs());
-        for job_class in JobClass::ALL {
-            assert!(
-                jobs.iter().filter(|job| job.job_class() == job_class).count() <= job_class.width()
-            );
+        for class in JobClass::ALL {
+            assert!(jobs.iter().filter(|job| job.job_class() == class).count() <= class.width());
         }
     }
 
     fn post(&mut self, from: Peer, effects: Vec<Effect>) {
         for effect in effects {
             let Effect::Send { to, message } = effect else { panic!("a replica has no tapes") };
-            let [lost, repeated] = [(); 2].map(|()| self.rng.random_bool(self.trouble));
+            let [lost, repeated] = [(); 2].map(|()| self.rng.random_bool(self.fault_rate));
             for _ in 0..1 + u8::from(repeated) - u8::from(lost) {
                 let distance = if from.region() == to.region() { 1 } else { 60 };
-                let jitter = self.rng.random_range(0..=(self.trouble * 300.0) as u64);
+                let jitter = self.rng.random_range(0..=(self.fault_rate * 300.0) as u64);
                 let arrival = self.now + Duration::from_millis(distance + jitter);
                 self.in_flight.entry(arrival).or_default().push(self.sent.len());
             }

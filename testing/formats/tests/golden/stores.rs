@@ -56,7 +56,7 @@ fn archive(formats: &mut impl FormatRegistry) {
 /// One save of plain rows, versions and a deletion; and of rising rows, which are compressed.
 fn tables(formats: &mut impl FormatRegistry) {
     let (dir, tuning) =
-        (tempfile::tempdir().unwrap(), Tuning { rising_from: b'r', ..Tuning::tiny() });
+        (tempfile::tempdir().unwrap(), Tuning { append_only_from: b'r', ..Tuning::tiny() });
     let open = || Medium::Folder(dir.path()).engine(&tuning).unwrap();
     let engine = open();
     for nth in 0..20 {

@@ -1,7 +1,7 @@
-//! Words that one thread appends while any number read, and nobody waits.
+//! The memtable's arena: 64-bit words that one thread appends and any number read, without locks.
 //!
-//! They lie in chunks, so that growing never moves them. It is for the caller to tell readers,
-//! with a release, of what has been written.
+//! The words are stored in chunks, so growth never moves them. The caller publishes what it has
+//! written, with a release store.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -25,7 +25,6 @@ impl Default for Arena {
     }
 }
 
-/// How many words `bytes` take.
 pub(super) fn words(bytes: usize) -> usize {
     bytes.div_ceil(8)
 }
@@ -44,7 +43,8 @@ impl Arena {
     #[inline]
     fn from(&self, at: usize) -> &[AtomicU64] {
         let chunk = at / CHUNK_WORDS;
-        let fan = self.0.get(chunk / FAN).expect("a layer is saved long before it holds 4 GiB");
+        let fan =
+            self.0.get(chunk / FAN).expect("a memtable is flushed long before it holds 4 GiB");
         &fan.get_or_init(boxed)[chunk % FAN].get_or_init(boxed)[at % CHUNK_WORDS..]
     }
 
@@ -53,25 +53,25 @@ impl Arena {
         self.from(at)[0].load(Relaxed)
     }
 
-    /// Returns where they end.
+    /// Returns the index of the word after the last one written.
     #[inline]
     pub(super) fn write(&self, mut at: usize, mut bytes: &[u8]) -> usize {
         while !bytes.is_empty() {
             let room = self.from(at);
-            let piece = bytes.split_off(..bytes.len().min(8 * room.len())).expect("it has them");
-            let (whole, tail) = piece.as_chunks();
+            let slice = bytes.split_off(..bytes.len().min(8 * room.len())).expect("it has them");
+            let (whole, tail) = slice.as_chunks();
             for (slot, word) in room.iter().zip(whole) {
                 slot.store(u64::from_le_bytes(*word), Relaxed);
             }
             if !tail.is_empty() {
                 room[whole.len()].store(word_of(tail), Relaxed);
             }
-            at += words(piece.len());
+            at += words(slice.len());
         }
         at
     }
 
-    /// Gives `length` bytes from `at` on, by way of `buffer`.
+    /// Copies `length` bytes, starting at word `at`, into `buffer`.
     #[inline]
     pub(super) fn read<'a>(&self, at: usize, length: usize, buffer: &'a mut Vec<u8>) -> &'a [u8] {
         let count = words(length);

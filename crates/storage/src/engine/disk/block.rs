@@ -1,4 +1,4 @@
-//! Changes in order, end to end. Tables are made of these blocks, and so are their indexes.
+//! The block format: sorted rows with prefix-compressed keys. SST data and SST indexes both use it.
 //!
 //! ```text
 //! block   (key  version  value)*
@@ -16,7 +16,7 @@ use meridian_model::codec::DecodeError;
 
 use crate::varint;
 
-/// A row, or its deletion.
+/// A row, or its tombstone if there is no value.
 #[derive(Clone, Copy)]
 pub(super) struct RowChange<'a> {
     pub(super) key: &'a [u8],
@@ -33,19 +33,19 @@ pub(super) fn shared_bytes(one: &[u8], other: &[u8]) -> usize {
 
 #[derive(Default)]
 pub(super) struct BlockBuilder {
-    /// That of the last change.
+    /// The last key pushed.
     pub(super) key: Vec<u8>,
-    /// Whether a reader can be relied on to know `key`.
+    /// False at a restart point, where the key must be written in full.
     is_known: bool,
 }
 
 impl BlockBuilder {
-    /// Makes the next change one that a reader can start at.
+    /// Makes the next row a restart point, at which a reader can start.
     pub(super) fn restart(&mut self) {
         self.is_known = false;
     }
 
-    /// Says how the change's key compares with the last.
+    /// Returns how the row's key compares with the previous key.
     #[inline]
     pub(super) fn push(&mut self, change: RowChange<'_>, block: &mut Vec<u8>) -> Ordering {
         let shared = shared_bytes(&self.key, change.key);
@@ -67,9 +67,8 @@ impl BlockBuilder {
     }
 }
 
-/// A change as it is stored.
 struct EncodedChange<'a> {
-    /// What it shares with the key before it, and the rest; unless it is the same key.
+    /// The length of the shared prefix, and the suffix. `None` if the key repeats.
     key: Option<(usize, &'a [u8])>,
     version: Position,
     value: Option<&'a [u8]>,
@@ -87,13 +86,13 @@ fn take<'a>(rest: &mut &'a [u8]) -> Result<EncodedChange<'a>, DecodeError> {
     Ok(EncodedChange { key, version, value })
 }
 
-/// Goes through a block, spelling out each key.
+/// Iterates over a block, rebuilding each key.
 #[derive(Default)]
 pub(super) struct BlockCursor {
-    /// Where the next change starts.
+    /// The offset of the next row.
     next: usize,
     pub(super) key: Vec<u8>,
-    /// If not, the key may still be the same, at the start of a block.
+    /// May be false for a repeated key at the start of a block.
     pub(super) is_same_key: bool,
     version: Position,
     value: Option<Range<usize>>,
@@ -104,7 +103,7 @@ impl BlockCursor {
         self.next = 0;
     }
 
-    /// Whether there was another change.
+    /// Returns false at the end of the block.
     #[inline]
     pub(super) fn advance(&mut self, block: &[u8]) -> Result<bool, DecodeError> {
         let Some(mut rest @ [_, ..]) = block.get(self.next..) else { return Ok(false) };
@@ -126,7 +125,7 @@ impl BlockCursor {
     }
 }
 
-/// Goes through a block, only comparing each key with the one that it is looking for.
+/// Iterates over a block, comparing each key with a target without rebuilding the key.
 pub(super) struct BlockSeeker<'a> {
     pub(super) rest: &'a [u8],
     wanted: &'a [u8],
@@ -135,7 +134,7 @@ pub(super) struct BlockSeeker<'a> {
     matched: usize,
 }
 
-/// A change whose key is less than, equal to or greater than the one wanted.
+/// A row, and how its key compares with the target.
 pub(super) struct SeekResult<'a> {
     pub(super) order: Ordering,
     pub(super) version: Position,
@@ -153,7 +152,7 @@ impl<'a> BlockSeeker<'a> {
             return Ok(None);
         }
         let EncodedChange { key, version, value } = take(&mut self.rest)?;
-        // A key that shares more than that with the last differs from `wanted` in the same way.
+        // A key that shares a longer prefix with its predecessor compares as the predecessor did.
         if let Some((shared, own)) = key.filter(|(shared, _)| *shared <= self.matched) {
             let more = shared_bytes(own, &self.wanted[shared..]);
             self.matched = shared + more;

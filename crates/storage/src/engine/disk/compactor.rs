@@ -1,10 +1,8 @@
-//! Merges runs, so that there are few of them and old versions go.
+//! The background thread that compacts the sorted runs chosen by the [`picker`](super::picker).
 //!
-//! Which runs to merge is for the [`picker`](super::picker) to say.
-//!
-//! A merge goes through the keys in steps. Each step is committed, and frees the tables that it
-//! has passed. So a merge needs little spare disk, a crash wastes one step, and newer runs can be
-//! merged between the steps of a long one.
+//! A compaction goes through the keys in steps. Each step commits a manifest, and frees the SSTs
+//! that it has passed. So a compaction needs little spare disk, a crash wastes at most one step,
+//! and newer runs can be compacted between the steps of a long compaction.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Condvar, Mutex};
@@ -18,10 +16,10 @@ use crate::StoreError;
 use crate::engine::{CompactionFilter, CompactionScope, FilterDecision, Slice};
 use crate::volume::WritePriority;
 
-/// A step reads about this many tables' worth.
+/// One step reads about this many SSTs.
 const STEP_TABLES: usize = 4;
 
-/// What the compactor's thread and the engine tell each other.
+/// The state shared by the compaction thread and the engine.
 #[derive(Default)]
 pub(super) struct Compactor {
     state: Mutex<CompactorState>,
@@ -48,7 +46,7 @@ impl Compactor {
         self.changed.notify_all();
     }
 
-    /// Returns once the engine is `ready`, or there is nothing left to merge.
+    /// Returns once `ready` is true, or there is nothing left to compact.
     pub(super) fn wait_until(&self, ready: impl Fn() -> bool) -> Result<(), StoreError> {
         let waits = |now: &mut CompactorState| {
             now.failure.is_none() && (now.wanted || now.running) && !ready()
@@ -66,8 +64,8 @@ impl Compactor {
     }
 
     pub(super) fn run_until_closed(&self, engine: &EngineShared) {
-        // Those under way. Each is of newer runs than the one before, and goes first.
-        let mut merges = Vec::new();
+        // A stack of compactions in progress. The top one has the newest runs, and goes first.
+        let mut compactions = Vec::new();
         loop {
             let idle = |now: &mut CompactorState| !now.wanted && !now.closing;
             let state = self.changed.wait_while(lock(&self.state), idle);
@@ -78,7 +76,7 @@ impl Compactor {
             (state.wanted, state.running) = (false, true);
             drop(state);
             // A panic here would leave saves waiting.
-            let result = catch_unwind(AssertUnwindSafe(|| step(engine, &mut merges)))
+            let result = catch_unwind(AssertUnwindSafe(|| step(engine, &mut compactions)))
                 .unwrap_or_else(|_| Err(StoreError::Damaged("a compaction panicked".into())));
             let mut state = lock(&self.state);
             state.running = false;
@@ -89,62 +87,60 @@ impl Compactor {
     }
 }
 
-/// Whether there was anything to do.
-fn step(engine: &EngineShared, merges: &mut Vec<Compaction>) -> Result<bool, StoreError> {
-    let free_from = merges.last().map_or(0, |merge| merge.runs[0] + 1);
-    merges.extend(Compaction::begin(engine, free_from));
-    let Some(mut merge) = merges.pop() else { return Ok(false) };
-    if merge.step(engine)? {
-        merges.push(merge);
+/// Returns false if there was nothing to do.
+fn step(engine: &EngineShared, compactions: &mut Vec<Compaction>) -> Result<bool, StoreError> {
+    let free_from = compactions.last().map_or(0, |compaction| compaction.runs[0] + 1);
+    compactions.extend(Compaction::begin(engine, free_from));
+    let Some(mut compaction) = compactions.pop() else { return Ok(false) };
+    if compaction.step(engine)? {
+        compactions.push(compaction);
     }
     Ok(true)
 }
 
 struct Compaction {
-    /// Neighbours, newest first. What is merged goes into the last.
+    /// Adjacent runs, newest first. The output goes into the last.
     runs: Vec<u64>,
-    reach: CompactionScope,
-    /// Between steps, it has the first change of the next in hand.
+    scope: CompactionScope,
+    /// Between steps, this is positioned at the first row of the next step.
     changes: MergeIterator,
-    sweep: Option<Box<dyn CompactionFilter>>,
+    filter: Option<Box<dyn CompactionFilter>>,
     /// The keys before this are done.
     from: Slice,
-    clearings: u64,
+    clears: u64,
 }
 
 impl Compaction {
     fn begin(engine: &EngineShared, free_from: u64) -> Option<Self> {
         let saved = lock(&engine.saved);
-        let (runs, reach) =
-            CompactionPicker::of(&saved, &engine.table_folder.tuning).choose(free_from)?;
+        let (runs, scope) = CompactionPicker::of(&saved, &engine.ssts.tuning).choose(free_from)?;
         let all = &saved.manifest.runs;
         let streams = Vec::from_iter(runs.iter().map(|number| all[number].stream(&all_keys())));
         Some(Self {
             changes: MergeIterator::new(streams.into_iter()),
-            sweep: saved.sweeper.as_ref().map(|sweeper| sweeper(reach)),
+            filter: saved.filter_factory.as_ref().map(|filter_factory| filter_factory(scope)),
             from: all_keys().start,
-            clearings: saved.clearings,
+            clears: saved.clears,
             runs,
-            reach,
+            scope,
         })
     }
 
-    /// Whether there is more to do.
+    /// Returns whether there is more to do.
     fn step(&mut self, engine: &EngineShared) -> Result<bool, StoreError> {
-        let write_priority = || {
+        let priority = || {
             WritePriority::normal_if(engine.compactor.is_awaited() || engine.picker().is_behind())
         };
-        let mut table_writer = TableWriter::new(&engine.table_folder, &write_priority);
-        let next =
-            self.copy(STEP_TABLES * engine.table_folder.tuning.table_bytes, &mut table_writer)?;
+        let mut writer = TableWriter::new(&engine.ssts, &priority);
+        let next = self.copy(STEP_TABLES * engine.ssts.tuning.table_bytes, &mut writer)?;
         let done = self.from.clone()..next.clone().unwrap_or(all_keys().end);
-        let tables = table_writer.finish()?;
+        let tables = writer.finish()?;
         let saved = lock(&engine.saved);
-        if saved.clearings != self.clearings {
+        if saved.clears != self.clears {
             return Ok(false);
         }
         let mut manifest = saved.manifest.clone();
-        let (oldest, newer) = self.runs.split_last().expect("a merge has runs");
+        let (oldest, newer) = self.runs.split_last().expect("a compaction has runs");
         for number in newer {
             manifest.runs.entry(*number).or_default().replace(&done, Vec::new());
         }
@@ -154,11 +150,11 @@ impl Compaction {
         Ok(next.is_some())
     }
 
-    /// Goes through about `bytes`, and gives the key that it stopped before.
+    /// Copies about `bytes` of rows, and returns the first key that was not copied.
     fn copy(
         &mut self,
         mut bytes: usize,
-        table_writer: &mut TableWriter<'_>,
+        writer: &mut TableWriter<'_>,
     ) -> Result<Option<Slice>, StoreError> {
         if self.changes.change().is_none() {
             self.changes.advance()?;
@@ -168,15 +164,15 @@ impl Compaction {
                 return Ok(Some(change.key.into()));
             }
             bytes = bytes.saturating_sub(change.key.len() + change.value.map_or(0, <[u8]>::len));
-            let fate = match (change.value, &mut self.sweep) {
-                (Some(value), Some(sweep)) => sweep.decide(change.key, change.version, value),
-                (None, _) if self.reach == CompactionScope::Oldest => FilterDecision::Remove,
+            let decision = match (change.value, &mut self.filter) {
+                (Some(value), Some(filter)) => filter.decide(change.key, change.version, value),
+                (None, _) if self.scope == CompactionScope::Oldest => FilterDecision::Remove,
                 _ => FilterDecision::Keep,
             };
-            match fate {
-                FilterDecision::Keep => table_writer.write(change)?,
+            match decision {
+                FilterDecision::Keep => writer.write(change)?,
                 FilterDecision::Replace(value) => {
-                    table_writer.write(RowChange { value: Some(&value), ..change })?
+                    writer.write(RowChange { value: Some(&value), ..change })?
                 }
                 FilterDecision::Remove => {}
             }

@@ -1,10 +1,9 @@
-//! The end of a table, which stays in memory: a filter of its keys, and an index of its blocks.
+//! An SST's footer, which stays in memory: a Bloom filter of the keys, and an index of the blocks.
 //!
-//! The index is itself a block. For each of the table's it has the last key and version there, and
-//! as their value a [`BlockHandle`]. Together they take about three bytes for each key.
+//! The index is itself a block. It maps the last key and version of each data block to a
+//! [`BlockHandle`]. The filter and the index together take about three bytes for each key.
 
 use std::cmp::Ordering;
-use std::ops::Range;
 
 use bytes::Bytes;
 use meridian_model::Position;
@@ -12,14 +11,14 @@ use meridian_model::codec::DecodeError;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::block::{BlockBuilder, BlockCursor, BlockSeeker, RowChange, SeekResult, shared_bytes};
+use super::block::{BlockBuilder, BlockSeeker, RowChange, SeekResult};
 use crate::varint;
 
-/// A key sets five bits of one word, so a lookup misses the processor's cache once. At this load,
-/// one absent key in 70 gets through.
+/// A key sets five bits of one word, so a lookup costs one CPU cache miss. At this load, the false
+/// positive rate is 1 in 70.
 const KEYS_PER_WORD: usize = 5;
 
-/// A search of the index ends by going through up to this many of its changes.
+/// The interval between the index's restart points.
 const RESTART_EVERY: usize = 16;
 
 #[derive(Serialize, Deserialize)]
@@ -30,17 +29,17 @@ pub(crate) struct TableFooter {
     pub(super) newest: Position,
     filter: Bytes,
     index: Bytes,
-    /// The places in `index` that a reader can start at.
+    /// The offsets of the restart points in `index`.
     restarts: Vec<u32>,
 }
 
-/// A key's hash, for filters.
+/// A key's hash, for Bloom filters.
 #[derive(Clone, Copy)]
 pub(super) struct FilterHash(u64);
 
 impl FilterHash {
     pub(super) fn of(key: &[u8]) -> Self {
-        // With no seed, it might be the hash that chose the shard.
+        // Seeded, to be independent of the hash that chose the shard.
         Self(xxh3_64_with_seed(key, 1))
     }
 
@@ -53,12 +52,12 @@ impl FilterHash {
     }
 }
 
-/// Where a block lies, and what must be found there.
+/// A block's offset, size and checksum.
 #[derive(Clone, Copy)]
 pub(super) struct BlockHandle {
     pub(super) at: u64,
     pub(super) bytes: usize,
-    /// Its size before it was compressed; 0 if it was not.
+    /// The uncompressed size; 0 if the block is not compressed.
     pub(super) plain_bytes: usize,
     checksum: u32,
 }
@@ -68,12 +67,12 @@ impl BlockHandle {
         Self { at, bytes: stored.len(), plain_bytes, checksum: xxh3_64(stored) as u32 }
     }
 
-    pub(super) fn holds(&self, stored: &[u8]) -> bool {
+    pub(super) fn matches(&self, stored: &[u8]) -> bool {
         xxh3_64(stored) as u32 == self.checksum
     }
 
-    pub(super) fn in_index(sighting: &SeekResult<'_>) -> Result<Self, DecodeError> {
-        let parts = sighting.value.and_then(<[u8]>::split_first_chunk);
+    pub(super) fn in_index(entry: &SeekResult<'_>) -> Result<Self, DecodeError> {
+        let parts = entry.value.and_then(<[u8]>::split_first_chunk);
         let (checksum, mut rest) = parts.ok_or(DecodeError::Malformed)?;
         Ok(Self {
             at: varint::take(&mut rest)?,
@@ -86,7 +85,7 @@ impl BlockHandle {
 
 impl TableFooter {
     #[inline]
-    pub(super) fn may_hold(&self, key: FilterHash) -> bool {
+    pub(super) fn may_contain(&self, key: FilterHash) -> bool {
         let (words, bits) = (self.filter.as_chunks().0, key.bits());
         u64::from_le_bytes(words[key.word(words.len())]) & bits == bits
     }
@@ -95,60 +94,23 @@ impl TableFooter {
         &self.index
     }
 
-    /// The index, from a little before the first block that reaches `key` at a version `below`.
-    pub(super) fn index_near(&self, fences: &FencePointers, key: &[u8], below: Position) -> &[u8] {
+    /// The index, from the last restart point before the versions of `key` that are less than
+    /// `below`.
+    pub(super) fn index_near(&self, key: &[u8], below: Position) -> &[u8] {
         let from = |restart: &u32| &self.index[*restart as usize..];
-        let unsure = fences.around(key);
-        let passed = self.restarts[unsure.clone()].partition_point(|restart| {
-            matches!(BlockSeeker::new(from(restart), key).next(), Ok(Some(it)) if ends_early(&it, below))
-        });
-        from(&self.restarts[(unsure.start + passed).saturating_sub(1)])
-    }
-
-    pub(super) fn fences(&self) -> Result<FencePointers, DecodeError> {
-        let prefix = self.first_key.slice(..shared_bytes(&self.first_key, &self.last_key));
-        let mut cursor = BlockCursor::default();
-        let key = |restart: &u32| {
-            cursor.rewind();
-            cursor.advance(self.index.get(*restart as usize..).unwrap_or_default())?;
-            cursor.key.get(prefix.len()..).map(abbreviate).ok_or(DecodeError::Malformed)
-        };
-        Ok(FencePointers { keys: self.restarts.iter().map(key).collect::<Result<_, _>>()?, prefix })
+        let passed = self.restarts.partition_point(|restart| {
+matches!(BlockSeeker::new(from(restart), key).next(), Ok(Some(it)) if ends_early(&it, below))
+});
+        from(&self.restarts[passed.saturating_sub(1)])
     }
 }
 
-/// The keys at an index's restarts, abbreviated and side by side, so that a search of them misses
-/// the processor's cache far less often than one of the index.
-pub(super) struct FencePointers {
-    /// All the table's keys start with it.
-    prefix: Bytes,
-    keys: Vec<u128>,
-}
-
-/// A lesser key never gives a greater number.
-fn abbreviate(key: &[u8]) -> u128 {
-    let (mut first, length) = ([0; 16], key.len().min(16));
-    first[..length].copy_from_slice(&key[..length]);
-    u128::from_be_bytes(first)
-}
-
-impl FencePointers {
-    /// Those before it are less than `key`, and those after it are greater.
-    fn around(&self, key: &[u8]) -> Range<usize> {
-        let Some(key) = key.strip_prefix(&*self.prefix).map(abbreviate) else {
-            return 0..self.keys.len();
-        };
-        let start = self.keys.partition_point(|fence| *fence < key);
-        start..start + self.keys[start..].iter().take_while(|fence| **fence == key).count()
-    }
-}
-
-/// Whether the block that the index has this for ends before the key wanted, at a version `below`.
+/// Whether the block whose index entry is `last` ends before the target key's versions under
+/// `below`.
 pub(super) fn ends_early(last: &SeekResult<'_>, below: Position) -> bool {
     last.order.then(below.cmp(&last.version)) != Ordering::Greater
 }
 
-/// Gathers a [`TableFooter`] as its table is written.
 #[derive(Default)]
 pub(super) struct FooterBuilder {
     first_key: Bytes,
@@ -172,15 +134,15 @@ impl FooterBuilder {
         self.keys.extend(is_new_key.then(|| FilterHash::of(key)));
     }
 
-    pub(super) fn add_block(&mut self, key: &[u8], version: Position, site: BlockHandle) {
+    pub(super) fn add_block(&mut self, key: &[u8], version: Position, handle: BlockHandle) {
         if self.blocks.is_multiple_of(RESTART_EVERY) {
             self.restarts.push(self.index.len() as u32);
             self.builder.restart();
         }
         self.blocks += 1;
         let mut value = Vec::with_capacity(16);
-        value.extend(site.checksum.to_le_bytes());
-        for number in [site.at, site.bytes as u64, site.plain_bytes as u64] {
+        value.extend(handle.checksum.to_le_bytes());
+        for number in [handle.at, handle.bytes as u64, handle.plain_bytes as u64] {
             varint::put(number, &mut value);
         }
         self.builder.push(RowChange { key, version, value: Some(&value) }, &mut self.index);
@@ -207,27 +169,27 @@ mod tests {
     use super::*;
 
     #[test]
-    fn fences_lead_to_the_restart_that_whole_keys_would() {
-        // Some differ only past the bytes that a fence keeps, and some only by a zero at their end.
+    fn a_seek_starts_at_the_last_restart_point_before_its_target() {
+        // Some keys differ only late, and some only by a trailing zero.
         let stems = ["k/", "k/a", "k/a\0", "k/b, and more than sixteen bytes", "k/c"];
         let key = |nth: usize| format!("{}{}", stems[nth % 5], "7".repeat(nth / 5)).into_bytes();
         let mut keys = Vec::from_iter((0..100).map(key));
         keys.sort();
-        let (mut footer_builder, mut restarts) = (FooterBuilder::default(), Vec::new());
+        let (mut footer, mut restarts) = (FooterBuilder::default(), Vec::new());
         let blocks = keys.iter().flat_map(|key| (0..7).rev().map(move |at| (key, Position(at))));
         for (nth, (key, version)) in blocks.enumerate() {
-            footer_builder.add_row(key, version, true);
-            footer_builder.add_block(key, version, BlockHandle::of(&[], 0, 0));
+            footer.add_row(key, version, true);
+            footer.add_block(key, version, BlockHandle::of(&[], 0, 0));
             restarts.extend((nth % RESTART_EVERY == 0).then_some((key, version)));
         }
-        let footer = footer_builder.finish();
-        let fences = footer.fences().unwrap();
+        let footer = footer.finish();
+
         for key in (0..110).map(key).chain([vec![], b"k".into(), b"z".into()]) {
             for below in (0..9).map(Position) {
                 let is_early = |it: &&(&Vec<u8>, Position)| (it.0, below) <= (&key, it.1);
                 let restart = restarts.iter().take_while(is_early).count().saturating_sub(1);
                 let expected = &footer.index[footer.restarts[restart] as usize..];
-                assert_eq!(footer.index_near(&fences, &key, below).len(), expected.len());
+                assert_eq!(footer.index_near(&key, below).len(), expected.len());
             }
         }
     }

@@ -1,7 +1,7 @@
-//! The one file that says what is saved: the note, and the tables of each run.
+//! The manifest: the one file that lists the SSTs of each sorted run, with the store's metadata.
 //!
-//! It is replaced whole, by a rename, and that is the engine's only atomic step. A table that it
-//! does not name is left over from a crash.
+//! Replacing it by a rename is the engine's only atomic step. An SST that it does not list is an
+//! orphan from a crash, and is deleted at startup.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
@@ -27,82 +27,76 @@ pub(super) struct EngineManifest {
     pub(super) runs: Runs,
 }
 
-/// The note; and for each run its number, and each piece's table and start.
+/// The metadata; and for each run, its number and the SST and start key of each slice.
 pub(crate) type EncodedManifest = (Option<Vec<u8>>, Vec<(u64, Vec<(TableMeta, Vec<u8>)>)>);
 
 impl EngineManifest {
-    /// Reads it, or starts one in an empty folder.
-    pub(super) fn open(folder: &Path, table_folder: &Arc<TableFolder>) -> Result<Self, StoreError> {
-        let volume = &*table_folder.volume;
-        let (metadata, stored): EncodedManifest =
-            match volume.read_whole(&folder.join(MANIFEST_FILE)) {
-                Err(error)
-                    if error.kind() == ErrorKind::NotFound
-                        && volume.list(&table_folder.folder).is_err() =>
-                {
-                    volume.create_folder(folder)?;
-                    Self::default().write(volume, folder)?;
-                    EncodedManifest::default()
-                }
-                read => codec::unseal(Format::Tables, &read?)?,
-            };
-        // What was read may be a rename that no sync followed. It must last before the tables'
-        // folder says that there is a manifest, and before the files of the last one go.
+    /// Reads the manifest, or creates one in an empty folder.
+    pub(super) fn open(folder: &Path, ssts: &Arc<TableFolder>) -> Result<Self, StoreError> {
+        let volume = &*ssts.volume;
+        let (metadata, stored): EncodedManifest = match volume
+            .read_whole(&folder.join(MANIFEST_FILE))
+        {
+            Err(error)
+                if error.kind() == ErrorKind::NotFound && volume.list(&ssts.folder).is_err() =>
+            {
+                volume.create_folder(folder)?;
+                Self::default().write(volume, folder)?;
+                EncodedManifest::default()
+            }
+            read => codec::unseal(Format::Tables, &read?)?,
+        };
+        // The manifest may come from a rename that was never synced. It must be durable before the
+        // tables' folder implies that it exists, and before its predecessor's files are deleted.
         volume.sync_folder(folder)?;
-        volume.create_folder(&table_folder.folder)?;
+        volume.create_folder(&ssts.folder)?;
         folder.ancestors().take(2).try_for_each(|folder| volume.sync_folder(folder))?;
         let mut manifest = Self { metadata, runs: Runs::new() };
-        for (number, pieces) in stored {
-            let open = |(label, start): (TableMeta, Vec<u8>)| {
+        for (number, slices) in stored {
+            let open = |(meta, start): (TableMeta, Vec<u8>)| {
                 Ok(TableSlice {
-                    table: Arc::new(SsTable::open(table_folder, label, true)?),
+                    table: Arc::new(SsTable::open(ssts, meta, true)?),
                     start: start.into(),
                 })
             };
-            let pieces = pieces.into_iter().map(open).collect::<Result<_, StoreError>>()?;
-            manifest.runs.insert(number, SortedRun(pieces));
+            let slices = slices.into_iter().map(open).collect::<Result<_, StoreError>>()?;
+            manifest.runs.insert(number, SortedRun(slices));
         }
         let numbers = manifest.table_numbers();
         let highest = numbers.last().max(manifest.runs.keys().last());
-        table_folder.next_number.store(highest.map_or(0, |highest| highest + 1), SeqCst);
-        let listed: BTreeSet<_> =
-            numbers.into_iter().map(|number| table_folder.path(number)).collect();
-        for path in volume.list(&table_folder.folder)?.iter().filter(|path| !listed.contains(*path))
-        {
+        ssts.next_number.store(highest.map_or(0, |highest| highest + 1), SeqCst);
+        let listed: BTreeSet<_> = numbers.into_iter().map(|number| ssts.path(number)).collect();
+        for path in volume.list(&ssts.folder)?.iter().filter(|path| !listed.contains(*path)) {
             volume.remove(path)?;
         }
         Ok(manifest)
     }
 
     pub(super) fn tables(&self) -> impl Iterator<Item = &Arc<SsTable>> {
-        self.runs.values().flat_map(|run| &run.0).map(|piece| &piece.table)
+        self.runs.values().flat_map(|run| &run.0).map(|slice| &slice.table)
     }
 
     pub(super) fn table_numbers(&self) -> BTreeSet<u64> {
         self.tables().map(|table| table.meta.number).collect()
     }
 
-    /// Takes in `tables`, which are in order. Those of rising keys go on from the last such; the
-    /// others go on the end of `run`, or else make a new one.
-    pub(super) fn add(
-        &mut self,
-        table_folder: &TableFolder,
-        mut tables: Vec<SsTable>,
-        run: Option<u64>,
-    ) {
-        let tuning = &table_folder.tuning;
-        let rising =
-            tables.split_off(tables.partition_point(|it| !tuning.is_rising(it.first_key())));
-        let last = self.runs.iter().rfind(|(_, run)| run.is_rising(tuning));
-        let last = last.filter(|(_, run)| rising.first().map(SsTable::first_key) > run.last_key());
-        for (run, tables) in [(last.map(|(number, _)| *number), rising), (run, tables)] {
-            let number = run.unwrap_or_else(|| table_folder.take_number());
+    /// Adds `tables`, which are in key order. Those with append-only keys extend the last
+    /// append-only run. The others extend `run`, or make a new run.
+    pub(super) fn add(&mut self, ssts: &TableFolder, mut tables: Vec<SsTable>, run: Option<u64>) {
+        let tuning = &ssts.tuning;
+        let append_only =
+            tables.split_off(tables.partition_point(|it| !tuning.is_append_only(it.first_key())));
+        let last = self.runs.iter().rfind(|(_, run)| run.is_append_only(tuning));
+        let last =
+            last.filter(|(_, run)| append_only.first().map(SsTable::first_key) > run.last_key());
+        for (run, tables) in [(last.map(|(number, _)| *number), append_only), (run, tables)] {
+            let number = run.unwrap_or_else(|| ssts.take_number());
             self.runs.entry(number).or_default().append(tables);
         }
     }
 
-    /// Makes `next` durable in its place. After a failure either may be found, so the tables of
-    /// both are kept.
+    /// Makes `next` the durable manifest. After a failure a restart may find either manifest, so
+    /// the SSTs of both are kept.
     pub(super) fn replace(
         &mut self,
         volume: &dyn Volume,
@@ -121,8 +115,8 @@ impl EngineManifest {
     }
 
     fn write(&self, volume: &dyn Volume, folder: &Path) -> Result<(), StoreError> {
-        let piece = |piece: &TableSlice| (piece.table.meta, piece.start.to_vec());
-        let runs = self.runs.iter().map(|(at, run)| (*at, run.0.iter().map(piece).collect()));
+        let slice = |slice: &TableSlice| (slice.table.meta, slice.start.to_vec());
+        let runs = self.runs.iter().map(|(at, run)| (*at, run.0.iter().map(slice).collect()));
         let stored: EncodedManifest = (self.metadata.clone(), runs.collect());
         Ok(volume.replace(&folder.join(MANIFEST_FILE), &codec::seal(Format::Tables, &stored))?)
     }

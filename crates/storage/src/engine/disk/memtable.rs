@@ -1,13 +1,13 @@
-//! What has been written but not saved: records in an [`Arena`], chained by the hash of their key.
+//! The memtable: unflushed records in an [`Arena`], chained by the hash of their key.
 //!
 //! ```text
 //! record   version   older record, value's length   key's length   key   value
 //! ```
 //!
-//! A write appends a record and moves one pointer. It compares no keys, so a chain may now and then
-//! mix two, and readers tell them apart. A point read takes no lock, so a writer that has lost its
-//! core holds none up. Nothing is sorted until a save or a range asks for it, and nothing is ever
-//! changed in place, so the arena's length is a snapshot.
+//! A write appends a record and moves one pointer. It compares no keys, so a chain can mix keys
+//! whose hashes collide, and readers check each key. A point read takes no lock, so a descheduled
+//! writer blocks no reader. Sorting waits until a flush or a range scan needs it. Records never
+//! change, so the arena's length is a snapshot.
 
 use std::cmp::Ordering;
 use std::hash::BuildHasher;
@@ -17,41 +17,40 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use meridian_model::Position;
-use smallvec::SmallVec;
 
 use super::arena::{Arena, words};
 use super::block::{BlockBuilder, RowChange};
 use super::merge_iterator::{BlockSource, BlockSources};
 use super::{LookupFlow, PointLookup, lock};
 use crate::StoreError;
-use crate::engine::{KeyBuf, Slice};
+use crate::engine::Slice;
 
 const HEADER_WORDS: usize = 3;
 const PREFIX_WORDS: usize = 3;
-const FEWEST_SLOTS: usize = 64;
+const MIN_SLOTS: usize = 64;
 
-/// A range is read in blocks of this many records, or fewer if they are large.
+/// A range scan reads blocks of this many records, or fewer if they are large.
 const BLOCK_RECORDS: usize = 64;
 const BLOCK_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub(super) struct Memtable {
     arena: Arena,
-    /// The words, the records and the chains that have been written.
+    /// The length of the arena, in words.
     length: AtomicUsize,
     records: AtomicUsize,
     chains: AtomicUsize,
-    /// Each is twice the size of the last, which a reader may still be using.
+    /// Each hash table is twice the size of the previous one, which a reader may still be using.
     heads: [OnceLock<HashSlots>; 26],
     newest_heads: AtomicUsize,
     hasher: foldhash::fast::RandomState,
     order: Mutex<SortedSegments>,
 }
 
-/// Open addressing. A slot is 0, or half a hash and then a [`RecordPointer`].
+/// Open addressing. A slot is 0, or a 32-bit hash followed by a [`RecordPointer`].
 struct HashSlots(Box<[AtomicU64]>);
 
-/// One more than where a record starts, or 0 for none.
+/// A record's offset in the arena plus one, or 0 for none.
 type RecordPointer = u32;
 
 impl HashSlots {
@@ -59,7 +58,7 @@ impl HashSlots {
         Self(std::iter::repeat_with(AtomicU64::default).take(slots).collect())
     }
 
-    /// The slot that is `hash`'s, or that would be, and the link in it.
+    /// The slot for `hash`, which may be empty, and the pointer in that slot.
     #[inline]
     fn find(&self, hash: u32) -> (&AtomicU64, RecordPointer) {
         let mut nth = hash as usize;
@@ -87,7 +86,7 @@ struct MemtableRecord {
     older: RecordPointer,
     key_at: usize,
     key_bytes: usize,
-    /// `None` is a deletion.
+    /// `None` is a tombstone.
     value_bytes: Option<usize>,
 }
 
@@ -102,11 +101,11 @@ impl MemtableRecord {
 struct SortedSegments {
     sorted_to: usize,
     segments: Vec<Arc<Vec<SortEntry>>>,
-    /// Memory for the next.
+    /// An allocation to reuse for the next segment.
     spare: Vec<SortEntry>,
 }
 
-/// Where a record starts, with enough of its key that sorting seldom has to go there.
+/// A record's offset, with enough of its key that sorting seldom reads the record.
 #[derive(Clone, Copy)]
 struct SortEntry {
     prefix: [u64; PREFIX_WORDS],
@@ -115,7 +114,7 @@ struct SortEntry {
 }
 
 impl Memtable {
-    /// An empty memtable in the same memory, which need not stop to grow or to fault pages in.
+    /// An empty memtable that reuses this one's memory, which avoids rehashing and page faults.
     pub(super) fn recycled(mut self) -> Self {
         let mut next = Self { arena: self.arena, ..Self::default() };
         if let Some(mut heads) = self.heads[*self.newest_heads.get_mut()].take() {
@@ -138,29 +137,21 @@ impl Memtable {
         self.records.load(Relaxed) as u64
     }
 
-    /// With what it will take to sort.
+    /// Includes the memory that sorting will take.
     pub(super) fn bytes(&self) -> usize {
         let words = self.length.load(Relaxed) + 3 * self.chains();
         8 * words + size_of::<SortEntry>() * self.records.load(Relaxed)
     }
 
     fn heads(&self) -> &HashSlots {
-        self.heads[self.newest_heads.load(Acquire)]
-            .get_or_init(|| HashSlots::with_slots(FEWEST_SLOTS))
+        self.heads[self.newest_heads.load(Acquire)].get_or_init(|| HashSlots::with_slots(MIN_SLOTS))
     }
 
     fn hash(&self, key: &[u8]) -> u32 {
         self.hasher.hash_one(key) as u32
     }
 
-    pub(super) fn prefetch(&self, keys: impl Iterator<Item = KeyBuf>) {
-        let HashSlots(slots) = self.heads();
-        let places: SmallVec<[usize; 64]> =
-            keys.map(|key| self.hash(&key) as usize & (slots.len() - 1)).collect();
-        std::hint::black_box(places.iter().fold(0, |sum, at| sum ^ slots[*at].load(Relaxed)));
-    }
-
-    /// For one thread at a time.
+    /// Only one thread may write at a time.
     pub(super) fn write(&self, RowChange { key, version, value }: RowChange<'_>) {
         let (heads, hash, at) = (self.heads(), self.hash(key), self.length.load(Relaxed));
         let (slot, older) = heads.find(hash);
@@ -195,19 +186,14 @@ impl Memtable {
         }
     }
 
-    pub(super) fn search(
-        &self,
-        search: &mut PointLookup<'_>,
-        steps: &mut usize,
-        buffer: &mut Vec<u8>,
-    ) -> LookupFlow {
-        let mut link = self.heads().find(self.hash(search.key)).1;
-        while let Some(at) = link.checked_sub(1) {
+    pub(super) fn search(&self, search: &mut PointLookup<'_>, buffer: &mut Vec<u8>) -> LookupFlow {
+        let mut pointer = self.heads().find(self.hash(search.key)).1;
+        while let Some(at) = pointer.checked_sub(1) {
             let record = self.record(at as usize);
-            link = record.older;
+            pointer = record.older;
             if record.version >= search.below {
-                *steps = steps.saturating_sub(1);
-                if *steps == 0 {
+                search.limits.steps = search.limits.steps.saturating_sub(1);
+                if search.limits.steps == 0 {
                     return Ok(ControlFlow::Break(()));
                 }
                 continue;
@@ -222,8 +208,8 @@ impl Memtable {
         Ok(ControlFlow::Continue(()))
     }
 
-    /// What it holds now from `start` on, newest first. Nothing is sorted until one is taken, so a
-    /// snapshot may be made while the writer waits.
+    /// A snapshot of the rows from `start` on, newest segment first. Sorting is deferred until the
+    /// first segment is read, so taking the snapshot is quick.
     pub(super) fn streams(self: &Arc<Self>, start: Slice) -> impl BlockSources + use<> {
         let (memtable, length) = (Arc::clone(self), self.length.load(Acquire));
         std::iter::once(memtable).flat_map(move |memtable| {
@@ -238,13 +224,13 @@ impl Memtable {
 
     fn count_before(&self, segment: &[SortEntry], key: &[u8]) -> usize {
         let mut buffer = Vec::new();
-        segment.partition_point(|place| {
-            let key_at = place.at as usize + HEADER_WORDS;
-            self.arena.read(key_at, place.key_bytes as usize, &mut buffer) < key
+        segment.partition_point(|entry| {
+            let key_at = entry.at as usize + HEADER_WORDS;
+            self.arena.read(key_at, entry.key_bytes as usize, &mut buffer) < key
         })
     }
 
-    /// Sorts what is new, together with any segments that are not much longer.
+    /// Sorts the new records, together with any segments that are at most twice as long.
     fn sorted(&self) -> Vec<Arc<Vec<SortEntry>>> {
         let SortedSegments { sorted_to, segments, spare } = &mut *lock(&self.order);
         let length = self.length.load(Acquire);
@@ -252,38 +238,38 @@ impl Memtable {
             return segments.clone();
         }
         let sorted: usize = segments.iter().map(|segment| segment.len()).sum();
-        let mut places = std::mem::take(spare);
-        places.reserve(self.records.load(Relaxed).saturating_sub(sorted));
+        let mut entries = std::mem::take(spare);
+        entries.reserve(self.records.load(Relaxed).saturating_sub(sorted));
         while *sorted_to < length {
             let record = self.record(*sorted_to);
             let prefix = std::array::from_fn(|nth| self.key_word(&record, nth));
-            places.push(SortEntry {
+            entries.push(SortEntry {
                 prefix,
                 key_bytes: record.key_bytes as u32,
                 at: *sorted_to as u32,
             });
             *sorted_to = record.value_at() + words(record.value_bytes.unwrap_or(0));
         }
-        while let Some(older) = segments.pop_if(|older| older.len() <= 2 * places.len()) {
-            places.extend_from_slice(&older);
+        while let Some(older) = segments.pop_if(|older| older.len() <= 2 * entries.len()) {
+            entries.extend_from_slice(&older);
         }
-        places.sort_unstable_by(|one, other| self.compare(one, other));
-        segments.push(places.into());
+        entries.sort_unstable_by(|one, other| self.compare(one, other));
+        segments.push(entries.into());
         segments.clone()
     }
 
-    /// These compare as the key's bytes do.
+    /// Big-endian, so that words compare as the key's bytes do.
     fn key_word(&self, record: &MemtableRecord, nth: usize) -> u64 {
         let is_held = nth < words(record.key_bytes);
         if is_held { self.arena.word(record.key_at + nth).swap_bytes() } else { 0 }
     }
 
-    /// By key, and then the later first.
+    /// By key, and then newest first.
     #[inline]
     fn compare(&self, one: &SortEntry, other: &SortEntry) -> Ordering {
         let front = |it: &SortEntry| u128::from(it.prefix[0]) << 64 | u128::from(it.prefix[1]);
-        let rest = |place: &SortEntry| {
-            let record = self.record(place.at as usize);
+        let rest = |entry: &SortEntry| {
+            let record = self.record(entry.at as usize);
             (PREFIX_WORDS..words(record.key_bytes)).map(move |nth| self.key_word(&record, nth))
         };
         let are_long = || one.key_bytes.min(other.key_bytes) as usize > 8 * PREFIX_WORDS;
@@ -296,7 +282,7 @@ impl Memtable {
 
 struct MemtableReader {
     memtable: Arc<Memtable>,
-    /// The records from here on came after it was made.
+    /// The arena's length at the snapshot. Later records are skipped.
     length: usize,
     segment: Arc<Vec<SortEntry>>,
     left: Range<usize>,
@@ -307,10 +293,10 @@ impl BlockSource for MemtableReader {
         if self.left.is_empty() {
             return Ok(None);
         }
-        let (memtable, places) = (&*self.memtable, self.segment[self.left.clone()].iter());
-        // They lie all over memory. Reading all the headers first lets those misses overlap.
+        let (memtable, entries) = (&*self.memtable, self.segment[self.left.clone()].iter());
+        // The records are scattered. Reading all the headers first overlaps the cache misses.
         let records =
-            Vec::from_iter(places.take(BLOCK_RECORDS).map(|it| memtable.record(it.at as usize)));
+            Vec::from_iter(entries.take(BLOCK_RECORDS).map(|it| memtable.record(it.at as usize)));
         let (mut builder, mut buffer) = (BlockBuilder::default(), Vec::new());
         block.clear();
         for record in records {

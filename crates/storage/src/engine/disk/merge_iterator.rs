@@ -1,9 +1,9 @@
-//! The changes in several streams of blocks, in order, without those that were overwritten.
+//! Merges sorted streams of blocks, and drops the rows that were overwritten.
 //!
-//! A key's versions never fall as time passes. So its changes need only be taken from the newest
-//! stream first, and a version that is no lower than the one before it has been overwritten.
+//! A key's versions never decrease over time. So its rows are taken from the newest stream first,
+//! and a row whose version is no lower than its predecessor's has been overwritten.
 //!
-//! Each change is lent from the block that holds it, so a merge allocates nothing for a row.
+//! Rows are borrowed from their blocks, so merging allocates nothing per row.
 
 use meridian_model::Position;
 
@@ -12,7 +12,7 @@ use crate::StoreError;
 use crate::engine::{Row, Rows, Slice};
 
 pub(super) trait BlockSource: Send {
-    /// Replaces `block` with the next, if there is one, and gives the first key that counts in it.
+    /// Replaces `block` with the next one, if any. Rows before the returned key are to be skipped.
     fn next_block(&mut self, block: &mut Vec<u8>) -> Result<Option<Slice>, StoreError>;
 }
 
@@ -31,7 +31,7 @@ struct MergeSource {
 }
 
 impl MergeSource {
-    /// Whether there was another change.
+    /// Returns false at the end of the stream.
     #[inline]
     fn advance(&mut self) -> Result<bool, StoreError> {
         Ok(self.cursor.advance(&self.block)? || self.enter_next_block()?)
@@ -50,31 +50,24 @@ impl MergeSource {
     }
 }
 
+#[derive(Default)]
 pub(super) struct MergeIterator {
-    /// Until the first advance.
+    /// Taken by the first `advance`.
     unopened: Option<Box<dyn BlockSources>>,
     streams: Vec<MergeSource>,
-    /// The stream that has the change in hand, its key, and whether it is the first of that key.
+    /// The stream that has the current row.
     current: usize,
     key: Vec<u8>,
     is_new_key: bool,
-    given: Position,
+    last_version: Position,
 }
 
 impl MergeIterator {
-    /// There is no change in hand until it has advanced.
+    /// There is no current row until the first `advance`.
     pub(super) fn new(streams: impl BlockSources) -> Self {
-        Self {
-            unopened: Some(Box::new(streams)),
-            streams: Vec::new(),
-            current: 0,
-            key: Vec::new(),
-            is_new_key: false,
-            given: Position::ZERO,
-        }
+        Self { unopened: Some(Box::new(streams)), ..Self::default() }
     }
 
-    /// The change in hand.
     #[inline]
     pub(super) fn change(&self) -> Option<RowChange<'_>> {
         self.streams.get(self.current).map(|stream| stream.cursor.change(&stream.block))
@@ -88,8 +81,8 @@ impl MergeIterator {
         loop {
             self.step()?;
             let Some(RowChange { version, .. }) = self.change() else { return Ok(None) };
-            if self.is_new_key || version < self.given {
-                self.given = version;
+            if self.is_new_key || version < self.last_version {
+                self.last_version = version;
                 return Ok(self.change());
             }
         }
@@ -126,7 +119,7 @@ impl MergeIterator {
         Ok(())
     }
 
-    /// The rows before `end`. They stop at the first failure.
+    /// The rows before `end`, without tombstones. The iterator ends after an error.
     pub(super) fn rows(self, end: Slice) -> Rows {
         let mut unfinished = Some(self);
         Box::new(std::iter::from_fn(move || {

@@ -1,13 +1,12 @@
-//! The engine on a real disk: memtables in memory over sorted runs, and one thread that merges
-//! those.
+//! The LSM tree: memtables over sorted runs of SSTs, with tiered compaction on one thread.
 //!
-//! Writes go to the newest [`memtable`]. A seal starts another, and a save writes the sealed ones
-//! out as one [`run`] and names it, with the note, in the [`manifest`]. A read asks the memtables
-//! and then the runs, newest first, and stops as soon as it has enough. Rising keys lie in a run of
-//! their own, which each save extends and no merge touches.
+//! Writes go to the active [`memtable`]. A seal freezes it, and a save flushes the frozen memtables
+//! to one [`run`] and commits that run, with the store's metadata, to the [`manifest`]. A read
+//! searches the memtables and then the runs, newest first. Append-only keys have a run of their
+//! own, which each flush extends and which is never compacted.
 //!
-//! Readers use a [`LsmVersion`], which is replaced and never changed. A point read takes no lock,
-//! and is not left to free a memtable or delete a table.
+//! Readers use an immutable [`LsmVersion`]. A point read takes no lock, and normally does not have
+//! to free a memtable or delete an SST.
 
 #![allow(clippy::disallowed_methods, reason = "it waits for its readers")]
 
@@ -25,7 +24,6 @@ mod table_writer;
 #[cfg(test)]
 mod tests;
 
-use std::cell::RefCell;
 use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
@@ -47,34 +45,31 @@ use table::TableFolder;
 use table_writer::TableWriter;
 
 use super::{
-    CompactionFilterFactory, Engine, EngineTuning, KeyBuf, LookupLimits, RESERVED, Row, Rows,
-    Slice, VersionVisitor,
+    CompactionFilterFactory, Engine, EngineTuning, LookupLimits, RESERVED, Row, Rows, Slice,
+    VersionVisitor,
 };
 use crate::volume::{FileSystem, Volume, WritePriority};
 use crate::{ScrubThrottle, StoreError};
 
 const TABLES_FOLDER: &str = "tables";
 
-/// How many milliseconds an old shape's readers are given to finish.
-const RETIRING_MS: usize = 10;
-
-/// The most that a thread keeps from one lookup to the next.
-const KEPT_BUFFER_BYTES: usize = 16 << 10;
+/// How long a commit waits for the readers of the old [`LsmVersion`] to finish.
+const READER_GRACE_MS: usize = 10;
 
 pub struct DiskEngine {
     shared: Arc<EngineShared>,
     recovered_metadata: Option<Vec<u8>>,
-    /// The note of the last seal, until it is saved. It is held while memtables are set aside.
+    /// The metadata of the last seal, until it is saved. Locked while the memtable is frozen.
     sealed: Mutex<Option<Vec<u8>>>,
-    /// The next memtable to be written to, in the memory of one that has been saved.
+    /// A flushed memtable, emptied for reuse.
     spare: Mutex<Option<Memtable>>,
     compactor: Option<JoinHandle<()>>,
 }
 
 struct EngineShared {
     folder: PathBuf,
-    table_folder: Arc<TableFolder>,
-    /// Held while the manifest is written.
+    ssts: Arc<TableFolder>,
+    /// Locked while the manifest is written.
     saved: Mutex<SavedState>,
     version: ArcSwap<LsmVersion>,
     compactor: Compactor,
@@ -82,12 +77,12 @@ struct EngineShared {
 
 struct SavedState {
     manifest: EngineManifest,
-    sweeper: Option<CompactionFilterFactory>,
-    /// A merge that a clearing has overtaken is given up.
-    clearings: u64,
+    filter_factory: Option<CompactionFilterFactory>,
+    /// Counts calls of `clear`. A compaction that began before one is abandoned.
+    clears: u64,
 }
 
-/// Where the rows are, at one moment.
+/// The memtables and runs at one moment, like RocksDB's `SuperVersion`.
 #[derive(Clone, Default)]
 struct LsmVersion {
     active: Arc<Memtable>,
@@ -102,14 +97,9 @@ impl LsmVersion {
         std::iter::once(&self.active).chain(self.sealed.iter().rev())
     }
 
-    fn search(
-        &self,
-        search: &mut PointLookup<'_>,
-        steps: &mut usize,
-        buffer: &mut Vec<u8>,
-    ) -> LookupFlow {
+    fn search(&self, search: &mut PointLookup<'_>, buffer: &mut Vec<u8>) -> LookupFlow {
         for memtable in self.memtables() {
-            if memtable.search(search, steps, buffer)?.is_break() {
+            if memtable.search(search, buffer)?.is_break() {
                 return Ok(ControlFlow::Break(()));
             }
         }
@@ -122,22 +112,27 @@ impl LsmVersion {
     }
 }
 
-/// One key's versions, on their way to a visitor.
+/// A search for one key's versions.
 struct PointLookup<'a> {
     key: &'a [u8],
     hash: FilterHash,
-    /// Versions from this one up are too new, or were given already.
+    /// Versions from this one up are too new, or have been visited already.
     below: Position,
-    may_wait: bool,
+    limits: &'a mut LookupLimits,
     visit: VersionVisitor<'a>,
 }
 
-/// Whether a search is to go on.
+/// Whether a search should continue into older data.
 type LookupFlow = Result<ControlFlow<()>, StoreError>;
 
 impl<'a> PointLookup<'a> {
-    fn new(key: &'a [u8], at: Position, visit: VersionVisitor<'a>) -> Self {
-        Self { key, hash: FilterHash::of(key), below: at.next(), may_wait: true, visit }
+    fn new(
+        key: &'a [u8],
+        at: Position,
+        limits: &'a mut LookupLimits,
+        visit: VersionVisitor<'a>,
+    ) -> Self {
+        Self { key, hash: FilterHash::of(key), below: at.next(), limits, visit }
     }
 
     fn offer(&mut self, version: Position, value: Option<&[u8]>) -> LookupFlow {
@@ -162,7 +157,7 @@ fn all_keys() -> Range<Slice> {
     Slice::default()..Slice::from([RESERVED])
 }
 
-/// What `memtables` hold now.
+/// A snapshot of `memtables`.
 fn streams_of<'a, L>(memtables: L, start: &Slice) -> impl BlockSources + use<L>
 where
     L: Iterator<Item = &'a Arc<Memtable>>,
@@ -180,15 +175,15 @@ impl DiskEngine {
         folder: &Path,
         tuning: &EngineTuning,
     ) -> Result<Self, StoreError> {
-        let table_folder = Arc::new(TableFolder::new(volume, folder.join(TABLES_FOLDER), *tuning));
-        let manifest = EngineManifest::open(folder, &table_folder)?;
+        let ssts = Arc::new(TableFolder::new(volume, folder.join(TABLES_FOLDER), *tuning));
+        let manifest = EngineManifest::open(folder, &ssts)?;
         let recovered_metadata = manifest.metadata.clone();
-        let shape = LsmVersion { runs: Arc::new(manifest.runs.clone()), ..LsmVersion::default() };
+        let lsm = LsmVersion { runs: Arc::new(manifest.runs.clone()), ..LsmVersion::default() };
         let shared = Arc::new(EngineShared {
             folder: folder.into(),
-            table_folder,
-            saved: Mutex::new(SavedState { manifest, sweeper: None, clearings: 0 }),
-            version: ArcSwap::from_pointee(shape),
+            ssts,
+            saved: Mutex::new(SavedState { manifest, filter_factory: None, clears: 0 }),
+            version: ArcSwap::from_pointee(lsm),
             compactor: Compactor::default(),
         });
         let compactor = thread::Builder::new().name("compactor".into()).spawn({
@@ -203,51 +198,50 @@ impl DiskEngine {
         let active = Arc::clone(&self.shared.version().active);
         if active.bytes() > 0 {
             let successor = Arc::new(lock(&self.spare).take().unwrap_or_default());
-            self.shared.install_version(|shape| {
-                shape.active = Arc::clone(&successor);
-                shape.sealed.push(Arc::clone(&active));
+            self.shared.install_version(|lsm| {
+                lsm.active = Arc::clone(&successor);
+                lsm.sealed.push(Arc::clone(&active));
             });
         }
     }
 
-    /// Makes a run of the oldest `memtables` sealed memtables. With no `note`, the last one stands.
-    fn flush(&self, memtables: usize, note: Option<Vec<u8>>) -> Result<(), StoreError> {
-        let EngineShared { table_folder, saved, compactor, .. } = &*self.shared;
+    /// Flushes the oldest `memtables` frozen memtables to a run. `None` keeps the saved metadata.
+    fn flush(&self, memtables: usize, metadata: Option<Vec<u8>>) -> Result<(), StoreError> {
+        let EngineShared { ssts, saved, compactor, .. } = &*self.shared;
         let mut sealed = self.shared.version().sealed[..memtables].to_vec();
-        // A load waits for a save that has no note.
+        // A flush without metadata is holding up a bulk load.
         let is_behind =
-            || note.is_none() || self.unsealed_bytes() >= table_folder.tuning.save_bytes / 2;
-        let write_priority = || WritePriority::normal_if(is_behind());
-        let mut table_writer = TableWriter::new(table_folder, &write_priority);
+            || metadata.is_none() || self.unsealed_bytes() >= ssts.tuning.save_bytes / 2;
+        let priority = || WritePriority::normal_if(is_behind());
+        let mut writer = TableWriter::new(ssts, &priority);
         let mut changes = MergeIterator::new(streams_of(sealed.iter().rev(), &Slice::default()));
         while let Some(change) = changes.advance()? {
-            table_writer.write(change)?;
+            writer.write(change)?;
         }
         drop(changes);
-        let (tables, saved) = (table_writer.finish()?, lock(saved));
+        let (tables, saved) = (writer.finish()?, lock(saved));
         let mut manifest = saved.manifest.clone();
-        manifest.metadata = note.or(manifest.metadata);
-        manifest.add(table_folder, tables, None);
+        manifest.metadata = metadata.or(manifest.metadata);
+        manifest.add(ssts, tables, None);
         self.shared.commit(saved, manifest, memtables)?;
         compactor.wake();
-        // One that grew while saves were behind would keep its memory for good.
-        let is_usual =
-            |memtable: &Memtable| memtable.bytes() < table_folder.tuning.save_bytes / 2 * 3;
+        // An oversized memtable is not reused, since it would keep its memory for ever.
+        let is_usual = |memtable: &Memtable| memtable.bytes() < ssts.tuning.save_bytes / 2 * 3;
         if let Some(memtable) = sealed.pop().and_then(Arc::into_inner).filter(is_usual) {
             *lock(&self.spare) = Some(memtable.recycled());
         }
         Ok(())
     }
 
-    /// The newest run's number, if `row` comes after all that it holds.
+    /// The newest run's number, if `row` sorts after everything in that run.
     fn run_before(&self, row: &Row) -> Result<Option<u64>, StoreError> {
-        let (runs, tuning) =
-            (Arc::clone(&self.shared.version().runs), &self.shared.table_folder.tuning);
-        let newest = runs.iter().rfind(|(_, run)| !run.is_rising(tuning));
+        let (runs, tuning) = (Arc::clone(&self.shared.version().runs), &self.shared.ssts.tuning);
+        let newest = runs.iter().rfind(|(_, run)| !run.is_append_only(tuning));
         let Some((number, run)) = newest else { return Ok(None) };
         let is_last_key = run.last_key() <= Some(&*row.key);
         let mut stop = |_, _: &[u8]| Ok(ControlFlow::Break(()));
-        let mut search = PointLookup::new(&row.key, row.version, &mut stop);
+        let mut limits = LookupLimits::NONE;
+        let mut search = PointLookup::new(&row.key, row.version, &mut limits, &mut stop);
         Ok((is_last_key && run.search(&mut search, &mut Vec::new())?.is_continue())
             .then_some(*number))
     }
@@ -261,42 +255,29 @@ impl Engine for DiskEngine {
         limits: &mut LookupLimits,
         visit: VersionVisitor<'_>,
     ) -> Result<(), StoreError> {
-        let (shape, mut search) = (self.shared.version(), PointLookup::new(key, at, visit));
-        search.may_wait = limits.may_wait;
-        // Memory that is used again and again stays in the processor's cache.
-        thread_local!(static BUFFER: RefCell<Vec<u8>> = RefCell::default());
-        BUFFER.with_borrow_mut(|buffer| {
-            let flow = shape.search(&mut search, &mut limits.steps, buffer);
-            if buffer.capacity() > KEPT_BUFFER_BYTES {
-                *buffer = Vec::new();
-            }
-            flow.map(drop)
-        })
+        let mut search = PointLookup::new(key, at, limits, visit);
+        self.shared.version().search(&mut search, &mut Vec::new()).map(drop)
     }
 
     fn range(&self, start: &[u8], end: &[u8]) -> Rows {
         if start >= end {
             return Box::new(std::iter::empty());
         }
-        let (shape, range) = (Arc::clone(&self.shared.version()), start.into()..end.into());
-        let runs = Vec::from_iter(shape.runs.values().rev().map(|run| run.stream(&range)));
-        MergeIterator::new(streams_of(shape.memtables(), &range.start).chain(runs))
+        let (lsm, range) = (Arc::clone(&self.shared.version()), start.into()..end.into());
+        let runs = Vec::from_iter(lsm.runs.values().rev().map(|run| run.stream(&range)));
+        MergeIterator::new(streams_of(lsm.memtables(), &range.start).chain(runs))
             .rows(range.end.clone())
     }
 
     fn approximate_rows(&self) -> u64 {
-        let shape = Arc::clone(&self.shared.version());
-        let saved = shape.runs.values().flat_map(|run| &run.0).map(|piece| piece.table.footer.rows);
-        shape.memtables().map(|memtable| memtable.rows()).chain(saved).sum()
+        let lsm = Arc::clone(&self.shared.version());
+        let saved = lsm.runs.values().flat_map(|run| &run.0).map(|slice| slice.table.footer.rows);
+        lsm.memtables().map(|memtable| memtable.rows()).chain(saved).sum()
     }
 
     fn last_saved_key(&self) -> Option<Slice> {
-        let shape = self.shared.version();
-        shape.runs.values().filter_map(SortedRun::last_key).max().map(Slice::from)
-    }
-
-    fn prefetch(&self, keys: &mut dyn Iterator<Item = KeyBuf>) {
-        self.shared.version().active.prefetch(keys);
+        let lsm = self.shared.version();
+        lsm.runs.values().filter_map(SortedRun::last_key).max().map(Slice::from)
     }
 
     fn put_version(&self, key: &[u8], version: Position, value: &[u8]) {
@@ -311,55 +292,55 @@ impl Engine for DiskEngine {
         self.shared.version().active.bytes()
     }
 
-    fn seal(&self, note: &[u8]) {
+    fn seal(&self, metadata: &[u8]) {
         let mut sealed = lock(&self.sealed);
-        *sealed = Some(note.to_vec());
+        *sealed = Some(metadata.to_vec());
         self.freeze_memtable();
     }
 
     fn save(&self) -> Result<(), StoreError> {
         self.shared.compactor.wait_until(|| self.shared.picker().has_room())?;
         let mut sealed = lock(&self.sealed);
-        let Some(note) = sealed.take() else { return Ok(()) };
+        let Some(metadata) = sealed.take() else { return Ok(()) };
         let memtables = self.shared.version().sealed.len();
         drop(sealed);
-        self.flush(memtables, Some(note))
+        self.flush(memtables, Some(metadata))
     }
 
     fn recovered_metadata(&self) -> Option<Vec<u8>> {
         self.recovered_metadata.clone()
     }
 
-    fn clear(&self, note: &[u8]) -> Result<(), StoreError> {
+    fn clear(&self, metadata: &[u8]) -> Result<(), StoreError> {
         *lock(&self.sealed) = None;
         self.freeze_memtable();
         let memtables = self.shared.version().sealed.len();
         let mut saved = lock(&self.shared.saved);
-        (saved.sweeper, saved.clearings) = (None, saved.clearings + 1);
-        let manifest = EngineManifest { metadata: Some(note.to_vec()), runs: Runs::new() };
+        (saved.filter_factory, saved.clears) = (None, saved.clears + 1);
+        let manifest = EngineManifest { metadata: Some(metadata.to_vec()), runs: Runs::new() };
         self.shared.commit(saved, manifest, memtables)
     }
 
     fn load(&self, rows: &mut dyn Iterator<Item = Row>) -> Result<(), StoreError> {
-        let EngineShared { table_folder, saved, compactor, .. } = &*self.shared;
+        let EngineShared { ssts, saved, compactor, .. } = &*self.shared;
         self.freeze_memtable();
         let memtables = self.shared.version().sealed.len();
         if memtables > 0 {
             *lock(&self.sealed) = None;
             self.flush(memtables, None)?;
         }
-        // A run must not grow while it is being merged.
+        // A run must not grow while it is being compacted.
         compactor.wait_until(|| false)?;
         let mut rows = rows.peekable();
         let Some(first) = rows.peek() else { return Ok(()) };
-        let (run, mut table_writer) =
-            (self.run_before(first)?, TableWriter::new(table_folder, &|| WritePriority::High));
+        let (run, mut writer) =
+            (self.run_before(first)?, TableWriter::new(ssts, &|| WritePriority::High));
         for Row { key, version, value } in rows {
-            table_writer.write(RowChange { key: &key, version, value: Some(&value) })?;
+            writer.write(RowChange { key: &key, version, value: Some(&value) })?;
         }
-        let (tables, saved) = (table_writer.finish()?, lock(saved));
+        let (tables, saved) = (writer.finish()?, lock(saved));
         let mut manifest = saved.manifest.clone();
-        manifest.add(table_folder, tables, run);
+        manifest.add(ssts, tables, run);
         self.shared.commit(saved, manifest, 0)?;
         compactor.wake();
         Ok(())
@@ -377,17 +358,17 @@ impl Engine for DiskEngine {
         self.shared.commit(saved, manifest, 0)
     }
 
-    fn set_compaction_filter(&self, sweeper: CompactionFilterFactory) {
-        lock(&self.shared.saved).sweeper = Some(sweeper);
+    fn set_compaction_filter(&self, filter_factory: CompactionFilterFactory) {
+        lock(&self.shared.saved).filter_factory = Some(filter_factory);
     }
 
-    fn scrub(&self, pace: ScrubThrottle<'_>) -> Result<(), StoreError> {
-        // Holding a table keeps its file, so only one is held at a time. Those written since the
+    fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<(), StoreError> {
+        // Holding an SST keeps its file, so only one is held at a time. SSTs written since the
         // start are left for the next scrub.
         let tables: Vec<_> =
             lock(&self.shared.saved).manifest.tables().map(Arc::downgrade).collect();
         for table in tables.iter().filter_map(std::sync::Weak::upgrade) {
-            if !table.scrub(pace)? {
+            if !table.scrub(throttle)? {
                 break;
             }
         }
@@ -396,11 +377,11 @@ impl Engine for DiskEngine {
 }
 
 impl Drop for DiskEngine {
-    /// Waits for the step of a merge in hand, so that the folder can be opened again.
+    /// Waits for the current compaction step, so that the folder can be opened again.
     fn drop(&mut self) {
         self.shared.compactor.close();
         self.compactor.take().map(JoinHandle::join);
-        self.shared.table_folder.is_closed.store(true, SeqCst);
+        self.shared.ssts.is_closed.store(true, SeqCst);
     }
 }
 
@@ -410,19 +391,19 @@ impl EngineShared {
     }
 
     fn picker(&self) -> CompactionPicker {
-        CompactionPicker::of(&lock(&self.saved), &self.table_folder.tuning)
+        CompactionPicker::of(&lock(&self.saved), &self.ssts.tuning)
     }
 
-    /// Returns the old shape. If another change gets in first, this one is made again.
+    /// Returns the old version. `change` is retried if another thread installs a version first.
     fn install_version(&self, change: impl Fn(&mut LsmVersion)) -> Arc<LsmVersion> {
-        self.version.rcu(|shape| {
-            let mut next = LsmVersion::clone(shape);
+        self.version.rcu(|lsm| {
+            let mut next = LsmVersion::clone(lsm);
             change(&mut next);
             next
         })
     }
 
-    /// Makes `manifest` durable, and shows it to readers in place of the oldest `memtables`
+    /// Makes `manifest` durable, and publishes it in place of the oldest `memtables` frozen
     /// memtables.
     fn commit(
         &self,
@@ -430,15 +411,15 @@ impl EngineShared {
         manifest: EngineManifest,
         memtables: usize,
     ) -> Result<(), StoreError> {
-        saved.manifest.replace(&*self.table_folder.volume, &self.folder, manifest)?;
+        saved.manifest.replace(&*self.ssts.volume, &self.folder, manifest)?;
         let runs = Arc::new(saved.manifest.runs.clone());
-        let old = self.install_version(|shape| {
-            shape.runs = Arc::clone(&runs);
-            shape.sealed.drain(..memtables);
+        let old = self.install_version(|lsm| {
+            lsm.runs = Arc::clone(&runs);
+            lsm.sealed.drain(..memtables);
         });
         drop(saved);
-        // Its last holder frees memtables and deletes files, which is too slow for a get to do.
-        for _ in (0..RETIRING_MS).take_while(|_| Arc::strong_count(&old) > 1) {
+        // The last holder frees memtables and deletes files, which is too slow for a get to do.
+        for _ in (0..READER_GRACE_MS).take_while(|_| Arc::strong_count(&old) > 1) {
             thread::sleep(Duration::from_millis(1));
         }
         Ok(())

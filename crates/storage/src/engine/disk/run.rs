@@ -1,4 +1,4 @@
-//! A sorted run: tables in key order, which together hold the writes of one span of time.
+//! A sorted run: SSTs with disjoint key ranges, which together hold the writes of one span of time.
 
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use crate::engine::{EngineTuning, Slice};
 #[derive(Clone, Default)]
 pub(super) struct SortedRun(pub(super) Vec<TableSlice>);
 
-/// A table from `start` on. A merge has taken over what it holds before that.
+/// An SST from `start` on. Its earlier rows have been compacted into another run.
 #[derive(Clone)]
 pub(super) struct TableSlice {
     pub(super) table: Arc<SsTable>,
@@ -29,80 +29,79 @@ impl From<SsTable> for TableSlice {
 
 impl SortedRun {
     pub(super) fn bytes(&self) -> u64 {
-        self.0.iter().map(|piece| piece.table.meta.bytes).sum()
+        self.0.iter().map(|slice| slice.table.meta.bytes).sum()
     }
 
-    /// The latest version that it may hold.
+    /// An upper bound on the run's versions.
     pub(super) fn newest(&self) -> Position {
-        self.0.iter().map(|piece| piece.table.footer.newest).max().unwrap_or_default()
+        self.0.iter().map(|slice| slice.table.footer.newest).max().unwrap_or_default()
     }
 
     pub(super) fn first_key(&self) -> Option<&[u8]> {
-        self.0.first().map(|piece| &*piece.start)
+        self.0.first().map(|slice| &*slice.start)
     }
 
-    pub(super) fn is_rising(&self, tuning: &EngineTuning) -> bool {
-        self.first_key().is_some_and(|key| tuning.is_rising(key))
+    pub(super) fn is_append_only(&self, tuning: &EngineTuning) -> bool {
+        self.first_key().is_some_and(|key| tuning.is_append_only(key))
     }
 
     pub(super) fn last_key(&self) -> Option<&[u8]> {
-        self.0.last().map(|piece| piece.table.last_key())
+        self.0.last().map(|slice| slice.table.last_key())
     }
 
     pub(super) fn append(&mut self, tables: Vec<SsTable>) {
         self.0.extend(tables.into_iter().map(TableSlice::from));
     }
 
-    /// The pieces that have keys from `key` on.
+    /// The slices that have keys from `key` on.
     fn from(&self, key: &[u8]) -> &[TableSlice] {
-        &self.0[self.0.partition_point(|piece| piece.table.last_key() < key)..]
+        &self.0[self.0.partition_point(|slice| slice.table.last_key() < key)..]
     }
 
     pub(super) fn has_table_before(&self, key: &[u8]) -> bool {
         self.from(key).len() < self.0.len()
     }
 
-    /// Drops the tables that have no key from `key` on.
+    /// Drops the SSTs whose keys are all less than `key`.
     pub(super) fn drop_tables_before(&mut self, key: &[u8]) {
         self.0.drain(..self.0.len() - self.from(key).len());
     }
 
-    /// Takes the keys in `range` out of the run, and puts `tables` in their place. No piece may
-    /// have keys on both sides of the range's start.
+    /// Replaces the keys in `range` with `tables`. No slice may straddle the start of the range.
     pub(super) fn replace(&mut self, range: &Range<Slice>, tables: Vec<SsTable>) {
         let mut after = Self(self.from(&range.end).to_vec());
-        for piece in after.0.iter_mut().take_while(|piece| piece.start < range.end) {
-            piece.start = range.end.clone();
+        for slice in after.0.iter_mut().take_while(|slice| slice.start < range.end) {
+            slice.start = range.end.clone();
         }
-        self.0.retain(|piece| piece.start < range.start);
+        self.0.retain(|slice| slice.start < range.start);
         self.append(tables);
         self.0.append(&mut after.0);
     }
 
     pub(super) fn search(&self, search: &mut PointLookup<'_>, buffer: &mut Vec<u8>) -> LookupFlow {
         let key = search.key;
-        for piece in self.from(key).iter().take_while(|piece| *piece.start <= *key) {
-            if piece.table.search(search, buffer)?.is_break() {
+        for slice in self.from(key).iter().take_while(|slice| *slice.start <= *key) {
+            if slice.table.search(search, buffer)?.is_break() {
                 return Ok(ControlFlow::Break(()));
             }
         }
         Ok(ControlFlow::Continue(()))
     }
 
-    /// Its last block may go on past `range`.
+    /// The last block may extend past `range`.
     pub(super) fn stream(&self, range: &Range<Slice>) -> Box<dyn BlockSource> {
-        let pieces = self.from(&range.start).iter().take_while(|piece| piece.start < range.end);
-        let piece = |TableSlice { table, start }: &TableSlice| TableSlice {
+        let slices = self.from(&range.start).iter().take_while(|slice| slice.start < range.end);
+        let slice = |TableSlice { table, start }: &TableSlice| TableSlice {
             table: Arc::clone(table),
             start: start.max(&range.start).clone(),
         };
-        Box::new(RunReader { pieces: Vec::from_iter(pieces.map(piece)).into_iter(), scan: None })
+        Box::new(RunReader { slices: Vec::from_iter(slices.map(slice)).into_iter(), scan: None })
     }
 }
 
-/// It lets go of each table once it has passed it.
+/// Releases each SST once it has been read.
 struct RunReader {
-    pieces: std::vec::IntoIter<TableSlice>,
+    slices: std::vec::IntoIter<TableSlice>,
     scan: Option<TableScan>,
 }
 
@@ -114,7 +113,7 @@ impl BlockSource for RunReader {
                 next.clone_into(block);
                 return Ok(Some(first));
             }
-            let Some(TableSlice { table, start }) = self.pieces.next() else { return Ok(None) };
+            let Some(TableSlice { table, start }) = self.slices.next() else { return Ok(None) };
             (self.scan, first) = (Some(TableScan::new(table, &start)?), start);
         }
     }

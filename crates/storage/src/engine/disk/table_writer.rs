@@ -1,5 +1,5 @@
-//! Writes changes, which come in order, into tables. It never splits a key between two,
-//! and never puts rising keys in one with others.
+//! Writes sorted rows into SSTs. A key's versions are never split between two SSTs, and append-only
+//! keys never share an SST with others.
 
 use std::io::Write;
 use std::sync::Arc;
@@ -13,26 +13,26 @@ use super::table::{SsTable, TableFolder, TableMeta};
 use crate::StoreError;
 use crate::volume::{ThrottledWriter, WritePriority};
 
-/// A point read copies and checks a whole block, and each has some twenty bytes in memory.
+/// A point read copies and verifies a whole block. Each block takes about 20 bytes of index.
 const BLOCK_BYTES: usize = 2 << 10;
 const COMPRESSED_BLOCK_BYTES: usize = 4 << 10;
 
-/// The fastest level that still shortens what it finds no match for.
+/// The fastest level that still entropy-codes literals.
 const ZSTD_LEVEL: i32 = 1;
 
-type Urgency<'a> = &'a dyn Fn() -> WritePriority;
+type PriorityFn<'a> = &'a dyn Fn() -> WritePriority;
 
 pub(super) struct TableWriter<'a> {
-    table_folder: &'a Arc<TableFolder>,
-    write_priority: Urgency<'a>,
-    /// From the first rising key on.
+    ssts: &'a Arc<TableFolder>,
+    priority: PriorityFn<'a>,
+    /// Set from the first append-only key on.
     compressor: Option<Compressor<'static>>,
     compressed: Vec<u8>,
     tables: Vec<SsTable>,
-    /// The table in hand, once any of it has been written; and its number.
-    file: Option<(ThrottledWriter<Urgency<'a>>, u64)>,
-    footer_builder: FooterBuilder,
-    /// The size of its blocks, after and before compression.
+    /// The current SST's file and number, once its first block has been written.
+    file: Option<(ThrottledWriter<PriorityFn<'a>>, u64)>,
+    footer: FooterBuilder,
+    /// The size of that SST's blocks, after and before compression.
     written: u64,
     plain_bytes: usize,
     block: Vec<u8>,
@@ -41,15 +41,15 @@ pub(super) struct TableWriter<'a> {
 }
 
 impl<'a> TableWriter<'a> {
-    pub(super) fn new(table_folder: &'a Arc<TableFolder>, write_priority: Urgency<'a>) -> Self {
+    pub(super) fn new(ssts: &'a Arc<TableFolder>, priority: PriorityFn<'a>) -> Self {
         Self {
-            table_folder,
-            write_priority,
+            ssts,
+            priority,
             compressor: None,
             compressed: Vec::new(),
             tables: Vec::new(),
             file: None,
-            footer_builder: FooterBuilder::default(),
+            footer: FooterBuilder::default(),
             written: 0,
             plain_bytes: 0,
             block: Vec::new(),
@@ -60,29 +60,31 @@ impl<'a> TableWriter<'a> {
 
     #[inline]
     pub(super) fn write(&mut self, change: RowChange<'_>) -> Result<(), StoreError> {
-        let table_bytes = self.table_folder.tuning.table_bytes;
-        let most = if self.compressor.is_some() { COMPRESSED_BLOCK_BYTES } else { BLOCK_BYTES };
-        if self.compressor.is_none() && self.table_folder.tuning.is_rising(change.key) {
+        let table_bytes = self.ssts.tuning.table_bytes;
+        let max_bytes =
+            if self.compressor.is_some() { COMPRESSED_BLOCK_BYTES } else { BLOCK_BYTES };
+        if self.compressor.is_none() && self.ssts.tuning.is_append_only(change.key) {
             self.close_table()?;
             self.compressor = Some(Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
         } else if self.plain_bytes >= table_bytes && change.key != self.builder.key {
             self.close_table()?;
-        } else if self.block.len() + change.value.map_or(0, <[u8]>::len) > most.min(table_bytes / 8)
+        } else if self.block.len() + change.value.map_or(0, <[u8]>::len)
+            > max_bytes.min(table_bytes / 8)
         {
             self.close_block()?;
         }
         let order = self.builder.push(change, &mut self.block);
         assert!(order.then(self.version.cmp(&change.version)).is_gt(), "rows must be in order");
-        self.footer_builder.add_row(change.key, change.version, order.is_gt());
+        self.footer.add_row(change.key, change.version, order.is_gt());
         self.version = change.version;
         Ok(())
     }
 
-    /// The tables are durable, but no manifest names them yet.
+    /// The SSTs are durable, but no manifest lists them yet.
     pub(super) fn finish(mut self) -> Result<Vec<SsTable>, StoreError> {
         self.close_table()?;
         if !self.tables.is_empty() {
-            self.table_folder.volume.sync_folder(&self.table_folder.folder)?;
+            self.ssts.volume.sync_folder(&self.ssts.folder)?;
         }
         Ok(self.tables)
     }
@@ -100,18 +102,15 @@ impl<'a> TableWriter<'a> {
         });
         let (stored, plain_bytes) =
             if is_smaller { (&*compressed, plain.len()) } else { (plain, 0) };
-        let site = BlockHandle::of(stored, self.written, plain_bytes);
-        self.footer_builder.add_block(&self.builder.key, self.version, site);
+        let handle = BlockHandle::of(stored, self.written, plain_bytes);
+        self.footer.add_block(&self.builder.key, self.version, handle);
         let (file, _) = match &mut self.file {
             Some(open) => open,
             none => {
-                let number = self.table_folder.take_number();
-                let file = self.table_folder.volume.create(&self.table_folder.path(number))?;
-                none.insert((
-                    ThrottledWriter::new(file, self.write_priority)
-                        .seldom_read(self.compressor.is_some()),
-                    number,
-                ))
+                let number = self.ssts.take_number();
+                let file = self.ssts.volume.create(&self.ssts.path(number))?;
+                let file = ThrottledWriter::new(file, self.priority);
+                none.insert((file.seldom_read(self.compressor.is_some()), number))
             }
         };
         file.write_all(stored)?;
@@ -125,11 +124,11 @@ impl<'a> TableWriter<'a> {
     fn close_table(&mut self) -> Result<(), StoreError> {
         self.close_block()?;
         let Some((mut file, number)) = self.file.take() else { return Ok(()) };
-        let footer = codec::encode(&std::mem::take(&mut self.footer_builder).finish());
+        let footer = codec::encode(&std::mem::take(&mut self.footer).finish());
         file.write_all(&footer)?;
         file.flush()?;
-        let label = TableMeta::new(number, self.written, &footer);
-        self.tables.push(SsTable::open(self.table_folder, label, false)?);
+        let meta = TableMeta::new(number, self.written, &footer);
+        self.tables.push(SsTable::open(self.ssts, meta, false)?);
         (self.written, self.plain_bytes) = (0, 0);
         Ok(())
     }

@@ -19,11 +19,11 @@ const TAPES: [TapeId; 3] = [
     TapeId::Batches(Origin { region: Region(2), epoch: Epoch(0) }),
 ];
 
-/// The slow, obvious twin of a disk.
+/// The reference model of a log.
 #[derive(Clone, Debug, Default, PartialEq)]
 struct ReferenceLog {
     records: BTreeMap<(TapeId, Index), TapeRecord>,
-    notes: BTreeMap<(TapeId, MetadataKey), Bytes>,
+    metadata: BTreeMap<(TapeId, MetadataKey), Bytes>,
 }
 
 impl ReferenceLog {
@@ -37,7 +37,7 @@ impl ReferenceLog {
                 self.records.retain(|(on, index), _| *on != tape || *index > through);
             }
             DiskChange::Clear { tape } => self.records.retain(|(on, _), _| *on != tape),
-            DiskChange::Put { tape, key, value } => drop(self.notes.insert((tape, key), value)),
+            DiskChange::Put { tape, key, value } => drop(self.metadata.insert((tape, key), value)),
         }
     }
 
@@ -46,15 +46,15 @@ impl ReferenceLog {
         indexes().min().zip(indexes().max())
     }
 
-    /// Everything on a real disk, from where this twin's tapes start.
-    fn read_back(&self, tapes: &LogReader) -> Result<Self, RoleFailure> {
+    /// Reads everything in a real log, from where this model's tapes start.
+    fn read_back(&self, reader: &LogReader) -> Result<Self, RoleFailure> {
         let mut read = Self::default();
-        for (tape, found) in tapes.found()? {
-            read.notes
-                .extend(found.metadata.into_iter().map(|(note, value)| ((tape, note), value)));
+        for (tape, found) in reader.found()? {
+            read.metadata
+                .extend(found.metadata.into_iter().map(|(key, value)| ((tape, key), value)));
             let first = self.span(tape).map_or(0, |(first, _)| first);
             for index in found.last.into_iter().flat_map(|last| (first..=last.0).map(Index)) {
-                read.records.insert((tape, index), tapes.read(tape, index..=index, 0)?.remove(0));
+                read.records.insert((tape, index), reader.read(tape, index..=index, 0)?.remove(0));
             }
         }
         Ok(read)
@@ -65,6 +65,24 @@ fn append(tape: TapeId, first: u64, count: usize, fill: u8, bytes: usize) -> Dis
     let record =
         TapeRecord { term: fill.into(), context: Bytes::new(), data: vec![fill; bytes].into() };
     DiskChange::Append { tape, first: Index(first), records: vec![record; count] }
+}
+
+fn put(value: impl Into<Bytes>) -> DiskChange {
+    DiskChange::Put {
+        tape: TapeId::CommitBatches,
+        key: MetadataKey::HardState,
+        value: value.into(),
+    }
+}
+
+/// Writes records 1 to 6, each in a file of its own, and stages a trim of the first four.
+fn fill_six_files(writer: &mut LogWriter, bytes: usize) {
+    for index in 1..=6 {
+        writer.stage(append(TapeId::Folds, index, 1, 1, bytes));
+        writer.commit().unwrap();
+        writer.start_file().unwrap();
+    }
+    writer.stage(DiskChange::Trim { tape: TapeId::Folds, through: Index(4) });
 }
 
 fn space() -> Arc<SpaceMonitor> {
@@ -85,16 +103,16 @@ fn log_files(dir: &Path) -> Vec<PathBuf> {
 }
 
 #[test]
-fn it_agrees_with_its_twin_through_overwrites_clears_new_files_and_restarts() {
+fn it_agrees_with_the_model_through_overwrites_clears_new_files_and_restarts() {
     let dir = tempfile::tempdir().unwrap();
-    let (mut rng, mut twin) = (Pcg64Mcg::seed_from_u64(1), ReferenceLog::default());
+    let (mut rng, mut reference) = (Pcg64Mcg::seed_from_u64(1), ReferenceLog::default());
     for _restart in 0..25 {
-        let (tapes, mut writer) = open(dir.path());
-        assert_eq!(twin.read_back(&tapes).unwrap(), twin);
+        let (reader, mut writer) = open(dir.path());
+        assert_eq!(reference.read_back(&reader).unwrap(), reference);
         for _change in 0..60 {
             let tape = TAPES[rng.random_range(0..TAPES.len())];
             let anywhere = rng.random_range(1..1_000_000);
-            let (first, last) = twin.span(tape).unwrap_or((anywhere, anywhere));
+            let (first, last) = reference.span(tape).unwrap_or((anywhere, anywhere));
             let within = rng.random_range(first..=last + 1);
             let change = match rng.random_range(0..10) {
                 0 => DiskChange::Clear { tape },
@@ -106,7 +124,7 @@ fn it_agrees_with_its_twin_through_overwrites_clears_new_files_and_restarts() {
                 4 | 5 => append(tape, within, rng.random_range(1..4), rng.random(), 5),
                 _ => append(tape, last + 1, rng.random_range(1..4), rng.random(), 0),
             };
-            twin.apply(change.clone());
+            reference.apply(change.clone());
             writer.stage(change);
             if rng.random_ratio(1, 4) {
                 writer.commit().unwrap();
@@ -117,20 +135,16 @@ fn it_agrees_with_its_twin_through_overwrites_clears_new_files_and_restarts() {
             }
         }
         writer.commit().unwrap();
-        assert_eq!(twin.read_back(&tapes).unwrap(), twin);
+        assert_eq!(reference.read_back(&reader).unwrap(), reference);
     }
 }
 
 #[test]
 fn trimmed_files_are_used_again_and_live_records_are_never_copied() {
     let dir = tempfile::tempdir().unwrap();
-    let (tapes, mut writer) = open(dir.path());
+    let (reader, mut writer) = open(dir.path());
     let (tape, mut written) = (TapeId::Folds, 0);
-    writer.stage(DiskChange::Put {
-        tape: TapeId::CommitBatches,
-        key: MetadataKey::HardState,
-        value: "once".into(),
-    });
+    writer.stage(put("once"));
     for index in 1..=20 {
         writer.carry_metadata_forward().unwrap();
         writer.stage(append(tape, index, 1, 1, 100_000));
@@ -138,7 +152,7 @@ fn trimmed_files_are_used_again_and_live_records_are_never_copied() {
         written += writer.commit().unwrap();
         writer.start_file().unwrap();
     }
-    drop((tapes, writer));
+    drop((reader, writer));
     assert!(written < 2_010_000);
     assert_eq!(log_files(dir.path()).len(), 6);
     let found = open(dir.path()).0.found().unwrap();
@@ -150,15 +164,10 @@ fn trimmed_files_are_used_again_and_live_records_are_never_copied() {
 fn files_that_are_not_needed_are_deleted_once_the_disk_is_short_of_room() {
     let (dir, space) = (tempfile::tempdir().unwrap(), space());
     let (_, mut writer) = LogReader::open(real(dir.path()), &space).unwrap();
-    for index in 1..=6 {
-        writer.stage(append(TapeId::Folds, index, 1, 1, 100_000));
-        writer.commit().unwrap();
-        writer.start_file().unwrap();
-    }
-    writer.stage(DiskChange::Trim { tape: TapeId::Folds, through: Index(4) });
+    fill_six_files(&mut writer, 100_000);
     (0..3).for_each(|_| _ = writer.commit().unwrap());
     assert_eq!(log_files(dir.path()).len(), 7);
-    // The gauge may find the real disk ample again in between.
+    // The monitor may reset the level in between.
     let is_shed = (0..100).any(|_| {
         space.ran_out();
         writer.commit().unwrap();
@@ -175,19 +184,10 @@ fn a_trim_on_a_full_disk_frees_its_files_with_no_further_write() {
     fs::File::create(small.path().join("filler")).unwrap().set_len(1 << 30).unwrap();
     let space = SpaceMonitor::watch(small.path(), Some(std::num::NonZeroU32::MIN)).unwrap();
     let (_, mut writer) = LogReader::open(real(dir.path()), &space).unwrap();
-    writer.stage(DiskChange::Put {
-        tape: TapeId::CommitBatches,
-        key: MetadataKey::HardState,
-        value: "once".into(),
-    });
-    for index in 1..=6 {
-        writer.stage(append(TapeId::Folds, index, 1, 1, 100));
-        writer.commit().unwrap();
-        writer.start_file().unwrap();
-    }
-    writer.stage(DiskChange::Trim { tape: TapeId::Folds, through: Index(4) });
+    writer.stage(put("once"));
+    fill_six_files(&mut writer, 100);
     writer.commit().unwrap();
-    writer.make_room().unwrap();
+    writer.free_space().unwrap();
     assert_eq!(log_files(dir.path()).len(), 3);
     let found = open(dir.path()).0.found().unwrap();
     assert_eq!(found[&TapeId::CommitBatches].metadata[&MetadataKey::HardState], "once");
@@ -209,31 +209,32 @@ fn tear(path: &Path, was: &[u8], rng: &mut Pcg64Mcg) {
 #[test]
 fn a_power_cut_that_keeps_any_sectors_of_a_write_loses_at_most_that_write() {
     let (dir, tape) = (tempfile::tempdir().unwrap(), TapeId::Folds);
-    let (mut rng, mut twin, mut survivors) =
+    let (mut rng, mut reference, mut survivors) =
         (Pcg64Mcg::seed_from_u64(1), ReferenceLog::default(), 0);
     let (_, mut writer) = open(dir.path());
     for _cut in 0..200 {
-        let (mut before, mut was) = (twin.clone(), Vec::new());
+        let (mut before, mut was) = (reference.clone(), Vec::new());
         for _write in 0..rng.random_range(1..4) {
-            (before, was) = (twin.clone(), fs::read(log_files(dir.path()).pop().unwrap()).unwrap());
-            let last = twin.span(tape).map_or(0, |(_, last)| last);
-            // Files are soon used again, with records of the same sizes at the same places.
+            (before, was) =
+                (reference.clone(), fs::read(log_files(dir.path()).pop().unwrap()).unwrap());
+            let last = reference.span(tape).map_or(0, |(_, last)| last);
+            // Files are soon recycled, with records of the same sizes at the same offsets.
             for change in [
                 append(tape, last + 1, 1, rng.random(), 700 * rng.random_range(0..4)),
                 DiskChange::Trim { tape, through: Index(last.saturating_sub(3)) },
             ] {
-                twin.apply(change.clone());
+                reference.apply(change.clone());
                 writer.stage(change);
             }
             writer.commit().unwrap();
         }
         tear(&log_files(dir.path()).pop().unwrap(), &was, &mut rng);
-        let tapes;
-        (tapes, writer) = open(dir.path());
-        if before.read_back(&tapes).is_ok_and(|read| read == before) {
-            twin = before;
+        let reader;
+        (reader, writer) = open(dir.path());
+        if before.read_back(&reader).is_ok_and(|read| read == before) {
+            reference = before;
         } else {
-            assert_eq!(twin.read_back(&tapes).unwrap(), twin);
+            assert_eq!(reference.read_back(&reader).unwrap(), reference);
             survivors += 1;
         }
     }
@@ -241,20 +242,19 @@ fn a_power_cut_that_keeps_any_sectors_of_a_write_loses_at_most_that_write() {
     assert!(log_files(dir.path()).len() < 20, "files were used again");
 }
 
-/// Two files of three writes each, and the twin after each write.
+/// Writes two files of three writes each, and returns the model after each write.
 fn written(dir: &Path) -> Vec<ReferenceLog> {
     let (_tapes, mut writer) = open(dir);
     let mut states = vec![ReferenceLog::default()];
     for n in 1..=6 {
-        let mut twin = states[states.len() - 1].clone();
-        let ballot =
-            DiskChange::Put { tape: TAPES[1], key: MetadataKey::HardState, value: vec![n].into() };
-        for change in [append(TAPES[0], n.into(), 1, n, 4), ballot] {
-            twin.apply(change.clone());
+        let mut reference = states[states.len() - 1].clone();
+
+        for change in [append(TAPES[0], n.into(), 1, n, 4), put(vec![n])] {
+            reference.apply(change.clone());
             writer.stage(change);
         }
         writer.commit().unwrap();
-        states.push(twin);
+        states.push(reference);
         if n == 3 {
             writer.start_file().unwrap();
         }
@@ -262,19 +262,19 @@ fn written(dir: &Path) -> Vec<ReferenceLog> {
     states
 }
 
-/// Spoils one file in each of `ways`, and gives the write that each disk then ends at; `None` if
-/// it was found to be damaged. Anything else, such as a wrong record or half a write, fails.
+/// Corrupts one file in each of `ways`, and returns the write that each log then ends at; `None` if
+/// the corruption was reported. Anything else, such as a wrong record or half a write, fails.
 fn outcomes(file: usize, ways: impl Fn(&[u8]) -> Vec<Vec<u8>>) -> Vec<Option<usize>> {
     let dir = tempfile::tempdir().unwrap();
     let states = written(dir.path());
     let files: Vec<_> =
         log_files(dir.path()).into_iter().map(|p| (fs::read(&p).unwrap(), p)).collect();
-    let outcome = |spoiled| {
+    let outcome = |corrupted| {
         log_files(dir.path()).into_iter().for_each(|path| fs::remove_file(path).unwrap());
         files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
-        fs::write(&files[file].1, spoiled).unwrap();
+        fs::write(&files[file].1, corrupted).unwrap();
         match LogReader::open(real(dir.path()), &space())
-            .and_then(|(tapes, _)| states[6].read_back(&tapes))
+            .and_then(|(reader, _)| states[6].read_back(&reader))
         {
             Ok(read) => Some(states.iter().position(|state| *state == read).expect("a past state")),
             Err(RoleFailure::Damaged(_)) => None,
@@ -341,16 +341,16 @@ fn a_shortened_or_missing_older_file_is_damage() {
 #[test]
 fn a_scrub_finds_a_flipped_bit_anywhere_in_a_log_that_is_not_being_trimmed() {
     let dir = tempfile::tempdir().unwrap();
-    let (tapes, mut writer) = open(dir.path());
+    let (reader, mut writer) = open(dir.path());
     for (index, bytes) in (1..).zip([100_000, 200_000, 700_000, 9]) {
         writer.stage(append(TapeId::Folds, index, 1, 1, bytes));
         writer.commit().unwrap();
     }
-    let (path, scrub) = (&log_files(dir.path())[0], || tapes.scrub(&mut 1, &mut |_| true));
-    let sound = fs::read(path).unwrap();
+    let (path, scrub) = (&log_files(dir.path())[0], || reader.scrub(&mut 1, &mut |_| true));
+    let intact = fs::read(path).unwrap();
     scrub().unwrap();
     for at in (50..1_000_120).step_by(50_003) {
-        fs::write(path, [&sound[..at], &[!sound[at]], &sound[at + 1..]].concat()).unwrap();
+        fs::write(path, [&intact[..at], &[!intact[at]], &intact[at + 1..]].concat()).unwrap();
         assert!(matches!(scrub(), Err(RoleFailure::Damaged(_))), "at {at}");
     }
 }

@@ -1,4 +1,4 @@
-//! The engine on disk against its obvious twin, the engine in memory.
+//! The LSM tree against its reference model, the in-memory engine.
 
 mod crashes;
 
@@ -57,44 +57,44 @@ fn write_some(engines: [&dyn Engine; 2], rng: &mut Pcg64Mcg, now: &mut Position)
     }
 }
 
-fn compare(disk: &dyn Engine, twin: &dyn Engine, rng: &mut Pcg64Mcg, now: Position) {
+fn compare(disk: &dyn Engine, reference: &dyn Engine, rng: &mut Pcg64Mcg, now: Position) {
     for _ in 0..20 {
         let (key, at) = (any_key(rng).0, Position(rng.random_range(0..=now.0)));
-        assert!(versions(disk, &key, at) == versions(twin, &key, at), "{key:?} at {at}");
+        assert!(versions(disk, &key, at) == versions(reference, &key, at), "{key:?} at {at}");
     }
     let (start, end) = (any_key(rng).0, any_key(rng).0);
-    assert!(all(disk.range(&start, &end)) == all(twin.range(&start, &end)));
+    assert!(all(disk.range(&start, &end)) == all(reference.range(&start, &end)));
 }
 
-/// Closing stops a merge between two steps, so this also resumes from half-merged runs.
+/// Closing stops a compaction between two steps, so this also resumes from half-compacted runs.
 #[test]
-fn it_agrees_with_its_twin_through_saves_merges_and_crashes() {
+fn it_agrees_with_the_model_through_saves_compactions_and_crashes() {
     for seed in 0..2 {
-        let (folder, sim_volume) = (tempfile::tempdir().unwrap(), MemoryDisk::default());
+        let (folder, volume) = (tempfile::tempdir().unwrap(), MemoryDisk::default());
         let (rng, mut now) = (&mut Pcg64Mcg::seed_from_u64(seed), Position::ZERO);
         let tuning = EngineTuning::tiny();
         for _ in 0..8 {
             let disk = DiskEngine::open(folder.path(), &tuning).unwrap();
-            let twin = MemoryEngine::open(&sim_volume);
-            assert_eq!(disk.recovered_metadata(), twin.recovered_metadata());
-            let engines: [&dyn Engine; 2] = [&disk, &twin];
+            let reference = MemoryEngine::open(&volume);
+            assert_eq!(disk.recovered_metadata(), reference.recovered_metadata());
+            let engines: [&dyn Engine; 2] = [&disk, &reference];
             write_some(engines, rng, &mut now);
-            let (early, expected) = (disk.snapshot(), all(twin.snapshot()));
+            let (early, expected) = (disk.snapshot(), all(reference.snapshot()));
             for _ in 0..12 {
                 write_some(engines, rng, &mut now);
-                let (note, action) = (now.0.to_le_bytes(), rng.random_range(0..40));
+                let (metadata, action) = (now.0.to_le_bytes(), rng.random_range(0..40));
                 for engine in engines {
                     match action {
-                        0 => engine.clear(&note).unwrap(),
-                        1..6 => engine.seal(&note),
+                        0 => engine.clear(&metadata).unwrap(),
+                        1..6 => engine.seal(&metadata),
                         6..10 => engine.save().unwrap(),
                         _ => {
-                            engine.seal(&note);
+                            engine.seal(&metadata);
                             engine.save().unwrap();
                         }
                     }
                 }
-                compare(&disk, &twin, rng, now);
+                compare(&disk, &reference, rng, now);
             }
             assert!(all(early) == expected, "a range does not change");
         }
@@ -103,16 +103,17 @@ fn it_agrees_with_its_twin_through_saves_merges_and_crashes() {
 
 #[test]
 fn loads_that_split_a_key_make_one_run_and_an_overwriting_load_makes_another() {
-    let (folder, twin) = (tempfile::tempdir().unwrap(), MemoryEngine::open(&MemoryDisk::default()));
+    let (folder, reference) =
+        (tempfile::tempdir().unwrap(), MemoryEngine::open(&MemoryDisk::default()));
     let other = MemoryEngine::open(&MemoryDisk::default());
     let (rng, mut now) = (&mut Pcg64Mcg::seed_from_u64(1), Position::ZERO);
-    (0..10).for_each(|_| write_some([&twin, &other], rng, &mut now));
+    (0..10).for_each(|_| write_some([&reference, &other], rng, &mut now));
     let (disk, rows) =
-        (DiskEngine::open(folder.path(), &EngineTuning::tiny()).unwrap(), twin.snapshot());
+        (DiskEngine::open(folder.path(), &EngineTuning::tiny()).unwrap(), reference.snapshot());
     let rows = all(rows);
     rows.chunks(50).for_each(|some| disk.load(&mut some.iter().cloned()).unwrap());
     assert_eq!(disk.shared.version().runs.len(), 1);
-    compare(&disk, &twin, rng, now);
+    compare(&disk, &reference, rng, now);
 
     let again = Row { value: "again".into(), ..rows[rows.len() - 1].clone() };
     disk.load(&mut [again.clone()].into_iter()).unwrap();
@@ -151,40 +152,42 @@ fn runs_stay_few_and_dead_rows_and_files_go() {
         assert!(disk.shared.version().runs.len() <= 8);
     }
     let listed = super::lock(&disk.shared.saved).manifest.table_numbers().len();
-    assert_eq!(std::fs::read_dir(&disk.shared.table_folder.folder).unwrap().count(), listed);
+    assert_eq!(std::fs::read_dir(&disk.shared.ssts.folder).unwrap().count(), listed);
     assert!(
         disk.shared.version().runs.values().map(|run| run.bytes()).sum::<u64>() < 3 * 200 * 200
     );
 }
 
 #[test]
-fn rising_rows_are_compressed_and_stay_where_they_are_while_others_merge() {
-    let (folder, tuning) =
-        (tempfile::tempdir().unwrap(), EngineTuning { rising_from: 9, ..EngineTuning::tiny() });
+fn append_only_rows_are_compressed_and_never_compacted() {
+    let (folder, tuning) = (
+        tempfile::tempdir().unwrap(),
+        EngineTuning { append_only_from: 9, ..EngineTuning::tiny() },
+    );
     let disk = DiskEngine::open(folder.path(), &tuning).unwrap();
-    let rising = || {
+    let append_only = || {
         let runs = Arc::clone(&disk.shared.version().runs);
-        let pieces = runs.values().filter(|run| run.is_rising(&tuning)).flat_map(|run| &run.0);
-        Vec::from_iter(pieces.map(|piece| (piece.table.meta.number, piece.table.meta.bytes)))
+        let slices = runs.values().filter(|run| run.is_append_only(&tuning)).flat_map(|run| &run.0);
+        Vec::from_iter(slices.map(|slice| (slice.table.meta.number, slice.table.meta.bytes)))
     };
     for round in 0..50 {
-        let before = rising();
+        let before = append_only();
         disk.put(&[round % 9], &[round; 1_000]);
         disk.put(&[9, round], &[round; 1_000]);
         disk.seal(&[]);
         disk.save().unwrap();
         disk.shared.compactor.wait_until(|| false).unwrap();
-        assert!(matches!(rising().strip_prefix(&*before), Some([(_, ..200)])));
+        assert!(matches!(append_only().strip_prefix(&*before), Some([(_, ..200)])));
         assert!(disk.shared.version().runs.len() <= 9);
     }
     disk.discard(&[9], &[9, 30]).unwrap();
-    assert_eq!((rising().len(), all(disk.snapshot()).len()), (20, 9 + 20));
+    assert_eq!((append_only().len(), all(disk.snapshot()).len()), (20, 9 + 20));
 }
 
 #[test]
-fn a_sound_table_of_the_same_number_and_size_from_another_store_is_refused() {
+fn an_intact_sst_of_the_same_number_and_size_from_another_store_is_refused() {
     let open = |folder: &tempfile::TempDir| DiskEngine::open(folder.path(), &EngineTuning::tiny());
-    let [(mine, table), (_other, stranger)] = [b"mine", b"else"].map(|value| {
+    let [(mine, table), (_other, foreign)] = [b"mine", b"else"].map(|value| {
         let folder = tempfile::tempdir().unwrap();
         let disk = open(&folder).unwrap();
         disk.put(b"key", value);
@@ -193,7 +196,7 @@ fn a_sound_table_of_the_same_number_and_size_from_another_store_is_refused() {
         let table = folder.path().join("tables/0");
         (folder, table)
     });
-    assert_eq!(table.metadata().unwrap().len(), stranger.metadata().unwrap().len());
-    std::fs::copy(stranger, table).unwrap();
+    assert_eq!(table.metadata().unwrap().len(), foreign.metadata().unwrap().len());
+    std::fs::copy(foreign, table).unwrap();
     assert!(matches!(open(&mine), Err(crate::StoreError::Damaged(_))));
 }

@@ -1,4 +1,4 @@
-//! Reads tapes and notes back from a log's files, checking every item.
+//! Reads records and metadata from the log's files, and verifies every item's checksum.
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -12,14 +12,13 @@ use meridian_protocol::disk::{RecoveredTape, TapeId, TapeReader, TapeRecord};
 use super::directory::LogDirectory;
 use super::index::{FileExtent, LogIndex};
 use super::item::{ItemHeader, ItemLocation, LogItem};
-use super::recovery::{RecoveredLog, damaged, flawed, recover};
+use super::recovery::{RecoveredLog, corrupt_at, damaged, recover};
 use super::writer::LogWriter;
 use crate::ScrubThrottle;
 use crate::failure::RoleFailure;
 use crate::space::SpaceMonitor;
 
-/// A tape's records lie among those of the others. One read spans at most this many times the
-/// bytes that it is for.
+/// Tapes are interleaved. One read spans at most this many times the bytes that were asked for.
 const SPARSENESS: usize = 4;
 const SCRUBBED_BYTES: u32 = 256 << 10;
 
@@ -34,7 +33,8 @@ impl LogReader {
         space: &Arc<SpaceMonitor>,
     ) -> Result<(Arc<Self>, LogWriter), RoleFailure> {
         space.retry_until_space(|| dir.volume.create_folder(&dir.path))?;
-        // Even if it was there already: the process that made it may have been killed just then.
+        // Even if the folder existed: the process that created it may have been killed before its
+        // sync.
         dir.volume.sync_parent(&dir.path).map_err(RoleFailure::of_sync)?;
         let RecoveredLog { index, newest, spares } = recover(&dir)?;
         let tapes = Arc::new(Self { dir, index: Mutex::new(index) });
@@ -48,18 +48,18 @@ impl LogReader {
 
     pub(super) fn found(&self) -> Result<BTreeMap<TapeId, RecoveredTape>, RoleFailure> {
         let mut found = BTreeMap::<_, RecoveredTape>::new();
-        for (tape, places) in &self.index().tapes {
-            found.entry(*tape).or_default().last = places.last();
+        for (tape, locations) in &self.index().tapes {
+            found.entry(*tape).or_default().last = locations.last();
         }
-        let notes = self.index().metadata.clone();
-        for ((tape, note), place) in notes {
-            found.entry(tape).or_default().metadata.insert(note, self.metadata_at(place)?);
+        let metadata = self.index().metadata.clone();
+        for ((tape, key), location) in metadata {
+            found.entry(tape).or_default().metadata.insert(key, self.metadata_at(location)?);
         }
         Ok(found)
     }
 
-    pub(super) fn metadata_at(&self, place: ItemLocation) -> Result<Bytes, RoleFailure> {
-        Ok(self.fetch(&[place])?.remove(0).1)
+    pub(super) fn metadata_at(&self, location: ItemLocation) -> Result<Bytes, RoleFailure> {
+        Ok(self.fetch(&[location])?.remove(0).1)
     }
 
     pub(super) fn read(
@@ -69,23 +69,23 @@ impl LogReader {
         max_bytes: usize,
     ) -> Result<Vec<TapeRecord>, RoleFailure> {
         let first = *range.start();
-        let places = self.locations(tape.slot(), range, max_bytes);
-        if places.is_empty() {
+        let locations = self.locations(tape.slot(), range, max_bytes);
+        if locations.is_empty() {
             return Err(RoleFailure::Damaged(format!("record {first} of {tape:?} is missing")));
         }
-        let record = |(label, data)| match label {
+        let record = |(header, data)| match header {
             ItemHeader::Record { term, context, .. } => TapeRecord { term, context, data },
-            _ => unreachable!("the catalog says that it is a record"),
+            _ => unreachable!("the index says that it is a record"),
         };
-        Ok(self.fetch(&places)?.into_iter().map(record).collect())
+        Ok(self.fetch(&locations)?.into_iter().map(record).collect())
     }
 
-    /// Reads back every file, unless the `oldest` has gone since the last scrub. The others would
-    /// then be gone too before they could matter.
+    /// Verifies every file, unless the `oldest` has been trimmed since the last scrub. Such a log
+    /// is turning over, and its files would be gone before any corruption mattered.
     pub(super) fn scrub(
         &self,
         oldest: &mut u64,
-        pace: ScrubThrottle<'_>,
+        throttle: ScrubThrottle<'_>,
     ) -> Result<(), RoleFailure> {
         let files = self.index().files.clone();
         let first = files.keys().next().copied().unwrap_or_default();
@@ -95,9 +95,9 @@ impl LogReader {
         for (file, FileExtent { salt, start: mut offset, end }) in files {
             while offset < end {
                 let checked = self.check(ItemLocation { file, offset, length: end - offset }, salt);
-                // It may have been put to another use meanwhile.
+                // The file may have been recycled meanwhile.
                 if !self.index().files.contains_key(&file)
-                    || !pace(*checked.as_ref().unwrap_or(&0) as usize)
+                    || !throttle(*checked.as_ref().unwrap_or(&0) as usize)
                 {
                     return Ok(());
                 }
@@ -107,7 +107,7 @@ impl LogReader {
         Ok(())
     }
 
-    /// Checks some of the items at the start of `span`, and gives their length.
+    /// Verifies some of the items at the start of `span`, and returns their total length.
     fn check(&self, span: ItemLocation, salt: u32) -> Result<u32, RoleFailure> {
         let ItemLocation { file, offset, .. } = span;
         let mut bytes =
@@ -119,41 +119,42 @@ impl LogReader {
         while let Some(item) = LogItem::read(&bytes[checked as usize..], (salt, offset + checked)) {
             checked += item.length;
         }
-        if checked == 0 { Err(flawed(file, offset)) } else { Ok(checked) }
+        if checked == 0 { Err(corrupt_at(file, offset)) } else { Ok(checked) }
     }
 
-    /// Of the first record in `range`, and of those after it that are worth taking in one read.
+    /// The locations of the first record in `range`, and of those that one read should take with
+    /// it.
     fn locations(
         &self,
         tape: TapeId,
         range: RangeInclusive<Index>,
         max_bytes: usize,
     ) -> Vec<ItemLocation> {
-        let (catalog, count) = (self.index(), range.end().next() - *range.start());
-        let Some(held) = catalog.tapes.get(&tape) else { return Vec::new() };
-        let mut places = held.from(*range.start()).take(count as usize);
-        let Some(first) = places.next() else { return Vec::new() };
+        let (log_index, count) = (self.index(), range.end().next() - *range.start());
+        let Some(held) = log_index.tapes.get(&tape) else { return Vec::new() };
+        let mut locations = held.from(*range.start()).take(count as usize);
+        let Some(first) = locations.next() else { return Vec::new() };
         let mut bytes = first.length as usize;
-        let fits = |place: &ItemLocation| {
-            bytes += place.length as usize;
-            let span = || (place.end() - first.offset) as usize;
-            place.file == first.file && bytes <= max_bytes && span() / SPARSENESS <= max_bytes
+        let fits = |location: &ItemLocation| {
+            bytes += location.length as usize;
+            let span = || (location.end() - first.offset) as usize;
+            location.file == first.file && bytes <= max_bytes && span() / SPARSENESS <= max_bytes
         };
-        [first].into_iter().chain(places.take_while(fits)).collect()
+        [first].into_iter().chain(locations.take_while(fits)).collect()
     }
 
-    /// The places are in one file, in order.
-    fn fetch(&self, places: &[ItemLocation]) -> Result<Vec<(ItemHeader, Bytes)>, RoleFailure> {
+    /// The locations must be in one file, in order.
+    fn fetch(&self, locations: &[ItemLocation]) -> Result<Vec<(ItemHeader, Bytes)>, RoleFailure> {
         let (ItemLocation { file, offset: start, .. }, last) =
-            (places[0], places[places.len() - 1]);
+            (locations[0], locations[locations.len() - 1]);
         let salt = self.index().files.get(&file).map_or(0, |extent| extent.salt);
         let bytes = self.bytes(ItemLocation { file, offset: start, length: last.end() - start })?;
         let open = |&ItemLocation { offset, .. }: &ItemLocation| {
             let item = LogItem::read(&bytes[(offset - start) as usize..], (salt, offset));
-            let LogItem { header, payload, .. } = item.ok_or_else(|| flawed(file, offset))?;
+            let LogItem { header, payload, .. } = item.ok_or_else(|| corrupt_at(file, offset))?;
             Ok((header, Bytes::copy_from_slice(payload)))
         };
-        places.iter().map(open).collect()
+        locations.iter().map(open).collect()
     }
 
     fn bytes(
@@ -162,7 +163,7 @@ impl LogReader {
     ) -> Result<Vec<u8>, RoleFailure> {
         let mut bytes = vec![0; length as usize];
         let read = self.dir.volume.open(&self.dir.path_of(file)).and_then(|file| {
-            // The kernel's own guess is megabytes, and every sync would queue behind them.
+            // The kernel's default read-ahead is megabytes, and every sync would queue behind it.
             file.expect_random_reads();
             file.read(offset.into(), &mut bytes)
         });

@@ -1,0 +1,59 @@
+//! Builders for specs, writes and batches, shared by this crate's tests.
+
+#![allow(dead_code, reason = "each test program uses only some")]
+
+use meridian_model::query::{EntityState, Query, QueryAnswer};
+use meridian_model::{
+    Attributes, Buckets, Changes, Entry, Key, LogTime, Position, Region, Selection, StoreKind,
+    ValueRef, Write,
+};
+use meridian_protocol::records::FeedBatch;
+use meridian_stores::{Checkpoint, Store, StoreError, StoreSpec, Tuning};
+
+pub(crate) fn spec(kind: StoreKind, tuning: Tuning) -> StoreSpec {
+    StoreSpec { kind, buckets: Buckets::ALL, attributes: Attributes::freight(), tuning }
+}
+
+pub(crate) fn set(entity: &str, attribute: &str, value: ValueRef<'_>) -> Write {
+    let changes = Changes::from_iter([(attribute, Some(value))]);
+    Write { entity: entity.into(), removed: false, changes }
+}
+
+pub(crate) fn entry(position: Position, writes: Vec<Write>) -> Entry {
+    Entry { position, origin: Region(0), id: None, writes }
+}
+
+/// Applies the next fold, which has an entry and a position for each item of `entries`.
+pub(crate) fn apply(
+    store: &dyn Store,
+    time: LogTime,
+    entries: impl IntoIterator<Item = Vec<Write>>,
+) -> Result<(), StoreError> {
+    let after = store.applied().position;
+    let entries = Vec::from_iter((1..).zip(entries).map(|(nth, it)| entry(after + nth, it)));
+    let through = after + entries.len() as u64;
+    let batch = FeedBatch { after, through, time, import: None, entries };
+    store.apply(store.applied().fold.next(), &[batch])
+}
+
+pub(crate) fn get_all(entity: &str) -> Query {
+    Query::Get(vec![(Key::from(entity), Selection::All)])
+}
+
+/// The first entity in the answer to a get.
+pub(crate) fn first_entity(store: &dyn Store, at: Position, get: &Query) -> EntityState {
+    match store.answer(at, get) {
+        Ok(QueryAnswer::Entities { mut entities, .. }) => entities.remove(0),
+        other => panic!("{other:?} does not answer a get"),
+    }
+}
+
+pub(crate) fn restore(store: &dyn Store, checkpoint: &mut dyn Checkpoint) {
+    loop {
+        let chunk = checkpoint.next_chunk().unwrap();
+        store.restore(&chunk).unwrap();
+        if chunk.last {
+            return;
+        }
+    }
+}
