@@ -75,6 +75,25 @@ minutes, with the whole process under 130 MB.
 
 The figures above are from before [the archive wrote its own pages](three-lean-stores.md).
 
+## The library writes the pages again
+
+Our own page writer was 375 lines, in the one format that must be readable for ever. It is gone: each column of a row
+group goes to the `parquet` crate in one `write_batch`, with the same schema and encodings, and with statistics only on
+the sort key. `archive_load` (as at b5a9967), with 300,000 shipments and 945,000 writes, in three side-by-side pairs on
+a shared and overloaded machine, with files in memory:
+
+| | our pages | **the library's** |
+|---|---|---|
+| µs of CPU to save a write | 1.7, 1.5, 1.5 | 2.8, 2.5, 2.6 |
+| bytes a write, the index included | 100 | 101 |
+| MB imported | 55 | 57 |
+| ms a history | 1.0 | 1.0 |
+
+So it costs about 1 µs a write, which is 0.06 core for a region at a quarter of peak. We had hoped for less. About half
+is reference counting, since the library takes each string as a counted slice; much of the rest is that it encodes the
+same levels for each column. The new reader gives the same digest for the old objects and the new, and DuckDB 2.0 and
+pyarrow 27 read the same 1.2 million rows from both. That was checked by hand: no test runs either tool.
+
 ## What is deleted, and when
 
 Nothing supersedes an object, so a reader of `objects/*.parquet` sees each change once. An object
