@@ -24,3 +24,6 @@ never attractive: log matching and flow control are where the library's years of
 **What it costs.** The library assumes that disks never forget, and panics when one has. About 700
 lines in `replication/src/group/` stand between it and the network for that reason. It also draws
 its election timeouts from a source that cannot be seeded, so we set them before every tick.
+
+That layer has since grown past 2,000 lines. Its reaches into the library's insides are all in [`group/node.rs`](../crates/replication/src/group/node.rs),
+behind a private field, each with the reason that the public interface does not do. Moving them there left the traces of 140 simulator seeds unchanged.

@@ -1,4 +1,4 @@
-//! The rate limit ([credit](meridian_protocol::credit)) for sending and folding a region's backlog.
+//! The rate limit ([credit]) for sending and folding a region's backlog.
 //!
 //! A backlog takes the capacity that live traffic leaves. But its region's new writes are queued
 //! behind it, so it always moves somewhat faster than it was written.

@@ -35,7 +35,7 @@ pub trait RecordSource {
     /// The record at `first`, and those after it while they fit in `max_bytes`.
     fn read_for(&mut self, reader: Peer, first: Index, max_bytes: usize) -> Vec<Bytes>;
 
-    /// The least time between messages to a reader, subject to [`CATCH_UP_SPEED`].
+    /// The least time between messages to a reader, unless it could then never catch up.
     fn interval(&self, _reader: Peer) -> Duration {
         Duration::ZERO
     }

@@ -2,12 +2,12 @@
 //! into replies.
 //!
 //! A gateway has no durable state: it may crash at any moment, and its callers resend. Each call is
-//! a [`Task`], which goes through up to four [`steps`]:
+//! a `Task`, which goes through up to four `steps`:
 //!
 //! 1. It waits until the region has caught up with the caller's bookmark.
-//! 2. It passes admission control ([`admission`]).
-//! 3. It queries the stores, all at one position ([`queries`]).
-//! 4. It submits a write or a transaction to the log ([`submitter`]).
+//! 2. It passes admission control (`admission`).
+//! 3. It queries the stores, all at one position (`queries`).
+//! 4. It submits a write or a transaction to the log (`submitter`).
 
 mod admission;
 mod copies;
