@@ -56,7 +56,7 @@ async function send(path, body) {
   throw new Refusal(response.status, text.startsWith('{') ? parse(text).error.message : text);
 }
 
-/** An attribute may be a 64-bit integer, or a float such as `1.0`. Those keep their spelling. */
+/** An attribute may be a 64-bit integer, or a float such as `1.0`. Those keep their exact text. */
 function parse(text) {
   return JSON.parse(text, function (name, value, context) {
     const isAttribute = name === 'value' && 'version' in this;

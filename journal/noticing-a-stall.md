@@ -32,3 +32,9 @@ bound, and the alert uses 15 s, which is past it at any round trip that we allow
 
 **What is weak.** A fault that the probes miss is seen only if calls keep coming, and only if none at that gateway succeeds. In an idle
 cluster nothing tests the way from a gateway to a stripe's leader.
+
+**Later: a change of leader is not a problem either.** A process test that read `status` just after the demo's "ready" failed one
+run in four. The merger's leadership was moving to the middle region, and for about 40 ms the hubs knew no leader. `status` now
+polls through that, within the bound that it already gave undecided work, and `demo` waits for that first move. Through 20 forced
+transfers, none of 693 statuses was unhealthy, while one hub, sampled directly, knew no leader 72 times. The price is that `status`
+takes those few seconds to report a group that really has no leader. The console shows single samples, so it can still flash one.

@@ -259,13 +259,13 @@ mod tests {
     fn what_follows_the_deciding_part_counts_for_nothing() {
         let look = |field: &Field| (Some("text".into()), field.attribute == "sure");
         let test = |name, test| Condition::Test(Field::new("e", name), test);
-        let judge = |parts| {
+        let evaluate = |parts| {
             let conditions = vec![Condition::Any(parts)];
             let before = StateBefore::new(&look);
             (before.obstacle(&Transaction { conditions, ..Default::default() }), before.is_sure())
         };
         let (holds, misfit) = (test("sure", Test::Present), test("n", Test::AtMost(1.into())));
-        assert_eq!(judge(vec![holds.clone(), misfit.clone()]), (None, true));
-        assert!(matches!(judge(vec![misfit, holds]), (Some(Decline::WrongType { .. }), false)));
+        assert_eq!(evaluate(vec![holds.clone(), misfit.clone()]), (None, true));
+        assert!(matches!(evaluate(vec![misfit, holds]), (Some(Decline::WrongType { .. }), false)));
     }
 }

@@ -81,7 +81,7 @@ fn write(context: &GlobalArgs, args: &InitArgs) -> Result<()> {
         && let Ok(enough) =
             plan_for_size(new_cluster_id(), &input, &plan.cluster.file().regions, largest)
     {
-        let needs = PlanSummary::of(&enough).order();
+        let needs = PlanSummary::of(&enough).machines_to_order();
         warnings.push(format!("for this load, each region should have {needs}"));
     }
     let spare = machines.len() - plan.assignments.len();

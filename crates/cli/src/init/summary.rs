@@ -52,7 +52,7 @@ impl PlanSummary {
     }
 
     /// The first region's machines, as one would order them.
-    pub(super) fn order(&self) -> String {
+    pub(super) fn machines_to_order(&self) -> String {
         let mut counts: BTreeMap<MachineSize, usize> = BTreeMap::new();
         for group in self.first_region() {
             *counts.entry(group.size).or_default() += group.nodes.len();
@@ -97,7 +97,7 @@ impl fmt::Display for PlanSummary {
             f,
             "{machines} machines, {cores} cores, about {busy:.0} busy. In {}: {}.",
             self.groups[0].region,
-            self.order()
+            self.machines_to_order()
         )?;
         writeln!(
             f,

@@ -64,7 +64,7 @@ fn attributes(numbers: impl Iterator<Item = usize>) -> Map<String, Value> {
     numbers.map(|number| (format!("{number:x}"), json!(1))).collect()
 }
 
-/// Each conflict spells out its key, whether the reads repeat a name or the entity has many.
+/// Each conflict repeats its key, whether the reads repeat a name or the entity has many.
 #[tokio::test]
 async fn old_reads_of_a_long_key_are_not_multiplied_by_their_attributes() {
     let (node, key) = (SingleNode::start().await, "k".repeat(512));

@@ -62,7 +62,7 @@ impl FrameIndex {
                 self.add_observed_writes(body);
             }
             FrameKind::Verify | FrameKind::Garbled | FrameKind::Invalid => {
-                unreachable!("these are not dealt")
+                unreachable!("these are not routed")
             }
         }
         if frame.head.closing && matches!(frame.head.kind, FrameKind::Read | FrameKind::Scan) {

@@ -97,7 +97,7 @@ fn same_request<'a, 'r>(
     sends
 }
 
-/// Equal for two sends of one request, however they spell it.
+/// Equal for two sends of one request, however it is encoded.
 pub(crate) fn content(send: &Frame<'_>) -> Vec<u8> {
     match send.head.kind {
         FrameKind::Transact => transaction_content(transaction_of(send)),

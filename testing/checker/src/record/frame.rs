@@ -280,14 +280,14 @@ fn put_body(call: &Call, reply: Option<&Reply>, block: &mut Vec<u8>) {
     match (call, reply) {
         (Call::Write { idempotency_key, entity, changes, .. }, _) => {
             let written = WriteRef { entity, removed: false, changes: changes.as_bytes() };
-            put(&(stamped(idempotency_key.as_ref()), written), block);
+            put(&(request_id(idempotency_key.as_ref()), written), block);
         }
         (Call::Transact { idempotency_key, transaction }, _) => {
             let outcome = if let Some(Reply::Transact(it)) = reply { Some(it) } else { None };
             // One that nests too deeply could not be read back. It is invalid, and must do nothing.
             let readable = nests_within(&transaction.conditions, limits::CONDITION_DEPTH);
             let transaction = if readable { transaction } else { &Transaction::default() };
-            put(&(stamped(idempotency_key.as_ref()), outcome, transaction), block);
+            put(&(request_id(idempotency_key.as_ref()), outcome, transaction), block);
         }
         (Call::Read { entities: asked, .. }, Some(Reply::Read { entities, .. })) => {
             put(asked, block);
@@ -347,7 +347,7 @@ fn borrowed(id: &RequestId) -> RequestIdRef<'_> {
     RequestIdRef { client: &id.client, sequence: id.sequence }
 }
 
-fn stamped(idempotency_key: Option<&IdempotencyKey>) -> Option<RequestIdRef<'_>> {
+fn request_id(idempotency_key: Option<&IdempotencyKey>) -> Option<RequestIdRef<'_>> {
     idempotency_key.map(|idempotency_key| borrowed(&idempotency_key.id))
 }
 

@@ -143,7 +143,7 @@ impl Reference {
             }
             Call::Transact { transaction, .. } => {
                 let forced = self.forced.take().map(|verdict| verdict(position));
-                let outcome = forced.unwrap_or_else(|| self.judge(transaction, position));
+                let outcome = forced.unwrap_or_else(|| self.evaluate(transaction, position));
                 let writes = self.effects(transaction).ok().filter(|_| outcome.is_committed());
                 (Reply::Transact(outcome), writes.unwrap_or_default())
             }
@@ -157,7 +157,7 @@ impl Reference {
         self.states.last()?.get(&field.entity)?.value(&field.attribute).cloned()
     }
 
-    fn judge(&self, transaction: &Transaction, position: Position) -> Outcome {
+    fn evaluate(&self, transaction: &Transaction, position: Position) -> Outcome {
         let mut conflicts = Vec::new();
         for Read { entity, attributes, position: read_at } in &transaction.reads {
             let state = self.states.last().unwrap().get(entity).cloned().unwrap_or_default();

@@ -8,13 +8,13 @@ use serde::{Deserialize, Serialize};
 /// Latencies from different threads, machines, regions or seconds add up without loss.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "EncodedLatencies", into = "EncodedLatencies")]
-pub(crate) struct Latencies {
+pub(crate) struct LatencyHistogram {
     micros: Histogram<u64>,
     /// Timeouts, refusals and give-ups.
     infinite: u64,
 }
 
-impl Latencies {
+impl LatencyHistogram {
     /// Accurate to 0.1%.
     pub(crate) fn fine() -> Self {
         Self::with_digits(3)
@@ -72,14 +72,14 @@ impl Latencies {
 #[derive(Serialize, Deserialize)]
 struct EncodedLatencies(u8, Vec<(u64, u64)>, u64);
 
-impl From<Latencies> for EncodedLatencies {
-    fn from(Latencies { micros, infinite }: Latencies) -> Self {
+impl From<LatencyHistogram> for EncodedLatencies {
+    fn from(LatencyHistogram { micros, infinite }: LatencyHistogram) -> Self {
         let counts = micros.iter_recorded().map(|it| (it.value_iterated_to(), it.count_at_value()));
         Self(micros.sigfig(), counts.collect(), infinite)
     }
 }
 
-impl From<EncodedLatencies> for Latencies {
+impl From<EncodedLatencies> for LatencyHistogram {
     fn from(EncodedLatencies(digits, counts, infinite): EncodedLatencies) -> Self {
         let mut latencies = Self { infinite, ..Self::with_digits(digits) };
         for (micros, count) in counts {
@@ -89,8 +89,8 @@ impl From<EncodedLatencies> for Latencies {
     }
 }
 
-impl<'a> FromIterator<&'a Latencies> for Latencies {
-    fn from_iter<I: IntoIterator<Item = &'a Latencies>>(parts: I) -> Self {
+impl<'a> FromIterator<&'a LatencyHistogram> for LatencyHistogram {
+    fn from_iter<I: IntoIterator<Item = &'a LatencyHistogram>>(parts: I) -> Self {
         let mut sum = Self::fine();
         parts.into_iter().for_each(|part| sum.add(part));
         sum
@@ -104,20 +104,23 @@ mod tests {
     #[test]
     fn latencies_from_several_machines_merge_without_loss() {
         use meridian_model::codec::{decode, encode};
-        let (mut whole, mut parts) = (Latencies::fine(), [Latencies::fine(), Latencies::fine()]);
+        let (mut whole, mut parts) =
+            (LatencyHistogram::fine(), [LatencyHistogram::fine(), LatencyHistogram::fine()]);
         for step in 0..3_000 {
             let latency = (step % 500 > 0).then(|| Duration::from_micros(step * step));
             whole.record(latency);
             parts[usize::from(step % 3 == 0)].record(latency);
         }
-        let sum: Latencies = parts.map(|part| decode(&encode(&part)).unwrap()).iter().collect();
-        let figures = |it: &Latencies| [0.01, 0.5, 0.99, 0.998, 1.0].map(|q| it.quantile_ms(q));
+        let sum: LatencyHistogram =
+            parts.map(|part| decode(&encode(&part)).unwrap()).iter().collect();
+        let figures =
+            |it: &LatencyHistogram| [0.01, 0.5, 0.99, 0.998, 1.0].map(|q| it.quantile_ms(q));
         assert_eq!((figures(&sum), sum.count()), (figures(&whole), 3_000));
     }
 
     #[test]
     fn failures_count_as_the_highest_latencies() {
-        let mut latencies = Latencies::fine();
+        let mut latencies = LatencyHistogram::fine();
         assert_eq!(latencies.quantile_ms(0.99), 0.0);
         (1..=99).for_each(|step| latencies.record(Some(Duration::from_micros(10 * step))));
         latencies.record(None);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::latencies::Latencies;
+use super::latencies::LatencyHistogram;
 
 /// Operations whose latencies are reported together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -84,7 +84,7 @@ impl std::ops::AddAssign for WorkCounts {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Second {
-    pub latencies: BTreeMap<(LatencyClass, usize), Latencies>,
+    pub latencies: BTreeMap<(LatencyClass, usize), LatencyHistogram>,
     /// For each region, the longest latency in ms of a cold transaction that was never rejected.
     pub longest_unrejected_ms: BTreeMap<usize, f64>,
     /// Of the operations that ended in this second.
@@ -96,7 +96,7 @@ pub(crate) struct Second {
 impl Second {
     fn add(&mut self, other: &Self) {
         for (group, latencies) in &other.latencies {
-            self.latencies.entry(*group).or_insert_with(Latencies::coarse).add(latencies);
+            self.latencies.entry(*group).or_insert_with(LatencyHistogram::coarse).add(latencies);
         }
         for (region, ms) in &other.longest_unrejected_ms {
             let longest = self.longest_unrejected_ms.entry(*region).or_default();
@@ -110,15 +110,15 @@ impl Second {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LoadTally {
-    totals: BTreeMap<(LatencyClass, usize), (Latencies, WorkCounts)>,
+    totals: BTreeMap<(LatencyClass, usize), (LatencyHistogram, WorkCounts)>,
     pub seconds: Vec<Second>,
-    pub lateness: Latencies,
+    pub lateness: LatencyHistogram,
     pub failures: BTreeMap<Cow<'static, str>, u64>,
 }
 
 impl Default for LoadTally {
     fn default() -> Self {
-        let lateness = Latencies::fine();
+        let lateness = LatencyHistogram::fine();
         Self { totals: BTreeMap::new(), seconds: Vec::new(), lateness, failures: BTreeMap::new() }
     }
 }
@@ -136,7 +136,11 @@ impl LoadTally {
         }
 
         let second = self.second(due);
-        second.latencies.entry((class, region)).or_insert_with(Latencies::coarse).record(latency);
+        second
+            .latencies
+            .entry((class, region))
+            .or_insert_with(LatencyHistogram::coarse)
+            .record(latency);
         if class == LatencyClass::Cold && work.rejections == 0 {
             let longest = second.longest_unrejected_ms.entry(region).or_default();
             *longest = longest.max(latency.map_or(f64::INFINITY, |it| it.as_micros() as f64 / 1e3));
@@ -164,7 +168,7 @@ impl LoadTally {
     }
 
     /// Of one region, or of all.
-    pub(crate) fn latencies(&self, class: LatencyClass, region: Option<usize>) -> Latencies {
+    pub(crate) fn latencies(&self, class: LatencyClass, region: Option<usize>) -> LatencyHistogram {
         self.of(class, region).map(|(latencies, _)| latencies).collect()
     }
 
@@ -179,15 +183,15 @@ impl LoadTally {
         &self,
         class: LatencyClass,
         region: Option<usize>,
-    ) -> impl Iterator<Item = &(Latencies, WorkCounts)> {
+    ) -> impl Iterator<Item = &(LatencyHistogram, WorkCounts)> {
         let regions = region.map_or((0, usize::MAX), |region| (region, region));
         self.totals.range((class, regions.0)..=(class, regions.1)).map(|(_, total)| total)
     }
 
-    fn total(&mut self, class: LatencyClass, region: usize) -> &mut (Latencies, WorkCounts) {
+    fn total(&mut self, class: LatencyClass, region: usize) -> &mut (LatencyHistogram, WorkCounts) {
         self.totals
             .entry((class, region))
-            .or_insert_with(|| (Latencies::fine(), WorkCounts::default()))
+            .or_insert_with(|| (LatencyHistogram::fine(), WorkCounts::default()))
     }
 
     fn second(&mut self, at: Duration) -> &mut Second {

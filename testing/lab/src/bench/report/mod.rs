@@ -21,7 +21,7 @@ use serde::Serialize;
 pub use series::{BurstFigures, NodeUse, SecondFigures};
 
 use super::faults::FaultEpisode;
-use super::latencies::Latencies;
+use super::latencies::LatencyHistogram;
 use super::sampler::ClusterSample;
 use super::tally::{LatencyClass, LoadTally, WorkCounts};
 use super::workload::RunPlan;
@@ -360,7 +360,7 @@ fn ratio(part: u64, whole: u64) -> f64 {
 }
 
 fn p99_ms(lags: &[Duration]) -> f64 {
-    let mut latencies = Latencies::fine();
+    let mut latencies = LatencyHistogram::fine();
     lags.iter().for_each(|lag| latencies.record(Some(*lag)));
     latencies.quantile_ms(0.99)
 }

@@ -7,7 +7,7 @@ use meridian_model::Region;
 use serde::Serialize;
 
 use crate::bench::faults::FaultEpisode;
-use crate::bench::latencies::Latencies;
+use crate::bench::latencies::LatencyHistogram;
 use crate::bench::sampler::ClusterSample;
 use crate::bench::tally::{LatencyClass, LoadTally};
 use crate::local::FaultKind;
@@ -66,7 +66,7 @@ pub(super) fn assess(
             .flat_map(|(at, second)| second.longest_unrejected_ms.iter().map(move |it| (at, it)))
             .filter(|(at, (region, _))| !is_out(**region, *at))
             .fold(0.0, |longest, (_, (_, ms))| ms.max(longest));
-        let stalls: Latencies = seconds
+        let stalls: LatencyHistogram = seconds
             .flat_map(|(at, second)| second.latencies.iter().map(move |latencies| (at, latencies)))
             .filter(|(at, ((class, region), _))| {
                 *class == LatencyClass::Cold && !is_out(*region, *at)
@@ -80,7 +80,7 @@ pub(super) fn assess(
             let is_spared = |region: usize| !episode.regions.contains(&Region(region as u8));
             let cold = latencies
                 .filter(|((class, region), _)| *class == LatencyClass::Cold && is_spared(*region));
-            cold.map(|(_, latencies)| latencies).collect::<Latencies>().quantile_ms(0.99)
+            cold.map(|(_, latencies)| latencies).collect::<LatencyHistogram>().quantile_ms(0.99)
         };
         let first_fault = episodes.iter().map(|it| it.span.start).min().unwrap_or_default();
         let (unmerged, entries_behind) = count_entries_behind(episode, samples);

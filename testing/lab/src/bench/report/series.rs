@@ -8,7 +8,7 @@ use meridian_model::{Cluster, StoreKind};
 use serde::Serialize;
 
 use super::{ByRegion, by_region};
-use crate::bench::latencies::Latencies;
+use crate::bench::latencies::LatencyHistogram;
 use crate::bench::sampler::{ClusterSample, NodeSample};
 use crate::bench::tally::{LatencyClass, LoadTally, Second};
 use crate::bench::workload::{Burst, RunPlan};
@@ -61,7 +61,7 @@ pub struct NodeUse {
 pub(super) fn burst_figures(plan: &RunPlan, tally: &LoadTally) -> Vec<BurstFigures> {
     let burst = |&Burst { at_s, for_s, .. }: &Burst| {
         let seconds = tally.seconds.iter().take((at_s + for_s).ceil() as usize).skip(at_s as usize);
-        let cold = |region| -> Latencies {
+        let cold = |region| -> LatencyHistogram {
             seconds
                 .clone()
                 .filter_map(|second| second.latencies.get(&(LatencyClass::Cold, region)))
