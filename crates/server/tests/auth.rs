@@ -1,4 +1,5 @@
-//! Web pages at a plain gate; and strangers and greedy holders at a secured one.
+//! Cross-origin requests at a plain gateway; and unauthenticated connections, revocation and quotas
+//! at a secured one.
 
 #![allow(clippy::disallowed_methods, reason = "these tests do IO")]
 
@@ -14,7 +15,7 @@ use hyper::client::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use meridian_api::frames;
 use meridian_api::trust::{Authority, ClientTls, Keyring, MaybeTlsStream, Quota, Rights, Secrets};
-use meridian_harness::TestCluster;
+use meridian_harness::{TestCluster, upgrade};
 use meridian_model::api::{Call, CallRequest, CallResponse, Reply};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::query::KeyFilter;
@@ -28,7 +29,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 const LONG: Duration = Duration::from_secs(40);
-const ALLOWANCE: usize = 1 << 20;
+const BUDGET: usize = 1 << 20;
 const GRPC_UNAUTHENTICATED: &str = "16";
 const READ: &str = r#"{"entities": ["a"]}"#;
 
@@ -48,10 +49,10 @@ struct Multiplexed(http2::SendRequest<axum::body::Body>);
 
 impl Secured {
     async fn start(connections: usize) -> Self {
-        Self::with(connections, ALLOWANCE, Handle::current()).await
+        Self::with(connections, BUDGET, Handle::current()).await
     }
 
-    async fn with(connections: usize, allowance: usize, handshakes: Handle) -> Self {
+    async fn with(connections: usize, budget: usize, handshakes: Handle) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut file = ClusterFile::example(ClusterId(1), &["east"], 1, 1);
         (file.secure, file.nodes[0].api) = (true, listener.local_addr().unwrap().to_string());
@@ -59,7 +60,7 @@ impl Secured {
         let secrets = Secrets::at(_dir.path());
         Authority::create(&cluster, &secrets).unwrap();
         let keyring = Keyring::open(secrets.clone(), cluster.id(), "east-1").unwrap();
-        let gate = Authenticator::secured(Arc::clone(&keyring), handshakes);
+        let authenticator = Authenticator::secured(Arc::clone(&keyring), handshakes);
         let (hold, held) = mpsc::unbounded_channel();
         let service = move |job| match job {
             GatewayJob::Call(request, caller) if matches!(request.call, Call::Read { .. }) => {
@@ -71,8 +72,8 @@ impl Secured {
             }
             job => drop(hold.send(job)),
         };
-        let router = meridian_server::front::router(Arc::clone(&cluster), service, allowance);
-        tokio::spawn(meridian_server::front::serve(listener, router, gate, connections));
+        let router = meridian_server::front::router(Arc::clone(&cluster), service, budget);
+        tokio::spawn(meridian_server::front::serve(listener, router, authenticator, connections));
         Self { cluster, secrets, keyring, held, _dir }
     }
 
@@ -109,7 +110,7 @@ impl Secured {
         Multiplexed(sender)
     }
 
-    async fn wait_until_let_in(&self, token: &Token) {
+    async fn wait_until_admitted(&self, token: &Token) {
         let freed = async { while self.connect().await.read(token).await != 200 {} };
         timeout(LONG, freed).await.expect("its holder has a connection to spare");
     }
@@ -165,14 +166,7 @@ impl TestConnection {
     }
 
     async fn become_session(&mut self, token: &Token) {
-        let upgrade = format!("connection: upgrade\r\nupgrade: {}\r\n", frames::PROTOCOL);
-        let text = format!("GET {} HTTP/1.1\r\n{upgrade}{}\r\n", frames::PATH, bearer(token));
-        self.0.write_all(text.as_bytes()).await.and(self.0.flush().await).unwrap();
-        let mut answer = String::new();
-        while !answer.ends_with("\r\n\r\n") {
-            assert_ne!(self.0.read_line(&mut answer).await.unwrap(), 0);
-        }
-        assert_eq!(&answer[9..12], "101");
+        upgrade(&mut self.0, &bearer(token)).await;
     }
 
     async fn read(&mut self, token: &Token) -> u16 {
@@ -181,12 +175,16 @@ impl TestConnection {
     }
 }
 
+fn one_connection() -> Quota {
+    Quota { connections: NonZeroU32::new(1), ..Quota::default() }
+}
+
 fn bearer(token: &Token) -> String {
     format!("authorization: Bearer {}\r\n", token.reveal())
 }
 
 #[tokio::test]
-async fn a_plain_gate_keeps_out_other_sites_pages() {
+async fn a_plain_gateway_refuses_cross_origin_requests() {
     let cluster = TestCluster::start().await;
     for (headers, status) in [
         ("host: 127.0.0.1:1\r\n", 200),
@@ -218,7 +216,7 @@ async fn a_connection_has_no_more_right_than_each_requests_own_token() {
 }
 
 #[tokio::test]
-async fn strangers_give_way_to_callers_and_are_soon_closed() {
+async fn unauthenticated_connections_are_evicted_first_and_soon_closed() {
     let gateway = Secured::start(4).await;
     let (mut regular, token) = (gateway.connect().await, gateway.token("a", Quota::default()));
     assert_eq!(regular.read(&token).await, 200);
@@ -230,10 +228,10 @@ async fn strangers_give_way_to_callers_and_are_soon_closed() {
     let mut newcomer = timeout(LONG, gateway.connect()).await.unwrap();
     assert_eq!(newcomer.read(&token).await, 200);
 
-    let mut loiterer = gateway.connect().await;
-    loiterer.send("", "read", "").await;
-    assert_eq!(loiterer.status().await, 401);
-    assert!(timeout(LONG, loiterer.0.read_u8()).await.unwrap().is_err());
+    let mut tokenless = gateway.connect().await;
+    tokenless.send("", "read", "").await;
+    assert_eq!(tokenless.status().await, 401);
+    assert!(timeout(LONG, tokenless.0.read_u8()).await.unwrap().is_err());
     assert!(timeout(LONG, mute[99].read_u8()).await.unwrap().is_err());
     assert_eq!(regular.read(&token).await, 200);
 }
@@ -245,7 +243,7 @@ async fn calls_do_not_wait_for_handshakes() {
         .enable_time()
         .build()
         .unwrap();
-    let gateway = Secured::with(10, ALLOWANCE, handshakes.handle().clone()).await;
+    let gateway = Secured::with(10, BUDGET, handshakes.handle().clone()).await;
     let (mut regular, token) = (gateway.connect().await, gateway.token("a", Quota::default()));
     assert_eq!(regular.read(&token).await, 200);
     let ((release, stall), (stalled, is_stalled)) =
@@ -266,15 +264,13 @@ async fn calls_do_not_wait_for_handshakes() {
 #[tokio::test]
 async fn a_holder_keeps_to_its_connections_and_its_rate() {
     let gateway = Secured::start(10).await;
-    let single = Quota { connections: NonZeroU32::new(1), ..Quota::default() };
-    let tokens = ["a", "a", "b"].map(|holder| gateway.token(holder, single));
+    let tokens = ["a", "a", "b"].map(|holder| gateway.token(holder, one_connection()));
     let [mut first, mut second] = [gateway.connect().await, gateway.connect().await];
     assert_eq!(first.read(&tokens[0]).await, 200);
     assert_eq!(second.read(&tokens[1]).await, 429);
     assert_eq!(gateway.connect().await.read(&tokens[2]).await, 200);
     drop(first);
-    let freed = async { while gateway.connect().await.read(&tokens[1]).await != 200 {} };
-    timeout(LONG, freed).await.unwrap();
+    gateway.wait_until_admitted(&tokens[1]).await;
 
     let slow = gateway.token("c", Quota { calls_per_s: NonZeroU32::new(3), ..Quota::default() });
     let (started, mut answered) = (tokio::time::Instant::now(), 0);
@@ -287,13 +283,13 @@ async fn a_holder_keeps_to_its_connections_and_its_rate() {
 #[tokio::test]
 async fn a_connection_still_counts_after_it_has_shown_a_bad_token() {
     let gateway = Secured::start(10).await;
-    let single = Quota { connections: NonZeroU32::new(1), ..Quota::default() };
-    let (mut first, token) = (gateway.connect().await, gateway.token("a", single));
+    let (mut first, token) = (gateway.connect().await, gateway.token("a", one_connection()));
     assert_eq!(first.read(&token).await, 200);
     assert_eq!(first.read(&"open.sesame".parse().unwrap()).await, 401);
     assert_eq!(gateway.connect().await.read(&token).await, 429);
 
-    let renewed = gateway.token("a", Quota { calls_per_s: NonZeroU32::new(100), ..single });
+    let renewed =
+        gateway.token("a", Quota { calls_per_s: NonZeroU32::new(100), ..one_connection() });
     assert_eq!(first.read(&renewed).await, 200);
     assert_eq!(gateway.connect().await.read(&token).await, 429);
 }
@@ -301,30 +297,27 @@ async fn a_connection_still_counts_after_it_has_shown_a_bad_token() {
 #[tokio::test]
 async fn a_revoked_token_cannot_keep_its_holders_connections() {
     let gateway = Secured::start(10).await;
-    let single = Quota { connections: NonZeroU32::new(1), ..Quota::default() };
     let mut thief = gateway.connect().await;
-    thief.become_session(&gateway.token("a", single)).await;
+    thief.become_session(&gateway.token("a", one_connection())).await;
     gateway.revoke("a");
     assert!(timeout(LONG, thief.0.read_u8()).await.expect("it is closed").is_err());
-    let renewed = gateway.token("a", single);
-    let freed = async { while gateway.connect().await.read(&renewed).await != 200 {} };
-    timeout(LONG, freed).await.unwrap();
+    let renewed = gateway.token("a", one_connection());
+    gateway.wait_until_admitted(&renewed).await;
 }
 
 #[tokio::test]
 async fn a_session_ends_with_its_own_token_whatever_its_connection_has_carried_since() {
     let gateway = Secured::start(10).await;
-    let single = Quota { connections: NonZeroU32::new(1), ..Quota::default() };
-    let (mut shared, other) = (gateway.multiplex().await, gateway.token("other", single));
-    let revoked = shared.open_session(&gateway.token("revoked", single)).await;
-    let expiring = gateway.token_for("expired", single, Duration::from_secs(10));
+    let (mut shared, other) = (gateway.multiplex().await, gateway.token("other", one_connection()));
+    let revoked = shared.open_session(&gateway.token("revoked", one_connection())).await;
+    let expiring = gateway.token_for("expired", one_connection(), Duration::from_secs(10));
     let expired = shared.open_session(&expiring).await;
     assert_eq!(shared.read(&other).await, 200);
     gateway.revoke("revoked");
     for (holder, session) in [("revoked", revoked), ("expired", expired)] {
-        let ending = timeout(LONG, session.collect()).await.expect("it ends").unwrap();
-        assert_eq!(ending.trailers().unwrap()["grpc-status"], GRPC_UNAUTHENTICATED);
-        gateway.wait_until_let_in(&gateway.token(holder, single)).await;
+        let ended = timeout(LONG, session.collect()).await.expect("it ends").unwrap();
+        assert_eq!(ended.trailers().unwrap()["grpc-status"], GRPC_UNAUTHENTICATED);
+        gateway.wait_until_admitted(&gateway.token(holder, one_connection())).await;
     }
     assert_eq!(shared.read(&other).await, 200, "the other streams go on");
 }
@@ -332,11 +325,10 @@ async fn a_session_ends_with_its_own_token_whatever_its_connection_has_carried_s
 #[tokio::test]
 async fn a_stream_that_will_not_end_with_its_token_takes_its_connection_along() {
     let gateway = Secured::start(10).await;
-    let single = Quota { connections: NonZeroU32::new(1), ..Quota::default() };
-    let (mut shared, stolen) = (gateway.multiplex().await, gateway.token("a", single));
+    let (mut shared, stolen) = (gateway.multiplex().await, gateway.token("a", one_connection()));
     let half_a_call = unfinished(&[0, 0, 0, 0, 9]);
     let stuck = shared.send(&stolen, "/meridian.v1.Meridian/Read", half_a_call);
-    assert_eq!(shared.read(&gateway.token("b", single)).await, 200);
+    assert_eq!(shared.read(&gateway.token("b", one_connection())).await, 200);
     gateway.revoke("a");
     assert!(timeout(LONG, stuck).await.expect("it is closed").is_err());
 }
@@ -344,30 +336,28 @@ async fn a_stream_that_will_not_end_with_its_token_takes_its_connection_along() 
 #[tokio::test]
 async fn a_connection_counts_once_against_a_holder_and_only_while_it_is_open() {
     let mut gateway = Secured::start(10).await;
-    let single = Quota { connections: NonZeroU32::new(1), ..Quota::default() };
-    let tokens = [1, 2, 3].map(|nth| gateway.token_for("a", single, 10 * nth * LONG));
+    let tokens = [1, 2, 3].map(|nth| gateway.token_for("a", one_connection(), 10 * nth * LONG));
     let (mut shared, mut sessions) = (gateway.multiplex().await, Vec::new());
     for token in &tokens {
         sessions.push(shared.open_session(token).await);
     }
-    assert_eq!(shared.read(&gateway.token("b", single)).await, 200);
+    assert_eq!(shared.read(&gateway.token("b", one_connection())).await, 200);
     assert_eq!(gateway.connect().await.read(&tokens[0]).await, 429);
 
-    let (mut gone, token) = (gateway.connect().await, gateway.token("c", single));
+    let (mut gone, token) = (gateway.connect().await, gateway.token("c", one_connection()));
     gone.send(&bearer(&token), "search", r#"{"text": "later"}"#).await;
     let _still_waiting = gateway.held.recv().await;
     drop(gone);
-    gateway.wait_until_let_in(&token).await;
+    gateway.wait_until_admitted(&token).await;
 }
 
 #[tokio::test]
 async fn what_a_revoked_token_has_taken_does_not_count_against_the_next() {
     let gateway = Secured::start(10).await;
-    let quota = Quota { connections: NonZeroU32::new(1), ..Quota::default() };
     let mut thief = gateway.connect().await;
-    thief.become_session(&gateway.token("a", quota)).await;
+    thief.become_session(&gateway.token("a", one_connection())).await;
     gateway.revoke("a");
-    assert_eq!(gateway.connect().await.read(&gateway.token("a", quota)).await, 200);
+    assert_eq!(gateway.connect().await.read(&gateway.token("a", one_connection())).await, 200);
 }
 
 #[tokio::test]
@@ -410,7 +400,7 @@ async fn a_holder_leaves_half_of_a_large_gateways_calls_to_the_others() {
 #[tokio::test]
 async fn a_greedy_holder_leaves_half_of_the_gateway_to_the_others() {
     let mut gateway = Secured::start(100).await;
-    let write = format!(r#"{{"entity": "a", "set": {{"n": "{}"}}}}"#, "x".repeat(ALLOWANCE / 10));
+    let write = format!(r#"{{"entity": "a", "set": {{"n": "{}"}}}}"#, "x".repeat(BUDGET / 10));
     let (mut waiting, mut taken) = (Vec::new(), Vec::new());
     for holder in ["greedy", "modest"] {
         let token = bearer(&gateway.token(holder, Quota::default()));

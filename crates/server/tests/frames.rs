@@ -4,9 +4,9 @@
 
 use std::collections::BTreeMap;
 
-use meridian_api::frames::{self, Deframer, PATH, PING, PROTOCOL};
+use meridian_api::frames::{self, Deframer, PING};
 use meridian_api::proto::SESSION_REQUESTS;
-use meridian_harness::{GatewayBehaviour, TestCluster};
+use meridian_harness::{GatewayBehaviour, TestCluster, upgrade};
 use meridian_model::api::{Ack, Call, CallRequest, Code};
 use meridian_model::{ValueRef, limits};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -15,16 +15,11 @@ use tokio::net::TcpStream;
 /// Sends all this, closes its side, and gives what each tag was answered with.
 async fn session(address: &str, frames: &[u8]) -> BTreeMap<u64, Vec<Option<Code>>> {
     let mut socket = TcpStream::connect(address).await.unwrap();
-    let head = format!("GET {PATH} HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: {PROTOCOL}\r\n\r\n");
-    socket.write_all(head.as_bytes()).await.unwrap();
-    let mut said = Vec::new();
-    while !said.ends_with(b"\r\n\r\n") {
-        said.push(socket.read_u8().await.unwrap());
-    }
-    said.clear();
+    upgrade(&mut socket, "").await;
+    let mut received = Vec::new();
     let (mut reader, mut writer) = socket.split();
     let send = async { writer.write_all(frames).await.and(writer.shutdown().await) };
-    tokio::try_join!(send, reader.read_to_end(&mut said)).unwrap();
+    tokio::try_join!(send, reader.read_to_end(&mut received)).unwrap();
 
     let mut answers = BTreeMap::<u64, Vec<_>>::new();
     let take = |tag, body: &[u8]| {
@@ -32,7 +27,7 @@ async fn session(address: &str, frames: &[u8]) -> BTreeMap<u64, Vec<Option<Code>
         answers.entry(tag).or_default().push(error.map(|error| error.code));
         true
     };
-    Deframer::default().feed(&said, usize::MAX, take).unwrap();
+    Deframer::default().feed(&received, usize::MAX, take).unwrap();
     answers
 }
 

@@ -4,8 +4,7 @@
 
 use std::time::Duration;
 
-use meridian_api::frames::{PATH, PROTOCOL};
-use meridian_harness::{GatewayBehaviour, TestCluster, too_old};
+use meridian_harness::{GatewayBehaviour, TestCluster, read_head, too_old, upgrade_request};
 use meridian_model::api::{Code, Error, Reply};
 use meridian_model::{Buckets, Outcome, Position};
 use serde_json::{Value as Json, json};
@@ -23,10 +22,8 @@ async fn request(cluster: &TestCluster, line: &str, headers: &str, body: &[u8]) 
     let mut socket = TcpStream::connect(cluster.address(0)).await.unwrap();
     let head = format!("{line} HTTP/1.0\r\nContent-Length: {}\r\n{headers}\r\n", body.len());
     socket.write_all(&[head.as_bytes(), body].concat()).await.unwrap();
-    let (mut body, mut head) = (BufReader::new(socket), String::new());
-    while !head.ends_with("\r\n\r\n") {
-        assert_ne!(body.read_line(&mut head).await.unwrap(), 0, "no answer: {head}");
-    }
+    let mut body = BufReader::new(socket);
+    let head = read_head(&mut body).await;
     HttpExchange { status: head[9..12].parse().unwrap(), head, body }
 }
 
@@ -228,8 +225,7 @@ async fn bad_input_gets_an_error_and_harms_nothing() {
     }
     let noise: Vec<u8> =
         (0..50_000u32).map(|n| (n.wrapping_mul(2_654_435_761) >> 13) as u8).collect();
-    let session =
-        &format!("GET {PATH} HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: {PROTOCOL}\r\n\r\n");
+    let session = &upgrade_request("");
     let framed = format!("{session}\0\x40\0\0");
     for opening in ["", "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", "POST / HTTP/1.1\r\n", session, &framed]
     {
@@ -300,17 +296,14 @@ async fn a_body_that_seems_late_because_the_clock_leapt_may_be_sent_again() {
     let mut socket = BufReader::new(TcpStream::connect(cluster.address(0)).await.unwrap());
     let head = "POST /v1/read HTTP/1.1\r\nContent-Length: 2\r\nExpect: 100-continue\r\n\r\n";
     socket.write_all(head.as_bytes()).await.unwrap();
-    let mut heard = String::new();
-    while !heard.ends_with("\r\n\r\n") {
-        assert_ne!(socket.read_line(&mut heard).await.unwrap(), 0);
-    }
-    assert!(heard.starts_with("HTTP/1.1 100"), "{heard}");
+    let mut received = read_head(&mut socket).await;
+    assert!(received.starts_with("HTTP/1.1 100"), "{received}");
 
     tokio::time::pause();
     tokio::time::advance(Duration::from_secs(31)).await;
     tokio::time::resume();
-    socket.read_to_string(&mut heard).await.unwrap();
-    assert!(heard.contains("HTTP/1.1 503") && heard.contains("retry_after_ms"), "{heard}");
+    socket.read_to_string(&mut received).await.unwrap();
+    assert!(received.contains("HTTP/1.1 503") && received.contains("retry_after_ms"), "{received}");
 }
 
 #[tokio::test]

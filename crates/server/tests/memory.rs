@@ -1,6 +1,6 @@
 //! Clients that ask for much and read nothing, or begin large messages and never end them.
 //!
-//! The tests weigh the whole process's heap, so they take turns.
+//! The tests measure the whole process's heap, so they run one at a time.
 
 #![allow(clippy::disallowed_methods, reason = "these tests do IO")]
 
@@ -20,25 +20,25 @@ use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use meridian_api::frames;
 use meridian_api::proto::{MESSAGE_BYTES, v1};
+use meridian_harness::{serve_stub, upgrade_request};
 use meridian_model::api::{At, Call, CallRequest, CallResponse, Reply};
-use meridian_model::cluster::ClusterFile;
 use meridian_model::query::{Cell, EntityState};
 use meridian_model::{
-    Bookmark, Cluster, ClusterId, Conflict, Outcome, Position, Selection, Transaction, Value, Write,
+    Bookmark, ClusterId, Conflict, Outcome, Position, Selection, Transaction, Value, Write,
 };
-use meridian_server::front::{Authenticator, GatewayJob};
+use meridian_server::front::GatewayJob;
 use prost::Message;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 #[global_allocator]
 static HEAP: cap::Cap<std::alloc::System> = cap::Cap::new(std::alloc::System, usize::MAX);
 
 const LONG: Duration = Duration::from_secs(30);
-const ALLOWANCE: usize = 32 << 20;
+const BUDGET: usize = 32 << 20;
 const ANSWER_BYTES: usize = 2 << 20;
-/// Together they ask for six times the allowance.
+/// Together they ask for six times the budget.
 const CLIENTS: usize = 100;
 const READ: &str = r#"{"entities": ["a"]}"#;
 
@@ -51,14 +51,14 @@ struct StubGateway {
 
 /// The runtime, and all that its tasks hold, goes before the next test begins.
 fn alone(test: impl Future) {
-    static TURNS: Mutex<()> = Mutex::new(());
-    let _turn = TURNS.lock();
+    static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+    let _guard = ONE_AT_A_TIME.lock();
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(test);
 }
 
 fn reply(call: &Call) -> Reply {
     let value = match call {
-        // JSON spells each of these in six bytes.
+        // JSON escapes each of these as six bytes.
         Call::Read { entities, .. } if entities[0].0 == "escapes" => {
             "\x01".repeat(ANSWER_BYTES).into()
         }
@@ -84,23 +84,15 @@ fn reply(call: &Call) -> Reply {
 
 impl StubGateway {
     async fn start() -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (address, calls) = (listener.local_addr().unwrap().to_string(), Arc::default());
-        let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, 1)).unwrap();
-        let count: Arc<AtomicUsize> = Arc::clone(&calls);
+        let calls = Arc::new(AtomicUsize::new(0));
+        let count = Arc::clone(&calls);
         let service = move |job| {
             let GatewayJob::Call(request, caller) = job else { return };
             let bookmark = Bookmark::at(ClusterId(1), Position(1));
             caller.send(Ok(CallResponse { reply: reply(&request.call), bookmark }));
             count.fetch_add(1, SeqCst);
         };
-        let router = meridian_server::front::router(cluster.into(), service, ALLOWANCE);
-        tokio::spawn(meridian_server::front::serve(
-            listener,
-            router,
-            Authenticator::plain(""),
-            usize::MAX,
-        ));
+        let (address, _) = serve_stub(service, BUDGET).await;
         Self { address, calls, heap_at_start: HEAP.allocated() }
     }
 
@@ -116,8 +108,7 @@ impl StubGateway {
 
     async fn session(&self, call: Call, times: u64) -> TcpStream {
         let mut socket = TcpStream::connect(&self.address).await.unwrap();
-        let upgrade = format!("connection: upgrade\r\nupgrade: {}", frames::PROTOCOL);
-        let mut sent = format!("GET {} HTTP/1.1\r\n{upgrade}\r\n\r\n", frames::PATH).into_bytes();
+        let mut sent = upgrade_request("").into_bytes();
         let request = CallRequest { call, bookmark: None, timeout: LONG };
         (1..=times).for_each(|tag| frames::put_request(tag, &request, LONG, &mut sent).unwrap());
         socket.write_all(&sent).await.unwrap();
@@ -134,22 +125,26 @@ impl StubGateway {
         timeout(LONG, answered).await.unwrap();
     }
 
-    /// An answer may be charged less than it takes, if it is a large part of the allowance.
+    /// An answer may be charged less than it takes, if it is a large part of the budget.
     #[track_caller]
-    fn is_within_its_allowance(&self, against: &str) {
+    fn assert_within_budget(&self, against: &str) {
         let taken = HEAP.allocated().saturating_sub(self.heap_at_start);
-        assert!(taken < 3 * ALLOWANCE, "{against} took {} MiB", taken >> 20);
+        assert!(taken < 3 * BUDGET, "{against} took {} MiB", taken >> 20);
     }
 }
 
-fn request(door: &str, body: Body) -> hyper::Request<Body> {
-    let (method, path) = door.split_once(' ').unwrap();
+fn request(endpoint: &str, body: Body) -> hyper::Request<Body> {
+    let (method, path) = endpoint.split_once(' ').unwrap();
     let request = hyper::Request::builder().method(method).uri(format!("http://127.0.0.1{path}"));
     request.header("content-type", "application/grpc").body(body).unwrap()
 }
 
-async fn send(sender: &mut SendRequest<Body>, door: &str, body: Body) -> hyper::Response<Incoming> {
-    timeout(LONG, sender.send_request(request(door, body))).await.unwrap().unwrap()
+async fn send(
+    sender: &mut SendRequest<Body>,
+    endpoint: &str,
+    body: Body,
+) -> hyper::Response<Incoming> {
+    timeout(LONG, sender.send_request(request(endpoint, body))).await.unwrap().unwrap()
 }
 
 fn framed(message: &impl Message) -> Bytes {
@@ -172,13 +167,13 @@ fn read_in_a_session() -> Bytes {
 }
 
 /// Leaves `CLIENTS` answers unread, on one connection. It may be hung up on before the last has come.
-async fn leave_unread(door: &str, body: Bytes) -> (StubGateway, impl Sized) {
+async fn leave_unread(endpoint: &str, body: Bytes) -> (StubGateway, impl Sized) {
     let gateway = StubGateway::start().await;
     let mut sender = gateway.connect(1 << 10).await;
-    let calls = (0..CLIENTS).map(|_| sender.send_request(request(door, body.clone().into())));
+    let calls = (0..CLIENTS).map(|_| sender.send_request(request(endpoint, body.clone().into())));
     let unread = timeout(LONG, join_all(calls)).await.unwrap();
-    gateway.has_answered(ALLOWANCE / ANSWER_BYTES).await;
-    gateway.is_within_its_allowance(door);
+    gateway.has_answered(BUDGET / ANSWER_BYTES).await;
+    gateway.assert_within_budget(endpoint);
     (gateway, (sender, unread))
 }
 
@@ -195,7 +190,7 @@ fn unread_answers_over_http_are_bounded_and_keep_out_no_write() {
 }
 
 #[test]
-fn unread_answers_are_charged_as_they_are_spelt_and_keep_out_no_small_one() {
+fn unread_answers_are_charged_as_encoded_and_keep_out_no_small_one() {
     alone(async {
         let read = |entity| format!(r#"{{"entities": ["{entity}"]}}"#);
         let (gateway, _unread) = leave_unread("POST /v1/read", read("escapes").into()).await;
@@ -205,12 +200,12 @@ fn unread_answers_are_charged_as_they_are_spelt_and_keep_out_no_small_one() {
 }
 
 #[test]
-fn an_answer_of_a_million_attributes_is_spelt_in_little_more_than_its_size() {
+fn an_answer_of_a_million_attributes_is_encoded_in_little_more_than_its_size() {
     alone(async {
         let gateway = StubGateway::start().await;
         let mut sender = gateway.connect(1 << 10).await;
         // Passing the limit aborts the process.
-        HEAP.set_limit(HEAP.allocated() + ALLOWANCE).unwrap();
+        HEAP.set_limit(HEAP.allocated() + BUDGET).unwrap();
         let answer = send(&mut sender, "POST /v1/history", r#"{"entity": "a"}"#.into()).await;
         HEAP.set_limit(usize::MAX).unwrap();
         assert_eq!(answer.status(), 200);
@@ -234,8 +229,8 @@ fn unread_answers_in_grpc_sessions_are_bounded() {
 #[test]
 fn subscribers_that_have_stalled_are_bounded_and_give_way_to_one_that_reads() {
     alone(async {
-        let door = "GET /v1/watch?snapshot=true&timeout_ms=1";
-        let (gateway, _stalled) = leave_unread(door, Bytes::new()).await;
+        let endpoint = "GET /v1/watch?snapshot=true&timeout_ms=1";
+        let (gateway, _stalled) = leave_unread(endpoint, Bytes::new()).await;
         let mut sender = gateway.connect(1 << 20).await;
         let answer =
             send(&mut sender, "GET /v1/watch?snapshot=true&timeout_ms=20000", ().into()).await;
@@ -249,15 +244,15 @@ fn a_grpc_session_keeps_nothing_of_what_it_has_sent() {
         let gateway = StubGateway::start().await;
         let (mut sender, mut idle) = (gateway.connect(1 << 20).await, Vec::new());
         for _ in 0..CLIENTS {
-            let door = "POST /meridian.v1.Meridian/Session";
+            let endpoint = "POST /meridian.v1.Meridian/Session";
             let (mut answer, mut read) =
-                (send(&mut sender, door, endless(read_in_a_session())).await, 0);
+                (send(&mut sender, endpoint, endless(read_in_a_session())).await, 0);
             while read < ANSWER_BYTES {
                 read += answer.frame().await.unwrap().unwrap().into_data().unwrap().len();
             }
             idle.push(answer);
         }
-        gateway.is_within_its_allowance("idle sessions");
+        gateway.assert_within_budget("idle sessions");
     });
 }
 
@@ -269,13 +264,13 @@ fn grpc_messages_that_never_end_are_bounded_and_keep_out_no_write() {
         let start = Bytes::from([&[0], &(MESSAGE_BYTES as u32).to_be_bytes()[..]].concat());
         let mut open = Vec::new();
         for _ in 0..CLIENTS {
-            let door = "POST /meridian.v1.Meridian/Session";
-            open.push(send(&mut sender, door, endless(start.clone())).await);
+            let endpoint = "POST /meridian.v1.Meridian/Session";
+            open.push(send(&mut sender, endpoint, endless(start.clone())).await);
         }
         // It comes after all of those on the connection.
         let write = r#"{"entity": "a", "set": {"n": 1}}"#.into();
         assert_eq!(send(&mut sender, "POST /v1/write", write).await.status(), 200);
-        gateway.is_within_its_allowance("half-sent messages");
+        gateway.assert_within_budget("half-sent messages");
     });
 }
 
@@ -290,7 +285,7 @@ fn answers_half_written_to_sessions_are_bounded() {
             sessions.push(gateway.session(read.clone(), 3).await);
         }
         gateway.has_answered(1).await;
-        gateway.is_within_its_allowance("sessions");
+        gateway.assert_within_budget("sessions");
     });
 }
 
@@ -301,6 +296,6 @@ fn unread_rejections_are_bounded() {
         let call = Call::Transact { idempotency_key: None, transaction: Transaction::default() };
         let _session = gateway.session(call, CLIENTS as u64).await;
         gateway.has_answered(CLIENTS).await;
-        gateway.is_within_its_allowance("rejections");
+        gateway.assert_within_budget("rejections");
     });
 }

@@ -5,15 +5,13 @@
 use std::collections::HashSet;
 use std::thread::{self, ThreadId};
 
-use meridian_api::frames::{self, Deframer, PATH, PROTOCOL};
+use meridian_api::frames::{self, Deframer};
+use meridian_harness::{serve_stub, upgrade};
 use meridian_model::api::{Ack, Call, CallRequest, Error};
-use meridian_model::cluster::ClusterFile;
-use meridian_model::{Cluster, ClusterId, limits};
-use meridian_server::front::{
-    Authenticator, BulkThreads, GatewayJob, Responder, Service, router, serve,
-};
+use meridian_model::limits;
+use meridian_server::front::{BulkThreads, GatewayJob, Responder, Service};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::runtime::Builder;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -51,26 +49,16 @@ impl StubNode {
             thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
             handle
         });
-        let cluster = Cluster::new(ClusterFile::example(ClusterId(7), &["east"], 3, 1)).unwrap();
         let (sender, calls) = mpsc::unbounded_channel();
         let gateway = StubGateway { calls: sender, bulk: BulkThreads::new(others).unwrap() };
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = listener.local_addr().unwrap().to_string();
-        let routes = router(cluster.into(), gateway, 64 << 20);
-        let server = tokio::spawn(serve(listener, routes, Authenticator::plain(""), usize::MAX));
+        let (address, server) = serve_stub(gateway, 64 << 20).await;
         Self { address, calls, server }
     }
 
     async fn session(&self) -> TcpStream {
         let mut socket = TcpStream::connect(&self.address).await.unwrap();
         socket.set_nodelay(true).unwrap();
-        let head =
-            format!("GET {PATH} HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: {PROTOCOL}\r\n\r\n");
-        socket.write_all(head.as_bytes()).await.unwrap();
-        let mut said = Vec::new();
-        while !said.ends_with(b"\r\n\r\n") {
-            said.push(socket.read_u8().await.unwrap());
-        }
+        upgrade(&mut socket, "").await;
         socket
     }
 
@@ -138,9 +126,9 @@ async fn a_session_is_on_the_gateways_thread_only_while_it_runs_transactions() {
         for tries in 1.. {
             let writing = node.threads(writers, write()).await;
             let dispatching = node.threads(dispatchers, call.clone()).await;
-            let at_home = |threads: &[ThreadId]| threads.iter().filter(|it| **it == own).count();
+            let on_own = |threads: &[ThreadId]| threads.iter().filter(|it| **it == own).count();
             let used = HashSet::<_>::from_iter(writing.iter().chain(&dispatching)).len();
-            let found = (at_home(&writing), at_home(&dispatching), used);
+            let found = (on_own(&writing), on_own(&dispatching), used);
             if found == expected {
                 break;
             }

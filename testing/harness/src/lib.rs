@@ -7,6 +7,7 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this crate does IO")]
 
 mod node;
+mod stub;
 
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -20,6 +21,7 @@ use meridian_model::{Bookmark, Cluster, ClusterId, Entry, Position, Region, Sele
 use meridian_server::front::{self, Authenticator, ClientPing, GatewayJob, Responder};
 use meridian_stores::Recipes;
 use node::{TIMEOUT, TestNode};
+pub use stub::{read_head, serve_stub, upgrade, upgrade_request};
 use tokio::net::TcpSocket;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;

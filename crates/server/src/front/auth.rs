@@ -1,7 +1,9 @@
-//! Every request passes here before it is routed. **A path that is not listed is for administrators.**
+//! Authenticates every request before it is routed. **A path that is not listed needs an
+//! administrator's token.**
 //!
-//! A secured node wants a token. A plain one trusts whoever can reach it, which must not come to
-//! mean every web page that its user visits.
+//! A secured node requires a token. A plain node trusts whoever can reach it, but guards against
+//! cross-origin requests and DNS rebinding, so that this does not include every web page that its
+//! user visits.
 
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -18,24 +20,24 @@ use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
-use super::http::HttpError;
+use super::errors::HttpError;
 use super::memory::Disconnector;
 use super::token::{ConnectionTokens, HolderUsages};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Who is let in. One serves all of a node's listeners, so that they share its quotas.
+/// Decides who is admitted. All of a node's listeners share one, and so share its quotas.
 #[derive(Clone)]
 pub struct Authenticator(Arc<AuthPolicy>);
 
 enum AuthPolicy {
     Plain { host: String },
-    Secured { keyring: Arc<Keyring>, accounts: HolderUsages, handshakes: Handle },
+    Secured { keyring: Arc<Keyring>, usages: HolderUsages, handshakes: Handle },
 }
 
 enum RequiredAccess {
     Nothing,
-    /// Each call is then held to the token's rights.
+    /// Each call is then checked against the token's rights.
     Token,
     Monitor,
     Admin,
@@ -55,26 +57,22 @@ impl RequiredAccess {
 }
 
 impl Authenticator {
-    /// Plain HTTP with no token, for a server that goes by `address`.
+    /// Plain HTTP with no tokens, for a server whose address in the cluster file is `address`.
     pub fn plain(address: &str) -> Self {
         Self(Arc::new(AuthPolicy::Plain { host: host_of(address).to_owned() }))
     }
 
-    /// TLS handshakes run on `handshakes`. Anybody can start one, and it costs as much as several calls,
-    /// so that should be a runtime which serves nothing else.
+    /// TLS handshakes run on `handshakes`. Anybody can start one, and it costs as much as several
+    /// calls, so that runtime should serve nothing else.
     pub fn secured(keyring: Arc<Keyring>, handshakes: Handle) -> Self {
-        Self(Arc::new(AuthPolicy::Secured {
-            keyring,
-            accounts: HolderUsages::default(),
-            handshakes,
-        }))
+        Self(Arc::new(AuthPolicy::Secured { keyring, usages: HolderUsages::default(), handshakes }))
     }
 
     pub(crate) fn is_secured(&self) -> bool {
         matches!(*self.0, AuthPolicy::Secured { .. })
     }
 
-    /// Where to [open](ConnectionAuth::open) a connection.
+    /// The runtime on which to [open](ConnectionAuth::open) a connection.
     pub(crate) fn handshakes(&self) -> Handle {
         match &*self.0 {
             AuthPolicy::Plain { .. } => Handle::current(),
@@ -84,24 +82,24 @@ impl Authenticator {
 
     pub(crate) fn for_connection(&self, socket: &TcpStream) -> Arc<ConnectionAuth> {
         let is_local = socket.local_addr().is_ok_and(|it| it.ip().to_canonical().is_loopback());
-        let (disconnector, is_known, tokens) = Default::default();
+        let (disconnector, is_authenticated, tokens) = Default::default();
         Arc::new(ConnectionAuth {
             authenticator: self.clone(),
             disconnector,
             is_local,
-            is_known,
+            is_authenticated,
             tokens,
         })
     }
 }
 
-/// One connection's dealings with the gate.
+/// One connection's authentication state.
 pub(crate) struct ConnectionAuth {
     authenticator: Authenticator,
     pub disconnector: Disconnector,
     is_local: bool,
-    /// It has shown a good token; or where none is wanted, made a request.
-    is_known: AtomicBool,
+    /// It has shown a valid token or, where none is needed, made a request.
+    is_authenticated: AtomicBool,
     tokens: Mutex<ConnectionTokens>,
 }
 
@@ -110,11 +108,11 @@ impl ConnectionAuth {
         self.authenticator.is_secured()
     }
 
-    pub(crate) fn is_known(&self) -> bool {
-        self.is_known.load(Ordering::Relaxed)
+    pub(crate) fn is_authenticated(&self) -> bool {
+        self.is_authenticated.load(Ordering::Relaxed)
     }
 
-    /// Hangs up if any of its tokens has lapsed, and had at the last review too.
+    /// Disconnects if one of its tokens has been invalid for two reviews in a row.
     pub(crate) fn review(&self) {
         if self.tokens().review() {
             self.disconnector.hang_up();
@@ -130,42 +128,42 @@ impl ConnectionAuth {
         }
     }
 
-    /// Leaves the connection's [`Disconnector`] in the request; and the caller's pass, if it needs
-    /// one.
+    /// Admits a request, leaving in its extensions the connection's [`Disconnector`] and, if the
+    /// path needs one, the caller's verified token.
     pub(crate) fn admit<B>(&self, request: &mut Request<B>) -> Result<(), Error> {
         match &*self.authenticator.0 {
             AuthPolicy::Plain { host } => self.reject_cross_origin(host, request)?,
-            AuthPolicy::Secured { keyring, accounts, .. } => {
+            AuthPolicy::Secured { keyring, usages, .. } => {
                 let need = RequiredAccess::of(request.uri().path());
                 if let RequiredAccess::Nothing = need {
                     return Ok(());
                 }
-                let pass = self.tokens().show(keyring, accounts, bearer(request)?)?;
+                let token = self.tokens().show(keyring, usages, bearer(request)?)?;
                 match need {
                     RequiredAccess::Nothing | RequiredAccess::Token => {}
-                    RequiredAccess::Monitor => pass.rights().require_monitor()?,
-                    RequiredAccess::Admin => pass.rights().require_admin()?,
+                    RequiredAccess::Monitor => token.rights().require_monitor()?,
+                    RequiredAccess::Admin => token.rights().require_admin()?,
                 }
-                request.extensions_mut().insert(pass);
+                request.extensions_mut().insert(token);
             }
         }
         request.extensions_mut().insert(self.disconnector.clone());
-        self.is_known.store(true, Ordering::Relaxed);
+        self.is_authenticated.store(true, Ordering::Relaxed);
         Ok(())
     }
 
     fn tokens(&self) -> MutexGuard<'_, ConnectionTokens> {
-        self.tokens.lock().expect("nothing panics while it holds the passes")
+        self.tokens.lock().expect("nothing panics under this lock")
     }
 
-    /// A browser says which site's page is calling. A site may also point a name of its own at
-    /// loopback, so that its page seems to be ours; then it shows in the host that was asked for.
+    /// A browser names the calling page's site in `Origin`. With DNS rebinding a site points its
+    /// own name at loopback, so that its page seems to be ours; that shows in `Host`.
     fn reject_cross_origin<B>(&self, own_host: &str, request: &Request<B>) -> Result<(), Error> {
         let header = |name| request.headers().get(name).map(text);
         let asked = request.uri().authority().map(|it| it.as_str()).or(header(HOST));
-        let could_be_rented = |host: &str| host.contains('.') && host.parse::<IpAddr>().is_err();
+        let is_public_name = |host: &str| host.contains('.') && host.parse::<IpAddr>().is_err();
         let is_rebound = self.is_local
-            && asked.map(host_of).is_some_and(|host| host != own_host && could_be_rented(host));
+            && asked.map(host_of).is_some_and(|host| host != own_host && is_public_name(host));
         let is_foreign = header(ORIGIN).is_some_and(|origin| {
             let site = origin.split_once("://").map(|(_, site)| site);
             site.is_none_or(|site| Some(site) != asked && !is_loopback(host_of(site)))

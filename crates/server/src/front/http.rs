@@ -9,25 +9,25 @@ use axum::Router;
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
-use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
-use axum::http::{Extensions, HeaderMap, HeaderValue, StatusCode};
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::http::{Extensions, HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get, post};
-use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use meridian_api::frames;
 use meridian_api::json::{self, BODY_BYTES, Endpoint, SseEvent, WatchQuery};
 use meridian_model::Cluster;
 use meridian_model::api::{self, Code, Error};
 
+use super::errors::{HttpError, error_text, json_response};
 use super::memory::MemoryCharge;
 use super::service::FrontEnd;
 use super::{upgrade, watch};
 
 /// A body must arrive within this long.
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
-/// A body that is too large, or has no room, is still read this far. Most clients would otherwise fail while they
-/// are sending, and never see the error.
+/// A body that is too large, or for which there is no memory, is still drained this far. Most
+/// clients would otherwise fail while sending, and never see the error.
 const DRAIN_BYTES: usize = 8 * BODY_BYTES;
 
 pub(crate) fn routes(front: Arc<FrontEnd>) -> Router {
@@ -56,36 +56,6 @@ async fn description() -> impl IntoResponse {
     ([(CONTENT_TYPE, "application/yaml")], include_str!("../../../../proto/openapi.yaml"))
 }
 
-pub(crate) struct HttpError(Error);
-
-impl From<Error> for HttpError {
-    fn from(error: Error) -> Self {
-        Self(error)
-    }
-}
-
-impl IntoResponse for HttpError {
-    fn into_response(self) -> Response {
-        let mut response = json_response(json::error_status(&self.0), error_text(&self.0));
-        if self.0.code.is_refusal() {
-            let seconds = self.0.retry_after.unwrap_or_default().as_millis().div_ceil(1_000).max(1);
-            response.headers_mut().insert(RETRY_AFTER, (seconds as u64).into());
-        } else if self.0.code == Code::Unauthenticated {
-            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
-        }
-        response
-    }
-}
-
-fn json_response(status: u16, body: Bytes) -> Response {
-    let status = StatusCode::from_u16(status).expect("every status in the API is a valid one");
-    (status, [(CONTENT_TYPE, "application/json")], body).into_response()
-}
-
-fn error_text(error: &Error) -> Bytes {
-    format!("{}\n", json::error(error)).into()
-}
-
 fn write_body(
     response: &api::CallResponse,
     cluster: &Cluster,
@@ -103,7 +73,7 @@ async fn call(
 ) -> Result<Response, HttpError> {
     let (front, body) = (front.for_caller(request.extensions()), request.into_body());
     let body = tokio::time::timeout(BODY_TIMEOUT, receive(&front, body)).await;
-    // It may be this node that was paused, or whose clock leapt, so the request is not to blame.
+    // This node may have been paused, or its clock may have jumped, so the error is retryable.
     let late = || Error::new(Code::Unavailable, "the body took too long to arrive");
     let (body, charge) = body.map_err(|_| late().retry_after(Duration::ZERO))??;
     let bytes = body.len();
@@ -116,17 +86,17 @@ async fn call(
 /// Charges for the body as it arrives, so that many slow uploads cannot fill the memory.
 async fn receive(front: &FrontEnd, body: Body) -> Result<(Vec<u8>, MemoryCharge), Error> {
     let mut chunks = body.into_data_stream();
-    let (mut kept, mut seen, mut paid) = (Vec::new(), 0, front.charge(0));
+    let (mut kept, mut seen, mut charge) = (Vec::new(), 0, front.charge(0));
     while seen <= DRAIN_BYTES
         && let Some(chunk) = chunks.next().await
     {
         let chunk = chunk.map_err(|_| Error::invalid("the body was cut short"))?;
         seen += chunk.len();
-        if seen <= BODY_BYTES && paid.is_ok() {
-            drop(paid);
-            paid = front.charge(seen);
+        if seen <= BODY_BYTES && charge.is_ok() {
+            drop(charge);
+            charge = front.charge(seen);
         }
-        match paid {
+        match charge {
             Ok(_) if seen <= BODY_BYTES => kept.extend_from_slice(&chunk),
             _ => kept = Vec::new(),
         }
@@ -134,7 +104,7 @@ async fn receive(front: &FrontEnd, body: Body) -> Result<(Vec<u8>, MemoryCharge)
     if seen > BODY_BYTES {
         return Err(Error::invalid(format!("the body is larger than {BODY_BYTES} bytes")));
     }
-    Ok((kept, paid?))
+    Ok((kept, charge?))
 }
 
 async fn subscribe(

@@ -1,12 +1,13 @@
 //! Accepts connections, and speaks HTTP/1.1 or HTTP/2 on each, as its first bytes decide.
 //!
-//! A connection is a *stranger* until the gate knows it. Strangers are given little time, and give
-//! up their places first, so that no number of them can keep out a caller who has a token. One
-//! that still uses a token that has lapsed is closed, whatever others it has shown since.
+//! A connection is *unauthenticated* until it shows a valid token or, where none is needed, makes a
+//! request. Such connections have a short timeout and are evicted first, so no number of them can
+//! keep out a caller with a token. A connection that still uses an expired or revoked token is
+//! closed, whatever others it has shown since.
 //!
-//! Each connection has two tasks in turn: one for its handshake, on another thread, and one that
-//! serves it here. The listener starts the second, a few at a time. Were it woken from that thread,
-//! thousands could queue ahead of the roles' own wake-ups from other threads.
+//! A connection has two tasks, one after the other: its handshake, on another thread, and then its
+//! service here. The listener spawns the second, a few at a time. If the handshake thread woke it
+//! instead, thousands could queue ahead of the roles' own wake-ups from other threads.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
@@ -39,59 +40,63 @@ const HEADER_BYTES: u32 = 64 << 10;
 const WINDOW_BYTES: u32 = 1 << 20;
 /// For a connection's first request to arrive; and over HTTP/1.1, each later one's headers.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
-/// For a connection to a secured node to show a token; and then to finish what needed none.
+/// For a connection to a secured node to show a token.
 const TOKEN_TIMEOUT: Duration = Duration::from_secs(10);
-/// A connection whose token has lapsed is closed after one or two of these.
+/// A connection whose token has expired or been revoked is closed after one or two of these.
 const REVIEW_EVERY: Duration = Duration::from_secs(5);
+/// For a connection that timed out to finish the requests that needed no token.
 const CLOSE_GRACE: Duration = Duration::from_secs(1);
 /// A silent client is probed after this long, to find out whether its machine is still there.
 const KEEP_ALIVE: Duration = Duration::from_secs(30);
 /// After a failure to accept, such as running out of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-/// What a task leaves to be served.
+/// The result of a handshake task. A serving task returns `None`.
 type Opened = Option<(MaybeTlsStream, Arc<ConnectionAuth>)>;
 
 /// Serves `router` until the future is dropped, which closes every connection. With `most` of them
-/// open, new ones take the places of strangers, or else wait in the kernel's queue.
+/// open, a new one evicts an unauthenticated one, or else waits in the listen backlog.
 pub async fn serve(
     listener: TcpListener,
     router: Router,
-    gate: Authenticator,
+    authenticator: Authenticator,
     most: usize,
 ) -> Infallible {
     let builder = Arc::new(builder());
     // Builds each route's service now, and not again for every request.
     let router = router.with_state(());
-    let (mut connections, mut strangers) = (JoinSet::new(), UnauthenticatedConnections::default());
-    let (mut visits, handshakes) = (BTreeMap::<Id, Weak<ConnectionAuth>>::new(), gate.handshakes());
+    let (mut connections, mut unauthenticated) =
+        (JoinSet::new(), UnauthenticatedConnections::default());
+    let (mut auths, handshakes) =
+        (BTreeMap::<Id, Weak<ConnectionAuth>>::new(), authenticator.handshakes());
     let mut reviews = interval(REVIEW_EVERY);
     reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        let has_room = connections.len() < most || (connections.len() == most && strangers.any());
+        let has_room =
+            connections.len() < most || (connections.len() == most && unauthenticated.any());
         tokio::select! {
             Some(ended) = connections.join_next_with_id() => {
                 let (id, opened): (Id, Opened) = ended.unwrap_or_else(|error| (error.id(), None));
-                visits.remove(&id);
-                if let Some((stream, visit)) = opened.filter(|(_, it)| it.disconnector.is_attached()) {
-                    let task = serve_connection(stream, visit.clone(), builder.clone(), router.clone());
+                auths.remove(&id);
+                if let Some((stream, auth)) = opened.filter(|(_, it)| it.disconnector.is_attached()) {
+                    let task = serve_connection(stream, auth.clone(), builder.clone(), router.clone());
                     let task = connections.spawn(task.map(|()| None));
-                    visits.insert(task.id(), Arc::downgrade(&visit));
-                    visit.disconnector.attach(task);
+                    auths.insert(task.id(), Arc::downgrade(&auth));
+                    auth.disconnector.attach(task);
                 }
             }
-            _ = reviews.tick(), if gate.is_secured() => {
-                visits.values().filter_map(Weak::upgrade).for_each(|visit| visit.review());
+            _ = reviews.tick(), if authenticator.is_secured() => {
+                auths.values().filter_map(Weak::upgrade).for_each(|auth| auth.review());
             }
             accepted = listener.accept(), if has_room => match accepted {
                 Ok((socket, _)) => {
                     if connections.len() >= most {
-                        strangers.close_oldest();
+                        unauthenticated.close_oldest();
                     }
-                    let visit = gate.for_connection(&socket);
-                    let task = connections.spawn_on(open(socket, visit.clone()), &handshakes);
-                    visit.disconnector.attach(task);
-                    strangers.push(Arc::downgrade(&visit), connections.len());
+                    let auth = authenticator.for_connection(&socket);
+                    let task = connections.spawn_on(open(socket, auth.clone()), &handshakes);
+                    auth.disconnector.attach(task);
+                    unauthenticated.push(Arc::downgrade(&auth), connections.len());
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client's connection");
@@ -102,20 +107,20 @@ pub async fn serve(
     }
 }
 
-/// The connections that were strangers when last looked at, oldest first.
+/// The connections that were unauthenticated when last checked, oldest first.
 #[derive(Default)]
 struct UnauthenticatedConnections(VecDeque<Weak<ConnectionAuth>>);
 
 impl UnauthenticatedConnections {
-    fn push(&mut self, visit: Weak<ConnectionAuth>, open: usize) {
+    fn push(&mut self, auth: Weak<ConnectionAuth>, open: usize) {
         if self.0.len() > 2 * open {
             self.0.retain(is_unauthenticated);
         }
-        self.0.push_back(visit);
+        self.0.push_back(auth);
     }
 
     fn any(&mut self) -> bool {
-        while self.0.pop_front_if(|visit| !is_unauthenticated(visit)).is_some() {}
+        while self.0.pop_front_if(|auth| !is_unauthenticated(auth)).is_some() {}
         !self.0.is_empty()
     }
 
@@ -130,8 +135,8 @@ impl UnauthenticatedConnections {
     }
 }
 
-fn is_unauthenticated(visit: &Weak<ConnectionAuth>) -> bool {
-    visit.upgrade().is_some_and(|visit| !visit.is_known())
+fn is_unauthenticated(auth: &Weak<ConnectionAuth>) -> bool {
+    auth.upgrade().is_some_and(|auth| !auth.is_authenticated())
 }
 
 fn builder() -> Builder<TokioExecutor> {
@@ -151,24 +156,24 @@ fn builder() -> Builder<TokioExecutor> {
     builder
 }
 
-async fn open(socket: TcpStream, visit: Arc<ConnectionAuth>) -> Opened {
+async fn open(socket: TcpStream, auth: Arc<ConnectionAuth>) -> Opened {
     let opening = async {
         socket.set_nodelay(true)?;
         SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEP_ALIVE))?;
-        visit.open(socket).await
+        auth.open(socket).await
     };
     let failed = |error: &_| tracing::debug!(%error, "a client's handshake failed");
-    Some((opening.await.inspect_err(failed).ok()?, visit))
+    Some((opening.await.inspect_err(failed).ok()?, auth))
 }
 
 async fn serve_connection(
     socket: MaybeTlsStream,
-    visit: Arc<ConnectionAuth>,
+    auth: Arc<ConnectionAuth>,
     builder: Arc<Builder<TokioExecutor>>,
     router: Router,
 ) {
     // Boxed, so that a connection that becomes a session gives back the memory of its HTTP.
-    let ended = match Box::pin(serve_http(socket, &visit, builder, router)).await {
+    let ended = match Box::pin(serve_http(socket, &auth, builder, router)).await {
         Ok(Some(upgrade)) => upgrade.run().await,
         ended => ended.map(drop),
     };
@@ -179,13 +184,13 @@ async fn serve_connection(
 
 async fn serve_http(
     socket: MaybeTlsStream,
-    visit: &ConnectionAuth,
+    auth: &ConnectionAuth,
     builder: Arc<Builder<TokioExecutor>>,
     router: Router,
 ) -> Result<Option<Upgrade>, BoxError> {
     let (router, upgrade) = (TowerToHyperService::new(router), Arc::new(OnceLock::new()));
     let service = service_fn(|mut request| {
-        if let Err(error) = visit.admit(&mut request) {
+        if let Err(error) = auth.admit(&mut request) {
             return Either::Left(ok(reject(&request, error)));
         }
         let upgrade = upgrade.clone();
@@ -197,10 +202,10 @@ async fn serve_http(
     });
     let mut connection =
         pin!(builder.serve_connection_with_upgrades(TokioIo::new(socket), service));
-    let patience = if visit.is_secured() { TOKEN_TIMEOUT } else { IDLE_TIMEOUT };
-    match timeout(patience, &mut connection).await {
+    let limit = if auth.is_secured() { TOKEN_TIMEOUT } else { IDLE_TIMEOUT };
+    match timeout(limit, &mut connection).await {
         Ok(ended) => ended?,
-        Err(_) if visit.is_known() => connection.await?,
+        Err(_) if auth.is_authenticated() => connection.await?,
         Err(_) => {
             connection.as_mut().graceful_shutdown();
             timeout(CLOSE_GRACE, connection).await??;

@@ -1,9 +1,9 @@
 //! The memory that a gateway has for calls in progress, and for answers that wait to be sent.
 //!
 //! A small call can have a large answer, and its client may never read it. So such an answer is
-//! charged for until the socket has taken it. Answers may not take all of the allowance, which
-//! leaves room for writes; and when they have no more, the clients that have stalled are hung up on.
-//! Whatever is large leaves [headroom](cost::headroom) for whatever is smaller.
+//! charged for until the socket has taken it. Answers may use only part of the budget, which leaves
+//! room for writes. When that part is used up, stalled clients are disconnected. A large charge
+//! always leaves [headroom](cost::headroom) for smaller ones.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -14,20 +14,20 @@ use meridian_model::{cost, limits};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::AbortHandle;
 
-/// A client that has left an answer unread for this long gives way to those that read theirs.
+/// Under memory pressure, a client that has left an answer unread for this long is disconnected.
 const STALL: Duration = Duration::from_secs(3);
 
-/// The gateway's, as one connection sees it.
+/// The gateway's memory budget, as one connection sees it.
 #[derive(Clone)]
 pub(crate) struct MemoryBudget {
     pub bytes: usize,
     whole: MemoryPools,
-    share: Option<HolderBudget>,
+    holder: Option<HolderBudget>,
     unsent: Arc<Mutex<UnsentResponses>>,
     disconnector: Disconnector,
 }
 
-/// What is left of the half that one token's holder may take.
+/// The half of the budget that one token's holder may use.
 #[derive(Clone)]
 pub(crate) struct HolderBudget {
     pools: MemoryPools,
@@ -37,7 +37,7 @@ pub(crate) struct HolderBudget {
 #[derive(Clone)]
 struct MemoryPools {
     bytes: MemoryPool,
-    /// The part of those that answers may take.
+    /// The part of `bytes` that answers may use.
     for_answers: MemoryPool,
 }
 
@@ -47,7 +47,7 @@ struct MemoryPool {
     free: Arc<Semaphore>,
 }
 
-/// Hangs up one connection, by aborting the task that has it.
+/// Closes one connection, by aborting its task.
 #[derive(Clone, Default)]
 pub(crate) struct Disconnector(Arc<Mutex<Option<AbortHandle>>>);
 
@@ -55,22 +55,22 @@ pub(crate) struct Disconnector(Arc<Mutex<Option<AbortHandle>>>);
 #[derive(Default)]
 struct UnsentResponses {
     answers: BTreeMap<u64, (Instant, Disconnector)>,
-    entered: u64,
+    last_number: u64,
 }
 
-/// Given back when it is dropped.
+/// Released when it is dropped.
 pub(crate) struct MemoryCharge {
     _whole: OwnedSemaphorePermit,
-    _share: Option<OwnedSemaphorePermit>,
+    _holder: Option<OwnedSemaphorePermit>,
 }
 
-/// For a call, until it is answered.
+/// Held until the call is answered.
 pub(crate) struct CallCharge {
     _bytes: MemoryCharge,
-    _places: Option<OwnedSemaphorePermit>,
+    _calls: Option<OwnedSemaphorePermit>,
 }
 
-/// For an answer, until it has been sent.
+/// Held until the answer has been sent.
 pub(crate) struct ResponseCharge {
     pub bytes: usize,
     _charges: [MemoryCharge; 2],
@@ -80,12 +80,12 @@ pub(crate) struct ResponseCharge {
 
 impl MemoryBudget {
     pub(crate) fn new(bytes: usize) -> Self {
-        let (share, unsent, disconnector) = Default::default();
-        Self { bytes, whole: MemoryPools::new(bytes), share, unsent, disconnector }
+        let (holder, unsent, disconnector) = Default::default();
+        Self { bytes, whole: MemoryPools::new(bytes), holder, unsent, disconnector }
     }
 
-    pub(crate) fn of(&self, share: Option<HolderBudget>, disconnector: Disconnector) -> Self {
-        Self { share, disconnector, ..self.clone() }
+    pub(crate) fn of(&self, holder: Option<HolderBudget>, disconnector: Disconnector) -> Self {
+        Self { holder, disconnector, ..self.clone() }
     }
 
     pub(crate) fn charge(&self, bytes: usize) -> Option<MemoryCharge> {
@@ -94,12 +94,12 @@ impl MemoryBudget {
 
     pub(crate) fn call_charge(&self, calls: usize, bytes: usize) -> Option<CallCharge> {
         let take =
-            |share: &HolderBudget| Arc::clone(&share.calls).try_acquire_many_owned(calls as u32);
-        let places = self.share.as_ref().map(take);
-        Some(CallCharge { _places: places.transpose().ok()?, _bytes: self.charge(bytes)? })
+            |holder: &HolderBudget| Arc::clone(&holder.calls).try_acquire_many_owned(calls as u32);
+        let calls = self.holder.as_ref().map(take);
+        Some(CallCharge { _calls: calls.transpose().ok()?, _bytes: self.charge(bytes)? })
     }
 
-    /// Makes `response_charge` enough for so many `bytes`.
+    /// Raises `response_charge` to at least `bytes`.
     pub(crate) fn top_up(
         &self,
         response_charge: ResponseCharge,
@@ -114,18 +114,18 @@ impl MemoryBudget {
 
     pub(crate) fn response_charge(&self, bytes: usize) -> Option<ResponseCharge> {
         let charges = self.take(|pools| &pools.for_answers, bytes).zip(self.charge(bytes));
-        let (mut register, now) = (lock(&self.unsent), Instant::now());
+        let (mut unsent, now) = (lock(&self.unsent), Instant::now());
         let Some(charges) = charges else {
-            while let Some(oldest) = register.answers.first_entry()
+            while let Some(oldest) = unsent.answers.first_entry()
                 && now - oldest.get().0 >= STALL
             {
                 oldest.remove().1.hang_up();
             }
             return None;
         };
-        register.entered += 1;
-        let number = register.entered;
-        register.answers.insert(number, (now, self.disconnector.clone()));
+        unsent.last_number += 1;
+        let number = unsent.last_number;
+        unsent.answers.insert(number, (now, self.disconnector.clone()));
         Some(ResponseCharge {
             bytes,
             _charges: charges.into(),
@@ -135,16 +135,16 @@ impl MemoryBudget {
     }
 
     fn take(&self, part: fn(&MemoryPools) -> &MemoryPool, bytes: usize) -> Option<MemoryCharge> {
-        let _share = match &self.share {
-            Some(share) => Some(part(&share.pools).take(bytes)?),
+        let _holder = match &self.holder {
+            Some(holder) => Some(part(&holder.pools).take(bytes)?),
             None => None,
         };
-        Some(MemoryCharge { _whole: part(&self.whole).take(bytes)?, _share })
+        Some(MemoryCharge { _whole: part(&self.whole).take(bytes)?, _holder })
     }
 }
 
 impl MemoryPool {
-    /// However small it is, it has room for one of any size; and then for no other that is large.
+    /// A charge is capped at a third of the pool, so even a small pool admits one call of any size.
     fn take(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
         let bytes = bytes.min(self.size / 3);
         let has_room = self.free.available_permits() >= bytes + cost::headroom(bytes, self.size);
@@ -181,7 +181,7 @@ impl Disconnector {
     }
 
     fn task(&self) -> MutexGuard<'_, Option<AbortHandle>> {
-        self.0.lock().expect("nothing panics while it holds the hook")
+        self.0.lock().expect("nothing panics under this lock")
     }
 }
 
@@ -191,17 +191,17 @@ impl Drop for ResponseCharge {
     }
 }
 
-/// Keeps `response_charge` for as long as the server keeps the bytes.
-pub(crate) fn stamped(bytes: impl Into<Bytes>, response_charge: impl Send + 'static) -> Bytes {
-    struct Stamped<P>(Bytes, P);
-    impl<P> AsRef<[u8]> for Stamped<P> {
+/// Holds `response_charge` for as long as the server holds the bytes.
+pub(crate) fn with_charge(bytes: impl Into<Bytes>, response_charge: impl Send + 'static) -> Bytes {
+    struct Charged<P>(Bytes, P);
+    impl<P> AsRef<[u8]> for Charged<P> {
         fn as_ref(&self) -> &[u8] {
             &self.0
         }
     }
-    Bytes::from_owner(Stamped(bytes.into(), response_charge))
+    Bytes::from_owner(Charged(bytes.into(), response_charge))
 }
 
-fn lock(register: &Mutex<UnsentResponses>) -> MutexGuard<'_, UnsentResponses> {
-    register.lock().expect("nothing panics while it holds the register")
+fn lock(unsent: &Mutex<UnsentResponses>) -> MutexGuard<'_, UnsentResponses> {
+    unsent.lock().expect("nothing panics under this lock")
 }

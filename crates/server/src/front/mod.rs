@@ -1,24 +1,27 @@
-//! A gateway's front door: HTTP with JSON, and gRPC, on one port.
+//! The gateway's front end: HTTP with JSON, gRPC, and sessions, all on one port.
 //!
-//! [`router`] turns calls into [`GatewayJob`]s for a [`Service`], and [`serve`] runs any router on
-//! a listener, behind an [`Authenticator`]. A call costs one hand-over to the service and one back,
-//! and none starts a task of its own on a session. The jobs that a service holds are bounded here,
-//! so its queue need not be.
+//! A call passes through `listen` (accept), `auth` and `token` (authenticate), one of `http`,
+//! `grpc` and `upgrade` (decode), and `service` (charge it to `memory`, and submit it as a
+//! [`GatewayJob`]). Its answer returns through a [`Responder`].
+//!
+//! A call costs one hand-over to the gateway's thread and one back, and a session spawns no task
+//! for a call. The jobs in progress are bounded here, so the gateway's inbox need not bound them.
 
 mod auth;
 mod bulk;
+mod errors;
 mod grpc;
 mod http;
 mod listen;
 mod memory;
 mod offload;
 mod outbox;
+mod responder;
 mod service;
 mod session;
 mod token;
 mod upgrade;
 mod watch;
-mod writes;
 
 use std::sync::Arc;
 
@@ -27,13 +30,15 @@ use axum::Router;
 pub use bulk::BulkThreads;
 pub use listen::{CONNECTION_BYTES, serve};
 use meridian_model::Cluster;
+pub use responder::Responder;
 pub(crate) use service::FrontEnd;
-pub use service::{ClientPing, GatewayJob, Responder, Service};
+pub use service::{ClientPing, GatewayJob, Service};
 
 /// The whole client API. It has no fallback, so other routes can be merged into it. Run it
 /// with [`serve`], which takes over the connections that become sessions.
 ///
-/// It has `bytes` for calls in progress and answers that wait to be sent, and then refuses.
+/// `bytes` is the memory budget for calls in progress and unsent answers. Past it, calls are
+/// refused.
 pub fn router(cluster: Arc<Cluster>, service: impl Service, bytes: usize) -> Router {
     routes(FrontEnd::new(cluster, service, bytes))
 }

@@ -1,41 +1,42 @@
-//! Keeps large requests and answers from holding up the thread that they share with small ones, with
-//! the gateway, and on a node of one core with every role.
+//! Keeps the encoding and decoding of large messages from blocking the thread that they share with
+//! small ones, with the gateway, and on a single core with every role.
 //!
-//! They take turns within their [size classes](cost::change_class). So a call waits only for others
-//! of about its size, and few buffers are half built at once.
+//! Each [size class](cost::change_class) has its own semaphore. So a call waits only for others of
+//! about its size, and few buffers are half built at once.
 
 use std::sync::Arc;
 
 use meridian_model::cost;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// How many of the smallest class have a turn together, for a few milliseconds in all. The heavy
-/// classes have one each.
-const MEDIUM_TURNS: usize = 8;
+/// The permits of the smallest class, whose work takes a few milliseconds in all. Each heavier
+/// class has one.
+const MEDIUM_PERMITS: usize = 8;
 
 #[derive(Clone)]
 pub(crate) struct Offload([Arc<Semaphore>; cost::CHANGE_CLASSES]);
 
 impl Default for Offload {
     fn default() -> Self {
-        let turns = |class| if class == 0 { MEDIUM_TURNS } else { 1 };
-        Self(std::array::from_fn(|class| Semaphore::new(turns(class)).into()))
+        let permits = |class| if class == 0 { MEDIUM_PERMITS } else { 1 };
+        Self(std::array::from_fn(|class| Semaphore::new(permits(class)).into()))
     }
 }
 
 impl Offload {
-    /// Does `work` on so many `bytes`: at once if they are few, and on another thread if they are heavy.
+    /// Does `work` on this many `bytes`: at once if they are few, and on another thread if they are
+    /// many.
     pub(crate) async fn run<T: Send + 'static>(
         &self,
         bytes: usize,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let Some(turn) = self.turn(bytes).await else { return work() };
+        let Some(permit) = self.permit(bytes).await else { return work() };
         if bytes < cost::HEAVY {
             tokio::task::yield_now().await;
             return work();
         }
-        match tokio::task::spawn_blocking(move || (work(), turn).0).await {
+        match tokio::task::spawn_blocking(move || (work(), permit).0).await {
             Ok(result) => result,
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
             // The runtime is shutting down, and is about to drop this task.
@@ -43,15 +44,15 @@ impl Offload {
         }
     }
 
-    /// For work that cannot be moved to another thread, and is to be done as soon as this returns.
-    /// Everything else that is ready runs between one such piece and the next of its class.
+    /// Call this just before work that cannot move to another thread. Every other task that is
+    /// ready then runs between one such piece of work and the next of its class.
     pub(crate) async fn yield_to_others(self, bytes: usize) {
-        if let Some(_turn) = self.turn(bytes).await {
+        if let Some(_permit) = self.permit(bytes).await {
             tokio::task::yield_now().await;
         }
     }
 
-    async fn turn(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+    async fn permit(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
         Arc::clone(&self.0[cost::change_class(bytes)?]).acquire_owned().await.ok()
     }
 }
@@ -63,7 +64,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_small_call_passes_a_crowd_of_middling_ones() {
+    async fn a_small_call_overtakes_a_flood_of_medium_ones() {
         let (offload, done) = (Offload::default(), Arc::new(AtomicUsize::new(0)));
         let call = |bytes| {
             let (offload, done) = (offload.clone(), Arc::clone(&done));
@@ -71,9 +72,9 @@ mod tests {
                 async move { offload.run(bytes, move || done.fetch_add(1, Relaxed)).await },
             )
         };
-        let crowd = Vec::from_iter((0..2_000).map(|_| call(cost::HEAVY - 1)));
+        let flood = Vec::from_iter((0..2_000).map(|_| call(cost::HEAVY - 1)));
         let ahead = call(100).await.unwrap();
-        assert!(ahead < crowd.len() / 10, "{ahead} went first");
-        futures_util::future::try_join_all(crowd).await.unwrap();
+        assert!(ahead < flood.len() / 10, "{ahead} went first");
+        futures_util::future::try_join_all(flood).await.unwrap();
     }
 }

@@ -1,8 +1,8 @@
 //! The answers that wait to be sent on one session.
 //!
 //! Their number is bounded by the session's limit on unanswered requests. Their size is bounded
-//! here, since a small read can have a large answer and its client may have stopped reading. What
-//! piles up is charged to the gateway's allowance, since there may be thousands of such clients.
+//! here, since a small read can have a large answer and its client may have stopped reading. They
+//! are also charged to the gateway's memory budget, since there may be thousands of such clients.
 
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};
@@ -12,14 +12,14 @@ use meridian_model::api::{Code, Error, Reply};
 use meridian_model::query::EntityState;
 use meridian_model::{Key, Outcome, Write, codec};
 
+use super::errors::{CallResult, overloaded};
 use super::memory::{MemoryBudget, ResponseCharge};
-use super::service::{CallResult, overloaded};
 
 /// With this much unsent, further answers to queries become refusals.
 const UNSENT_BYTES: usize = 16 << 20;
-/// This much comes with the connection.
+/// This much is not charged for: it is part of the connection's fixed cost.
 const FREE_BYTES: usize = 8 << 10;
-/// The outcome of a transaction is always given, unless it quotes more than this.
+/// A verdict is always sent, unless it quotes more than this many bytes.
 const OUTCOME_BYTES: usize = 1 << 10;
 
 pub(crate) struct SessionOutbox {
@@ -36,7 +36,7 @@ pub(crate) struct QueuedResponse {
 
 #[derive(Default)]
 struct OutboxState {
-    /// The oldest lies here, since a quiet connection's own buffer would have left the cache.
+    /// The oldest is held inline, since a quiet connection's queue would have left the CPU cache.
     first: Option<QueuedResponse>,
     later: VecDeque<QueuedResponse>,
     is_closed: bool,
@@ -67,10 +67,10 @@ impl SessionOutbox {
                 answer => (weight, answer),
             };
             state.weight += weight;
-            let letter = QueuedResponse { tag, weight, response_charge, answer };
+            let response = QueuedResponse { tag, weight, response_charge, answer };
             match state.first {
-                None if state.later.is_empty() => state.first = Some(letter),
-                _ => state.later.push_back(letter),
+                None if state.later.is_empty() => state.first = Some(response),
+                _ => state.later.push_back(response),
             }
         });
     }
@@ -87,12 +87,12 @@ impl SessionOutbox {
         self.change(|state| state.pong = true);
     }
 
-    /// If there is none, `sender` is woken at the next change.
+    /// If there is no answer, `sender` is woken at the next change.
     pub(crate) fn pop(&self, sender: &Waker) -> Option<QueuedResponse> {
         let mut state = self.state();
         let next = state.first.take().or_else(|| state.later.pop_front());
         match (&next, &state.sender) {
-            (Some(letter), _) => state.weight -= letter.weight,
+            (Some(response), _) => state.weight -= response.weight,
             (None, Some(known)) if known.will_wake(sender) => {}
             (None, _) => state.sender = Some(sender.clone()),
         }
@@ -118,7 +118,8 @@ impl SessionOutbox {
     }
 }
 
-/// What is sent in place of `reply`. What has had its effect cannot be called refused.
+/// The error that replaces a `reply` for which there is no memory. A refusal promises that the call
+/// had no effect, so a call that may have had one is `Unknown`.
 pub(crate) fn no_room(reply: &Reply) -> Error {
     let why = "too many earlier answers have not been read";
     match reply {
@@ -165,21 +166,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn clients_that_do_not_read_share_one_allowance() {
-        let allowance = MemoryBudget::new(10 << 20);
+    fn clients_that_do_not_read_share_one_budget() {
+        let budget = MemoryBudget::new(10 << 20);
         let entities = vec![Key::from("k".repeat(1 << 20))];
         let reply = Reply::Search { position: Position(1), entities, next_page: None };
         let answer = Ok(CallResponse { reply, bookmark: Bookmark::at(ClusterId(1), Position(1)) });
-        let outboxes: Vec<_> = (0..100).map(|_| SessionOutbox::new(allowance.clone())).collect();
+        let outboxes: Vec<_> = (0..100).map(|_| SessionOutbox::new(budget.clone())).collect();
         outboxes.iter().for_each(|outbox| outbox.push(0, answer.clone()));
         let is_answered =
             |outbox: &&SessionOutbox| outbox.pop(Waker::noop()).unwrap().answer.is_ok();
-        assert!(
-            allowance.response_charge(10 << 10).is_some(),
-            "they leave room for a small answer"
-        );
+        assert!(budget.response_charge(10 << 10).is_some(), "they leave room for a small answer");
         assert_eq!(outboxes.iter().filter(is_answered).count(), 3);
-        let all = Vec::from_iter(std::iter::from_fn(|| allowance.charge(1 << 10)));
+        let all = Vec::from_iter(std::iter::from_fn(|| budget.charge(1 << 10)));
         assert_eq!(all.len(), 10 << 10);
     }
 }

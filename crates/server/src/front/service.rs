@@ -1,7 +1,6 @@
-//! The hand-over between connections and the gateway.
+//! Admits calls, and passes them from connections to the gateway.
 //!
-//! Every job is answered exactly once: a [`Responder`] that is dropped answers for itself. Every
-//! call is charged to one allowance from before it is handed over until it is answered.
+//! Every call is charged to the memory budget from before it is submitted until it is answered.
 
 use std::io;
 use std::sync::Arc;
@@ -9,36 +8,30 @@ use std::time::Duration;
 
 use axum::http::Extensions;
 use bytes::Bytes;
-use meridian_api::has_effect;
 use meridian_model::api::{Ack, Call, CallRequest, CallResponse, Code, Error, PlainWrite};
-use meridian_model::{Bookmark, Cluster, Key, Position};
+use meridian_model::{Bookmark, Cluster, Position};
 use tokio::sync::oneshot;
 
-use super::bulk::{Answers, BulkThreads};
-use super::memory::{CallCharge, MemoryBudget, MemoryCharge, ResponseCharge, stamped};
+use super::bulk::BulkThreads;
+use super::errors::overloaded;
+use super::memory::{MemoryBudget, MemoryCharge, ResponseCharge, with_charge};
 use super::offload::Offload;
 use super::outbox::{self, SessionOutbox};
+use super::responder::{CALL_BYTES, ChargedResult, MultiWrite, Responder, ResponseTarget};
 use super::token::VerifiedToken;
-use super::writes::MultiWrite;
 
-/// What a call is charged on top of its size.
-const CALL_BYTES: usize = 2 << 10;
 /// Room for most answers as text, so that their buffer is allocated once.
 const USUAL_TEXT_BYTES: usize = 256;
 
-pub(crate) type CallResult = Result<CallResponse, Error>;
-/// An answer, with what must be kept until it has been sent.
-pub(crate) type ChargedResult = Result<(CallResponse, Option<ResponseCharge>), Error>;
-
-/// What the API is served from.
+/// The gateway behind the front end.
 pub trait Service: Send + Sync + 'static {
     /// Passes the job to the gateway's task. It must not block.
     fn submit(&self, job: GatewayJob);
 
-    /// Hears of a call that was answered with an error, and never became a job.
+    /// Called when the front end refuses a call, which then never becomes a job.
     fn refused(&self, _call: &Call, _code: Code) {}
 
-    /// Without them, every session stays on the thread that accepted it.
+    /// Without bulk threads, every session stays on the thread that accepted it.
     fn bulk_threads(&self) -> Option<&BulkThreads> {
         None
     }
@@ -54,11 +47,12 @@ impl<F: Fn(GatewayJob) + Send + Sync + 'static> Service for F {
 pub enum GatewayJob {
     /// To be validated, run, and answered by its timeout.
     Call(CallRequest, Responder),
-    /// To be answered at once by the task that runs calls. Clients leave a gateway that does not.
+    /// To be answered at once by the task that runs calls. Clients fail over from a gateway that
+    /// does not.
     Ping(ClientPing),
 }
 
-/// A client's question whether the gateway is running.
+/// A client's check that the gateway is responsive.
 pub struct ClientPing(pub(crate) Arc<SessionOutbox>);
 
 impl ClientPing {
@@ -67,124 +61,42 @@ impl ClientPing {
     }
 }
 
-/// The way back to one caller.
-pub struct Responder {
-    caller: Option<ResponseTarget>,
-    has_effect: bool,
-    token: Option<Arc<VerifiedToken>>,
-    /// One of many writes has none of its own.
-    _fee: Option<CallCharge>,
-}
-
-pub(crate) enum ResponseTarget {
-    Waiting(oneshot::Sender<ChargedResult>, Arc<FrontEnd>),
-    Session {
-        outbox: Arc<SessionOutbox>,
-        tag: u64,
-        /// The way to its bulk thread, if it is on one.
-        thread: Option<Answers>,
-    },
-    /// The write at this index, of many in one call.
-    Among(Arc<MultiWrite>, usize),
-}
-
-impl ResponseTarget {
-    fn answer(self, answer: CallResult) {
-        match self {
-            // A caller that has hung up needs no answer.
-            Self::Waiting(sender, front) => drop(sender.send(answer.and_then(|it| front.pack(it)))),
-            Self::Session { outbox, tag, .. } => outbox.push(tag, answer),
-            Self::Among(writes, index) => writes.answer(index, answer),
-        }
-    }
-}
-
-impl Responder {
-    /// Whether its caller has hung up.
-    pub fn has_gone(&self) -> bool {
-        match &self.caller {
-            Some(ResponseTarget::Waiting(sender, _)) => sender.is_closed(),
-            Some(ResponseTarget::Session { outbox, .. }) => outbox.is_closed(),
-            Some(ResponseTarget::Among(writes, _)) => writes.responder().has_gone(),
-            None => true,
-        }
-    }
-
-    /// Tells its session from the others that are open, if it came in one. A call with many writes
-    /// counts as a session.
-    pub fn session(&self) -> Option<u64> {
-        match self.caller.as_ref()? {
-            ResponseTarget::Session { outbox, .. } => Some(Arc::as_ptr(outbox).addr() as u64),
-            ResponseTarget::Among(writes, _) => {
-                writes.responder().session().or(Some(Arc::as_ptr(writes).addr() as u64))
-            }
-            ResponseTarget::Waiting(..) => None,
-        }
-    }
-
-    /// Of the token that the call came with.
-    pub fn holder(&self) -> Option<Key> {
-        self.token.as_ref().map(|pass| pass.holder().clone())
-    }
-
-    /// Never blocks, and leaves the encoding to the connection's task.
-    pub fn send(mut self, answer: Result<CallResponse, Error>) {
-        // The call's fee covers a small answer while it waits. A larger one must be paid for now.
-        if let Some(ResponseTarget::Session { thread, .. }) = &mut self.caller
-            && let Some(thread) = thread.take()
-            && answer.as_ref().map_or(0, |it| outbox::weight(&it.reply)) <= CALL_BYTES
-        {
-            drop(thread.send((self, answer)));
-        } else if let Some(caller) = self.caller.take() {
-            caller.answer(match &self.token {
-                Some(pass) => answer.and_then(|response| pass.release(response)),
-                None => answer,
-            });
-        }
-    }
-}
-
-impl Drop for Responder {
-    fn drop(&mut self) {
-        if let Some(caller) = self.caller.take() {
-            let code = if self.has_effect { Code::Unknown } else { Code::Unavailable };
-            caller.answer(Err(Error::new(code, "the gateway stopped before it answered")));
-        }
-    }
-}
-
-/// The gateway, as one connection sees it, with one pass.
+/// The front end, as the caller with one connection and one token sees it.
 pub(crate) struct FrontEnd {
     pub cluster: Arc<Cluster>,
     pub service: Arc<dyn Service>,
     pub offload: Offload,
-    memory: MemoryBudget,
+    memory: Arc<MemoryBudget>,
     token: Option<Arc<VerifiedToken>>,
 }
 
 impl FrontEnd {
     pub(crate) fn new(cluster: Arc<Cluster>, service: impl Service, bytes: usize) -> Arc<Self> {
-        let (offload, memory) = (Offload::default(), MemoryBudget::new(bytes));
+        let (offload, memory) = (Offload::default(), MemoryBudget::new(bytes).into());
         Arc::new(Self { cluster, service: Arc::new(service), offload, memory, token: None })
     }
 
-    /// For the caller whose pass and hook the gate left in a request.
+    /// The view of the caller whose token and disconnector the authenticator left in a request.
     pub(crate) fn for_caller(&self, request: &Extensions) -> Arc<Self> {
         let token = request.get::<Arc<VerifiedToken>>().cloned();
-        let share = token.as_ref().and_then(|token| token.share(self.memory.bytes));
+        let holder_budget = token.as_ref().and_then(|token| token.holder_budget(self.memory.bytes));
         Arc::new(Self {
             cluster: Arc::clone(&self.cluster),
             service: Arc::clone(&self.service),
             offload: self.offload.clone(),
-            memory: self.memory.of(share, request.get().cloned().unwrap_or_default()),
+            memory: self
+                .memory
+                .of(holder_budget, request.get().cloned().unwrap_or_default())
+                .into(),
             token,
         })
     }
 
-    /// Waits until the caller's token is found to have lapsed. With no token, that is for ever.
+    /// Waits until the caller's token is found to be expired or revoked. With no token, that is
+    /// never.
     pub(crate) async fn expiry(self: Arc<Self>) -> Error {
         match &self.token {
-            Some(pass) => pass.expiry().await,
+            Some(token) => token.expiry().await,
             None => std::future::pending().await,
         }
     }
@@ -193,18 +105,8 @@ impl FrontEnd {
         self.memory.charge(bytes).ok_or_else(too_many_calls)
     }
 
-    fn pack(&self, response: CallResponse) -> ChargedResult {
-        let weight = outbox::weight(&response.reply);
-        if weight <= CALL_BYTES {
-            return Ok((response, None));
-        }
-        let response_charge = self.memory.response_charge(weight);
-        let response_charge = response_charge.ok_or_else(|| outbox::no_room(&response.reply))?;
-        Ok((response, Some(response_charge)))
-    }
-
-    /// Has `write` spell out an answer as text, which may be six times its size. So a large one is
-    /// measured, and paid for, before any of it is kept.
+    /// Renders an answer as text with `write`. The text may be six times the answer's size, so a
+    /// large answer is measured and charged for before its text is allocated.
     pub(crate) async fn render(
         self: &Arc<Self>,
         (response, response_charge): (CallResponse, Option<ResponseCharge>),
@@ -213,20 +115,20 @@ impl FrontEnd {
         let (front, weight) = (Arc::clone(self), response_charge.as_ref().map_or(0, |it| it.bytes));
         let render = move || {
             let (mut length, mut response_charge) = (ByteCounter(0), response_charge);
-            if let Some(paid) = response_charge.take() {
+            if let Some(charge) = response_charge.take() {
                 write(&response, &front.cluster, &mut length).expect("counting cannot fail");
-                let paid = front.memory.top_up(paid, length.0);
-                response_charge = Some(paid.ok_or_else(|| outbox::no_room(&response.reply))?);
+                let charge = front.memory.top_up(charge, length.0);
+                response_charge = Some(charge.ok_or_else(|| outbox::no_room(&response.reply))?);
             }
             let mut text = Vec::with_capacity(length.0.max(USUAL_TEXT_BYTES));
             write(&response, &front.cluster, &mut text).expect("writing to a Vec cannot fail");
-            Ok(stamped(text, response_charge))
+            Ok(with_charge(text, response_charge))
         };
         self.offload.run(weight, render).await
     }
 
     pub(crate) fn outbox(&self) -> Arc<SessionOutbox> {
-        Arc::new(SessionOutbox::new(self.memory.clone()))
+        Arc::new(SessionOutbox::new(MemoryBudget::clone(&self.memory)))
     }
 
     pub(crate) fn submit(
@@ -236,19 +138,19 @@ impl FrontEnd {
         caller: ResponseTarget,
     ) {
         let (admitted, calls) = match &request.call {
-            // Each write is admitted by itself, once all of them have been paid for.
+            // Each write is admitted separately, once the whole call has been charged for.
             call @ Call::Writes { writes, .. } => {
                 (call.validate(self.cluster.attributes()), writes.len())
             }
             _ => (self.admit(&mut request.call), 1),
         };
         let bytes = calls * CALL_BYTES + wire_bytes.max(request.call.memory());
-        let fee = || self.memory.call_charge(calls, bytes).ok_or_else(too_many_calls);
-        let fee = match admitted.and_then(|()| fee()) {
-            Ok(fee) => fee,
-            Err(refusal) => return self.turn_away(&request.call, refusal, caller),
+        let charge = || self.memory.call_charge(calls, bytes).ok_or_else(too_many_calls);
+        let charge = match admitted.and_then(|()| charge()) {
+            Ok(charge) => charge,
+            Err(refusal) => return self.refuse(&request.call, refusal, caller),
         };
-        let responder = self.responder(&request.call, caller, Some(fee));
+        let responder = Responder::new(&request.call, caller, self.token.clone(), Some(charge));
         match request {
             CallRequest { call: Call::Writes { writes, ack }, bookmark, timeout } => {
                 self.submit_each(writes, (ack, bookmark, timeout), responder);
@@ -257,6 +159,7 @@ impl FrontEnd {
         }
     }
 
+    /// Makes an ordinary write of each, with its own idempotency key, limits, rights and admission.
     fn submit_each(
         &self,
         writes: Vec<PlainWrite>,
@@ -267,12 +170,12 @@ impl FrontEnd {
         let all = Arc::new(MultiWrite::new(writes.len(), sent, responder));
         for (index, write) in writes.into_iter().enumerate() {
             let (mut call, caller) =
-                (write.into_call(ack), ResponseTarget::Among(all.clone(), index));
+                (write.into_call(ack), ResponseTarget::OneOfMany(all.clone(), index));
             if let Err(refusal) = self.admit(&mut call) {
-                self.turn_away(&call, refusal, caller);
+                self.refuse(&call, refusal, caller);
                 continue;
             }
-            let responder = self.responder(&call, caller, None);
+            let responder = Responder::new(&call, caller, self.token.clone(), None);
             let request = CallRequest { call, bookmark: bookmark.clone(), timeout };
             self.service.submit(GatewayJob::Call(request, responder));
         }
@@ -280,39 +183,21 @@ impl FrontEnd {
 
     fn admit(&self, call: &mut Call) -> Result<(), Error> {
         match &self.token {
-            Some(pass) => pass.admit(call),
-            // Were a way round the gate ever added, it would lead nowhere.
+            Some(token) => token.admit(call),
+            // Defence in depth: the authenticator should already have refused this.
             None if self.cluster.is_secure() => Err(Error::new(Code::Unauthenticated, "no token")),
             None => Ok(()),
         }
     }
 
-    fn responder(
-        &self,
-        call: &Call,
-        caller: ResponseTarget,
-        _fee: Option<CallCharge>,
-    ) -> Responder {
-        Responder {
-            caller: Some(caller),
-            has_effect: has_effect(call),
-            token: self.token.clone(),
-            _fee,
-        }
-    }
-
-    fn turn_away(&self, call: &Call, refusal: Error, caller: ResponseTarget) {
+    fn refuse(&self, call: &Call, refusal: Error, caller: ResponseTarget) {
         self.service.refused(call, refusal.code);
         caller.answer(Err(refusal));
     }
 
-    pub(crate) async fn call(
-        self: &Arc<Self>,
-        request: CallRequest,
-        wire_bytes: usize,
-    ) -> ChargedResult {
+    pub(crate) async fn call(&self, request: CallRequest, wire_bytes: usize) -> ChargedResult {
         let (sender, answer) = oneshot::channel();
-        self.submit(request, wire_bytes, ResponseTarget::Waiting(sender, Arc::clone(self)));
+        self.submit(request, wire_bytes, ResponseTarget::Unary(sender, Arc::clone(&self.memory)));
         answer.await.unwrap_or_else(|_| Err(Error::new(Code::Unknown, "the call was lost")))
     }
 }
@@ -333,8 +218,4 @@ impl io::Write for ByteCounter {
 
 fn too_many_calls() -> Error {
     overloaded("the gateway has too many calls in progress")
-}
-
-pub(crate) fn overloaded(why: &str) -> Error {
-    Error::new(Code::Overloaded, why).retry_after(Duration::from_millis(100))
 }

@@ -1,7 +1,7 @@
-//! Many calls at once on one stream, be that a gRPC call or an upgraded connection.
+//! A session: many concurrent calls on one stream, which is a gRPC call or an upgraded connection.
 //!
-//! One task reads the requests and sends the answers. It reads only while the client takes what is
-//! sent, and only while the session has room; so a client that stops reading is not read from.
+//! One task reads the requests and sends the answers. For backpressure, it reads only while the
+//! session has room and the client keeps taking what is sent.
 
 use std::sync::Arc;
 use std::task::Waker;
@@ -9,22 +9,23 @@ use std::task::Waker;
 use meridian_api::proto::SESSION_REQUESTS;
 use meridian_model::api::{Call, CallRequest, Error};
 
-use super::bulk::Answers;
+use super::errors::CallResult;
 use super::memory::ResponseCharge;
 use super::outbox::SessionOutbox;
-use super::service::{CallResult, ClientPing, FrontEnd, GatewayJob, ResponseTarget};
+use super::responder::{Answers, ResponseTarget};
+use super::service::{ClientPing, FrontEnd, GatewayJob};
 
 /// Answers are gathered for one write until they have about this much.
 const MESSAGE_BYTES: usize = 64 << 10;
-/// A session runs transactions, if one was among its last so many calls.
+/// A session counts as running transactions if one was among this many of its latest calls.
 const RECENT_CALLS: u8 = 64;
 
 pub(crate) struct ServerSession {
     pub front: Arc<FrontEnd>,
-    /// The way to its bulk thread, while it is on one.
+    /// Set while the session is on a bulk thread.
     pub thread: Option<Answers>,
     unanswered: usize,
-    /// A ping is with the service. Its answer will do for any that come meanwhile.
+    /// A ping is at the gateway. Its answer also serves any pings that arrive meanwhile.
     pinged: bool,
     calls_since_transaction: u8,
     outbox: Arc<SessionOutbox>,
@@ -41,7 +42,7 @@ impl ServerSession {
         self.unanswered < SESSION_REQUESTS
     }
 
-    pub(crate) fn owes_nothing(&self) -> bool {
+    pub(crate) fn is_idle(&self) -> bool {
         self.unanswered == 0 && !self.pinged
     }
 
@@ -76,8 +77,8 @@ impl ServerSession {
         }
     }
 
-    /// Gives `send` one message's worth of answers, and returns whether a pong goes with them,
-    /// and their response charge. If that leaves nothing to send, `sender` is woken when there is.
+    /// Gives `send` one message's worth of answers. Returns whether a pong goes with them, and
+    /// their charges. If there is nothing to send, `sender` is woken when there is.
     pub(crate) fn take(
         &mut self,
         sender: &Waker,
@@ -85,12 +86,12 @@ impl ServerSession {
     ) -> (bool, Vec<ResponseCharge>) {
         let (mut taken, mut response_charge) = (0, Vec::new());
         while taken < MESSAGE_BYTES
-            && let Some(letter) = self.outbox.pop(sender)
+            && let Some(response) = self.outbox.pop(sender)
         {
-            taken += letter.weight;
+            taken += response.weight;
             self.unanswered -= 1;
-            response_charge.extend(letter.response_charge);
-            send(letter.tag, letter.answer);
+            response_charge.extend(response.response_charge);
+            send(response.tag, response.answer);
         }
         let pong = self.pinged && self.outbox.take_pong();
         self.pinged &= !pong;

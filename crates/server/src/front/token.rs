@@ -1,4 +1,4 @@
-//! A good token at work: what its calls may do, and how much of this node its holder may take.
+//! Verified tokens: what their calls may do, and their holders' quotas on this node.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -10,66 +10,68 @@ use meridian_model::api::{Call, CallResponse, Code, Error, Reply};
 use meridian_model::{Key, Token};
 use tokio::sync::SetOnce;
 
+use super::errors::{CallResult, overloaded};
 use super::memory::HolderBudget;
-use super::service::{CallResult, overloaded};
 
-/// A holder that has been quiet may make this much of its calls at once.
+/// The burst of a holder's rate limit, as a time's worth of calls.
 const BURST: Duration = Duration::from_secs(1);
-/// Each time that this many more holders have come, the idle ones are forgotten.
+/// Idle holders are forgotten each time that this many more have come.
 const SWEEP_EVERY: usize = 1_024;
 
-/// What each holder is taking of this node. Only the authority can add to their number.
+/// Each holder's use of this node. Only the token authority can create holders, which bounds their
+/// number.
 ///
-/// A holder has a new account after each revocation, so that nothing a thief has taken, such as
-/// room for calls that wait for minutes, counts against the next token.
+/// A holder gets a new entry after each revocation, so that nothing that a stolen token has taken,
+/// such as memory for calls that wait for minutes, counts against the next token.
 #[derive(Default)]
 pub(crate) struct HolderUsages(Mutex<BTreeMap<(Key, u32), Arc<HolderUsage>>>);
 
 #[derive(Default)]
 struct HolderUsage {
     connections: AtomicU32,
-    /// When its calls so far would have ended, had they come at exactly its rate.
+    /// The rate limiter's state (GCRA): when its calls so far would have ended, had they come at
+    /// exactly its rate.
     paid_until: Mutex<Option<Instant>>,
-    /// Its part of the gateway's allowance.
-    share: OnceLock<HolderBudget>,
+    /// Its part of the gateway's memory budget.
+    budget: OnceLock<HolderBudget>,
 }
 
-/// One of a holder's connections. It is given back when it is dropped.
+/// One unit of a holder's connection quota, released when it is dropped.
 struct ConnectionSlot(Arc<HolderUsage>);
 
 /// A token that one connection has shown. Each call, session and watch keeps the one it came with.
 pub(crate) struct VerifiedToken {
     keyring: Arc<Keyring>,
-    proof: CheckedToken,
-    account: Arc<HolderUsage>,
+    checked: CheckedToken,
+    usage: Arc<HolderUsage>,
     /// Set by the first review that finds it expired or revoked.
     expiry: SetOnce<Error>,
 }
 
-/// The passes in use on one connection, whose HTTP/2 streams may each show another token.
+/// The tokens in use on one connection, whose HTTP/2 streams may each show a different one.
 ///
-/// The one shown last comes last, and is kept though nothing uses it: its signature need not be
-/// checked again, and a known connection always counts against some holder. Passes of one holder
-/// share a slot. The slots are here, since a call may keep its pass long after the connection ends.
+/// The latest comes last, and is kept even if unused: its signature need not be checked again, and
+/// an authenticated connection always counts against some holder. One holder's tokens share a slot.
+/// The slots are kept here, since a call may hold its token long after the connection ends.
 #[derive(Default)]
 pub(crate) struct ConnectionTokens(Vec<(Arc<VerifiedToken>, Arc<ConnectionSlot>)>);
 
 impl HolderUsages {
-    fn of(&self, grant: &Claims) -> Arc<HolderUsage> {
-        let name = (grant.holder.clone(), grant.generation);
-        let mut accounts = self.0.lock().expect("nothing panics while it holds the accounts");
-        if accounts.len().is_multiple_of(SWEEP_EVERY) && !accounts.contains_key(&name) {
-            accounts.retain(|_, account| Arc::strong_count(account) > 1);
+    fn of(&self, claims: &Claims) -> Arc<HolderUsage> {
+        let name = (claims.holder.clone(), claims.generation);
+        let mut usages = self.0.lock().expect("nothing panics under this lock");
+        if usages.len().is_multiple_of(SWEEP_EVERY) && !usages.contains_key(&name) {
+            usages.retain(|_, usage| Arc::strong_count(usage) > 1);
         }
-        Arc::clone(accounts.entry(name).or_default())
+        Arc::clone(usages.entry(name).or_default())
     }
 }
 
 impl ConnectionSlot {
-    fn take(account: &Arc<HolderUsage>, grant: &Claims) -> Result<Self, Error> {
-        let others = account.connections.fetch_add(1, Ordering::Relaxed);
-        let slot = Self(Arc::clone(account));
-        match grant.quota.connections.filter(|most| others >= most.get()) {
+    fn take(usage: &Arc<HolderUsage>, claims: &Claims) -> Result<Self, Error> {
+        let others = usage.connections.fetch_add(1, Ordering::Relaxed);
+        let slot = Self(Arc::clone(usage));
+        match claims.quota.connections.filter(|most| others >= most.get()) {
             Some(most) => Err(overloaded(&format!("this token may have {most} connections here"))),
             None => Ok(slot),
         }
@@ -83,106 +85,109 @@ impl Drop for ConnectionSlot {
 }
 
 impl ConnectionTokens {
-    /// The pass for a request that shows `token`.
+    /// Verifies the `token` that a request shows, or finds it among those verified before.
     pub(crate) fn show(
         &mut self,
         keyring: &Arc<Keyring>,
-        accounts: &HolderUsages,
+        usages: &HolderUsages,
         token: &str,
     ) -> Result<Arc<VerifiedToken>, Error> {
-        let (pass, slot) = match self.0.iter().rposition(|(pass, _)| pass.is_for(token)) {
+        let (verified, slot) = match self.0.iter().rposition(|(verified, _)| verified.is_for(token))
+        {
             Some(at) => self.0[at].0.confirm().map(|()| self.0.remove(at))?,
-            None => self.issue(keyring, accounts, token.parse()?)?,
+            None => self.verify(keyring, usages, token.parse()?)?,
         };
-        self.0.retain(|(pass, _)| is_in_use(pass));
-        self.0.push((Arc::clone(&pass), slot));
-        Ok(pass)
+        self.0.retain(|(verified, _)| is_in_use(verified));
+        self.0.push((Arc::clone(&verified), slot));
+        Ok(verified)
     }
 
-    /// Tells the sessions of each token that has lapsed. Gives whether one that had been told is
-    /// still here, which only closing the connection will end.
+    /// Notifies the sessions of each token that has expired or been revoked. Returns whether one
+    /// that was notified before is still in use, which only closing the connection will end.
     pub(crate) fn review(&mut self) -> bool {
         let last = self.0.pop();
-        self.0.retain(|(pass, _)| is_in_use(pass));
+        self.0.retain(|(verified, _)| is_in_use(verified));
         self.0.extend(last);
-        let mut lapsed = self.0.iter().filter_map(|(pass, _)| Some((pass, pass.confirm().err()?)));
-        lapsed.any(|(pass, why)| pass.expiry.set(why).is_err())
+        let mut invalid =
+            self.0.iter().filter_map(|(verified, _)| Some((verified, verified.confirm().err()?)));
+        invalid.any(|(verified, why)| verified.expiry.set(why).is_err())
     }
 
-    fn issue(
+    fn verify(
         &self,
         keyring: &Arc<Keyring>,
-        accounts: &HolderUsages,
+        usages: &HolderUsages,
         token: Token,
     ) -> Result<(Arc<VerifiedToken>, Arc<ConnectionSlot>), Error> {
-        let proof = keyring.check(token)?;
-        let account = accounts.of(&proof.grant);
-        let slot = match self.0.iter().find(|(_, slot)| Arc::ptr_eq(&slot.0, &account)) {
+        let checked = keyring.check(token)?;
+        let usage = usages.of(&checked.grant);
+        let slot = match self.0.iter().find(|(_, slot)| Arc::ptr_eq(&slot.0, &usage)) {
             Some((_, slot)) => Arc::clone(slot),
-            None => ConnectionSlot::take(&account, &proof.grant)?.into(),
+            None => ConnectionSlot::take(&usage, &checked.grant)?.into(),
         };
-        let pass =
-            VerifiedToken { keyring: Arc::clone(keyring), proof, account, expiry: SetOnce::new() };
-        Ok((pass.into(), slot))
+        let verified =
+            VerifiedToken { keyring: Arc::clone(keyring), checked, usage, expiry: SetOnce::new() };
+        Ok((verified.into(), slot))
     }
 }
 
-fn is_in_use(pass: &Arc<VerifiedToken>) -> bool {
-    Arc::strong_count(pass) > 1
+fn is_in_use(verified: &Arc<VerifiedToken>) -> bool {
+    Arc::strong_count(verified) > 1
 }
 
 impl VerifiedToken {
     pub(crate) fn rights(&self) -> &Rights {
-        &self.proof.grant.rights
+        &self.checked.grant.rights
     }
 
     pub(crate) fn holder(&self) -> &Key {
-        &self.proof.grant.holder
+        &self.checked.grant.holder
     }
 
-    /// It takes as long wherever the two differ, since a proxy's callers may share a connection.
+    /// Compares in constant time, since a proxy's callers may share a connection.
     fn is_for(&self, token: &str) -> bool {
-        let own = self.proof.token.reveal();
+        let own = self.checked.token.reveal();
         let differences = own.bytes().zip(token.bytes()).fold(0, |sum, (a, b)| sum | (a ^ b));
         own.len() == token.len() && differences == 0
     }
 
     /// A token may expire or be revoked in the middle of a session or a watch.
     fn confirm(&self) -> Result<(), Error> {
-        self.keyring.confirm(&self.proof)
+        self.keyring.confirm(&self.checked)
     }
 
-    /// Waits for a review to find that it has lapsed.
+    /// Waits until a review finds that the token has expired or been revoked.
     pub(crate) async fn expiry(&self) -> Error {
         self.expiry.wait().await.clone()
     }
 
     /// Only an administrator may take more than half of a gateway's `bytes`.
-    pub(crate) fn share(&self, bytes: usize) -> Option<HolderBudget> {
+    pub(crate) fn holder_budget(&self, bytes: usize) -> Option<HolderBudget> {
         let half = || HolderBudget::half_of(bytes);
-        (!self.rights().admin).then(|| self.account.share.get_or_init(half).clone())
+        (!self.rights().admin).then(|| self.usage.budget.get_or_init(half).clone())
     }
 
     pub(crate) fn admit(&self, call: &mut Call) -> Result<(), Error> {
         self.confirm()?;
         self.throttle()?;
-        self.proof.grant.confine(call)
+        self.checked.grant.confine(call)
     }
 
     pub(crate) fn release(&self, mut response: CallResponse) -> CallResult {
-        // A query may have waited for minutes, and hold what was written after the token lapsed.
+        // A query may have waited for minutes, and may hold data written after the token became
+        // invalid.
         if !matches!(
             response.reply,
             Reply::Write { .. } | Reply::Writes(_) | Reply::Transact(_) | Reply::Import { .. }
         ) {
             self.confirm()?;
         }
-        self.proof.grant.release(&mut response.reply).map(|()| response)
+        self.checked.grant.release(&mut response.reply).map(|()| response)
     }
 
     fn throttle(&self) -> Result<(), Error> {
-        let Some(rate) = self.proof.grant.quota.calls_per_s else { return Ok(()) };
-        let mut paid_until = self.account.paid_until.lock().expect("no arithmetic here panics");
+        let Some(rate) = self.checked.grant.quota.calls_per_s else { return Ok(()) };
+        let mut paid_until = self.usage.paid_until.lock().expect("no arithmetic here panics");
         let now = Instant::now();
         let next = paid_until.unwrap_or(now).max(now) + Duration::from_secs(1) / rate.get();
         if next > now + BURST {

@@ -25,9 +25,9 @@ use meridian_model::{Cluster, cost};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::JoinSet;
 
-use super::bulk::Answers;
-use super::http::HttpError;
+use super::errors::HttpError;
 use super::memory::{MemoryCharge, ResponseCharge};
+use super::responder::Answers;
 use super::service::FrontEnd;
 use super::session::ServerSession;
 
@@ -36,7 +36,7 @@ const READ_BYTES: usize = 16 << 10;
 /// Room for most answers, so that their buffer is allocated once.
 const ANSWER_BYTES: usize = 1 << 10;
 
-/// Left in the response, for the task that owns the connection.
+/// Left in the response's extensions, for the task that owns the connection.
 #[derive(Clone)]
 pub(crate) struct Upgrade {
     front: Arc<FrontEnd>,
@@ -68,7 +68,7 @@ impl Upgrade {
         let Some(threads) = service.bulk_threads() else {
             return poll_fn(|context| connection.poll(context)).await;
         };
-        // The set stops its task if this one is stopped, which is how a connection is hung up on.
+        // The set aborts its task if this task is aborted, which is how a client is disconnected.
         let ((thread, answers), mut task) = (threads.next(), JoinSet::new());
         let mut next = Some(Box::new(connection));
         while let Some(connection) = next {
@@ -88,12 +88,12 @@ struct UpgradedConnection {
     session: ServerSession,
     socket: MaybeTlsStream,
     deframer: Deframer,
-    /// For what the deframer holds, if that is much.
+    /// For the bytes that the deframer holds, beyond one read's worth.
     charge: Option<MemoryCharge>,
     /// The deframer holds a request that there was no room for.
     is_blocked: bool,
-    /// Or a large one, which is not decoded until this has finished.
-    turn: Option<BoxFuture<'static, ()>>,
+    /// The deframer holds a large request, which is decoded once this has finished.
+    yielding: Option<BoxFuture<'static, ()>>,
     /// The client has closed its side.
     is_closed: bool,
     /// One message's worth of answers, and how much of it the socket has taken.
@@ -111,7 +111,7 @@ impl UpgradedConnection {
             deframer: Deframer::default(),
             charge: None,
             is_blocked: false,
-            turn: None,
+            yielding: None,
             is_closed: false,
             unsent: Vec::new(),
             sent: 0,
@@ -119,14 +119,16 @@ impl UpgradedConnection {
         }
     }
 
-    /// Gives itself back if it is to go on elsewhere. `bulk` leads here, if this is a bulk thread.
+    /// Serves the session on this thread, and returns it if it should move to another. `bulk` is
+    /// this thread's sender, if this is a bulk thread.
     async fn serve_here(
         mut self: Box<Self>,
         bulk: Option<Answers>,
     ) -> Result<Option<Box<Self>>, BoxError> {
         let is_bulk = bulk.is_some();
         self.session.thread = bulk;
-        // With no descriptor to spare it still works, but is woken through its last thread.
+        // If no descriptor is free the socket still works, but is woken through its previous
+        // thread.
         let _ = self.socket.move_here();
         let is_moving = poll_fn(|context| match self.poll(context) {
             Poll::Pending if self.session.runs_transactions() == is_bulk => Poll::Ready(Ok(true)),
@@ -153,7 +155,7 @@ impl UpgradedConnection {
                 frames::put_ping(&mut self.unsent);
             }
             if self.unsent.is_empty() {
-                let is_over = self.is_closed && !self.is_blocked && self.session.owes_nothing();
+                let is_over = self.is_closed && !self.is_blocked && self.session.is_idle();
                 return if is_over { Poll::Ready(Ok(())) } else { Poll::Pending };
             }
         }
@@ -163,8 +165,8 @@ impl UpgradedConnection {
     fn receive(&mut self, context: &mut Context<'_>) -> Result<(), BoxError> {
         let mut is_retried = false;
         loop {
-            if let Some(turn) = &mut self.turn {
-                if turn.poll_unpin(context).is_pending() {
+            if let Some(yielding) = &mut self.yielding {
+                if yielding.poll_unpin(context).is_pending() {
                     return Ok(());
                 }
                 is_retried = false;
@@ -186,15 +188,16 @@ impl UpgradedConnection {
     }
 
     fn admit(&mut self, piece: &[u8]) -> Result<(), Error> {
-        let Self { session, deframer, turn, .. } = self;
-        let mut has_turn = turn.take().is_some();
+        let Self { session, deframer, yielding, .. } = self;
+        let mut has_yielded = yielding.take().is_some();
         self.charge = None;
         self.is_blocked = !deframer.feed(piece, MESSAGE_BYTES, |tag, body| {
             match tag {
                 PING => session.ping(),
                 _ if !session.has_room() => return false,
-                _ if body.len() >= cost::HEAVY && !std::mem::take(&mut has_turn) => {
-                    *turn = Some(session.front.offload.clone().yield_to_others(body.len()).boxed());
+                _ if body.len() >= cost::HEAVY && !std::mem::take(&mut has_yielded) => {
+                    *yielding =
+                        Some(session.front.offload.clone().yield_to_others(body.len()).boxed());
                     return false;
                 }
                 _ => session.start(tag, body.len(), frames::read_request(body)),

@@ -1,5 +1,5 @@
-//! Serves a watch by pulling. A step is fetched only when the subscriber has taken the one before,
-//! so a slow subscriber holds a page or two, and holds nobody up.
+//! Serves a watch by pulling. A step is fetched only when the subscriber has taken the previous
+//! one, so a slow subscriber holds a page or two, and delays nobody else.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,11 +10,12 @@ use meridian_model::Bookmark;
 use meridian_model::api::{CallRequest, Error, Reply};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::service::{ChargedResult, FrontEnd};
+use super::responder::ChargedResult;
+use super::service::FrontEnd;
 
 /// The first call waits only this long for entries, since the subscriber has no headers yet.
 const OPENING_WAIT: Duration = Duration::from_millis(200);
-/// After a refusal that gives no hint.
+/// The wait after a refusal that has no `retry_after`.
 const RETRY_WAIT: Duration = Duration::from_millis(100);
 
 /// Takes the first step, so that a watch that cannot start fails as a plain call does. Each item

@@ -20,7 +20,7 @@ use meridian_model::api::Error;
 use tonic::codec::{BufferSettings, DecodeBuf, Decoder};
 use tonic::{Status, Streaming};
 
-use crate::front::memory::{MemoryCharge, ResponseCharge, stamped};
+use crate::front::memory::{MemoryCharge, ResponseCharge, with_charge};
 use crate::front::service::FrontEnd;
 
 /// A flag, and the length of the message that follows.
@@ -75,7 +75,7 @@ pub(super) async fn response_message(
         let length = (bytes.len() - HEADER_BYTES) as u32;
         bytes[1..HEADER_BYTES].copy_from_slice(&length.to_be_bytes());
         bytes.shrink_to(BUFFER_BYTES);
-        stamped(bytes, charges)
+        with_charge(bytes, charges)
     };
     front.offload.run(charged, encode).await
 }

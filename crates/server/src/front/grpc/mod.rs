@@ -18,8 +18,10 @@ use meridian_model::api::{CallResponse, Error};
 use meridian_model::{Cluster, limits};
 use tonic::{Status, Streaming};
 
+use super::errors::CallResult;
 use super::memory::ResponseCharge;
-use super::service::{CallResult, ChargedResult, FrontEnd};
+use super::responder::ChargedResult;
+use super::service::FrontEnd;
 use super::session::ServerSession;
 use super::watch;
 
@@ -152,7 +154,7 @@ impl Stream for GrpcSession {
         let (pong, charges) = self.session.take(context.waker(), |tag, it| answers.push((tag, it)));
         if pong || !answers.is_empty() {
             Poll::Ready(Some(Ok(ResponseBatch { answers, pong, charges })))
-        } else if !self.session.owes_nothing() {
+        } else if !self.session.is_idle() {
             // Ending now as `unauthenticated` would claim that the open calls had no effect.
             Poll::Pending
         } else if self.incoming.is_none() {

@@ -1,0 +1,46 @@
+//! How the front end's errors are made, and how they are sent over HTTP.
+
+use std::time::Duration;
+
+use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use meridian_api::json;
+use meridian_model::api::{CallResponse, Code, Error};
+
+pub(crate) type CallResult = Result<CallResponse, Error>;
+
+pub(crate) fn overloaded(why: &str) -> Error {
+    Error::new(Code::Overloaded, why).retry_after(Duration::from_millis(100))
+}
+
+pub(crate) struct HttpError(Error);
+
+impl From<Error> for HttpError {
+    fn from(error: Error) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for HttpError {
+    fn into_response(self) -> Response {
+        let mut response = json_response(json::error_status(&self.0), error_text(&self.0));
+        if self.0.code.is_refusal() {
+            let seconds = self.0.retry_after.unwrap_or_default().as_millis().div_ceil(1_000).max(1);
+            response.headers_mut().insert(RETRY_AFTER, (seconds as u64).into());
+        } else if self.0.code == Code::Unauthenticated {
+            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
+    }
+}
+
+pub(crate) fn json_response(status: u16, body: Bytes) -> Response {
+    let status = StatusCode::from_u16(status).expect("every status in the API is a valid one");
+    (status, [(CONTENT_TYPE, "application/json")], body).into_response()
+}
+
+pub(crate) fn error_text(error: &Error) -> Bytes {
+    format!("{}\n", json::error(error)).into()
+}
