@@ -17,6 +17,8 @@ instructions that wait for memory, each about 0.7% of the thread. No function of
   lie inline. The generator hands operations over without a channel, and tallies 32 at a time.
 - **What a read found travels packed** (`model/cells.rs`). The store, the gateway and the client each used to build
   every cell, and encode it again.
+  That container has since been given back too, for a `Vec<Cell>`: by the table below it saved the stores nothing and the gateways
+  at most 2%. The hand-written encoding of short strings in a write went with it. Neither exchange was timed by itself.
 - **The gateway's calls stay where they lie** (`gateway/rack.rs`), and are swept only when one may be due.
   That hand-made map has since been given back: the gateway gained 2% from all these changes together, and a `BTreeMap`
   of boxed calls moves as little, for one allocation a call. The exchange was not timed by itself.

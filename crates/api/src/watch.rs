@@ -76,7 +76,7 @@ impl WatchCursor {
             ) => {
                 *at = At::Exactly(*position);
                 if let Some((key, state)) = entities.last() {
-                    let last = state.cells.borrowed().last().filter(|_| *partial);
+                    let last = state.cell_refs().last().filter(|_| *partial);
                     (*after, *after_attribute) = (Some(key.clone()), last.map(|it| it.0.into()));
                 }
                 Ok(Duration::ZERO)

@@ -58,7 +58,7 @@ pub struct Certifier {
 
 impl Certifier {
     /// A certifier that knows what `checkpoint` does. Before it can rule it must
-    /// [`Certifier::previous_outcome`] the verdict batches from the checkpoint's horizon to the
+    /// [`Certifier::replay_writes`] the verdict batches from the checkpoint's horizon to the
     /// checkpoint.
     pub fn restore(checkpoint: &[u8]) -> Self {
         Self { recent: RecentWrites::default(), durable: records::read(checkpoint) }
@@ -169,7 +169,7 @@ impl Certifier {
 
     /// Takes in the next verdict batch, as if this certifier had made it.
     pub fn adopt(&mut self, verdict_batch: &VerdictBatch) {
-        self.previous_outcome(verdict_batch);
+        self.replay_writes(verdict_batch);
         self.durable.epoch_ends.pass(&verdict_batch.layout);
         self.durable.outcomes.sweep(verdict_batch.layout.time);
         if verdict_batch.import.is_some() {
@@ -182,7 +182,7 @@ impl Certifier {
     }
 
     /// Takes in a verdict batch that the checkpoint already covers.
-    pub fn previous_outcome(&mut self, verdict_batch: &VerdictBatch) {
+    pub fn replay_writes(&mut self, verdict_batch: &VerdictBatch) {
         self.recent.forget_through(verdict_batch.horizon.position);
         verdict_batch.verdicts.iter().for_each(|verdict| self.remember_writes(verdict));
     }

@@ -5,5 +5,5 @@ use meridian_model::{Format, FormatRegistry};
 use crate::certifier::CertifierCheckpoint;
 
 pub fn describe_formats(formats: &mut impl FormatRegistry) {
-    formats.shape::<CertifierCheckpoint>(Format::Checkpoints, "judge");
+    formats.shape::<CertifierCheckpoint>(Format::Checkpoints, "certifier");
 }

@@ -1,6 +1,6 @@
 //! Turns folds into dense positions, from lengths alone.
 
-use meridian_model::{BlockId, Index, KeyHash, LogTime, Position, Region, codec};
+use meridian_model::{BlockId, Index, KeyHash, LogTime, Position, Region};
 use meridian_protocol::records::{
     self, BatchRun, Block, Fold, FoldLayout, Proposal, Proposals, StripeGrowth,
 };
@@ -10,7 +10,7 @@ use meridian_replication::CommittedTape;
 const ENTRY_WEIGHT: u64 = 128;
 
 /// What a block holds, read without decoding its proposals.
-#[derive(Debug, Default)]
+#[derive(Debug, PartialEq, Eq)]
 pub struct BlockHeader {
     pub time: LogTime,
     pub growth: Vec<StripeGrowth>,
@@ -20,8 +20,8 @@ pub struct BlockHeader {
 
 impl BlockHeader {
     pub fn of(block: &[u8]) -> Self {
-        // The proposals start with their count. An empty record is an empty block.
-        let (time, growth, budget, proposals) = codec::decode_prefix(block).unwrap_or_default();
+        // These are the leading fields of `Block`, and the first of `Proposals`.
+        let (time, growth, budget, proposals) = records::read_prefix(block);
         Self { time, growth, budget, proposals }
     }
 

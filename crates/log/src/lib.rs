@@ -23,9 +23,9 @@ pub use formats::describe_formats;
 use keys::RecentKeys;
 pub use layout::{BlockHeader, PositionedProposal, ProposalBatch, lay_out};
 pub use merge_lag::MergeLagDetector;
-pub use merger::{MOST_FOLD_BYTES, Merger, RegionLog};
+pub use merger::{MAX_FOLD_BYTES, Merger, RegionLog};
 pub use sequencer::{PROPOSALS_BYTES, Sequencer};
-pub use stripe::{LEADER_BYTES, MOST_GROWTH_BYTES, StripeLog, dedup_snapshot};
+pub use stripe::{LEADER_BYTES, MAX_GROWTH_BYTES, StripeLog, dedup_snapshot};
 
 /// Encodes a record for a group to propose.
 fn record(value: &impl serde::Serialize) -> Vec<u8> {

@@ -46,7 +46,7 @@ const REGION_BYTES: u64 = 4 << 20;
 /// of large blocks, it holds no more than this, one region's helping, and one block.
 const FOLD_BYTES: u64 = 4 * REGION_BYTES;
 /// The most that a fold can cost, but for the plain writes in its last block.
-pub const MOST_FOLD_BYTES: usize = (FOLD_BYTES + REGION_BYTES) as usize + MOST_BLOCK_BYTES;
+pub const MAX_FOLD_BYTES: usize = (FOLD_BYTES + REGION_BYTES) as usize + MOST_BLOCK_BYTES;
 
 /// One regional log as a hub holds it.
 #[derive(Clone, Copy)]
@@ -292,34 +292,20 @@ fn region_portion(
 
 #[cfg(test)]
 mod tests {
-    use std::ops::RangeInclusive;
-    use std::sync::Arc;
 
     use meridian_model::{Stripe, StripeOffset};
-    use meridian_protocol::disk::{RecoveredDisk, TapeId, TapeReader, TapeRecord};
+    use meridian_protocol::disk::{RecoveredDisk, TapeId};
     use meridian_protocol::records::{Block, StripeGrowth, StripeLength};
     use meridian_replication::Tape;
 
     use super::*;
-
-    struct NoTapeReader;
-
-    impl TapeReader for NoTapeReader {
-        fn read(&self, _: TapeId, _: RangeInclusive<Index>, _: usize) -> Vec<TapeRecord> {
-            unreachable!("nothing is synced")
-        }
-    }
 
     /// Of a thousand blocks, each with this many writes and bytes, and this much budget.
     fn backlog(writes: u64, bytes: u64, budget: u64) -> Tape {
         let to = StripeLength { writes: StripeOffset(writes), bytes, ..StripeLength::default() };
         let growth = vec![StripeGrowth { stripe: Stripe(0), from: StripeLength::default(), to }];
         let block = codec::encode(&Block { growth, budget, ..Block::default() });
-        let empty = RecoveredDisk {
-            tapes: Default::default(),
-            tape_reader: Arc::new(NoTapeReader),
-            identity: Default::default(),
-        };
+        let empty = RecoveredDisk::empty();
         let mut tape = Tape::open(TapeId::Folds, &empty, 0);
         tape.extend(vec![block; 1_000], &mut DiskQueue::default());
         tape

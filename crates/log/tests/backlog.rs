@@ -1,12 +1,11 @@
 //! How far, and how fast, the merger's leader may fold a region that is not level.
 
-use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
+use std::ops::Range;
 use std::time::Duration;
 
 use meridian_log::BacklogLimiter;
-use meridian_model::{BlockNumber, Index, Instant, Lane, LogTime, Peer, Region, Stripe, codec};
-use meridian_protocol::disk::{RecoveredDisk, TapeId, TapeReader, TapeRecord};
+use meridian_model::{BlockNumber, Instant, Lane, LogTime, Peer, Region, Stripe, codec};
+use meridian_protocol::disk::{RecoveredDisk, TapeId};
 use meridian_protocol::records::{Block, StripeGrowth, StripeLength};
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{Readiness, RegionHealth};
@@ -17,14 +16,6 @@ const BLOCKS_PER_S: u64 = 100;
 const TICK: Duration = Duration::from_millis(5);
 const EAST: Range<usize> = 0..3;
 const WEST: Range<usize> = 6..9;
-
-struct NoTapeReader;
-
-impl TapeReader for NoTapeReader {
-    fn read(&self, _: TapeId, _: RangeInclusive<Index>, _: usize) -> Vec<TapeRecord> {
-        unreachable!("nothing is synced")
-    }
-}
 
 /// It folds all that it may. Every region's log has the same blocks.
 struct MergerHarness {
@@ -46,11 +37,7 @@ impl MergerHarness {
             let time = LogTime::from_micros(nth * 1_000_000 / BLOCKS_PER_S);
             codec::encode(&Block { time, growth, ..Block::default() })
         };
-        let empty = RecoveredDisk {
-            tapes: Default::default(),
-            tape_reader: Arc::new(NoTapeReader),
-            identity: Default::default(),
-        };
+        let empty = RecoveredDisk::empty();
         let mut blocks = Tape::open(TapeId::Folds, &empty, 0);
         blocks.extend((0..BLOCKS).map(block), &mut DiskQueue::default());
         let report = Readiness {

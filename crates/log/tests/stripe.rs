@@ -1,32 +1,21 @@
 //! What a stripe's leader acks, and when.
 
+mod support;
+
 use std::num::NonZeroU32;
-use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_log::{ClockQuorum, StripeLog, dedup_snapshot};
 use meridian_model::api::{Ack, IdempotencyKey};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{
-    BatchNumber, BlockId, Cluster, ClusterId, Fingerprint, Index, Instant, KeyHash, Lane, Origin,
-    Peer, Position, Region, RequestId, Stripe, StripeOffset, ValueRef,
+    BatchNumber, BlockId, Cluster, ClusterId, Fingerprint, Instant, KeyHash, Lane, Origin, Peer,
+    Position, Region, RequestId, Stripe, StripeOffset, ValueRef,
 };
-use meridian_protocol::disk::{RecoveredDisk, TapeId, TapeReader, TapeRecord};
+use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{BatchRun, BatchedWrite, StripeGrowth, StripeLength};
-use meridian_protocol::{
-    AdminCommand, BootId, CorrelationId, DenialReason, Effect, Message, SendIntervals, WriteAck,
-};
-use meridian_replication::{DiskQueue, RaftGroup, RaftGroupConfig};
-
-/// Every record stays in memory.
-struct NoTapeReader;
-
-impl TapeReader for NoTapeReader {
-    fn read(&self, _: TapeId, range: RangeInclusive<Index>, _: usize) -> Vec<TapeRecord> {
-        panic!("{range:?} was read from the disk")
-    }
-}
+use meridian_protocol::{CorrelationId, DenialReason, Effect, Message, SendIntervals, WriteAck};
+use meridian_replication::DiskQueue;
 
 /// The leader of a group of one, which commits a write when its disk syncs.
 struct StripeHarness {
@@ -49,31 +38,13 @@ impl StripeHarness {
 
     fn among(stripes: u16) -> Self {
         let me = Peer::Stripe { region: Region(0), stripe: Stripe(0), lane: Lane(0) };
-        let config = RaftGroupConfig {
-            tape: TapeId::Batches(Origin::default()),
-            members: vec![me],
-            me,
-            boot: BootId(1),
-            tail_bytes: usize::MAX,
-            message_bytes: 1 << 20,
-            wide_area: false,
-        };
-        let empty = RecoveredDisk {
-            tapes: Default::default(),
-            tape_reader: Arc::new(NoTapeReader),
-            identity: Default::default(),
-        };
-        let log = StripeLog::new(
-            RaftGroup::open(config, &empty, Instant::ZERO),
-            ClockQuorum::default(),
-            SendIntervals::default(),
-        )
-        .in_cluster(
-            &Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, stripes)).unwrap(),
-        );
+        let mut disk = DiskQueue::default();
+        let group = support::group_of_one(TapeId::Batches(Origin::default()), me, &mut disk);
+        let file = ClusterFile::example(ClusterId(1), &["east"], 1, stripes);
+        let log = StripeLog::new(group, ClockQuorum::default(), SendIntervals::default());
         let mut leader = Self {
-            log,
-            disk: DiskQueue::default(),
+            log: log.in_cluster(&Cluster::new(file).unwrap()),
+            disk,
             now: Instant::ZERO,
             client: 0,
             sequence: 0,
@@ -82,7 +53,6 @@ impl StripeHarness {
             correlation_id: CorrelationId(0),
             term: 0,
         };
-        leader.log.group.on_admin(AdminCommand::Bootstrap(BootId(1)), &mut leader.disk);
         while leader.log.group.leading().is_none() {
             leader.commit();
         }
@@ -109,14 +79,8 @@ impl StripeHarness {
 
     fn commit(&mut self) {
         self.now = self.now + Duration::from_millis(50);
-        let mut effects = Vec::new();
-        self.log.tick(self.now, &mut self.disk, &mut effects);
-        self.disk.flush(self.now, &mut effects);
-        for effect in effects {
-            if let Effect::Write { sync: Some(sync), .. } = effect {
-                self.log.group.on_synced(sync, &mut Vec::new());
-            }
-        }
+        self.log.tick(self.now, &mut self.disk, &mut Vec::new());
+        support::sync(&mut self.log.group, &mut self.disk, self.now);
         self.log.tick(self.now, &mut self.disk, &mut Vec::new());
     }
 
@@ -247,14 +211,14 @@ fn a_replica_that_missed_a_position_fetches_it_and_never_says_too_old() {
     };
     let with_gaps = absent.log.checkpoint(&mut absent.disk);
     assert!(absent.log.has_gaps());
-    assert_eq!(
-        dedup_snapshot::reach(&with_gaps),
-        BatchNumber::ZERO,
-        "it would replace a better one"
-    );
+    let reach = dedup_snapshot::reach(&with_gaps);
+    assert_eq!(reach, Some(BatchNumber::ZERO), "or it would replace a complete snapshot");
     assert_eq!(resend(&mut absent), [Err(DenialReason::Deferred)]);
 
-    absent.log.fill_gaps(&present.log.checkpoint(&mut present.disk));
+    let complete = present.log.checkpoint(&mut present.disk);
+    let reaches = [&complete[..], &complete[..1]].map(dedup_snapshot::reach);
+    assert_eq!(reaches, [Some(present.log.length().batches), None]);
+    absent.log.fill_gaps(&complete);
     assert_eq!(resend(&mut absent), [Ok(WriteAck::Global(Position(7)))]);
     absent.log.checkpoint(&mut absent.disk);
     assert!(!absent.log.has_gaps());

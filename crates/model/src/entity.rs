@@ -275,17 +275,7 @@ impl<'a, N: AsRef<str>> FromIterator<(N, Option<ValueRef<'a>>)> for Changes {
     fn from_iter<I: IntoIterator<Item = (N, Option<ValueRef<'a>>)>>(changes: I) -> Self {
         let mut packed = Vec::with_capacity(512);
         for (name, value) in changes {
-            match (name.as_ref(), value) {
-                // What the codec makes of short strings, without its calls for each byte.
-                (name, Some(ValueRef::String(text))) if name.len().max(text.len()) < 0x80 => {
-                    packed.push(name.len() as u8);
-                    packed.extend_from_slice(name.as_bytes());
-                    packed.extend_from_slice(ChangeDecoder::SOME_STRING.as_bytes());
-                    packed.push(text.len() as u8);
-                    packed.extend_from_slice(text.as_bytes());
-                }
-                change => codec::encode_into(&change, &mut packed),
-            }
+            codec::encode_into(&(name.as_ref(), value), &mut packed);
         }
         Self::copy_logged_bytes(&packed)
     }

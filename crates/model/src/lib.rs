@@ -5,7 +5,6 @@
 mod access;
 pub mod api;
 mod bookmark;
-mod cells;
 pub mod cluster;
 pub mod codec;
 pub mod cost;

@@ -5,8 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 
-pub use crate::cells::{Cell, CellPacker, CellRef, Cells};
-use crate::{Buckets, Entry, Key, KeyScope, Name, Position, Selection, Value, Write, limits};
+use crate::{
+    Buckets, Entry, Key, KeyScope, Name, Position, Selection, Value, ValueRef, Write, cost, limits,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Query {
@@ -147,7 +148,7 @@ pub enum QueryError {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct EntityState {
     /// Attributes written since the entity was last removed (or by that same write), by name.
-    pub cells: Cells,
+    pub cells: Vec<Cell>,
     /// When the whole entity was last removed, which is the version of every other attribute.
     pub removed_at: Option<Position>,
 }
@@ -155,7 +156,7 @@ pub struct EntityState {
 impl EntityState {
     /// Just after its removal.
     pub fn removed(at: Position) -> Self {
-        Self { cells: Cells::default(), removed_at: Some(at) }
+        Self { cells: Vec::new(), removed_at: Some(at) }
     }
 
     pub fn cell(&self, attribute: &str) -> Option<&Cell> {
@@ -164,6 +165,40 @@ impl EntityState {
 
     pub fn value(&self, attribute: &str) -> Option<&Value> {
         self.cell(attribute)?.value.as_ref()
+    }
+
+    pub fn cell_refs(&self) -> impl Iterator<Item = CellRef<'_>> {
+        self.cells.iter().map(Cell::as_ref)
+    }
+
+    /// Roughly the memory that the cells take.
+    pub fn weight(&self) -> usize {
+        self.cell_refs().map(|(name, _, value)| cost::attribute(name, value)).sum()
+    }
+}
+
+/// One attribute of an entity, as a read finds it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cell {
+    pub attribute: Name,
+    /// The position of the last write to the attribute.
+    pub version: Position,
+    /// `None` if that write removed the attribute.
+    pub value: Option<Value>,
+}
+
+/// A borrowed [`Cell`], with the same encoding.
+pub type CellRef<'a> = (&'a str, Position, Option<ValueRef<'a>>);
+
+impl Cell {
+    pub fn as_ref(&self) -> CellRef<'_> {
+        (&self.attribute, self.version, self.value.as_ref().map(Value::as_ref))
+    }
+}
+
+impl From<CellRef<'_>> for Cell {
+    fn from((attribute, version, value): CellRef<'_>) -> Self {
+        Self { attribute: attribute.into(), version, value: value.map(ValueRef::to_owned) }
     }
 }
 

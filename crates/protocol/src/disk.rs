@@ -125,6 +125,20 @@ pub struct RecoveredDisk {
     pub identity: DiskIdentity,
 }
 
+impl RecoveredDisk {
+    /// An empty disk for a test whose records all stay in memory. Reading one back panics.
+    pub fn empty() -> Self {
+        struct NoRecords;
+        impl TapeReader for NoRecords {
+            fn read(&self, tape: TapeId, at: RangeInclusive<Index>, _: usize) -> Vec<TapeRecord> {
+                panic!("{at:?} of {tape:?} was read from an empty disk")
+            }
+        }
+        let (tapes, identity) = Default::default();
+        Self { tapes, tape_reader: Arc::new(NoRecords), identity }
+    }
+}
+
 /// Tells a disk from a copy of it, such as a backup that has been restored.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DiskIdentity {

@@ -45,7 +45,7 @@ pub struct SendIntervals {
     /// Of plain writes: a whole number of [`BEAT`]s.
     pub beat: Duration,
     /// The same, of the hubs' news to gateways. A transaction may have to wait for that.
-    pub news: Duration,
+    pub progress: Duration,
 }
 
 impl Default for SendIntervals {
@@ -74,12 +74,13 @@ impl PeerCounts {
     pub fn intervals(self) -> SendIntervals {
         let Self { stripes, express, ordinary } = self;
         let transacting = if express == 0 { ordinary } else { express };
-        let news = BEAT * (express + ordinary).div_ceil(GATEWAYS_TO_A_BEAT).clamp(1, MOST_BEATS);
+        let progress =
+            BEAT * (express + ordinary).div_ceil(GATEWAYS_TO_A_BEAT).clamp(1, MOST_BEATS);
         SendIntervals {
             folds: FOLD_SLOT * (FOLD_MESSAGES_PER_STRIPE * stripes + transacting),
             proposals: PROPOSAL_SLOT * transacting.saturating_sub(FEW_GATEWAYS),
-            beat: news.max(if stripes > FEW_STRIPES { 2 * BEAT } else { BEAT }),
-            news,
+            beat: progress.max(if stripes > FEW_STRIPES { 2 * BEAT } else { BEAT }),
+            progress,
         }
     }
 }

@@ -16,7 +16,6 @@ use meridian_model::{
     FoldNumber, Key, KeyHash, LogTime, Origin, Outcome, Position, Region, RequestId, Stripe,
     StripeOffset, Transaction, Value, Write, codec, cost, limits,
 };
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
 
@@ -26,17 +25,20 @@ use crate::{CorrelationId, DenialReason};
 
 /// The quickest that also codes letters by their frequency, which is half of the gain.
 const ZSTD_LEVEL: i32 = 1;
+const ONE_TYPE: &str = "a tape holds records of one type";
 
 /// Decodes a record's data. An empty record, which Raft added, reads as the default.
 ///
 /// # Panics
 /// If it is not a `T`. Only a group's leader or a certifier makes records, and both disks and
 /// connections checksum them, so that would be a bug and not bad input.
-pub fn read<T: DeserializeOwned + Default>(data: &[u8]) -> T {
-    if data.is_empty() {
-        return T::default();
-    }
-    codec::decode(data).expect("a tape holds records of one type")
+pub fn read<'a, T: Deserialize<'a> + Default>(data: &'a [u8]) -> T {
+    if data.is_empty() { T::default() } else { codec::decode(data).expect(ONE_TYPE) }
+}
+
+/// Like [`read`], for only the leading fields of a record.
+pub fn read_prefix<'a, T: Deserialize<'a> + Default>(data: &'a [u8]) -> T {
+    if data.is_empty() { T::default() } else { codec::decode_prefix(data).expect(ONE_TYPE) }
 }
 
 /// A plain write.
@@ -70,43 +72,54 @@ pub struct BatchedWriteRef<'a> {
     pub changes: RawBytes<'a>,
 }
 
+/// A batch as its tape holds it: two fields that can be read without decompressing, and the rest.
+#[derive(Serialize, Deserialize)]
+pub struct BatchRecord<'a> {
+    /// Log time by the leaders' own clocks. Unlike [`Batch::time`] it advances while the region is
+    /// cut off, so it tells how fast a backlog was written.
+    pub measured: LogTime,
+    /// A regional ack is waiting, so the batch may be sealed before any other region has it.
+    pub is_urgent: bool,
+    plain_len: usize,
+    #[serde(borrow)]
+    compressed: RawBytes<'a>,
+}
+
+impl<'a> BatchRecord<'a> {
+    /// `None` for an empty record, which Raft added. Panics as [`read`] does.
+    pub fn of(record: &'a [u8]) -> Option<Self> {
+        (!record.is_empty()).then(|| codec::decode(record).expect(ONE_TYPE))
+    }
+}
+
 impl Batch {
-    /// The time as its leaders alone `measured` it, whether it [`is_urgent`](Self::is_urgent), and
-    /// then its whole encoding, compressed. That time goes on while the region is cut off, and
-    /// so says how fast a backlog was written.
+    /// Compresses the batch, and encodes it as a [`BatchRecord`].
     pub fn pack(&self, measured: LogTime, is_urgent: bool) -> Vec<u8> {
         thread_local!(static ZSTD: RefCell<Compressor<'static>> =
             Compressor::new(ZSTD_LEVEL).expect("the level is a valid one").into());
         let plain = codec::encode(self);
-        let packed =
-            ZSTD.with_borrow_mut(|zstd| zstd.compress(&plain)).expect("any bytes compress");
-        codec::encode(&(measured, is_urgent, plain.len(), RawBytes(&packed))).into()
+        let bytes = ZSTD.with_borrow_mut(|zstd| zstd.compress(&plain)).expect("any bytes compress");
+        let (plain_len, compressed) = (plain.len(), RawBytes(&bytes));
+        codec::encode(&BatchRecord { measured, is_urgent, plain_len, compressed }).into()
     }
 
-    /// Whether the batch in a record was to be sealed at once, and so has its block right behind it.
+    /// See [`BatchRecord::is_urgent`].
     pub fn is_urgent(record: &[u8]) -> bool {
-        codec::decode_prefix(record).is_ok_and(|(_, is_urgent): (LogTime, bool)| is_urgent)
+        BatchRecord::of(record).is_some_and(|record| record.is_urgent)
     }
 
-    /// The encoding of the batch in a record. An empty record, which Raft added, stays empty.
+    /// The uncompressed encoding of the batch in a record. An empty record stays empty.
     pub fn unpack(record: &[u8]) -> Bytes {
         thread_local!(static ZSTD: RefCell<Decompressor<'static>> = RefCell::default());
-        if record.is_empty() {
-            return Bytes::new();
-        }
-        let (_, _, length, RawBytes(packed)): (LogTime, bool, _, _) =
-            codec::decode(record).expect("a tape holds records of one type");
-        let plain = ZSTD.with_borrow_mut(|zstd| zstd.decompress(packed, length));
-        plain.expect("a tape holds records of one type").into()
+        let Some(record) = BatchRecord::of(record) else { return Bytes::new() };
+        let (RawBytes(compressed), len) = (record.compressed, record.plain_len);
+        ZSTD.with_borrow_mut(|zstd| zstd.decompress(compressed, len)).expect(ONE_TYPE).into()
     }
 
-    /// The same as [`read`] of what was unpacked, but it copies and checks nothing. Every replica in
-    /// every region opens every batch, so this is the most used decoder of all.
+    /// Decodes an unpacked batch without copying its writes or checking their text. Every replica
+    /// in every region does this to every batch.
     pub fn open(data: &[u8]) -> (LogTime, Vec<BatchedWriteRef<'_>>) {
-        if data.is_empty() {
-            return Default::default();
-        }
-        codec::decode(data).expect("a tape holds records of one type")
+        read(data)
     }
 }
 
@@ -125,7 +138,7 @@ impl BatchedWriteRef<'_> {
 }
 
 fn text(RawBytes(bytes): RawBytes<'_>) -> Key {
-    Key::from_utf8(bytes).expect("a tape holds records of one type")
+    Key::from_utf8(bytes).expect(ONE_TYPE)
 }
 
 /// How long one region's share of one stripe is.
@@ -403,9 +416,8 @@ pub struct CommitBatch {
 
 impl CommitBatch {
     /// The same as [`read`], without the entries or the import, which only a feed needs.
-    pub fn outline(data: &[u8]) -> Self {
-        let (after, through, time, horizon, runs) =
-            codec::decode_prefix(data).expect("a tape holds records of one type");
+    pub fn read_header(data: &[u8]) -> Self {
+        let (after, through, time, horizon, runs) = read_prefix(data);
         Self { after, through, time, horizon, runs, ..Self::default() }
     }
 }

@@ -5,7 +5,7 @@
 //! decides answers, and so must be the same everywhere.
 
 use meridian_certifier::{FILTER_BYTES, TURNS_BYTES};
-use meridian_log::{LEADER_BYTES, MOST_FOLD_BYTES, MOST_GROWTH_BYTES, PROPOSALS_BYTES};
+use meridian_log::{LEADER_BYTES, MAX_FOLD_BYTES, MAX_GROWTH_BYTES, PROPOSALS_BYTES};
 use meridian_replication::{EARLY_BYTES, GATED_APPENDS, SESSIONS_BYTES, Tape};
 
 use crate::RoleBudget;
@@ -19,7 +19,7 @@ const CHECKPOINT_BYTES: usize = SESSIONS_BYTES / 2;
 /// No screen request or response, verdict batch, commit batch or feed record is larger. A verdict
 /// can repeat its transaction's pre-read and add its conflicts, or be a remembered one, and so
 /// takes up to three times its cost. A feed record has one stripe's plain writes too.
-pub const MOST_RECORD_BYTES: usize = 3 * MOST_FOLD_BYTES + MOST_GROWTH_BYTES;
+pub const MOST_RECORD_BYTES: usize = 3 * MAX_FOLD_BYTES + MAX_GROWTH_BYTES;
 
 impl RoleBudget {
     pub fn hub_memory(&self, regions: usize) -> u64 {
@@ -29,7 +29,7 @@ impl RoleBudget {
         // The folds being certified and their probes; and the next one's results, verdict batch and
         // record.
         let certifications =
-            2 * CERTIFICATIONS_WEIGHT as usize + FOUND_BYTES + FILTER_BYTES + 3 * MOST_FOLD_BYTES;
+            2 * CERTIFICATIONS_WEIGHT as usize + FOUND_BYTES + FILTER_BYTES + 3 * MAX_FOLD_BYTES;
         let certifier =
             self.window_size.weight as usize + SESSIONS_BYTES + CHECKPOINT_BYTES + COPIES_BYTES;
         (tapes

@@ -1,6 +1,5 @@
 //! A hub takes back what it said it was ready for, once the disk behind that may be gone.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +8,7 @@ use meridian_model::{
     BatchNumber, BlockNumber, Cluster, ClusterId, Epoch, Index, Instant, Lane, Origin, Peer,
     Region, Stripe, codec,
 };
-use meridian_protocol::disk::{DiskIdentity, RecoveredDisk, TapeId, TapeReader, TapeRecord};
+use meridian_protocol::disk::{RecoveredDisk, TapeId};
 use meridian_protocol::records::{Block, StripeGrowth, StripeLength};
 use meridian_protocol::{
     AdminCommand, BootId, Effect, Input, Message, Role, StripeReport, TailDigest, TapeMessage,
@@ -20,14 +19,6 @@ use meridian_roles::{Hub, RoleBudget};
 const BOOT: BootId = BootId(1);
 const HOME: Region = Region(0);
 const REMOTE: Region = Region(1);
-
-struct NoTapeReader;
-
-impl TapeReader for NoTapeReader {
-    fn read(&self, _: TapeId, _: RangeInclusive<Index>, _: usize) -> Vec<TapeRecord> {
-        unreachable!("its few records are all in memory")
-    }
-}
 
 fn hub(region: Region) -> Peer {
     Peer::Hub { region, lane: Lane(0) }
@@ -43,8 +34,7 @@ impl LoneHub {
     fn bootstrapped() -> Self {
         let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 1, 1);
         let (cluster, now) = (Arc::new(Cluster::new(file).unwrap()), Instant::ZERO);
-        let (tape_reader, identity) = (Arc::new(NoTapeReader), DiskIdentity::default());
-        let disk = RecoveredDisk { tapes: Default::default(), tape_reader, identity };
+        let disk = RecoveredDisk::empty();
         let mut lone =
             Self { hub: Hub::new(cluster, hub(HOME), BOOT, disk, RoleBudget::default(), now), now };
         lone.hub.step(now, Input::Admin(AdminCommand::Bootstrap(BOOT)), &mut Vec::new());

@@ -67,7 +67,7 @@ fn reply(call: &Call) -> Reply {
     };
     let (position, value) = (Position(1), Some(value));
     let cells = vec![Cell { attribute: "n".into(), version: position, value: value.clone() }];
-    let entities = vec![("a".into(), EntityState { cells: cells.into(), removed_at: None })];
+    let entities = vec![("a".into(), EntityState { cells, removed_at: None })];
     let conflict = Conflict { entity: "a".into(), attribute: None, overtaken_at: position, value };
     match call {
         Call::Read { .. } => Reply::Read { position, entities },

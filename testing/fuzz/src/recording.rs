@@ -4,7 +4,6 @@
 //! in flight and records half way along, in about a millisecond.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -12,8 +11,8 @@ use bytes::Bytes;
 use meridian_api::json::Endpoint;
 use meridian_model::api::{CallRequest, CallResponse};
 use meridian_model::cluster::ClusterFile;
-use meridian_model::{Cluster, ClusterId, Index, Instant, Peer, Region, codec};
-use meridian_protocol::disk::{DiskChange, RecoveredDisk, TapeId, TapeReader, TapeRecord};
+use meridian_model::{Cluster, ClusterId, Instant, Peer, Region, codec};
+use meridian_protocol::disk::{DiskChange, RecoveredDisk, TapeId};
 use meridian_protocol::{AdminCommand, BootId, Effect, Input, Message, Role, TapeMessage};
 use meridian_roles::gateway::{CallId, Gateway};
 use meridian_roles::{Hub, RoleBudget, StripeReplica};
@@ -203,15 +202,6 @@ enum RecordedRole {
     Gateway(Box<Gateway>),
 }
 
-/// The whole recording fits in each tape's tail.
-struct NoTapeReader;
-
-impl TapeReader for NoTapeReader {
-    fn read(&self, tape: TapeId, range: RangeInclusive<Index>, _: usize) -> Vec<TapeRecord> {
-        unreachable!("{range:?} of {tape:?} never left memory")
-    }
-}
-
 fn boot(me: Peer) -> BootId {
     BootId(codec::fingerprint(&me))
 }
@@ -219,11 +209,7 @@ fn boot(me: Peer) -> BootId {
 impl ReplayedRole {
     fn new(cluster: &Arc<Cluster>, me: Peer) -> Self {
         let (cluster, boot, now) = (Arc::clone(cluster), boot(me), Instant::ZERO);
-        let disk = RecoveredDisk {
-            tapes: BTreeMap::new(),
-            tape_reader: Arc::new(NoTapeReader),
-            identity: Default::default(),
-        };
+        let disk = RecoveredDisk::empty();
         let budget = RoleBudget::default();
         let hosted = match me {
             Peer::Hub { .. } => {

@@ -81,7 +81,7 @@ fn present(state: &EntityState) -> impl Serialize {
     }
 
     LazyObject(|| {
-        let cells = state.cells.borrowed();
+        let cells = state.cell_refs();
         cells
             .filter_map(|(name, version, it)| Some((name, CellJson { value: value(it)?, version })))
     })

@@ -1,7 +1,7 @@
 //! The messages of `data.proto`.
 
 use meridian_model::api::At;
-use meridian_model::query::{CellPacker, Cells, EntityState, KeyFilter};
+use meridian_model::query::{Cell, EntityState, KeyFilter};
 use meridian_model::{
     Buckets, Changes, Entry, Field, Key, Name, Position, Region, RequestId, Selection, Value,
     ValueRef, Write,
@@ -14,14 +14,13 @@ use super::codec::{
 message!(Field { entity = 1, attribute = 2 });
 message!(Write { entity = 1, removed = 2, changes = 3 });
 message!(RequestId { client = 1, sequence = 2 });
+message!(Cell { attribute = 1, version = 2, value = 3 });
 message!(Buckets { start = 1, end = 2 });
 // `Attribute`, in a write and in a search.
 message!((name: &'a str = 1, value: Option<ValueRef<'a>> = 2));
 message!((name: Name = 1, value: Value = 2));
 // `Selection`.
 message!((entity: Key = 1, attributes: Selection = 2));
-// `Cell`.
-message!((attribute: &'a str = 1, version: Position = 2, value: Option<ValueRef<'a>> = 3));
 
 encoded_as! {
     Position as u64: |it| it.0, |it| Ok(Position(it));
@@ -59,21 +58,6 @@ impl ProtoField<'_> for Changes {
 
     fn get(message: &ProtoReader<'_>, number: usize) -> Decoded<Self> {
         message.each::<(&str, _)>(number).collect()
-    }
-}
-
-/// A `repeated Cell`.
-impl ProtoField<'_> for Cells {
-    fn put(&self, number: usize, out: &mut ProtoWriter<'_>) {
-        self.borrowed().for_each(|cell| cell.put(number, out));
-    }
-
-    fn get(message: &ProtoReader<'_>, number: usize) -> Decoded<Self> {
-        let mut packer = CellPacker::default();
-        for cell in message.each(number) {
-            packer.push(cell?);
-        }
-        Ok(packer.take())
     }
 }
 

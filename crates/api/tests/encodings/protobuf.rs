@@ -122,7 +122,7 @@ fn requests() -> Vec<(CallRequest, DynamicMessage)> {
 fn responses() -> Vec<(CallResponse, DynamicMessage)> {
     let (position, field, found) = (Position(9), || Field::new("a", "x"), || Value::from(1));
     let cell = |value| Cell { attribute: "x".into(), version: Position(2), value };
-    let cells = vec![cell(None), cell(Some(false.into()))].into();
+    let cells = vec![cell(None), cell(Some(false.into()))];
     let entities = vec![("a".into(), EntityState { cells, removed_at: Some(Position(1)) })];
     let write = Write { entity: "a".into(), removed: true, changes: changes() };
     let entry = Entry { position, origin: Region(2), id: Some(id()), writes: vec![write.clone()] };

@@ -12,9 +12,13 @@ use meridian_replication::{CommittedTape, DedupResult};
 use super::StripeState;
 use super::locator::{WriteLocation, WriteLocator};
 
-/// The last batch that it speaks for. An empty dedup snapshot is that of an empty log.
-pub fn reach(dedup_snapshot: &[u8]) -> BatchNumber {
-    codec::decode_prefix::<StripeLength>(dedup_snapshot).unwrap_or_default().batches
+/// The last batch that the snapshot covers; `None` if it is malformed. No bytes at all stand for
+/// the snapshot of an empty log.
+pub fn reach(dedup_snapshot: &[u8]) -> Option<BatchNumber> {
+    if dedup_snapshot.is_empty() {
+        return Some(BatchNumber::ZERO);
+    }
+    Some(codec::decode_prefix::<StripeLength>(dedup_snapshot).ok()?.batches)
 }
 
 /// Makes it speak for the batches through `through`, which must be folded, with the positions

@@ -19,7 +19,7 @@ use meridian_model::{
 };
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{
-    self, Batch, BatchRun, BatchedWrite, BatchedWriteRef, StripeLength,
+    self, Batch, BatchRecord, BatchRun, BatchedWrite, BatchedWriteRef, StripeLength,
 };
 use meridian_protocol::status::DedupStatus;
 use meridian_protocol::timing::BEAT;
@@ -51,7 +51,7 @@ const WRITES_BYTES: usize = 16 << 20;
 /// So are writes beyond this that wait for a block. A block takes all of them, and so does one fold.
 const UNSEALED_BYTES: u64 = 32 << 20;
 /// The most that a stripe can grow by in one block: that much, and what had been taken meanwhile.
-pub const MOST_GROWTH_BYTES: usize = UNSEALED_BYTES as usize
+pub const MAX_GROWTH_BYTES: usize = UNSEALED_BYTES as usize
     + WRITES_BYTES
     + (UNCOMMITTED_BATCHES as usize + 1) * (BATCH_BYTES + limits::REQUEST_BYTES);
 /// The most that a leader holds of writes, of their ids, and of those who wait for acks.
@@ -67,7 +67,7 @@ pub(crate) struct StripeState {
     settled: StripeLength,
     length: StripeLength,
     time: LogTime,
-    /// See [`Batch::pack`].
+    /// See [`BatchRecord::measured`].
     measured: LogTime,
     sessions: DedupTable<WriteLocation>,
 }
@@ -90,7 +90,8 @@ impl StripeState {
         self.length.bytes += data.len() as u64;
         self.length.control_records += u64::from(data.is_empty());
         self.time = time.max(self.time);
-        self.measured = self.measured.max(codec::decode_prefix(record).unwrap_or_default());
+        self.measured =
+            BatchRecord::of(record).map_or(self.measured, |it| it.measured.max(self.measured));
         self.sessions.sweep(self.time);
         for update in updates {
             self.length.writes += 1;

@@ -63,7 +63,7 @@ struct NamedCells<'a>(SmallVec<[CellRef<'a>; 4]>);
 
 impl<'a> NamedCells<'a> {
     fn of(state: &'a EntityState) -> Self {
-        let mut cells: SmallVec<[_; 4]> = state.cells.borrowed().collect();
+        let mut cells: SmallVec<[_; 4]> = state.cell_refs().collect();
         cells.sort_unstable_by_key(|(name, ..)| *name);
         Self(cells)
     }
@@ -97,7 +97,7 @@ impl Recheck {
         if let Some(removal) = state.removed_at.filter(|removal| *removal > read.position) {
             without_cell.into_iter().try_for_each(|name| self.note(read, name, removal, None))?;
         }
-        let mut newer = state.cells.borrowed().filter(|(_, version, _)| *version > read.position);
+        let mut newer = state.cell_refs().filter(|(_, version, _)| *version > read.position);
         newer.try_for_each(|(name, version, value)| self.note(read, Some(name), version, value))
     }
 

@@ -215,7 +215,7 @@ pub(super) fn scan(
     all.retain(|(key, _)| complete_through.as_ref().is_none_or(|(last, _)| key <= last));
     all.sort_by(|(a, _), (b, _)| a.cmp(b));
     let cells = |state: &EntityState| -> usize {
-        state.cells.borrowed().map(|(name, _, value)| cost::attribute(name, value)).sum()
+        state.cell_refs().map(|(name, _, value)| cost::attribute(name, value)).sum()
     };
     let fitting = fitting(limit, all.iter().map(|(key, state)| key.len() + cells(state)));
     let is_cut = fitting < all.len();

@@ -402,7 +402,7 @@ impl CertifierDriver {
 
     fn append_verdicts(&mut self, fold: FoldNumber, batch: &VerdictBatch) {
         if Index::from(fold) <= self.checkpointed() {
-            self.core.previous_outcome(batch);
+            self.core.replay_writes(batch);
         } else {
             self.core.adopt(batch);
         }

@@ -57,7 +57,7 @@ impl GatewaySubscriptions {
             region,
             gateways: BTreeMap::new(),
             transacting: cluster.gateways_for(region, true).into_iter().collect(),
-            beat: SendIntervals::of(cluster).news,
+            beat: SendIntervals::of(cluster).progress,
             lane: me.lane().map_or(0, |lane| lane.0.into()),
             lanes: cluster.lanes().len() as u32,
             queue: Duration::ZERO,

@@ -77,7 +77,8 @@ impl TrimPoints {
     /// Where a restarted replica resumes its commit batches: two windows before the last trim
     /// point, which is enough to rebuild its screen.
     pub(super) fn restart_after(&self, commit_batches: CommittedTape<'_>) -> FoldNumber {
-        let horizon = |fold| Some(CommitBatch::outline(&commit_batches.get(fold)?).horizon.fold);
+        let horizon =
+            |fold| Some(CommitBatch::read_header(&commit_batches.get(fold)?).horizon.fold);
         let start = self.passed.last().map(|last| last.fold).and_then(horizon).and_then(horizon);
         start.unwrap_or_default().max(commit_batches.base().into())
     }

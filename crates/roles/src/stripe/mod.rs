@@ -360,7 +360,7 @@ impl StripeReplica {
             let fold = self.fed.fold.next();
             if self.next.is_none() {
                 let record = self.commit_batches.tape.committed().get(fold);
-                self.next = record.map(|record| CommitBatch::outline(&record));
+                self.next = record.map(|record| CommitBatch::read_header(&record));
             }
             let availability = self.next.as_ref().map(|it| self.batches.availability(&it.runs));
             let is_ready = availability < Some(Availability::Awaited);

@@ -18,7 +18,7 @@ fn ended(call: &Call, code: Code) -> usize {
 
     let value = Some(Value::Bytes(vec![0; 1 << 20].into()));
     let cells = vec![Cell { attribute: "image".into(), version: Position::ZERO, value }];
-    let state = EntityState { cells: cells.into(), removed_at: None };
+    let state = EntityState { cells, removed_at: None };
     for asked in &gateway.tick().queries {
         if let (Peer::Store { shard: Shard(0), .. }, Query::Get(wanted)) = (asked.0, &asked.1.query)
         {

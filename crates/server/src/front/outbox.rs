@@ -131,7 +131,7 @@ pub(crate) fn no_room(reply: &Reply) -> Error {
 /// Roughly the memory of an answer that may be dropped and asked for again; 0 for any other.
 pub(crate) fn weight(reply: &Reply) -> usize {
     let entity =
-        |(key, state): &(Key, EntityState)| size_of_val(state) + key.len() + state.cells.weight();
+        |(key, state): &(Key, EntityState)| size_of_val(state) + key.len() + state.weight();
     match reply {
         Reply::Read { entities, .. } | Reply::Scan { entities, .. } => {
             entities.iter().map(entity).sum()

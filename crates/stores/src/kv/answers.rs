@@ -4,8 +4,9 @@
 //! whole entity in memory to find out that it is too large.
 
 use std::collections::BTreeSet;
+use std::mem;
 
-use meridian_model::query::{CellPacker, CellRef, Digest, EntityState, QueryAnswer, QueryError};
+use meridian_model::query::{Cell, CellRef, Digest, EntityState, QueryAnswer, QueryError};
 use meridian_model::{Attributes, Key, Name, Position, Selection, cost, limits};
 
 use super::ShortVec;
@@ -48,7 +49,7 @@ impl<'a> SelectedNames<'a> {
 pub struct GetBuilder<'a> {
     meter: &'a QueryMeter,
     entities: Vec<EntityState>,
-    packer: CellPacker,
+    cells: Vec<Cell>,
     bytes: usize,
     removals_bytes: usize,
 }
@@ -57,7 +58,7 @@ impl<'a> GetBuilder<'a> {
     #[inline]
     pub fn new(meter: &'a QueryMeter, entities: usize) -> Self {
         let entities = std::iter::repeat_with(EntityState::default).take(entities).collect();
-        Self { meter, entities, packer: CellPacker::default(), bytes: 0, removals_bytes: 0 }
+        Self { meter, entities, cells: Vec::new(), bytes: 0, removals_bytes: 0 }
     }
 
     /// Adds a cell to the current entity, in order of name.
@@ -71,7 +72,7 @@ impl<'a> GetBuilder<'a> {
         }
         self.meter.hold(self.bytes + self.removals_bytes.min(REMOVALS_BYTES))?;
         if !is_removal || self.removals_bytes <= REMOVALS_BYTES {
-            self.packer.push(cell);
+            self.cells.push(cell.into());
         }
         Ok(())
     }
@@ -79,7 +80,7 @@ impl<'a> GetBuilder<'a> {
     /// Ends the current entity, which is the `nth` that was asked for.
     #[inline]
     pub fn end_entity(&mut self, nth: usize, removed_at: Option<Position>) {
-        self.entities[nth] = EntityState { cells: self.packer.take(), removed_at };
+        self.entities[nth] = EntityState { cells: mem::take(&mut self.cells), removed_at };
     }
 
     #[inline]
@@ -94,17 +95,17 @@ pub struct ScanBuilder<'a> {
     meter: &'a QueryMeter,
     limit: usize,
     entities: Vec<(Key, EntityState)>,
-    /// The entity whose cells are in `packer`.
+    /// The entity that `cells` belong to.
     open: Option<Key>,
-    packer: CellPacker,
+    cells: Vec<Cell>,
     bytes: usize,
     more: bool,
 }
 
 impl<'a> ScanBuilder<'a> {
     pub fn new(meter: &'a QueryMeter, limit: u32) -> Self {
-        let (limit, packer) = (limit.max(1) as usize, CellPacker::default());
-        Self { meter, limit, entities: Vec::new(), open: None, packer, bytes: 0, more: false }
+        let (limit, cells) = (limit.max(1) as usize, Vec::new());
+        Self { meter, limit, entities: Vec::new(), open: None, cells, bytes: 0, more: false }
     }
 
     /// Whether a cell has been left for the next page. Further cells are then ignored.
@@ -131,14 +132,16 @@ impl<'a> ScanBuilder<'a> {
         self.bytes += weight;
         self.meter.spend(weight).and(self.meter.hold(self.bytes))?;
         self.open.get_or_insert_with(|| entity.clone());
-        self.packer.push(cell);
+        self.cells.push(cell.into());
         Ok(())
     }
 
     fn close(&mut self) {
         if let Some(entity) = self.open.take() {
-            self.entities
-                .push((entity, EntityState { cells: self.packer.take(), removed_at: None }));
+            self.entities.push((
+                entity,
+                EntityState { cells: mem::take(&mut self.cells), removed_at: None },
+            ));
         }
     }
 

@@ -9,7 +9,7 @@ use std::iter::Peekable;
 use std::sync::Arc;
 
 use meridian_model::codec::DecodeError;
-use meridian_model::query::{CellPacker, CellRef, EntityState};
+use meridian_model::query::{CellRef, EntityState};
 use meridian_model::{Changes, Format, Key, Position, StoreKind};
 use meridian_storage::engine::{Engine, MemoryEngine, Row, Rows};
 use serde::{Deserialize, Serialize};
@@ -40,7 +40,7 @@ pub struct EntityVersion {
 impl EntityVersion {
     /// The attribute's name, if this is a version of one attribute.
     pub fn attribute(&self) -> Option<&str> {
-        self.split_at.and_then(|_| self.state.cells.borrowed().next()).map(|(name, ..)| name)
+        self.split_at.and_then(|_| self.state.cell_refs().next()).map(|(name, ..)| name)
     }
 }
 
@@ -99,9 +99,9 @@ impl RowEncoder {
             row::write_split_image(state.removed_at, split, &mut image);
         } else {
             let change = |(name, _, value): CellRef<'_>| Changes::from_iter([(name, value)]);
-            let changes = Vec::from_iter(state.cells.borrowed().map(change));
+            let changes = Vec::from_iter(state.cell_refs().map(change));
             let cells = self.trainer.cells((&self.engine, &self.columns), changes.iter());
-            let cells = state.cells.borrowed().map(|(_, version, _)| version).zip(cells.iter());
+            let cells = state.cell_refs().map(|(_, version, _)| version).zip(cells.iter());
             row::write_image(since, state.removed_at, cells, &mut image);
         }
         Row { version: since, ..Row::new(&row::key(&entity), &image) }
@@ -112,7 +112,7 @@ impl RowEncoder {
         let EntityVersion { entity, since, split_at, state } = version;
         let split = split_at.and_then(|at| self.splits.get(&(at, entity)));
         let (split, (name, version, value)) =
-            split.zip(state.cells.borrowed().next()).ok_or(DecodeError::Malformed)?;
+            split.zip(state.cell_refs().next()).ok_or(DecodeError::Malformed)?;
         let (mut whole, mut image) = (Vec::new(), Vec::new());
         row::put_cell(AttributeRef::Inline(name.as_bytes()), value, &mut whole);
         row::write_image(since, None, [(version, &whole[..])].into_iter(), &mut image);
@@ -207,18 +207,17 @@ impl RowDecoder {
         row: &Row,
         until: Option<Position>,
     ) -> Result<Option<(EntityVersion, Option<Position>)>, StoreError> {
-        let (merge, mut packer) = (&mut self.merge, CellPacker::default());
+        let (merge, mut cells) = (&mut self.merge, Vec::new());
         merge.clear();
         for row in std::iter::once(row).chain(&self.chain) {
             merge.add(row.version, &row.value, |_| true)?;
         }
         let pack = |cell: CellRef<'_>| {
-            packer.push(cell);
+            cells.push(cell.into());
             Ok::<_, DecodeError>(())
         };
         merge.unpack(&self.columns, |_| true, pack)?;
-        let (since, state) =
-            (row.version, EntityState { cells: packer.take(), removed_at: merge.removed_at });
+        let (since, state) = (row.version, EntityState { cells, removed_at: merge.removed_at });
         if row.key.first() == Some(&row::ATTRIBUTE) {
             let split = SplitId::in_key(&row.key)?;
             let known = self.splits.get(&split).filter(|_| merge.bytes() > 0);

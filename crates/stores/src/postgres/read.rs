@@ -163,8 +163,8 @@ impl PgQuery<'_> {
         found: &mut GetBuilder<'_>,
     ) -> Result<(), AnswerError> {
         let mut take = |version: &EntityVersion| {
-            self.meter.spend(version.state.cells.weight())?;
-            let mut cells = version.state.cells.borrowed().filter(|cell| wanted.contains(cell.0));
+            self.meter.spend(version.state.weight())?;
+            let mut cells = version.state.cell_refs().filter(|cell| wanted.contains(cell.0));
             Ok(cells.try_for_each(|cell| found.push(cell))?)
         };
         let (key, at_sql) = (whole.entity.as_str(), bigint(self.at));
@@ -203,7 +203,7 @@ impl PgQuery<'_> {
         {
             for row in self.look_up([(entity.as_str(), "")])? {
                 let version = charged(&row?, self.meter)?;
-                let mut rest = version.state.cells.borrowed().filter(|cell| cell.0 > past.as_str());
+                let mut rest = version.state.cell_refs().filter(|cell| cell.0 > past.as_str());
                 rest.try_for_each(|cell| page.push(entity, cell))?;
             }
         }
@@ -219,7 +219,7 @@ impl PgQuery<'_> {
                 (count, cursor) = (count + 1, (column(&row, "key")?, column(&row, "name")?));
                 if !is_full {
                     let EntityVersion { entity, state, .. } = charged(&row, self.meter)?;
-                    state.cells.borrowed().try_for_each(|cell| page.push(&entity, cell))?;
+                    state.cell_refs().try_for_each(|cell| page.push(&entity, cell))?;
                 }
             }
         }
@@ -235,7 +235,7 @@ impl PgQuery<'_> {
         for (row, done) in self.connection.query(DIGEST, &[&start, &end, &at])?.zip(0..) {
             self.meter.report_progress(done, count as u64)?;
             let EntityVersion { entity, state, .. } = row::version(&row?)?;
-            state.cells.borrowed().for_each(|cell| sums.add(&entity, cell));
+            state.cell_refs().for_each(|cell| sums.add(&entity, cell));
         }
         Ok(sums.into())
     }

@@ -167,7 +167,7 @@ impl PgWriter {
             version.split_at.take_if(|_| write.removed);
             row::advance(&mut version, at, write, horizon.removals_after);
             let until = writes.get(nth + 1).map_or(FOR_EVER, |(next, _)| bigint(*next));
-            let bytes: usize = version.state.cells.borrowed().map(answers::cell_weight).sum();
+            let bytes: usize = version.state.cell_refs().map(answers::cell_weight).sum();
             if version.split_at.is_some() || bytes > self.spec.tuning.split_bytes {
                 self.add_attributes(inserts, &mut version)?;
             } else if until > bigint(at) {
@@ -205,7 +205,7 @@ impl PgWriter {
             inserts.add(&mut self.connection, version, FOR_EVER)?;
         }
         cells.into_iter().try_for_each(|cell| {
-            let state = EntityState { cells: vec![cell].into(), removed_at: None };
+            let state = EntityState { cells: vec![cell], removed_at: None };
             inserts.add(&mut self.connection, &EntityVersion { state, ..version.clone() }, FOR_EVER)
         })
     }

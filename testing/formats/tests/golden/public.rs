@@ -5,14 +5,13 @@ use std::time::Duration;
 use meridian_api::frames;
 use meridian_model::api::{Call, CallRequest, Error, IdempotencyKey};
 use meridian_model::cluster::RoleName;
-use meridian_model::query::{Cell, Cells};
 use meridian_model::{
     Bookmark, Bucket, Changes, Cluster, ClusterId, Fingerprint, Format, FormatRegistry, LogTime,
     Peer, Position, RequestId, StoreKind, Transaction, Value, ValueRef, codec,
 };
 use meridian_protocol::Message;
 use meridian_protocol::records::{
-    Batch, BatchedWrite, Block, CommitBatch, FeedBatch, Fold, Proposal, VerdictBatch,
+    Batch, BatchRecord, BatchedWrite, Block, CommitBatch, FeedBatch, Fold, Proposal, VerdictBatch,
 };
 
 pub(crate) fn describe(formats: &mut impl FormatRegistry) {
@@ -31,11 +30,6 @@ pub(crate) fn describe(formats: &mut impl FormatRegistry) {
     for format in [Format::Peer, Format::Records].into_iter().chain(stores) {
         formats.shape::<(&str, Option<ValueRef<'_>>)>(format, "change");
         formats.sample(format, "changes", changes().as_bytes());
-    }
-    for format in [Format::Peer, Format::Postgres] {
-        formats.shape::<Cell>(format, "cell");
-        let cell = Cell { attribute: "slot".into(), version: Position(640), value: Some(7.into()) };
-        formats.sample(format, "cells", &codec::encode(&Cells::from(vec![cell])));
     }
 }
 
@@ -58,11 +52,12 @@ pub(crate) fn changes() -> Changes {
 
 fn records(formats: &mut impl FormatRegistry) {
     formats.shape::<Batch>(Format::Records, "batch");
+    formats.shape::<BatchRecord<'static>>(Format::Records, "batch record");
     formats.shape::<Block>(Format::Records, "block");
     formats.shape::<Proposal>(Format::Records, "proposal");
     formats.shape::<Fold>(Format::Records, "fold");
     formats.shape::<VerdictBatch>(Format::Records, "verdict_batch");
-    formats.shape::<CommitBatch>(Format::Records, "share");
+    formats.shape::<CommitBatch>(Format::Records, "commit_batch");
 
     let id = RequestId { client: "depot-17".into(), sequence: 42 };
     let (entity, changes) = ("shipment/1".into(), changes());

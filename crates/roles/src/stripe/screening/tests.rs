@@ -1,23 +1,12 @@
-use std::ops::RangeInclusive;
-use std::sync::Arc;
-
 use meridian_log::{ClockQuorum, StripeLog};
 use meridian_model::api::IdempotencyKey;
 use meridian_model::*;
-use meridian_protocol::disk::{RecoveredDisk, TapeId, TapeReader, TapeRecord};
+use meridian_protocol::disk::{RecoveredDisk, TapeId};
 use meridian_protocol::records::{BatchedWrite, StripeGrowth, StripeLength};
 use meridian_protocol::{BootId, ConflictProbe, SendIntervals};
 use meridian_replication::{DiskQueue, Mirror, Publisher, RaftGroup, RaftGroupConfig, Tape};
 
 use super::*;
-
-struct NoTapeReader;
-
-impl TapeReader for NoTapeReader {
-    fn read(&self, _: TapeId, range: RangeInclusive<Index>, _: usize) -> Vec<TapeRecord> {
-        panic!("{range:?} was read from the disk")
-    }
-}
 
 /// A stripe that holds a batch of writes to `e`, and a run that puts one of them at `first`.
 fn one_batch(writes: usize, first: u64) -> (RegionBatches, BatchRun) {
@@ -33,11 +22,7 @@ fn one_batch(writes: usize, first: u64) -> (RegionBatches, BatchRun) {
         message_bytes: 1 << 20,
         wide_area: false,
     };
-    let empty = RecoveredDisk {
-        tapes: BTreeMap::new(),
-        tape_reader: Arc::new(NoTapeReader),
-        identity: Default::default(),
-    };
+    let empty = RecoveredDisk::empty();
     let log = StripeLog::new(
         RaftGroup::open(config, &empty, Instant::ZERO),
         ClockQuorum::default(),

@@ -1,0 +1,40 @@
+//! Some readers decode only a record's leading fields, or borrow from it, and so repeat its layout.
+
+use meridian_model::api::IdempotencyKey;
+use meridian_model::{Fingerprint, FoldNumber, LogTime, Position, RequestId, ValueRef, codec};
+use meridian_protocol::records::*;
+
+const TIME: LogTime = LogTime::from_micros(300);
+
+#[test]
+fn a_borrowed_write_is_the_write_that_was_packed() {
+    let (id, entity) = (RequestId { client: "c".into(), sequence: 9 }, "e".into());
+    let changes = [("a", Some(ValueRef::Integer(1)))].into_iter().collect();
+    let (fingerprint, quota_kib) =
+        (Fingerprint::of_write(&id, &entity, &changes), 5.try_into().ok());
+    let idempotency_key = IdempotencyKey { id, settled_below: 7, quota_kib, fingerprint };
+    let packed = BatchedWrite { idempotency_key, entity, changes };
+    let record = Batch { time: LogTime::ZERO, updates: vec![packed.clone()] }.pack(TIME, true);
+    assert_eq!(read_prefix::<LogTime>(&record), TIME);
+
+    let data = Batch::unpack(&record);
+    let borrowed = Batch::open(&data).1[0];
+    let (idempotency_key, write) = (borrowed.idempotency_key(), borrowed.write(&data));
+    assert_eq!(
+        BatchedWrite { idempotency_key, entity: write.entity, changes: write.changes },
+        packed
+    );
+}
+
+#[test]
+fn leading_fields_are_read_as_they_were_written() {
+    let (after, through, import) = (Position(1), Position(2), Some("recipe".to_owned()));
+    let horizon = Watermark { fold: FoldNumber(3), position: Position(4) };
+    let header = CommitBatch { after, through, time: TIME, horizon, ..CommitBatch::default() };
+    let whole = CommitBatch { import: import.clone(), ..header.clone() };
+    assert_eq!(CommitBatch::read_header(&codec::encode(&whole)), header);
+
+    let layout = FoldLayout { after, through, time: TIME, ..FoldLayout::default() };
+    let whole = VerdictBatch { layout, horizon, verdicts: Vec::new(), import };
+    assert_eq!(read_prefix::<FoldLayout>(&codec::encode(&whole)), whole.layout);
+}
