@@ -237,7 +237,7 @@ paths:
             example: {recipe: "freight:seed=1,shipments=1000,containers=50,attributes=12,value_bytes=8-40"}
       responses:
         "200":
-          description: It is in the log. Stores answer once they have built their shares.
+          description: It is in the log. Stores answer once they have built their shards.
           content: {application/json: {schema: {$ref: "#/components/schemas/Reached"}}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthenticated"}

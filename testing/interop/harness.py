@@ -42,7 +42,7 @@ def settled(client, call):
         except (Refused, Unknown) as error:
             assert time.monotonic() < deadline, error
             if isinstance(error, Unknown):
-                call = lambda ticket=error.ticket: client.settle(ticket)  # noqa: E731
+                call = lambda prepared=error.prepared: client.settle(prepared)  # noqa: E731
 
 
 def recipe(shipments):

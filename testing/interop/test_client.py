@@ -80,13 +80,13 @@ def test_both_clients_have_the_same_calls():
 def test_many_writes_each_have_their_own_result(client, own):
     updates = [update(f"{own}/{n}").set(n=n) for n in range(200)]
     updates[7] = update(own).set(holder="transactional")
-    ticket = client.prepare_write_many(updates)
-    results = client.settle(ticket)
+    prepared = client.prepare_write_many(updates)
+    results = client.settle(prepared)
     assert isinstance(results[7], Invalid) and len(set(results)) == 200
     assert client.get(f"{own}/199") == {"n": 199}
     assert client.read(f"{own}/8", at=results[8])[f"{own}/8"] == {"n": 8}
     assert client.read(f"{own}/8", at=results[8] - 1)[f"{own}/8"] == {}
-    assert client.settle(ticket) == results
+    assert client.settle(prepared) == results
     assert client.write_many([update(own).set(a=1)], regional=True) == [None]
     assert client.get(own) == {"a": 1}
     with pytest.raises(Invalid):
@@ -205,9 +205,9 @@ def test_a_watch_gives_a_snapshot_and_then_what_follows(client, own):
     pages = [next(events), next(events)]
     assert [(page.first, page.more) for page in pages] == [(True, True), (False, False)]
     assert pages[0].entities | pages[1].entities == {f"{own}{n}": {"n": n} for n in range(1200)}
-    ticket = client.prepare_write_if([], [remove(own + "1"), update("elsewhere").set(n=0)])
-    at = client.settle(ticket).position
-    expected = Entry(at, "east", ticket.id, [Change(own + "1", at, {}, removed=True)])
+    prepared = client.prepare_write_if([], [remove(own + "1"), update("elsewhere").set(n=0)])
+    at = client.settle(prepared).position
+    expected = Entry(at, "east", prepared.id, [Change(own + "1", at, {}, removed=True)])
     resumed = client.watch(after=pages[1].position, entity=own + "1")
     for watch in events, resumed:
         assert next(event for event in watch if isinstance(event, Entry)) == expected

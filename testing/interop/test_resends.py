@@ -53,7 +53,7 @@ def test_a_write_whose_answer_is_lost_stays_unknown_and_at_home_until_it_is_sett
         is_mended = True
         client.write(update(own).set(n=2))
         assert (sent[-1]["sequence"], sent[-1]["settled_below"]) == (2, 1)
-        position = client.settle(unknown.value.ticket)
+        position = client.settle(unknown.value.prepared)
         assert client.read(own, at=position)[own] == {"n": 1}
         client.write(update(own).set(n=3))
         assert sent[-1]["settled_below"] == 3
@@ -108,10 +108,10 @@ def test_a_cancelled_write_can_be_settled(demo, own):
     async def cancel_and_settle():
         async with AsyncClient(demo.gateways("west"), timeout=30) as client:
             await client.get(own)
-            ticket = client.prepare_write_if([], [update(own).add(n=1)])
+            prepared = client.prepare_write_if([], [update(own).add(n=1)])
             with pytest.raises(TimeoutError):
-                await asyncio.wait_for(client.settle(ticket), 0.04)
-            assert await client.settle(ticket)
+                await asyncio.wait_for(client.settle(prepared), 0.04)
+            assert await client.settle(prepared)
 
     asyncio.run(cancel_and_settle())
     assert writes(demo.client("east"), own) == [{"n": 1}]
@@ -202,14 +202,14 @@ def test_a_rejection_that_is_resent_without_its_values_is_not_taken_for_a_snapsh
 
 def test_one_of_many_writes_that_is_denied_after_a_lost_send_can_still_be_settled():
     client = Client("unused:1")
-    ticket = client.prepare_write_many(update(key).set(a=1) for key in ["ok", "bad", "denied"])
+    prepared = client.prepare_write_many(update(key).set(a=1) for key in ["ok", "bad", "denied"])
 
     def answer(*results):
         return Answer(200, json.dumps({"results": results, "bookmark": "b"}).encode())
 
     def settle(*answers):
         """Gives how many writes each send had, and how it ended."""
-        steps, left, sent, reply = ticket._deliver(30), list(answers), [], None
+        steps, left, sent, reply = prepared._deliver(30), list(answers), [], None
         try:
             while True:
                 step, reply = steps.send(reply), None

@@ -81,8 +81,8 @@ fn put(tag: u64, frames: &mut Vec<u8>, write_body: impl FnOnce(&mut Vec<u8>)) ->
     length
 }
 
-/// Finds the frames in a stream that arrives in arbitrary pieces. It copies only what it cannot
-/// hand on at once, so as a rule a connection has no buffer.
+/// Finds the frames in a stream that arrives in arbitrary pieces. It copies only what it cannot pass
+/// on at once, so as a rule a connection has no buffer.
 #[derive(Default)]
 pub struct Deframer(Vec<u8>);
 
@@ -92,13 +92,13 @@ impl Deframer {
         self.0.len()
     }
 
-    /// Offers `take` the tag and body of each whole frame. One that it turns down is kept for the
-    /// next call, with all that follow, and the result is false. Fails as soon as a body is known
-    /// to pass `most_bytes`.
+    /// Offers `take` the tag and body of each whole frame. If `take` refuses one, that frame and all
+    /// that follow are kept for the next call, and the result is false. Fails as soon as a body is known
+    /// to exceed `max_bytes`.
     pub fn feed(
         &mut self,
         piece: &[u8],
-        most_bytes: usize,
+        max_bytes: usize,
         mut take: impl FnMut(u64, &[u8]) -> bool,
     ) -> Result<bool, Error> {
         let is_fresh = self.0.is_empty();
@@ -110,7 +110,7 @@ impl Deframer {
             && let Some((tag, after)) = after.split_first_chunk()
         {
             let length = u32::from_le_bytes(*length) as usize;
-            if length > most_bytes {
+            if length > max_bytes {
                 return Err(Error::invalid("a frame is too large"));
             }
             let Some((body, after)) = after.split_at_checked(length) else { break };

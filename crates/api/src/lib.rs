@@ -1,8 +1,8 @@
-//! The spellings of [`meridian_model::api`]: protobuf for gRPC, JSON for HTTP, and frames for the
-//! Rust client.
+//! The encodings of [`meridian_model::api`]: [JSON](json) for HTTP, and [protobuf](proto) for gRPC
+//! and for the Rust client's [frames].
 //!
 //! Decoding checks a request's shape, and the gateway then checks its content. Servers and clients
-//! share all of it. Only [`trust`], which has their certificates and tokens, does IO.
+//! share this crate. Only [`trust`], which has their certificates and tokens, does IO.
 
 pub mod frames;
 pub mod json;

@@ -1,7 +1,7 @@
 //! A watch, as a series of `Scan` and `Events` calls.
 //!
-//! All of a watch's state is in its [`WatchCursor`], and each call names the exact place it goes on
-//! from. So any gateway can answer the next one, and a subscriber that stops asking costs nothing.
+//! All of a watch's state is in its [`WatchCursor`], and each call says exactly where to
+//! resume. So any gateway can answer the next one, and a subscriber that stops asking costs nothing.
 
 use std::time::Duration;
 
@@ -10,24 +10,27 @@ use meridian_model::query::KeyFilter;
 use meridian_model::{Bucket, Buckets, Key, Name, Position};
 
 /// The entities asked for in one call.
-pub const PAGE: u32 = 1_000;
-/// A subscriber must be able to outrun a backlog that is being merged.
-const EVENTS: u32 = 4 * PAGE;
+pub const SCAN_PAGE: u32 = 1_000;
+/// The entries asked for in one call. A subscriber must be able to outrun a backlog that is being merged.
+const EVENTS_PAGE: u32 = 4 * SCAN_PAGE;
 /// A subscriber that is keeping up asks this often, so that one call carries many entries.
-pub const INTERVAL: Duration = Duration::from_millis(50);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How often an idle subscriber is told how far the log has come.
 pub const PROGRESS: Duration = Duration::from_secs(1);
 
+/// Where a watch starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Start {
-    /// From the present, which covers the subscriber's bookmark.
+    /// From the present, which includes everything that the subscriber's bookmark covers.
     #[default]
     Now,
+    /// With the first matching entry after this position.
     After(Position),
-    /// The matching entities at one position, and then the log from there.
+    /// With the matching entities at one position, and then the entries after it.
     Snapshot,
 }
 
+/// How far a watch has come.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WatchCursor {
     filter: KeyFilter,
@@ -56,9 +59,9 @@ impl WatchCursor {
         let filter = self.filter.clone();
         match self.phase.clone() {
             WatchPhase::Scanning { at, after, after_attribute } => {
-                Call::Scan { filter, after, after_attribute, limit: PAGE, at }
+                Call::Scan { filter, after, after_attribute, limit: SCAN_PAGE, at }
             }
-            WatchPhase::Following { after } => Call::Events { filter, after, limit: EVENTS },
+            WatchPhase::Following { after } => Call::Events { filter, after, limit: EVENTS_PAGE },
         }
     }
 
@@ -66,7 +69,7 @@ impl WatchCursor {
         matches!(self.phase, WatchPhase::Scanning { .. })
     }
 
-    /// Moves past the reply to [`WatchCursor::next_call`], and says how long after that call the
+    /// Moves past the reply to [`WatchCursor::next_call`], and returns how long after that call the
     /// next should be made.
     pub fn advance(&mut self, reply: &Reply) -> Result<Duration, Error> {
         match (&mut self.phase, reply) {
@@ -86,9 +89,9 @@ impl WatchCursor {
                 Ok(Duration::ZERO)
             }
             (WatchPhase::Following { after }, Reply::Events { through, more, .. }) => {
-                // A gateway that is behind the subscriber must not take it back.
+                // A gateway that is behind the subscriber must not move it backwards.
                 *after = (*after).max(Some(*through));
-                Ok(if *more { Duration::ZERO } else { INTERVAL })
+                Ok(if *more { Duration::ZERO } else { POLL_INTERVAL })
             }
             _ => Err(Error::invalid("the gateway answered a watch with the wrong kind of reply")),
         }
@@ -103,7 +106,7 @@ impl WatchCursor {
     }
 }
 
-/// Reads a share of the buckets. `0/8` to `7/8` cover every entity between them.
+/// Parses a watch's `share` of the buckets. `0/8` to `7/8` cover every entity between them.
 pub fn share(text: &str) -> Result<Buckets, Error> {
     let numbers = text.split_once('/').and_then(|(a, b)| Some((a.parse().ok()?, b.parse().ok()?)));
     match numbers {

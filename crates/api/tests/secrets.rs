@@ -1,4 +1,4 @@
-//! Tokens and certificates through their lives, as one node sees them.
+//! Tokens and certificates from issue to retirement, as one node sees them.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "these tests do IO")]
 
@@ -66,10 +66,10 @@ async fn carries((near, far): &mut (MaybeTlsStream, MaybeTlsStream)) -> bool {
 }
 
 #[test]
-fn only_a_token_that_this_authority_signed_for_this_cluster_is_good() {
-    let (site, other) = (SecretsHarness::new(), SecretsHarness::new());
-    let (node, token) = (site.node("east-1"), site.token("depot"));
-    assert_eq!(node.check(token.clone()).unwrap().grant.holder, "depot");
+fn only_a_token_that_this_authority_signed_for_this_cluster_is_valid() {
+    let (harness, other) = (SecretsHarness::new(), SecretsHarness::new());
+    let (node, token) = (harness.node("east-1"), harness.token("depot"));
+    assert_eq!(node.check(token.clone()).unwrap().claims.holder, "depot");
 
     let [header, claims, signature] = token.reveal().split('.').collect::<Vec<_>>()[..] else {
         panic!("a token has three parts");
@@ -87,52 +87,52 @@ fn only_a_token_that_this_authority_signed_for_this_cluster_is_good() {
         let refusal = node.check(forgery.parse().unwrap()).unwrap_err();
         assert_eq!(refusal.message, "the token is not one of this cluster's");
     }
-    let twin = Keyring::open(site.secrets.clone(), ClusterId(2), "east-1").unwrap();
+    let twin = Keyring::open(harness.secrets.clone(), ClusterId(2), "east-1").unwrap();
     assert!(twin.check(token).is_err());
 }
 
 #[test]
 fn revoking_ends_one_holders_tokens_and_not_its_later_ones() {
-    let site = SecretsHarness::new();
-    let node = site.node("east-1");
-    let [stolen, bystander] = ["depot", "port"].map(|it| node.check(site.token(it)).unwrap());
-    site.authority().revoke("depot").unwrap();
+    let harness = SecretsHarness::new();
+    let node = harness.node("east-1");
+    let [stolen, bystander] = ["depot", "port"].map(|it| node.check(harness.token(it)).unwrap());
+    harness.authority().revoke("depot").unwrap();
     assert!(node.reload().unwrap());
     for _ in 0..2 {
         assert_eq!(node.confirm(&stolen).unwrap_err().message, "the token has been revoked");
     }
     node.confirm(&bystander).unwrap();
-    node.check(site.token("depot")).unwrap();
+    node.check(harness.token("depot")).unwrap();
 }
 
 #[tokio::test]
-async fn a_node_is_believed_only_as_the_one_that_its_certificate_names() {
-    let (site, other) = (SecretsHarness::new(), SecretsHarness::new());
-    let [one, two, three] = ["east-1", "east-2", "east-3"].map(|name| site.node(name));
+async fn a_node_is_accepted_only_as_the_one_that_its_certificate_names() {
+    let (harness, other) = (SecretsHarness::new(), SecretsHarness::new());
+    let [one, two, three] = ["east-1", "east-2", "east-3"].map(|name| harness.node(name));
     assert!(carries(&mut join((&one, "east-1"), (&two, "east-2")).await.unwrap()).await);
     for impostor in [three, other.node("east-1"), other.node("east-2")] {
         assert!(join((&impostor, "east-1"), (&two, "east-2")).await.is_none());
         assert!(join((&one, "east-1"), (&impostor, "east-2")).await.is_none());
     }
 
-    let client = ClientTls::new(&site.secrets.credentials(None).unwrap().roots).unwrap();
+    let client = ClientTls::new(&harness.secrets.credentials(None).unwrap().roots).unwrap();
     let (near, far) = sockets().await;
     let bare = client.secure("east-2.example:1", near);
     assert!(tokio::try_join!(bare, two.accept_node("east-1", far)).is_err());
-    for (server, is_believed) in [(two, true), (one, false), (other.node("east-2"), false)] {
+    for (server, is_trusted) in [(two, true), (one, false), (other.node("east-2"), false)] {
         let (near, far) = sockets().await;
         let met =
             tokio::try_join!(client.secure("east-2.example:1", near), server.accept_client(far));
-        assert_eq!(met.is_ok(), is_believed);
+        assert_eq!(met.is_ok(), is_trusted);
     }
 }
 
 #[tokio::test]
 async fn a_rotation_breaks_nothing_until_the_old_keys_are_retired() {
-    let site = SecretsHarness::new();
-    let [one, two, thief] = ["east-1", "east-2", "east-3"].map(|name| site.node(name));
-    let old_token = one.check(site.token("depot")).unwrap();
-    let mut stolen_line = join((&thief, "east-3"), (&one, "east-1")).await.unwrap();
+    let harness = SecretsHarness::new();
+    let [one, two, thief] = ["east-1", "east-2", "east-3"].map(|name| harness.node(name));
+    let old_token = one.check(harness.token("depot")).unwrap();
+    let mut stolen_connection = join((&thief, "east-3"), (&one, "east-1")).await.unwrap();
     let reload_in_turn = async || {
         for node in [&one, &two] {
             assert!(node.reload().unwrap());
@@ -140,25 +140,25 @@ async fn a_rotation_breaks_nothing_until_the_old_keys_are_retired() {
         }
     };
 
-    site.authority().rotate().unwrap();
+    harness.authority().rotate().unwrap();
     reload_in_turn().await;
-    let new_token = one.check(site.token("depot")).unwrap();
-    assert!(site.authority().retire().unwrap_err().to_string().contains("locked out"));
-    site.authority().renew().unwrap();
+    let new_token = one.check(harness.token("depot")).unwrap();
+    assert!(harness.authority().retire().unwrap_err().to_string().contains("locked out"));
+    harness.authority().renew().unwrap();
     reload_in_turn().await;
-    assert!(carries(&mut stolen_line).await && one.confirm(&old_token).is_ok());
+    assert!(carries(&mut stolen_connection).await && one.confirm(&old_token).is_ok());
 
-    site.authority().retire().unwrap();
+    harness.authority().retire().unwrap();
     reload_in_turn().await;
-    assert!(!carries(&mut stolen_line).await && one.confirm(&old_token).is_err());
+    assert!(!carries(&mut stolen_connection).await && one.confirm(&old_token).is_err());
     assert!(join((&thief, "east-3"), (&one, "east-1")).await.is_none());
     one.confirm(&new_token).unwrap();
 }
 
 #[test]
-fn files_that_make_no_sense_change_nothing_and_are_not_quoted() {
-    let site = SecretsHarness::new();
-    let (node, secrets) = (site.node("east-1"), &site.secrets);
+fn malformed_files_change_nothing_and_are_not_quoted() {
+    let harness = SecretsHarness::new();
+    let (node, secrets) = (harness.node("east-1"), &harness.secrets);
     let key = fs::read_to_string(secrets.authority()).unwrap();
     let siblings = fs::read_to_string(secrets.node("east-2")).unwrap();
     for path in [secrets.roots(), secrets.token_rules(), secrets.node("east-1")] {
@@ -178,16 +178,16 @@ fn files_that_make_no_sense_change_nothing_and_are_not_quoted() {
 
 #[test]
 fn secrets_are_private_and_are_never_overwritten_or_shown() {
-    let site = SecretsHarness::new();
-    let secrets = &site.secrets;
+    let harness = SecretsHarness::new();
+    let secrets = &harness.secrets;
     for path in [secrets.authority(), secrets.admin_token(), secrets.node("east-1")] {
         assert_eq!(fs::metadata(path).unwrap().permissions().mode() & 0o077, 0);
     }
-    assert!(Authority::create(&site.cluster, secrets).is_err());
+    assert!(Authority::create(&harness.cluster, secrets).is_err());
     let credentials = secrets.credentials(None).unwrap();
-    let proof = site.node("east-1").check(credentials.token.clone()).unwrap();
+    let checked = harness.node("east-1").check(credentials.token.clone()).unwrap();
     let signature = credentials.token.reveal().rsplit('.').next().unwrap();
-    assert!(!format!("{credentials:?} {proof:?}").contains(signature));
+    assert!(!format!("{credentials:?} {checked:?}").contains(signature));
 }
 
 /// Anybody can start a handshake, and on a node of one core every role waits for it.
@@ -197,8 +197,8 @@ async fn a_caller_cannot_choose_the_costly_key_exchange() {
     use rustls::pki_types::CertificateDer;
     use rustls::pki_types::pem::PemObject;
 
-    let (site, mut roots) = (SecretsHarness::new(), rustls::RootCertStore::empty());
-    roots.add(CertificateDer::from_pem_file(site.secrets.roots()).unwrap()).unwrap();
+    let (harness, mut roots) = (SecretsHarness::new(), rustls::RootCertStore::empty());
+    roots.add(CertificateDer::from_pem_file(harness.secrets.roots()).unwrap()).unwrap();
     #[expect(deprecated, reason = "it is the provider that nodes use")]
     let mut provider = rustls::crypto::ring::default_provider();
     provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::secp384r1);
@@ -206,7 +206,7 @@ async fn a_caller_cannot_choose_the_costly_key_exchange() {
     let config = config.with_safe_default_protocol_versions().unwrap();
     let config = config.with_root_certificates(roots).with_no_client_auth();
 
-    let (node, (near, far)) = (site.node("east-1"), sockets().await);
+    let (node, (near, far)) = (harness.node("east-1"), sockets().await);
     let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
     let dialled = connector.connect("east-1.example".try_into().unwrap(), near);
     let (near, _far) = tokio::try_join!(dialled, node.accept_client(far)).unwrap();

@@ -1,4 +1,4 @@
-//! The calls that are one request and one answer.
+//! The calls that take one request and get one response.
 
 use meridian_api::verify::{Disagreement, disagreements};
 use meridian_model::api::{self, Ack, At, Call, Code, CopyDigest, Reply};
@@ -7,43 +7,51 @@ use meridian_model::{Condition, Key, Outcome, Position, Selection, Transaction, 
 
 use crate::{Client, Error, Update};
 
-/// Entities as they were at one position.
+/// Some entities, as they were at one position.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Snapshot {
+    /// The position in the global log that the snapshot is at.
     pub position: Position,
-    /// In the order asked.
+    /// Each entity, in the order asked. One that does not exist has no values.
     pub entities: Vec<(Key, EntityState)>,
 }
 
 impl Snapshot {
-    /// `None` if the attribute is absent, or was not asked for.
+    /// An attribute's value, or `None` if it is absent or was not read.
     pub fn value(&self, entity: &str, attribute: &str) -> Option<&Value> {
-        let states = self.entities.iter().filter(|(key, _)| key == entity);
-        states.into_iter().find_map(|(_, state)| state.value(attribute))
+        let mut states = self.entities.iter().filter(|(key, _)| key == entity);
+        states.find_map(|(_, state)| state.value(attribute))
     }
 }
 
-/// The digests of every copy of every store at one position.
+/// The result of [`Client::verify`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Verification {
+    /// The position at which every copy was digested.
     pub position: Position,
+    /// The digests of every copy of every store, in every region.
     pub copies: Vec<CopyDigest>,
 }
 
 impl Verification {
-    /// Empty if the stores agree.
+    /// The digests on which copies differ. Empty if the stores agree.
     pub fn disagreements(&self) -> Vec<Disagreement<'_>> {
         disagreements(&self.copies)
     }
 }
 
-/// A gateway always answers with the reply of the call's name.
+/// For a reply that is not of its call's kind, which no gateway sends.
 pub(crate) fn wrong_reply() -> Error {
     api::Error::new(Code::Unknown, "the gateway gave the wrong kind of reply").into()
 }
 
 impl Client {
-    /// A plain write. It returns once the write is in the global log, and on disk in two regions.
+    /// Sets or unsets attributes of one entity, whatever they held, and returns the write's
+    /// position.
+    ///
+    /// When this returns, the write is in the global log and on disk in two regions. An update that
+    /// adds, copies or removes the entity, or that names a `transactional` attribute, is invalid
+    /// here: use [`Client::write_if`].
     pub async fn write(&self, update: Update) -> Result<Position, Error> {
         match self.call(update.into_plain_write()?.into_call(Ack::Global)).await?.reply {
             Reply::Write { position: Some(position) } => Ok(position),
@@ -51,14 +59,20 @@ impl Client {
         }
     }
 
-    /// A plain write that returns once it is in the regional log. That works in a cut-off region,
-    /// but the write is lost if the region is destroyed before it is merged.
+    /// Like [`Client::write`], but returns as soon as the write is durable in this region.
+    ///
+    /// That is faster, and works while the region is cut off. But the write has no position yet,
+    /// and is lost if the whole region is destroyed before the write is merged into the global log.
     pub async fn write_regional(&self, update: Update) -> Result<(), Error> {
         self.call(update.into_plain_write()?.into_call(Ack::Regional)).await.map(drop)
     }
 
-    /// Makes the updates if all the conditions hold where they commit. This is never rejected,
-    /// however busy the entities are: prefer it to [`Client::transact`] where it will do.
+    /// Applies all of the updates atomically, if all of the conditions hold.
+    ///
+    /// The conditions are evaluated at the transaction's own position, so it cannot conflict with
+    /// anything, however busy the entities are. Prefer it to [`Client::transact`] where it will do.
+    /// A false condition is not an error: check that the outcome [is
+    /// committed](Outcome::is_committed).
     ///
     /// ```no_run
     /// # use meridian_client::{Client, Error, update, update_from, when};
@@ -84,7 +98,9 @@ impl Client {
             .await
     }
 
-    /// Gets one transaction its verdict, whatever that is.
+    /// Submits a transaction that was built by hand, and returns its verdict.
+    ///
+    /// Unlike [`Client::transact`], this does not retry after a rejection.
     pub async fn commit(&self, transaction: Transaction) -> Result<Outcome, Error> {
         match self.call(Call::Transact { idempotency_key: None, transaction }).await?.reply {
             Reply::Transact(outcome) => Ok(outcome),
@@ -92,12 +108,25 @@ impl Client {
         }
     }
 
-    /// One whole entity, at a recent position that covers the bookmark.
+    /// Reads one whole entity, at a recent position that includes this client's own writes.
+    ///
+    /// An entity that does not exist has no values.
     pub async fn get(&self, entity: impl Into<Key>) -> Result<EntityState, Error> {
         let mut snapshot = self.read([(entity, Selection::All)], At::Recent).await?;
         snapshot.entities.pop().map(|(_, state)| state).ok_or_else(wrong_reply)
     }
 
+    /// Reads up to 1,000 entities from one snapshot, which `at` chooses.
+    ///
+    /// ```no_run
+    /// # use meridian_client::{Client, Error, model::{Selection, api::At}};
+    /// # async fn example(client: Client) -> Result<(), Error> {
+    /// let wanted = [("slot/8", Selection::only(["holder"])), ("container/3", Selection::All)];
+    /// let snapshot = client.read(wanted, At::Recent).await?;
+    /// println!("{:?} at {}", snapshot.value("slot/8", "holder"), snapshot.position);
+    /// # Ok(())
+    /// # }
+    /// ```
     pub async fn read<K: Into<Key>>(
         &self,
         entities: impl IntoIterator<Item = (K, Selection)>,
@@ -110,17 +139,21 @@ impl Client {
         }
     }
 
-    /// Every store reads all its data for this, however long that takes. The client's timeout
-    /// applies to each wait for news of them.
+    /// Has every copy of every store digest its data at one position. Needs an administrator's
+    /// token.
+    ///
+    /// Each store reads all of its data, however long that takes. The client's timeout applies to
+    /// each report of progress, and not to the whole.
     pub async fn verify(&self) -> Result<Verification, Error> {
-        match self.verify_showing(drop).await?.reply {
+        match self.verify_with_progress(drop).await?.reply {
             Reply::Verify { position, copies } => Ok(Verification { position, copies }),
             _ => Err(wrong_reply()),
         }
     }
 
-    /// The last response of a `verify`. Until then, `progress` is given a percentage each second.
-    pub async fn verify_showing(
+    /// Like [`Client::verify`], but calls `progress` with a percentage about once a second, and
+    /// returns the gateway's last response as it is.
+    pub async fn verify_with_progress(
         &self,
         mut progress: impl FnMut(u8),
     ) -> Result<api::CallResponse, Error> {
@@ -135,8 +168,10 @@ impl Client {
         }
     }
 
-    /// Makes the data that `recipe` describes the starting state of an empty cluster. Stores
-    /// answer at the returned position once they have built their shares.
+    /// Loads the data that `recipe` describes into an empty cluster. Needs an administrator's
+    /// token.
+    ///
+    /// Reads at the returned position wait until the stores have built their shards.
     pub async fn import(&self, recipe: impl Into<String>) -> Result<Position, Error> {
         match self.call(Call::Import { recipe: recipe.into() }).await?.reply {
             Reply::Import { position } => Ok(position),

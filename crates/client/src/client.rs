@@ -18,8 +18,10 @@ use crate::{Config, Error, PreparedRequest, lock, resend, writes};
 /// About 95 bits, and short enough to be stored without an allocation.
 const RANDOM_NAME_CHARS: usize = 16;
 
-/// One connection to a gateway, on which any number of calls may be in progress. Clones share the
-/// connection, the ids and the bookmark. It must be used inside a Tokio runtime.
+/// A connection to a cluster, on which any number of calls may be in progress.
+///
+/// Make one, and clone it for each task. Clones are cheap, and share the connection and the
+/// bookmark, so each reads the others' writes. It must be used inside a Tokio runtime.
 #[derive(Clone)]
 pub struct Client {
     shared: Arc<ClientShared>,
@@ -35,7 +37,7 @@ struct ClientShared {
 }
 
 impl Client {
-    /// Connects when it is first used.
+    /// Makes a client that connects when it is first used.
     pub fn new(config: Config) -> Self {
         let mut name = config.label.to_string();
         Alphanumeric.append_string(&mut rand::rng(), &mut name, RANDOM_NAME_CHARS);
@@ -48,14 +50,14 @@ impl Client {
         Self { shared, timeout: config.timeout.min(limits::TIMEOUT), attempts: config.attempts }
     }
 
-    /// Also waits until it is [ready](Client::ready).
+    /// Makes a client, and waits until it is [ready](Client::ready).
     pub async fn connect(config: Config) -> Result<Self, Error> {
         let client = Self::new(config);
         client.ready().await?;
         Ok(client)
     }
 
-    /// Waits, up to the timeout, for a gateway to answer.
+    /// Waits, up to the timeout, until a gateway has accepted the connection and the credentials.
     pub async fn ready(&self) -> Result<(), Error> {
         let mut failure = resend::no_answer();
         let connected = timeout(self.timeout, async {
@@ -70,29 +72,33 @@ impl Client {
         Ok(connected.await.unwrap_or(Err(failure))?)
     }
 
-    /// The same client, with another timeout for the calls made through this handle.
+    /// A clone whose calls have another [timeout](Config::timeout).
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout: timeout.min(limits::TIMEOUT), ..self.clone() }
     }
 
-    /// For a new token, or a new `ca.pem`. The client and its clones keep their ids, their bookmark
-    /// and their watches, and connect afresh.
+    /// Reconnects with a new token or a new `ca.pem`. Calls in progress finish on the old
+    /// connection. The client and its clones keep their bookmark and their watches.
     pub fn set_credentials(&self, credentials: &Credentials) {
         self.shared.routes.set_access(&Access::with(credentials));
     }
 
-    /// The `client` in its requests' ids.
+    /// The `client` part of its requests' ids, which subscribers see.
     pub fn name(&self) -> &str {
         &self.shared.ids.client
     }
 
-    /// Covers everything that this client has written and seen.
+    /// A token for everything that this client has written or read, or `None` before its first
+    /// answer.
+    ///
+    /// It converts to and from a string, so it can be passed to another process.
     pub fn bookmark(&self) -> Option<Bookmark> {
         lock(&self.shared.bookmark).clone()
     }
 
-    /// From now on, answers also include everything that another client's bookmark covers.
+    /// Makes later calls also include everything that another client's [bookmark](Client::bookmark)
+    /// covers. Fails if the bookmark is from another cluster.
     pub fn join_bookmark(&self, other: &Bookmark) -> Result<(), Error> {
         match &mut *lock(&self.shared.bookmark) {
             Some(own) if own.cluster == other.cluster => own.join(other),
@@ -102,20 +108,24 @@ impl Client {
         Ok(())
     }
 
-    /// Starts afresh: the way on after a bookmark that the cluster cannot honour.
+    /// Drops the bookmark, and with it the guarantee of reading earlier writes.
+    ///
+    /// Use this when the cluster refuses the bookmark: for example, if it covers regional writes
+    /// that were lost with their region.
     pub fn forget_bookmark(&self) {
         *lock(&self.shared.bookmark) = None;
     }
 
-    /// Gives a call the client's bookmark and timeout, and an id if it takes one and has none.
+    /// Prepares a call for [`Client::send`]. It gets the client's bookmark and timeout, and an
+    /// idempotency key if it takes one and has none.
     pub fn prepare(&self, mut call: Call) -> PreparedRequest {
-        let ledger = &self.shared.ids;
+        let ids = &self.shared.ids;
         let _guard = match &mut call {
             Call::Write { idempotency_key, .. } | Call::Transact { idempotency_key, .. } => {
-                ledger.idempotency_key([idempotency_key])
+                ids.assign([idempotency_key])
             }
             Call::Writes { writes, .. } => {
-                ledger.idempotency_key(writes.iter_mut().map(|it| &mut it.idempotency_key))
+                ids.assign(writes.iter_mut().map(|it| &mut it.idempotency_key))
             }
             _ => None,
         };
@@ -123,40 +133,43 @@ impl Client {
         PreparedRequest { _guard, ..request.into() }
     }
 
-    /// Sends the ticket's request, and resends it as needed until its timeout. After an `Unknown`
-    /// error, or if this future is dropped, send the same ticket again to learn the outcome.
-    pub async fn send(&self, ticket: &mut PreparedRequest) -> Result<CallResponse, api::Error> {
+    /// Sends a prepared request, and retries as needed until its timeout.
+    ///
+    /// After an error with [`Code::Unknown`](api::Code::Unknown), or if this future is dropped,
+    /// send the same request again to learn its outcome.
+    pub async fn send(&self, prepared: &mut PreparedRequest) -> Result<CallResponse, api::Error> {
         let ClientShared { routes, hedger, .. } = &*self.shared;
-        let response = match ticket.request.call {
+        let response = match prepared.request.call {
             // Boxed, or every call's future would have room for it.
-            Call::Writes { .. } => Box::pin(writes::deliver(routes, hedger, ticket)).await?,
-            _ => resend::deliver(routes, hedger, ticket).await?,
+            Call::Writes { .. } => Box::pin(writes::deliver(routes, hedger, prepared)).await?,
+            _ => resend::deliver(routes, hedger, prepared).await?,
         };
-        self.absorb(ticket.request.bookmark.as_ref(), &response.bookmark);
+        self.absorb(prepared.request.bookmark.as_ref(), &response.bookmark);
         Ok(response)
     }
 
-    /// Prepares and sends any call. The reply has the call's name.
+    /// Prepares and sends any call. The reply is the variant with the call's name.
     pub async fn call(&self, call: Call) -> Result<CallResponse, Error> {
-        self.call_keeping_ticket(call).await.map(|(response, _)| response)
+        self.call_keeping_request(call).await.map(|(response, _)| response)
     }
 
-    pub(crate) async fn call_keeping_ticket(
+    pub(crate) async fn call_keeping_request(
         &self,
         call: Call,
     ) -> Result<(CallResponse, PreparedRequest), Error> {
-        let mut ticket = self.prepare(call);
-        match self.send(&mut ticket).await {
-            Ok(response) => Ok((response, ticket)),
-            Err(cause) if ticket.may_have_run => {
-                Err(Error::Unknown { cause, ticket: ticket.into() })
+        let mut prepared = self.prepare(call);
+        match self.send(&mut prepared).await {
+            Ok(response) => Ok((response, prepared)),
+            Err(cause) if prepared.may_have_run => {
+                Err(Error::Unknown { cause, prepared: prepared.into() })
             }
             Err(cause) => Err(Error::Failed(cause)),
         }
     }
 
-    /// `answered` covers all that was `sent`. A block that it no longer lists has been merged, and
-    /// is dropped here too, so that a bookmark does not carry it for ever.
+    /// Joins a response's bookmark into the client's. `answered` covers all that was `sent`, so a
+    /// block that it no longer lists has been merged. That block is dropped, so that the bookmark
+    /// stays small.
     fn absorb(&self, sent: Option<&Bookmark>, answered: &Bookmark) {
         match &mut *lock(&self.shared.bookmark) {
             Some(own) if own.cluster == answered.cluster => {

@@ -10,12 +10,20 @@ use crate::link::Access;
 /// One region's gateways, each as `host:port`.
 pub(crate) type Gateways = Arc<[Arc<str>]>;
 
-/// Cheap to clone, for those who make many clients.
+/// Where a [`Client`](crate::Client)'s gateways are, and how long it keeps trying. Cheap to clone.
+///
+/// ```
+/// # use std::time::Duration;
+/// let config = meridian_client::Config::new(["east-1:7400", "east-2:7400"])
+///     .or_region(["central-1:7400", "central-2:7400"])
+///     .label("depot-17")
+///     .timeout(Duration::from_secs(2));
+/// ```
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// In order of preference. The first is home.
+    /// In order of preference. The first is the client's own: its home region.
     pub(crate) regions: Vec<Gateways>,
-    /// Whether the first gateway at home is to be used whenever it answers.
+    /// Whether the home region's first gateway is to be used whenever it answers.
     pub(crate) prefers_first: bool,
     pub(crate) access: Access,
     pub(crate) label: Arc<str>,
@@ -24,8 +32,10 @@ pub struct Config {
 }
 
 impl Config {
-    /// The gateways of the client's own region, as `host:port` or as URLs. They must
-    /// all be in one region, or a resent write could take effect twice.
+    /// Takes the gateways of the client's own region, each as `host:port` or as a URL.
+    ///
+    /// They must all be in one region. Only the region that a plain write first went to can
+    /// recognise its retry, so otherwise the write could take effect twice.
     pub fn new<A: AsRef<str>>(gateways: impl IntoIterator<Item = A>) -> Self {
         let (label, timeout) = (Arc::default(), limits::DEFAULT_TIMEOUT);
         let access = Access::Plain;
@@ -33,14 +43,15 @@ impl Config {
             .or_region(gateways)
     }
 
-    /// At home in `region`, and turning to the others when it has to. It has the cluster's
-    /// [credentials](Cluster::with_credentials).
+    /// Takes the gateways from a cluster file: those of `region`, and the others for failover. It
+    /// also takes the cluster's [credentials](Cluster::with_credentials).
     pub fn for_cluster(cluster: &Cluster, region: Region) -> Self {
         Self::among(cluster, region, false)
     }
 
-    /// The same, for a client that mostly runs transactions. A large cluster keeps express gateways
-    /// for those, which are not busy with bulk updates and hear each verdict at once.
+    /// Like [`Config::for_cluster`], for a client that mostly runs transactions. A large cluster
+    /// keeps some gateways for those, which are not busy with plain writes and get each verdict
+    /// sooner.
     pub fn for_transactions(cluster: &Cluster, region: Region) -> Self {
         Self::among(cluster, region, true)
     }
@@ -61,7 +72,8 @@ impl Config {
         }
     }
 
-    /// For a secured cluster. Every connection is then TLS, whatever a gateway's URL says.
+    /// Gives the token and the `ca.pem` of a secured cluster. Every connection then uses TLS,
+    /// whatever a gateway's URL says.
     #[must_use]
     pub fn credentials(self, credentials: &Credentials) -> Self {
         Self { access: Access::with(credentials), ..self }
@@ -69,12 +81,13 @@ impl Config {
 
     fn needing_credentials(self) -> Self {
         match self.access {
-            Access::Plain => Self { access: Access::lacking(), ..self },
+            Access::Plain => Self { access: Access::missing_credentials(), ..self },
             _ => self,
         }
     }
 
-    /// Adds one more region's gateways, for when those before are down or refuse.
+    /// Adds another region's gateways, to fail over to when the regions given so far are down or
+    /// refuse. A plain write that has already been sent never changes region.
     #[must_use]
     pub fn or_region<A: AsRef<str>>(mut self, gateways: impl IntoIterator<Item = A>) -> Self {
         let mut wants_tls = false;
@@ -89,38 +102,40 @@ impl Config {
         if wants_tls { self.needing_credentials() } else { self }
     }
 
-    /// Uses this gateway, at `host:port`, whenever it answers: one on the client's own machine, say.
-    /// It must be in the home region, but need not be among the gateways already given.
+    /// Uses this gateway, at `host:port`, whenever it answers: one on the client's own machine,
+    /// say. It must be in the client's own region, but need not be among the gateways already
+    /// given.
     #[must_use]
     pub fn prefer(mut self, gateway: &str) -> Self {
-        let at_home = self.regions.first().into_iter().flat_map(|home| home.iter());
-        let others = at_home.filter(|other| ***other != *gateway).cloned();
+        let local = self.regions.first().into_iter().flat_map(|home| home.iter());
+        let others = local.filter(|other| ***other != *gateway).cloned();
         let home = std::iter::once(gateway.into()).chain(others).collect();
         self.regions.splice(..self.regions.len().min(1), [home]);
         Self { prefers_first: true, ..self }
     }
 
-    /// Never turns to another region.
+    /// Never fails over to another region.
     #[must_use]
     pub fn home_only(mut self) -> Self {
         self.regions.truncate(1);
         self
     }
 
-    /// Starts the client's name, which subscribers see in ids. The rest is random, so that a
-    /// restarted program never reuses an id.
+    /// Sets the start of the client's [name](crate::Client::name), which subscribers see. The rest
+    /// is random, so that a restarted program never reuses an idempotency key.
     #[must_use]
     pub fn label(self, label: &str) -> Self {
         Self { label: format!("{label}-").into(), ..self }
     }
 
-    /// For one call, with all its resends and reruns. The default is 5 seconds.
+    /// Sets the time allowed for one call, including all its retries and, for a transaction, all
+    /// its attempts. The default is 5 seconds, and the most is 2 minutes.
     #[must_use]
     pub fn timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
     }
 
-    /// How many times a transaction's closure may be run. The default is 16.
+    /// Sets how many times a transaction's closure may run. The default is 16.
     #[must_use]
     pub fn attempts(self, attempts: u32) -> Self {
         Self { attempts, ..self }

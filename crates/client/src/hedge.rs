@@ -1,12 +1,13 @@
-//! Takes a read or a transaction round a gateway that has stalled, within milliseconds.
+//! Hedging: moves a read or a transaction off a gateway that has stalled, within milliseconds.
 //!
-//! A call that is overdue, by this client's own recent calls, has its gateway pinged. A pong means
-//! that the delay lies behind the gateway, where another would meet it too. If there is no pong in
-//! the time that a few reads may take, a second gateway is dialled, and the client goes on with whichever
-//! speaks first. So nobody moves because the client itself ran late, or to a gateway that is no better.
+//! When a call is slow, compared with this client's recent calls, its gateway is pinged. A pong
+//! means that the delay lies behind the gateway, where any other gateway would meet it too. If no
+//! pong comes in the time of a few reads, a second gateway is dialled, and the client goes on with
+//! whichever answers first. So a client never moves because it ran late itself, nor to a gateway
+//! that is no better.
 //!
-//! Plain writes and watches are never hedged. They finish on the link that they have, and the next
-//! ones follow the client.
+//! Plain writes and watches are never hedged. They finish on the link that they have, and later
+//! ones use the new link.
 
 use std::future::pending;
 use std::pin::pin;
@@ -21,20 +22,20 @@ use crate::link::{GatewayLink, PingResult};
 use crate::lock;
 use crate::routes::RegionRoutes;
 
-/// Nothing is overdue by less than this, however steady it has been. Timers are no finer.
+/// Added to every hedging delay, however steady the latency has been. Timers are no finer.
 const MARGIN: Duration = Duration::from_millis(2);
-/// A stall is sat out for as long as this many reads may take. A dial takes as many round trips, and
-/// its TLS handshake costs both ends as much as a dozen calls.
-const READS_SAT_OUT: u32 = 3;
-/// But not for less, or more, than this.
-const SAT_OUT: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(50));
-/// A client earns one more connection with every so many calls, so that hedging cannot feed an
-/// overload.
+/// A stalled gateway is given the time of this many reads before another is dialled. A dial takes
+/// as many round trips, and its TLS handshake costs both ends as much as a dozen calls.
+const GRACE_READS: u32 = 3;
+const MIN_GRACE: Duration = Duration::from_millis(10);
+const MAX_GRACE: Duration = Duration::from_millis(50);
+/// The budget for hedging, so that it cannot feed an overload: one dial for this many answered
+/// calls.
 const CALLS_PER_DIAL: u32 = 50;
-/// It starts with this many, and saves up no more.
-const SAVED_DIALS: u32 = 3;
+/// The budget starts with this many dials, and never holds more.
+const MAX_SAVED_DIALS: u32 = 3;
 
-/// Each has round trips of its own.
+/// The kinds of call whose latencies are tracked separately.
 #[derive(Clone, Copy)]
 pub(crate) enum HedgeKind {
     Read,
@@ -57,14 +58,14 @@ impl HedgeKind {
     }
 }
 
-/// What one client has measured, and may spend.
+/// One client's recent latencies, and its budget for hedging.
 #[derive(Default)]
 pub(crate) struct Hedger(Mutex<HedgerState>);
 
 #[derive(Default)]
 struct HedgerState {
-    /// By kind.
-    round_trips: [RoundTrips; 3],
+    /// Indexed by [`HedgeKind`].
+    latencies: [RecentLatencies; 3],
     /// The calls that must yet be answered to pay for past dials.
     debt: u32,
 }
@@ -79,33 +80,34 @@ impl Hedger {
         (kind, request): (HedgeKind, &CallRequest),
         answer: impl Future<Output = T>,
     ) -> Option<T> {
-        let (sent, patience) = (Instant::now(), self.timeout(kind));
+        let (sent, hedge_after) = (Instant::now(), self.timeout(kind));
         let mut answer = pin!(answer);
-        let answer = match timeout(patience, &mut answer).await {
+        let answer = match timeout(hedge_after, &mut answer).await {
             Ok(answer) => answer,
-            // A ping would wait behind the request itself, which is also dear to send twice.
+            // A ping would wait behind the request itself, which is also costly to send twice.
             Err(_) if request.call.memory() >= cost::HEAVY => answer.await,
             Err(_) => tokio::select! {
                 biased;
                 answer = answer => answer,
-                // Boxed, so that a call that is on time does not carry its room.
-                () = Box::pin(self.leave_if_stalled(routes, link, patience)) => return None,
+                // Boxed, to keep the future small for the calls that are on time.
+                () = Box::pin(self.leave_if_stalled(routes, link, hedge_after)) => return None,
             },
         };
         let mut state = lock(&self.0);
-        state.round_trips[kind as usize].record(sent.elapsed());
+        state.latencies[kind as usize].record(sent.elapsed());
         state.debt = state.debt.saturating_sub(1);
         Some(answer)
     }
 
-    /// Asks less and less often, since a call may be held for seconds on purpose.
+    /// Returns once the client has left the gateway. It pings less and less often, since a call may
+    /// be held for seconds on purpose.
     async fn leave_if_stalled(
         &self,
         routes: &RegionRoutes,
         link: &GatewayLink,
         mut pause: Duration,
     ) {
-        while self.probe(routes, link).await == PingResult::Heard {
+        while self.probe(routes, link).await == PingResult::Answered {
             pause *= 2;
             sleep(pause).await;
         }
@@ -116,14 +118,14 @@ impl Hedger {
         // Of the calls that share a link, the one that sent the ping dials for all.
         let second_try = async {
             if is_first {
-                sleep(self.sat_out()).await;
+                sleep(self.grace_period()).await;
                 self.try_another(routes, link).await;
             }
             pending().await
         };
         tokio::select! {
             biased;
-            news = link.probe_result() => news,
+            result = link.probe_result() => result,
             never = second_try => never,
         }
     }
@@ -131,7 +133,9 @@ impl Hedger {
     /// Dropping this future closes the new connection.
     async fn try_another(&self, routes: &RegionRoutes, stalled: &GatewayLink) {
         while routes.is_current(stalled) {
-            let Some(spare) = routes.dial_another(stalled, || self.spend()) else { return };
+            let Some(spare) = routes.dial_another(stalled, || self.try_spend_dial()) else {
+                return;
+            };
             if spare.reserve().await.is_ok() {
                 routes.switch(stalled, spare);
             }
@@ -140,16 +144,16 @@ impl Hedger {
     }
 
     fn timeout(&self, kind: HedgeKind) -> Duration {
-        lock(&self.0).round_trips[kind as usize].limit()
+        lock(&self.0).latencies[kind as usize].limit()
     }
 
-    fn sat_out(&self) -> Duration {
-        (READS_SAT_OUT * self.timeout(HedgeKind::Read)).clamp(SAT_OUT.0, SAT_OUT.1)
+    fn grace_period(&self) -> Duration {
+        (GRACE_READS * self.timeout(HedgeKind::Read)).clamp(MIN_GRACE, MAX_GRACE)
     }
 
-    fn spend(&self) -> bool {
+    fn try_spend_dial(&self) -> bool {
         let debt = &mut lock(&self.0).debt;
-        let can_pay = *debt + CALLS_PER_DIAL <= SAVED_DIALS * CALLS_PER_DIAL;
+        let can_pay = *debt + CALLS_PER_DIAL <= MAX_SAVED_DIALS * CALLS_PER_DIAL;
         *debt += if can_pay { CALLS_PER_DIAL } else { 0 };
         can_pay
     }
@@ -157,9 +161,9 @@ impl Hedger {
 
 /// The latest few, newest first. They start at zero, which costs a new client a few pings.
 #[derive(Default)]
-struct RoundTrips([u16; 8]);
+struct RecentLatencies([u16; 8]);
 
-impl RoundTrips {
+impl RecentLatencies {
     const UNIT: Duration = Duration::from_micros(100);
 
     fn record(&mut self, took: Duration) {
@@ -168,7 +172,7 @@ impl RoundTrips {
     }
 
     /// The upper quartile plus the interquartile range. TCP's mean and deviation would not do: one
-    /// transaction that waited seconds for its turn would blunt those for the next dozen.
+    /// transaction that waited seconds for its turn would delay hedging for the next dozen.
     fn limit(&self) -> Duration {
         let mut sorted = self.0;
         sorted.sort_unstable();
@@ -182,9 +186,9 @@ mod tests {
     use super::*;
 
     fn limit_after(millis: [u64; 8]) -> Duration {
-        let mut round_trips = RoundTrips::default();
-        millis.into_iter().for_each(|took| round_trips.record(Duration::from_millis(took)));
-        round_trips.limit() - MARGIN
+        let mut latencies = RecentLatencies::default();
+        millis.into_iter().for_each(|took| latencies.record(Duration::from_millis(took)));
+        latencies.limit() - MARGIN
     }
 
     #[test]

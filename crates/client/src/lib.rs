@@ -1,12 +1,15 @@
-//! The Rust client.
+//! The Rust client for Meridian.
 //!
 //! ```no_run
 //! use meridian_client::{Client, Config, Error, update};
 //!
 //! # async fn example() -> Result<(), Error> {
 //! let client = Client::connect(Config::new(["10.0.0.1:7400", "10.0.0.2:7400"])).await?;
+//!
+//! // A plain write sets attributes, whatever they held.
 //! client.write(update("shipment/1").set("status", "loaded").set("pallets", 12)).await?;
 //!
+//! // A transaction commits only if nothing that it read has changed. Otherwise it runs again.
 //! let claimed = client
 //!     .transact(async |attempt| {
 //!         let free = attempt.get("slot/8", "holder").await?.is_none();
@@ -16,15 +19,48 @@
 //!         Ok(free)
 //!     })
 //!     .await?;
-//! println!("claimed: {}, at {}", claimed.value, claimed.position);
+//! println!("claimed: {}, at position {}", claimed.value, claimed.position);
 //! # Ok(())
 //! # }
 //! ```
 //!
-//! A [`Client`] gives each write an id and each request its bookmark, and resends until it has an
-//! answer or its timeout is up. A refusal therefore means that no send had any effect. Otherwise
-//! the error is [`Error::Unknown`], which [`Client::send`] can settle later.
+//! # Which call to use
+//!
+//! | to | call |
+//! |---|---|
+//! | set attributes unconditionally | [`Client::write`], or [`Client::write_many`] for a batch |
+//! | write atomically, if some conditions hold | [`Client::write_if`] |
+//! | read, decide and write atomically | [`Client::transact`] |
+//! | read by key | [`Client::get`], [`Client::read`] |
+//! | find entities by their values | [`Client::search`] |
+//! | list an entity's past writes | [`Client::history`] |
+//! | follow changes as they commit | [`Client::watch`] |
+//!
+//! # Consistency
+//!
+//! Every write has a *position* in one global log, and every read is a snapshot at one position.
+//! Transactions that write are strictly serializable, by optimistic concurrency control.
+//!
+//! Reads are served in the client's own region, so they may trail other clients' writes. They never
+//! trail this client's: it sends a *bookmark* (a causal token) with each request, so it reads its
+//! own writes and never goes back in time. To extend that to another client, pass it
+//! [`Client::bookmark`]. To see everybody's writes, read [`At::Latest`](model::api::At::Latest).
+//!
+//! # Retries and errors
+//!
+//! Each write and transaction gets an idempotency key. The client retries, and fails over between
+//! gateways and regions, until it has an answer or its [timeout](Config::timeout) is up. A request
+//! takes effect at most once, so there is no need for a retry loop of your own.
+//!
+//! Every error means that the call had no effect, except [`Error::Unknown`], which shows how to
+//! find out.
+//!
+//! # Cancellation
+//!
+//! Any future here may be dropped. A write or transaction that was already sent may still take
+//! effect: if you must know, use [`Client::prepare`] and [`Client::send`].
 
+#![warn(missing_docs)]
 #![allow(clippy::disallowed_methods, reason = "this crate does IO")]
 
 mod calls;
@@ -47,6 +83,7 @@ pub use client::Client;
 pub use config::Config;
 pub use error::Error;
 pub use meridian_api::watch::Start;
+/// The types that calls take and return: values, positions, outcomes and so on.
 pub use meridian_model as model;
 pub use pages::{Page, Pages};
 pub use prepared::PreparedRequest;

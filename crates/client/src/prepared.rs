@@ -8,16 +8,18 @@ use meridian_model::{Bookmark, Key, RequestId};
 
 use crate::lock;
 
-/// Made by [`Client::prepare`](crate::Client::prepare), or from a [`CallRequest`] that is then sent
-/// exactly as it is. Send it as often as you like: with an id, it takes effect once.
+/// A request with its idempotency key. However often it is [sent](crate::Client::send), it takes
+/// effect at most once.
 ///
-/// Until a prepared ticket is dropped, the cluster is asked to remember its outcome and those of
-/// the client's later requests. So do not keep one for longer than you might resend it.
+/// It is made by [`Client::prepare`](crate::Client::prepare), or from a [`CallRequest`], which is
+/// then sent exactly as it is. Until a prepared request is dropped, the cluster is asked to
+/// remember its outcome and those of the client's later requests. So drop it once you will not send
+/// it again.
 #[derive(Debug)]
 pub struct PreparedRequest {
     pub(crate) request: CallRequest,
     pub(crate) sends: u32,
-    /// Where it was last sent. For a plain write, that fixes the region.
+    /// The gateway that it was last sent to. For a plain write, that fixes the region.
     pub(crate) gateway: Option<Arc<str>>,
     /// Some send may have taken effect.
     pub(crate) may_have_run: bool,
@@ -31,21 +33,22 @@ impl From<CallRequest> for PreparedRequest {
 }
 
 impl PreparedRequest {
-    /// With the id and the bookmark that every send carries.
+    /// The request, with the idempotency key and the bookmark that every send carries.
     pub fn request(&self) -> &CallRequest {
         &self.request
     }
 
+    /// The id of a write or a transaction, as subscribers will see it.
     pub fn id(&self) -> Option<&RequestId> {
         match &self.request.call {
             Call::Write { idempotency_key, .. } | Call::Transact { idempotency_key, .. } => {
-                idempotency_key.as_ref().map(|idempotency_key| &idempotency_key.id)
+                idempotency_key.as_ref().map(|key| &key.id)
             }
             _ => None,
         }
     }
 
-    /// Whether it takes effect once however often it is sent. An import's recipe is its id.
+    /// Whether it is safe to send twice. An import is recognised by its recipe.
     pub(crate) fn is_idempotent(&self) -> bool {
         match &self.request.call {
             Call::Writes { writes, .. } => {
@@ -56,7 +59,7 @@ impl PreparedRequest {
         }
     }
 
-    /// How many times it has been handed to a gateway.
+    /// How many times it has been sent to a gateway.
     pub fn sends(&self) -> u32 {
         self.sends
     }
@@ -66,13 +69,14 @@ impl PreparedRequest {
         self.gateway.as_deref()
     }
 
-    /// Applies afresh to each [`Client::send`](crate::Client::send).
+    /// Sets the time allowed for each call of [`Client::send`](crate::Client::send).
     #[must_use]
     pub fn with_timeout(mut self, timeout: Duration) -> Self {
         self.request.timeout = timeout;
         self
     }
 
+    /// Sends this bookmark instead of the client's.
     #[must_use]
     pub fn with_bookmark(mut self, bookmark: Option<Bookmark>) -> Self {
         self.request.bookmark = bookmark;
@@ -90,11 +94,11 @@ pub(crate) struct IdAllocator {
 #[derive(Debug, Default)]
 struct Sequences {
     last: u64,
-    /// In order.
-    claimed: Vec<u64>,
+    /// The first sequence of each request that may still be sent, in order.
+    unsettled: Vec<u64>,
 }
 
-/// Keeps `settled_below` at or below one sequence, for as long as it lives.
+/// While it lives, `settled_below` stays at or below its sequence, so the cluster remembers it.
 #[derive(Debug)]
 pub(crate) struct SequenceGuard {
     ids: Arc<IdAllocator>,
@@ -106,23 +110,21 @@ impl IdAllocator {
         Arc::new(Self { client, sequences: Mutex::default() })
     }
 
-    /// Fills in the stamps that are missing. `None` if there are none.
-    pub(crate) fn idempotency_key<'a>(
+    /// Fills in the keys that are missing. Returns `None` if none was.
+    pub(crate) fn assign<'a>(
         self: &Arc<Self>,
-        idempotency_keys: impl IntoIterator<Item = &'a mut Option<IdempotencyKey>>,
+        keys: impl IntoIterator<Item = &'a mut Option<IdempotencyKey>>,
     ) -> Option<SequenceGuard> {
         let mut sequences = lock(&self.sequences);
         let first = sequences.last + 1;
-        let settled_below = sequences.claimed.first().copied().unwrap_or(first);
-        for idempotency_key in
-            idempotency_keys.into_iter().filter(|idempotency_key| idempotency_key.is_none())
-        {
+        let settled_below = sequences.unsettled.first().copied().unwrap_or(first);
+        for key in keys.into_iter().filter(|key| key.is_none()) {
             sequences.last += 1;
             let id = RequestId { client: self.client.clone(), sequence: sequences.last };
-            *idempotency_key = Some(IdempotencyKey::new(id, settled_below));
+            *key = Some(IdempotencyKey::new(id, settled_below));
         }
         (sequences.last >= first).then(|| {
-            sequences.claimed.push(first);
+            sequences.unsettled.push(first);
             SequenceGuard { ids: self.clone(), sequence: first }
         })
     }
@@ -130,7 +132,8 @@ impl IdAllocator {
 
 impl Drop for SequenceGuard {
     fn drop(&mut self) {
-        let claimed = &mut lock(&self.ids.sequences).claimed;
-        claimed.remove(claimed.binary_search(&self.sequence).expect("it is claimed until now"));
+        let unsettled = &mut lock(&self.ids.sequences).unsettled;
+        unsettled
+            .remove(unsettled.binary_search(&self.sequence).expect("only its guard removes it"));
     }
 }

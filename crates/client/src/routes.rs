@@ -1,9 +1,10 @@
 //! Which gateway a request goes to.
 //!
-//! A client has at most one link to each region, and as a rule only the one at home. It stays with
-//! a gateway until that fails, then takes the next; or until it stalls, and [another answers
-//! sooner](meridian_client::hedge). A region is *down* once all its gateways have failed in a row; it is still
-//! dialled, and used again as soon as a gateway answers. So is a gateway that the client prefers.
+//! A client has at most one link to each region, and as a rule only the one to its own. It stays
+//! with a gateway until that fails, and then takes the next; or until that stalls, and
+//! [another answers sooner](crate::hedge). A region is *down* once all its gateways have failed in
+//! a row. A region that is down is still dialled, and is used again as soon as a gateway answers.
+//! So is a gateway that the client prefers.
 
 use std::sync::Mutex;
 use std::time::Duration;
@@ -15,20 +16,20 @@ use crate::config::Gateways;
 use crate::link::{Access, GatewayLink, LinkPhase, LinkTiming};
 use crate::lock;
 
-/// How long a gateway has to answer a ping, at first.
-const TIMEOUT: Duration = Duration::from_millis(200);
-/// The pause before dialling a region that is down, at first.
-const REDIAL: Duration = Duration::from_millis(30);
-/// Both double while failures go on, this many times at most.
-const DOUBLINGS: u32 = 4;
-/// A gateway that served for this long before it fell silent was not merely slow.
-const STEADY: Duration = Duration::from_secs(10);
+/// How long a gateway has to answer a ping, before any backoff.
+const PING_TIMEOUT: Duration = Duration::from_millis(200);
+/// The pause before dialling a region that is down, before any backoff.
+const REDIAL_DELAY: Duration = Duration::from_millis(30);
+/// Both of those double while failures go on, this many times at most.
+const MAX_DOUBLINGS: u32 = 4;
+/// A link that served for this long before it fell silent suggests a fault, and not overload.
+const STABLE_AGE: Duration = Duration::from_secs(10);
 /// A link is not left for a refusal until it is this old, or a refusing region would have all
 /// its clients reconnecting without pause.
-const SETTLE: Duration = Duration::from_secs(1);
-/// The pause before a preferred gateway is tried again. It may have been left for refusing.
-/// It doubles each time that the gateway stalls within as long of the return.
-const RETURN: Duration = Duration::from_secs(3);
+const MIN_LINK_AGE: Duration = Duration::from_secs(1);
+/// The pause before a preferred gateway is tried again, since it may have been left for refusing.
+/// It doubles each time that the gateway stalls within this long of the client's return.
+const FAILBACK_DELAY: Duration = Duration::from_secs(3);
 /// An unused link to another region is closed after this long.
 const REMOTE_LINGER: Duration = Duration::from_secs(5);
 
@@ -41,16 +42,18 @@ struct RegionRoute {
     home: bool,
     /// The gateway in use, or next to be dialled.
     current: usize,
+    /// With the time at which it was opened.
     link: Option<(GatewayLink, Instant)>,
-    /// Whether the first gateway is preferred; and while another is in use, a link that tries it.
+    /// Whether the first gateway is to be used whenever it answers.
     prefers_first: bool,
-    trial: Option<GatewayLink>,
-    /// Returns to it in a row that soon ended in a stall.
-    relapses: u32,
+    /// While another gateway is in use, a link that is trying the preferred one.
+    failback: Option<GatewayLink>,
+    /// Returns to the preferred gateway, in a row, that soon ended in a stall.
+    failed_failbacks: u32,
     /// Links in a row that never came up.
     failures: u32,
     /// Links in a row that came up and soon fell silent. That looks like overload, not a fault.
-    strikes: u32,
+    silences: u32,
 }
 
 impl RegionRoutes {
@@ -63,28 +66,32 @@ impl RegionRoutes {
                 rand::random_range(0..gateways.len())
             },
             prefers_first: prefers_first && rank == 0,
-            trial: None,
-            relapses: 0,
+            failback: None,
+            failed_failbacks: 0,
             gateways,
             access: access.clone(),
             link: None,
             failures: 0,
-            strikes: 0,
+            silences: 0,
         });
         Self(Mutex::new(routes.collect()))
     }
 
-    /// A link to the region of the gateway `beside`; or else to the first region that is not
-    /// down, after passing over `detours` such regions.
-    pub(crate) fn link(&self, beside: Option<&str>, detours: usize) -> Result<GatewayLink, Error> {
+    /// A link to the region of the gateway `pinned_to`; or else to the first region that is not
+    /// down, after skipping `failovers` such regions.
+    pub(crate) fn link(
+        &self,
+        pinned_to: Option<&str>,
+        failovers: usize,
+    ) -> Result<GatewayLink, Error> {
         let mut routes = lock(&self.0);
-        routes.iter_mut().for_each(RegionRoute::review);
-        let chosen = match beside {
+        routes.iter_mut().for_each(RegionRoute::update);
+        let chosen = match pinned_to {
             Some(address) => routes.iter().position(|route| route.has(address)),
             None => {
                 let up = (0..routes.len()).filter(|rank| !routes[*rank].is_down());
                 let least_tried = || (0..routes.len()).min_by_key(|rank| routes[*rank].rounds());
-                up.cycle().nth(detours).or_else(least_tried)
+                up.cycle().nth(failovers).or_else(least_tried)
             }
         };
         let chosen = chosen
@@ -102,7 +109,7 @@ impl RegionRoutes {
     pub(crate) fn set_access(&self, access: &Access) {
         for route in lock(&self.0).iter_mut() {
             (route.access, route.link, route.failures) = (access.clone(), None, 0);
-            route.trial = None;
+            route.failback = None;
         }
     }
 
@@ -114,7 +121,7 @@ impl RegionRoutes {
         };
         match &route.link {
             Some((current, opened)) if current.is(link) => {
-                let leave = route.gateways.len() > 1 && opened.elapsed() >= SETTLE;
+                let leave = route.gateways.len() > 1 && opened.elapsed() >= MIN_LINK_AGE;
                 if leave {
                     route.move_on();
                 }
@@ -129,29 +136,32 @@ impl RegionRoutes {
         lock(&self.0).iter().any(|route| route.uses(link))
     }
 
-    /// A new link, to another gateway of the same region, if there is one and the client `can_pay`.
-    /// It is chosen at random, so that a stalled gateway's clients spread over all the others.
+    /// Opens a link to another gateway of the same region, if there is one and that `is_allowed`.
+    /// The gateway is chosen at random, so that a stalled gateway's clients spread over all the
+    /// others.
     pub(crate) fn dial_another(
         &self,
         link: &GatewayLink,
-        can_pay: impl FnOnce() -> bool,
+        is_allowed: impl FnOnce() -> bool,
     ) -> Option<GatewayLink> {
         let routes = lock(&self.0);
         let route = routes.iter().find(|route| route.uses(link))?;
         let count = route.gateways.len();
-        (count > 1 && can_pay()).then(|| {
+        (count > 1 && is_allowed()).then(|| {
             let other = (route.current + rand::random_range(1..count)) % count;
             GatewayLink::open(route.gateways[other].clone(), route.access.clone(), route.timing(0))
         })
     }
 
-    /// Goes on with `spare`, unless the client has left `stalled` already.
+    /// Replaces `stalled` with `spare`, unless the client has left `stalled` already.
     pub(crate) fn switch(&self, stalled: &GatewayLink, spare: GatewayLink) {
         let mut routes = lock(&self.0);
         let Some(route) = routes.iter_mut().find(|route| route.uses(stalled)) else { return };
         if route.current == 0 {
-            let is_soon = route.link.as_ref().is_some_and(|(_, since)| since.elapsed() < RETURN);
-            route.relapses = if is_soon { (route.relapses + 1).min(DOUBLINGS) } else { 0 };
+            let is_soon =
+                route.link.as_ref().is_some_and(|(_, since)| since.elapsed() < FAILBACK_DELAY);
+            route.failed_failbacks =
+                if is_soon { (route.failed_failbacks + 1).min(MAX_DOUBLINGS) } else { 0 };
         }
         let chosen = route.gateways.iter().position(|gateway| gateway == spare.address());
         route.current = chosen.expect("a spare is dialled within its route");
@@ -177,15 +187,15 @@ impl RegionRoute {
         self.rounds() > 0
     }
 
-    /// Takes note of what has become of the link.
-    fn review(&mut self) {
+    /// Counts a link that has closed, and moves on to the next gateway.
+    fn update(&mut self) {
         let Some((link, opened)) = &self.link else { return };
         match link.phase() {
             LinkPhase::Dialling => {}
             LinkPhase::Up => {
                 self.failures = 0;
                 if self.prefers_first && self.current != 0 {
-                    self.try_first();
+                    self.try_failback();
                 }
             }
             LinkPhase::Unused => (self.link, self.failures) = (None, 0),
@@ -194,8 +204,9 @@ impl RegionRoute {
                 self.move_on();
             }
             phase @ (LinkPhase::Silent | LinkPhase::Broken) => {
-                let strikes = self.strikes + u32::from(phase == LinkPhase::Silent);
-                self.strikes = if opened.elapsed() < STEADY { strikes.min(DOUBLINGS) } else { 0 };
+                let silences = self.silences + u32::from(phase == LinkPhase::Silent);
+                self.silences =
+                    if opened.elapsed() < STABLE_AGE { silences.min(MAX_DOUBLINGS) } else { 0 };
                 self.failures = 1;
                 self.move_on();
             }
@@ -203,17 +214,17 @@ impl RegionRoute {
     }
 
     /// Goes back to the preferred gateway once it answers. No call waits to find that out.
-    fn try_first(&mut self) {
-        match self.trial.take().map(|trial| (trial.phase(), trial)) {
-            Some((LinkPhase::Dialling, trial)) => self.trial = Some(trial),
-            Some((LinkPhase::Up, trial)) => {
-                (self.current, self.link) = (0, Some((trial, Instant::now())))
+    fn try_failback(&mut self) {
+        match self.failback.take().map(|failback| (failback.phase(), failback)) {
+            Some((LinkPhase::Dialling, failback)) => self.failback = Some(failback),
+            Some((LinkPhase::Up, failback)) => {
+                (self.current, self.link) = (0, Some((failback, Instant::now())))
             }
             _ => {
-                let delay = RETURN * (1 << self.relapses);
-                let timing = LinkTiming { delay, timeout: TIMEOUT, linger: None };
+                let delay = FAILBACK_DELAY * (1 << self.failed_failbacks);
+                let timing = LinkTiming { delay, timeout: PING_TIMEOUT, linger: None };
                 let address = self.gateways[0].clone();
-                self.trial = Some(GatewayLink::open(address, self.access.clone(), timing));
+                self.failback = Some(GatewayLink::open(address, self.access.clone(), timing));
             }
         }
     }
@@ -226,14 +237,14 @@ impl RegionRoute {
     /// For a link that is dialled after every gateway has failed `rounds` times.
     fn timing(&self, rounds: u32) -> LinkTiming {
         LinkTiming {
-            delay: if rounds == 0 { Duration::ZERO } else { REDIAL * (1 << (rounds - 1)) },
-            timeout: TIMEOUT * (1 << (rounds + self.strikes).min(DOUBLINGS)),
+            delay: if rounds == 0 { Duration::ZERO } else { REDIAL_DELAY * (1 << (rounds - 1)) },
+            timeout: PING_TIMEOUT * (1 << (rounds + self.silences).min(MAX_DOUBLINGS)),
             linger: (!self.home).then_some(REMOTE_LINGER),
         }
     }
 
     fn dial(&mut self) -> &GatewayLink {
-        let timing = self.timing(self.rounds().min(DOUBLINGS));
+        let timing = self.timing(self.rounds().min(MAX_DOUBLINGS));
         let address = &self.gateways[self.current];
         let open =
             || (GatewayLink::open(address.clone(), self.access.clone(), timing), Instant::now());

@@ -1,11 +1,12 @@
-//! Read-then-commit, as a closure that is run until it commits.
+//! Optimistic transactions, as a closure that is run until it commits.
 //!
-//! A rejection at C lists every attribute that was overtaken, with its value there. So what the
-//! closure read, corrected by that list, is exactly the snapshot at C, and the rerun starts from
-//! it without asking a store. On a busy entity that saves the time in which it would be overtaken
-//! again. On a hot one the cluster holds the rejection until the caller's turn, and then says to
-//! read again if others have committed meanwhile. A list that is cut short, or has no values, is of
-//! no use for this, and the rerun reads afresh.
+//! A rejection at position C lists every attribute that was read and has since been written, with
+//! its value at C. So what the closure read, corrected by that list, is exactly the snapshot at C.
+//! The next attempt starts from that without asking a store, which on a busy entity leaves less
+//! time for another conflict.
+//!
+//! The next attempt reads afresh if the list is truncated or has no values, or if the cluster held
+//! the rejection until the caller's turn and others have committed meanwhile.
 
 use meridian_model::api::{At, Call, Code, Reply};
 use meridian_model::query::{Cell, EntityState};
@@ -17,23 +18,27 @@ use tokio::time::Instant;
 use crate::calls::wrong_reply;
 use crate::{Client, Error, Snapshot, Update};
 
-/// What a transaction's closure returned on its last run.
+/// The result of [`Client::transact`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transacted<T> {
+    /// What the closure returned on its last run.
     pub value: T,
-    /// Where it committed; or, if it only read, its snapshot; or 0 if it did nothing.
+    /// Where the transaction committed; or its snapshot, if it only read; or 0, if it did nothing.
     pub position: Position,
+    /// How many times the closure ran.
     pub attempts: u32,
 }
 
-/// One run of a transaction's closure. Its reads are all from one snapshot, and are checked when
-/// it commits. Its writes are held until then, so its reads do not see them.
+/// One run of a transaction's closure.
+///
+/// Its reads are all from one snapshot, and are checked for conflicts when it commits. Its writes
+/// are buffered until then, so its own reads do not see them.
 #[derive(Debug)]
 pub struct Attempt {
     client: Client,
     deadline: Instant,
     snapshot: Option<Position>,
-    /// What is known of the snapshot.
+    /// What has been read of the snapshot, or learnt from a rejection.
     known: Vec<CachedRead>,
     transaction: Transaction,
 }
@@ -46,8 +51,32 @@ struct CachedRead {
 }
 
 impl Client {
-    /// Runs `body` and commits what it wrote. If that is rejected or expires, `body` is run again
-    /// on fresh values, so it should have no other effects. The timeout covers all the runs.
+    /// Runs `body`, and atomically commits what it wrote if nothing that it read has changed since.
+    ///
+    /// After a conflict, `body` is run again on fresh values, so it should have no other side
+    /// effects. If it returns an error, nothing is written. If it only reads, nothing is sent to
+    /// commit, and it has seen one consistent snapshot. The client's timeout covers all the runs.
+    ///
+    /// ```no_run
+    /// # use meridian_client::{Client, Error, update};
+    /// # async fn example(client: Client) -> Result<(), Error> {
+    /// let moved = client.transact(async |attempt| {
+    ///     let Some(container) = attempt.get("slot/7", "holder").await? else {
+    ///         return Err(Error::abort("slot 7 is empty"));
+    ///     };
+    ///     attempt.write(update("slot/7").unset("holder"));
+    ///     attempt.write(update("truck/2").set("load", container));
+    ///     Ok(())
+    /// });
+    /// println!("committed at {}", moved.await?.position);
+    /// # Ok(())
+    /// # }
+    /// ```
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Contended`] if it runs out of attempts or of time, and [`Error::Declined`] if a
+    /// [required](Attempt::require) condition is false; as well as the errors of any call.
     pub async fn transact<T>(
         &self,
         mut body: impl AsyncFnMut(&mut Attempt) -> Result<T, Error>,
@@ -56,11 +85,13 @@ impl Client {
         let mut attempts = 0;
         loop {
             attempts += 1;
-            let spent = |deadline| attempts >= self.attempts || Instant::now() >= deadline;
+            let is_exhausted = |deadline| attempts >= self.attempts || Instant::now() >= deadline;
             let value = match body(&mut attempt).await {
                 Ok(value) => value,
                 // Its snapshot was dropped before it had finished reading.
-                Err(error) if attempt.outlived(&error) && !spent(attempt.deadline) => {
+                Err(error)
+                    if attempt.lost_its_snapshot(&error) && !is_exhausted(attempt.deadline) =>
+                {
                     attempt.start_afresh();
                     continue;
                 }
@@ -85,7 +116,9 @@ impl Client {
                 Outcome::Declined { position, reason, values_omitted } => {
                     return Err(Error::Declined { position, reason, values_omitted });
                 }
-                last if spent(attempt.deadline) => return Err(Error::Contended { attempts, last }),
+                last if is_exhausted(attempt.deadline) => {
+                    return Err(Error::Contended { attempts, last });
+                }
                 Outcome::Rejected {
                     position,
                     conflicts,
@@ -101,7 +134,8 @@ impl Client {
 }
 
 impl Attempt {
-    /// One attribute; `None` if it is absent.
+    /// Reads one attribute, or `None` if it is absent. Reading an absence counts too: a later write
+    /// to the attribute is a conflict.
     pub async fn get(
         &mut self,
         entity: impl Into<Key>,
@@ -112,7 +146,7 @@ impl Attempt {
         Ok(cells.next().and_then(|cell| cell.value))
     }
 
-    /// Many entities in one round trip. A write to any selected attribute is a conflict, so
+    /// Reads many entities in one round trip. A write to any selected attribute is a conflict, so
     /// select only what the decision depends on.
     pub async fn read<K: Into<Key>>(
         &mut self,
@@ -122,7 +156,7 @@ impl Attempt {
         let position = self.fetch(&wanted).await?;
         let mut entities = Vec::with_capacity(wanted.len());
         for (entity, attributes) in wanted {
-            let state = self.recall(&entity, &attributes).ok_or_else(wrong_reply)?;
+            let state = self.cached(&entity, &attributes).ok_or_else(wrong_reply)?;
             entities.push((entity.clone(), select(state, &attributes)));
             let read = Read { entity, attributes, position };
             if !self.transaction.reads.contains(&read) {
@@ -132,11 +166,13 @@ impl Attempt {
         Ok(Snapshot { position, entities })
     }
 
-    /// The transaction is declined, and not run again, unless this holds where it commits.
+    /// Adds a condition, which is evaluated at the commit and so cannot conflict. If it is false,
+    /// the transaction ends with [`Error::Declined`] and is not run again.
     pub fn require(&mut self, condition: Condition) {
         self.transaction.conditions.push(condition);
     }
 
+    /// Adds a write. Where two touch the same attribute, the later one wins.
     pub fn write(&mut self, update: Update) {
         self.transaction.writes.push(update.into());
     }
@@ -157,7 +193,7 @@ impl Attempt {
 
     /// Reads whatever is wanted and not yet known. The first read chooses the snapshot.
     async fn fetch(&mut self, wanted: &[(Key, Selection)]) -> Result<Position, Error> {
-        let unknown = wanted.iter().filter(|(key, what)| self.recall(key, what).is_none());
+        let unknown = wanted.iter().filter(|(key, what)| self.cached(key, what).is_none());
         let unknown: Vec<(Key, Selection)> = unknown.cloned().collect();
         if let (Some(position), []) = (self.snapshot, &unknown[..]) {
             return Ok(position);
@@ -170,13 +206,13 @@ impl Attempt {
         Ok(*self.snapshot.insert(position))
     }
 
-    fn recall(&self, entity: &str, wanted: &Selection) -> Option<&EntityState> {
+    fn cached(&self, entity: &str, wanted: &Selection) -> Option<&EntityState> {
         let covers =
             |known: &&CachedRead| known.entity == entity && covers(&known.selection, wanted);
         self.known.iter().find(covers).map(|known| &known.state)
     }
 
-    fn outlived(&self, error: &Error) -> bool {
+    fn lost_its_snapshot(&self, error: &Error) -> bool {
         self.snapshot.is_some() && matches!(error, Error::Failed(why) if why.code == Code::TooOld)
     }
 
@@ -184,10 +220,10 @@ impl Attempt {
         (self.snapshot, self.known, self.transaction) = Default::default();
     }
 
-    /// A rejection vouches only for what this run read, which may be less than is known.
+    /// Forgets what this run did not read, since its rejection will say nothing of that.
     fn keep_only(&mut self, reads: &[Read]) {
         let narrowed = reads.iter().filter_map(|Read { entity, attributes, .. }| {
-            let state = select(self.recall(entity, attributes)?, attributes);
+            let state = select(self.cached(entity, attributes)?, attributes);
             Some(CachedRead { entity: entity.clone(), selection: attributes.clone(), state })
         });
         self.known = narrowed.collect();

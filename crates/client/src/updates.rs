@@ -3,45 +3,52 @@
 use meridian_model::api::{Error, PlainWrite};
 use meridian_model::{Condition, Edit, Field, Key, Name, Test, Value, WriteIntent, WriteTarget};
 
-/// A write to one entity. A plain write can `set` and `unset`; the rest needs a transaction.
+/// Changes to one entity, started by [`update`], [`update_from`] or [`remove`].
+///
+/// A plain write can only [`set`](Update::set) and [`unset`](Update::unset). The rest needs
+/// [`Client::write_if`](crate::Client::write_if) or [`Client::transact`](crate::Client::transact).
+/// An update may name each attribute once.
 #[derive(Clone, Debug, PartialEq)]
 #[must_use]
 pub struct Update(WriteIntent);
 
+/// Starts an update of the entity with this key. The entity need not exist.
 pub fn update(entity: impl Into<Key>) -> Update {
-    Update(WriteIntent {
-        target: WriteTarget::Key(entity.into()),
-        remove: false,
-        edits: Vec::new(),
-    })
+    let target = WriteTarget::Key(entity.into());
+    Update(WriteIntent { target, remove: false, edits: Vec::new() })
 }
 
-/// Updates the entity whose key this attribute holds just before the commit, if it holds any.
+/// Starts an update of the entity that an attribute points to: the one whose key is that
+/// attribute's value just before the commit. If the attribute is absent, the update is skipped.
 pub fn update_from(entity: impl Into<Key>, attribute: impl Into<Name>) -> Update {
     let target = WriteTarget::From(Field::new(entity, attribute));
     Update(WriteIntent { target, remove: false, edits: Vec::new() })
 }
 
-/// Removes a whole entity. Anything that is then set makes it anew.
+/// Removes a whole entity. Attributes set by the same update make it anew.
 pub fn remove(entity: impl Into<Key>) -> Update {
     Update(WriteIntent { remove: true, ..update(entity).0 })
 }
 
 impl Update {
+    /// Sets an attribute to a string, a number, a boolean or bytes.
     pub fn set(self, attribute: impl Into<Name>, value: impl Into<Value>) -> Self {
         self.edit(attribute, Edit::Set(value.into()))
     }
 
+    /// Removes an attribute.
     pub fn unset(self, attribute: impl Into<Name>) -> Self {
         self.edit(attribute, Edit::Remove)
     }
 
-    /// An absent attribute counts as 0.
+    /// Adds to a number at the commit, so that concurrent additions do not conflict. An absent
+    /// attribute counts as 0.
     pub fn add(self, attribute: impl Into<Name>, amount: impl Into<Value>) -> Self {
         self.edit(attribute, Edit::Add(amount.into()))
     }
 
-    /// Takes the value that `source` has just before the commit.
+    /// Sets an attribute to the value that `source` has just before the commit, or removes it if
+    /// `source` is absent.
     pub fn copy(self, attribute: impl Into<Name>, source: Field) -> Self {
         self.edit(attribute, Edit::Copy(source))
     }
@@ -75,53 +82,66 @@ impl From<Update> for WriteIntent {
     }
 }
 
-/// The start of a condition, as in `when("slot/8", "holder").is_absent()`.
+/// An attribute that is about to be tested, from [`when`].
+///
+/// Integers and floats compare by value. An absent attribute fails every ordering, and ordering a
+/// value that is not a number declines the transaction.
 #[derive(Clone, Debug, PartialEq)]
 #[must_use]
 pub struct When(Field);
 
+/// Starts a condition, as in `when("slot/8", "holder").is_absent()`.
 pub fn when(entity: impl Into<Key>, attribute: impl Into<Name>) -> When {
     When(Field::new(entity, attribute))
 }
 
+/// True if every one of the conditions is.
 pub fn all(conditions: impl IntoIterator<Item = Condition>) -> Condition {
     Condition::All(conditions.into_iter().collect())
 }
 
+/// True if at least one of the conditions is.
 pub fn any(conditions: impl IntoIterator<Item = Condition>) -> Condition {
     Condition::Any(conditions.into_iter().collect())
 }
 
 impl When {
+    /// True if the attribute has no value.
     pub fn is_absent(self) -> Condition {
         Condition::Test(self.0, Test::Absent)
     }
 
+    /// True if the attribute has a value.
     pub fn is_present(self) -> Condition {
         Condition::Test(self.0, Test::Present)
     }
 
+    /// True if the attribute has this value.
     pub fn equals(self, value: impl Into<Value>) -> Condition {
         Condition::Test(self.0, Test::Equals(value.into()))
     }
 
-    /// True of an absent attribute too.
+    /// True if the attribute has another value, or is absent.
     pub fn not_equals(self, value: impl Into<Value>) -> Condition {
         Condition::Test(self.0, Test::NotEquals(value.into()))
     }
 
+    /// True if the attribute is `< bound`.
     pub fn less_than(self, bound: impl Into<Value>) -> Condition {
         Condition::Test(self.0, Test::LessThan(bound.into()))
     }
 
+    /// True if the attribute is `<= bound`.
     pub fn at_most(self, bound: impl Into<Value>) -> Condition {
         Condition::Test(self.0, Test::AtMost(bound.into()))
     }
 
+    /// True if the attribute is `> bound`.
     pub fn greater_than(self, bound: impl Into<Value>) -> Condition {
         Condition::Test(self.0, Test::GreaterThan(bound.into()))
     }
 
+    /// True if the attribute is `>= bound`.
     pub fn at_least(self, bound: impl Into<Value>) -> Condition {
         Condition::Test(self.0, Test::AtLeast(bound.into()))
     }

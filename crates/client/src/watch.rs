@@ -1,4 +1,4 @@
-//! Follows the log. It pulls, so it fails over as any call does, and goes on exactly where it was.
+//! Follows the log by polling, so a watch fails over as any call does, and resumes exactly.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,14 +11,23 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::{Client, Error};
 
-/// After a call that was refused to the end, and gave no hint.
+/// The pause after a call that was refused until its timeout, if the refusal suggests none.
 const RETRY_WAIT: Duration = Duration::from_millis(250);
 
+/// What a [`Watch`] yields.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
-    /// One page of the starting snapshot. Entries after `position` follow the last page. If it is
-    /// `partial`, its last entity is larger than a page, and the next has more of its attributes.
-    Snapshot { position: Position, entities: Vec<(Key, EntityState)>, more: bool, partial: bool },
+    /// One page of the starting state, for [`Start::Snapshot`].
+    Snapshot {
+        /// The same in every page. The entries after it follow the last page.
+        position: Position,
+        /// In key order.
+        entities: Vec<(Key, EntityState)>,
+        /// Another page follows.
+        more: bool,
+        /// The last entity is larger than a page, and the next page has more of its attributes.
+        partial: bool,
+    },
     /// A committed write or transaction, with all of its writes that pass the filter.
     Entry(Entry),
     /// Nothing else matched through this position. An idle watch has one every second or two.
@@ -26,7 +35,8 @@ pub enum Event {
 }
 
 impl Event {
-    /// What to save once the event has been handled, and to give [`Start::After`] next time.
+    /// The position to save once this event has been handled, and to give [`Start::After`] after a
+    /// restart. `None` in the middle of a snapshot, which cannot be resumed.
     pub fn resume_after(&self) -> Option<Position> {
         match self {
             Self::Snapshot { position, more, .. } => (!more).then_some(*position),
@@ -35,7 +45,9 @@ impl Event {
     }
 }
 
-/// It holds one page of events at most, however slowly they are taken.
+/// A stream of committed changes, in log order, with none skipped or repeated.
+///
+/// It buffers at most one page of events, however slowly they are taken.
 #[derive(Debug)]
 #[must_use]
 pub struct Watch {
@@ -43,20 +55,38 @@ pub struct Watch {
     cursor: WatchCursor,
     ready: VecDeque<Event>,
     next_call: Instant,
-    next_mark: Instant,
+    next_progress: Instant,
 }
 
 impl Client {
-    /// For [`Start::Now`], the present is when the first event is asked for.
+    /// Follows the changes to the entities that pass `filter`.
+    ///
+    /// Nothing is sent until [`Watch::next`] is first called, so that is when [`Start::Now`]
+    /// starts.
+    ///
+    /// ```no_run
+    /// # use meridian_client::{Client, Error, Event, Start, model::query::KeyFilter};
+    /// # async fn example(client: Client) -> Result<(), Error> {
+    /// let shipments = KeyFilter { prefix: "shipment/".into(), ..KeyFilter::default() };
+    /// let mut watch = client.watch(shipments, Start::Now);
+    /// loop {
+    ///     if let Event::Entry(entry) = watch.next().await? {
+    ///         println!("{}: {:?}", entry.position, entry.writes);
+    ///     }
+    /// }
+    /// # }
+    /// ```
     pub fn watch(&self, filter: KeyFilter, start: Start) -> Watch {
         let (client, cursor, now) = (self.clone(), WatchCursor::new(filter, start), Instant::now());
-        Watch { client, cursor, ready: VecDeque::new(), next_call: now, next_mark: now }
+        Watch { client, cursor, ready: VecDeque::new(), next_call: now, next_progress: now }
     }
 }
 
 impl Watch {
-    /// Waits out refusals and failures for as long as they last. An error means that the watch
-    /// cannot go on without a gap, or is invalid. Dropping this future loses nothing.
+    /// Waits for the next event, through failures and refusals however long they last.
+    ///
+    /// An error means that the watch is invalid or forbidden, or cannot go on without a gap.
+    /// Dropping this future loses no event, so it is safe in `select!`.
     pub async fn next(&mut self) -> Result<Event, Error> {
         loop {
             if let Some(event) = self.ready.pop_front() {
@@ -72,8 +102,8 @@ impl Watch {
     async fn fetch(&mut self) -> Result<(), Error> {
         let asked = Instant::now();
         let timeout = if self.cursor.is_scanning() { self.client.timeout } else { 2 * PROGRESS };
-        let mut ticket = self.client.prepare(self.cursor.next_call()).with_timeout(timeout);
-        let reply = match self.client.send(&mut ticket).await {
+        let mut prepared = self.client.prepare(self.cursor.next_call()).with_timeout(timeout);
+        let reply = match self.client.send(&mut prepared).await {
             Ok(response) => response.reply,
             Err(error) if error.code.is_refusal() => {
                 self.next_call = Instant::now() + error.retry_after.unwrap_or(RETRY_WAIT);
@@ -89,10 +119,10 @@ impl Watch {
             Reply::Events { entries, .. } if !entries.is_empty() => {
                 self.ready.extend(entries.into_iter().map(Event::Entry));
             }
-            _ if Instant::now() < self.next_mark => return Ok(()),
+            _ if Instant::now() < self.next_progress => return Ok(()),
             _ => self.ready.extend(self.cursor.through().map(Event::Progress)),
         }
-        self.next_mark = asked + PROGRESS;
+        self.next_progress = asked + PROGRESS;
         Ok(())
     }
 }

@@ -11,14 +11,16 @@ use tokio::time::{Instant, sleep};
 
 use crate::calls::wrong_reply;
 use crate::hedge::Hedger;
-use crate::resend::{self, DEFAULT_HINT, in_doubt};
+use crate::resend::{self, DEFAULT_RETRY_AFTER, in_doubt};
 use crate::routes::RegionRoutes;
 use crate::{Client, Error, PreparedRequest, Update};
 
 impl Client {
-    /// Up to 1,000 plain writes. They are not atomic: each succeeds or fails by itself, and they
-    /// may be logged in any order. If any is left unknown, the error is [`Error::Unknown`], and
-    /// settling its ticket gives all the results.
+    /// Sends up to 1,000 plain writes in one call, and returns each one's result in order.
+    ///
+    /// They are not atomic: each succeeds or fails by itself, and they may be logged in any order.
+    /// If the outcome of any is still unknown at the timeout, the error is [`Error::Unknown`], and
+    /// sending its request again gives all the results.
     ///
     /// ```no_run
     /// # use meridian_client::{Client, Error, model::api::Ack, update};
@@ -36,10 +38,12 @@ impl Client {
         ack: Ack,
     ) -> Result<Vec<WriteResult>, Error> {
         let writes = updates.into_iter().map(Update::into_plain_write).collect::<Result<_, _>>()?;
-        let (response, ticket) = self.call_keeping_ticket(Call::Writes { writes, ack }).await?;
+        let (response, prepared) = self.call_keeping_request(Call::Writes { writes, ack }).await?;
         let Reply::Writes(results) = response.reply else { return Err(wrong_reply()) };
         match results.iter().find(|result| is_unknown(result)) {
-            Some(Err(cause)) => Err(Error::Unknown { cause: cause.clone(), ticket: ticket.into() }),
+            Some(Err(cause)) => {
+                Err(Error::Unknown { cause: cause.clone(), prepared: prepared.into() })
+            }
             _ => Ok(results),
         }
     }
@@ -48,53 +52,57 @@ impl Client {
 pub(crate) async fn deliver(
     routes: &RegionRoutes,
     hedger: &Hedger,
-    ticket: &mut PreparedRequest,
+    prepared: &mut PreparedRequest,
 ) -> Result<CallResponse, api::Error> {
-    let deadline = Instant::now() + ticket.request.timeout.min(limits::TIMEOUT);
-    let is_settling = ticket.may_have_run;
-    let mut response = resend::deliver(routes, hedger, ticket).await?;
-    let had_run = std::mem::replace(&mut ticket.may_have_run, true);
-    let (writes, ack, results) = match (&ticket.request.call, &mut response.reply) {
+    let deadline = Instant::now() + prepared.request.timeout.min(limits::TIMEOUT);
+    let is_settling = prepared.may_have_run;
+    let mut response = resend::deliver(routes, hedger, prepared).await?;
+    let had_run = std::mem::replace(&mut prepared.may_have_run, true);
+    let (writes, ack, results) = match (&prepared.request.call, &mut response.reply) {
         (Call::Writes { writes, ack }, Reply::Writes(results)) if writes.len() == results.len() => {
             (writes, *ack, results)
         }
         _ => return Err(api::Error::new(Code::Unknown, "the gateway's answer is malformed")),
     };
-    let mut open =
-        Vec::from_iter((0..writes.len()).filter(|at| is_open(&writes[*at], &results[*at])));
-    let mut hint = longest_hint(results);
+    let mut pending =
+        Vec::from_iter((0..writes.len()).filter(|at| is_retryable(&writes[*at], &results[*at])));
+    let mut retry_after = longest_retry_after(results);
     let bookmark_is_good = results.iter().any(Result::is_ok);
     for result in results.iter_mut().filter(|_| had_run) {
-        *result = doubted(result.clone(), is_settling, bookmark_is_good);
+        *result = allow_for_earlier_send(result.clone(), is_settling, bookmark_is_good);
     }
     for round in 0.. {
-        let pause = hint.saturating_mul(1 << round.min(4)).mul_f32(rand::random_range(1.0..1.25));
-        if open.is_empty() || Instant::now() + pause >= deadline {
+        let pause =
+            retry_after.saturating_mul(1 << round.min(4)).mul_f32(rand::random_range(1.0..1.25));
+        if pending.is_empty() || Instant::now() + pause >= deadline {
             break;
         }
         sleep(pause).await;
         let call =
-            Call::Writes { writes: open.iter().map(|at| writes[*at].clone()).collect(), ack };
-        let (bookmark, timeout) = (ticket.request.bookmark.clone(), deadline - Instant::now());
+            Call::Writes { writes: pending.iter().map(|at| writes[*at].clone()).collect(), ack };
+        let (bookmark, timeout) = (prepared.request.bookmark.clone(), deadline - Instant::now());
         let mut rest = PreparedRequest::from(CallRequest { call, bookmark, timeout });
-        rest.gateway.clone_from(&ticket.gateway);
+        rest.gateway.clone_from(&prepared.gateway);
         let again = match resend::deliver(routes, hedger, &mut rest).await {
             Ok(CallResponse { reply: Reply::Writes(again), bookmark })
-                if again.len() == open.len() =>
+                if again.len() == pending.len() =>
             {
                 response.bookmark.join(&bookmark);
                 again
             }
-            Ok(_) => vec![Err(api::Error::new(Code::Unknown, "a malformed answer")); open.len()],
-            Err(error) => vec![Err(error); open.len()],
+            Ok(_) => vec![Err(api::Error::new(Code::Unknown, "a malformed answer")); pending.len()],
+            Err(error) => vec![Err(error); pending.len()],
         };
-        (ticket.sends, hint) = (ticket.sends + rest.sends, longest_hint(&again));
+        (prepared.sends, retry_after) = (prepared.sends + rest.sends, longest_retry_after(&again));
         let bookmark_is_good = again.iter().any(Result::is_ok);
-        for (at, result) in std::mem::take(&mut open).into_iter().zip(again) {
-            open.extend(is_open(&writes[at], &result).then_some(at));
+        for (at, result) in std::mem::take(&mut pending).into_iter().zip(again) {
+            pending.extend(is_retryable(&writes[at], &result).then_some(at));
             let had_run = rest.may_have_run || is_unknown(&results[at]);
-            results[at] =
-                if had_run { doubted(result, is_settling, bookmark_is_good) } else { result };
+            results[at] = if had_run {
+                allow_for_earlier_send(result, is_settling, bookmark_is_good)
+            } else {
+                result
+            };
         }
     }
     Ok(response)
@@ -104,24 +112,29 @@ fn is_unknown(result: &WriteResult) -> bool {
     result.as_ref().is_err_and(|error| error.code == Code::Unknown)
 }
 
-/// Whether another send is safe, and may end otherwise.
-fn is_open(write: &PlainWrite, result: &WriteResult) -> bool {
+/// Whether the write is safe to send again, and might then end differently.
+fn is_retryable(write: &PlainWrite, result: &WriteResult) -> bool {
     result.as_ref().is_err_and(|error| error.code.is_refusal())
         || (is_unknown(result) && write.idempotency_key.is_some())
 }
 
-/// For a write that an earlier send may have run.
-fn doubted(result: WriteResult, is_settling: bool, bookmark_is_good: bool) -> WriteResult {
+/// The result to report for a write that an earlier send may have run. `is_settling` means that the
+/// caller has already been told `Unknown`, and is asking again.
+fn allow_for_earlier_send(
+    result: WriteResult,
+    is_settling: bool,
+    bookmark_is_good: bool,
+) -> WriteResult {
     result.map_err(|error| match error.code {
         Code::Unknown => error,
         Code::TooOld if is_settling => error,
-        // Then it was invalid in every send.
+        // The bookmark was not at fault, so the write was invalid in every send.
         Code::Invalid if bookmark_is_good => error,
         _ => in_doubt(&error),
     })
 }
 
-fn longest_hint(results: &[WriteResult]) -> Duration {
-    let hints = results.iter().filter_map(|result| result.as_ref().err()?.retry_after);
-    hints.fold(DEFAULT_HINT, Duration::max)
+fn longest_retry_after(results: &[WriteResult]) -> Duration {
+    let waits = results.iter().filter_map(|result| result.as_ref().err()?.retry_after);
+    waits.fold(DEFAULT_RETRY_AFTER, Duration::max)
 }

@@ -15,7 +15,7 @@ fn client(cluster: &TestCluster, region: u8) -> Client {
     Client::new(Config::for_cluster(&cluster.file, Region(region)).timeout(Duration::from_secs(30)))
 }
 
-/// A client in east, and its rival in west.
+/// A client in east, and a competing one in west.
 async fn start() -> (TestCluster, Client, Client) {
     let cluster = TestCluster::start().await;
     let (own, rival) = (client(&cluster, 0), client(&cluster, 2));
@@ -49,7 +49,7 @@ async fn an_answer_to_an_earlier_request_does_not_uncover_a_regional_write() {
 }
 
 #[tokio::test]
-async fn what_cannot_be_sent_is_invalid_and_spoils_nothing() {
+async fn what_cannot_be_sent_is_invalid_and_leaves_the_session_open() {
     let (cluster, client, _) = start().await;
     let large = "x".repeat(1 << 20);
     let too_large = (0..5).fold(update("e"), |it, n| it.set(n.to_string(), large.as_str()));
@@ -90,7 +90,7 @@ async fn a_rerun_sees_exactly_the_snapshot_at_its_rejection_without_reading_agai
 }
 
 #[tokio::test]
-async fn a_rerun_rereads_what_its_rejection_does_not_register_for() {
+async fn a_rerun_rereads_what_its_rejection_does_not_cover() {
     let (cluster, client, rival) = start().await;
     let mut run = 0;
     let done = client.transact(async |attempt| {

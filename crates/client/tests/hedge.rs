@@ -66,7 +66,7 @@ fn keep_freezing(cluster: &Arc<TestCluster>, gateway: usize) -> tokio::task::Joi
 }
 
 #[tokio::test]
-async fn a_transaction_goes_round_a_stalled_gateway_and_commits_once() {
+async fn a_transaction_fails_over_from_a_stalled_gateway_and_commits_once() {
     let (cluster, config) = start().await;
     let client = Client::new(config);
     cluster.set([current(&cluster, &client).await], GatewayBehaviour::PausesAfterRunning);
@@ -152,14 +152,14 @@ async fn a_slow_cluster_moves_nobody_and_is_soon_not_even_pinged() {
 async fn when_every_gateway_stalls_few_are_dialled_and_no_call_is_sent_twice() {
     let (cluster, config) = start().await;
     let client = Client::connect(config).await.unwrap();
-    let home = current(&cluster, &client).await;
+    let first = current(&cluster, &client).await;
     cluster.state().calls.clear();
     let pings = cluster.state().pings;
     for _ in 0..10 {
         cluster.set(EAST, GatewayBehaviour::Frozen);
         tokio::join!(transact(&client), async {
             sleep(ms(50)).await;
-            cluster.thaw(home);
+            cluster.thaw(first);
         });
         for _ in 0..8 {
             transact(&client).await;

@@ -33,9 +33,9 @@ fn write() -> Call {
     Call::Write { idempotency_key: None, entity: "e".into(), changes, ack: Ack::Global }
 }
 
-fn refusing(code: Code, hint_ms: u64) -> GatewayBehaviour {
+fn refusing(code: Code, retry_after_ms: u64) -> GatewayBehaviour {
     GatewayBehaviour::Refusing(
-        api::Error::new(code, "no").retry_after(Duration::from_millis(hint_ms)),
+        api::Error::new(code, "no").retry_after(Duration::from_millis(retry_after_ms)),
     )
 }
 
@@ -48,10 +48,10 @@ async fn a_write_to_a_gateway_that_pauses_takes_effect_once() {
     let (cluster, client) = start().await;
     let paused = current(&cluster, &client).await;
     cluster.set([paused], GatewayBehaviour::PausesAfterRunning);
-    let mut ticket = client.prepare(write());
-    let response = client.send(&mut ticket).await.unwrap();
+    let mut prepared = client.prepare(write());
+    let response = client.send(&mut prepared).await.unwrap();
     assert_eq!(response.reply, Reply::Write { position: Some(Position(1)) });
-    assert_eq!((ticket.sends(), cluster.log().await.len()), (2, 1));
+    assert_eq!((prepared.sends(), cluster.log().await.len()), (2, 1));
     assert_eq!(regions_called(&cluster), [Region(0)].into());
     assert_ne!(current(&cluster, &client).await, paused);
 }
@@ -77,7 +77,7 @@ async fn a_preferred_gateway_is_used_whenever_it_answers() {
 }
 
 #[tokio::test]
-async fn a_killed_gateway_is_passed_over() {
+async fn a_killed_gateway_is_skipped() {
     let (cluster, client) = start().await;
     let killed = current(&cluster, &client).await;
     cluster.set([killed], GatewayBehaviour::Slow);
@@ -95,30 +95,30 @@ async fn a_killed_gateway_is_passed_over() {
 async fn a_slow_gateway_that_answers_pings_is_waited_for() {
     let (cluster, client) = start().await;
     cluster.set(EAST, GatewayBehaviour::Slow);
-    let mut ticket = client.prepare(write()).with_timeout(Duration::from_secs(1));
-    assert_eq!(client.send(&mut ticket).await.unwrap_err().code, Code::Unknown);
-    assert_eq!(ticket.sends(), 1);
+    let mut prepared = client.prepare(write()).with_timeout(Duration::from_secs(1));
+    assert_eq!(client.send(&mut prepared).await.unwrap_err().code, Code::Unknown);
+    assert_eq!(prepared.sends(), 1);
     let read = client.with_timeout(Duration::from_millis(50)).get("e").await;
     assert_eq!(read.unwrap_err().code(), Some(Code::Unavailable), "a read has no effect");
 }
 
 #[tokio::test]
-async fn a_write_in_doubt_stays_at_home_and_is_settled_later() {
+async fn a_write_in_doubt_stays_in_its_region_and_is_settled_later() {
     let (cluster, client) = start().await;
     let first = current(&cluster, &client).await;
     cluster.set(EAST, refusing(Code::Unavailable, 10));
     cluster.set([first], GatewayBehaviour::PausesAfterRunning);
-    let hurried = client.with_timeout(Duration::from_millis(1_500));
-    let Err(Error::Unknown { mut ticket, .. }) = hurried.write(update("e").set("n", 1)).await
+    let impatient = client.with_timeout(Duration::from_millis(1_500));
+    let Err(Error::Unknown { mut prepared, .. }) = impatient.write(update("e").set("n", 1)).await
     else {
         panic!("a refusal of the resend says nothing about the first send");
     };
-    assert!(ticket.sends() > 1);
+    assert!(prepared.sends() > 1);
     assert_eq!(regions_called(&cluster), [Region(0)].into());
-    assert_eq!(client.send(&mut ticket).await.unwrap_err().code, Code::Unknown);
+    assert_eq!(client.send(&mut prepared).await.unwrap_err().code, Code::Unknown);
 
     cluster.set(EAST, GatewayBehaviour::Healthy);
-    let settled = client.send(&mut ticket.with_timeout(LONG)).await.unwrap();
+    let settled = client.send(&mut prepared.with_timeout(LONG)).await.unwrap();
     assert_eq!(settled.reply, Reply::Write { position: Some(Position(1)) });
     assert_eq!(cluster.log().await.len(), 1);
     assert_eq!(regions_called(&cluster), [Region(0)].into());
@@ -167,7 +167,7 @@ async fn a_cut_off_region_refuses_a_write_and_passes_on_a_transaction() {
 }
 
 #[tokio::test]
-async fn overload_is_waited_out_by_its_hint_where_it_was_met() {
+async fn overload_is_waited_out_at_the_gateway_that_refused() {
     let (cluster, client) = start().await;
     let busy = current(&cluster, &client).await;
     cluster.set([busy], refusing(Code::Overloaded, 150));
@@ -195,29 +195,27 @@ async fn a_write_that_no_gateway_could_have_taken_is_refused_not_unknown() {
 async fn a_write_without_an_id_is_sent_once() {
     let (cluster, client) = start().await;
     cluster.set([current(&cluster, &client).await], GatewayBehaviour::PausesAfterRunning);
-    let mut ticket =
+    let mut prepared =
         PreparedRequest::from(CallRequest { call: write(), bookmark: None, timeout: LONG });
     for _ in 0..2 {
-        assert_eq!(client.send(&mut ticket).await.unwrap_err().code, Code::Unknown);
+        assert_eq!(client.send(&mut prepared).await.unwrap_err().code, Code::Unknown);
     }
-    assert_eq!((ticket.sends(), cluster.log().await.len()), (1, 1));
+    assert_eq!((prepared.sends(), cluster.log().await.len()), (1, 1));
 }
 
 #[tokio::test]
-async fn a_sequence_is_settled_only_when_its_ticket_is_dropped() {
+async fn a_sequence_is_settled_only_when_its_request_is_dropped() {
     let (_cluster, client) = start().await;
-    let idempotency_key = |ticket: &PreparedRequest| match &ticket.request().call {
-        Call::Write { idempotency_key: Some(idempotency_key), .. } => {
-            (idempotency_key.id.sequence, idempotency_key.settled_below)
-        }
-        _ => panic!("a write is given a stamp"),
+    let sequences = |prepared: &PreparedRequest| match &prepared.request().call {
+        Call::Write { idempotency_key: Some(key), .. } => (key.id.sequence, key.settled_below),
+        _ => panic!("a write is given an idempotency key"),
     };
     let (first, second) = (client.prepare(write()), client.prepare(write()));
-    assert_eq!((idempotency_key(&first), idempotency_key(&second)), ((1, 1), (2, 1)));
+    assert_eq!((sequences(&first), sequences(&second)), ((1, 1), (2, 1)));
     drop(second);
-    assert_eq!(idempotency_key(&client.prepare(write())), (3, 1));
+    assert_eq!(sequences(&client.prepare(write())), (3, 1));
     drop(first);
-    assert_eq!(idempotency_key(&client.prepare(write())), (4, 4));
+    assert_eq!(sequences(&client.prepare(write())), (4, 4));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -243,7 +241,7 @@ async fn concurrent_writes_each_land_once_through_a_failover() {
 }
 
 #[tokio::test]
-async fn of_many_writes_only_the_open_ones_are_resent_and_doubt_is_kept_for_each() {
+async fn of_many_writes_only_the_unsettled_are_resent_and_each_may_stay_unknown() {
     let (cluster, client) = start().await;
     cluster.set(0..9, GatewayBehaviour::Slow);
     let updates = ["acked", "refused", "lost", "barred"].map(|key| update(key).set("n", 1));
@@ -261,12 +259,12 @@ async fn of_many_writes_only_the_open_ones_are_resent_and_doubt_is_kept_for_each
     };
     answer(&[None, Some(Code::Overloaded), Some(Code::Unknown), Some(Code::Overloaded)]).await;
     answer(&[None, Some(Code::Forbidden), Some(Code::Forbidden)]).await;
-    let Err(Error::Unknown { mut ticket, .. }) = writing.await.unwrap() else { panic!() };
+    let Err(Error::Unknown { mut prepared, .. }) = writing.await.unwrap() else { panic!() };
 
     cluster.set(0..9, GatewayBehaviour::Healthy);
     let other = Client::new(Config::for_cluster(&cluster.file, Region(0)).timeout(LONG));
     let positions = [1, 2, 3, 4].map(|at| Ok(Some(Position(at))));
-    assert_eq!(other.send(&mut ticket).await.unwrap().reply, Reply::Writes(positions.into()));
+    assert_eq!(other.send(&mut prepared).await.unwrap().reply, Reply::Writes(positions.into()));
     assert_eq!(cluster.log().await.len(), 4);
     assert_eq!(regions_called(&cluster).len(), 1);
 }

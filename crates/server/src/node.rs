@@ -153,7 +153,7 @@ impl Node {
         let Self { cluster, index, cores, keyring, folder, peers, clients, runtime } = self;
         let background = background_runtime()?;
         if let Some(keyring) = keyring.clone() {
-            spawn_thread("keyring", move || keyring.keep_fresh());
+            spawn_thread("keyring", move || keyring.reload_forever());
         }
         let result = runtime.block_on(async {
             let background = background.handle();

@@ -1,13 +1,15 @@
 """The Python client for Meridian.
 
-`Client` and `AsyncClient` have the same calls. Each gives every write an id and every request its
-bookmark, and resends until it has an answer or its timeout is up. `Refused` therefore means that no
-send had any effect. Otherwise the error is `Unknown`, which `settle` can resolve later.
+`Client` and `AsyncClient` have the same calls. Each sends a bookmark (a causal token) with every
+request, so it reads its own writes and never goes back in time. Each gives every write an
+idempotency key, and retries and fails over until it has an answer or its timeout is up.
+
+Every error means that the call had no effect, except `Unknown`, which `settle` can resolve later.
 """
 
 from ._async import AsyncAttempt, AsyncClient
 from ._errors import Contended, DeclinedError, Denied, Error, Invalid, Refused, TooOld, Unknown
-from ._resend import Ticket
+from ._resend import PreparedRequest
 from ._sync import Attempt, Client
 from ._types import (
     Change,
@@ -48,12 +50,12 @@ __all__ = [
     "Invalid",
     "Outcome",
     "Page",
+    "PreparedRequest",
     "Progress",
     "Refused",
     "Rejected",
     "Snapshot",
     "SnapshotPage",
-    "Ticket",
     "TooOld",
     "Transacted",
     "Unknown",

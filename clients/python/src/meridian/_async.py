@@ -1,4 +1,4 @@
-"""The client for asyncio. Each call is described on its twin in `Client`."""
+"""The client for asyncio. Each call is described on `Client`."""
 
 import asyncio
 import time
@@ -10,24 +10,24 @@ import httpx
 
 from ._core import CALLS_AT_ONCE, Core, broken, page_fields
 from ._errors import TooOld
-from ._resend import CROWDED, Answer, Broken, Send, Steps, Ticket, Written
+from ._resend import TOO_MANY_CALLS, Answer, Broken, PreparedRequest, Send, Steps, Written
 from ._transact import BaseAttempt
 from ._types import Change, Event, Outcome, Page, Snapshot, T, Transacted, Value
 from ._updates import Condition, Update
-from ._watch import SILENCE, Cursor
+from ._watch import READ_TIMEOUT, Cursor
 
 
 class AsyncClient(Core):
-    """One identity and one bookmark, for any number of tasks on one loop.
+    """A connection to a cluster, which any number of tasks on one event loop may share.
 
-    A write that is cancelled may yet take effect. To find out, `prepare` and `settle` it.
+    A write that is cancelled may yet take effect. To find out, use `prepare_write` and `settle`.
     """
 
     _http: httpx.AsyncClient
 
     def _connect(self, **options: Any) -> None:
         self._http = httpx.AsyncClient(**options)
-        self._room = asyncio.Semaphore(CALLS_AT_ONCE)
+        self._permits = asyncio.Semaphore(CALLS_AT_ONCE)
 
     async def aclose(self) -> None:
         await self._http.aclose()
@@ -58,14 +58,14 @@ class AsyncClient(Core):
             try:
                 value = await body(attempt)
             except TooOld as error:
-                if not attempt._outlived(error):
+                if not attempt._lost_its_snapshot(error):
                     raise
             else:
                 if done := await self._run(attempt._finish(value)):
                     return done
 
-    async def settle(self, ticket: Ticket[T]) -> T:
-        return await self._run(ticket._deliver(self._timeout))
+    async def settle(self, prepared: PreparedRequest[T]) -> T:
+        return await self._run(prepared._deliver(self._timeout))
 
     async def get(self, entity: str) -> dict[str, Value]:
         return (await self.read(entity))[entity]
@@ -129,7 +129,7 @@ class AsyncClient(Core):
         cursor = Cursor(self._session, after, snapshot, entity, prefix, share)
         while True:
             url, params = cursor.open()
-            request = self._http.stream("GET", url, params=params, timeout=SILENCE)
+            request = self._http.stream("GET", url, params=params, timeout=READ_TIMEOUT)
             with suppress(httpx.RequestError):
                 async with request as stream:
                     if stream.status_code != 200:
@@ -156,23 +156,23 @@ class AsyncClient(Core):
     async def _send(self, send: Send) -> Answer | Broken:
         try:
             async with asyncio.timeout(send.deadline - time.monotonic()):
-                await self._room.acquire()
+                await self._permits.acquire()
         except TimeoutError:
-            return CROWDED
+            return TOO_MANY_CALLS
         try:
             answer = await self._http.request(**send.request())
             return Answer(answer.status_code, answer.content)
         except httpx.RequestError as error:
             return broken(error)
         finally:
-            self._room.release()
+            self._permits.release()
 
 
 class AsyncAttempt(BaseAttempt):
     """One run of a transaction's function.
 
-    Its reads are all from one snapshot, and are checked when it commits. Its writes are held until
-    then, so its reads do not see them.
+    Its reads are all from one snapshot, and are checked when it commits. Its writes are buffered
+    until then, so its reads do not see them.
     """
 
     _client: AsyncClient

@@ -9,7 +9,7 @@ from typing import Any, Self
 
 import httpx
 
-from ._resend import Broken, Ticket, Writes, Written
+from ._resend import Broken, PreparedRequest, Writes, Written
 from ._session import Session
 from ._types import (
     Change,
@@ -25,7 +25,7 @@ from ._types import (
 from ._updates import Condition, Update
 
 CALLS_AT_ONCE = 64
-"""Each takes a connection. Any more wait their turn, until their timeouts."""
+"""Each takes a connection. Further calls wait for one, until their timeouts."""
 
 
 def broken(error: httpx.RequestError) -> Broken:
@@ -97,7 +97,7 @@ class Core:
             self.set_token(token)
 
     def set_token(self, token: str) -> None:
-        """For later calls. The client keeps its ids and its bookmark."""
+        """Replaces the token for later calls. The client keeps its ids and its bookmark."""
         if not self._is_private:
             raise ValueError("with a token, every gateway must be https")
         # Left to the HTTP library, a bad header would be quoted in its error.
@@ -123,7 +123,7 @@ class Core:
         self._session.absorb(bookmark)
 
     def forget_bookmark(self) -> None:
-        """Starts afresh: the way on after a bookmark that the cluster finds `Invalid`."""
+        """Drops the bookmark. Use this if the cluster refuses it as `Invalid`."""
         self._session.forget_bookmark()
 
     def with_timeout(self, timeout: float) -> Self:
@@ -132,55 +132,63 @@ class Core:
         handle._timeout = timeout
         return handle
 
-    def prepare_write(self, update: Update) -> Ticket[int]:
-        """A `write` for `settle` to send, for a caller that may be cancelled half way."""
-        return Ticket(self._session, "write", update.json, lambda json: int(json["position"]))
+    def prepare_write(self, update: Update) -> PreparedRequest[int]:
+        """A `write` for `settle` to send, for a caller that may be cancelled halfway."""
+        return PreparedRequest(
+            self._session, "write", update.json, lambda json: int(json["position"])
+        )
 
     def prepare_write_many(
         self, updates: Iterable[Update], *, regional: bool = False
-    ) -> Ticket[list[Written]]:
+    ) -> PreparedRequest[list[Written]]:
         """The same, for `write_many`."""
         writes = [update.json for update in updates]
         return Writes(self._session, writes, "regional" if regional else "global")
 
     def prepare_write_if(
         self, conditions: Iterable[Condition], updates: Iterable[Update]
-    ) -> Ticket[Outcome]:
+    ) -> PreparedRequest[Outcome]:
         """The same, for `write_if`."""
         return self._commit([], conditions, updates)
 
-    def _write_regional(self, update: Update) -> Ticket[None]:
-        return Ticket(self._session, "write", {**update.json, "ack": "regional"}, lambda _: None)
+    def _write_regional(self, update: Update) -> PreparedRequest[None]:
+        return PreparedRequest(
+            self._session, "write", {**update.json, "ack": "regional"}, lambda _: None
+        )
 
     def _commit(
         self, reads: list[Json], conditions: Iterable[Condition], updates: Iterable[Update]
-    ) -> Ticket[Outcome]:
+    ) -> PreparedRequest[Outcome]:
         body = {
             "reads": reads,
             "conditions": [condition.json for condition in conditions],
             "writes": [update.json for update in updates],
         }
-        return Ticket(self._session, "transact", body, parse_outcome)
+        return PreparedRequest(self._session, "transact", body, parse_outcome)
 
     def _read(
         self, entities: str | Iterable[str], attributes: str | Iterable[str] | None, snapshot: Json
-    ) -> Ticket[Snapshot]:
+    ) -> PreparedRequest[Snapshot]:
         selection = None if attributes is None else listed(attributes)
         body = given(entities=listed(entities), attributes=selection, **snapshot)
-        return Ticket(
+        return PreparedRequest(
             self._session, "read", body, lambda it: Snapshot(it["position"], parse_entities(it))
         )
 
-    def _search(self, where: dict[str, Value], text: str, fields: Json) -> Ticket[Page[str]]:
+    def _search(
+        self, where: dict[str, Value], text: str, fields: Json
+    ) -> PreparedRequest[Page[str]]:
         def parse(json: Json) -> Page[str]:
             return Page(json["position"], json["entities"], json["next_page"])
 
         values = {name: encode(value) for name, value in where.items()}
-        return Ticket(self._session, "search", {"where": values, "text": text, **fields}, parse)
+        return PreparedRequest(
+            self._session, "search", {"where": values, "text": text, **fields}, parse
+        )
 
-    def _history(self, entity: str, fields: Json) -> Ticket[Page[Change]]:
+    def _history(self, entity: str, fields: Json) -> PreparedRequest[Page[Change]]:
         def parse(json: Json) -> Page[Change]:
             changes = [Change.parse(entity, it["position"], it) for it in json["changes"]]
             return Page(json["position"], changes, json["next_page"])
 
-        return Ticket(self._session, "history", {"entity": entity, **fields}, parse)
+        return PreparedRequest(self._session, "history", {"entity": entity, **fields}, parse)

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Any
 from ._types import Declined, Expired, Json, Rejected
 
 if TYPE_CHECKING:
-    from ._resend import Ticket
+    from ._resend import PreparedRequest
 
 
 class Error(Exception):
@@ -24,7 +24,7 @@ class TooOld(Error):
     """The position or the request's id is no longer kept."""
 
     kept: tuple[int, int] | None = None
-    """For a position, the oldest and the newest that are."""
+    """For a position, the oldest and the newest that are kept."""
 
 
 class Refused(Error):
@@ -32,18 +32,18 @@ class Refused(Error):
 
 
 class Unknown(Error):
-    """It may yet take effect. Pass `ticket` to `settle` to find out.
+    """It may yet take effect. Pass `prepared` to `settle` to find out.
 
-    Do not make the call again, as that would have a new id.
+    Do not make the call again, as it would get a new idempotency key and could take effect twice.
     """
 
-    def __init__(self, message: str, ticket: "Ticket[Any]") -> None:
+    def __init__(self, message: str, prepared: "PreparedRequest[Any]") -> None:
         super().__init__(message)
-        self.ticket = ticket
+        self.prepared = prepared
 
 
 class DeclinedError(Error):
-    """A condition that a transaction's function required was false, or its writes did not fit."""
+    """A condition that a transaction required was false, or a write could not be applied."""
 
     def __init__(self, outcome: Declined) -> None:
         super().__init__(str(outcome))
@@ -59,7 +59,7 @@ class Contended(Error):
 
 
 def final_error(json: Json) -> Error | None:
-    """The error in an answer, unless sending again may end otherwise."""
+    """The error in an answer, or `None` if the request should be retried."""
     match json["code"]:
         case "refused" | "unknown":
             return None

@@ -2,10 +2,10 @@
 
 This does no IO. A call is a generator of `Steps`, which each client carries out in its own way.
 
-- Every send of a ticket has the same id, so it takes effect once.
+- Every send of a request has the same idempotency key, so it takes effect once.
 - A plain write stays in the region it first went to, as only that region remembers its id.
-- A refusal speaks only of the send that it answers. Once any send may have run, no later error
-  says otherwise.
+- A refusal is about only the send that it answers. Once any send may have run, no later error
+  claims that the request had no effect.
 """
 
 import json
@@ -20,17 +20,17 @@ from ._errors import Error, Invalid, Refused, TooOld, Unknown, final_error
 from ._session import Route, Session
 from ._types import Json, T
 
-PATIENCE = 1.0
-"""How long a gateway has to answer, before it is asked whether it is running at all."""
-PROBE_PATIENCE = 0.4
-"""It doubles each time that a region has failed a call: the region may only be far away."""
+ANSWER_TIMEOUT = 1.0
+"""How long a gateway has to answer, before a probe checks that it is running at all."""
+PROBE_TIMEOUT = 0.4
+"""For that probe. It doubles each time a region has failed a call, as it may only be far away."""
 PROBE_DOUBLINGS = 4
-BRIEF_HINT = 0.1
-"""No more of a refusal's hint than this is waited out, before another gateway is tried."""
+BRIEF_RETRY_AFTER = 0.1
+"""The most of a refusal's `retry_after_ms` that is waited out before another gateway is tried."""
 MARGIN = 0.2
-"""A gateway is told to finish this much early at most, so that its answer arrives in time."""
+"""A gateway's deadline is up to this much before the caller's, so that its answer comes in time."""
 PAUSE = 0.01
-"""Before the first resend. It doubles, this many times at most."""
+"""The pause before the first resend. It doubles, `DOUBLINGS` times at most."""
 DOUBLINGS = 5
 
 
@@ -38,8 +38,8 @@ Written: TypeAlias = int | Error | None
 """How one of many writes ended: its position, `None` for a regional ack, or its error."""
 
 
-class Ticket(Generic[T]):
-    """A request, with all that must be remembered to resend it safely.
+class PreparedRequest(Generic[T]):
+    """A request with its idempotency key. However often it is sent, it takes effect at most once.
 
     Until it is answered or dropped, the cluster is asked to remember its outcome and those of the
     client's later requests. So do not keep one for longer than you might settle it.
@@ -47,9 +47,9 @@ class Ticket(Generic[T]):
 
     def __init__(self, session: Session, call: str, body: Json, parse: Callable[[Json], T]) -> None:
         self._session, self._call, self._body, self._parse = session, call, body, parse
-        self._claim = session.claim() if call in ("write", "transact") else None
-        if self._claim:
-            self._body = {**body, "id": self._claim.id}
+        self._guard = session.reserve() if call in ("write", "transact") else None
+        if self._guard:
+            self._body = {**body, "id": self._guard.id}
         self._route: Route | None = None
         self._may_have_run = False
         self._answer: Json | None = None
@@ -57,23 +57,23 @@ class Ticket(Generic[T]):
     @property
     def id(self) -> tuple[str, int] | None:
         """As subscribers see it."""
-        return (self._session.name, self._claim.id["sequence"]) if self._claim else None
+        return (self._session.name, self._guard.id["sequence"]) if self._guard else None
 
     def _deliver(self, timeout: float) -> "Steps[T]":
         if self._answer is None:
-            self._answer = yield from _Delivery(self, timeout).run()
-            if self._claim:
-                self._session.release(self._claim)
+            self._answer = yield from _RetryLoop(self, timeout).run()
+            if self._guard:
+                self._session.release(self._guard)
         return self._parse(self._answer)
 
 
-class Writes(Ticket[list[Written]]):
+class Writes(PreparedRequest[list[Written]]):
     """Many plain writes. Those that are refused or unknown are sent again, without the others."""
 
     def __init__(self, session: Session, writes: list[Json], ack: str) -> None:
         super().__init__(session, "writes", {"ack": ack}, lambda _: [])
-        self._claim = session.claim(len(writes))
-        first = self._claim.id
+        self._guard = session.reserve(len(writes))
+        first = self._guard.id
         self._open = {
             at: {**write, "id": {**first, "sequence": first["sequence"] + at}}
             for at, write in enumerate(writes)
@@ -85,12 +85,12 @@ class Writes(Ticket[list[Written]]):
         deadline, failures = time.monotonic() + timeout, 0
         while self._open:
             self._body["writes"] = list(self._open.values())
-            delivery = _Delivery(self, deadline - time.monotonic())
+            retries = _RetryLoop(self, deadline - time.monotonic())
             # While a send is on its way, all its writes are in doubt: the caller may be cancelled.
             in_doubt, self._in_doubt = self._in_doubt, set(self._open)
             self._may_have_run = False
             try:
-                answer = yield from delivery.run()
+                answer = yield from retries.run()
             except Unknown:
                 raise
             except Error as error:
@@ -103,26 +103,26 @@ class Writes(Ticket[list[Written]]):
                     self._results[at] = error
                 self._open = {}
                 break
-            if not delivery.had_run:
+            if not retries.had_run:
                 self._in_doubt = in_doubt
-            hint = self._take(answer["results"])
+            retry_after = self._take(answer["results"])
             if self._open:
-                yield max(0.0, min(pause(failures, hint), deadline - time.monotonic()))
+                yield max(0.0, min(pause(failures, retry_after), deadline - time.monotonic()))
             failures += 1
-        if self._claim:
-            self._session.release(self._claim)
+        if self._guard:
+            self._session.release(self._guard)
         return self._results
 
     def _take(self, results: list[Json]) -> float:
-        """Gives the least time to wait before the rest are sent again."""
-        hint, stuck = 0.0, []
+        """Returns the least time to wait before the rest are sent again."""
+        retry_after, stuck = 0.0, []
         # If the bookmark was good, a write that is invalid now was invalid in every send.
         bookmark_is_good = any("error" not in result for result in results)
         for at, result in zip(list(self._open), results, strict=True):
             error = result.get("error")
             final = final_error(error) if error else None
             if error and not final:
-                hint = max(hint, error.get("retry_after_ms", 0) / 1000)
+                retry_after = max(retry_after, error.get("retry_after_ms", 0) / 1000)
                 if error["code"] == "unknown":
                     self._in_doubt.add(at)
                 continue
@@ -135,7 +135,7 @@ class Writes(Ticket[list[Written]]):
             del self._open[at]
         if stuck and len(stuck) == len(self._open):
             raise Unknown(f"some may yet take effect: {stuck[0]}", self)
-        return hint
+        return retry_after
 
 
 @dataclass(frozen=True)
@@ -146,12 +146,14 @@ class Answer:
 
 @dataclass(frozen=True)
 class Broken:
+    """A send that got no answer."""
+
     why: str
     may_have_arrived: bool
     timed_out: bool = False
 
 
-CROWDED = Broken("the client has too many calls in progress", may_have_arrived=False)
+TOO_MANY_CALLS = Broken("the client has too many calls in progress", may_have_arrived=False)
 
 
 @dataclass(frozen=True)
@@ -160,17 +162,17 @@ class Send:
 
     url: str
     deadline: float
-    patience: float
-    """For the gateway. It does not count the wait for a connection."""
+    answer_timeout: float
+    """How long the gateway has to answer. It does not count the wait for a connection."""
     write: Callable[[], bytes] | None
-    """Gives a POST's body. It is called late, so that a crowd of calls shares few bookmarks."""
+    """Builds a POST's body. It is called late, so that queued calls send the newest bookmark."""
 
     def request(self) -> dict[str, Any]:
         return {
             "method": "POST" if self.write else "GET",
             "url": self.url,
             "content": self.write() if self.write else None,
-            "timeout": max(0.001, min(self.patience, self.deadline - time.monotonic())),
+            "timeout": max(0.001, min(self.answer_timeout, self.deadline - time.monotonic())),
         }
 
 
@@ -178,13 +180,13 @@ Steps: TypeAlias = Generator[Send | float, Answer | Broken | None, T]
 """A float is a pause, in seconds."""
 
 
-def pause(failures: int, hint: float = 0.0) -> float:
+def pause(failures: int, retry_after: float = 0.0) -> float:
     """Jitter keeps callers that failed together from coming back together."""
-    return max(hint, PAUSE * 2.0 ** min(failures, DOUBLINGS)) * random.uniform(1.0, 1.25)
+    return max(retry_after, PAUSE * 2.0 ** min(failures, DOUBLINGS)) * random.uniform(1.0, 1.25)
 
 
 def read_json(answer: Answer) -> Json | None:
-    """`None` if it is not from a gateway, but from some proxy on the way."""
+    """The body, or `None` if it is not from a gateway but from some proxy on the way."""
     try:
         body = json.loads(answer.body)
     except ValueError:
@@ -196,23 +198,25 @@ def read_json(answer: Answer) -> Json | None:
     return None
 
 
-class _Delivery(Generic[T]):
-    def __init__(self, ticket: Ticket[T], timeout: float) -> None:
-        self.ticket, self.session = ticket, ticket._session
+class _RetryLoop(Generic[T]):
+    """The retry loop of one request, until it is answered or its timeout is up."""
+
+    def __init__(self, prepared: PreparedRequest[T], timeout: float) -> None:
+        self.prepared, self.session = prepared, prepared._session
         self.deadline = time.monotonic() + timeout
-        self.last_call = self.deadline - min(MARGIN, timeout / 10)
-        self.tour = self.session.tour()
-        self.patience = PATIENCE
+        self.send_deadline = self.deadline - min(MARGIN, timeout / 10)
+        self.failover = self.session.failover()
+        self.answer_timeout = ANSWER_TIMEOUT
         self.why = "no gateway answered in time"
         self.bookmark = ""
         self.had_run = False
         """Whether a send before the one that was answered may have run."""
 
     def run(self) -> Steps[Json]:
-        ticket, settling = self.ticket, self.ticket._may_have_run
+        prepared, settling = self.prepared, self.prepared._may_have_run
         try:
             failures, wait = 0, 0.0
-            while time.monotonic() + wait < self.last_call:
+            while time.monotonic() + wait < self.send_deadline:
                 if wait:
                     yield wait
                 result = yield from self.send()
@@ -222,49 +226,49 @@ class _Delivery(Generic[T]):
             raise Refused(self.why)
         except Error as error:
             # The id has been forgotten, so there is no point in trying to settle it again.
-            if not ticket._may_have_run or (settling and isinstance(error, TooOld)):
+            if not prepared._may_have_run or (settling and isinstance(error, TooOld)):
                 raise
-            raise Unknown(f"it may yet take effect: {error}", ticket) from None
+            raise Unknown(f"it may yet take effect: {error}", prepared) from None
 
     def write(self) -> bytes:
-        ticket, self.bookmark = self.ticket, self.session.bookmark
-        millis = max(1, int((self.last_call - time.monotonic()) * 1000))
-        body = {**ticket._body, "bookmark": self.bookmark, "timeout_ms": millis}
+        prepared, self.bookmark = self.prepared, self.session.bookmark
+        millis = max(1, int((self.send_deadline - time.monotonic()) * 1000))
+        body = {**prepared._body, "bookmark": self.bookmark, "timeout_ms": millis}
         try:
             written = json.dumps(body, allow_nan=False, ensure_ascii=False).encode()
         except ValueError as error:
             raise Invalid(str(error)) from None
         # Recorded before it is sent, since the caller may be cancelled at any moment.
-        ticket._may_have_run = ticket._claim is not None
+        prepared._may_have_run = prepared._guard is not None
         return written
 
     def send(self) -> Steps[Json | float]:
-        """Gives the answer, or the least time to wait before the next send."""
-        ticket = self.ticket
-        had_run, was_pinned = ticket._may_have_run, ticket._route
-        route = was_pinned or self.tour.route()
+        """Returns the answer, or the least time to wait before the next send."""
+        prepared = self.prepared
+        had_run, was_pinned = prepared._may_have_run, prepared._route
+        route = was_pinned or self.failover.route()
         gateway = route.gateways[0]
         # A write that went to a dead region would have to wait for it.
         if route.is_down and not (yield from self.is_running(route, gateway)):
-            self.tour.failed(route, gateway, silent=True)
+            self.failover.failed(route, gateway, silent=True)
             return 0.0
-        ticket._route = route if ticket._call in ("write", "writes") else None
+        prepared._route = route if prepared._call in ("write", "writes") else None
         result = yield Send(
-            f"{gateway}/v1/{ticket._call}", self.deadline, self.patience, self.write
+            f"{gateway}/v1/{prepared._call}", self.deadline, self.answer_timeout, self.write
         )
         assert result is not None
 
         if isinstance(result, Broken):
             self.why = f"{gateway}: {result.why}"
             if not result.may_have_arrived:
-                ticket._may_have_run, ticket._route = had_run, was_pinned
+                prepared._may_have_run, prepared._route = had_run, was_pinned
             if result.timed_out and (yield from self.is_running(route, gateway)):
-                self.patience = math.inf
+                self.answer_timeout = math.inf
                 # A region that is cut off would keep a read waiting for its bookmark to the end.
-                if not ticket._claim:
-                    self.tour.pass_over(route)
-            elif result is not CROWDED:
-                self.tour.failed(route, gateway, silent=True)
+                if not prepared._guard:
+                    self.failover.skip(route)
+            elif result is not TOO_MANY_CALLS:
+                self.failover.failed(route, gateway, silent=True)
             return 0.0
 
         route.answered()
@@ -277,17 +281,17 @@ class _Delivery(Generic[T]):
             return body
         self.why = error["message"]
         if error["code"] != "unknown":
-            ticket._may_have_run, ticket._route = had_run, was_pinned
+            prepared._may_have_run, prepared._route = had_run, was_pinned
         if final := final_error(error):
             raise final
         # An overloaded gateway is waited for: taking the load elsewhere would only spread it.
-        hint = float(error.get("retry_after_ms", 0) / 1000)
+        retry_after = float(error.get("retry_after_ms", 0) / 1000)
         if result.status == 429:
-            return hint
-        self.tour.failed(route, gateway, silent=False)
-        return min(hint, BRIEF_HINT)
+            return retry_after
+        self.failover.failed(route, gateway, silent=False)
+        return min(retry_after, BRIEF_RETRY_AFTER)
 
     def is_running(self, route: Route, gateway: str) -> Steps[bool]:
-        patience = PROBE_PATIENCE * 2 ** min(self.tour.laps(route), PROBE_DOUBLINGS)
-        result = yield Send(f"{gateway}/livez", self.deadline, patience, None)
+        answer_timeout = PROBE_TIMEOUT * 2 ** min(self.failover.rounds(route), PROBE_DOUBLINGS)
+        result = yield Send(f"{gateway}/livez", self.deadline, answer_timeout, None)
         return isinstance(result, Answer) and result.status < 500

@@ -12,8 +12,8 @@ from collections.abc import Iterable, Sequence
 
 from ._types import Json
 
-SHUN_SECONDS = 3.0
-"""A region whose gateways have all failed or refused is passed over for this long."""
+AVOID_SECONDS = 3.0
+"""A region whose gateways have all failed or refused is avoided for this long."""
 
 
 class Route:
@@ -21,13 +21,13 @@ class Route:
 
     def __init__(self, gateways: Sequence[str]) -> None:
         self.gateways = random.sample(gateways, len(gateways))
-        self.shunned_until = 0.0
+        self.avoid_until = 0.0
         self._silences = 0
         self._lock = threading.Lock()
 
     @property
     def is_down(self) -> bool:
-        """Every gateway in turn has failed to answer."""
+        """Every one of its gateways has failed to answer."""
         return self._silences >= len(self.gateways)
 
     def answered(self) -> None:
@@ -42,17 +42,17 @@ class Route:
                 self._silences += silent
 
 
-class Tour:
-    """One call's way round the regions. It turns to the next once each gateway has failed it."""
+class Failover:
+    """One call's failover. It moves to the next region once each gateway here has failed it."""
 
     def __init__(self, routes: list[Route]) -> None:
         self._failures = dict.fromkeys(routes, 0)
 
     def route(self) -> Route:
         now = time.monotonic()
-        return min(self._failures, key=lambda route: self.laps(route) + (route.shunned_until > now))
+        return min(self._failures, key=lambda route: self.rounds(route) + (route.avoid_until > now))
 
-    def laps(self, route: Route) -> int:
+    def rounds(self, route: Route) -> int:
         """How many times every gateway there has failed this call."""
         return self._failures[route] // len(route.gateways)
 
@@ -60,13 +60,13 @@ class Tour:
         self._failures[route] += 1
         route.leave(gateway, silent=silent)
         if route.is_down or self._failures[route] >= len(route.gateways):
-            route.shunned_until = time.monotonic() + SHUN_SECONDS
+            route.avoid_until = time.monotonic() + AVOID_SECONDS
 
-    def pass_over(self, route: Route) -> None:
+    def skip(self, route: Route) -> None:
         self._failures[route] += len(route.gateways)
 
 
-class Claim:
+class SequenceGuard:
     """Has the cluster remember a request's outcome, until it is released or collected."""
 
     def __init__(self, id: Json) -> None:
@@ -80,26 +80,28 @@ class Session:
         self._routes = [Route(gateways) for gateways in regions]
         self._lock = threading.Lock()
         self._sequence = 0
-        self._claims: weakref.WeakValueDictionary[int, Claim] = weakref.WeakValueDictionary()
+        self._guards: weakref.WeakValueDictionary[int, SequenceGuard] = (
+            weakref.WeakValueDictionary()
+        )
         # Bookmarks are opaque, so those of overlapping calls are all kept, and all sent. The
         # answer's then replaces them: there are never more than there were calls at once.
         self._bookmarks: frozenset[str] = frozenset()
 
-    def tour(self) -> Tour:
-        return Tour(self._routes)
+    def failover(self) -> Failover:
+        return Failover(self._routes)
 
-    def claim(self, count: int = 1) -> Claim:
-        """Of so many sequences in a row. Its id has the first."""
+    def reserve(self, count: int = 1) -> SequenceGuard:
+        """Reserves `count` consecutive sequences. The id has the first."""
         with self._lock:
             first, self._sequence = self._sequence + 1, self._sequence + max(count, 1)
-            oldest = next(iter(self._claims), first)
+            oldest = next(iter(self._guards), first)
             id = {"client": self.name, "sequence": first, "settled_below": oldest}
-            claim = self._claims[first] = Claim(id)
-            return claim
+            guard = self._guards[first] = SequenceGuard(id)
+            return guard
 
-    def release(self, claim: Claim) -> None:
+    def release(self, guard: SequenceGuard) -> None:
         with self._lock:
-            self._claims.pop(claim.id["sequence"], None)
+            self._guards.pop(guard.id["sequence"], None)
 
     @property
     def bookmark(self) -> str:

@@ -10,21 +10,26 @@ import httpx
 
 from ._core import CALLS_AT_ONCE, Core, broken, page_fields
 from ._errors import TooOld
-from ._resend import CROWDED, Answer, Broken, Send, Steps, Ticket, Written
+from ._resend import TOO_MANY_CALLS, Answer, Broken, PreparedRequest, Send, Steps, Written
 from ._transact import BaseAttempt
 from ._types import Change, Event, Outcome, Page, Snapshot, T, Transacted, Value
 from ._updates import Condition, Update
-from ._watch import SILENCE, Cursor
+from ._watch import READ_TIMEOUT, Cursor
 
 
 class Client(Core):
-    """One identity and one bookmark, for any number of threads. Make another after a fork."""
+    """A connection to a cluster, which any number of threads may share. Make another after a fork.
+
+    >>> with Client(["10.0.0.1:7400", "10.0.0.2:7400"]) as client:
+    ...     client.write(update("shipment/1").set(status="loaded"))
+    ...     client.get("shipment/1")
+    """
 
     _http: httpx.Client
 
     def _connect(self, **options: Any) -> None:
         self._http = httpx.Client(**options)
-        self._room = threading.Semaphore(CALLS_AT_ONCE)
+        self._permits = threading.Semaphore(CALLS_AT_ONCE)
 
     def close(self) -> None:
         self._http.close()
@@ -36,11 +41,18 @@ class Client(Core):
         self.close()
 
     def write(self, update: Update) -> int:
-        """A plain write. It returns its position once it is on disk in two regions."""
+        """Sets or unsets attributes of one entity, whatever they held.
+
+        Returns the write's position in the global log, once it is on disk in two regions.
+        """
         return self.settle(self.prepare_write(update))
 
     def write_regional(self, update: Update) -> None:
-        """Works in a cut-off region, but is lost if that is destroyed before it is merged."""
+        """Like `write`, but returns as soon as the write is durable in this region.
+
+        That works while the region is cut off. But the write is lost if the whole region is
+        destroyed before the write is merged into the global log.
+        """
         self.settle(self._write_regional(update))
 
     def write_many(self, updates: Iterable[Update], *, regional: bool = False) -> list[Written]:
@@ -52,34 +64,36 @@ class Client(Core):
         return self.settle(self.prepare_write_many(updates, regional=regional))
 
     def write_if(self, conditions: Iterable[Condition], updates: Iterable[Update]) -> Outcome:
-        """Makes the updates if all the conditions hold where they commit.
+        """Applies all of the updates atomically, if all of the conditions hold at the commit.
 
-        This is never rejected, however busy the entities are: prefer it to `transact`.
+        It cannot conflict, however busy the entities are, so prefer it to `transact` where it will
+        do. The outcome is true only if it committed.
         """
         return self.settle(self.prepare_write_if(conditions, updates))
 
     def transact(self, body: Callable[["Attempt"], T]) -> Transacted[T]:
-        """Runs `body` and commits what it wrote. If it raises, nothing is written.
+        """Runs `body`, and atomically commits what it wrote if nothing it read has changed since.
 
-        After a rejection it is run again on fresh values, so it should have no other effects.
+        After a conflict it is run again on fresh values, so it should have no other side effects.
+        If it raises, nothing is written. Raises `Contended` if it runs out of attempts or of time.
         """
         attempt = Attempt(self)
         while True:
             try:
                 value = body(attempt)
             except TooOld as error:
-                if not attempt._outlived(error):
+                if not attempt._lost_its_snapshot(error):
                     raise
             else:
                 if done := self._run(attempt._finish(value)):
                     return done
 
-    def settle(self, ticket: Ticket[T]) -> T:
-        """Sends a ticket until it is answered. However often that is done, it takes effect once."""
-        return self._run(ticket._deliver(self._timeout))
+    def settle(self, prepared: PreparedRequest[T]) -> T:
+        """Sends a prepared request until it is answered. It takes effect at most once."""
+        return self._run(prepared._deliver(self._timeout))
 
     def get(self, entity: str) -> dict[str, Value]:
-        """One whole entity, at a recent position that covers the bookmark."""
+        """Reads one whole entity, at a recent position that includes this client's own writes."""
         return self.read(entity)[entity]
 
     def read(
@@ -91,7 +105,11 @@ class Client(Core):
         at_least: int | None = None,
         latest: bool = False,
     ) -> Snapshot:
-        """`latest` includes everything that was globally acked anywhere before the call."""
+        """Reads up to 1,000 entities from one snapshot: all their attributes, or those named.
+
+        The snapshot is a recent one, unless it is exactly `at` a position, `at_least` at one, or
+        the `latest`, which includes everything globally acked anywhere before the call.
+        """
         snapshot = page_fields(at, at_least, latest, None)
         return self.settle(self._read(entities, attributes, snapshot))
 
@@ -149,7 +167,7 @@ class Client(Core):
         cursor = Cursor(self._session, after, snapshot, entity, prefix, share)
         while True:
             url, params = cursor.open()
-            request = self._http.stream("GET", url, params=params, timeout=SILENCE)
+            request = self._http.stream("GET", url, params=params, timeout=READ_TIMEOUT)
             with suppress(httpx.RequestError), request as stream:
                 if stream.status_code != 200:
                     cursor.refused(Answer(stream.status_code, stream.read()))
@@ -172,27 +190,28 @@ class Client(Core):
                 time.sleep(step)
 
     def _send(self, send: Send) -> Answer | Broken:
-        if not self._room.acquire(timeout=send.deadline - time.monotonic()):
-            return CROWDED
+        if not self._permits.acquire(timeout=send.deadline - time.monotonic()):
+            return TOO_MANY_CALLS
         try:
             answer = self._http.request(**send.request())
             return Answer(answer.status_code, answer.content)
         except httpx.RequestError as error:
             return broken(error)
         finally:
-            self._room.release()
+            self._permits.release()
 
 
 class Attempt(BaseAttempt):
     """One run of a transaction's function.
 
-    Its reads are all from one snapshot, and are checked when it commits. Its writes are held until
-    then, so its reads do not see them.
+    Its reads are all from one snapshot, and are checked when it commits. Its writes are buffered
+    until then, so its reads do not see them.
     """
 
     _client: Client
 
     def get(self, entity: str, attribute: str) -> Value | None:
+        """Reads one attribute, or `None` if it is absent."""
         return self.read(entity, attribute)[entity].get(attribute)
 
     def read(

@@ -1,10 +1,11 @@
-"""Read-then-commit, as a function that is run until it commits.
+"""Optimistic transactions, as a function that is run until it commits.
 
-A rejection at C lists every attribute that was overtaken, with its value there. So what the
-function read, corrected by that list, is exactly the snapshot at C, and the rerun starts from it
-without asking a store. On a busy entity that saves the time in which it would be overtaken again.
-On a hot one the cluster holds the rejection until the caller's turn, and may say to read again.
-A list that is cut short, or has no values, is of no use for this, and the rerun reads afresh.
+A rejection at position C lists every attribute that was read and has since been written, with its
+value at C. So what the function read, corrected by that list, is exactly the snapshot at C. The
+next attempt starts from that without asking a store, which leaves less time for another conflict.
+
+The next attempt reads afresh if the list is truncated or has no values, or if the cluster held the
+rejection until the caller's turn and others have committed meanwhile.
 """
 
 import time
@@ -57,6 +58,7 @@ class BaseAttempt:
         self._conditions.append(condition)
 
     def write(self, update: Update) -> None:
+        """Adds a write. Where two touch the same attribute, the later one wins."""
         self._updates.append(update)
 
     def _start(self, snapshot: int | None, known: dict[str, _View]) -> None:
@@ -68,7 +70,7 @@ class BaseAttempt:
     def _time_left(self) -> float:
         return self._deadline - time.monotonic()
 
-    def _is_spent(self) -> bool:
+    def _is_exhausted(self) -> bool:
         return self._runs >= self._client._attempts or self._time_left() <= 0
 
     def _read(
@@ -78,8 +80,8 @@ class BaseAttempt:
         unknown = [key for key in keys if not self._known.get(key, _View()).covers(names)]
         # The first read to be answered chooses the snapshot. One that raced it is asked again.
         while unknown or self._snapshot is None:
-            ticket = self._client._read(unknown, names, given(at=self._snapshot))
-            found = yield from ticket._deliver(self._time_left())
+            prepared = self._client._read(unknown, names, given(at=self._snapshot))
+            found = yield from prepared._deliver(self._time_left())
             if self._snapshot in (None, found.position):
                 self._snapshot, unknown = found.position, []
                 for key, values in found.entities.items():
@@ -89,9 +91,9 @@ class BaseAttempt:
             self._seen.setdefault(key, _View()).learn(names, values)
         return Snapshot(self._snapshot, selected)
 
-    def _outlived(self, error: TooOld) -> bool:
+    def _lost_its_snapshot(self, error: TooOld) -> bool:
         """Whether to run again, because the snapshot was dropped before the run had read it all."""
-        if error.kept is None or self._snapshot is None or self._is_spent():
+        if error.kept is None or self._snapshot is None or self._is_exhausted():
             return False
         self._runs += 1
         self._start(None, {})
@@ -106,17 +108,17 @@ class BaseAttempt:
             | {"position": self._snapshot}
             for key, view in self._seen.items()
         ]
-        ticket = self._client._commit(reads, self._conditions, self._updates)
-        outcome = yield from ticket._deliver(self._time_left())
+        prepared = self._client._commit(reads, self._conditions, self._updates)
+        outcome = yield from prepared._deliver(self._time_left())
         if isinstance(outcome, Committed):
             return Transacted(value, outcome.position, self._runs)
         if isinstance(outcome, Declined):
             raise DeclinedError(outcome)
-        if self._is_spent():
+        if self._is_exhausted():
             raise Contended(self._runs, outcome)
         self._runs += 1
-        if isinstance(outcome, Rejected) and _tells_all(outcome):
-            # It vouches only for what this run read. An entity's removal comes first in the list.
+        if isinstance(outcome, Rejected) and _lists_every_change(outcome):
+            # The list covers only what this run read. An entity's removal comes first in it.
             for conflict in outcome.conflicts:
                 self._seen[conflict.entity].correct(conflict)
             self._start(outcome.position, self._seen)
@@ -125,5 +127,5 @@ class BaseAttempt:
         return None
 
 
-def _tells_all(rejected: Rejected) -> bool:
+def _lists_every_change(rejected: Rejected) -> bool:
     return not (rejected.read_again or rejected.truncated or rejected.values_omitted)

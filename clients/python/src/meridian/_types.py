@@ -53,6 +53,8 @@ class Change:
 
 @dataclass(frozen=True)
 class Page(Generic[T]):
+    """One page of a search or a history."""
+
     position: int
     items: list[T]
     next: str | None
@@ -71,6 +73,8 @@ class Transacted(Generic[T]):
 
 @dataclass(frozen=True)
 class Conflict:
+    """A write, at `overtaken_at`, to something that the transaction had read."""
+
     entity: str
     attribute: str | None
     """`None` if the whole entity was removed."""
@@ -100,14 +104,14 @@ class Rejected(_Verdict):
     read_again: bool = False
     """It was held until the caller's turn, and others have committed since these conflicts."""
     truncated: bool = False
-    """The list was cut short at its size limit, so more may have been overtaken."""
+    """The list was cut short at its size limit, so there may be more conflicts."""
     values_omitted: bool = False
     """It answers a resend, and the values were too large to remember. Each is given as `None`."""
 
 
 @dataclass(frozen=True)
 class Declined(_Verdict):
-    """A condition was false, or a write did not fit what it met."""
+    """A condition was false, or a write could not be applied."""
 
     reason: str
     """`condition`, `wrong_type` or `overflow`."""
@@ -121,7 +125,7 @@ class Declined(_Verdict):
 
 @dataclass(frozen=True)
 class Expired(_Verdict):
-    """It reached the log too late to be judged, and had no effect."""
+    """It reached the log too late to be certified, and had no effect."""
 
 
 Outcome: TypeAlias = Committed | Rejected | Declined | Expired

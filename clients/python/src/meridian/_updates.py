@@ -1,4 +1,4 @@
-"""Spells writes and conditions. Each method gives a new object, and leaves its own alone."""
+"""Builders for writes and conditions. They are immutable: each method returns a new object."""
 
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -36,6 +36,7 @@ class Update:
 
 
 def update(entity: str) -> Update:
+    """Starts an update of the entity with this key. The entity need not exist."""
     return Update({"entity": entity})
 
 
@@ -93,6 +94,7 @@ class When:
 
 
 def when(entity: str, attribute: str) -> When:
+    """Starts a condition, as in `when("slot/8", "holder").is_absent()`."""
     return When(entity, attribute)
 
 

@@ -1,4 +1,4 @@
-"""Turns server-sent events into a watch's, and knows where to go on when a stream breaks."""
+"""Parses a watch's server-sent events, and knows where to resume when a stream breaks."""
 
 import json
 from collections.abc import Iterator
@@ -10,9 +10,9 @@ from ._session import Session
 from ._types import Change, Entry, Event, Json, Progress, SnapshotPage, parse_entities
 
 REFUSALS_MS = 2000
-"""How long a gateway may wait out its own troubles, before it ends the stream."""
-SILENCE = 5.0
-"""A gateway that is well says something about every second."""
+"""How long a gateway may wait out refusals before it ends the stream."""
+READ_TIMEOUT = 5.0
+"""The read timeout. A healthy gateway sends something about every second."""
 
 
 class Cursor:
@@ -29,11 +29,11 @@ class Cursor:
             raise ValueError("give at most one of `after` and `snapshot`")
         self._session, self._after, self._snapshot = session, after, snapshot
         self._filter = given(entity=entity, prefix=prefix, share=share and f"{share[0]}/{share[1]}")
-        self._tour, self._failures = session.tour(), 0
+        self._failover, self._failures = session.failover(), 0
 
     def open(self) -> tuple[str, Json]:
         """The URL and the parameters of the next stream."""
-        self._route, self._bookmark = self._tour.route(), self._session.bookmark
+        self._route, self._bookmark = self._failover.route(), self._session.bookmark
         self._gateway, self._is_first, self._unread = self._route.gateways[0], True, bytearray()
         start = {"snapshot": self._snapshot} if self._after is None else {"after": self._after}
         options = {"bookmark": self._bookmark, "timeout_ms": REFUSALS_MS}
@@ -47,12 +47,12 @@ class Cursor:
 
     def ended(self) -> float:
         """How long to wait before the next stream."""
-        self._tour.failed(self._route, self._gateway, silent=False)
+        self._failover.failed(self._route, self._gateway, silent=False)
         self._failures += 1
         return pause(self._failures - 1)
 
     def feed(self, chunk: bytes) -> Iterator[Event]:
-        """Only whole events are given: a stream may break anywhere."""
+        """Yields only whole events, since a stream may break anywhere."""
         unread = self._unread
         searched = max(0, len(unread) - 1)
         unread += chunk
@@ -71,7 +71,7 @@ class Cursor:
             return None
         is_first, self._is_first, self._failures = self._is_first, False, 0
         if is_first:
-            self._tour = self._session.tour()
+            self._failover = self._session.failover()
         if data["bookmark"] != self._bookmark:
             self._session.absorb(data["bookmark"], sent=self._bookmark)
             self._bookmark = data["bookmark"]

@@ -1,4 +1,4 @@
-//! The parts of an answer that may be large. Each is written from where it lies, with no copy.
+//! The parts of an answer that may be large. Each is serialized in place, with no copy.
 
 use base64::display::Base64Display;
 use base64::engine::general_purpose::STANDARD;
@@ -8,10 +8,10 @@ use meridian_model::{Changes, Cluster, Entry, Key, Position, RequestId, ValueRef
 use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
 
-/// An array, of what the function's iterator gives.
+/// An array of the items of the function's iterator.
 struct LazyArray<F>(F);
 
-/// An object, of the pairs that the function's iterator gives.
+/// An object of the pairs of the function's iterator.
 struct LazyObject<F>(F);
 
 impl<F: Fn() -> I, I: Iterator<Item: Serialize>> Serialize for LazyArray<F> {
@@ -87,7 +87,7 @@ fn present(state: &EntityState) -> impl Serialize {
     })
 }
 
-/// What a write did, after the one field that says which write it is.
+/// A write, led by the name and the value of the one field that identifies it.
 struct WriteJson<'a, T>(&'static str, T, &'a Write);
 
 impl<T: Serialize> Serialize for WriteJson<'_, T> {

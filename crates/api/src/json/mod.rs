@@ -1,7 +1,7 @@
-//! The JSON spelling. Outside tools rely on these names, shapes and status codes.
+//! The JSON encoding. Outside tools rely on these names, shapes and status codes.
 //!
-//! Requests are read strictly: a misspelt field in a transaction would otherwise drop a check in
-//! silence. An optional field may be `null`, except where `null` means "absent".
+//! Requests are read strictly: a misspelt field in a transaction would otherwise silently drop
+//! a check. An optional field may be `null`, except where `null` means "absent".
 
 mod bulk;
 mod request;

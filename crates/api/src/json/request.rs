@@ -48,12 +48,9 @@ impl Endpoint {
             Self::Search => search(parse(body)?),
             Self::History => history(parse(body)?),
             Self::Verify => {
-                let body: VerifyBody = parse(if body.is_empty() { b"{}" } else { body })?;
-                request(
-                    Call::Verify { resume: body.resume.map(PageToken) },
-                    body.bookmark,
-                    body.timeout_ms,
-                )
+                let body = if body.is_empty() { b"{}" } else { body };
+                let VerifyBody { resume, bookmark, timeout_ms } = parse(body)?;
+                request(Call::Verify { resume: resume.map(PageToken) }, bookmark, timeout_ms)
             }
             Self::Import => {
                 let ImportBody { recipe, bookmark, timeout_ms } = parse(body)?;
@@ -101,11 +98,8 @@ struct RequestIdJson {
 }
 
 impl From<StrictObject<RequestIdJson>> for IdempotencyKey {
-    fn from(
-        StrictObject(RequestIdJson { client, sequence, settled_below }): StrictObject<
-            RequestIdJson,
-        >,
-    ) -> Self {
+    fn from(id: StrictObject<RequestIdJson>) -> Self {
+        let RequestIdJson { client, sequence, settled_below } = id.0;
         Self::new(RequestId { client, sequence }, settled_below.unwrap_or(0))
     }
 }
@@ -281,7 +275,7 @@ impl WatchQuery {
         crate::timeout(self.timeout_ms)
     }
 
-    /// A browser reconnects with its first URL, so `Last-SseEvent-ID` overrides where that starts.
+    /// A browser reconnects with its first URL, so `Last-Event-ID` overrides where that starts.
     pub fn parse(
         self,
         last_event_id: Option<&[u8]>,

@@ -41,13 +41,13 @@ pub fn error(error: &Error) -> Json {
     json!({"error": json})
 }
 
-/// For showing. A server writes [`ResponseBody`] instead, since this takes fifty times an answer's
-/// size.
+/// An answer as a JSON tree, for display. That takes fifty times the answer's size, so a server
+/// writes a [`ResponseBody`] instead.
 pub fn response(response: &CallResponse, cluster: &Cluster) -> Json {
     serde_json::to_value(ResponseBody(response, cluster)).expect("every key is a string")
 }
 
-/// An answer, which is written as it is walked.
+/// An answer that serializes straight to its output, with no tree between.
 #[derive(Clone, Copy)]
 pub struct ResponseBody<'a>(pub &'a CallResponse, pub &'a Cluster);
 
@@ -124,7 +124,7 @@ pub enum EventData<'a> {
     Snapshot(ResponseBody<'a>),
 }
 
-/// The events that show one step of a watch.
+/// The server-sent events for one step of a watch.
 pub fn events<'a>(step: &'a CallResponse, cluster: &'a Cluster) -> Vec<SseEvent<'a>> {
     let bookmark = step.bookmark.to_string();
     match &step.reply {
@@ -180,9 +180,9 @@ fn outcome(outcome: &Outcome) -> Json {
 }
 
 /// A value that is omitted has no key, since `null` would say that the attribute is absent.
-fn with_value(mut json: Json, held: Option<&Value>, is_omitted: bool) -> Json {
+fn with_value(mut json: Json, found_value: Option<&Value>, is_omitted: bool) -> Json {
     if !is_omitted {
-        json["value"] = value(held.map(Value::as_ref));
+        json["value"] = value(found_value.map(Value::as_ref));
     }
     json
 }
@@ -194,12 +194,12 @@ fn conflict(conflict: &Conflict, values_omitted: bool) -> Json {
 }
 
 fn declined(position: Position, reason: &Decline, values_omitted: bool) -> Json {
-    let one = |Field { entity, attribute }: &Field, held: Option<&Value>| {
-        with_value(json!({"entity": entity, "attribute": attribute}), held, values_omitted)
+    let one = |Field { entity, attribute }: &Field, found_value: Option<&Value>| {
+        with_value(json!({"entity": entity, "attribute": attribute}), found_value, values_omitted)
     };
     let (reason, condition, found) = match reason {
         Decline::Condition { index, found } => {
-            let found = found.iter().map(|(field, held)| one(field, held.as_ref()));
+            let found = found.iter().map(|(field, found_value)| one(field, found_value.as_ref()));
             ("condition", Some(index), found.collect())
         }
         Decline::WrongType { field, found } => {

@@ -1,4 +1,4 @@
-//! The parts that requests are read with, where serde's defaults would be too forgiving.
+//! Strict deserializers for requests, where serde's defaults would be too forgiving.
 
 use std::cell::Cell;
 use std::fmt;
@@ -13,14 +13,14 @@ use serde::de::{self, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
-/// Messages quote the input, which may be megabytes long.
+/// The longest error message. Messages quote the input, which may be megabytes long.
 const MESSAGE_CHARS: usize = 500;
 
-/// The items of all the arrays and objects in one body. A valid one has fewer.
+/// The limit on the items of all the arrays and objects in one body. A valid body has fewer.
 const ALL_ITEMS: usize = 2 * limits::PARTS;
 
 thread_local! {
-    /// How many the body in hand has had. Serde passes no state from one level to the next.
+    /// The items read so far from the current body. Serde passes no state from one level to the next.
     static ITEMS: Cell<usize> = const { Cell::new(0) };
 }
 
@@ -43,7 +43,7 @@ pub(super) fn parse<'de, T: Deserialize<'de>>(body: &'de [u8]) -> Result<T, Erro
     Err(Error::invalid(message.chars().take(MESSAGE_CHARS).collect::<String>()))
 }
 
-/// A struct that must be spelt as an object. Serde would take an array of its fields too.
+/// A struct that must be written as an object. Serde would take an array of its fields too.
 pub(super) struct StrictObject<T>(pub T);
 
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for StrictObject<T> {
@@ -67,26 +67,26 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for StrictVisitor<StrictObject<T>> {
     }
 }
 
-/// An array of at most `MOST` items, so that a small body cannot unpack into a huge request.
-pub(super) struct BoundedList<T, const MOST: usize = { limits::ENTITIES }>(pub Vec<T>);
+/// An array of at most `MAX` items, so that a small body cannot unpack into a huge request.
+pub(super) struct BoundedList<T, const MAX: usize = { limits::ENTITIES }>(pub Vec<T>);
 
-impl<'de, T: Deserialize<'de>, const MOST: usize> Deserialize<'de> for BoundedList<T, MOST> {
+impl<'de, T: Deserialize<'de>, const MAX: usize> Deserialize<'de> for BoundedList<T, MAX> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         deserializer.deserialize_seq(StrictVisitor::<Self>(PhantomData))
     }
 }
 
-impl<'de, T: Deserialize<'de>, const MOST: usize> Visitor<'de>
-    for StrictVisitor<BoundedList<T, MOST>>
+impl<'de, T: Deserialize<'de>, const MAX: usize> Visitor<'de>
+    for StrictVisitor<BoundedList<T, MAX>>
 {
-    type Value = BoundedList<T, MOST>;
+    type Value = BoundedList<T, MAX>;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("an array")
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut seq: A) -> Result<Self::Value, A::Error> {
-        gather(MOST, || seq.next_element()).map(BoundedList)
+        collect_bounded(MAX, || seq.next_element()).map(BoundedList)
     }
 }
 
@@ -107,29 +107,29 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for StrictVisitor<ByName<T>> {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
-        gather(limits::ATTRIBUTES, || map.next_entry()).map(ByName)
+        collect_bounded(limits::ATTRIBUTES, || map.next_entry()).map(ByName)
     }
 }
 
-fn gather<T, E: de::Error>(
-    most: usize,
+fn collect_bounded<T, E: de::Error>(
+    max: usize,
     mut next: impl FnMut() -> Result<Option<T>, E>,
 ) -> Result<Vec<T>, E> {
     let mut items = Vec::new();
     while let Some(item) = next()? {
-        if items.len() == most {
-            return Err(E::custom(format_args!("too many items; at most {most} are allowed")));
+        if items.len() == max {
+            return Err(E::custom(format_args!("too many items; at most {max} are allowed")));
         } else if ITEMS.replace(ITEMS.get() + 1) == ALL_ITEMS {
-            let most = limits::PARTS;
-            return Err(E::custom(format_args!("one request may name at most {most} attributes")));
+            let max = limits::PARTS;
+            return Err(E::custom(format_args!("one request may name at most {max} attributes")));
         }
         items.push(item);
     }
     Ok(items)
 }
 
-pub(super) fn items<T, const MOST: usize>(
-    list: Option<BoundedList<T, MOST>>,
+pub(super) fn items<T, const MAX: usize>(
+    list: Option<BoundedList<T, MAX>>,
 ) -> impl Iterator<Item = T> {
     list.into_iter().flat_map(|list| list.0)
 }

@@ -1,8 +1,8 @@
 //! Makes a cluster's certificates and tokens.
 //!
-//! An authority is replaced in three steps, each of which is to reach every node before the next
-//! begins: [`Authority::rotate`] has both trusted, [`Authority::renew`] moves the nodes to the new
-//! one, and [`Authority::retire`] drops the old. Every file is replaced whole or not at all.
+//! An authority is replaced in three steps, each of which must reach every node before the next
+//! begins: [`Authority::rotate`] makes nodes trust both, [`Authority::renew`] moves the nodes to the new
+//! one, and [`Authority::retire`] drops the old. Every file is replaced atomically.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::Write;
@@ -29,9 +29,9 @@ use super::token::{TokenRules, unix_seconds};
 use super::{Claims, Quota, Rights, Secrets};
 
 const DAY: Duration = Duration::from_secs(24 * 3_600);
-const ROOT_LIFE: Duration = DAY.saturating_mul(3_650);
-/// Of a node's certificate, and of the operator's token, which is renewed with it.
-const NODE_LIFE: Duration = DAY.saturating_mul(730);
+const ROOT_LIFETIME: Duration = DAY.saturating_mul(3_650);
+/// The lifetime of a node's certificate, and of the operator's token, which is renewed with it.
+const NODE_LIFETIME: Duration = DAY.saturating_mul(730);
 /// Certificates start this much early, for machines whose clocks are behind.
 const CLOCK_SKEW: Duration = DAY;
 const HOLDER_BYTES: usize = 32;
@@ -65,9 +65,9 @@ impl<'a> Authority<'a> {
         let made =
             DirBuilder::new().recursive(true).mode(0o700).create(secrets.dir().join("nodes"));
         made.with_context(|| format!("cannot create {dir}"))?;
-        // Any of these may have gained a folder, unless it is closed to us.
-        for above in std::path::absolute(secrets.dir())?.ancestors() {
-            let _ = File::open(above).and_then(|above| above.sync_all());
+        // Any ancestor may have gained a folder. One that cannot be opened was not changed.
+        for ancestor in std::path::absolute(secrets.dir())?.ancestors() {
+            let _ = File::open(ancestor).and_then(|ancestor| ancestor.sync_all());
         }
         let (_lock, [certificate_key, token_key]) = (lock(secrets)?, new_keys()?);
         let authority = Self { cluster, secrets, certificate_key, token_key, _lock };
@@ -94,10 +94,10 @@ impl<'a> Authority<'a> {
         expires: SystemTime,
     ) -> Result<Token> {
         check_holder(holder)?;
-        let most = limits::PREFIXES;
-        let are_few = rights.read.len().max(rights.write.len()) <= most;
-        ensure!(are_few, "a token may read {most} prefixes, and write as many");
-        let grant = Claims {
+        let max = limits::PREFIXES;
+        let are_few = rights.read.len().max(rights.write.len()) <= max;
+        ensure!(are_few, "a token may read {max} prefixes, and write as many");
+        let claims = Claims {
             holder: holder.into(),
             expires: unix_seconds(expires),
             rights,
@@ -105,14 +105,14 @@ impl<'a> Authority<'a> {
             cluster: self.cluster.id().0.to_string(),
             generation: self.rules()?.generation(holder),
         };
-        let claims = serde_json::to_vec(&grant)?;
+        let claims = serde_json::to_vec(&claims)?;
         let signed = format!("{}.{}", BASE64.encode(TOKEN_HEADER), BASE64.encode(claims));
         let token = format!("{signed}.{}", BASE64.encode(self.token_key.sign(signed.as_bytes())?));
         ensure!(token.len() <= TOKEN_BYTES, "the token would be too long; shorten its prefixes");
         Ok(token.parse()?)
     }
 
-    /// Ends every token that has been made for `holder`. Later ones will work.
+    /// Revokes every token that has been made for `holder`. Later ones will work.
     pub fn revoke(&self, holder: &str) -> Result<()> {
         check_holder(holder)?;
         let mut rules = self.rules()?;
@@ -130,18 +130,18 @@ impl<'a> Authority<'a> {
             let pem = key.serialize_pem() + &certificate.pem();
             replace(&self.secrets.node(&node.name), &pem, PRIVATE)?;
         }
-        let expires = SystemTime::now() + NODE_LIFE;
+        let expires = SystemTime::now() + NODE_LIFETIME;
         let token = self.token(Self::OPERATOR, Rights::admin(), Quota::default(), expires)?;
         replace(&self.secrets.admin_token(), &format!("{}\n", token.reveal()), PRIVATE)
     }
 
-    /// Signs with new keys from now on. What the old ones signed stays good.
+    /// Signs with new keys from now on. What the old ones signed stays valid.
     pub fn rotate(&mut self) -> Result<()> {
         [self.certificate_key, self.token_key] = new_keys()?;
         self.publish(&read(&self.secrets.roots())?, self.rules()?)
     }
 
-    /// Ends every certificate and token that earlier keys signed.
+    /// Invalidates every certificate and token that earlier keys signed.
     pub fn retire(&self) -> Result<()> {
         let roots = read(&self.secrets.roots())?;
         let newest = roots.split_inclusive(PEM_END).next().unwrap_or_default();
@@ -169,7 +169,7 @@ impl<'a> Authority<'a> {
 
     fn root(&self) -> CertificateParams {
         let name = format!("Meridian {}", fingerprint(self.certificate_key.public_key_raw()));
-        let mut root = dated(CertificateParams::default(), &name, ROOT_LIFE);
+        let mut root = with_validity(CertificateParams::default(), &name, ROOT_LIFETIME);
         root.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         root.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         root
@@ -189,10 +189,10 @@ impl<'a> Authority<'a> {
     }
 }
 
-/// Nodes check the first name in it, and clients the second.
+/// A node's certificate. Other nodes check the first name in it, and clients the second.
 fn leaf(node: &NodeConfig) -> Result<CertificateParams> {
     let names = [node_identity(&node.name).to_str().into(), host_of(&node.api).into()];
-    let mut leaf = dated(CertificateParams::new(names)?, &node.name, NODE_LIFE);
+    let mut leaf = with_validity(CertificateParams::new(names)?, &node.name, NODE_LIFETIME);
     leaf.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     leaf.extended_key_usages =
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
@@ -200,10 +200,14 @@ fn leaf(node: &NodeConfig) -> Result<CertificateParams> {
     Ok(leaf)
 }
 
-fn dated(mut certificate: CertificateParams, name: &str, life: Duration) -> CertificateParams {
+fn with_validity(
+    mut certificate: CertificateParams,
+    name: &str,
+    lifetime: Duration,
+) -> CertificateParams {
     let now = SystemTime::now();
     certificate.not_before = (now - CLOCK_SKEW).into();
-    certificate.not_after = (now + life).into();
+    certificate.not_after = (now + lifetime).into();
     certificate.distinguished_name.push(DnType::CommonName, name);
     certificate
 }
@@ -231,14 +235,15 @@ fn lock(secrets: &Secrets) -> Result<File> {
     locked.with_context(|| format!("cannot open {}", secrets.dir().display()))
 }
 
+/// Replaces a file atomically and durably.
 fn replace(path: &Path, text: &str, mode: u32) -> Result<()> {
     let write = || {
-        let draft = path.with_added_extension("new");
+        let temporary = path.with_added_extension("new");
         let mut file =
-            File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
+            File::options().write(true).create(true).truncate(true).mode(mode).open(&temporary)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
-        fs::rename(draft, path)?;
+        fs::rename(temporary, path)?;
         path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())
     };
     write().with_context(|| format!("cannot write {}", path.display()))

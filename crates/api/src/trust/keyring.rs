@@ -1,5 +1,5 @@
 //! A running node's secrets. They are read again when their files change, so that renewing,
-//! revoking and rotating need no restart. Files that do not make sense together change nothing.
+//! revoking and rotating need no restart. Files that are inconsistent are ignored.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -22,20 +22,20 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::secrets::read;
-use super::stream::Socket;
+use super::stream::BufferedSocket;
 use super::tls::{self, PROVIDER, node_identity};
 use super::token::{TokenRules, unix_seconds};
 use super::{Claims, MaybeTlsStream, Secrets};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
-/// Trouble with the files is logged again this often.
+/// How often a lasting problem with the files is logged again.
 const WARNING_INTERVAL: Duration = Duration::from_secs(3_600);
 /// A node warns this long before its certificate expires.
 const EXPIRY_NOTICE: Duration = Duration::from_secs(30 * 24 * 3_600);
 /// By itself rustls reads 4 KiB at a time, which is too many calls for the traffic between nodes.
 const PEER_READ_BYTES: usize = 32 << 10;
-/// How many good tokens are remembered. Past that, all are forgotten.
-const GRANTS: usize = 256;
+/// How many verified tokens are cached. Past that, the cache is emptied.
+const VERIFIED_TOKENS: usize = 256;
 
 pub struct Keyring {
     secrets: Secrets,
@@ -47,7 +47,7 @@ pub struct Keyring {
     expires_soon: AtomicBool,
 }
 
-/// What a node tells its operator of its secrets.
+/// What a node reports about its secrets.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyringStatus {
     /// A hash of the files that it is working from.
@@ -57,26 +57,27 @@ pub struct KeyringStatus {
 }
 
 struct LoadedKeys {
-    /// Of the files that it was made from.
+    /// A hash of the files that the keys were loaded from.
     fingerprint: String,
     roots: Vec<CertificateDer<'static>>,
     certificate: CertificateDer<'static>,
     tokens: TokenRules,
-    /// What the tokens that have passed those rules say, by their hashes. A fleet shares one, and its
-    /// signature is a third of what a new connection costs the thread that serves it.
-    grants: Mutex<BTreeMap<String, Claims>>,
+    /// The claims of the tokens that have passed those rules, by each token's hash. Many clients share
+    /// one token, and checking its signature is a third of the cost of a new connection.
+    verified: Mutex<BTreeMap<String, Claims>>,
     for_clients: Arc<ServerConfig>,
     for_nodes: Arc<ServerConfig>,
     to_nodes: Arc<ClientConfig>,
-    /// Shared by the connections between nodes that were opened since a root was last dropped.
+    /// Set when a root is dropped, which closes the connections between nodes that were opened before.
     is_distrusted: Arc<AtomicBool>,
 }
 
-/// A token whose signature has been checked. It can lapse: ask [`Keyring::confirm`] at each use.
+/// A token whose signature has been checked. It can still expire or be revoked, so call
+/// [`Keyring::confirm`] at each use.
 #[derive(Debug)]
 pub struct CheckedToken {
     pub token: Token,
-    pub grant: Claims,
+    pub claims: Claims,
     revision: AtomicU64,
 }
 
@@ -87,7 +88,7 @@ impl Keyring {
         Ok(Arc::new(Self { secrets, cluster, node: node.into(), keys, revision, expires_soon }))
     }
 
-    /// Takes up the files if they have changed, and says whether they had.
+    /// Loads the files if they have changed, and returns whether they had.
     pub fn reload(&self) -> Result<bool> {
         let (old, files) = (self.keys.load_full(), files(&self.secrets, &self.node)?);
         if old.fingerprint == fingerprint(&files) {
@@ -104,14 +105,14 @@ impl Keyring {
         Ok(true)
     }
 
-    /// Reloads for ever, so give it a thread of its own.
-    pub fn keep_fresh(&self) -> ! {
-        let mut complained: Option<(String, Instant)> = None;
+    /// Reloads the files every second. It blocks, so give it a thread of its own.
+    pub fn reload_forever(&self) -> ! {
+        let mut last_warning: Option<(String, Instant)> = None;
         loop {
             let reloaded = self.reload();
             let expires_soon = self.is_expired_at(SystemTime::now() + EXPIRY_NOTICE);
             self.expires_soon.store(expires_soon, Ordering::Relaxed);
-            let trouble = match reloaded {
+            let problem = match reloaded {
                 Ok(true) => {
                     tracing::info!("this node has taken up its new secrets");
                     None
@@ -120,13 +121,13 @@ impl Keyring {
                     .then(|| "this node's certificate expires within 30 days; renew it".into()),
                 Err(error) => Some(format!("this node keeps its old secrets: {error:#}")),
             };
-            let is_news = |trouble: &String| {
-                (complained.as_ref())
-                    .is_none_or(|(last, at)| last != trouble || at.elapsed() > WARNING_INTERVAL)
+            let is_new = |problem: &String| {
+                (last_warning.as_ref())
+                    .is_none_or(|(last, at)| last != problem || at.elapsed() > WARNING_INTERVAL)
             };
-            if let Some(trouble) = trouble.filter(is_news) {
-                tracing::warn!("{trouble}");
-                complained = Some((trouble, Instant::now()));
+            if let Some(problem) = problem.filter(is_new) {
+                tracing::warn!("{problem}");
+                last_warning = Some((problem, Instant::now()));
             }
             std::thread::sleep(RELOAD_INTERVAL);
         }
@@ -144,17 +145,17 @@ impl Keyring {
 
     pub fn check(&self, token: Token) -> Result<CheckedToken, Error> {
         let revision = self.revision.load(Ordering::Acquire).into();
-        Ok(CheckedToken { grant: self.keys.load().check(&token, self.cluster)?, token, revision })
+        Ok(CheckedToken { claims: self.keys.load().check(&token, self.cluster)?, token, revision })
     }
 
-    /// Whether the token is still good. Unless the files have changed, that costs a look at the clock.
-    pub fn confirm(&self, proof: &CheckedToken) -> Result<(), Error> {
+    /// Checks that a token is still valid. Unless the files have changed, that only reads the clock.
+    pub fn confirm(&self, checked: &CheckedToken) -> Result<(), Error> {
         let revision = self.revision.load(Ordering::Acquire);
-        if proof.revision.load(Ordering::Relaxed) != revision {
-            self.keys.load().check(&proof.token, self.cluster)?;
-            proof.revision.store(revision, Ordering::Relaxed);
+        if checked.revision.load(Ordering::Relaxed) != revision {
+            self.keys.load().check(&checked.token, self.cluster)?;
+            checked.revision.store(revision, Ordering::Relaxed);
         }
-        proof.grant.check_expiry()
+        checked.claims.check_expiry()
     }
 
     pub async fn accept_client(&self, socket: TcpStream) -> io::Result<MaybeTlsStream> {
@@ -204,7 +205,7 @@ impl LoadedKeys {
         let key = key.ok().with_context(|| format!("{own_path} holds no key"))?;
         let certificate = chain[0].clone();
         check_certificate(&roots, &certificate, node, SystemTime::now())
-            .with_context(|| format!("{own_path} is not a good certificate for {node}"))?;
+            .with_context(|| format!("{own_path} is not a valid certificate for {node}"))?;
 
         let store = tls::root_store(&roots)?;
         let server = |verifier| {
@@ -227,7 +228,7 @@ impl LoadedKeys {
             roots,
             certificate,
             tokens,
-            grants: Mutex::default(),
+            verified: Mutex::default(),
             for_clients: for_clients.into(),
             for_nodes: for_nodes.into(),
             to_nodes: to_nodes.into(),
@@ -236,21 +237,21 @@ impl LoadedKeys {
     }
 
     fn check(&self, token: &Token, cluster: ClusterId) -> Result<Claims, Error> {
-        let grants = || self.grants.lock().expect("nothing panics while it holds the grants");
+        let verified = || self.verified.lock().expect("nothing panics while it holds the cache");
         let hash = tls::fingerprint(token.reveal().as_bytes());
-        if let Some(grant) = grants().get(&hash) {
-            return grant.check_expiry().map(|()| grant.clone());
+        if let Some(claims) = verified().get(&hash) {
+            return claims.check_expiry().map(|()| claims.clone());
         }
-        let (grant, mut grants) = (self.tokens.check(token, cluster)?, grants());
-        if grants.len() == GRANTS {
-            grants.clear();
+        let (claims, mut verified) = (self.tokens.check(token, cluster)?, verified());
+        if verified.len() == VERIFIED_TOKENS {
+            verified.clear();
         }
-        grants.insert(hash, grant.clone());
-        Ok(grant)
+        verified.insert(hash, claims.clone());
+        Ok(claims)
     }
 }
 
-/// Whether one of `roots` says that at `time` this is the certificate of `node`.
+/// Checks that this is `node`'s certificate, signed by one of `roots` and valid at `time`.
 pub(crate) fn check_certificate(
     roots: &[CertificateDer<'static>],
     certificate: &CertificateDer<'_>,
@@ -272,6 +273,6 @@ fn fingerprint(files: &[String; 3]) -> String {
     tls::fingerprint(files.join("\0").as_bytes())
 }
 
-fn buffered(socket: TcpStream) -> Socket {
-    Socket::new(socket, PEER_READ_BYTES)
+fn buffered(socket: TcpStream) -> BufferedSocket {
+    BufferedSocket::new(socket, PEER_READ_BYTES)
 }

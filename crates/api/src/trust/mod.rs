@@ -1,9 +1,9 @@
-//! Who may talk to a secured cluster, and what they may do there.
+//! Authentication and authorization: who may connect to a secured cluster, and what they may do.
 //!
 //! An `Authority` fills a folder of [`Secrets`], and stays with the operator. A node's [`Keyring`]
 //! holds its own certificate and the authority's public keys, so **a node can check a token or
-//! another node, and can forge neither.** A token carries a [`Claims`], whose [`Rights`] every call
-//! is held to. Nothing here prints a key or a token, in an error or through `Debug`.
+//! another node, and can forge neither.** A token carries [`Claims`], whose [`Rights`] are checked
+//! on every call. Nothing here prints a key or a token, in an error or through `Debug`.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this module does IO")]
 

@@ -2,8 +2,8 @@
 //!
 //! **A call needs the right to read every entity that its answer or its effect depends on.** So a
 //! condition, a copy, an `add` and the pointer of a `from` are all reads. Two things cannot be known
-//! at the door: which entities a search will find, and which a `from` will point to. Those calls
-//! carry the prefixes with them, to the index and to the certifier.
+//! at the gateway: which entities a search will find, and which a `from` will point to. Those calls
+//! carry the allowed prefixes with them, as a key scope, to the index and to the certifier.
 
 use meridian_model::api::{Call, Code, Error, Reply};
 use meridian_model::query::KeyFilter;
@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Claims, Quota};
 
+/// What a token's holder may do.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Rights {
@@ -20,7 +21,7 @@ pub struct Rights {
     pub write: Vec<Key>,
     /// Status and metrics, which name the hottest entities whatever their keys.
     pub monitor: bool,
-    /// All of the above; and founding, rebuilding, `import` and `verify`.
+    /// All of the above; and bootstrapping, rebuilding, `import` and `verify`.
     pub admin: bool,
 }
 
@@ -45,7 +46,7 @@ impl Rights {
         require(covers(&self.write, key), || format!("write {key:.80?}"))
     }
 
-    /// A filter is refused and not narrowed, so that nobody takes a part of the log for all of it.
+    /// A filter is refused and not narrowed, so that nobody mistakes a part of the log for all of it.
     fn require_filter(&self, KeyFilter { entity, prefix, .. }: &KeyFilter) -> Result<(), Error> {
         let is_inside = entity.iter().chain([prefix]).any(|start| covers(&self.read, start));
         require(is_inside, || format!("follow keys outside the prefixes {:?}", self.read))
@@ -70,7 +71,7 @@ impl Rights {
     }
 
     fn confine_transaction(&self, transaction: &mut Transaction) -> Result<(), Error> {
-        // Even one that writes nothing takes a place in the log.
+        // Even one that writes nothing takes a position in the log.
         require(!self.write.is_empty(), || "write anything".into())?;
         transaction.reads.iter().try_for_each(|read| self.require_read(&read.entity))?;
         let mut inputs = transaction.inputs_as_named();
@@ -111,15 +112,15 @@ impl Claims {
         if !self.rights.admin {
             self.rights.confine(call)?;
         }
-        if let Some(idempotency_key) = call.idempotency_key_mut() {
-            self.scope(&mut idempotency_key.id);
-            idempotency_key.quota_kib =
+        if let Some(key) = call.idempotency_key_mut() {
+            self.scope(&mut key.id);
+            key.quota_kib =
                 Some(self.quota.ids_kib.unwrap_or(Quota::ids_kib_by_default(&self.rights)));
         }
         Ok(())
     }
 
-    /// Makes the reply to a confined call fit for the holder to see.
+    /// Refuses a reply that the holder may not see, and takes the holder's scope off its own ids.
     pub fn release(&self, reply: &mut Reply) -> Result<(), Error> {
         match reply {
             Reply::Transact(outcome) if !self.rights.admin => self.rights.require_outcome(outcome),
@@ -156,7 +157,7 @@ fn key_scope(prefixes: &[Key]) -> KeyScope {
     if covers(prefixes, "") { KeyScope::Unrestricted } else { KeyScope::Prefixes(prefixes.into()) }
 }
 
-fn require(is_allowed: bool, deed: impl FnOnce() -> String) -> Result<(), Error> {
-    let refusal = || Error::new(Code::Forbidden, format!("this token may not {}", deed()));
+fn require(is_allowed: bool, action: impl FnOnce() -> String) -> Result<(), Error> {
+    let refusal = || Error::new(Code::Forbidden, format!("this token may not {}", action()));
     is_allowed.then_some(()).ok_or_else(refusal)
 }

@@ -14,7 +14,7 @@ impl Secrets {
         Self(dir.into())
     }
 
-    /// Where they are looked for unless something says otherwise.
+    /// The default folder, next to the cluster file.
     pub fn beside(cluster_file: &Path) -> Self {
         Self(cluster_file.with_file_name("secrets"))
     }
@@ -23,12 +23,12 @@ impl Secrets {
         &self.0
     }
 
-    /// The certificates that nodes' own are signed with, newest first. Everybody needs it.
+    /// The root certificates, newest first. Everybody needs it.
     pub fn roots(&self) -> PathBuf {
         self.0.join("ca.pem")
     }
 
-    /// The keys that check tokens, and whose tokens are revoked. Every node needs it.
+    /// The keys that check tokens, and the list of revoked holders. Every node needs it.
     pub fn token_rules(&self) -> PathBuf {
         self.0.join("tokens.toml")
     }
@@ -43,12 +43,12 @@ impl Secrets {
         self.0.join("authority.key")
     }
 
-    /// What the operator's commands show, unless they are given another token.
+    /// The token that the operator's commands use, unless they are given another token.
     pub fn admin_token(&self) -> PathBuf {
         self.0.join("admin.token")
     }
 
-    /// For a caller that has `token`, or else for the operator.
+    /// The credentials for `token`, or else for the operator's token.
     pub fn credentials(&self, token: Option<Token>) -> Result<Credentials> {
         let token = match token {
             Some(token) => token,

@@ -11,7 +11,7 @@ use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
-/// What is written may wait in a buffer until the stream is flushed.
+/// A TCP connection, with or without TLS. What is written may wait in a buffer until the stream is flushed.
 #[derive(Debug)]
 pub struct MaybeTlsStream {
     kind: StreamKind,
@@ -21,22 +21,22 @@ pub struct MaybeTlsStream {
 #[derive(Debug)]
 enum StreamKind {
     Plain(TcpStream),
-    Tls(Box<Tls>),
+    Tls(Box<TlsConnection>),
 }
 
 #[derive(Debug)]
-struct Tls {
-    stream: TlsStream<Socket>,
-    /// Set once what registered the other end is no longer trusted.
+struct TlsConnection {
+    stream: TlsStream<BufferedSocket>,
+    /// Set once the authority that signed the other end's certificate may have been retired.
     is_distrusted: Option<Arc<AtomicBool>>,
 }
 
-/// What lies under TLS.
+/// The TCP connection under TLS.
 #[derive(Debug)]
-pub(crate) struct Socket(BufReader<TcpStream>);
+pub(crate) struct BufferedSocket(BufReader<TcpStream>);
 
-impl Socket {
-    /// A read passes by a buffer that is smaller than itself.
+impl BufferedSocket {
+    /// A read that is larger than the buffer bypasses it.
     pub(crate) fn new(socket: TcpStream, buffer_bytes: usize) -> Self {
         Self(BufReader::with_capacity(buffer_bytes, socket))
     }
@@ -50,10 +50,10 @@ impl From<TcpStream> for MaybeTlsStream {
 
 impl MaybeTlsStream {
     pub(crate) fn tls(
-        stream: impl Into<TlsStream<Socket>>,
+        stream: impl Into<TlsStream<BufferedSocket>>,
         is_distrusted: Option<Arc<AtomicBool>>,
     ) -> Self {
-        let tls = Box::new(Tls { stream: stream.into(), is_distrusted });
+        let tls = Box::new(TlsConnection { stream: stream.into(), is_distrusted });
         Self { kind: StreamKind::Tls(tls), delays_acks: false }
     }
 
@@ -64,13 +64,13 @@ impl MaybeTlsStream {
         Ok(())
     }
 
-    /// For a connection that may carry data one way for a time. The kernel would answer every
-    /// message with a packet of its own, and those cost as much as the messages.
+    /// Delays TCP acks, for a connection that may carry data one way for a time. The kernel would ack
+    /// every message with a packet of its own, and those cost as much as the messages.
     pub fn delay_acks(&mut self) {
         self.delays_acks = true;
     }
 
-    /// The kernel keeps forgetting, so it is told after every read.
+    /// The kernel keeps resetting `TCP_QUICKACK`, so it is cleared after every read.
     fn after_reading(&mut self) {
         #[cfg(target_os = "linux")]
         if self.delays_acks {
@@ -86,8 +86,8 @@ impl MaybeTlsStream {
     }
 }
 
-impl Tls {
-    fn trusted(&mut self) -> io::Result<Pin<&mut TlsStream<Socket>>> {
+impl TlsConnection {
+    fn trusted(&mut self) -> io::Result<Pin<&mut TlsStream<BufferedSocket>>> {
         if self.is_distrusted.as_ref().is_some_and(|flag| flag.load(Ordering::Relaxed)) {
             return Err(io::Error::other("an authority has been retired since it was opened"));
         }
@@ -119,7 +119,7 @@ impl AsyncRead for MaybeTlsStream {
                 self.after_reading();
                 Ok(()).into()
             }
-            // Every protocol above marks the ends of its own messages, so none can be cut unseen.
+            // Every protocol above marks the ends of its own messages, so truncation is noticed there.
             Poll::Ready(Err(error)) if error.kind() == io::ErrorKind::UnexpectedEof => {
                 Ok(()).into()
             }
@@ -156,7 +156,7 @@ impl AsyncWrite for MaybeTlsStream {
     }
 }
 
-impl AsyncRead for Socket {
+impl AsyncRead for BufferedSocket {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -166,7 +166,7 @@ impl AsyncRead for Socket {
     }
 }
 
-impl AsyncWrite for Socket {
+impl AsyncWrite for BufferedSocket {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,

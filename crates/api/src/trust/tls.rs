@@ -1,4 +1,4 @@
-//! The one kind of TLS that is spoken here: version 1.3, never resumed, and trusting only the
+//! The one TLS configuration in use: version 1.3, never resumed, and trusting only the
 //! cluster's own authorities. So every connection is checked against what is trusted now.
 
 use std::io;
@@ -16,7 +16,7 @@ use rustls::{
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
-use super::stream::{MaybeTlsStream, Socket};
+use super::stream::{BufferedSocket, MaybeTlsStream};
 
 #[expect(deprecated, reason = "its successor is a much larger build")]
 pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
@@ -57,7 +57,8 @@ pub fn host_of(address: &str) -> &str {
     split.map_or(address, |(host, _)| host).trim_matches(['[', ']'])
 }
 
-/// What stands for a node in its certificate. Its name may be any text, and its host may be shared.
+/// The DNS name that identifies a node in its certificate. It is a hash, since a node's own name may
+/// be any text, and its host may be shared.
 pub(crate) fn node_identity(name: &str) -> ServerName<'static> {
     let identity = format!("{}.node.meridian.invalid", fingerprint(name.as_bytes()));
     ServerName::try_from(identity).expect("hexadecimal digits make a DNS label")
@@ -69,8 +70,8 @@ pub(crate) fn fingerprint(bytes: &[u8]) -> String {
 }
 
 /// Clients are many and their messages small, so their connections keep no buffer.
-pub(crate) fn unbuffered(socket: TcpStream) -> Socket {
-    Socket::new(socket, 1)
+pub(crate) fn unbuffered(socket: TcpStream) -> BufferedSocket {
+    BufferedSocket::new(socket, 1)
 }
 
 /// The parser's own errors are left out, since they quote the text, and it may hold a key.

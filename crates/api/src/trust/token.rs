@@ -32,14 +32,14 @@ pub struct Claims {
     pub generation: u32,
 }
 
-/// What a holder may take of each node.
+/// The limits on a token's holder, at each node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Quota {
-    /// `None`, here and for calls, is as many as the node can take.
+    /// `None`, here and for calls, means as many as the node can take.
     pub connections: Option<NonZeroU32>,
     pub calls_per_s: Option<NonZeroU32>,
-    /// Of each table of request ids. `None` is [`Quota::ids_kib_by_default`].
+    /// The holder's part of each dedup table. `None` is [`Quota::ids_kib_by_default`].
     pub ids_kib: Option<NonZeroU32>,
 }
 
@@ -50,7 +50,7 @@ impl Quota {
     }
 }
 
-/// What decides whether a token is good.
+/// What decides whether a token is valid: the contents of `tokens.toml`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct TokenRules {
@@ -62,28 +62,29 @@ pub(crate) struct TokenRules {
 
 impl TokenRules {
     pub(crate) fn check(&self, token: &Token, cluster: ClusterId) -> Result<Claims, Error> {
-        let grant = self.open(token).filter(|grant| grant.cluster == cluster.0.to_string());
-        let grant = grant.ok_or_else(|| refusal("the token is not one of this cluster's"))?;
-        if grant.generation < self.generation(&grant.holder) {
+        let claims = self.verify(token).filter(|claims| claims.cluster == cluster.0.to_string());
+        let claims = claims.ok_or_else(|| refusal("the token is not one of this cluster's"))?;
+        if claims.generation < self.generation(&claims.holder) {
             return Err(refusal("the token has been revoked"));
         }
-        grant.check_expiry().map(|()| grant)
+        claims.check_expiry().map(|()| claims)
     }
 
     pub(crate) fn generation(&self, holder: &str) -> u32 {
         self.revoked.get(holder).copied().unwrap_or_default()
     }
 
-    fn open(&self, token: &Token) -> Option<Claims> {
+    /// The claims of a token that one of the keys has signed.
+    fn verify(&self, token: &Token) -> Option<Claims> {
         let (signed, signature) = token.reveal().rsplit_once('.')?;
         let signature = BASE64.decode(signature).ok()?;
         let mut keys = self.keys.iter().filter_map(|key| BASE64.decode(key).ok());
         keys.find(|key| {
             UnparsedPublicKey::new(&ED25519, key).verify(signed.as_bytes(), &signature).is_ok()
         })?;
-        let grant: Claims =
+        let claims: Claims =
             serde_json::from_slice(&BASE64.decode(signed.split_once('.')?.1).ok()?).ok()?;
-        (!grant.holder.contains(RequestId::SCOPE)).then_some(grant)
+        (!claims.holder.contains(RequestId::SCOPE)).then_some(claims)
     }
 }
 

@@ -106,7 +106,7 @@ impl<'a> CliClient<'a> {
     async fn verify(&self) -> Result<CallResponse, Error> {
         let style = ProgressStyle::with_template("reading every store {bar:30} {pos}% {elapsed}");
         let bar = ProgressBar::new(100).with_style(style.expect("the template is well formed"));
-        self.client.verify_showing(|percent| bar.set_position(percent.into())).await
+        self.client.verify_with_progress(|percent| bar.set_position(percent.into())).await
     }
 
     fn answer(&self, response: &CallResponse) -> Exit {
@@ -125,7 +125,7 @@ impl<'a> CliClient<'a> {
     fn fail(&self, error: Error) -> Exit {
         let (cause, id, exit) = match error {
             Error::Failed(cause) => (cause, None, Exit::Error),
-            Error::Unknown { cause, ticket } => (cause, ticket.id().cloned(), Exit::Unknown),
+            Error::Unknown { cause, prepared } => (cause, prepared.id().cloned(), Exit::Unknown),
             other => return self.context.fail(&other.into()),
         };
         eprintln!("error: {cause}");

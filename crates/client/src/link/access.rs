@@ -1,4 +1,4 @@
-//! How a link is let in: as it is, or over TLS and with a token.
+//! How a link authenticates: not at all, or with TLS and a token.
 
 use meridian_api::trust::{ClientTls, MaybeTlsStream};
 use meridian_model::api::{Code, Error};
@@ -16,12 +16,12 @@ pub(crate) enum Access {
 impl Access {
     pub(crate) fn with(Credentials { roots, token }: &Credentials) -> Self {
         match ClientTls::new(roots) {
-            Ok(dialler) => Self::Secured(dialler, token.clone()),
-            Err(error) => Self::unusable(format!("the cluster's ca.pem is of no use: {error}")),
+            Ok(tls) => Self::Secured(tls, token.clone()),
+            Err(error) => Self::unusable(format!("the cluster's ca.pem is unusable: {error}")),
         }
     }
 
-    pub(crate) fn lacking() -> Self {
+    pub(crate) fn missing_credentials() -> Self {
         Self::unusable("the cluster is secured, and this client has no credentials".into())
     }
 
@@ -36,12 +36,12 @@ impl Access {
     ) -> std::io::Result<MaybeTlsStream> {
         match self {
             Self::Plain => Ok(socket.into()),
-            Self::Secured(dialler, _) => dialler.secure(address, socket).await,
+            Self::Secured(tls, _) => tls.secure(address, socket).await,
             Self::Unusable(error) => Err(std::io::Error::other(error.clone())),
         }
     }
 
-    /// A line for the request that opens a session, or nothing.
+    /// The `Authorization` line of the upgrade request, if there is a token.
     pub(super) fn header(&self) -> String {
         match self {
             Self::Secured(_, token) => format!("Authorization: Bearer {}\r\n", token.reveal()),

@@ -1,6 +1,6 @@
 //! The task that runs a link: its socket, and its pings.
 //!
-//! A gateway that owes an answer and has said nothing for a while is pinged. Slow answers are
+//! A gateway that owes an answer and has sent nothing for a while is pinged. Slow answers are
 //! waited for as long as pings are answered; an unanswered ping ends the link. This is the last
 //! resort: reads and transactions do not wait for it, if they can be [hedged](crate::hedge).
 
@@ -24,10 +24,10 @@ use super::{Access, LinkPhase, LinkShared, LinkTiming, PingState};
 use crate::lock;
 
 /// Longer than a healthy cluster takes to answer, so that as a rule there are no pings.
-const QUIET: Duration = Duration::from_millis(150);
-/// Putting the alarm off costs less than being woken by it for nothing.
-const A_DAY: Duration = Duration::from_secs(24 * 3_600);
-/// Read at once, onto the stack. The head of the response to the upgrade must fit in as much.
+const PING_AFTER: Duration = Duration::from_millis(150);
+/// Stands for no deadline. Moving the timer costs less than being woken by it for nothing.
+const FAR_FUTURE: Duration = Duration::from_secs(24 * 3_600);
+/// The size of one read, onto the stack. The HTTP response to the upgrade must fit in it.
 const READ_BYTES: usize = 16 << 10;
 
 /// Why a link failed.
@@ -40,15 +40,15 @@ struct SessionRefused(Error);
 
 pub(super) fn spawn(shared: Arc<LinkShared>, access: Access, timing: LinkTiming) -> AbortHandle {
     /// Fails the link's requests if its runtime is shut down under it.
-    struct Closing(Arc<LinkShared>);
+    struct CloseOnDrop(Arc<LinkShared>);
 
-    impl Drop for Closing {
+    impl Drop for CloseOnDrop {
         fn drop(&mut self) {
             self.0.close(LinkPhase::Broken, "the connection's task was stopped");
         }
     }
 
-    let link = Closing(shared);
+    let link = CloseOnDrop(shared);
     let task = tokio::spawn(async move {
         match run(&link.0, access, timing).await {
             Ok(phase) => link.0.close(phase, "it does not answer"),
@@ -75,7 +75,7 @@ async fn run(
     let dialled = timeout(timing.timeout, TcpStream::connect(address)).await;
     let socket = dialled.map_err(|_| "it does not accept connections")??;
     socket.set_nodelay(true)?;
-    // Boxed, so that the task does not keep a handshake's room for life.
+    // Boxed, so that the task does not keep a handshake's memory for life.
     let opened = timeout(timing.timeout, Box::pin(access.open(address, socket))).await;
     let socket = opened.map_err(|_| "it does not answer")??;
     let upgrade = format!(
@@ -102,11 +102,12 @@ struct Driver<'a> {
     shared: &'a LinkShared,
     timing: LinkTiming,
     socket: MaybeTlsStream,
-    /// Bounded by the link's room for requests.
+    /// Bytes that the socket has yet to take. The limit on unanswered requests bounds them.
     unsent: VecDeque<u8>,
     /// The HTTP response so far, until all of it has come.
     head: Option<Vec<u8>>,
     deframer: Deframer,
+    /// Whether the gateway has answered a ping yet.
     up: bool,
     sent_at: Instant,
     wait: LinkWait,
@@ -129,13 +130,13 @@ impl Driver<'_> {
     ) -> Poll<Result<LinkPhase, LinkFailure>> {
         loop {
             self.receive(context)?;
-            let next_round = self.send(context)?;
+            let next_send = self.send(context)?;
             let due = match (self.wait, self.timing.linger) {
-                (LinkWait::Request(since), linger) => since + linger.unwrap_or(A_DAY),
-                (LinkWait::Answer(since), _) => since + QUIET,
+                (LinkWait::Request(since), linger) => since + linger.unwrap_or(FAR_FUTURE),
+                (LinkWait::Answer(since), _) => since + PING_AFTER,
                 (LinkWait::Pong(since), _) => since + self.timing.timeout,
             };
-            let soonest = next_round.map_or(due, |round| round.min(due));
+            let soonest = next_send.map_or(due, |at| at.min(due));
             if alarm.deadline() != soonest {
                 alarm.as_mut().reset(soonest);
             }
@@ -156,14 +157,14 @@ impl Driver<'_> {
         self.unsent.extend(ping);
     }
 
-    /// Sends whatever callers have queued, in as few writes as the socket allows. If it is left for
-    /// the next round, says when that is.
+    /// Sends whatever callers have queued, in as few writes as the socket allows. If that is left
+    /// for the next batch, returns when it is due.
     fn send(&mut self, context: &mut Context<'_>) -> Result<Option<Instant>, LinkFailure> {
         let mut state = lock(&self.shared.state);
         state.driver.get_or_insert_with(|| context.waker().clone());
-        let next_round = Some(self.sent_at + state.round)
-            .filter(|round| !state.outgoing.is_empty() && Instant::now() < *round);
-        let outgoing = if next_round.is_some() { Vec::new() } else { take(&mut state.outgoing) };
+        let next_send = Some(self.sent_at + state.batch_delay)
+            .filter(|at| !state.outgoing.is_empty() && Instant::now() < *at);
+        let outgoing = if next_send.is_some() { Vec::new() } else { take(&mut state.outgoing) };
         drop(state);
         if !outgoing.is_empty() {
             match outgoing {
@@ -178,12 +179,12 @@ impl Driver<'_> {
         while !self.unsent.is_empty() {
             match Pin::new(&mut self.socket).poll_write(context, self.unsent.as_slices().0)? {
                 Poll::Ready(written) => drop(self.unsent.drain(..written)),
-                Poll::Pending => return Ok(next_round),
+                Poll::Pending => return Ok(next_send),
             }
         }
         self.unsent = VecDeque::new();
         let _ = Pin::new(&mut self.socket).poll_flush(context)?;
-        Ok(next_round)
+        Ok(next_send)
     }
 
     fn receive(&mut self, context: &mut Context<'_>) -> Result<(), LinkFailure> {
@@ -193,7 +194,7 @@ impl Driver<'_> {
             if Pin::new(&mut self.socket).poll_read(context, &mut piece)?.is_pending() {
                 return Ok(());
             }
-            self.take_in(piece.filled())?;
+            self.on_bytes(piece.filled())?;
             if self.up {
                 let mut state = lock(&self.shared.state);
                 let idle = state.unanswered.is_empty();
@@ -207,20 +208,20 @@ impl Driver<'_> {
         }
     }
 
-    /// Hands out whatever comes after the HTTP response.
-    fn take_in(&mut self, piece: &[u8]) -> Result<(), LinkFailure> {
+    /// Reads the HTTP response to the upgrade, and then frames.
+    fn on_bytes(&mut self, piece: &[u8]) -> Result<(), LinkFailure> {
         if piece.is_empty() {
             return Err("it closed the connection".into());
         }
         let Some(head) = &mut self.head else {
-            return self.hand_out(piece);
+            return self.dispatch_frames(piece);
         };
         head.extend_from_slice(piece);
         match head.windows(4).position(|four| four == b"\r\n\r\n") {
             Some(end) if head.starts_with(b"HTTP/1.1 101") => {
                 let rest = head.split_off(end + 4);
                 self.head = None;
-                self.hand_out(&rest)
+                self.dispatch_frames(&rest)
             }
             Some(end) if is_refusal(head) => match refusal(&head[end + 4..]) {
                 Some(error) => Err(SessionRefused(error).into()),
@@ -232,11 +233,11 @@ impl Driver<'_> {
         }
     }
 
-    fn hand_out(&mut self, piece: &[u8]) -> Result<(), LinkFailure> {
+    fn dispatch_frames(&mut self, piece: &[u8]) -> Result<(), LinkFailure> {
         self.deframer.feed(piece, usize::MAX, |tag, body| {
             match tag {
                 PING if std::mem::replace(&mut self.up, true) => {}
-                PING => self.shared.come_up(),
+                PING => self.shared.mark_up(),
                 _ => self.shared.answer(tag, body),
             }
             true
@@ -249,7 +250,8 @@ fn is_refusal(head: &[u8]) -> bool {
     ["401", "403", "429"].iter().any(|status| head.get(9..12) == Some(status.as_bytes()))
 }
 
-/// `None` until the whole body has come. Its ping may have been given an answer too, after that.
+/// The error in a refused upgrade's body, or `None` until all of it has come. More may follow it:
+/// the gateway's answer to the ping, which it reads as a bad HTTP request.
 fn refusal(body: &[u8]) -> Option<Error> {
     let mut values = serde_json::Deserializer::from_slice(body).into_iter::<serde_json::Value>();
     let error = &values.next()?.ok()?["error"];

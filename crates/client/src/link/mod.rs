@@ -1,7 +1,7 @@
 //! One session with one gateway. A link never reconnects: when it fails, so do its requests.
 //!
 //! Nothing is sent until the gateway has answered a ping. The kernel accepts connections for a
-//! paused process, and a request sent to one would be in doubt for no reason.
+//! paused process, and a write sent to one would have an unknown outcome for no reason.
 
 mod access;
 mod driver;
@@ -27,19 +27,20 @@ use crate::lock;
 
 /// Room for most requests, so that their buffer is allocated once.
 const REQUEST_BYTES: usize = 1 << 10;
-/// A link with this many requests unanswered sends them in rounds, since a packet costs a gateway
-/// more than a call does. A plain write waits longer for its batch than for either.
+/// A link with this many requests unanswered sends them in batches, since a packet costs a gateway
+/// more than a call does.
 const BATCH_THRESHOLD: usize = 48;
-const WRITE_ROUND: Duration = Duration::from_millis(4);
-const ROUND: Duration = Duration::from_millis(1);
+/// The time between such batches. Plain writes can afford more, as the gateway batches them anyway.
+const WRITE_BATCH_DELAY: Duration = Duration::from_millis(4);
+const BATCH_DELAY: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct LinkTiming {
-    /// Before dialling.
+    /// The pause before dialling.
     pub delay: Duration,
-    /// For the gateway to accept the connection, and to answer each ping.
+    /// How long the gateway has to accept the connection, and to answer each ping.
     pub timeout: Duration,
-    /// Close after being unused for this long.
+    /// How long an unused link stays open. `None` is for a day.
     pub linger: Option<Duration>,
 }
 
@@ -78,10 +79,11 @@ type GatewayAnswer = Result<CallResponse, Error>;
 /// What callers and the driver's task both use.
 struct LinkShared {
     address: Arc<str>,
-    /// For unanswered requests: none until the link is up, and closed with it.
+    /// One for each further request that the gateway would read. There are none until the link is
+    /// up, and the semaphore closes with the link.
     permits: Semaphore,
     state: Mutex<LinkState>,
-    /// Of the end of a probe.
+    /// Notified when a probe ends.
     probe_result: Notify,
 }
 
@@ -91,8 +93,8 @@ struct LinkState {
     why_closed: Option<Box<Error>>,
     /// Whole frames, for the driver to take.
     outgoing: Vec<u8>,
-    /// How long after its last send it must take them.
-    round: Duration,
+    /// How long after its previous send the driver must send `outgoing`.
+    batch_delay: Duration,
     /// The tag of the latest request. It starts at that of a ping, which no request may have.
     last_tag: u64,
     /// By tag. A request stays here until it is answered, even if its caller stops waiting.
@@ -136,7 +138,8 @@ impl GatewayLink {
 }
 
 impl<'a> SendPermit<'a> {
-    /// If this fails, nothing was sent. The future fails if the link closes before the answer comes.
+    /// If this fails, nothing was sent. The future fails if the link closes before the answer
+    /// comes.
     pub(crate) fn send(
         self,
         request: &CallRequest,
@@ -148,31 +151,31 @@ impl<'a> SendPermit<'a> {
             return Err((**error).clone());
         }
         let tag = state.last_tag + 1;
-        let round = match request.call {
+        let delay = match request.call {
             _ if SESSION_REQUESTS - shared.permits.available_permits() < BATCH_THRESHOLD => {
                 Duration::ZERO
             }
-            Call::Write { .. } => WRITE_ROUND,
-            _ => ROUND,
+            Call::Write { .. } => WRITE_BATCH_DELAY,
+            _ => BATCH_DELAY,
         };
-        let is_sooner = state.outgoing.is_empty() || round < state.round;
+        let is_sooner = state.outgoing.is_empty() || delay < state.batch_delay;
         state.outgoing.reserve(REQUEST_BYTES);
         frames::put_request(tag, request, timeout, &mut state.outgoing)?;
         let (sender, answer) = oneshot::channel();
         state.last_tag = tag;
         state.unanswered.insert(tag, sender);
-        state.round = if is_sooner { round } else { state.round };
+        state.batch_delay = if is_sooner { delay } else { state.batch_delay };
         let driver = state.driver.take_if(|_| is_sooner);
         drop(state);
         driver.into_iter().for_each(Waker::wake);
-        // The room is taken until the gateway answers, even if the caller stops waiting.
+        // The permit stays taken until the gateway answers, even if the caller stops waiting.
         permit.forget();
         Ok(async move { answer.await.map_err(|_| shared.why_closed()) })
     }
 }
 
 impl LinkShared {
-    fn come_up(&self) {
+    fn mark_up(&self) {
         lock(&self.state).phase = LinkPhase::Up;
         self.permits.add_permits(SESSION_REQUESTS);
     }
@@ -188,7 +191,7 @@ impl LinkShared {
         self.close_with(phase, Code::Unavailable, why);
     }
 
-    /// Only the first call counts.
+    /// Fails every unanswered request. Only the first call has any effect.
     fn close_with(&self, phase: LinkPhase, code: Code, why: &str) {
         let mut state = lock(&self.state);
         let phase = match state.phase {
@@ -206,6 +209,6 @@ impl LinkShared {
     }
 
     fn why_closed(&self) -> Error {
-        *lock(&self.state).why_closed.clone().expect("a link says why before it fails anyone")
+        *lock(&self.state).why_closed.clone().expect("the reason is set before any request fails")
     }
 }

@@ -1,5 +1,5 @@
-//! Lets the calls on a link ask whether its gateway is running. They share one ping, and anything
-//! that the gateway says answers it.
+//! Lets the calls on a link ask whether its gateway is running. They share one ping, and any bytes
+//! from the gateway count as its answer.
 
 use std::task::Waker;
 use std::time::Duration;
@@ -21,18 +21,18 @@ pub(super) enum PingState {
 /// How a probe ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum PingResult {
-    Heard,
+    Answered,
     Abandoned,
 }
 
 impl GatewayLink {
-    /// Starts a probe. False if there is one already.
+    /// Starts a probe. Returns false if one is in progress already.
     pub(crate) fn ping(&self) -> bool {
         let mut state = lock(&self.shared.state);
         if state.probe != PingState::None {
             return false;
         }
-        (state.probe, state.round) = (PingState::Sent, Duration::ZERO);
+        (state.probe, state.batch_delay) = (PingState::Sent, Duration::ZERO);
         frames::put_ping(&mut state.outgoing);
         let driver = state.driver.take();
         drop(state);
@@ -49,11 +49,12 @@ impl GatewayLink {
         if lock(&self.shared.state).probe == PingState::Abandoned {
             PingResult::Abandoned
         } else {
-            PingResult::Heard
+            PingResult::Answered
         }
     }
 
-    /// Ends the probe, unless the gateway has just spoken. The link stays open for whoever waits on.
+    /// Ends the probe, unless the gateway has just answered. The link stays open for the calls that
+    /// still wait on it.
     pub(crate) fn abandon(&self) {
         let mut state = lock(&self.shared.state);
         if state.probe == PingState::Sent {

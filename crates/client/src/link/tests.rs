@@ -24,7 +24,7 @@ struct TestSession {
 
 impl TestSession {
     /// With this many requests sent just now, and unanswered.
-    async fn owed(requests: usize) -> Self {
+    async fn with_unanswered(requests: usize) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let timing =
@@ -32,12 +32,12 @@ impl TestSession {
         let link = GatewayLink::open(address.into(), Access::Plain, timing);
         let greet = move || {
             let (mut gateway, _) = listener.accept().unwrap();
-            let (mut heard, mut ping) = (Vec::new(), Vec::new());
+            let (mut received, mut ping) = (Vec::new(), Vec::new());
             frames::put_ping(&mut ping);
-            while !heard.ends_with(&ping) {
+            while !received.ends_with(&ping) {
                 let mut byte = [0];
                 gateway.read_exact(&mut byte).unwrap();
-                heard.extend(byte);
+                received.extend(byte);
             }
             gateway.write_all(&[b"HTTP/1.1 101\r\n\r\n", &ping[..]].concat()).unwrap();
             gateway.set_nonblocking(true).unwrap();
@@ -47,7 +47,7 @@ impl TestSession {
         drop(link.reserve().await.unwrap());
         tokio::time::pause();
         let mut session = Self { link, gateway, deframer: Deframer::default() };
-        advance(WRITE_ROUND).await;
+        advance(WRITE_BATCH_DELAY).await;
         for _ in 0..requests {
             session.queue(write()).await;
         }
@@ -95,8 +95,8 @@ fn other() -> Call {
 }
 
 #[tokio::test]
-async fn short_of_a_crowd_a_call_waits_for_nothing() {
-    let mut session = TestSession::owed(0).await;
+async fn below_the_threshold_every_call_is_sent_at_once() {
+    let mut session = TestSession::with_unanswered(0).await;
     for call in [write(), other()].into_iter().cycle().take(BATCH_THRESHOLD - 1) {
         session.queue(call).await;
         assert_eq!(session.arrivals().await, 1);
@@ -104,25 +104,26 @@ async fn short_of_a_crowd_a_call_waits_for_nothing() {
 }
 
 #[tokio::test]
-async fn a_crowd_of_writes_goes_in_few_packets_and_none_is_left_behind() {
-    let (mut session, mut packets) = (TestSession::owed(BATCH_THRESHOLD).await, Vec::new());
+async fn many_writes_go_in_few_packets_and_none_is_left_behind() {
+    let (mut session, mut packets) =
+        (TestSession::with_unanswered(BATCH_THRESHOLD).await, Vec::new());
     for _ in 0..100 {
         session.queue(write()).await;
-        packets.push(session.arrivals_within(WRITE_ROUND / 10).await);
+        packets.push(session.arrivals_within(WRITE_BATCH_DELAY / 10).await);
     }
-    packets.push(session.arrivals_within(WRITE_ROUND + MILLISECOND).await);
+    packets.push(session.arrivals_within(WRITE_BATCH_DELAY + MILLISECOND).await);
     packets.retain(|requests| *requests > 0);
     assert!((8..=11).contains(&packets.len()), "{packets:?}");
     assert_eq!(packets.iter().sum::<usize>(), 100);
 }
 
 #[tokio::test]
-async fn another_call_cuts_the_writes_round_short_and_they_do_not_prolong_its() {
-    let mut session = TestSession::owed(BATCH_THRESHOLD).await;
+async fn a_batch_is_sent_as_soon_as_its_most_urgent_call_is_due() {
+    let mut session = TestSession::with_unanswered(BATCH_THRESHOLD).await;
     for call in [write(), other(), write()] {
         session.queue(call).await;
         assert_eq!(session.arrivals().await, 0);
     }
-    assert_eq!(session.arrivals_within(ROUND + MILLISECOND).await, 3);
+    assert_eq!(session.arrivals_within(BATCH_DELAY + MILLISECOND).await, 3);
     assert_eq!(session.link.phase(), LinkPhase::Up);
 }

@@ -120,10 +120,10 @@ impl ConnectionTokens {
         token: Token,
     ) -> Result<(Arc<VerifiedToken>, Arc<ConnectionSlot>), Error> {
         let checked = keyring.check(token)?;
-        let usage = usages.of(&checked.grant);
+        let usage = usages.of(&checked.claims);
         let slot = match self.0.iter().find(|(_, slot)| Arc::ptr_eq(&slot.0, &usage)) {
             Some((_, slot)) => Arc::clone(slot),
-            None => ConnectionSlot::take(&usage, &checked.grant)?.into(),
+            None => ConnectionSlot::take(&usage, &checked.claims)?.into(),
         };
         let verified =
             VerifiedToken { keyring: Arc::clone(keyring), checked, usage, expiry: SetOnce::new() };
@@ -137,11 +137,11 @@ fn is_in_use(verified: &Arc<VerifiedToken>) -> bool {
 
 impl VerifiedToken {
     pub(crate) fn rights(&self) -> &Rights {
-        &self.checked.grant.rights
+        &self.checked.claims.rights
     }
 
     pub(crate) fn holder(&self) -> &Key {
-        &self.checked.grant.holder
+        &self.checked.claims.holder
     }
 
     /// Compares in constant time, since a proxy's callers may share a connection.
@@ -170,7 +170,7 @@ impl VerifiedToken {
     pub(crate) fn admit(&self, call: &mut Call) -> Result<(), Error> {
         self.confirm()?;
         self.throttle()?;
-        self.checked.grant.confine(call)
+        self.checked.claims.confine(call)
     }
 
     pub(crate) fn release(&self, mut response: CallResponse) -> CallResult {
@@ -182,11 +182,11 @@ impl VerifiedToken {
         ) {
             self.confirm()?;
         }
-        self.checked.grant.release(&mut response.reply).map(|()| response)
+        self.checked.claims.release(&mut response.reply).map(|()| response)
     }
 
     fn throttle(&self) -> Result<(), Error> {
-        let Some(rate) = self.checked.grant.quota.calls_per_s else { return Ok(()) };
+        let Some(rate) = self.checked.claims.quota.calls_per_s else { return Ok(()) };
         let mut paid_until = self.usage.paid_until.lock().expect("no arithmetic here panics");
         let now = Instant::now();
         let next = paid_until.unwrap_or(now).max(now) + Duration::from_secs(1) / rate.get();

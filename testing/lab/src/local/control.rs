@@ -123,7 +123,7 @@ fn authenticator(local: &LocalCluster, address: &str) -> Result<Authenticator> {
     let keyring = Keyring::open(secrets, cluster.id(), &cluster.nodes()[0].name)?;
     let authenticator =
         Authenticator::secured(Arc::clone(&keyring), tokio::runtime::Handle::current());
-    std::thread::Builder::new().name("keyring".into()).spawn(move || keyring.keep_fresh())?;
+    std::thread::Builder::new().name("keyring".into()).spawn(move || keyring.reload_forever())?;
     Ok(authenticator)
 }
 
