@@ -190,3 +190,12 @@ No build with a real stall was tried, so the bound is tested only by its plant. 
 
 **Repeated on ac3c8b1,** after credit, the beat and the changes to elections, with each of the eight clusters on an 8-core VM of its own. Its 2.4 million
 recorded lines had no breach, and Porcupine agreed. The worst stalls were 1.03 s of 3.6 allowed; 3.06 of 6.5; and 8.31 of 13. It does not call `/v1/writes` yet.
+
+## A short run among the tests
+
+Nothing ran the audit between rounds, so it could rot. `cargo xtask test audit` now runs three scenarios on a secured cluster of the debug build: about 50,000 calls
+in 65 to 70 s, and then Porcupine. It calls `/v1/writes` too, recording each write as a call of its own, so every check applies unchanged. We left out the scenarios
+that bound a stall, which a busy machine can fail; the `progress` check times those. A fourth scenario, a rebuild on slow disks, added 30 s and was dropped.
+
+A planted breach that found no place in the record used to pass, and in a first short run four of 55 found none. Now that fails. So we counted the places for each, widened
+those that had about twenty or fewer, and build the breach ourselves where the record may lack it. Six are tried only if the run was set up for them.

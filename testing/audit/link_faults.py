@@ -104,7 +104,7 @@ def leaders_lose_their_remote_links(op):
 
 
 def stripes_are_held_back(op):
-    """First one leader cannot reach the other regions. Then none is, and the leaders change with batches in hand."""
+    """First one leader cannot reach the other regions. Then all are slow, and leaders change with batches held back."""
     faults, region = FaultSet(op), a_busy_region(op)
     for other in others(region):
         faults.break_link(leaders_in(op, region)[-1], other, "mute")
