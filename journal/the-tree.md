@@ -19,4 +19,11 @@ parsed the benchmark's recipes itself. Every new cluster also got the benchmark'
 parse to mean no data, on the grounds that failing would stop it for good. That was safe only while every node had the same parser: with files, or
 with two builds, copies of a shard would have differed in silence. Now it logs an error and tries again, and the node's other roles go on.
 
+**No fake cluster.** The tests of the front end, the client and the command line ran against a model in memory: 438 lines, and a fifth implementation of transactions.
+They now run against a real node in their own process ([`harness`](../testing/harness/src/lib.rs)), behind an interposer that scripts delays, lost answers and refusals.
+That saved no lines, since the harness is about as long. It adds about half a second to a test, and what the tests assert of verdicts, pages and watches is now true of the product.
+Three answers are still scripted, because a healthy new node will not give them: `too_old`, `expired`, and digests that differ.
+Repeated runs on one busy core found two mistakes of ours. A killed gateway's port could go to another test, so the port now stays bound. And we asserted that
+no write left its region, where a write that has yet to be sent may; the interposer now gives each region its own ids, so that only a resend elsewhere shows as a duplicate.
+
 **What it costs.** The client's and the front's tests now build the whole server, and the simulator builds the API's spellings for the sake of tokens' rights.

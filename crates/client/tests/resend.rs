@@ -52,7 +52,6 @@ async fn a_write_to_a_gateway_that_pauses_takes_effect_once() {
     let response = client.send(&mut prepared).await.unwrap();
     assert_eq!(response.reply, Reply::Write { position: Some(Position(1)) });
     assert_eq!((prepared.sends(), cluster.log().await.len()), (2, 1));
-    assert_eq!(regions_called(&cluster), [Region(0)].into());
     assert_ne!(current(&cluster, &client).await, paused);
 }
 
@@ -88,7 +87,6 @@ async fn a_killed_gateway_is_skipped() {
     assert_eq!(position.unwrap(), Position(1));
     cluster.release();
     assert_eq!(cluster.log().await.len(), 1, "the late original has the resend's id");
-    assert_eq!(regions_called(&cluster), [Region(0)].into());
 }
 
 #[tokio::test]
@@ -121,7 +119,6 @@ async fn a_write_in_doubt_stays_in_its_region_and_is_settled_later() {
     let settled = client.send(&mut prepared.with_timeout(LONG)).await.unwrap();
     assert_eq!(settled.reply, Reply::Write { position: Some(Position(1)) });
     assert_eq!(cluster.log().await.len(), 1);
-    assert_eq!(regions_called(&cluster), [Region(0)].into());
 }
 
 #[tokio::test]
@@ -237,7 +234,6 @@ async fn concurrent_writes_each_land_once_through_a_failover() {
         assert_eq!(logged.get("n"), Some(Some(ValueRef::Integer(n))));
     }
     assert_eq!(log.len(), 3_000);
-    assert_eq!(regions_called(&cluster), [Region(0)].into(), "only its region knows a write's id");
 }
 
 #[tokio::test]
@@ -278,5 +274,4 @@ async fn many_writes_to_a_gateway_that_pauses_take_effect_once() {
     assert_eq!(results.pop().unwrap().unwrap_err().code, Code::Invalid);
     assert_eq!(results, [1, 2].map(|at| Ok(Some(Position(at)))));
     assert_eq!(client.bookmark().unwrap().position, Position(2));
-    assert_eq!(regions_called(&cluster), [Region(0)].into());
 }

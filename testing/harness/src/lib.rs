@@ -198,8 +198,8 @@ impl Drop for TestCluster {
 }
 
 impl Interposer {
-    pub fn run(&self, HeldCall { request, responder, .. }: HeldCall) {
-        self.forward(request, |answer| responder.send(answer));
+    pub fn run(&self, HeldCall { gateway, request, responder }: HeldCall) {
+        self.forward(scope_to_region(gateway, request), |answer| responder.send(answer));
     }
 
     fn forward(
@@ -233,7 +233,7 @@ impl Interposer {
             Paused | Slow | Frozen => self.held.push(call),
             PausesAfterRunning => {
                 self.behaviours[gateway] = Paused;
-                self.forward(call.request.clone(), drop);
+                self.forward(scope_to_region(gateway, call.request.clone()), drop);
                 self.held.push(call);
             }
             Refusing(error) => call.responder.send(Err(error)),
@@ -244,6 +244,17 @@ impl Interposer {
             }
         }
     }
+}
+
+/// Only the region that took a plain write remembers its id, so a resend in another region must
+/// take effect again. The node has one dedup table, so the other regions' clients are renamed.
+fn scope_to_region(gateway: usize, mut request: CallRequest) -> CallRequest {
+    if let Call::Write { idempotency_key: Some(key), .. } = &mut request.call
+        && !EAST.contains(&gateway)
+    {
+        key.id.client = format!("{}-{}", key.id.client, region(gateway).0).into();
+    }
+    request
 }
 
 fn bind(address: SocketAddr) -> TcpSocket {
