@@ -120,13 +120,14 @@ impl RequestIdRef<'_> {
 /// An `EntityState`, borrowed. The two have the same encoding.
 #[derive(Deserialize)]
 pub(crate) struct StateRef<'a> {
-    cells: &'a [u8],
+    #[serde(borrow)]
+    cells: Vec<CellRef<'a>>,
     _removed_at: Option<Position>,
 }
 
 impl<'a> StateRef<'a> {
-    pub(crate) fn cells(&self) -> impl Iterator<Item = CellRef<'a>> + use<'a> {
-        each(self.cells)
+    pub(crate) fn cells(&self) -> impl Iterator<Item = CellRef<'a>> {
+        self.cells.iter().copied()
     }
 
     pub(crate) fn exists(&self) -> bool {
