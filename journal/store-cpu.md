@@ -53,3 +53,18 @@ And we first stopped checking changes in all four stores. The fuzzer showed that
 gateways that route by attribute, and plain gets would lose their second copy in the region. It is not built.
 
 The `kv_load` example has since been removed. Commit b5a9967 has it.
+
+## Each tuning by itself
+
+Four tunings above had been measured only in bundles, or had shown nothing. We took three out (bcf7156), and `kv_load` got slower in three
+pairs of three. So each was switched off alone, in one binary: a million shipments at 20,000 writes a second for 22 s, five rounds, with all
+variants side by side on a shared and overloaded machine. Figures are means of the five, in µs.
+
+| | a write, in CPU | a get, on the Zipf | a cold get | |
+|---|---|---|---|---|
+| nothing off, twice | 2.34, 2.32 | 11.5, 11.3 | 7.1, 6.9 | |
+| no abbreviated keys | 2.34 | 12.4 | 8.2 | put back: cold gets were slower in all five rounds |
+| no prefetch before an apply | 2.48 | 11.7 | 7.2 | put back: writes were slower in four of five |
+| no buffer kept between gets | 2.28 | 11.7 | 7.3 | removed |
+
+The fourth is the feed's own decoder. By itself it takes 0.10 µs a write, against the codec's 0.20, so it stays.

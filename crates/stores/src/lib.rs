@@ -34,9 +34,7 @@ pub use kv::{answers, exchange};
 pub use meridian_storage::engine::MemoryDisk;
 pub use meridian_storage::{ScrubThrottle, StoreError};
 pub use query_meter::{ITEM_WORK, LOOKUP_WORK, QueryMeter};
-pub use replica::{
-    JobClass, JobDone, REPLICA_BYTES, SEEDING_CHUNKS, StoreJob, StoreReplica, decode_feed,
-};
+pub use replica::{JobClass, JobDone, REPLICA_BYTES, SEEDING_CHUNKS, StoreJob, StoreReplica};
 pub use spec::{StoreSpec, Tuning};
 pub use store::{AnswerError, Checkpoint, Chunk, SaveUrgency, Store, assert_follows};
 pub use terms::Term;

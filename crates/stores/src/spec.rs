@@ -5,8 +5,7 @@ use std::time::Duration;
 use meridian_model::{Attributes, Buckets, Cluster, Format, Shard, StoreKind};
 use meridian_storage::engine::{EngineTuning, RESERVED};
 
-use crate::IndexTuning;
-use crate::SaveUrgency;
+use crate::{IndexTuning, SaveUrgency};
 
 #[derive(Clone, Debug)]
 pub struct StoreSpec {

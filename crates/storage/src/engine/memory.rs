@@ -114,7 +114,7 @@ struct MemoryState {
     /// How many of those writes are sealed, and with what metadata.
     sealed: Option<(usize, Vec<u8>)>,
     unsealed_bytes: usize,
-    filter_factory: Option<CompactionFilterFactory>,
+    make_filter: Option<CompactionFilterFactory>,
 }
 
 fn set(rows: &mut MemoryTable, key: VersionedKey, value: Option<Slice>) {
@@ -157,8 +157,7 @@ impl MemoryState {
         let seed = media.steps;
         let whole = xxh3_64_with_seed(&[], seed).is_multiple_of(2);
         let scope = if whole { CompactionScope::Oldest } else { CompactionScope::Some };
-        let Some(mut filter) =
-            self.filter_factory.as_ref().map(|filter_factory| filter_factory(scope))
+        let Some(mut filter) = self.make_filter.as_ref().map(|make_filter| make_filter(scope))
         else {
             return;
         };
@@ -290,7 +289,7 @@ impl Engine for MemoryEngine {
         Ok(())
     }
 
-    fn set_compaction_filter(&self, filter_factory: CompactionFilterFactory) {
-        self.live().filter_factory = Some(filter_factory);
+    fn set_compaction_filter(&self, make_filter: CompactionFilterFactory) {
+        self.live().make_filter = Some(make_filter);
     }
 }

@@ -25,6 +25,9 @@ use crate::{ScrubThrottle, StoreError};
 pub const KEY_BYTES: usize = u16::MAX as usize;
 pub const RESERVED: u8 = 0xff;
 
+/// A key of the usual length needs no allocation.
+pub type KeyBuf = smallvec::SmallVec<[u8; 32]>;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row {
     pub key: Slice,
@@ -101,6 +104,9 @@ pub trait Engine: Send + Sync {
 
     /// The greatest saved key, which may have been deleted.
     fn last_saved_key(&self) -> Option<Slice>;
+
+    /// A hint that `keys` are about to be written.
+    fn prefetch(&self, _keys: &mut dyn Iterator<Item = KeyBuf>) {}
 
     /// Visible to readers at once. `version` must not be less than any earlier one of the key.
     fn put_version(&self, key: &[u8], version: Position, value: &[u8]);

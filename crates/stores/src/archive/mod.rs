@@ -47,11 +47,10 @@ use snapshot::ArchiveSnapshot;
 use transfer::{ArchiveExport, ArchiveRestore, ChunkBody};
 use write_buffer::{SpareSegments, WriteBuffer};
 
-use crate::lock;
 use crate::store::writes_of;
 use crate::{
     AnswerError, Checkpoint, Chunk, Dataset, Medium, QueryMeter, SaveUrgency, ScrubThrottle, Store,
-    StoreError, StoreSpec, assert_follows,
+    StoreError, StoreSpec, assert_follows, lock,
 };
 
 const FORMAT: Format = Format::Store(StoreKind::Archive);

@@ -28,7 +28,7 @@ pub(super) struct ObjectMeta {
     pub(super) groups: Range<GroupNumber>,
     pub(super) directory: Range<u64>,
     pub(super) directory_hash: PartChecksum,
-    /// A hash of the writes that the object was made from.
+    /// A hash of everything that determines the object's bytes.
     pub(super) source: u64,
 }
 

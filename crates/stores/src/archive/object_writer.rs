@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use meridian_model::{Position, codec};
+use parquet::file::properties::DEFAULT_CREATED_BY;
 
 use super::FORMAT;
 use super::blob_store::{BlobStore, Upload};
@@ -36,7 +37,8 @@ impl<'a> ObjectWriter<'a> {
         ArchiveSizes { group_bytes, .. }: ArchiveSizes,
     ) -> Result<Option<Self>, StoreError> {
         let Some((first_position, last_position)) = writes.positions() else { return Ok(None) };
-        let source = codec::fingerprint(&(writes.fingerprint(), group_bytes));
+        // Another version of the library may encode the same writes as other bytes.
+        let source = codec::fingerprint(&(writes.fingerprint(), group_bytes, DEFAULT_CREATED_BY));
         let groups = first..first;
         let mut object =
             ObjectMeta { first_position, last_position, groups, source, ..ObjectMeta::default() };

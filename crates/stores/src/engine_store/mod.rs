@@ -23,18 +23,16 @@ use serde::{Deserialize, Serialize};
 pub(crate) use transfer::EngineExport;
 use transfer::EngineRestore;
 
-use crate::lock;
 use crate::{
     AnswerError, Checkpoint, Chunk, Dataset, QueryMeter, SaveUrgency, ScrubThrottle, Store,
-    StoreError, StoreSpec, TimeIndex, Tuning, assert_follows,
+    StoreError, StoreSpec, TimeIndex, Tuning, assert_follows, lock,
 };
 
 /// How one kind of store lays itself out in rows.
 ///
 /// `import`, `apply` and `seal` never overlap each other. `answer` overlaps all but `import`.
 pub trait Schema: Sized + Send + Sync + 'static {
-    /// If rows may be far larger than their writes: the size of the [`parts`] that a fold is
-    /// applied in.
+    /// If rows may be far larger than their writes: the size of the parts to apply a fold in.
     const PART_BYTES: Option<usize> = None;
 
     /// `engine` is empty, or holds the rows of a save.

@@ -7,8 +7,7 @@ use meridian_storage::engine::{KEY_BYTES, RESERVED, Row, Rows};
 use serde::{Deserialize, Serialize};
 
 use super::StoreHeader;
-use crate::Tuning;
-use crate::{Checkpoint, Chunk, StoreError};
+use crate::{Checkpoint, Chunk, StoreError, Tuning};
 use meridian_model::codec::RawBytes;
 
 #[derive(Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use meridian_model::Key;
 use meridian_storage::engine::Engine;
 
-use super::key_page::{self, KEYS_PER_PAGE, KeyReader, page_and_slot};
+use super::key_page::{self, KEYS_PER_PAGE, KeyReader, slot_of};
 use super::rows::{DocId, RowLayout, RowTable, damaged, group_in};
 use crate::StoreError;
 
@@ -62,7 +62,7 @@ pub(super) struct EntityDirectory {
     buckets: DirectoryCache,
     key_pages: DirectoryCache,
     /// The keys of the last key page, until it is full.
-    open_key_page: Vec<Key>,
+    open_page: Vec<Key>,
     /// The open key page has keys that are not in the engine yet.
     is_dirty: bool,
 }
@@ -75,14 +75,13 @@ impl EntityDirectory {
         cache_bytes: usize,
     ) -> Result<Self, StoreError> {
         let mut keys = KeyReader::new(&*engine);
-        let open_key_page = (entities - entities % KEYS_PER_PAGE..entities).map(|at| keys.get(at));
-        let open_key_page = open_key_page.collect::<Result<_, _>>()?;
+        let open_page = (entities - entities % KEYS_PER_PAGE..entities).map(|at| keys.get(at));
+        let open_page = open_page.collect::<Result<_, _>>()?;
         let (mut buckets, mut key_pages) =
             (DirectoryCache::new(cache_bytes / 2), DirectoryCache::new(cache_bytes / 2));
         buckets.fill(&*engine, RowTable::Buckets, u32::from(u16::MAX) + 1, sorted)?;
-        key_pages
-            .fill(&*engine, RowTable::KeyPages, page_and_slot(entities).0, |key_page| key_page)?;
-        Ok(Self { engine, layout, entities, buckets, key_pages, open_key_page, is_dirty: false })
+        key_pages.fill(&*engine, RowTable::KeyPages, slot_of(entities).0, |page| page)?;
+        Ok(Self { engine, layout, entities, buckets, key_pages, open_page, is_dirty: false })
     }
 
     pub(super) fn entities(&self) -> u32 {
@@ -96,18 +95,12 @@ impl EntityDirectory {
             |&(bucket, fingerprint): &BucketSlot| (self.buckets.peek(bucket.into()), fingerprint);
         let buckets: Vec<_> = located.iter().map(bucket).collect();
         prefetch(buckets.iter().map(|(bytes, hash)| bytes.get(expected(*hash, bytes.len()))));
-        let first = |&(bucket, fingerprint): &(_, _)| {
-            matches(bucket, fingerprint).next().map(page_and_slot)
-        };
+        let first =
+            |&(bucket, fingerprint): &(_, _)| matches(bucket, fingerprint).next().map(slot_of);
         let slots: Vec<_> = buckets.iter().filter_map(first).collect();
-        let key_page =
-            |&(key_page, slot): &(u32, _)| (self.key_pages.peek(key_page as usize), slot);
-        let key_pages: Vec<_> = slots.iter().map(key_page).collect();
-        prefetch(
-            key_pages
-                .iter()
-                .flat_map(|(key_page, slot)| key_page::prefetch_targets(key_page, *slot)),
-        );
+        let page = |&(number, slot): &(u32, _)| (self.key_pages.peek(number as usize), slot);
+        let pages: Vec<_> = slots.iter().map(page).collect();
+        prefetch(pages.iter().flat_map(|(page, slot)| key_page::prefetch_targets(page, *slot)));
         located
     }
 
@@ -122,9 +115,9 @@ impl EntityDirectory {
             if entity >= self.entities {
                 return Err(damaged("a bucket points past the last entity"));
             }
-            let (key_page, slot) = page_and_slot(entity);
-            let found = if key_page == page_and_slot(self.entities).0 {
-                self.open_key_page.get(slot).is_some_and(|open| open == key)
+            let (key_page, slot) = slot_of(entity);
+            let found = if key_page == slot_of(self.entities).0 {
+                self.open_page.get(slot).is_some_and(|open| open == key)
             } else {
                 let key_page =
                     self.key_pages.get(key_page as usize, || key_page::read(engine, key_page))?;
@@ -151,11 +144,11 @@ impl EntityDirectory {
         self.buckets.insert(bucket.into(), &entry, |held| {
             seek(held, fingerprint) * size_of::<DirectoryEntry>()
         });
-        self.open_key_page.push(key.clone());
+        self.open_page.push(key.clone());
         self.is_dirty = true;
-        if self.open_key_page.len() == KEYS_PER_PAGE as usize {
+        if self.open_page.len() == KEYS_PER_PAGE as usize {
             self.publish();
-            self.open_key_page.clear();
+            self.open_page.clear();
         }
         Ok(entity)
     }
@@ -164,7 +157,7 @@ impl EntityDirectory {
     pub(super) fn publish(&mut self) {
         if std::mem::take(&mut self.is_dirty) {
             self.engine
-                .put(&key_page::row_key(self.entities - 1), &key_page::write(&self.open_key_page));
+                .put(&key_page::row_key(self.entities - 1), &key_page::write(&self.open_page));
         }
     }
 }

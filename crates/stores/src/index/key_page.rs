@@ -15,12 +15,12 @@ pub(super) const KEYS_PER_PAGE: u32 = 64;
 const ENDS_BYTES: usize = 2 * (1 + KEYS_PER_PAGE as usize);
 
 /// An entity's key page, and its slot in that page.
-pub(super) fn page_and_slot(entity: DocId) -> (u32, usize) {
+pub(super) fn slot_of(entity: DocId) -> (u32, usize) {
     (entity / KEYS_PER_PAGE, (entity % KEYS_PER_PAGE) as usize)
 }
 
 pub(super) fn row_key(entity: DocId) -> [u8; 13] {
-    RowTable::KeyPages.key(page_and_slot(entity).0, 0)
+    RowTable::KeyPages.key(slot_of(entity).0, 0)
 }
 
 /// `keys` must not be empty. Unused slots have an end offset of 0.
@@ -72,11 +72,11 @@ impl<'a> KeyReader<'a> {
 
     /// Whether `get` would need no read.
     pub(super) fn has(&self, entity: DocId) -> bool {
-        self.held == Some(page_and_slot(entity).0)
+        self.held == Some(slot_of(entity).0)
     }
 
     pub(super) fn get(&mut self, entity: DocId) -> Result<Key, StoreError> {
-        let (key_page, nth) = page_and_slot(entity);
+        let (key_page, nth) = slot_of(entity);
         if self.held != Some(key_page) {
             (self.key_page, self.held) = (read(self.engine, key_page)?, Some(key_page));
         }

@@ -41,10 +41,9 @@ use recent::{RecentChanges, ZoneDelta};
 use rows::{RowLayout, RowTable, Zone, damaged};
 use search::{HitPage, Searcher};
 
-use crate::lock;
 use crate::{
     AnswerError, Dataset, Horizon, QueryView, Schema, StoreError, StoreSpec, TimeIndex, Tuning,
-    digest,
+    digest, lock,
 };
 
 /// The index's part of [`Tuning`].

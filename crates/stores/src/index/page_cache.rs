@@ -13,8 +13,7 @@ use meridian_model::codec::DecodeError;
 use meridian_storage::engine::{Engine, Slice};
 
 use super::rows::{RowLayout, RowTable, Zone};
-use crate::StoreError;
-use crate::lock;
+use crate::{StoreError, lock};
 
 /// A page is cached if its size is at least this fraction of a bitmap's.
 const MIN_FRACTION: usize = 4;

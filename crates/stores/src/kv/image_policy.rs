@@ -36,6 +36,12 @@ impl ImagePolicy {
         Self { slots: vec![DeltaCounter::default(); slots], seed }
     }
 
+    pub(super) fn prefetch<'a>(&self, entities: impl Iterator<Item = &'a str>) {
+        let indexes: smallvec::SmallVec<[usize; 64]> =
+            entities.map(|it| self.locate(it).0).collect();
+        std::hint::black_box(indexes.iter().fold(0, |sum, at| sum ^ self.slots[*at].tag));
+    }
+
     /// Counts a write of this size, and returns whether it should be an image.
     pub(super) fn wants_image(&mut self, entity: &str, position: Position, bytes: usize) -> bool {
         let writes = u16::try_from(1 + bytes / BYTES_PER_WRITE).unwrap_or(u16::MAX);
@@ -55,8 +61,13 @@ impl ImagePolicy {
 
     /// The entity's slot, and its tag.
     fn slot(&mut self, entity: &str) -> (&mut DeltaCounter, u16) {
+        let (at, tag) = self.locate(entity);
+        (&mut self.slots[at], tag)
+    }
+
+    fn locate(&self, entity: &str) -> (usize, u16) {
         // Seeded, to be independent of the hash that chose the shard.
-        let (hash, slots) = (xxh3_64_with_seed(entity.as_bytes(), 1), self.slots.len());
-        (&mut self.slots[hash as usize % slots], (hash >> 48) as u16)
+        let hash = xxh3_64_with_seed(entity.as_bytes(), 1);
+        (hash as usize % self.slots.len(), (hash >> 48) as u16)
     }
 }

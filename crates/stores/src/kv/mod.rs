@@ -34,10 +34,10 @@ use meridian_protocol::records::FeedBatch;
 use meridian_storage::engine::{CompactionFilterFactory, Engine, Row};
 use split::{SplitId, Splits, VisibleSplits};
 
-use crate::lock;
 use crate::store::writes_of;
 use crate::{
     AnswerError, Dataset, Horizon, QueryMeter, QueryView, Schema, StoreError, StoreSpec, Tuning,
+    lock,
 };
 
 /// An import encodes this many entities together.
@@ -103,6 +103,10 @@ impl Schema for Kv {
         let changes = writes.clone().map(|(_, write)| &write.changes);
         let cells = writer.trainer.cells((&*self.engine, &self.columns), changes);
 
+        // Each write misses the CPU cache twice. In a tight loop those misses overlap.
+        let entities = writes.clone().map(|(_, write)| write.entity.as_str());
+        writer.image_policy.prefetch(entities.clone());
+        self.engine.prefetch(&mut entities.map(row::key));
         writes
             .zip(cells.iter())
             .try_for_each(|((at, write), cells)| self.write(&mut writer, at, write, cells))

@@ -17,13 +17,11 @@
 
 use meridian_model::codec::{self, DecodeError};
 use meridian_model::{Key, Position, ValueRef};
+use meridian_storage::engine::KeyBuf;
 use meridian_storage::varint;
 
 use super::columns::COLUMNS;
 use super::split::SplitId;
-
-/// A key of the usual length needs no allocation.
-type KeyBuf = smallvec::SmallVec<[u8; 32]>;
 
 const ENTITY: u8 = 0;
 const COLUMN: u8 = 1;

@@ -16,8 +16,7 @@ use meridian_model::{Key, Position, UnorderedMap};
 use meridian_storage::engine::{Engine, Rows};
 
 use super::row::{ATTRIBUTE, SPLIT};
-use crate::StoreError;
-use crate::lock;
+use crate::{StoreError, lock};
 
 /// No id is used twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -69,12 +69,16 @@ impl PgShard {
         boot: BootId,
         staging: &Path,
     ) -> Result<Arc<dyn Store>, StoreError> {
-        Ok(Arc::new(store::Postgres::open(PgLease { place: self.clone(), boot }, spec, staging)?))
+        Ok(Arc::new(store::Postgres::open(
+            PgLease { location: self.clone(), boot },
+            spec,
+            staging,
+        )?))
     }
 
     /// Checks that the copy could be opened now, and changes nothing.
     pub fn check(&self) -> Result<(), StoreError> {
-        write::begin_claim(&PgLease { place: self.clone(), boot: BootId(0) }).map(drop)
+        write::begin_claim(&PgLease { location: self.clone(), boot: BootId(0) }).map(drop)
     }
 
     /// Makes the copy empty.
@@ -91,7 +95,7 @@ impl PgShard {
 
 /// A shard, with the boot id that fences out its earlier owners.
 struct PgLease {
-    place: PgShard,
+    location: PgShard,
     boot: BootId,
 }
 

@@ -6,16 +6,14 @@ use meridian_model::query::{KeyFilter, QueryAnswer, QueryError};
 use meridian_model::{Buckets, Key, Name, Position, Selection, limits};
 use tokio_postgres::Row;
 
-use super::connection::Parameters;
-use super::connection::{PgConnection, PgRows};
+use super::connection::{Parameters, PgConnection, PgRows};
 use super::row::{self, FOR_EVER, bigint, column, escape};
 use super::{PgLease, write};
-use crate::Horizon;
 use crate::answers::{self, DigestBuilder, GetBuilder, ScanBuilder, SelectedNames};
 use crate::exchange::{self, EntityVersion};
 use crate::{
-    AnswerError, Checkpoint, ITEM_WORK, LOOKUP_WORK, QueryMeter, ScrubThrottle, StoreError,
-    StoreHeader, StoreSpec,
+    AnswerError, Checkpoint, Horizon, ITEM_WORK, LOOKUP_WORK, QueryMeter, ScrubThrottle,
+    StoreError, StoreHeader, StoreSpec,
 };
 
 /// The rows that one statement of a scan or a scrub returns, and that one of a get looks up.
@@ -62,7 +60,7 @@ pub(crate) struct PgSnapshot {
 impl PgSnapshot {
     pub(crate) fn begin(mut connection: PgConnection, lease: &PgLease) -> Result<Self, StoreError> {
         connection.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")?;
-        let own = connection.row(HEADER, &[&lease.place.number(), &lease.boot()])?;
+        let own = connection.row(HEADER, &[&lease.location.number(), &lease.boot()])?;
         Ok(Self { connection, header: write::header(&own.ok_or_else(PgLease::lost)?)? })
     }
 

@@ -56,8 +56,8 @@ pub(crate) fn advance(version: &mut EntityVersion, at: Position, write: &Write, 
         let value = value.map(|value| value.to_owned());
         let cell = Cell { attribute: name.into(), version: at, value };
         match state.cells.binary_search_by(|cell| cell.attribute.as_str().cmp(name)) {
-            Ok(place) => state.cells[place] = cell,
-            Err(place) => state.cells.insert(place, cell),
+            Ok(location) => state.cells[location] = cell,
+            Err(location) => state.cells.insert(location, cell),
         }
     }
 }

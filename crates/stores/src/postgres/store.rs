@@ -14,10 +14,9 @@ use super::connection::PgConnection;
 use super::read::{self, PgSnapshot};
 use super::write::PgWriter;
 use crate::exchange::StagingStore;
-use crate::lock;
 use crate::{
     AnswerError, Checkpoint, Chunk, Dataset, Medium, QueryMeter, SaveUrgency, ScrubThrottle, Store,
-    StoreError, StoreSpec,
+    StoreError, StoreSpec, lock,
 };
 
 pub(crate) struct Postgres {
@@ -65,7 +64,7 @@ impl Postgres {
     }
 
     fn connect(&self) -> Result<PgConnection, StoreError> {
-        PgConnection::open(&self.lease.place.database)
+        PgConnection::open(&self.lease.location.database)
     }
 
     fn clear_staging(&self, staging: &mut Option<StagingStore>) -> Result<(), StoreError> {

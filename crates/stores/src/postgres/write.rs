@@ -246,7 +246,7 @@ impl PgWriter {
     /// The lock on the shard's row keeps a later boot waiting until this transaction has ended.
     fn begin(&mut self, next: &StoreHeader) -> Result<(), StoreError> {
         let (shard, boot, header) =
-            (self.lease.place.number(), self.lease.boot(), codec::seal(Format::Postgres, next));
+            (self.lease.location.number(), self.lease.boot(), codec::seal(Format::Postgres, next));
         let (position, oldest) = (bigint(next.mark().position), bigint(next.horizon().oldest));
         self.connection.run("BEGIN")?;
         let moved =
@@ -267,7 +267,7 @@ impl PgWriter {
 
 /// Nothing changes until the caller commits.
 pub(crate) fn begin_claim(lease: &PgLease) -> Result<(PgConnection, StoreHeader), StoreError> {
-    let mut connection = PgConnection::open(&lease.place.database)?;
+    let mut connection = PgConnection::open(&lease.location.database)?;
     connection.run(IDLE_TIMEOUT)?;
     connection
         .run("BEGIN; SELECT pg_advisory_xact_lock(hashtext(current_setting('search_path')))")?;
@@ -298,16 +298,18 @@ fn create_tables(connection: &mut PgConnection) -> Result<(), StoreError> {
 
 /// Refuses a shard that another node owns: two nodes would count as two safe copies, and be one.
 fn take_over(connection: &mut PgConnection, lease: &PgLease) -> Result<StoreHeader, StoreError> {
-    let (place, shard) = (&lease.place, lease.place.number());
-    if let Some(owner) = connection.row(OTHER_OWNER, &[&shard, &place.cluster.0, &place.node])? {
+    let (location, shard) = (&lease.location, lease.location.number());
+    if let Some(owner) =
+        connection.row(OTHER_OWNER, &[&shard, &location.cluster.0, &location.node])?
+    {
         let node: &str = column(&owner, "node")?;
         let whose = if column(&owner, "is_foreign")? { "another" } else { "this" };
         return Err(StoreError::Unreachable(format!(
             "that schema is kept by {node} of {whose} cluster; use another, or drop it"
         )));
     }
-    let (of, boot) = (place.shards as i16, lease.boot());
-    let own = connection.row(CLAIM, &[&shard, &of, &place.cluster.0, &place.node, &boot])?;
+    let (of, boot) = (location.shards as i16, lease.boot());
+    let own = connection.row(CLAIM, &[&shard, &of, &location.cluster.0, &location.node, &boot])?;
     header(&own.ok_or_else(PgLease::lost)?)
 }
 

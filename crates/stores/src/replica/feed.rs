@@ -6,13 +6,12 @@
 //! malformed.
 
 use bytes::Bytes;
-use meridian_model::codec;
-use meridian_model::{Changes, Entry, Key, Position, Region, RequestId, StoreKind, Write};
+use meridian_model::{Changes, Entry, Key, Position, Region, RequestId, StoreKind, Write, codec};
 use meridian_protocol::records::FeedBatch;
 use meridian_storage::varint;
 
 /// Decodes what a store of this `kind` needs. `None` if the record is malformed.
-pub fn decode(record: &Bytes, kind: StoreKind) -> Option<FeedBatch> {
+pub(super) fn decode(record: &Bytes, kind: StoreKind) -> Option<FeedBatch> {
     let (rest, is_stream) = (&mut &record[..], kind == StoreKind::Stream);
     let write = |rest: &mut &[u8]| {
         let (entity, removed) = (Key::from_utf8(bytes(rest)?).ok()?, flag(rest)?);

@@ -34,7 +34,6 @@ use meridian_replication::{EARLY_BYTES, Follower, TapeSource};
 
 use crate::{Recipes, SaveUrgency, Store};
 use donor::Donor;
-pub use feed::decode as decode_feed;
 use job::{Importer, JobKind, JobOutcome};
 pub use job::{JobClass, JobDone, StoreJob};
 use queries::QueryScheduler;

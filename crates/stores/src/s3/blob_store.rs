@@ -17,8 +17,7 @@ use object_store::path::Path;
 use object_store::{Error, GetOptions, MultipartUpload, ObjectStore, ObjectStoreExt, PutMode};
 
 use super::{RUNTIME, S3Folder, unreachable, wait};
-use crate::lock;
-use crate::{BlobStore, MANIFEST, StoreError, Upload};
+use crate::{BlobStore, MANIFEST, StoreError, Upload, lock};
 
 /// S3 refuses smaller parts, except for the last; and some servers want them all the same size.
 const PART_BYTES: usize = 8 << 20;

@@ -24,10 +24,9 @@ use meridian_storage::engine::Engine;
 use page::EventPage;
 use size_index::SizeIndex;
 
-use crate::lock;
 use crate::{
     AnswerError, Dataset, Horizon, LOOKUP_WORK, QueryView, Schema, StoreError, StoreSpec, Tuning,
-    digest,
+    digest, lock,
 };
 
 const BLOCK_TAG: u8 = b'b';

@@ -8,8 +8,7 @@ use meridian_model::{StoreKind, ValueRef, limits};
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::common;
-use crate::{Medium, MemoryDisk, QueryMeter, SaveUrgency, Store};
+use crate::{Medium, MemoryDisk, QueryMeter, SaveUrgency, Store, common};
 
 fn open(medium: Medium<'_>, save_bytes: usize, stream_bytes: u64) -> Arc<dyn Store> {
     let stream_retention = Duration::from_secs(3_600);

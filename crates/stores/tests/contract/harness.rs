@@ -103,11 +103,12 @@ impl StoreHarness {
 
 /// Cuts all of a checkpoint, calling `between` before each chunk.
 pub(crate) fn chunks(store: &dyn Store, mut between: impl FnMut()) -> (FoldNumber, Vec<Chunk>) {
-    let mut checkpoint = store.checkpoint().expect("a sound disk").expect("a whole store");
+    let mut checkpoint =
+        store.checkpoint().expect("a healthy disk").expect("no restore is in progress");
     let mut chunks: Vec<Chunk> = Vec::new();
     while !chunks.last().is_some_and(|chunk| chunk.last) {
         between();
-        let chunk = checkpoint.next_chunk().expect("a sound disk");
+        let chunk = checkpoint.next_chunk().expect("a healthy disk");
         assert_eq!(chunk.number, chunks.len() as u64);
         chunks.push(chunk);
     }

@@ -60,7 +60,7 @@ impl StoreDisk {
         });
         let copy = Peer::Store { region: Region(0), kind, shard, copy: 1 };
         let place = PgShard::of(&Cluster::new(file).unwrap(), copy).unwrap().unwrap();
-        place.open(spec, BootId(COUNTER.fetch_add(1, Relaxed)), &self.folder.path().join("landing"))
+        place.open(spec, BootId(COUNTER.fetch_add(1, Relaxed)), &self.folder.path().join("staging"))
     }
 
     pub(crate) fn sql(&self, statements: &str) -> String {

@@ -118,7 +118,7 @@ impl Compaction {
         let streams = Vec::from_iter(runs.iter().map(|number| all[number].stream(&all_keys())));
         Some(Self {
             changes: MergeIterator::new(streams.into_iter()),
-            filter: saved.filter_factory.as_ref().map(|filter_factory| filter_factory(scope)),
+            filter: saved.make_filter.as_ref().map(|make_filter| make_filter(scope)),
             from: all_keys().start,
             clears: saved.clears,
             runs,

@@ -4,6 +4,7 @@
 //! [`BlockHandle`]. The filter and the index together take about three bytes for each key.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 
 use bytes::Bytes;
 use meridian_model::Position;
@@ -11,7 +12,7 @@ use meridian_model::codec::DecodeError;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::block::{BlockBuilder, BlockSeeker, RowChange, SeekResult};
+use super::block::{BlockBuilder, BlockCursor, BlockSeeker, RowChange, SeekResult, shared_bytes};
 use crate::varint;
 
 /// A key sets five bits of one word, so a lookup costs one CPU cache miss. At this load, the false
@@ -96,12 +97,50 @@ impl TableFooter {
 
     /// The index, from the last restart point before the versions of `key` that are less than
     /// `below`.
-    pub(super) fn index_near(&self, key: &[u8], below: Position) -> &[u8] {
+    pub(super) fn index_near(&self, fences: &FencePointers, key: &[u8], below: Position) -> &[u8] {
         let from = |restart: &u32| &self.index[*restart as usize..];
-        let passed = self.restarts.partition_point(|restart| {
+        let unsure = fences.around(key);
+        let passed = self.restarts[unsure.clone()].partition_point(|restart| {
 matches!(BlockSeeker::new(from(restart), key).next(), Ok(Some(it)) if ends_early(&it, below))
 });
-        from(&self.restarts[passed.saturating_sub(1)])
+        from(&self.restarts[(unsure.start + passed).saturating_sub(1)])
+    }
+
+    pub(super) fn fences(&self) -> Result<FencePointers, DecodeError> {
+        let prefix = self.first_key.slice(..shared_bytes(&self.first_key, &self.last_key));
+        let mut cursor = BlockCursor::default();
+        let key = |restart: &u32| {
+            cursor.rewind();
+            cursor.advance(self.index.get(*restart as usize..).unwrap_or_default())?;
+            cursor.key.get(prefix.len()..).map(abbreviate).ok_or(DecodeError::Malformed)
+        };
+        Ok(FencePointers { keys: self.restarts.iter().map(key).collect::<Result<_, _>>()?, prefix })
+    }
+}
+
+/// Abbreviated keys of the index's restart points, in one array. Searching them takes far fewer
+/// CPU cache misses than searching the index.
+pub(super) struct FencePointers {
+    /// The prefix that all the SST's keys share.
+    prefix: Bytes,
+    keys: Vec<u128>,
+}
+
+/// Preserves order, but may make different keys equal.
+fn abbreviate(key: &[u8]) -> u128 {
+    let (mut first, length) = ([0; 16], key.len().min(16));
+    first[..length].copy_from_slice(&key[..length]);
+    u128::from_be_bytes(first)
+}
+
+impl FencePointers {
+    /// The restart points that only a full comparison can order against `key`.
+    fn around(&self, key: &[u8]) -> Range<usize> {
+        let Some(key) = key.strip_prefix(&*self.prefix).map(abbreviate) else {
+            return 0..self.keys.len();
+        };
+        let start = self.keys.partition_point(|fence| *fence < key);
+        start..start + self.keys[start..].iter().take_while(|fence| **fence == key).count()
     }
 }
 
@@ -170,7 +209,7 @@ mod tests {
 
     #[test]
     fn a_seek_starts_at_the_last_restart_point_before_its_target() {
-        // Some keys differ only late, and some only by a trailing zero.
+        // Some keys differ only past their abbreviation, and some only by a trailing zero.
         let stems = ["k/", "k/a", "k/a\0", "k/b, and more than sixteen bytes", "k/c"];
         let key = |nth: usize| format!("{}{}", stems[nth % 5], "7".repeat(nth / 5)).into_bytes();
         let mut keys = Vec::from_iter((0..100).map(key));
@@ -183,13 +222,14 @@ mod tests {
             restarts.extend((nth % RESTART_EVERY == 0).then_some((key, version)));
         }
         let footer = footer.finish();
+        let fences = footer.fences().unwrap();
 
         for key in (0..110).map(key).chain([vec![], b"k".into(), b"z".into()]) {
             for below in (0..9).map(Position) {
                 let is_early = |it: &&(&Vec<u8>, Position)| (it.0, below) <= (&key, it.1);
                 let restart = restarts.iter().take_while(is_early).count().saturating_sub(1);
                 let expected = &footer.index[footer.restarts[restart] as usize..];
-                assert_eq!(footer.index_near(&key, below).len(), expected.len());
+                assert_eq!(footer.index_near(&fences, &key, below).len(), expected.len());
             }
         }
     }

@@ -34,12 +34,10 @@ impl EngineManifest {
     /// Reads the manifest, or creates one in an empty folder.
     pub(super) fn open(folder: &Path, ssts: &Arc<TableFolder>) -> Result<Self, StoreError> {
         let volume = &*ssts.volume;
-        let (metadata, stored): EncodedManifest = match volume
-            .read_whole(&folder.join(MANIFEST_FILE))
-        {
-            Err(error)
-                if error.kind() == ErrorKind::NotFound && volume.list(&ssts.folder).is_err() =>
-            {
+        let is_new = || volume.list(&ssts.folder).is_err();
+        let path = folder.join(MANIFEST_FILE);
+        let (metadata, stored): EncodedManifest = match volume.read_whole(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound && is_new() => {
                 volume.create_folder(folder)?;
                 Self::default().write(volume, folder)?;
                 EncodedManifest::default()
@@ -54,10 +52,8 @@ impl EngineManifest {
         let mut manifest = Self { metadata, runs: Runs::new() };
         for (number, slices) in stored {
             let open = |(meta, start): (TableMeta, Vec<u8>)| {
-                Ok(TableSlice {
-                    table: Arc::new(SsTable::open(ssts, meta, true)?),
-                    start: start.into(),
-                })
+                let table = Arc::new(SsTable::open(ssts, meta, true)?);
+                Ok(TableSlice { table, start: start.into() })
             };
             let slices = slices.into_iter().map(open).collect::<Result<_, StoreError>>()?;
             manifest.runs.insert(number, SortedRun(slices));

@@ -23,7 +23,7 @@ use super::block::{BlockBuilder, RowChange};
 use super::merge_iterator::{BlockSource, BlockSources};
 use super::{LookupFlow, PointLookup, lock};
 use crate::StoreError;
-use crate::engine::Slice;
+use crate::engine::{KeyBuf, Slice};
 
 const HEADER_WORDS: usize = 3;
 const PREFIX_WORDS: usize = 3;
@@ -149,6 +149,13 @@ impl Memtable {
 
     fn hash(&self, key: &[u8]) -> u32 {
         self.hasher.hash_one(key) as u32
+    }
+
+    pub(super) fn prefetch(&self, keys: impl Iterator<Item = KeyBuf>) {
+        let HashSlots(slots) = self.heads();
+        let indexes = keys.map(|key| self.hash(&key) as usize & (slots.len() - 1));
+        let indexes: smallvec::SmallVec<[usize; 64]> = indexes.collect();
+        std::hint::black_box(indexes.iter().fold(0, |sum, at| sum ^ slots[*at].load(Relaxed)));
     }
 
     /// Only one thread may write at a time.

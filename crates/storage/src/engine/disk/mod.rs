@@ -45,8 +45,8 @@ use table::TableFolder;
 use table_writer::TableWriter;
 
 use super::{
-    CompactionFilterFactory, Engine, EngineTuning, LookupLimits, RESERVED, Row, Rows, Slice,
-    VersionVisitor,
+    CompactionFilterFactory, Engine, EngineTuning, KeyBuf, LookupLimits, RESERVED, Row, Rows,
+    Slice, VersionVisitor,
 };
 use crate::volume::{FileSystem, Volume, WritePriority};
 use crate::{ScrubThrottle, StoreError};
@@ -77,7 +77,7 @@ struct EngineShared {
 
 struct SavedState {
     manifest: EngineManifest,
-    filter_factory: Option<CompactionFilterFactory>,
+    make_filter: Option<CompactionFilterFactory>,
     /// Counts calls of `clear`. A compaction that began before one is abandoned.
     clears: u64,
 }
@@ -182,7 +182,7 @@ impl DiskEngine {
         let shared = Arc::new(EngineShared {
             folder: folder.into(),
             ssts,
-            saved: Mutex::new(SavedState { manifest, filter_factory: None, clears: 0 }),
+            saved: Mutex::new(SavedState { manifest, make_filter: None, clears: 0 }),
             version: ArcSwap::from_pointee(lsm),
             compactor: Compactor::default(),
         });
@@ -280,6 +280,10 @@ impl Engine for DiskEngine {
         lsm.runs.values().filter_map(SortedRun::last_key).max().map(Slice::from)
     }
 
+    fn prefetch(&self, keys: &mut dyn Iterator<Item = KeyBuf>) {
+        self.shared.version().active.prefetch(keys);
+    }
+
     fn put_version(&self, key: &[u8], version: Position, value: &[u8]) {
         self.shared.version().active.write(RowChange { key, version, value: Some(value) });
     }
@@ -316,7 +320,7 @@ impl Engine for DiskEngine {
         self.freeze_memtable();
         let memtables = self.shared.version().sealed.len();
         let mut saved = lock(&self.shared.saved);
-        (saved.filter_factory, saved.clears) = (None, saved.clears + 1);
+        (saved.make_filter, saved.clears) = (None, saved.clears + 1);
         let manifest = EngineManifest { metadata: Some(metadata.to_vec()), runs: Runs::new() };
         self.shared.commit(saved, manifest, memtables)
     }
@@ -358,8 +362,8 @@ impl Engine for DiskEngine {
         self.shared.commit(saved, manifest, 0)
     }
 
-    fn set_compaction_filter(&self, filter_factory: CompactionFilterFactory) {
-        lock(&self.shared.saved).filter_factory = Some(filter_factory);
+    fn set_compaction_filter(&self, make_filter: CompactionFilterFactory) {
+        lock(&self.shared.saved).make_filter = Some(make_filter);
     }
 
     fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<(), StoreError> {

@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use zstd::bulk::Decompressor;
 
 use super::block::BlockSeeker;
-use super::footer::{BlockHandle, TableFooter, ends_early};
+use super::footer::{BlockHandle, FencePointers, TableFooter, ends_early};
 use super::{LookupFlow, PointLookup};
 use crate::engine::EngineTuning;
 use crate::volume::{DeleteScheduler, FileHandle, Volume};
@@ -106,6 +106,7 @@ pub(super) struct SsTable {
     ssts: Arc<TableFolder>,
     pub(super) meta: TableMeta,
     pub(super) footer: TableFooter,
+    fences: FencePointers,
 
     file: Option<Box<dyn FileHandle>>,
     pub(super) is_listed: AtomicBool,
@@ -120,9 +121,10 @@ impl SsTable {
         let (file, footer) = meta.check(ssts)?;
         let footer: TableFooter = codec::decode(&footer)?;
 
+        let fences = footer.fences()?;
         let take = |open| (open < OPEN_FILES).then_some(open + 1);
         let file = ssts.open_files.fetch_update(SeqCst, SeqCst, take).ok().map(|_| file);
-        Ok(Self { ssts: Arc::clone(ssts), meta, footer, file, is_listed: is_listed.into() })
+        Ok(Self { ssts: Arc::clone(ssts), meta, footer, fences, file, is_listed: is_listed.into() })
     }
 
     pub(super) fn first_key(&self) -> &[u8] {
@@ -170,7 +172,8 @@ impl SsTable {
             return Ok(ControlFlow::Continue(()));
         }
         let (key, mut plain) = (search.key, Vec::new());
-        let mut index = BlockSeeker::new(self.footer.index_near(key, search.below), key);
+        let mut index =
+            BlockSeeker::new(self.footer.index_near(&self.fences, key, search.below), key);
         while let Some(last) = index.next()? {
             if ends_early(&last, search.below) {
                 continue;
@@ -263,7 +266,7 @@ pub(super) struct TableScan {
 impl TableScan {
     /// Starts at the first block that has a key from `start` on.
     pub(super) fn new(table: Arc<SsTable>, start: &[u8]) -> Result<Self, StoreError> {
-        let near = table.footer.index_near(start, Position(u64::MAX));
+        let near = table.footer.index_near(&table.fences, start, Position(u64::MAX));
         let mut index = BlockSeeker::new(near, start);
         let mut rest = index.rest;
         while index.next()?.is_some_and(|last| last.order.is_lt()) {
