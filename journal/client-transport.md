@@ -77,3 +77,7 @@ requests that unpack into too much. Its field numbers are written by hand, so a 
 **The price** is real: at peak's mix, about 3.9 billion more instructions a second in the gateways, where the generated structs would add 7. We estimate that at one
 core of the 76 that carry peak. We had guessed that a direct codec would match postcard. It does not, because a write's changes and an entity's cells no longer cross
 as the packed bytes that they are, and each short string is checked for UTF-8 by itself.
+
+**In a profile** of `peak.toml` at scale 0.03 (two runs of 20 s on a busy machine), the whole codec and all checks of UTF-8 on the gateways' threads took 4.8 and 5.4% of
+those threads, and 1.2 and 1.3% of the nodes. They took 6% of the load threads. Postcard's own share was not profiled, so these bound the price from above, but for copies and allocations.
+The cells of an entity had by then ceased to be packed, which the table does not reflect.
