@@ -1,16 +1,16 @@
-//! What one transaction may spend while it is judged.
+//! Limits what one transaction may cost the certifier.
 //!
-//! A transaction of fifty bytes can be rejected with megabytes of values, or have millions of writes
-//! looked through on its behalf. Every certifier would meet it, and meet it again after a crash. So
-//! each comes with a budget, which the log has made room for, and is stopped before it passes that.
-//! It shares nothing with the others in its fold, so it cannot hold them up. All charges come from
-//! the log alone, so all certifiers stop it alike.
+//! A transaction of fifty bytes can conflict with megabytes of values, or need millions of writes
+//! scanned. Every certifier would do that work, and do it again after a crash. So each transaction
+//! carries a budget, for which the log has reserved room, and is stopped before it exceeds that.
+//! Budgets are not shared, so one transaction cannot starve another. All charges derive from the
+//! log, so all certifiers stop a transaction at the same point.
 
 use meridian_protocol::records::Proposal;
 
-/// The most that one transaction may find, or have looked through, whatever its budget.
-const MOST: usize = 8 << 20;
-/// On top of its budget, so that a usual transaction can look through a hundred usual writes.
+/// The limit on the bytes copied, and on the work done, whatever the budget.
+const MAX_SPEND: usize = 8 << 20;
+/// Added to every budget, so that a typical transaction can scan a hundred typical writes.
 const FREE_WORK: usize = 12 << 10;
 /// A unit of work is meant to take a few nanoseconds, as a byte of cost does.
 const WORK_PER_WRITE: usize = 16;
@@ -19,12 +19,12 @@ const BYTES_PER_WORK: usize = 16;
 
 #[derive(Debug)]
 pub(crate) struct TransactionBudget {
-    /// What is copied out of the log takes memory. What is only looked through takes time.
-    found: BudgetCounter,
+    /// Copying values out of the log takes memory. Scanning writes takes only time.
+    copied: BudgetCounter,
     work: BudgetCounter,
 }
 
-/// The allowance ran out. With the charge that failed, this much had been asked of it.
+/// The total that had been charged, including the charge that failed.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct BudgetExceeded(pub usize);
 
@@ -43,30 +43,32 @@ impl BudgetCounter {
 
 impl TransactionBudget {
     pub(crate) fn new(budget: u32) -> Self {
-        let account =
-            |free| BudgetCounter { spent: 0, limit: (budget as usize).min(MOST - free) + free };
-        Self { found: account(Proposal::FREE_BYTES), work: account(FREE_WORK) }
+        let counter = |free| BudgetCounter {
+            spent: 0,
+            limit: (budget as usize).min(MAX_SPEND - free) + free,
+        };
+        Self { copied: counter(Proposal::FREE_BYTES), work: counter(FREE_WORK) }
     }
 
     pub(crate) fn copy(&mut self, bytes: usize) -> Result<(), BudgetExceeded> {
-        self.found.charge(bytes)
+        self.copied.charge(bytes)
     }
 
-    pub(crate) fn look_at_write(&mut self, bytes: usize) -> Result<(), BudgetExceeded> {
+    pub(crate) fn scan_write(&mut self, bytes: usize) -> Result<(), BudgetExceeded> {
         self.work.charge(WORK_PER_WRITE + bytes / BYTES_PER_WORK)
     }
 
-    pub(crate) fn look_at_attribute(&mut self) -> Result<(), BudgetExceeded> {
+    pub(crate) fn scan_attribute(&mut self) -> Result<(), BudgetExceeded> {
         self.work.charge(WORK_PER_ATTRIBUTE)
     }
 }
 
 impl BudgetExceeded {
-    /// The budget to try after this one; `None` if none would do. It grows quickly, because each try
-    /// takes a round trip between regions.
+    /// The budget to retry with; `None` if no budget would be enough. It grows quickly, because
+    /// each retry takes a round trip between regions.
     pub(crate) fn next_budget(self, budget: u32) -> Option<u32> {
         let (Self(asked), budget) = (self, budget as usize);
-        let next = || (asked + asked / 2).max(4 * budget).min(MOST) as u32;
-        (asked <= MOST && budget < MOST).then(next)
+        let next = || (asked + asked / 2).max(4 * budget).min(MAX_SPEND) as u32;
+        (asked <= MAX_SPEND && budget < MAX_SPEND).then(next)
     }
 }

@@ -1,16 +1,27 @@
-//! Rules on transactions, in log order.
+//! Makes the verdicts, one transaction at a time in log order.
 //!
-//! A fold is judged in two steps, so that several can be with the screens at once. A
-//! [`Certification`] lists what the screens must be asked; [`Certifier::certify_fold`] takes their
-//! answers. A verdict batch depends on the log alone, so [`Certifier::adopt`] can take one from any
-//! other certifier instead.
+//! [`Certifier::certify_fold`] takes a committed fold, with what the screens found for it. For each
+//! transaction:
+//!
+//! 1. If its id has been seen, it gets its first outcome again, so requests are idempotent.
+//! 2. If it is past its deadline, or read from before the conflict window, it *expires*.
+//! 3. If anything that it read was written after its snapshot, it is *rejected*. Such a read-write
+//!    conflict is what the API calls being *overtaken*.
+//! 4. If a condition is false, or a write cannot be evaluated, it is *declined*.
+//! 5. Otherwise it *commits*, and later transactions are checked against its writes.
+//!
+//! **Verdicts are a deterministic function of the log.** So a verdict is durable as soon as its
+//! fold has committed, and a certifier that is behind can [adopt](Certifier::adopt) another's
+//! results.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use meridian_log::{EpochEnds, PositionedProposal};
 use meridian_model::api::IdempotencyKey;
-use meridian_model::{Field, FieldRef, Outcome, Position, Value, Write, WriteTarget};
+use meridian_model::{
+    Conflict, Field, FieldRef, LogTime, Outcome, Position, Value, Write, WriteTarget,
+};
 use meridian_protocol::dependencies::{Dependencies, DependencyKind};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, Command, EpochEnd, Proposal, Verdict, VerdictBatch};
@@ -20,64 +31,65 @@ use serde::{Deserialize, Serialize};
 
 use crate::budget::{BudgetExceeded, TransactionBudget};
 use crate::certification::Certification;
+use crate::conflicts;
 use crate::evaluate::{AbortReason, InputValues};
 use crate::outcomes::Outcomes;
-use crate::overtaken::ConflictSet;
 use crate::recent::RecentWrites;
 
-/// The cases that are decoded together. They fit in a core's nearest cache.
+/// How many proposals are decoded and prefetched together. They fit in a core's L1 cache.
 const PREFETCHED: usize = 16;
 
-/// What a certifier cannot rebuild from the verdict batches inside its window.
+/// The state that cannot be rebuilt by replaying the verdict batches in the conflict window.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CertifierCheckpoint {
     outcomes: Outcomes,
-    /// The recipe of `S(0)`.
+    /// The recipe of the imported data, if the log began with an import.
     imported: Option<String>,
     epoch_ends: EpochEnds,
 }
 
-/// The circumstances of one case.
+/// What a proposal's fold contributes to its verdict.
 struct ProposalContext {
     position: Position,
     horizon: Position,
     overdue: bool,
     budget: u32,
-    /// What the screens found, and what they charged for it.
+    /// The plain writes that the screens found, and what they charged to the budget.
     screened: Vec<(DependencyKind, LastWrite)>,
     charged: usize,
 }
 
+/// An outcome, with the writes if it is a commit; or why the proposal was given no outcome.
 type Decision = Result<(Outcome, Vec<Write>), DenialReason>;
 
 #[derive(Debug, Default)]
 pub struct Certifier {
+    /// The writes of the transactions that committed inside the conflict window.
     recent: RecentWrites,
     durable: CertifierCheckpoint,
 }
 
 impl Certifier {
-    /// A certifier that knows what `checkpoint` does. Before it can rule it must
-    /// [`Certifier::replay_writes`] the verdict batches from the checkpoint's horizon to the
-    /// checkpoint.
+    /// Before certifying again, [replay](Self::replay_writes) the verdict batches from the
+    /// checkpoint's horizon up to the checkpoint.
     pub fn restore(checkpoint: &[u8]) -> Self {
         Self { recent: RecentWrites::default(), durable: records::read(checkpoint) }
     }
 
-    /// Starts a checkpoint of what it knows now, whatever it learns before that is finished.
+    /// Starts a checkpoint of the present state. Later verdicts do not affect it (copy-on-write).
     pub fn start_checkpoint(&mut self) {
         let CertifierCheckpoint { outcomes, imported, epoch_ends } = &mut self.durable;
         outcomes.start_snapshot(&(imported, epoch_ends));
     }
 
-    /// One may be abandoned, once in a minute at most.
+    /// A checkpoint can be abandoned unfinished, at most once a minute.
     pub fn has_unfinished_checkpoint(&self) -> bool {
-        self.durable.outcomes.has_snapshot()
+        self.durable.outcomes.table.has_snapshot()
     }
 
     /// Encodes about this much more of the checkpoint, and returns it if it is finished.
     pub fn continue_checkpoint(&mut self, bytes: usize) -> Option<Bytes> {
-        self.durable.outcomes.continue_snapshot(bytes).map(Bytes::from)
+        self.durable.outcomes.table.continue_snapshot(bytes).map(Bytes::from)
     }
 
     /// Oldest first.
@@ -85,8 +97,8 @@ impl Certifier {
         self.durable.epoch_ends.all()
     }
 
-    /// What a transaction with this stamp gets without being judged: its first outcome, or a denial
-    /// because its id is forgotten or was another request's. `None` if its id is new.
+    /// The first outcome of a resent transaction, or a denial if its id has been forgotten or was
+    /// used for another request. `None` if the id is new.
     pub fn remembered_outcome(
         &self,
         idempotency_key: &IdempotencyKey,
@@ -95,101 +107,108 @@ impl Certifier {
     }
 
     pub fn ids(&self) -> DedupStatus {
-        self.durable.outcomes.status()
+        self.durable.outcomes.table.status()
     }
 
-    /// Whether a recent transaction wrote to the field at this position, as far as a short look can tell.
+    /// Whether a transaction wrote to the field at this position. `false` if that is too far back
+    /// to check cheaply.
     pub(crate) fn committed_to(&self, field: &Field, position: Position) -> bool {
         self.recent.wrote(field, position, &mut TransactionBudget::new(0)).unwrap_or(false)
     }
 
-    /// Rules on the next fold, once every screen has answered.
+    /// Gives each proposal of the next committed fold its verdict.
     pub fn certify_fold(&mut self, certification: Certification) -> VerdictBatch {
-        assert!(certification.unanswered().is_empty(), "a verdict needs every screen's answer");
-        let Certification { mut proposal_batch, horizon, mut last_writes, charged, .. } =
-            certification;
-        let layout = std::mem::take(&mut proposal_batch.layout);
-        last_writes.sort_by_key(|(case, need, _)| (*case, *need));
+        assert!(certification.unanswered().is_empty(), "a verdict deps every screen's answer");
+        let Certification { mut batch, horizon, mut last_writes, charged, .. } = certification;
+        last_writes.sort_by_key(|(owner, kind, _)| (*owner, *kind));
         let mut last_writes = VecDeque::from(last_writes);
-        self.recent.forget_through(horizon.position);
-        self.durable.epoch_ends.pass(&layout);
-        self.durable.outcomes.sweep(layout.time);
-        let count = proposal_batch.proposals.iter().map(|(.., it)| it.count as usize).sum();
-        let mut verdict_batch =
-            VerdictBatch { layout, horizon, verdicts: Vec::with_capacity(count), import: None };
-        let (mut cases, mut next) =
-            (proposal_batch.positioned(), Vec::with_capacity(count.min(PREFETCHED)));
-        while verdict_batch.verdicts.len() < count {
-            next.extend(cases.by_ref().take(PREFETCHED));
+        let count = batch.proposals.iter().map(|(.., it)| it.count as usize).sum();
+        let (layout, verdicts) = (std::mem::take(&mut batch.layout), Vec::with_capacity(count));
+        let mut out = VerdictBatch { layout, horizon, verdicts, import: None };
+        self.begin_fold(&out);
+        let (mut proposals, mut next) = (batch.positioned(), Vec::new());
+        while out.verdicts.len() < count {
+            next.extend(proposals.by_ref().take(PREFETCHED));
             self.prefetch(&next);
-            for case in next.drain(..) {
-                let at = verdict_batch.verdicts.len();
-                let count = last_writes.partition_point(|(case, ..)| *case == at);
-                let screened = last_writes.drain(..count).map(|(_, need, touch)| (need, touch));
-                let hearing = ProposalContext {
-                    position: case.position,
+            for placed in next.drain(..) {
+                let at = out.verdicts.len();
+                let own = last_writes.partition_point(|(owner, ..)| *owner == at);
+                let screened = last_writes.drain(..own).map(|(_, kind, write)| (kind, write));
+                let context = ProposalContext {
+                    position: placed.position,
                     horizon: horizon.position,
-                    overdue: verdict_batch.layout.time > case.proposal.deadline,
-                    budget: case.proposal.budget,
+                    overdue: out.layout.time > placed.proposal.deadline,
+                    budget: placed.proposal.budget,
                     screened: screened.collect(),
                     charged: charged.get(&at).copied().unwrap_or(0),
                 };
-                self.add_verdict(case, hearing, &mut verdict_batch);
+                self.add_verdict(placed, context, &mut out);
             }
         }
-        verdict_batch
+        out
+    }
+
+    /// Applies the next verdict batch from another certifier, as if this one had made it.
+    pub fn adopt(&mut self, batch: &VerdictBatch) {
+        self.begin_fold(batch);
+        if batch.import.is_some() {
+            self.durable.imported.clone_from(&batch.import);
+        }
+        batch.verdicts.iter().for_each(|verdict| self.apply(batch.layout.time, verdict));
+    }
+
+    /// Rebuilds the conflict window from a verdict batch that the checkpoint already covers.
+    pub fn replay_writes(&mut self, batch: &VerdictBatch) {
+        self.recent.forget_through(batch.horizon.position);
+        batch.verdicts.iter().for_each(|verdict| self.remember_writes(verdict));
+    }
+
+    fn begin_fold(&mut self, VerdictBatch { layout, horizon, .. }: &VerdictBatch) {
+        self.recent.forget_through(horizon.position);
+        self.durable.epoch_ends.add_fold(layout);
+        self.durable.outcomes.table.sweep(layout.time);
     }
 
     fn add_verdict(
         &mut self,
-        case: PositionedProposal,
-        hearing: ProposalContext,
-        verdict_batch: &mut VerdictBatch,
+        placed: PositionedProposal,
+        context: ProposalContext,
+        out: &mut VerdictBatch,
     ) {
-        let PositionedProposal { position, origin, proposal } = case;
-        let (result, writes) = match self.certify_proposal(hearing, &proposal) {
+        let PositionedProposal { position, origin, proposal } = placed;
+        let (result, writes) = match self.certify_proposal(context, &proposal) {
             Ok((outcome, writes)) => (Ok(outcome), writes),
             Err(denial) => (Err(denial), Vec::new()),
         };
-        if Bug::RejectedWriteConflicts.is_planted() {
-            self.remember_rejected(position, &proposal.command, &result);
+        let Proposal { caller, idempotency_key, command, .. } = proposal;
+        match (command, &result) {
+            (Command::Import { recipe }, Ok(outcome)) if outcome.position() == position => {
+                out.import = Some(recipe.clone());
+                self.durable.imported = Some(recipe);
+            }
+            // The mistake that a certifier sharded by key would make, for the simulator to catch.
+            (Command::Transact { transaction, .. }, Ok(Outcome::Rejected { .. }))
+                if Bug::RejectedWriteConflicts.is_planted() && transaction.inputs().is_empty() =>
+            {
+                let none = InputValues { fields: &[], values: Vec::new() };
+                let writes = none.evaluate(&transaction, u32::MAX).into_iter().flatten();
+                writes.for_each(|write| self.recent.remember(position, write));
+            }
+            _ => {}
         }
-        if let (Command::Import { recipe }, true) =
-            (proposal.command, result == Ok(Outcome::Committed { position }))
-        {
-            verdict_batch.import = Some(recipe.clone());
-            self.durable.imported = Some(recipe);
-        }
-        let (caller, idempotency_key) = (proposal.caller, proposal.idempotency_key);
         let verdict = Verdict { position, origin, caller, idempotency_key, result, writes };
-        self.remember_writes(&verdict);
-        self.durable.outcomes.learn(verdict_batch.layout.time, &verdict);
-        verdict_batch.verdicts.push(verdict);
+        self.apply(out.layout.time, &verdict);
+        out.verdicts.push(verdict);
     }
 
-    /// Takes in the next verdict batch, as if this certifier had made it.
-    pub fn adopt(&mut self, verdict_batch: &VerdictBatch) {
-        self.replay_writes(verdict_batch);
-        self.durable.epoch_ends.pass(&verdict_batch.layout);
-        self.durable.outcomes.sweep(verdict_batch.layout.time);
-        if verdict_batch.import.is_some() {
-            self.durable.imported.clone_from(&verdict_batch.import);
-        }
-        verdict_batch
-            .verdicts
-            .iter()
-            .for_each(|verdict| self.durable.outcomes.learn(verdict_batch.layout.time, verdict));
+    fn apply(&mut self, time: LogTime, verdict: &Verdict) {
+        self.remember_writes(verdict);
+        self.durable.outcomes.record(time, verdict);
     }
 
-    /// Takes in a verdict batch that the checkpoint already covers.
-    pub fn replay_writes(&mut self, verdict_batch: &VerdictBatch) {
-        self.recent.forget_through(verdict_batch.horizon.position);
-        verdict_batch.verdicts.iter().for_each(|verdict| self.remember_writes(verdict));
-    }
-
-    /// Most of a verdict's time is spent waiting for memory. In a tight loop those waits overlap.
-    fn prefetch(&self, cases: &[PositionedProposal]) {
-        for PositionedProposal { proposal, .. } in cases {
+    /// Most of a verdict's time goes on cache misses. In a tight loop they overlap.
+    fn prefetch(&self, proposals: &[PositionedProposal]) {
+        for PositionedProposal { proposal, .. } in proposals {
             if let Command::Transact { transaction, .. } = &proposal.command {
                 transaction.reads.iter().for_each(|read| self.recent.prefetch(&read.entity));
                 for intent in &transaction.writes {
@@ -199,56 +218,31 @@ impl Certifier {
                 }
             }
         }
-        for PositionedProposal { proposal, .. } in cases {
+        for PositionedProposal { proposal, .. } in proposals {
             std::hint::black_box(self.remembered_outcome(&proposal.idempotency_key));
         }
     }
 
-    fn remember_writes(&mut self, verdict: &Verdict) {
-        verdict
-            .writes
-            .iter()
-            .for_each(|write| self.recent.remember(verdict.position, write.clone()));
+    fn remember_writes(&mut self, Verdict { position, writes, .. }: &Verdict) {
+        writes.iter().for_each(|write| self.recent.remember(*position, write.clone()));
     }
 
-    /// The mistake that a certifier sharded by key makes. It is here only to be planted.
-    fn remember_rejected(
-        &mut self,
-        position: Position,
-        command: &Command,
-        result: &Result<Outcome, DenialReason>,
-    ) {
-        if let (Command::Transact { transaction, .. }, Ok(Outcome::Rejected { .. })) =
-            (command, result)
-            && transaction.inputs().is_empty()
-        {
-            let writes =
-                InputValues { fields: &[], values: Vec::new() }.evaluate(transaction, u32::MAX);
-            writes.into_iter().flatten().for_each(|write| self.recent.remember(position, write));
-        }
-    }
-
-    fn certify_proposal(&self, hearing: ProposalContext, proposal: &Proposal) -> Decision {
-        let Proposal { caller, idempotency_key, command, .. } = proposal;
+    fn certify_proposal(&self, context: ProposalContext, proposal: &Proposal) -> Decision {
+        let Proposal { caller, idempotency_key: key, command, .. } = proposal;
         match command {
-            // The id comes first: a resend would otherwise conflict with its own first copy.
-            Command::Transact { .. }
-                if let Some(first) = self.remembered_outcome(idempotency_key) =>
-            {
+            // The id is checked first, or a resend would conflict with its own first copy.
+            Command::Transact { .. } if let Some(first) = self.remembered_outcome(key) => {
                 Ok((first?, Vec::new()))
             }
             Command::Transact { transaction, pre_read } => {
-                let decision = self.certify_transaction(
-                    hearing,
-                    &Dependencies::of(transaction, pre_read.as_ref()),
-                );
+                let deps = Dependencies::of(transaction, pre_read.as_ref());
+                let decision = self.certify_transaction(context, &deps);
                 let result = decision.as_ref().map(|(outcome, _)| outcome);
-                let is_admitted =
-                    self.durable.outcomes.admits(idempotency_key, caller.correlation_id, result);
+                let is_admitted = self.durable.outcomes.admits(key, caller.correlation_id, result);
                 if is_admitted { decision } else { Err(DenialReason::OverQuota) }
             }
             Command::Import { recipe }
-                if hearing.position == Position(1)
+                if context.position == Position(1)
                     || self.durable.imported.as_ref() == Some(recipe) =>
             {
                 Ok((Outcome::Committed { position: Position(1) }, Vec::new()))
@@ -257,11 +251,12 @@ impl Certifier {
         }
     }
 
-    fn certify_transaction(&self, hearing: ProposalContext, needs: &Dependencies<'_>) -> Decision {
-        let ProposalContext { position, budget, .. } = hearing;
-        let reads = &needs.transaction.reads;
+    /// The commit decision for a transaction whose id is new: steps 2 to 5 at the top of this file.
+    fn certify_transaction(&self, context: ProposalContext, deps: &Dependencies<'_>) -> Decision {
+        let ProposalContext { position, horizon, overdue, budget, .. } = context;
+        let reads = &deps.transaction.reads;
         let mut seen_at =
-            reads.iter().map(|read| read.position).chain(needs.pre_read.map(|e| e.position));
+            reads.iter().map(|read| read.position).chain(deps.pre_read.map(|it| it.position));
         let no_effect = |outcome| Ok((outcome, Vec::new()));
         if seen_at.clone().any(|seen| seen >= position) {
             return Err(DenialReason::Malformed);
@@ -269,30 +264,28 @@ impl Certifier {
         // A read at 0 may have seen the empty state that the import then replaced.
         let before_import =
             self.durable.imported.is_some() && seen_at.any(|seen| seen == Position::ZERO);
-        if hearing.overdue
-            || before_import
-            || needs.base().is_some_and(|base| base < hearing.horizon)
-        {
+        if overdue || before_import || deps.base().is_some_and(|base| base < horizon) {
             return no_effect(Outcome::Expired { position });
         }
-        let values = needs.pre_read.map_or(&[][..], |pre_read| &pre_read.inputs);
-        if values.len() != needs.inputs.len() {
+        // The gateway leaves the inputs out only if they are too large to attach.
+        let values = deps.pre_read.map_or(&[][..], |pre_read| &pre_read.inputs);
+        if values.len() != deps.inputs.len() {
             return Err(DenialReason::TooLarge);
         }
-        // If no budget will do, too much has happened since it read, which is as good as being late.
+        // If no budget is enough, too much was written since the snapshot. It then expires.
         let over_budget = |spent: BudgetExceeded| match spent.next_budget(budget) {
             Some(budget) => Err(DenialReason::OverBudget(budget)),
             None => no_effect(Outcome::Expired { position }),
         };
-        let (overtaken, values) = match self.bring_up_to(hearing, needs, values.to_vec()) {
+        let (conflicts, values) = match self.scan_log(context, deps, values.to_vec()) {
             Ok(found) => found,
             Err(spent) => return over_budget(spent),
         };
-        let conflicts = overtaken.into_conflicts();
+        let conflicts = conflicts::latest(conflicts);
         if !conflicts.is_empty() {
             return no_effect(Outcome::rejected(position, conflicts));
         }
-        match (InputValues { fields: &needs.inputs, values }).evaluate(needs.transaction, budget) {
+        match (InputValues { fields: &deps.inputs, values }).evaluate(deps.transaction, budget) {
             Ok(writes) => Ok((Outcome::Committed { position }, writes)),
             Err(AbortReason::Declined(reason)) => no_effect(Outcome::declined(position, reason)),
             Err(AbortReason::TooLarge) => Err(DenialReason::TooLarge),
@@ -300,33 +293,33 @@ impl Certifier {
         }
     }
 
-    /// Finds what overtook the reads, and what the inputs have become, just before its position.
-    fn bring_up_to(
+    /// Merges the pre-read, the screens' results and recent transactions' writes. Returns the
+    /// writes that conflict with the read set, and the inputs' values just before the transaction.
+    fn scan_log(
         &self,
         ProposalContext { position, budget, screened, charged, .. }: ProposalContext,
-        needs: &Dependencies<'_>,
+        deps: &Dependencies<'_>,
         mut values: Vec<Option<Value>>,
-    ) -> Result<(ConflictSet, Vec<Option<Value>>), BudgetExceeded> {
-        let mut allowance = TransactionBudget::new(budget);
-        allowance.copy(charged)?;
-        let known = needs.pre_read.and_then(|pre_read| pre_read.overtaken.clone());
-        let mut overtaken = ConflictSet::new(known.unwrap_or_default());
+    ) -> Result<(Vec<Conflict>, Vec<Option<Value>>), BudgetExceeded> {
+        let mut budget = TransactionBudget::new(budget);
+        budget.copy(charged)?;
+        let known = deps.pre_read.and_then(|pre_read| pre_read.overtaken.clone());
+        let mut conflicts = known.unwrap_or_default();
         let (mut screened, mut search) = (screened.into_iter().peekable(), self.recent.search());
-        needs.try_each(|need, entity, attributes, after| {
-            let mut touches =
-                search.last_writes(entity, attributes, (after, position), &mut allowance)?;
-            while let Some((_, touch)) = screened.next_if(|(owner, _)| *owner == need) {
-                touches.attributes.push(touch);
+        deps.try_each(|kind, entity, attributes, after| {
+            let mut found =
+                search.last_writes(entity, attributes, (after, position), &mut budget)?;
+            while let Some((_, write)) = screened.next_if(|(owner, _)| *owner == kind) {
+                found.attributes.push(write);
             }
-            match need {
-                DependencyKind::Read(_) => overtaken.add(entity, touches),
+            match kind {
+                DependencyKind::Read(_) => conflicts::add(&mut conflicts, entity, found),
                 DependencyKind::Inputs(first) => {
-                    // The certifier and a screen may each have found a write, and the later one
-                    // stands.
-                    touches.attributes.sort_by_key(|touch| touch.position);
-                    for LastWrite { attribute, value, .. } in touches.attributes {
+                    // The certifier and a screen may each have found a write. The later one wins.
+                    found.attributes.sort_by_key(|write| write.position);
+                    for LastWrite { attribute, value, .. } in found.attributes {
                         let field = FieldRef { entity, attribute: &attribute };
-                        if let Ok(at) = needs.inputs[first..].binary_search(&field) {
+                        if let Ok(at) = deps.inputs[first..].binary_search(&field) {
                             values[first + at] = value;
                         }
                     }
@@ -334,6 +327,6 @@ impl Certifier {
             }
             Ok(())
         })?;
-        Ok((overtaken, values))
+        Ok((conflicts, values))
     }
 }

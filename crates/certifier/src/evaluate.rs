@@ -1,4 +1,4 @@
-//! Tests a transaction's conditions and resolves its writes, given the values that it needs.
+//! Evaluates the conditions and writes of a transaction that has no conflicts.
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
@@ -18,7 +18,7 @@ pub(crate) struct InputValues<'a> {
     pub values: Vec<Option<Value>>,
 }
 
-/// Why a transaction whose reads hold writes nothing.
+/// Why a transaction with no conflicts still does not commit.
 pub(crate) enum AbortReason {
     Declined(Decline),
     TooLarge,
@@ -67,7 +67,7 @@ impl InputValues<'_> {
                 return Err(AbortReason::TooLarge);
             }
         }
-        // The window has made room for no more than this.
+        // The log reserved no more than the budget for these writes.
         let cost = bytes + steps.len() * cost::ATTRIBUTE_OVERHEAD;
         if cost > budget as usize {
             return Err(AbortReason::OverBudget(BudgetExceeded(cost)));
@@ -186,7 +186,8 @@ impl InputValues<'_> {
     }
 }
 
-/// One write for each entity, with what its last removal and its later steps leave.
+/// Collapses the steps into one write for each entity: its last removal, if any, and the last value
+/// given to each attribute after that.
 fn pack(mut steps: Vec<ResolvedEdit<'_>>, bytes: usize) -> Vec<Write> {
     let (mut packed, mut writes) = (Vec::with_capacity(bytes), Vec::with_capacity(steps.len()));
     steps.sort_by_key(|step| step.entity);
@@ -196,8 +197,8 @@ fn pack(mut steps: Vec<ResolvedEdit<'_>>, bytes: usize) -> Vec<Write> {
         let steps = &mut steps[removal.unwrap_or(0)..];
         steps.sort_by_key(ResolvedEdit::name);
         packed.clear();
-        for rivals in steps.chunk_by(|a, b| a.name() == b.name()) {
-            if let Some((name, value)) = &rivals[rivals.len() - 1].change {
+        for same_name in steps.chunk_by(|a, b| a.name() == b.name()) {
+            if let Some((name, value)) = &same_name[same_name.len() - 1].change {
                 codec::encode_into(&(name, value), &mut packed);
             }
         }

@@ -1,25 +1,25 @@
-//! Tells a certifier which entities no plain write can have touched, so that it need not ask a
-//! screen.
+//! Lets a certifier skip the screens for entities that no plain write can have changed.
 //!
-//! Blocks carry a short hash of each plain write's key. The filter remembers the last position of
-//! each hash, and so says either "certainly no write since" or "ask". **It never says "conflict"**,
-//! and a probe that finds nothing has no effect on a verdict: see [`crate::Screen`]. So judges rule
-//! alike whatever their filters know, and one may forget as much as it likes.
+//! Blocks carry a short hash of each plain write's key, and the filter keeps the last position of
+//! each hash. Like a Bloom filter it has false positives and no false negatives: it answers "not
+//! written since" or "ask the screen", **never "conflict"**. A probe that finds nothing has no
+//! effect on a verdict (see [`crate::Screen`]), so certifiers agree whatever their filters hold,
+//! and a filter may forget anything.
 
 use meridian_log::ProposalBatch;
 use meridian_model::{KeyHash, Position, Stripe, UnorderedMap};
 use meridian_protocol::planted::Bug;
 
-/// The hashes in one generation. Two of them cover a second or more of a quarter of a million writes
-/// a second, and a transaction that is any slower than that asks.
+/// The hashes in one generation. Two cover about a second at 250,000 writes a second. A transaction
+/// with an older snapshot asks the screens.
 const GENERATION: usize = 200_000;
-/// Of both, in tables that are at least three quarters full.
+/// The memory of both generations, in tables that are at least three quarters full.
 pub const FILTER_BYTES: usize = 2 * GENERATION * 24;
 
 #[derive(Debug, Default)]
 struct FilterGeneration {
     last_writes: UnorderedMap<KeyHash, Position>,
-    /// The furthest of them.
+    /// The latest position in `last_writes`.
     through: Position,
 }
 
@@ -27,7 +27,7 @@ struct FilterGeneration {
 pub struct WriteFilter {
     /// The newer one first.
     generations: [FilterGeneration; 2],
-    /// For each stripe: it knows of every write after here, in the folds that it has taken in.
+    /// For each stripe: the filter has every write after this position, in the folds added so far.
     knows_after: Vec<Position>,
 }
 
@@ -36,9 +36,10 @@ impl WriteFilter {
         Self { generations: Default::default(), knows_after: vec![Position::ZERO; stripes] }
     }
 
-    /// Takes in the next fold. If another then takes its place, it only leaves false alarms behind.
-    pub fn add_fold(&mut self, proposal_batch: &ProposalBatch) {
-        for (run, keys) in proposal_batch.layout.runs.iter().zip(&proposal_batch.keys) {
+    /// Adds the next fold, which need not be committed. If it is replaced, it leaves only false
+    /// positives.
+    pub fn add_fold(&mut self, batch: &ProposalBatch) {
+        for (run, keys) in batch.layout.runs.iter().zip(&batch.keys) {
             if keys.len() as u64 == run.growth.writes() {
                 let positions = (run.first.0..).map(Position);
                 positions.zip(keys).for_each(|(position, key)| self.insert(*key, position));
@@ -49,7 +50,7 @@ impl WriteFilter {
         }
     }
 
-    /// For folds that end at `position`, and that it has not taken in.
+    /// Records that the folds through `position` were not added.
     pub fn skip_through(&mut self, position: Position) {
         self.knows_after.iter_mut().for_each(|known| *known = position.max(*known));
     }
@@ -88,19 +89,16 @@ mod tests {
         format!("shipment/{number}")
     }
 
-    /// A fold that writes these shipments from position `first` on. It `names` them, or it does not.
-    fn fold(first: u64, shipments: impl Iterator<Item = u64>, names: bool) -> ProposalBatch {
+    /// A fold that writes these shipments from position `first` on, with or without their keys.
+    fn fold(first: u64, shipments: impl Iterator<Item = u64>, has_keys: bool) -> ProposalBatch {
         let keys: Vec<KeyHash> = shipments.map(|it| KeyHash::of(key(it).as_bytes())).collect();
         let to =
             StripeLength { writes: StripeOffset(keys.len() as u64), ..StripeLength::default() };
         let growth = StripeGrowth { stripe: STRIPE, from: StripeLength::default(), to };
         let run = BatchRun { origin: Origin::first(Region(0)), growth, first: Position(first) };
         let layout = FoldLayout { runs: vec![run], ..FoldLayout::default() };
-        ProposalBatch {
-            layout,
-            keys: vec![if names { keys } else { Vec::new() }],
-            ..ProposalBatch::default()
-        }
+        let keys = vec![if has_keys { keys } else { Vec::new() }];
+        ProposalBatch { layout, keys, ..ProposalBatch::default() }
     }
 
     fn asks(filter: &WriteFilter, shipment: u64, after: u64) -> bool {
@@ -137,7 +135,7 @@ mod tests {
         filter.add_fold(&fold(1, 1..=writes, true));
         assert!((1..=writes).all(|written_at| asks(&filter, written_at, written_at - 1)));
         let recently = writes - GENERATION as u64;
-        let false_alarms = (1..=100_000).filter(|old| asks(&filter, *old, recently)).count();
-        assert!(false_alarms < 20, "{false_alarms}");
+        let false_positives = (1..=100_000).filter(|old| asks(&filter, *old, recently)).count();
+        assert!(false_positives < 20, "{false_positives}");
     }
 }

@@ -1,21 +1,27 @@
-//! Decides each transaction exactly as a serial scan of the global log would.
+//! Optimistic concurrency control: decides each transaction exactly as a serial scan of the global
+//! log would, which makes transactions strictly serializable.
 //!
-//! The work is split by kind of write, not by key. Plain writes always commit, so checking against
-//! them needs no verdicts and shards perfectly: each stripe's [`Screen`] does that. Transactions
-//! are few, so one [`Certifier`] takes them all in order. Both remember only a [`ConflictWindow`]
-//! of the log. A [`WriteFilter`] beside the certifier spares it nearly every question to a screen.
+//! **A verdict is made in [`Certifier::certify_fold`].** A transaction commits if nothing in its
+//! read set was written between its snapshot and its own position, and its conditions hold. That
+//! depends on the log alone, so every hub reaches the same verdict without asking another.
 //!
-//! [`TurnScheduler`] decides nothing. It keeps callers from retrying each other to death on a hot
-//! field.
+//! Conflict detection is split by kind of write, not by key. Plain writes always commit, so they
+//! can be checked in parallel: each stripe's [`Screen`] indexes its own. Whether a transaction
+//! wrote anything depends on its verdict, so one [`Certifier`] takes them all in order. Both
+//! remember only a [`ConflictWindow`] of the log. A [`WriteFilter`] makes most screen requests
+//! unnecessary.
+//!
+//! [`TurnScheduler`] decides no verdict. It queues the callers of a contended field, so that they
+//! do not waste their attempts on each other.
 
 mod budget;
 mod certification;
 mod certifier;
+mod conflicts;
 mod evaluate;
 mod filter;
 mod formats;
 mod outcomes;
-mod overtaken;
 mod recent;
 mod screen;
 mod turns;

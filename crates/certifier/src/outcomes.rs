@@ -1,23 +1,23 @@
-//! What a certifier remembers of each transaction, for its resends.
+//! The certifier's dedup table: each transaction's outcome by its id, so that a resend gets the
+//! same.
 //!
-//! It is a function of the verdicts alone, so a certifier that copies verdict batches has the same
-//! table as one that makes them.
+//! The table is a function of the verdicts alone, so it is the same whether a certifier made them
+//! or adopted them.
 
 use bytes::Bytes;
 use meridian_model::api::IdempotencyKey;
 use meridian_model::{LogTime, Outcome, Position, codec};
 use meridian_protocol::records::Verdict;
-use meridian_protocol::status::DedupStatus;
 use meridian_protocol::{CorrelationId, DenialReason};
 use meridian_replication::{DedupResult, DedupTable, MemorySize, Refusals};
 use serde::{Deserialize, Serialize};
 
-/// The memory of a box and of a buffer, without what is in the buffer.
+/// The memory of a `Box<Bytes>`, without its contents.
 const BOX_BYTES: usize = 48;
 
 /// Nearly every transaction commits, and is then remembered in a few bytes.
 #[derive(Debug, Serialize, Deserialize)]
-enum StoredOutcome {
+pub(crate) enum StoredOutcome {
     Committed(Position),
     /// The encoding of any other result, [abridged](Outcome::abridged).
     Other(Box<Bytes>),
@@ -54,17 +54,15 @@ impl MemorySize for StoredOutcome {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Outcomes {
-    table: DedupTable<StoredOutcome>,
+    pub table: DedupTable<StoredOutcome>,
+    /// The sends that were denied for lack of quota, so that no duplicate of one can commit later.
     refusals: Refusals,
 }
 
 impl Outcomes {
-    /// The answer for a request whose id has been used before. `None` if it is to be judged.
-    pub(crate) fn lookup(
-        &self,
-        idempotency_key: &IdempotencyKey,
-    ) -> Option<Result<Outcome, DenialReason>> {
-        match self.table.lookup(idempotency_key) {
+    /// The answer for a request whose id has been used before. `None` if the id is new.
+    pub(crate) fn lookup(&self, key: &IdempotencyKey) -> Option<Result<Outcome, DenialReason>> {
+        match self.table.lookup(key) {
             DedupResult::New => None,
             DedupResult::Seen(first) => Some(first.result()),
             DedupResult::Reused => Some(Err(DenialReason::IdReused)),
@@ -72,50 +70,34 @@ impl Outcomes {
         }
     }
 
-    /// Whether a new request may be given this result. It may not if that cannot be remembered.
+    /// Whether the table has room for this result. A result that cannot be remembered must not be
+    /// given.
     pub(crate) fn admits(
         &self,
-        idempotency_key: &IdempotencyKey,
+        key: &IdempotencyKey,
         correlation_id: CorrelationId,
         result: Result<&Outcome, &DenialReason>,
     ) -> bool {
-        !self.refusals.covers(idempotency_key, correlation_id)
-            && StoredOutcome::of(result)
-                .is_none_or(|ending| self.table.has_room(idempotency_key, &ending))
+        !self.refusals.covers(key, correlation_id)
+            && StoredOutcome::of(result).is_none_or(|stored| self.table.has_room(key, &stored))
     }
 
-    pub(crate) fn learn(&mut self, time: LogTime, verdict: &Verdict) {
-        let Verdict { position, caller, idempotency_key, result, .. } = verdict;
+    pub(crate) fn record(&mut self, time: LogTime, verdict: &Verdict) {
+        let Verdict { position, caller, idempotency_key: key, result, .. } = verdict;
         let is_first = match result {
             Ok(outcome) => outcome.position() == *position,
             Err(DenialReason::OverQuota) => {
-                return self.refusals.add(time, idempotency_key, caller.correlation_id);
+                return self.refusals.add(time, key, caller.correlation_id);
             }
-            Err(_) => matches!(self.table.lookup(idempotency_key), DedupResult::New),
+            Err(_) => matches!(self.table.lookup(key), DedupResult::New),
         };
-        if is_first && let Some(ending) = StoredOutcome::of(result.as_ref()) {
-            self.table.insert(time, idempotency_key, ending);
+        if is_first && let Some(stored) = StoredOutcome::of(result.as_ref()) {
+            self.table.insert(time, key, stored);
         }
     }
 
-    pub(crate) fn sweep(&mut self, time: LogTime) {
-        self.table.sweep(time);
-    }
-
-    /// Of its own encoding, followed by `more`.
+    /// Starts a snapshot of this value's encoding, followed by that of `more`.
     pub(crate) fn start_snapshot(&mut self, more: &impl Serialize) {
         self.table.start_snapshot(&(&self.refusals, more));
-    }
-
-    pub(crate) fn has_snapshot(&self) -> bool {
-        self.table.has_snapshot()
-    }
-
-    pub(crate) fn continue_snapshot(&mut self, bytes: usize) -> Option<Vec<u8>> {
-        self.table.continue_snapshot(bytes)
-    }
-
-    pub(crate) fn status(&self) -> DedupStatus {
-        self.table.status()
     }
 }

@@ -1,4 +1,6 @@
-//! The last few seconds of committed writes, searchable by entity.
+//! The conflict index: the last few seconds of committed writes, searchable by entity.
+//!
+//! The certifier keeps one for transactions' writes, and each screen keeps one for plain writes.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::BuildHasher;
@@ -9,29 +11,29 @@ use meridian_protocol::LastWrite;
 
 use crate::budget::{BudgetExceeded, TransactionBudget};
 
-/// Nearly every search goes back a fraction of a second, in which fewer writes than this come. So
-/// most searches end at their chain's head.
+/// Nearly every search goes back a fraction of a second, in which fewer writes than this arrive. So
+/// most searches end at the head of their hash chain.
 const CHAINS: usize = 1 << 17;
-/// Links are kept in pages, so that no growth ever copies them.
+/// Links are kept in pages, so that growing never stalls the thread to copy them.
 const PAGE: usize = 512;
 
 #[derive(Debug)]
 struct ChainLink {
     position: Position,
     write: Write,
-    /// The head of its chain before it came.
+    /// The next older link in the same chain.
     previous: ChainPointer,
 }
 
-/// It carries the link's position, so that a search need not fetch one that is too old.
+/// Includes the link's position, so that a search need not load a link that is too old.
 type ChainPointer = (LinkNumber, Position);
 
-/// Counts links from 1. It may name one that has been forgotten.
+/// Links are numbered from 1. A number may refer to a link that has been forgotten.
 type LinkNumber = u64;
 
-/// Writes in position order, chained by the hash of their entity. Remembering one touches a single
-/// head, and forgetting it none; the rare search pays for looking inside. The hash is seeded at
-/// random, so callers cannot flood one chain, and it decides nothing but how long a search takes.
+/// Writes in position order, chained by the hash of their entity's key. Adding a write updates one
+/// chain head, and forgetting it updates none. The hash is seeded at random, so callers cannot
+/// flood one chain; it affects only how long a search takes.
 #[derive(Debug)]
 pub(crate) struct RecentWrites {
     /// All but the last are full.
@@ -87,7 +89,7 @@ impl RecentWrites {
         }
     }
 
-    /// Makes it as if the writes from `first` on had never been remembered.
+    /// Undoes the writes from position `first` on.
     pub(crate) fn roll_back(&mut self, first: Position) {
         while self.last_position() >= Some(first) {
             self.pages.pop_back_if(|page| page.is_empty());
@@ -106,20 +108,20 @@ impl RecentWrites {
         RecentSearch { recent: self, heads: BTreeMap::new() }
     }
 
-    /// Whether the write at `position` was to this field; or `BudgetExceeded`, if that is too far
-    /// back.
+    /// Whether the write at `position` was to this field. Fails if that is too far back for the
+    /// budget.
     pub(crate) fn wrote(
         &self,
         Field { entity, attribute }: &Field,
         position: Position,
-        allowance: &mut TransactionBudget,
+        budget: &mut TransactionBudget,
     ) -> Result<bool, BudgetExceeded> {
         for link in self.chain(self.heads[self.chain_of(entity)], position.previous()) {
-            allowance.look_at_write(0)?;
+            budget.scan_write(0)?;
             if link.position == position && link.write.entity == entity {
                 let changes = link.write.changes.as_bytes();
-                // One that is too large to look into is taken to have.
-                let is_large = allowance.look_at_write(changes.len()).is_err();
+                // A write that is too large to scan is assumed to include the field.
+                let is_large = budget.scan_write(changes.len()).is_err();
                 return Ok(is_large || link.write.get(attribute).is_some());
             }
         }
@@ -128,7 +130,7 @@ impl RecentWrites {
 
     /// The links from `newest` back to just after a position. Entities that hash alike share a chain.
     fn chain(&self, newest: ChainPointer, after: Position) -> impl Iterator<Item = &ChainLink> {
-        let follow = move |(serial, position)| self.link((position > after).then_some(serial)?);
+        let follow = move |(number, position)| self.link((position > after).then_some(number)?);
         std::iter::successors(follow(newest), move |newer| follow(newer.previous))
     }
 
@@ -136,19 +138,19 @@ impl RecentWrites {
         self.hasher.hash_one(entity) as usize % CHAINS
     }
 
-    fn link(&self, serial: LinkNumber) -> Option<&ChainLink> {
-        let at = (serial > self.forgotten).then(|| (serial - self.dropped - 1) as usize)?;
+    fn link(&self, number: LinkNumber) -> Option<&ChainLink> {
+        let at = (number > self.forgotten).then(|| (number - self.dropped - 1) as usize)?;
         self.pages.get(at / PAGE)?.get(at % PAGE)
     }
 }
 
-/// A series of lookups, **each ending no later than the one before**.
+/// A series of lookups, **each with an upper bound no later than that of the one before**.
 ///
-/// A screen may know of writes past a lookup's end, and screens differ in how many, so those cannot
-/// be charged for. Instead the whole series steps over each of them only once.
+/// A screen may hold writes past a lookup's upper bound. Screens differ in how many, so charging
+/// for them would make verdicts differ. Instead the series skips each such write only once.
 pub(crate) struct RecentSearch<'a> {
     recent: &'a RecentWrites,
-    /// Where to enter the chains whose newest links have been stepped over.
+    /// Where to enter each chain whose newest links have been skipped.
     heads: BTreeMap<usize, ChainPointer>,
 }
 
@@ -159,43 +161,43 @@ impl RecentSearch<'_> {
         entity: &str,
         selection: &Selection,
         (after, before): (Position, Position),
-        allowance: &mut TransactionBudget,
+        budget: &mut TransactionBudget,
     ) -> Result<LastWrites, BudgetExceeded> {
         let span = self.recent.chain(self.newest_before(entity, before), after);
         let mut span = span.filter(|link| link.write.entity == entity).peekable();
-        let mut touches = LastWrites::default();
-        // The names that are still wanted; or, of a whole entity, those that no longer are.
+        let mut found = LastWrites::default();
+        // For a selection, the names still to be found. For a whole entity, those found already.
         let (mut names, is_whole) = match selection {
-            _ if span.peek().is_none() => return Ok(touches),
+            _ if span.peek().is_none() => return Ok(found),
             Selection::All => (BTreeSet::new(), true),
             Selection::Only(names) => (names.iter().map(Name::as_str).collect(), false),
         };
         for ChainLink { position, write, .. } in span {
-            allowance.look_at_write(write.changes.as_bytes().len())?;
-            let mut note =
-                |name: &str, value: Option<ValueRef<'_>>, allowance: &mut TransactionBudget| {
-                    allowance.copy(entity.len() + cost::attribute(name, value))?;
+            budget.scan_write(write.changes.as_bytes().len())?;
+            let mut push =
+                |name: &str, value: Option<ValueRef<'_>>, budget: &mut TransactionBudget| {
+                    budget.copy(entity.len() + cost::attribute(name, value))?;
                     let (attribute, value) = (name.into(), value.map(ValueRef::to_owned));
-                    touches.attributes.push(LastWrite { attribute, position: *position, value });
+                    found.attributes.push(LastWrite { attribute, position: *position, value });
                     Ok(())
                 };
             for (name, value) in write.changes.iter() {
-                allowance.look_at_attribute()?;
+                budget.scan_attribute()?;
                 let is_wanted = if is_whole { names.insert(name) } else { names.remove(name) };
                 if is_wanted {
-                    note(name, value, allowance)?;
+                    push(name, value, budget)?;
                 }
             }
             if write.removed && is_whole {
-                touches.removed_at = Some(*position);
+                found.removed_at = Some(*position);
             } else if write.removed {
-                names.iter().try_for_each(|name| note(name, None, allowance))?;
+                names.iter().try_for_each(|name| push(name, None, budget))?;
             }
             if write.removed || (!is_whole && names.is_empty()) {
                 break;
             }
         }
-        Ok(touches)
+        Ok(found)
     }
 
     fn newest_before(&mut self, entity: &str, before: Position) -> ChainPointer {
@@ -218,7 +220,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_agrees_with_a_list_through_forgetting_and_taking_back() {
+    fn it_agrees_with_a_list_through_forgetting_and_rolling_back() {
         let (mut rng, mut recent) = (Pcg64Mcg::seed_from_u64(1), RecentWrites::default());
         let (mut list, mut last) = (Vec::<(Position, String)>::new(), Position::ZERO);
         for _ in 0..60_000 {
@@ -236,20 +238,13 @@ mod tests {
                     list.retain(|(position, _)| *position > far);
                 }
                 2..200 => {
-                    let (mut search, mut allowance) = (recent.search(), TransactionBudget::new(0));
+                    let (mut search, mut budget) = (recent.search(), TransactionBudget::new(0));
                     for before in [before, near.min(before)] {
-                        let found = search.last_writes(
-                            &entity,
-                            &Selection::All,
-                            (after, before),
-                            &mut allowance,
-                        );
-                        let is_it =
-                            |(at, it): &&(_, _)| after < *at && *at < before && *it == entity;
-                        assert_eq!(
-                            found.unwrap().removed_at,
-                            list.iter().rfind(is_it).map(|it| it.0)
-                        );
+                        let span = (after, before);
+                        let found = search.last_writes(&entity, &Selection::All, span, &mut budget);
+                        let in_span = list.iter().filter(|(at, _)| after < *at && *at < before);
+                        let expected = in_span.rev().find(|(_, key)| *key == entity);
+                        assert_eq!(found.unwrap().removed_at, expected.map(|(at, _)| *at));
                     }
                 }
                 _ => {

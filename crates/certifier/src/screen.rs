@@ -1,8 +1,9 @@
-//! Answers, for one stripe: which plain write last touched this attribute before this position?
+//! A stripe's conflict index. Given a probe, it finds the last plain write to each attribute
+//! between two positions.
 //!
-//! Each transaction's probes are charged to its own allowance, and only for writes to their entities
-//! between their two positions. **So a probe with no such write finds nothing, costs nothing and is
-//! never the cause of a refusal to answer**: leaving it unasked would change no verdict.
+//! Probes are charged to their own transaction's budget, and only for writes to their entities
+//! between their positions. **So a probe with no such write finds nothing and costs nothing**, and
+//! skipping it would change no verdict. [`crate::WriteFilter`] relies on that.
 
 use meridian_model::{FoldNumber, Position, Write};
 use meridian_protocol::{ConflictProbe, ProbeResults};
@@ -13,9 +14,9 @@ use crate::recent::RecentWrites;
 #[derive(Debug, Default)]
 pub struct Screen {
     recent: RecentWrites,
-    /// The last fold taken in.
+    /// The last fold added, which may not be committed yet.
     fold: FoldNumber,
-    /// It has every plain write after this position, through `fold`.
+    /// The screen has every plain write after this position, through `fold`.
     knows_after: Position,
 }
 
@@ -29,7 +30,7 @@ impl Screen {
         self.fold
     }
 
-    /// Takes in all of this stripe's plain writes in the next fold.
+    /// Adds this stripe's plain writes in the next fold.
     pub fn advance(&mut self, writes: impl Iterator<Item = (Position, Write)>) {
         self.fold += 1;
         let writes = Vec::from_iter(writes);
@@ -53,35 +54,33 @@ impl Screen {
         self.recent.forget_through(position);
     }
 
-    /// What each probe finds, or `None` if one reaches back further than this screen knows. The
-    /// probes must lie in folds that it has taken in.
+    /// `None` if a probe reaches back further than this screen remembers. The probes must lie in
+    /// folds that have been added.
     pub fn answer(&self, probes: &[ConflictProbe]) -> Option<ProbeResults> {
         if probes.iter().any(|probe| probe.after < self.knows_after) {
             return None;
         }
-        let (mut findings, mut search, mut first) =
-            (ProbeResults::default(), self.recent.search(), probes.len() as u32);
+        let (mut results, mut search) = (ProbeResults::default(), self.recent.search());
+        let mut first = probes.len() as u32;
+        // One transaction's probes at a time, newest first, as `search` requires.
         for probes in probes.chunk_by(|a, b| a.before == b.before).rev() {
             first -= probes.len() as u32;
-            let (mut allowance, kept) =
-                (TransactionBudget::new(probes[0].budget), findings.last_writes.len());
-            for (at, ConflictProbe { entity, attributes, after, before, .. }) in
-                (first..).zip(probes)
-            {
-                match search.last_writes(entity, attributes, (*after, *before), &mut allowance) {
+            let (mut budget, kept) =
+                (TransactionBudget::new(probes[0].budget), results.last_writes.len());
+            for (at, probe) in (first..).zip(probes) {
+                let span = (probe.after, probe.before);
+                match search.last_writes(&probe.entity, &probe.attributes, span, &mut budget) {
                     Ok(found) => {
-                        findings
-                            .last_writes
-                            .extend(found.attributes.into_iter().map(|it| (at, it)));
+                        results.last_writes.extend(found.attributes.into_iter().map(|it| (at, it)));
                     }
                     Err(BudgetExceeded(asked)) => {
-                        findings.last_writes.truncate(kept);
-                        findings.withheld.push((first, asked.try_into().unwrap_or(u32::MAX)));
+                        results.last_writes.truncate(kept);
+                        results.withheld.push((first, asked.try_into().unwrap_or(u32::MAX)));
                         break;
                     }
                 }
             }
         }
-        Some(findings)
+        Some(results)
     }
 }

@@ -1,7 +1,8 @@
-//! How far back the certifier remembers.
+//! The conflict window: how far back certifiers and screens remember writes.
 //!
-//! The horizon is a function of the log alone, so every certifier expires the same transactions. It
-//! is bounded by weight as well as by time, which bounds the memory of screens and certifiers.
+//! Its older edge is the *horizon*. A transaction that read from before the horizon expires. The
+//! horizon is a function of the log alone, so every certifier expires the same transactions. The
+//! window is bounded by [weight](FoldLayout::weight) as well as by log time, which bounds memory.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,14 +22,14 @@ pub struct WindowSize {
 
 impl Default for WindowSize {
     fn default() -> Self {
-        // A read may be a fifth of this old, and its transaction then take up to four round trips of
-        // 2 s to be folded: through a third region, and by way of a store abroad.
+        // A read may be a fifth of this old. Its transaction may then need four round trips of 2 s
+        // to be folded: through a third region, and by way of a remote store.
         Self { time: Duration::from_secs(10), weight: 384 << 20 }
     }
 }
 
 impl WindowSize {
-    /// One or two stripes cannot fill the whole, and their screens may be on small machines.
+    /// A cluster of one or two stripes gets a smaller window, since its machines may be small.
     pub fn for_stripes(stripes: u64) -> Self {
         let whole = Self::default();
         Self { weight: whole.weight.min(stripes * WEIGHT_PER_STRIPE), ..whole }
@@ -37,7 +38,7 @@ impl WindowSize {
 
 #[derive(Clone, Copy, Debug, Default)]
 struct FoldEnd {
-    mark: Watermark,
+    watermark: Watermark,
     time: LogTime,
     weight: u64,
 }
@@ -54,45 +55,44 @@ impl ConflictWindow {
         Self { size, ends: VecDeque::from([FoldEnd::default()]) }
     }
 
-    /// The horizon for the fold that comes next: the last end that is out of its reach.
+    /// The horizon for the next fold: the end of the last fold that falls outside its window.
     pub fn horizon_for(&self, next: &FoldLayout) -> Watermark {
-        self.ends[self.out_of(self.size, next.time, next.weight).saturating_sub(1)].mark
+        self.ends[self.outside(self.size, next.time, next.weight).saturating_sub(1)].watermark
     }
 
-    /// Takes in a fold, with the horizon that was found for it here or by another certifier.
+    /// Adds a certified fold, with the horizon in its verdict batch.
     pub fn advance(&mut self, fold: FoldNumber, layout: &FoldLayout, horizon: Watermark) {
         self.extend(fold, layout);
         self.settle(horizon);
     }
 
-    /// Takes in a fold that may yet be replaced, in place of any that it had from there on.
+    /// Adds a fold that may not be committed, replacing any with the same or a later number.
     pub fn extend(&mut self, fold: FoldNumber, layout: &FoldLayout) {
         self.cut_back_to(fold.previous());
-        let mark = Watermark { fold, position: layout.through };
-        self.ends.push_back(FoldEnd { mark, time: layout.time, weight: layout.weight });
+        let watermark = Watermark { fold, position: layout.through };
+        self.ends.push_back(FoldEnd { watermark, time: layout.time, weight: layout.weight });
     }
 
     pub fn cut_back_to(&mut self, fold: FoldNumber) {
-        self.ends.truncate(self.ends.partition_point(|end| end.mark.fold <= fold).max(1));
+        self.ends.truncate(self.ends.partition_point(|end| end.watermark.fold <= fold).max(1));
     }
 
-    /// Moves the horizon to that of a fold which has been ruled on.
+    /// Moves the horizon to that of a fold that has been certified.
     pub fn settle(&mut self, horizon: Watermark) {
-        while self.ends.pop_front_if(|end| end.mark.fold <= horizon.fold).is_some() {}
-        self.ends.push_front(FoldEnd { mark: horizon, ..FoldEnd::default() });
+        while self.ends.pop_front_if(|end| end.watermark.fold <= horizon.fold).is_some() {}
+        self.ends.push_front(FoldEnd { watermark: horizon, ..FoldEnd::default() });
     }
 
-    /// Reads from here on have at least four fifths of the window left in which to be judged.
+    /// Reads from here on have at least four fifths of the window left in which to be certified.
     pub fn fresh_from(&self) -> Position {
         let last = self.ends.back().expect("there is always a horizon");
         let fifth = WindowSize { time: self.size.time / 5, weight: self.size.weight / 5 };
-        self.ends[self.out_of(fifth, last.time, last.weight).saturating_sub(1)].mark.position
+        self.ends[self.outside(fifth, last.time, last.weight).saturating_sub(1)].watermark.position
     }
 
-    /// How many ends are further than `size` behind the given point.
-    fn out_of(&self, reach: WindowSize, time: LogTime, weight: u64) -> usize {
-        self.ends.partition_point(|end| {
-            time - end.time > reach.time || weight - end.weight > reach.weight
-        })
+    /// How many folds end more than `size` before the given point.
+    fn outside(&self, size: WindowSize, time: LogTime, weight: u64) -> usize {
+        self.ends
+            .partition_point(|end| time - end.time > size.time || weight - end.weight > size.weight)
     }
 }

@@ -29,12 +29,13 @@ struct StoryHarness {
     cluster: Cluster,
     screens: Vec<Screen>,
     certifier: Certifier,
-    /// It never rules, and must end up knowing the same.
-    copyist: Certifier,
+    /// Only adopts the other's verdicts, and must end up in the same state. They swap after each
+    /// fold.
+    adopter: Certifier,
     window: ConflictWindow,
     layout: FoldLayout,
     fold: FoldNumber,
-    /// Of all the questions to screens so far.
+    /// The size of all the screen requests so far.
     asked_bytes: usize,
 }
 
@@ -50,7 +51,7 @@ impl StoryHarness {
             screens: cluster.stripes().map(|_| Screen::default()).collect(),
             cluster,
             certifier: Certifier::default(),
-            copyist: Certifier::default(),
+            adopter: Certifier::default(),
             window: ConflictWindow::new(WindowSize {
                 time: Duration::from_secs(5),
                 ..WindowSize::default()
@@ -76,7 +77,7 @@ impl StoryHarness {
                 None
             }
             ["transact", name, ref clauses @ ..] => {
-                let verdict = self.settle(proposal(name, clauses)).0;
+                let verdict = self.send_until_final(proposal(name, clauses)).0;
                 Some(format!("{name} {}", describe(&verdict)))
             }
             ["import", name, recipe] => {
@@ -88,8 +89,9 @@ impl StoryHarness {
         }
     }
 
-    /// Sends it again for as long as it is over its budget, as a gateway does. Also counts the sends.
-    fn settle(&mut self, mut proposal: Proposal) -> (Verdict, usize) {
+    /// Resends while it is over budget, as a gateway does. Returns the verdict and the number of
+    /// sends.
+    fn send_until_final(&mut self, mut proposal: Proposal) -> (Verdict, usize) {
         for sends in 1.. {
             let verdict = self.fold(None, vec![proposal.clone()]).remove(0);
             let Err(DenialReason::OverBudget(budget)) = verdict.result else {
@@ -112,14 +114,14 @@ impl StoryHarness {
         }
         let proposals =
             vec![(Region(0), position, Proposals::pack(proposals, self.cluster.attributes()))];
-        let proposal_batch =
+        let batch =
             ProposalBatch { layout: self.layout.clone(), proposals, ..ProposalBatch::default() };
         let horizon = self.window.horizon_for(&self.layout);
         self.window.advance(self.fold, &self.layout, horizon);
-        // One that knows nothing, so that every question is asked.
+        // An empty filter, so that every probe is sent.
         let mut filter = WriteFilter::new(self.screens.len());
         filter.skip_through(self.layout.through);
-        let mut certification = Certification::new(proposal_batch, horizon, &self.cluster, &filter);
+        let mut certification = Certification::new(batch, horizon, &self.cluster, &filter);
         for stripe in certification.unanswered().to_vec() {
             let screen = &mut self.screens[stripe.index()];
             screen.forget_through(horizon.position);
@@ -127,9 +129,9 @@ impl StoryHarness {
             certification.answer(stripe, screen.answer(certification.probes(stripe)).unwrap());
         }
         let verdict_batch = self.certifier.certify_fold(certification);
-        self.copyist.adopt(&verdict_batch);
-        assert_eq!(checkpoint(&mut self.certifier), checkpoint(&mut self.copyist));
-        std::mem::swap(&mut self.certifier, &mut self.copyist);
+        self.adopter.adopt(&verdict_batch);
+        assert_eq!(checkpoint(&mut self.certifier), checkpoint(&mut self.adopter));
+        std::mem::swap(&mut self.certifier, &mut self.adopter);
         verdict_batch.verdicts
     }
 }
@@ -207,7 +209,7 @@ fn proposal(name: &str, clauses: &[&str]) -> Proposal {
                     .writes
                     .push(WriteIntent { target, ..edit(field("_.holder"), Edit::Remove) });
             }
-            ("fence", prefix) => transaction.key_scope = KeyScope::Prefixes([prefix.into()].into()),
+            ("scope", prefix) => transaction.key_scope = KeyScope::Prefixes([prefix.into()].into()),
             ("remove", entity) => {
                 let target = WriteTarget::Key(entity.into());
                 transaction.writes.push(WriteIntent { target, remove: true, edits: Vec::new() });
@@ -247,62 +249,56 @@ fn describe(verdict: &Verdict) -> String {
             changes.iter().map(|(name, new)| format!(" {entity}.{name}:{}", show(new.as_ref())));
         removed.then(|| format!(" -{entity}")).into_iter().chain(changes).collect::<String>()
     };
-    match &verdict.result {
-        Ok(Outcome::Committed { position }) => {
+    let outcome = match &verdict.result {
+        Ok(outcome) => outcome,
+        Err(denial) => return format!("denied: {denial:?}"),
+    };
+    let at = outcome.position();
+    let why = |reason: &Decline| match reason {
+        Decline::Condition { index, found } => {
+            format!("condition {index} met {}", show(found[0].1.as_ref()))
+        }
+        Decline::WrongType { field, .. } => format!("{field} has the wrong type"),
+        Decline::Overflow { field, .. } => format!("{field} would overflow"),
+    };
+    let writes = String::from_iter(verdict.writes.iter().map(write));
+    match outcome {
+        Outcome::Committed { .. } => format!("committed at {at}{writes}"),
+        Outcome::Rejected { conflicts, .. } => {
             format!(
-                "committed at {position}{}",
-                verdict.writes.iter().map(write).collect::<String>()
+                "rejected at {at}: {}",
+                Vec::from_iter(conflicts.iter().map(conflict)).join(", ")
             )
         }
-        Ok(Outcome::Rejected { position, conflicts, .. }) => {
-            format!(
-                "rejected at {position}: {}",
-                conflicts.iter().map(conflict).collect::<Vec<_>>().join(", ")
-            )
-        }
-        Ok(Outcome::Declined { position, reason, .. }) => match reason {
-            Decline::Condition { index, found } => {
-                format!(
-                    "declined at {position}: condition {index} met {}",
-                    show(found[0].1.as_ref())
-                )
-            }
-            Decline::WrongType { field, .. } => {
-                format!("declined at {position}: {field} has the wrong type")
-            }
-            Decline::Overflow { field, .. } => {
-                format!("declined at {position}: {field} would overflow")
-            }
-        },
-        Ok(Outcome::Expired { position }) => format!("expired at {position}"),
-        Err(denial) => format!("denied: {denial:?}"),
+        Outcome::Declined { reason, .. } => format!("declined at {at}: {}", why(reason)),
+        Outcome::Expired { .. } => format!("expired at {at}"),
     }
 }
 
 /// Stories are separated by blank lines, and each starts from an empty log.
-fn tell(stories: &str) {
+fn run_stories(stories: &str) {
     for story in stories.split("\n\n") {
-        let (script, expected) = story.split_once("---\n").expect("a story has an ending");
-        let mut bench = StoryHarness::new();
+        let (script, expected) = story.split_once("---\n").expect("a story has expected results");
+        let mut harness = StoryHarness::new();
         let lines = script.lines().filter(|line| !line.starts_with('#'));
-        let told: Vec<String> = lines.filter_map(|line| bench.run(line)).collect();
-        assert_eq!(told, expected.lines().collect::<Vec<_>>(), "in:\n{script}");
+        let results: Vec<String> = lines.filter_map(|line| harness.run(line)).collect();
+        assert_eq!(results, expected.lines().collect::<Vec<_>>(), "in:\n{script}");
     }
 }
 
 #[test]
 fn conflicts() {
-    tell(include_str!("stories/conflicts.txt"));
+    run_stories(include_str!("stories/conflicts.txt"));
 }
 
 #[test]
 fn conditions() {
-    tell(include_str!("stories/conditions.txt"));
+    run_stories(include_str!("stories/conditions.txt"));
 }
 
 #[test]
 fn resends_and_expiry() {
-    tell(include_str!("stories/resends.txt"));
+    run_stories(include_str!("stories/resends.txt"));
 }
 
 /// Were the resend to commit, a caller who was told `invalid` would have changed something.
@@ -310,7 +306,7 @@ fn resends_and_expiry() {
 fn a_transaction_that_is_too_large_is_not_declined_and_stays_without_effect() {
     let large = "x".repeat(1 << 20);
     for clauses in ["if=a.x!null if=b.x!null if=c.x!null", "copy=d.x:a.x copy=d.y:a.x"] {
-        tell(&format!(
+        run_stories(&format!(
             "write a.x:{large}\nwrite b.x:{large}\nwrite c.x:{large}\ntransact first {clauses}\n\
              write a.x:1\nwrite b.x:1\ntransact first {clauses}\n\
              ---\nfirst denied: TooLarge\nfirst denied: TooLarge"
@@ -330,31 +326,32 @@ fn a_transaction_costs_its_fold_only_its_budget_and_can_come_again_with_more() {
         (&[&transacted], "copy=scan/2.image:scan/1.image"),
     ];
     for (lines, clause) in scripts {
-        let mut bench = StoryHarness::new();
-        lines.iter().for_each(|line| drop(bench.run(line)));
+        let mut harness = StoryHarness::new();
+        lines.iter().for_each(|line| drop(harness.run(line)));
         let costly = |n: usize| proposal(&n.to_string(), &[clause]);
-        let verdicts = bench.fold(None, (0..200).map(costly).collect());
+        let verdicts = harness.fold(None, (0..200).map(costly).collect());
         assert!(codec::encoded_len(&verdicts) < 200 * Proposal::FREE_BYTES);
-        let (verdict, sends) = bench.settle(costly(199));
+        let (verdict, sends) = harness.send_until_final(costly(199));
         assert!(
             verdict.result.is_ok_and(|it| !matches!(it, Outcome::Expired { .. })) && sends <= 3
         );
     }
 }
 
-/// The greedy ones find so little each that, had they shared an allowance, they would have left none.
+/// Had the costly transactions shared one budget with the bystander, they would have left it none.
 #[test]
 fn a_transaction_is_certified_alike_whatever_the_others_in_its_fold_cost() {
     for write in ["write ", "transact first set="] {
-        let mut bench = StoryHarness::new();
-        bench.run(&format!("{write}scan/1.image:{}", "x".repeat(1 << 20)));
-        bench.run(&format!("{write}scan/1.note:{}", "x".repeat(1_000)).replace("first", "second"));
+        let mut harness = StoryHarness::new();
+        harness.run(&format!("{write}scan/1.image:{}", "x".repeat(1 << 20)));
+        harness
+            .run(&format!("{write}scan/1.note:{}", "x".repeat(1_000)).replace("first", "second"));
         let greedy = |n: usize| {
             let read = if n < 40 { "read=scan/1@0" } else { "read=scan/1.note@0" };
             Proposal { budget: 2 << 20, ..proposal(&n.to_string(), &[read]) }
         };
-        let innocent = proposal("innocent", &["read=scan/1.note@0"]);
-        let verdicts = bench.fold(None, (0..2_100).map(greedy).chain([innocent]).collect());
+        let bystander = proposal("bystander", &["read=scan/1.note@0"]);
+        let verdicts = harness.fold(None, (0..2_100).map(greedy).chain([bystander]).collect());
         assert!(matches!(verdicts[2_100].result, Ok(Outcome::Rejected { .. })));
     }
 }
@@ -364,9 +361,9 @@ fn a_transaction_is_certified_alike_whatever_the_others_in_its_fold_cost() {
 fn a_budget_runs_out_at_the_same_byte_in_every_build() {
     for write in ["write ", "transact first set="] {
         let result = |bytes: usize, clause| {
-            let mut bench = StoryHarness::new();
-            bench.run(&format!("{write}e.a:{}", "x".repeat(bytes)));
-            bench.fold(None, vec![proposal("t", &[clause])]).remove(0).result.err()
+            let mut harness = StoryHarness::new();
+            harness.run(&format!("{write}e.a:{}", "x".repeat(bytes)));
+            harness.fold(None, vec![proposal("t", &[clause])]).remove(0).result.err()
         };
         let read = [2_048, 2_049].map(|bytes| result(bytes, "read=e.a@0"));
         assert_eq!(read, [None, Some(DenialReason::OverBudget(3_220))]);
@@ -379,11 +376,11 @@ fn a_budget_runs_out_at_the_same_byte_in_every_build() {
 
 #[test]
 fn what_several_screens_find_for_one_transaction_counts_together() {
-    let mut bench = StoryHarness::new();
+    let mut harness = StoryHarness::new();
     let reads: Vec<String> = (0..12).map(|n| format!("read=e{n}.a@0")).collect();
-    (0..12).for_each(|n| drop(bench.run(&format!("write e{n}.a:{}", "x".repeat(300)))));
+    (0..12).for_each(|n| drop(harness.run(&format!("write e{n}.a:{}", "x".repeat(300)))));
     let proposal = proposal("t", &reads.iter().map(String::as_str).collect::<Vec<_>>());
-    let (verdict, sends) = bench.settle(proposal);
+    let (verdict, sends) = harness.send_until_final(proposal);
     assert!(
         matches!(verdict.result, Ok(Outcome::Rejected { conflicts, .. }) if conflicts.len() == 12)
     );
@@ -392,15 +389,15 @@ fn what_several_screens_find_for_one_transaction_counts_together() {
 
 #[test]
 fn a_transaction_that_no_budget_would_cover_gets_a_final_answer() {
-    let mut bench = StoryHarness::new();
-    (0..9).for_each(|n| drop(bench.run(&format!("write e.a{n}:{}", "x".repeat(1 << 20)))));
-    let (verdict, sends) = bench.settle(proposal("t", &["read=e@0"]));
+    let mut harness = StoryHarness::new();
+    (0..9).for_each(|n| drop(harness.run(&format!("write e.a{n}:{}", "x".repeat(1 << 20)))));
+    let (verdict, sends) = harness.send_until_final(proposal("t", &["read=e@0"]));
     assert!(matches!(verdict.result, Ok(Outcome::Expired { .. })) && sends <= 5, "{sends} sends");
 }
 
 /// An `add` spells its key once in the log, however many attributes it has.
 #[test]
-fn a_question_to_a_screen_is_no_larger_than_its_transaction() {
+fn a_screen_request_is_no_larger_than_its_transaction() {
     let edits = (0..1_024).map(|n| (format!("{n}").into(), Edit::Add(1.into()))).collect();
     let writes = vec![WriteIntent {
         target: WriteTarget::Key("k".repeat(512).into()),
@@ -411,9 +408,9 @@ fn a_question_to_a_screen_is_no_larger_than_its_transaction() {
     let transaction = Transaction { writes, ..Transaction::default() };
     let budget = transaction.cost() as u32;
     let command = Command::Transact { transaction, pre_read: Some(pre_read) };
-    let (mut bench, proposal) =
+    let (mut harness, proposal) =
         (StoryHarness::new(), Proposal { budget, command, ..proposal("t", &[]) });
     let logged = codec::encoded_len(&proposal);
-    assert_eq!(bench.settle(proposal).1, 1);
-    assert!((1..logged).contains(&bench.asked_bytes), "{} bytes were asked", bench.asked_bytes);
+    assert_eq!(harness.send_until_final(proposal).1, 1);
+    assert!((1..logged).contains(&harness.asked_bytes), "{} bytes were asked", harness.asked_bytes);
 }

@@ -1,4 +1,4 @@
-//! Three regions take turns on one container's slot, told only what a real certifier rules.
+//! Three regions take turns on one container's slot, driven only by a real certifier's verdicts.
 
 use std::time::Duration;
 
@@ -27,7 +27,7 @@ struct TurnsHarness {
     head: Position,
     elapsed: Duration,
     /// By caller, and not yet looked at.
-    turn_signals: Vec<(u64, TurnSignal)>,
+    signals: Vec<(u64, TurnSignal)>,
 }
 
 impl TurnsHarness {
@@ -38,30 +38,28 @@ impl TurnsHarness {
             turns: (0..3).map(|region| TurnScheduler::new(Region(region))).collect(),
             head: Position::ZERO,
             elapsed: Duration::ZERO,
-            turn_signals: Vec::new(),
+            signals: Vec::new(),
         }
     }
 
     fn hot() -> Self {
         let mut regions = Self::cold();
-        regions.fight_over(HOT, 4);
+        regions.contend_for(HOT, 4);
         assert_eq!(regions.hot_fields(), [slot(HOT)]);
         regions
     }
 
     /// Caller 0 wins, and these wait, in this order.
-    fn with_line(callers: &[u64]) -> Self {
+    fn with_queue(callers: &[u64]) -> Self {
         let mut regions = Self::hot();
         let read = regions.head;
-        let turn_claims: Vec<_> =
+        let claims: Vec<_> =
             [0].iter().chain(callers).map(|it| (*it, regions.enter(*it))).collect();
-        turn_claims
-            .into_iter()
-            .for_each(|(caller, turn_claim)| regions.log(caller, HOT, read, turn_claim, None));
+        claims.into_iter().for_each(|(caller, claim)| regions.log(caller, HOT, read, claim, None));
         regions
     }
 
-    fn fight_over(&mut self, entity: &str, losers: u64) {
+    fn contend_for(&mut self, entity: &str, losers: u64) {
         let read = self.head;
         (0..=losers).for_each(|caller| self.log(100 + caller, entity, read, None, None));
     }
@@ -71,7 +69,7 @@ impl TurnsHarness {
         who: u64,
         entity: &str,
         read: Position,
-        turn_claim: Option<TurnClaim>,
+        claim: Option<TurnClaim>,
         seen: Option<PreRead>,
     ) {
         let reads = vec![Read {
@@ -85,7 +83,7 @@ impl TurnsHarness {
         let transaction =
             Transaction { reads, conditions: Vec::new(), writes, ..Default::default() };
         let proposal = Proposal {
-            caller: ReplyTo { gateway: 0, correlation_id: CorrelationId(who), turn_claim },
+            caller: ReplyTo { gateway: 0, correlation_id: CorrelationId(who), turn_claim: claim },
             idempotency_key: idempotency_key(who, self.head.0),
             deadline: LogTime::NEVER,
             budget: transaction.cost() as u32,
@@ -93,39 +91,31 @@ impl TurnsHarness {
         };
         self.head += 1;
         let proposals = Proposals::pack([proposal], self.cluster.attributes());
-        self.rule(vec![(Region((who % 3) as u8), self.head, proposals)]);
+        self.certify(vec![(Region((who % 3) as u8), self.head, proposals)]);
     }
 
     fn wait(&mut self, ms: u64) {
         self.elapsed += Duration::from_millis(ms);
-        self.rule(Vec::new());
+        self.certify(Vec::new());
     }
 
-    fn rule(&mut self, proposals: Vec<(Region, Position, Proposals)>) {
+    fn certify(&mut self, proposals: Vec<(Region, Position, Proposals)>) {
         let time = LogTime::ZERO + self.elapsed;
-        let proposal_batch = ProposalBatch {
-            layout: FoldLayout { through: self.head, time, ..FoldLayout::default() },
-            proposals,
-            ..ProposalBatch::default()
-        };
+        let layout = FoldLayout { through: self.head, time, ..FoldLayout::default() };
+        let batch = ProposalBatch { layout, proposals, ..ProposalBatch::default() };
         let filter = WriteFilter::new(self.cluster.stripes().len());
-        let verdict_batch = self.certifier.certify_fold(Certification::new(
-            proposal_batch,
-            Watermark::default(),
-            &self.cluster,
-            &filter,
-        ));
+        let certification = Certification::new(batch, Watermark::default(), &self.cluster, &filter);
+        let verdict_batch = self.certifier.certify_fold(certification);
         let now = Instant::ZERO + self.elapsed;
         self.turns.iter_mut().for_each(|turns| turns.learn(now, &verdict_batch, &self.certifier));
-        self.listen();
+        self.collect_signals();
     }
 
-    fn listen(&mut self) {
+    fn collect_signals(&mut self) {
         for (region, turns) in (0..).zip(&mut self.turns) {
-            for (_, CorrelationId(caller), turn_signal) in turns.tick(Instant::ZERO + self.elapsed)
-            {
-                assert_eq!(caller % 3, region, "a region speaks only to its own callers");
-                self.turn_signals.push((caller, turn_signal));
+            for (_, CorrelationId(caller), signal) in turns.tick(Instant::ZERO + self.elapsed) {
+                assert_eq!(caller % 3, region, "a region signals only its own callers");
+                self.signals.push((caller, signal));
             }
         }
     }
@@ -137,21 +127,12 @@ impl TurnsHarness {
         timeout: Duration,
     ) -> Option<TurnSignal> {
         let (correlation_id, wait_queue) = (CorrelationId(caller), WaitQueueId::of(&slot(HOT)));
-        let turn_request = TurnRequest {
-            correlation_id,
-            wait_queue,
-            read: self.head,
-            idempotency_key: Some(idempotency_key),
-            timeout,
-        };
-        self.turns[caller as usize % 3].request_turn(
-            Instant::ZERO + self.elapsed,
-            0,
-            turn_request,
-            &self.certifier,
-        );
-        self.listen();
-        self.turn_signals.pop_if(|(to, _)| *to == caller).map(|(_, turn_signal)| turn_signal)
+        let (read, idempotency_key) = (self.head, Some(idempotency_key));
+        let request = TurnRequest { correlation_id, wait_queue, read, idempotency_key, timeout };
+        let now = Instant::ZERO + self.elapsed;
+        self.turns[caller as usize % 3].request_turn(now, 0, request, &self.certifier);
+        self.collect_signals();
+        self.signals.pop_if(|(to, _)| *to == caller).map(|(_, signal)| signal)
     }
 
     fn turn_request(&mut self, caller: u64, timeout: Duration) -> Option<TurnSignal> {
@@ -161,25 +142,21 @@ impl TurnsHarness {
     #[track_caller]
     fn enter(&mut self, caller: u64) -> Option<TurnClaim> {
         match self.turn_request(caller, LONG) {
-            Some(TurnSignal::Enter(turn_claim)) => turn_claim,
+            Some(TurnSignal::Enter(claim)) => claim,
             other => panic!("{caller} got {other:?}"),
         }
     }
 
     #[track_caller]
     fn take_turn(&mut self, caller: u64) {
-        let turn_claim = self.enter(caller);
-        assert!(
-            turn_claim.is_some_and(|turn_claim| turn_claim.turn.is_some()),
-            "it is not the turn of {caller}"
-        );
-        self.log(caller, HOT, self.head, turn_claim, None);
+        let claim = self.enter(caller);
+        assert!(claim.is_some_and(|claim| claim.turn.is_some()), "it is not the turn of {caller}");
+        self.log(caller, HOT, self.head, claim, None);
     }
 
     fn released(&mut self) -> Vec<u64> {
-        let released = self
-            .turn_signals
-            .extract_if(.., |(_, turn_signal)| matches!(turn_signal, TurnSignal::Release(_)));
+        let released =
+            self.signals.extract_if(.., |(_, signal)| matches!(signal, TurnSignal::Release(_)));
         released.map(|(caller, _)| caller).collect()
     }
 
@@ -197,42 +174,42 @@ fn idempotency_key(caller: u64, sequence: u64) -> IdempotencyKey {
 }
 
 #[test]
-fn losers_hear_one_at_a_time_in_log_order_whatever_their_regions() {
-    let mut regions = TurnsHarness::with_line(&[2, 1, 5, 3]);
+fn losers_are_released_one_at_a_time_in_log_order_whatever_their_regions() {
+    let mut regions = TurnsHarness::with_queue(&[2, 1, 5, 3]);
     for caller in [2, 1, 5, 3] {
         assert_eq!(regions.released(), [caller]);
         regions.take_turn(caller);
     }
-    assert_eq!(regions.turn_signals, []);
+    assert_eq!(regions.signals, []);
 }
 
 #[test]
-fn a_newcomer_waits_at_the_entry_queue_until_it_cannot_beat_the_turn() {
-    let mut regions = TurnsHarness::with_line(&[2, 1]);
+fn a_newcomer_waits_in_the_entry_queue_until_it_cannot_beat_the_turn() {
+    let mut regions = TurnsHarness::with_queue(&[2, 1]);
     assert_eq!((regions.released(), regions.turn_request(3, LONG)), (vec![2], None));
     regions.take_turn(2);
     assert_eq!(regions.released(), [1]);
     assert!(matches!(
-        regions.turn_signals[..],
+        regions.signals[..],
         [(3, TurnSignal::Enter(Some(TurnClaim { turn: None, .. })))]
     ));
 }
 
 #[test]
-fn a_caller_who_is_beaten_in_its_turn_keeps_it_but_not_for_ever() {
-    let mut regions = TurnsHarness::with_line(&[2, 1]);
+fn a_caller_who_is_rejected_in_its_turn_keeps_it_but_not_for_ever() {
+    let mut regions = TurnsHarness::with_queue(&[2, 1]);
     for _ in 0..3 {
         assert_eq!(regions.released(), [2]);
-        let (read, turn_claim) = (regions.head, regions.enter(2));
+        let (read, claim) = (regions.head, regions.enter(2));
         regions.log(100, HOT, read, None, None);
-        regions.log(2, HOT, read, turn_claim, None);
+        regions.log(2, HOT, read, claim, None);
     }
     assert_eq!(regions.released(), [1]);
 }
 
 #[test]
-fn an_unused_turn_lapses_and_a_second_lets_everyone_go() {
-    let mut regions = TurnsHarness::with_line(&[2, 1, 3, 6]);
+fn an_unused_turn_times_out_and_a_second_releases_everyone() {
+    let mut regions = TurnsHarness::with_queue(&[2, 1, 3, 6]);
     regions.wait(200);
     assert_eq!(regions.released(), [2]);
     regions.wait(50);
@@ -243,18 +220,18 @@ fn an_unused_turn_lapses_and_a_second_lets_everyone_go() {
 
 #[test]
 fn a_neighbour_may_have_a_turn_that_is_not_taken_up() {
-    let mut regions = TurnsHarness::with_line(&[2, 1]);
+    let mut regions = TurnsHarness::with_queue(&[2, 1]);
     assert_eq!((regions.released(), regions.turn_request(5, LONG)), (vec![2], None));
     regions.wait(30);
     assert!(matches!(
-        regions.turn_signals[..],
+        regions.signals[..],
         [(5, TurnSignal::Enter(Some(TurnClaim { turn: Some(_), .. })))]
     ));
 }
 
 #[test]
 fn only_those_who_cannot_wait_are_refused_and_never_a_resend() {
-    let mut regions = TurnsHarness::with_line(&Vec::from_iter(1..=30));
+    let mut regions = TurnsHarness::with_queue(&Vec::from_iter(1..=30));
     assert_eq!((regions.released(), regions.turn_request(33, LONG)), (vec![1], None));
     assert!(matches!(regions.turn_request(36, Duration::from_secs(1)), Some(TurnSignal::Full(_))));
     // It has overflowed, and is to be kept short.
@@ -266,8 +243,8 @@ fn only_those_who_cannot_wait_are_refused_and_never_a_resend() {
 }
 
 #[test]
-fn those_who_find_the_line_overflowing_are_told_to_come_back_one_after_another() {
-    let mut regions = TurnsHarness::with_line(&Vec::from_iter(1..=30));
+fn those_who_find_the_queue_overflowing_are_told_to_come_back_one_after_another() {
+    let mut regions = TurnsHarness::with_queue(&Vec::from_iter(1..=30));
     assert_eq!(regions.released(), [1]);
     let hints = Vec::from_iter((11..111).map(|nth| {
         match regions.turn_request(3 * nth, Duration::from_secs(1)) {
@@ -282,23 +259,23 @@ fn those_who_find_the_line_overflowing_are_told_to_come_back_one_after_another()
 #[test]
 fn conflicts_with_plain_writes_are_reported_but_make_nobody_wait() {
     let mut regions = TurnsHarness::cold();
-    regions.fight_over("container/2", 0);
+    regions.contend_for("container/2", 0);
     let (entity, attribute, overtaken_at) = (HOT.into(), Some("slot".into()), regions.head);
     let overtaken = Some(vec![Conflict { entity, attribute, overtaken_at, value: None }]);
     let seen = PreRead { position: overtaken_at, inputs: Vec::new(), overtaken };
     (0..10).for_each(|who| regions.log(who, HOT, Position::ZERO, None, Some(seen.clone())));
     assert_eq!(regions.hot_fields(), []);
-    let [spot] = regions.turns[0].hottest() else { panic!("one field has had conflicts") };
-    assert_eq!((&*spot.entity, spot.conflicts_per_s), (HOT, 5.0));
+    let [hotspot] = regions.turns[0].hottest() else { panic!("one field has had conflicts") };
+    assert_eq!((&*hotspot.entity, hotspot.conflicts_per_s), (HOT, 5.0));
 }
 
 #[test]
 fn a_hot_field_is_found_among_any_number_of_others_and_then_forgotten() {
     let mut regions = TurnsHarness::cold();
-    (0..5_000).for_each(|number| regions.fight_over(&format!("shipment/{number}"), 1));
-    regions.fight_over(HOT, 4);
+    (0..5_000).for_each(|number| regions.contend_for(&format!("shipment/{number}"), 1));
+    regions.contend_for(HOT, 4);
     assert_eq!(regions.hot_fields(), [], "the table is full until it is reviewed");
-    regions.fight_over(HOT, 4);
+    regions.contend_for(HOT, 4);
     assert_eq!(regions.hot_fields(), [slot(HOT)]);
     for _ in 0..50 {
         regions.wait(100);

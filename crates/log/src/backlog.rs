@@ -1,14 +1,17 @@
-//! Folds a backlog with the capacity that the other regions have left, and no more.
+//! Rate-limits the folding of a region's backlog, so that it uses only the other regions' spare
+//! capacity.
 //!
-//! A region with no voter that is level has a backlog, and two rules hold for it.
+//! A region has a backlog while none of its voters is caught up, as after a partition. Then:
 //!
-//! - **It is folded only as far as a quorum in each other region is ready,** so no fold waits at a
-//!   gate for it. Its last round trip's worth is exempt, or it would stay that far behind for ever.
-//! - **It is folded on [credit](meridian_protocol::credit),** by the longest queue of any voter's lane.
+//! - **Its log is folded only as far as a quorum in each other region is ready,** so that no fold
+//!   waits at a gate. The last round trip's worth is exempt, or the region would stay that far
+//!   behind for ever.
+//! - **It is folded on [credit],** set by the longest queue in any
+//!   voter's lane.
 //!
-//! A voter that falls silent or behind in the meantime counts as a full queue, since it could never
-//! catch up with a log that goes as fast as its peers can take it. But one straggler is passed over
-//! in the end.
+//! A voter that goes silent or falls behind meanwhile counts as a full queue, since it could never
+//! catch up with a log that runs at its peers' full speed. One straggler is ignored after a
+//! timeout.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,15 +23,15 @@ use meridian_replication::{CatchUpCredit, CommittedTape};
 
 use crate::BlockHeader;
 
-/// How long a voter is waited for. A region that was level this recently has had only a hiccup, and
-/// is not made to wait as long again for anyone.
+/// How long a straggler is waited for. A region that was caught up within this time has had only a
+/// brief outage, and does not wait for stragglers.
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub struct BacklogLimiter {
-    /// To the furthest voter. Its owner keeps this up.
+    /// The round trip to the furthest voter. The hub keeps this up to date.
     pub round_trip: Duration,
-    /// Of one region's voters.
+    /// A majority of one region's voters.
     quorum: usize,
     voters: BTreeMap<Peer, VoterReadiness>,
     /// For each region.
@@ -38,21 +41,22 @@ pub struct BacklogLimiter {
 #[derive(Debug)]
 struct VoterReadiness {
     report: Readiness,
-    heard: Instant,
-    /// When it last said that it was level.
+    reported_at: Instant,
+    /// When the voter last reported that it was caught up.
     caught_up_at: Option<Instant>,
-    /// When it last had room for more of a backlog.
+    /// When its queue was last short enough to take more of a backlog.
     had_room: Instant,
 }
 
 impl VoterReadiness {
     fn is_caught_up(&self, now: Instant) -> bool {
-        self.report.health == RegionHealth::Open && now - self.heard < FAILURE_TIMEOUT
+        self.report.health == RegionHealth::Open && now - self.reported_at < FAILURE_TIMEOUT
     }
 
-    /// It is level, or lately was, long after the region with the backlog had ceased to be.
-    fn is_awaited(&self, now: Instant, region_level_at: Option<Instant>) -> bool {
-        let is_later = self.caught_up_at > region_level_at.map(|at| at + TIMEOUT);
+    /// Whether the backlog waits for this voter: it is caught up, or was recently and long after
+    /// the region with the backlog fell behind.
+    fn is_awaited(&self, now: Instant, region_caught_up_at: Option<Instant>) -> bool {
+        let is_later = self.caught_up_at > region_caught_up_at.map(|at| at + TIMEOUT);
         let may_return =
             is_recent(now, self.caught_up_at) && self.report.health != RegionHealth::CutOff;
         self.is_caught_up(now) || (is_later && may_return)
@@ -67,10 +71,10 @@ impl VoterReadiness {
 struct RegionBacklog {
     /// How far the other regions are ready; `None` if none of them is waited for.
     ready: Option<BlockNumber>,
-    /// How far its own region says that it goes.
+    /// The end of the region's log, as its own voters report it.
     end: BlockNumber,
     catch_up: CatchUpCredit,
-    /// The last block that has been paid for.
+    /// The last block that credit has been spent on.
     paid: BlockNumber,
     wake_at: Option<Instant>,
 }
@@ -85,21 +89,22 @@ impl BacklogLimiter {
         }
     }
 
-    /// Takes in any voter's report, this one's too.
+    /// Records a report from any voter, including this one.
     pub fn on_readiness(&mut self, now: Instant, from: Peer, report: Readiness) {
         let last = self.voters.get(&from);
         let caught_up_at = (report.health == RegionHealth::Open).then_some(now);
         let caught_up_at = caught_up_at.or(last.and_then(|voter| voter.caught_up_at));
         let full = last.filter(|_| report.queue > credit::BACKLOG);
         let had_room = full.map_or(now, |voter| voter.had_room);
-        self.voters.insert(from, VoterReadiness { report, heard: now, caught_up_at, had_room });
+        self.voters
+            .insert(from, VoterReadiness { report, reported_at: now, caught_up_at, had_room });
         for region in (0..self.backlogs.len() as u8).map(Region) {
             self.review(now, region);
         }
     }
 
-    /// How far this voter may now fold a region, if not as far as it can. Call it on every tick,
-    /// with how far it has `folded` the region if it leads.
+    /// How far a region may be folded now; `None` for no limit. Call it on every tick. `folded` is
+    /// how far this voter has folded the region, if it is the leader.
     pub fn limit(
         &mut self,
         now: Instant,
@@ -121,9 +126,12 @@ impl BacklogLimiter {
         Some(backlog.paid)
     }
 
-    /// What a voter said last, if that was lately.
+    /// A voter's last report, if it is recent.
     pub fn readiness(&self, now: Instant, voter: Peer) -> Option<&Readiness> {
-        self.voters.get(&voter).filter(|it| now - it.heard < FAILURE_TIMEOUT).map(|it| &it.report)
+        self.voters
+            .get(&voter)
+            .filter(|it| now - it.reported_at < FAILURE_TIMEOUT)
+            .map(|it| &it.report)
     }
 
     pub(crate) fn has_backlog(&self, region: Region) -> bool {
@@ -142,8 +150,8 @@ impl BacklogLimiter {
             self.backlogs[region.index()] = None;
             return;
         }
-        let level_at = voters_of(region).filter_map(|voter| voter.caught_up_at).max();
-        let is_awaited = |voter: &&VoterReadiness| voter.is_awaited(now, level_at);
+        let caught_up_at = voters_of(region).filter_map(|voter| voter.caught_up_at).max();
+        let is_awaited = |voter: &&VoterReadiness| voter.is_awaited(now, caught_up_at);
         let ready_of = |voter: &VoterReadiness| voter.report.ready.get(region.index()).copied();
         let ready_in = |other| {
             let mut ready: Vec<_> = voters_of(other).filter(is_awaited).map(ready_of).collect();
@@ -154,18 +162,18 @@ impl BacklogLimiter {
 
         let mut awaited: Vec<&VoterReadiness> = self.voters.values().filter(is_awaited).collect();
         awaited.sort_unstable_by_key(|voter| voter.queue(now));
-        awaited.pop_if(|worst| is_recent(now, level_at) || now - worst.had_room >= TIMEOUT);
+        awaited.pop_if(|worst| is_recent(now, caught_up_at) || now - worst.had_room >= TIMEOUT);
         let queue = awaited.last().map_or(Duration::ZERO, |worst| worst.queue(now));
 
         let end = voters_of(region).filter_map(ready_of).max().unwrap_or_default();
         let backlog = self.backlogs[region.index()].get_or_insert_default();
         (backlog.ready, backlog.end) = (ready, end);
-        backlog.catch_up.renew(now, queue, is_recent(now, level_at));
+        backlog.catch_up.renew(now, queue, is_recent(now, caught_up_at));
     }
 }
 
 impl RegionBacklog {
-    /// For the blocks after `folded` and through `most`, while its credit lasts.
+    /// Spends credit on the blocks after `folded` and through `most`, for as long as it lasts.
     fn pay(
         &mut self,
         now: Instant,

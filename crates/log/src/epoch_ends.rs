@@ -1,4 +1,5 @@
-//! Works out where each closed regional log ends, from the layouts of the folds.
+//! Derives, from the folds, where each destroyed region's log ended. The rebuilt region's next
+//! epoch starts from there.
 
 use std::collections::BTreeMap;
 
@@ -19,8 +20,8 @@ impl EpochEnds {
         &self.all
     }
 
-    /// Takes in the next fold. One that closes a region's log takes no block from that region.
-    pub fn pass(&mut self, layout: &FoldLayout) {
+    /// Applies the next fold. A fold that closes a region's log takes no block from that region.
+    pub fn add_fold(&mut self, layout: &FoldLayout) {
         for run in &layout.runs {
             let lengths = self.lengths.entry(run.origin.region).or_default();
             lengths.insert(run.growth.stripe, run.growth.to);

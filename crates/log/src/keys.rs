@@ -1,13 +1,13 @@
-//! The hashed keys of a stripe's latest writes, on their way to a block.
+//! The key hashes of a stripe's latest writes, on their way into a block.
 //!
-//! Certifiers use them to spare the screens most questions. They may be lost anywhere on the way,
-//! which costs only that. But a certifier believes those that it gets, so **there is never a gap
-//! among them.**
+//! Certifiers filter on them to avoid most screen requests. Losing them costs only those requests.
+//! But a certifier trusts the hashes that it gets, so **they always cover a suffix of the writes,
+//! with no gap.**
 
 use meridian_model::KeyHash;
 
-/// A block that takes more of one stripe is a backlog's, and goes without them.
-const MOST: usize = 16_384;
+/// A block with more writes than this from one stripe is part of a backlog, and carries no hashes.
+const MAX_KEYS: usize = 16_384;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct RecentKeys(Vec<KeyHash>);
@@ -16,17 +16,17 @@ impl RecentKeys {
     /// The stripe has grown by so many `writes`, and its very last writes have these `keys`.
     pub(crate) fn extend(&mut self, writes: u64, keys: &[KeyHash]) {
         let new = &keys[keys.len().saturating_sub(writes as usize)..];
-        if (new.len() as u64) < writes || self.0.len() + new.len() > MOST {
+        if (new.len() as u64) < writes || self.0.len() + new.len() > MAX_KEYS {
             self.0.clear();
         }
-        self.0.extend(&new[new.len().saturating_sub(MOST)..]);
+        self.0.extend(&new[new.len().saturating_sub(MAX_KEYS)..]);
     }
 
     pub(crate) fn take(&mut self) -> Vec<KeyHash> {
         std::mem::take(&mut self.0)
     }
 
-    /// Of exactly the last so many writes; or else none.
+    /// The hashes of exactly the last `writes` writes, or none if any is missing.
     pub(crate) fn take_last(&mut self, writes: u64) -> Vec<KeyHash> {
         let mut keys = self.take();
         keys.len().checked_sub(writes as usize).map(|old| keys.split_off(old)).unwrap_or_default()

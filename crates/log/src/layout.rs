@@ -1,4 +1,7 @@
-//! Turns folds into dense positions, from lengths alone.
+//! Assigns dense positions to the entries of a fold, using only lengths and counts.
+//!
+//! This defines the order of the global log: region by region, then block by block, and within a
+//! block stripe by stripe, with the proposals last.
 
 use meridian_model::{BlockId, Index, KeyHash, LogTime, Position, Region};
 use meridian_protocol::records::{
@@ -6,10 +9,10 @@ use meridian_protocol::records::{
 };
 use meridian_replication::CommittedTape;
 
-/// What an entry is taken to cost in a screen's or a certifier's memory, beyond its bytes.
+/// An entry's assumed overhead in a screen's or a certifier's memory.
 const ENTRY_WEIGHT: u64 = 128;
 
-/// What a block holds, read without decoding its proposals.
+/// The leading fields of a [`Block`], which can be read without decoding its proposals.
 #[derive(Debug, PartialEq, Eq)]
 pub struct BlockHeader {
     pub time: LogTime,
@@ -30,7 +33,7 @@ impl BlockHeader {
         self.growth.iter().map(StripeGrowth::writes).sum::<u64>() + self.proposals
     }
 
-    /// The most that it can add to a verdict batch and the feeds, roughly.
+    /// Roughly the most bytes that the block can add to a verdict batch and the feeds.
     pub fn cost(&self) -> u64 {
         let writes = self.growth.iter().map(StripeGrowth::bytes).sum::<u64>();
         writes + self.budget + self.proposals * Proposal::FREE_BYTES as u64
@@ -51,20 +54,20 @@ pub struct ProposalBatch {
     pub layout: FoldLayout,
     /// Each block's proposals, with their region and the position of the first.
     pub proposals: Vec<(Region, Position, Proposals)>,
-    /// Of those together.
+    /// The sum of the proposals' budgets.
     pub budget: u64,
     /// For each run: see [`Block::keys`].
     pub keys: Vec<Vec<KeyHash>>,
 }
 
 impl ProposalBatch {
-    /// Decodes them afresh, one at a time.
+    /// Decodes the proposals one at a time, on each call.
     pub fn positioned(&self) -> impl Iterator<Item = PositionedProposal> {
-        self.proposals.iter().flat_map(|(origin, first, proposals)| {
+        self.proposals.iter().flat_map(|&(origin, first, ref proposals)| {
             let placed = (first.0..).map(Position).zip(proposals.iter());
-            placed.map(|(position, proposal)| PositionedProposal {
+            placed.map(move |(position, proposal)| PositionedProposal {
                 position,
-                origin: *origin,
+                origin,
                 proposal,
             })
         })
@@ -94,34 +97,34 @@ pub fn lay_out(
         through: previous.through,
         time: fold.time.max(previous.time),
         folded: previous.folded.clone(),
-        // A record that Raft added reads as a fold with no closings.
+        // An empty record, which Raft added, reads as a fold with no closed logs.
         closed: std::cmp::max_by_key(&previous.closed, &fold.closed, |all| all.len()).clone(),
         taken: previous.taken.clone(),
         weight: previous.weight,
         runs: Vec::new(),
     };
-    let mut proposal_batch = ProposalBatch { layout, ..ProposalBatch::default() };
+    let mut batch = ProposalBatch { layout, ..ProposalBatch::default() };
     for (region, last) in fold.through.iter().enumerate() {
-        let start = proposal_batch.layout.through;
+        let start = batch.layout.through;
         for block in blocks[region].between(after(region), last.number.into()) {
-            place(&block, *last, &mut proposal_batch);
+            add_block(&block, *last, &mut batch);
         }
-        let layout = &mut proposal_batch.layout;
+        let layout = &mut batch.layout;
         layout.folded[region] = *last;
         layout.taken[region] += layout.through - start;
     }
-    let layout = &mut proposal_batch.layout;
+    let layout = &mut batch.layout;
     layout.weight += (layout.through - layout.after) * ENTRY_WEIGHT;
-    Some(proposal_batch)
+    Some(batch)
 }
 
-fn place(block: &[u8], BlockId { origin, .. }: BlockId, proposal_batch: &mut ProposalBatch) {
-    let layout = &mut proposal_batch.layout;
+fn add_block(block: &[u8], BlockId { origin, .. }: BlockId, batch: &mut ProposalBatch) {
+    let layout = &mut batch.layout;
     let Block { growth, budget, proposals, mut keys, .. } = records::read(block);
     keys.resize(growth.len(), Vec::new());
-    proposal_batch.keys.append(&mut keys);
+    batch.keys.append(&mut keys);
     layout.weight += budget;
-    proposal_batch.budget += budget;
+    batch.budget += budget;
     for growth in growth {
         layout.runs.push(BatchRun { origin, growth, first: layout.through.next() });
         layout.through += growth.writes();
@@ -129,5 +132,5 @@ fn place(block: &[u8], BlockId { origin, .. }: BlockId, proposal_batch: &mut Pro
     }
     let first = layout.through.next();
     layout.through += proposals.count;
-    proposal_batch.proposals.push((origin.region, first, proposals));
+    batch.proposals.push((origin.region, first, proposals));
 }

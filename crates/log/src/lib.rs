@@ -1,8 +1,20 @@
-//! From a plain write or a proposal to its position.
+//! The shared log: takes a plain write or a transaction, and gives it a durable position.
 //!
-//! A region's [`StripeLog`]s hold its plain writes. Its [`Sequencer`] orders their lengths and its
-//! proposals into blocks. The [`Merger`] orders the regions' blocks into folds, and [`lay_out`]
-//! turns a fold into positions. Each of the three is a state machine on a Raft group.
+//! A region's [`StripeLog`]s hold its plain writes. Its [`Sequencer`] orders their lengths, and its
+//! transactions (*proposals*), into blocks. The [`Merger`] orders all regions' blocks into folds,
+//! and [`lay_out`] turns a fold into positions. The first three are state machines on Raft groups.
+//!
+//! # What makes an ack durable
+//!
+//! - A **regional ack** is sent once the write's batch, and a block that covers it, have both
+//!   committed. Each is then synced on a majority of the region's replicas
+//!   ([`StripeLog::on_sealed`]).
+//! - A **global ack** ([`StripeLog::on_placed`]) or a **verdict** is sent once a fold that covers
+//!   the entry has committed. That takes a majority of the hubs in a majority of the regions, and
+//!   each of them accepts the fold only when its lane has synced the data (the *gate*, in
+//!   [`Merger::tick`]). So the entry survives the loss of any one region.
+//!
+//! Neither waits for a store.
 
 mod backlog;
 mod clock_quorum;

@@ -1,12 +1,13 @@
-//! Notices a voter that, if it led the merger, would leave some region's blocks unfolded.
+//! Detects a voter that would leave some region's blocks unfolded if it led the merger. The result
+//! goes into its [fitness](meridian_protocol::Fitness).
 //!
-//! A voter could commit a region's blocks as far as a quorum that it reaches, itself among them, is
-//! ready for them. That is its **reach** into the region's log, and it tells the other voters. It
-//! falls short in two ways, whatever the cause:
+//! A voter could commit a region's blocks as far as both it and a quorum that it can contact are
+//! ready for them. That is its *reach* in the region's log, which it reports to the other voters.
+//! Whatever the cause, it lags in one of two ways:
 //!
-//! - Another voter's reach is further. As leader, this one would leave that region waiting.
-//! - It is ready for more than its reach. As leader, it would propose folds that no quorum can take,
-//!   and leave every region waiting.
+//! - Another voter's reach is further. As leader, this voter would leave that region waiting.
+//! - It is ready for more than its reach. As leader, it would propose folds that no quorum can
+//!   accept, and leave every region waiting.
 
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use meridian_replication::{FitnessInputs, LinkMonitor, VoterSet};
 
 use crate::BacklogLimiter;
 
-/// How long anybody may lag, beyond the round trip in which that is heard of.
+/// How long a voter may lag, on top of the round trip that its report takes.
 const TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
@@ -26,11 +27,11 @@ pub struct MergeLagDetector {
     voter_set: VoterSet,
     /// For each region.
     reach: Vec<LagTimer>,
-    /// For each voter and then each region: how it keeps up with what this one is ready for.
+    /// For each voter and then each region: its lag behind this voter's readiness.
     lags: Vec<Vec<LagTimer>>,
 }
 
-/// Times how long one place in a log takes to catch up with another.
+/// Times how long one cursor in a log takes to reach where another was.
 #[derive(Clone, Copy, Debug, Default)]
 struct LagTimer {
     at: BlockNumber,
@@ -39,14 +40,14 @@ struct LagTimer {
 }
 
 impl LagTimer {
-    /// A backlog comes to each voter at a pace of its own, so in one, any progress will do.
+    /// Voters receive a backlog at different rates, so during one any progress resets the timer.
     fn measure(
         &mut self,
         now: Instant,
         [at, ahead]: [BlockNumber; 2],
         is_backlog: bool,
     ) -> Duration {
-        // Whoever set the goal may since have lost what it had.
+        // The voter that set the goal may since have lost those blocks.
         self.goal = self.goal.min(ahead);
         if at >= self.goal || (is_backlog && at > self.at) {
             (self.goal, self.since) = (ahead, now);
@@ -81,8 +82,8 @@ impl MergeLagDetector {
         links: &LinkMonitor,
         backlogs: &BacklogLimiter,
     ) -> FitnessInputs {
-        let heard = |voter: &Peer| links.round_trip(*voter).and(backlogs.readiness(now, *voter));
-        let reports: Vec<Option<&Readiness>> = self.voters.iter().map(heard).collect();
+        let report = |voter: &Peer| links.round_trip(*voter).and(backlogs.readiness(now, *voter));
+        let reports: Vec<Option<&Readiness>> = self.voters.iter().map(report).collect();
         let ready_of = |at: usize| match reports[at] {
             _ if self.voters[at] == self.me => ready,
             report => report.map_or(&[][..], |report| &report.ready),
@@ -109,8 +110,8 @@ impl MergeLagDetector {
         FitnessInputs { missing, to_quorum, ..FitnessInputs::default() }
     }
 
-    /// The round trip to the nearest quorum that keeps up. Nearer voters may answer pings, and yet
-    /// take no fold.
+    /// The round trip to the nearest quorum that keeps up. Nearer voters may answer pings and still
+    /// accept no fold.
     fn working_quorum(
         &mut self,
         now: Instant,

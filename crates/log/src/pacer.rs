@@ -1,9 +1,9 @@
-//! Lets heavy requests into a log at a fixed rate, while light ones pass them by.
+//! Rate-limits heavy requests into a log, and lets light ones pass them.
 //!
-//! Whatever enters the log is carried to every region, kept in the certifier's window and applied by
-//! every store, in order, and everybody else waits behind it. So heavy requests wait here instead,
-//! before they have a place. Each size class has its own queue, and the busy classes share the rate
-//! evenly, so that a request of 20 KiB does not wait for those of 2 MiB.
+//! Whatever enters the log is sent to every region, kept in the conflict window and applied by
+//! every store, in order, so it delays all that follows. Heavy requests therefore wait here, before
+//! they are ordered. Each size class has its own queue, and the busy classes share the rate evenly,
+//! so that a request of 20 KiB does not wait behind those of 2 MiB.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,15 +11,15 @@ use std::time::Duration;
 use meridian_model::{Instant, Peer, cost};
 use meridian_protocol::CorrelationId;
 
-/// For one leader. One connection between distant regions carries about twice this.
+/// One leader's rate. A connection between distant regions carries about twice this.
 pub(crate) const COST_PER_S: usize = 8 << 20;
-/// A leader ticks only every few milliseconds. It may make up this much time, or it would let just one
-/// request through on each tick.
+/// A leader ticks only every few milliseconds. Without this burst allowance it would release just
+/// one request on each tick.
 const BURST: Duration = Duration::from_millis(10);
 /// A request whose class has this much waiting is dropped, and its gateway sends it again later.
 const CLASS_COST: usize = 4 << 20;
-/// With the one request by which a class may pass its limit. The classes below the last hold
-/// smaller ones than that limit.
+/// The most memory that the queues take. Each can exceed its limit by one request, and only the
+/// last class has requests larger than that limit.
 pub(crate) const BYTES: usize = 2 * cost::CHANGE_CLASSES * CLASS_COST + cost::MAX_COST;
 
 /// Who sent a request. A resend has the same.
@@ -28,7 +28,7 @@ pub(crate) type Requester = (Peer, CorrelationId);
 struct SizeClassQueue<T> {
     queue: VecDeque<(Requester, usize, T)>,
     cost: usize,
-    /// When the last request to go will have been paid for.
+    /// When the last request released will have been paid for, at this class's share of the rate.
     paid_at: Instant,
 }
 
@@ -49,7 +49,7 @@ impl<T> Pacer<T> {
         Self { cost_per_s, classes: std::array::from_fn(class) }
     }
 
-    /// Gives a light request straight back.
+    /// Queues or drops a heavy request, and returns a light one at once.
     pub(crate) fn hold(&mut self, sender: Requester, cost: usize, request: T) -> Option<T> {
         let Some(class) = cost::change_class(cost) else { return Some(request) };
         let class = &mut self.classes[class];
@@ -60,7 +60,7 @@ impl<T> Pacer<T> {
         None
     }
 
-    /// The next request whose time has come. It goes at once, and is paid for afterwards.
+    /// The next request that is due. Its cost delays the following one, not itself.
     pub(crate) fn release(&mut self, now: Instant) -> Option<(Requester, T)> {
         let due = self.classes.iter().position(|it| !it.queue.is_empty() && it.paid_at <= now)?;
         let busy =

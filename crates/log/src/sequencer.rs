@@ -1,7 +1,9 @@
-//! Seals a region's blocks: the proposals that have arrived, and how far each stripe has grown.
+//! Orders a region's log. Each Raft entry is a *block*: how far each stripe has grown, and the
+//! proposals that have arrived. A block is *sealed* once it has committed.
 //!
-//! A block names only what its stripes have committed and released, so a sealed block is a durable prefix of
-//! the regional log. A stripe that is silent simply does not grow, and holds nobody up.
+//! A block names only batches that their stripes have committed, so a sealed block is a prefix of
+//! the regional log that is durable in the region. A silent stripe simply does not grow, and delays
+//! nothing else.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -27,15 +29,15 @@ const QUIET_INTERVAL: Duration = Duration::from_millis(12);
 const UNSEALED_BLOCKS: u64 = 4;
 /// A block takes proposals until they [cost](BlockHeader::cost) this much.
 const BLOCK_BYTES: usize = 2 << 20;
-pub(crate) const MOST_BLOCK_BYTES: usize = BLOCK_BYTES + cost::MAX_COST + Proposal::FREE_BYTES;
+pub(crate) const MAX_BLOCK_BYTES: usize = BLOCK_BYTES + cost::MAX_COST + Proposal::FREE_BYTES;
 /// While this much waits for a block, proposals are refused. Heavy ones cannot bring that about:
 /// they join the queue only while it is shorter than a block.
 const QUEUE_BYTES: usize = 32 << 20;
 /// The most that a leader holds of proposals.
 pub const PROPOSALS_BYTES: usize = QUEUE_BYTES + pacer::BYTES;
-const MOST_STRIPE_BYTES: u64 = 1 << 56;
+const MAX_STRIPE_BYTES: u64 = 1 << 56;
 
-/// What the blocks so far add up to.
+/// The sequencer's replicated state: the totals of all sealed blocks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct SealedTotals {
     time: LogTime,
@@ -54,7 +56,7 @@ struct SequencerLeader {
     pacer: Pacer<Box<Proposal>>,
     queue: VecDeque<Proposal>,
     queue_bytes: usize,
-    /// The proposals that have left the queue.
+    /// How many proposals have been put in blocks.
     sealed: u64,
     barriers: Barriers,
     unsealed_barriers: VecDeque<(Index, Barriers)>,
@@ -76,11 +78,12 @@ impl SequencerLeader {
 
 #[derive(Clone, Default)]
 struct StripeProgress {
-    /// What may be sealed.
+    /// The length that the stripe has released for sealing.
     length: StripeLength,
-    /// Of the last writes of that.
+    /// The key hashes of the last writes in `length`.
     keys: RecentKeys,
-    /// Its leader, while a regional ack waits there; and what that leader was last told.
+    /// The stripe's leader, while a regional ack waits there, and the sealed length last sent to
+    /// it.
     awaiting: Option<(Peer, Option<StripeLength>)>,
 }
 
@@ -89,24 +92,22 @@ pub struct Sequencer {
     region: Region,
     attributes: Attributes,
     applied: Index,
-    sum: SealedTotals,
+    totals: SealedTotals,
     stripes: Vec<StripeProgress>,
-    lead: Option<SequencerLeader>,
+    leader: Option<SequencerLeader>,
 }
 
 impl Sequencer {
     pub fn new(group: RaftGroup, region: Region, stripes: usize, attributes: Attributes) -> Self {
+        let lengths = vec![StripeLength::default(); stripes];
         let mut sequencer = Self {
             group,
             region,
             attributes,
             applied: Index::ZERO,
-            sum: SealedTotals {
-                lengths: vec![StripeLength::default(); stripes],
-                ..SealedTotals::default()
-            },
+            totals: SealedTotals { lengths, ..SealedTotals::default() },
             stripes: vec![StripeProgress::default(); stripes],
-            lead: None,
+            leader: None,
         };
         sequencer.apply();
         sequencer
@@ -116,48 +117,49 @@ impl Sequencer {
         Origin { region: self.region, epoch: self.group.epoch() }
     }
 
-    /// Gives up a log that has been closed, and is a blank replica of the next.
+    /// Abandons a closed log, and becomes an empty replica of the next epoch.
     pub fn enter_next_epoch(&mut self, epoch_end: &EpochEnd, now: Instant, disk: &mut DiskQueue) {
         let stripes = (0..).map(Stripe).take(self.stripes.len());
         let lengths = stripes.map(|stripe| epoch_end.length(stripe)).collect();
-        self.sum = SealedTotals { lengths, entries: epoch_end.entries, time: LogTime::ZERO };
-        (self.applied, self.lead) = (epoch_end.last.number.into(), None);
+        self.totals = SealedTotals { lengths, entries: epoch_end.entries, time: LogTime::ZERO };
+        (self.applied, self.leader) = (epoch_end.last.number.into(), None);
         self.stripes.fill(StripeProgress::default());
         self.group.enter_next_epoch(epoch_end.last.origin.next().epoch, now, disk);
-        self.group.install_initial_checkpoint(self.applied, codec::encode(&self.sum), now, disk);
+        self.group.install_initial_checkpoint(self.applied, codec::encode(&self.totals), now, disk);
     }
 
     /// The entries in all sealed blocks.
     pub fn entries(&self) -> u64 {
-        self.sum.entries
+        self.totals.entries
     }
 
     /// For each stripe, what the sealed blocks cover.
     pub fn lengths(&self) -> &[StripeLength] {
-        &self.sum.lengths
+        &self.totals.lengths
     }
 
-    /// How many proposals this leader has taken, and how many it has put in blocks.
+    /// How many proposals this leader has queued in all, and how many it has put in blocks.
     pub fn proposals(&self) -> (u64, u64) {
-        let count = |lead: &SequencerLeader| (lead.sealed + lead.queue.len() as u64, lead.sealed);
-        self.lead.as_ref().map(count).unwrap_or_default()
+        let count =
+            |leader: &SequencerLeader| (leader.sealed + leader.queue.len() as u64, leader.sealed);
+        self.leader.as_ref().map(count).unwrap_or_default()
     }
 
     pub fn on_report(&mut self, from: Peer, stripe: Stripe, report: &StripeReport) {
-        let news = &mut self.stripes[stripe.index()];
-        // What is sealed is there for ever, so a length that no stripe can have is left out.
+        let progress = &mut self.stripes[stripe.index()];
+        // A sealed block is permanent, so an impossible length must never get into one.
         let StripeLength { batches, writes, bytes, control_records } = report.released;
-        let last = news.length;
+        let last = progress.length;
         let is_possible = writes >= last.writes
-            && (last.bytes..MOST_STRIPE_BYTES).contains(&bytes)
+            && (last.bytes..MAX_STRIPE_BYTES).contains(&bytes)
             && writes.0 <= bytes
             && control_records <= batches.0;
         if batches > last.batches && is_possible {
-            news.keys.extend(writes - last.writes, &report.keys);
-            news.length = report.released;
+            progress.keys.extend(writes - last.writes, &report.keys);
+            progress.length = report.released;
         }
         if report.leads.is_some() {
-            news.awaiting = report.awaits_seal.then_some((from, None));
+            progress.awaiting = report.awaits_seal.then_some((from, None));
         }
     }
 
@@ -170,24 +172,24 @@ impl Sequencer {
         effects: &mut Vec<Effect>,
     ) {
         let denial =
-            if self.lead.is_some() { DenialReason::Overloaded } else { DenialReason::NotLeader };
+            if self.leader.is_some() { DenialReason::Overloaded } else { DenialReason::NotLeader };
         let mut refused = Vec::new();
         for submission in submissions {
-            match (submission, &mut self.lead) {
-                (Submission::Barrier(correlation_id), Some(lead))
-                    if lead.queue_bytes < QUEUE_BYTES =>
+            match (submission, &mut self.leader) {
+                (Submission::Barrier(correlation_id), Some(leader))
+                    if leader.queue_bytes < QUEUE_BYTES =>
                 {
-                    lead.queue_bytes += cost::ATTRIBUTE_OVERHEAD;
-                    lead.barriers.entry(from).or_default().push(correlation_id);
+                    leader.queue_bytes += cost::ATTRIBUTE_OVERHEAD;
+                    leader.barriers.entry(from).or_default().push(correlation_id);
                 }
-                (Submission::Proposal(mut proposal), Some(lead))
-                    if !full && lead.queue_bytes < QUEUE_BYTES =>
+                (Submission::Proposal(mut proposal), Some(leader))
+                    if !full && leader.queue_bytes < QUEUE_BYTES =>
                 {
                     proposal.budget = proposal.budget.min(cost::MAX_COST as u32);
                     let (sender, cost) =
                         ((from, proposal.caller.correlation_id), proposal.budget as usize);
-                    if let Some(light) = lead.pacer.hold(sender, cost, proposal) {
-                        lead.enqueue(*light);
+                    if let Some(light) = leader.pacer.hold(sender, cost, proposal) {
+                        leader.enqueue(*light);
                     }
                 }
                 (Submission::Barrier(correlation_id), _) => refused.push(correlation_id),
@@ -202,21 +204,17 @@ impl Sequencer {
     pub fn tick(&mut self, now: Instant, disk: &mut DiskQueue, effects: &mut Vec<Effect>) {
         self.group.tick(now, |_| true, disk, effects);
         self.apply();
-        // What a lost lead had queued is dropped: gateways resend when the leader changes.
+        // A deposed leader's queue is dropped. Gateways resend when the leader changes.
         let term = self.group.leading();
-        if term != self.lead.as_ref().map(|lead| lead.term) {
-            let SealedTotals { time, lengths, .. } = self.sum.clone();
-            self.lead = term.map(|term| SequencerLeader {
-                term,
-                lengths,
-                time,
-                ..SequencerLeader::default()
-            });
+        if term != self.leader.as_ref().map(|leader| leader.term) {
+            let SealedTotals { time, lengths, .. } = self.totals.clone();
+            self.leader =
+                term.map(|term| SequencerLeader { term, lengths, time, ..Default::default() });
         }
-        while let Some(lead) = self.lead.as_mut().filter(|lead| now >= lead.next_release())
-            && let Some((_, heavy)) = lead.pacer.release(now)
+        while let Some(leader) = self.leader.as_mut().filter(|leader| now >= leader.next_release())
+            && let Some((_, heavy)) = leader.pacer.release(now)
         {
-            lead.enqueue(*heavy);
+            leader.enqueue(*heavy);
         }
         if now >= self.next_seal() {
             self.seal(now);
@@ -226,25 +224,25 @@ impl Sequencer {
     }
 
     pub fn wake_at(&self) -> Instant {
-        let release = self.lead.as_ref().map_or(Instant::NEVER, SequencerLeader::next_release);
+        let release = self.leader.as_ref().map_or(Instant::NEVER, SequencerLeader::next_release);
         self.group.wake_at().min(self.next_seal()).min(release)
     }
 
     pub fn checkpoint(&mut self, disk: &mut DiskQueue) {
-        self.group.checkpoint(self.applied, codec::encode(&self.sum), disk);
+        self.group.checkpoint(self.applied, codec::encode(&self.totals), disk);
     }
 
     fn apply(&mut self) {
         let blocks = self.group.committed();
         if let Some(state) = blocks.restore(&mut self.applied) {
-            self.sum = records::read(state);
+            self.totals = records::read(state);
         }
         for block in blocks.between(self.applied, blocks.head()) {
-            let outline = BlockHeader::of(&block);
-            self.sum.time = self.sum.time.max(outline.time);
-            self.sum.entries += outline.entries();
-            for StripeGrowth { stripe, from, to } in outline.growth {
-                let length = &mut self.sum.lengths[stripe.index()];
+            let header = BlockHeader::of(&block);
+            self.totals.time = self.totals.time.max(header.time);
+            self.totals.entries += header.entries();
+            for StripeGrowth { stripe, from, to } in header.growth {
+                let length = &mut self.totals.lengths[stripe.index()];
                 assert_eq!(*length, from, "a regional log has no gap and no repeat");
                 *length = to;
             }
@@ -253,78 +251,74 @@ impl Sequencer {
     }
 
     fn next_seal(&self) -> Instant {
-        let Some(lead) = self.lead.as_ref().filter(|_| self.group.has_room(UNSEALED_BLOCKS)) else {
+        let Some(leader) = self.leader.as_ref().filter(|_| self.group.has_room(UNSEALED_BLOCKS))
+        else {
             return Instant::NEVER;
         };
-        if !lead.queue.is_empty() || !lead.barriers.is_empty() {
-            lead.sealed_at + INTERVAL
-        } else if growth(&lead.lengths, &self.stripes).next().is_some() {
-            lead.sealed_at + QUIET_INTERVAL
+        if !leader.queue.is_empty() || !leader.barriers.is_empty() {
+            leader.sealed_at + INTERVAL
+        } else if growth(&leader.lengths, &self.stripes).next().is_some() {
+            leader.sealed_at + QUIET_INTERVAL
         } else {
             Instant::NEVER
         }
     }
 
     fn seal(&mut self, now: Instant) {
-        let lead = self.lead.as_mut().expect("only a leader seals");
-        let growth: Vec<StripeGrowth> = growth(&lead.lengths, &self.stripes).collect();
-        growth.iter().for_each(|grown| lead.lengths[grown.stripe.index()] = grown.to);
+        let leader = self.leader.as_mut().expect("only a leader seals");
+        let growth: Vec<StripeGrowth> = growth(&leader.lengths, &self.stripes).collect();
+        growth.iter().for_each(|grown| leader.lengths[grown.stripe.index()] = grown.to);
         let keys = |grown: &StripeGrowth| {
             self.stripes[grown.stripe.index()].keys.take_last(grown.writes())
         };
         let keys = growth.iter().map(keys).collect();
         let (mut count, mut budget) = (0, 0);
         while budget as usize + count * Proposal::FREE_BYTES < BLOCK_BYTES
-            && let Some(proposal) = lead.queue.get(count)
+            && let Some(proposal) = leader.queue.get(count)
         {
             (count, budget) = (count + 1, budget + u64::from(proposal.budget));
         }
-        let proposals = Proposals::pack(lead.queue.drain(..count), &self.attributes);
-        lead.sealed += count as u64;
-        lead.queue_bytes = lead.queue.iter().map(|proposal| proposal.budget as usize).sum();
-        lead.time = lead.time.advanced(now - lead.sealed_at);
-        lead.sealed_at = now;
-        let index = self.group.propose(crate::record(&Block {
-            time: lead.time,
-            growth,
-            budget,
-            proposals,
-            keys,
-        }));
-        if !lead.barriers.is_empty() {
-            lead.unsealed_barriers.push_back((index, std::mem::take(&mut lead.barriers)));
+        let proposals = Proposals::pack(leader.queue.drain(..count), &self.attributes);
+        leader.sealed += count as u64;
+        leader.queue_bytes = leader.queue.iter().map(|proposal| proposal.budget as usize).sum();
+        leader.time = leader.time.advanced(now - leader.sealed_at);
+        leader.sealed_at = now;
+        let block = Block { time: leader.time, growth, budget, proposals, keys };
+        let index = self.group.propose(crate::record(&block));
+        if !leader.barriers.is_empty() {
+            leader.unsealed_barriers.push_back((index, std::mem::take(&mut leader.barriers)));
         }
     }
 
-    /// Tells those who wait on a block that it is sealed.
+    /// Reports sealed blocks to the gateways with barriers, and the stripes with regional acks.
     fn announce(&mut self, effects: &mut Vec<Effect>) {
         let block = BlockId { origin: self.origin(), number: self.applied.into() };
         let sealed = |(index, _): &mut (Index, Barriers)| *index <= self.applied;
-        while let Some(lead) = &mut self.lead
-            && let Some((_, barriers)) = lead.unsealed_barriers.pop_front_if(sealed)
+        while let Some(leader) = &mut self.leader
+            && let Some((_, barriers)) = leader.unsealed_barriers.pop_front_if(sealed)
         {
             for (gateway, correlation_ids) in barriers {
                 effects.send(gateway, Message::BarrierPassed(correlation_ids, block));
             }
         }
-        for (news, length) in self.stripes.iter_mut().zip(&self.sum.lengths) {
-            if let Some((leader, told)) = &mut news.awaiting
-                && told.replace(*length) != Some(*length)
+        for (progress, length) in self.stripes.iter_mut().zip(&self.totals.lengths) {
+            if let Some((stripe_leader, sent)) = &mut progress.awaiting
+                && sent.replace(*length) != Some(*length)
             {
-                effects.send(*leader, Message::Sealed { block, length: *length });
+                effects.send(*stripe_leader, Message::Sealed { block, length: *length });
             }
             // A follower answers each report once, in case the two leaders cannot talk.
-            news.awaiting.take_if(|_| self.lead.is_none());
+            progress.awaiting.take_if(|_| self.leader.is_none());
         }
     }
 }
 
 fn growth<'a>(
     sealed: &'a [StripeLength],
-    news: &'a [StripeProgress],
+    progress: &'a [StripeProgress],
 ) -> impl Iterator<Item = StripeGrowth> + 'a {
-    let stripes = (0..).map(Stripe).zip(sealed.iter().zip(news));
+    let stripes = (0..).map(Stripe).zip(sealed.iter().zip(progress));
     let all =
-        stripes.map(|(stripe, (from, news))| StripeGrowth { stripe, from: *from, to: news.length });
+        stripes.map(|(stripe, (from, it))| StripeGrowth { stripe, from: *from, to: it.length });
     all.filter(|growth| growth.to.batches > growth.from.batches)
 }

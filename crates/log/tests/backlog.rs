@@ -1,4 +1,4 @@
-//! How far, and how fast, the merger's leader may fold a region that is not level.
+//! How far, and how fast, the merger's leader may fold a region that has a backlog.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -17,11 +17,11 @@ const TICK: Duration = Duration::from_millis(5);
 const EAST: Range<usize> = 0..3;
 const WEST: Range<usize> = 6..9;
 
-/// It folds all that it may. Every region's log has the same blocks.
+/// A leader that folds all that it may. Every region's log has the same blocks.
 struct MergerHarness {
     backlogs: BacklogLimiter,
     blocks: Tape,
-    /// What each voter says every heartbeat, unless it is silent.
+    /// What each voter reports every heartbeat, unless it is silent.
     reports: [Option<Readiness>; 9],
     folded: [BlockNumber; 3],
     now: Instant,
@@ -29,7 +29,7 @@ struct MergerHarness {
 
 impl MergerHarness {
     /// The west has just come back, and the others are ready for this much of every log.
-    fn after_cut(seconds: u64, ready: u64) -> Self {
+    fn after_partition(seconds: u64, ready: u64) -> Self {
         let block = |nth| {
             let to = StripeLength { bytes: 100_000, ..StripeLength::default() };
             let growth =
@@ -52,12 +52,12 @@ impl MergerHarness {
         leader.run(1);
         leader.reports[WEST].fill(None);
         leader.run(seconds);
-        leader.tell(0..WEST.start, |report| report.ready.fill(BlockNumber(ready)));
+        leader.set_reports(0..WEST.start, |report| report.ready.fill(BlockNumber(ready)));
         leader.reports[WEST].fill(Some(Readiness { health: RegionHealth::Behind, ..report }));
         leader
     }
 
-    fn tell(&mut self, voters: Range<usize>, change: impl Fn(&mut Readiness)) {
+    fn set_reports(&mut self, voters: Range<usize>, change: impl Fn(&mut Readiness)) {
         self.reports[voters].iter_mut().flatten().for_each(change);
     }
 
@@ -92,15 +92,15 @@ impl MergerHarness {
 
 #[test]
 fn a_voter_that_falls_silent_or_behind_is_waited_for_but_not_for_ever() {
-    let mishaps: [fn(&mut MergerHarness); 2] = [
+    let faults: [fn(&mut MergerHarness); 2] = [
         |leader| leader.reports[EAST].fill(None),
-        |leader| leader.tell(EAST, |report| report.health = RegionHealth::Behind),
+        |leader| leader.set_reports(EAST, |report| report.health = RegionHealth::Behind),
     ];
-    for mishap in mishaps {
-        let mut leader = MergerHarness::after_cut(60, 100);
+    for fault in faults {
+        let mut leader = MergerHarness::after_partition(60, 100);
         assert_eq!(leader.run(2), 100);
-        mishap(&mut leader);
-        leader.tell(3..6, |report| report.ready.fill(BlockNumber(200)));
+        fault(&mut leader);
+        leader.set_reports(3..6, |report| report.ready.fill(BlockNumber(200)));
         assert_eq!(leader.run(9), 100);
         assert_eq!(leader.run(3), 200);
     }
@@ -109,49 +109,49 @@ fn a_voter_that_falls_silent_or_behind_is_waited_for_but_not_for_ever() {
 #[test]
 fn it_is_folded_as_far_as_a_quorum_in_each_region_is_ready() {
     for (stragglers, folded) in [(1, 200), (2, 100)] {
-        let mut leader = MergerHarness::after_cut(60, 100);
-        leader.tell(stragglers..6, |report| report.ready.fill(BlockNumber(200)));
+        let mut leader = MergerHarness::after_partition(60, 100);
+        leader.set_reports(stragglers..6, |report| report.ready.fill(BlockNumber(200)));
         assert_eq!(leader.run(4), folded);
     }
 }
 
 #[test]
-fn a_region_with_a_hiccup_waits_neither_for_a_straggler_nor_for_the_one_that_was_away() {
-    let mut leader = MergerHarness::after_cut(2, 100);
-    leader.tell(0..1, |report| report.ready.fill(BlockNumber(50)));
+fn a_region_with_a_brief_outage_waits_neither_for_a_straggler_nor_for_the_one_that_was_away() {
+    let mut leader = MergerHarness::after_partition(2, 100);
+    leader.set_reports(0..1, |report| report.ready.fill(BlockNumber(50)));
     assert_eq!(leader.run(1), 100);
 
-    let mut leader = MergerHarness::after_cut(60, 100);
-    leader.tell(EAST, |report| report.health = RegionHealth::Behind);
+    let mut leader = MergerHarness::after_partition(60, 100);
+    leader.set_reports(EAST, |report| report.health = RegionHealth::Behind);
     leader.run(1);
     assert_eq!(leader.folded[0], BlockNumber(100));
 }
 
 #[test]
 fn it_gathers_speed_while_there_is_no_queue_and_never_goes_slower_than_it_was_written() {
-    let mut leader = MergerHarness::after_cut(60, BLOCKS);
+    let mut leader = MergerHarness::after_partition(60, BLOCKS);
     assert!(leader.speed_after(0) < 2.0, "it starts slowly");
     assert!(leader.speed_after(2) > 4.0);
-    leader.tell(0..2, |report| report.queue = Duration::from_secs(1));
+    leader.set_reports(0..2, |report| report.queue = Duration::from_secs(1));
     assert_eq!(leader.speed_after(20), 1.25);
-    leader.tell(0..1, |report| report.queue = Duration::ZERO);
+    leader.set_reports(0..1, |report| report.queue = Duration::ZERO);
     assert!(leader.speed_after(6) > 2.0, "one whose queue has stood for long is passed over");
-    leader.tell(3..4, |report| report.queue = Duration::from_secs(1));
+    leader.set_reports(3..4, |report| report.queue = Duration::from_secs(1));
     assert_eq!(leader.speed_after(1), 1.25);
 }
 
 #[test]
 fn a_voter_that_falls_silent_counts_as_a_full_queue() {
-    let mut leader = MergerHarness::after_cut(60, BLOCKS);
+    let mut leader = MergerHarness::after_partition(60, BLOCKS);
     assert!(leader.speed_after(3) > 4.0);
     leader.reports[0] = None;
     assert_eq!(leader.speed_after(1), 1.25);
 }
 
 #[test]
-fn the_limit_goes_once_the_region_is_level() {
-    let mut leader = MergerHarness::after_cut(60, 100);
-    leader.tell(8..9, |report| report.health = RegionHealth::Open);
+fn the_limit_goes_once_the_region_is_caught_up() {
+    let mut leader = MergerHarness::after_partition(60, 100);
+    leader.set_reports(8..9, |report| report.health = RegionHealth::Open);
     leader.run(1);
     let (folded, blocks) = (Some(leader.folded[2]), leader.blocks.committed());
     assert_eq!(leader.backlogs.limit(leader.now, Region(2), folded, blocks), None);

@@ -14,7 +14,7 @@ use meridian_model::{
 };
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{BatchRun, BatchedWrite, StripeGrowth, StripeLength};
-use meridian_protocol::{CorrelationId, DenialReason, Effect, Message, SendIntervals, WriteAck};
+use meridian_protocol::{CorrelationId, DenialReason, Effect, Message, WriteAck};
 use meridian_replication::DiskQueue;
 
 /// The leader of a group of one, which commits a write when its disk syncs.
@@ -27,7 +27,7 @@ struct StripeHarness {
     settled_below: u64,
     quota_kib: Option<NonZeroU32>,
     correlation_id: CorrelationId,
-    /// The one that writes are sent to.
+    /// The term that writes are sent to.
     term: u64,
 }
 
@@ -41,9 +41,9 @@ impl StripeHarness {
         let mut disk = DiskQueue::default();
         let group = support::group_of_one(TapeId::Batches(Origin::default()), me, &mut disk);
         let file = ClusterFile::example(ClusterId(1), &["east"], 1, stripes);
-        let log = StripeLog::new(group, ClockQuorum::default(), SendIntervals::default());
+        let log = StripeLog::new(group, ClockQuorum::default(), &Cluster::new(file).unwrap());
         let mut leader = Self {
-            log: log.in_cluster(&Cluster::new(file).unwrap()),
+            log,
             disk,
             now: Instant::ZERO,
             client: 0,
@@ -98,7 +98,7 @@ impl StripeHarness {
 /// A leader that has been deposed, and does not know it, hears of its successor's writes at the
 /// offsets that it gave to its own.
 #[test]
-fn news_of_an_offset_acks_no_write_that_is_uncommitted() {
+fn a_report_of_an_offset_acks_no_write_that_is_uncommitted() {
     let mut leader = StripeHarness::elected();
     leader.write(Ack::Regional, 8);
     leader.write(Ack::Global, 8);
@@ -110,16 +110,16 @@ fn news_of_an_offset_acks_no_write_that_is_uncommitted() {
     };
     let growth = StripeGrowth { stripe: Stripe(0), from: StripeLength::default(), to };
     let run = BatchRun { origin: Origin::default(), growth, first: Position(7) };
-    let hear = |leader: &mut StripeHarness| {
+    let report = |leader: &mut StripeHarness| {
         leader.log.on_sealed(BlockId::default(), to);
         leader.log.on_placed(&run);
         leader.answers()
     };
-    assert_eq!(hear(&mut leader), []);
+    assert_eq!(report(&mut leader), []);
 
     leader.commit();
     let acks = [WriteAck::Regional(BlockId::default()), WriteAck::Global(Position(8))];
-    assert_eq!(hear(&mut leader), acks.map(Ok));
+    assert_eq!(report(&mut leader), acks.map(Ok));
 }
 
 /// One block takes all that a stripe has grown by, and a store is fed that in one message.
@@ -133,7 +133,7 @@ fn a_stripe_grows_only_so_far_while_nothing_is_sealed() {
     }
     assert_eq!(leader.answers(), [Err(DenialReason::Overloaded); 8 * 512]);
 
-    assert!(leader.log.awaits_seal(), "or it would never hear that it may go on");
+    assert!(leader.log.awaits_seal(), "or it would never report that it may go on");
     leader.log.on_sealed(BlockId::default(), leader.log.length());
     leader.write(Ack::Global, 2 << 10);
     assert_eq!((leader.answers(), leader.log.awaits_seal()), (vec![], false));
@@ -188,7 +188,7 @@ fn resends_cannot_fill_the_memory_with_callers() {
     assert_eq!((leader.log.waiting(), leader.answers().len()), (200_000, 100));
 }
 
-/// Two replicas commit the same two writes. One never sees the share that places the first.
+/// Two replicas commit the same two writes. One never sees the commit batch that places the first.
 #[test]
 fn a_replica_that_missed_a_position_fetches_it_and_never_says_too_old() {
     let [mut present, mut absent] = [StripeHarness::elected(), StripeHarness::elected()];
@@ -227,23 +227,23 @@ fn a_replica_that_missed_a_position_fetches_it_and_never_says_too_old() {
 #[test]
 fn a_stripe_filled_by_clients_that_each_came_once_has_room_again_when_they_are_forgotten() {
     let mut leader = StripeHarness::elected();
-    let newcomer_is_turned_away = |leader: &mut StripeHarness| {
+    let newcomer_is_refused = |leader: &mut StripeHarness| {
         for _ in 0..5_000 {
             leader.client += 1;
             leader.write(Ack::Regional, 0);
         }
-        let is_turned_away = leader.answers().contains(&Err(DenialReason::OverQuota));
+        let is_refused = leader.answers().contains(&Err(DenialReason::OverQuota));
         leader.commit();
         leader.log.on_sealed(BlockId::default(), leader.log.length());
-        is_turned_away
+        is_refused
     };
-    while !newcomer_is_turned_away(&mut leader) {}
-    for (minutes, is_turned_away) in [(30, true), (7, false)] {
+    while !newcomer_is_refused(&mut leader) {}
+    for (minutes, is_refused) in [(30, true), (7, false)] {
         for _ in 0..minutes * 60 {
             leader.now = leader.now + Duration::from_millis(950);
             leader.commit();
         }
-        assert_eq!(newcomer_is_turned_away(&mut leader), is_turned_away);
+        assert_eq!(newcomer_is_refused(&mut leader), is_refused);
     }
 }
 
@@ -255,11 +255,11 @@ fn a_dedup_snapshot_is_brought_up_to_date_a_little_at_a_time() {
         leader.commit();
     }
     let (batches, through) = (leader.log.group.committed(), leader.log.length().batches);
-    let mut draft = dedup_snapshot::DedupSnapshotBuilder::open(&[], through).unwrap();
-    let steps = (1..).find(|_| draft.advance(batches, 2_000).unwrap());
+    let mut builder = dedup_snapshot::DedupSnapshotBuilder::open(&[], through).unwrap();
+    let steps = (1..).find(|_| builder.advance(batches, 2_000).unwrap());
     assert_eq!(steps, Some(10));
     assert_eq!(
-        Some(draft.finish([].iter())),
+        Some(builder.finish([].iter())),
         dedup_snapshot::extend(&[], through, batches, [].iter())
     );
 }
@@ -309,7 +309,7 @@ fn no_copy_of_a_write_that_was_refused_for_its_quota_is_taken_when_there_is_room
 }
 
 #[test]
-fn a_batch_is_released_once_it_has_crossed() {
+fn a_batch_is_released_once_another_region_has_it() {
     let mut leader = StripeHarness::elected();
     leader.write(Ack::Global, 10);
     (0..3).for_each(|_| leader.commit());

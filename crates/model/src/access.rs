@@ -1,4 +1,5 @@
-//! What a caller shows a secured cluster, and how far a call may reach there.
+//! The credentials that a caller presents to a secure cluster, and the keys that they give access
+//! to.
 
 use std::fmt;
 use std::str::FromStr;
@@ -14,7 +15,7 @@ use crate::api::{Code, Error};
 pub struct Token(Arc<str>);
 
 impl Token {
-    /// It is always fit to be put in an HTTP header.
+    /// Always a valid HTTP header value.
     pub fn reveal(&self) -> &str {
         &self.0
     }
@@ -25,9 +26,9 @@ impl FromStr for Token {
 
     fn from_str(text: &str) -> Result<Self, Error> {
         let text = text.trim();
-        let is_fit = !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic());
+        let is_valid = !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic());
         let malformed = || Error::new(Code::Unauthenticated, "the token is malformed");
-        is_fit.then(|| Self(text.into())).ok_or_else(malformed)
+        is_valid.then(|| Self(text.into())).ok_or_else(malformed)
     }
 }
 
@@ -39,12 +40,13 @@ impl fmt::Debug for Token {
 
 #[derive(Clone, Debug)]
 pub struct Credentials {
-    /// The text of the cluster's `ca.pem`, by which its nodes are known.
+    /// The text of the cluster's `ca.pem`, which authenticates its nodes.
     pub roots: Arc<str>,
     pub token: Token,
 }
 
-/// The keys that a call may come to, where it does not name them. A gateway sets it from the token.
+/// Limits the keys that a call reaches without naming them: a search's hits, and the targets of a
+/// transaction's indirect writes. A gateway sets it from the token.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum KeyScope {
     #[default]

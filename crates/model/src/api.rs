@@ -1,4 +1,5 @@
-//! The calls that clients make, whatever carries them. HTTP and gRPC are two spellings of these.
+//! The calls that clients make, and their replies, independent of encoding. The `api` crate maps
+//! them to JSON and protobuf.
 
 use std::num::NonZeroU32;
 use std::time::Duration;
@@ -27,7 +28,7 @@ pub struct CallResponse {
 
 impl CallResponse {
     /// Whether this is a rejection that was held until its caller's turn, and whose values have
-    /// been overtaken meanwhile. A read with this bookmark gets the ones that can win.
+    /// been overwritten since. A read with this bookmark gets the current ones.
     pub fn says_read_again(&self) -> bool {
         matches!(self.reply, Reply::Transact(Outcome::Rejected { position, .. })
             if position < self.bookmark.position)
@@ -88,7 +89,7 @@ pub enum Call {
     Import {
         recipe: String,
     },
-    /// Many plain writes, which succeed or fail one by one and in any order. The front door makes
+    /// Many plain writes, which succeed or fail one by one and in any order. The front end makes
     /// a [`Call::Write`] of each, so nothing behind it sees this call.
     Writes {
         writes: Vec<PlainWrite>,
@@ -157,11 +158,11 @@ pub enum Reply {
     /// The stores are still reading. If one of them restarts, they may all begin again.
     Verifying {
         position: Position,
-        /// Of the copy that has most left to do.
+        /// The progress of the slowest copy.
         percent: u8,
         resume: PageToken,
     },
-    /// The import is in the log. Stores answer at `position` once they have built their shares.
+    /// The import is in the log. Stores answer at `position` once they have built their shards.
     Import {
         position: Position,
     },
@@ -178,14 +179,14 @@ pub struct CopyDigest {
     pub digest: Digest,
 }
 
-/// A request's id, with all that decides how it is remembered. A client gives the first two fields.
-/// The others are overwritten on the way in.
+/// Makes a request idempotent: a resend gets the first outcome. The client gives the first two
+/// fields, and the server fills in the others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IdempotencyKey {
     pub id: RequestId,
     /// The client will never resend a sequence below this. 0 promises nothing.
     pub settled_below: u64,
-    /// How much each table may remember for the holder of its token, if it came with one.
+    /// The quota of its token's holder in each dedup table, if the request had a token.
     pub quota_kib: Option<NonZeroU32>,
     /// Left as the default for an id that a gateway made up, which is never used twice.
     pub fingerprint: Fingerprint,
@@ -226,7 +227,7 @@ pub enum At {
     Recent,
     Exactly(Position),
     AtLeast(Position),
-    /// Includes everything globally acked anywhere before the call.
+    /// Linearizable: includes everything globally acked anywhere before the call.
     Latest,
 }
 
@@ -254,7 +255,7 @@ pub enum Code {
 }
 
 impl Code {
-    /// The spelling in JSON, where both kinds of refusal are `refused`.
+    /// The name in JSON, where both kinds of refusal are `refused`.
     pub fn name(self) -> &'static str {
         match self {
             Self::Invalid => "invalid",

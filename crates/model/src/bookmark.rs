@@ -1,4 +1,5 @@
-//! What a client has seen and written, in a form it can carry anywhere.
+//! A causal token: what a client has seen and written. A read that presents it, in any region, sees
+//! at least that much.
 
 use std::fmt;
 use std::str::FromStr;
@@ -9,9 +10,8 @@ use crate::api::Error;
 use crate::codec::DecodeError;
 use crate::{BlockNumber, ClusterId, Format, Origin, Position, codec};
 
-/// Far more regional logs than a bookmark can honestly name. It bounds the cost of joining, and of
-/// waiting for them.
-const MOST_LOGS: usize = 64;
+/// Far more regional logs than a real bookmark names. It bounds the cost of a forged one.
+const MAX_LOGS: usize = 64;
 
 /// One block of one regional log.
 #[derive(
@@ -38,7 +38,7 @@ impl Bookmark {
 
     /// Whether it is small enough to have come from an answer.
     pub fn is_plausible(&self) -> bool {
-        self.unmerged.len() <= MOST_LOGS
+        self.unmerged.len() <= MAX_LOGS
     }
 
     /// Also covers `block`, and the blocks before it.
@@ -65,8 +65,8 @@ impl fmt::Display for Bookmark {
 impl FromStr for Bookmark {
     type Err = Error;
 
-    /// Several, with commas between them, are joined. A client cannot do that for itself without
-    /// looking inside them.
+    /// Accepts several bookmarks separated by commas, and joins them. They are opaque to clients,
+    /// which could not do that themselves.
     fn from_str(text: &str) -> Result<Self, Error> {
         let malformed =
             || Error::invalid("the bookmark is malformed; send one exactly as an answer gave it");

@@ -1,7 +1,7 @@
-//! The one binary encoding, for the wire and for disks.
+//! The binary encoding (postcard) for disks and for messages between nodes.
 //!
-//! [`encode`] adds nothing to the value: use it inside a container that is already versioned and
-//! checksummed. [`seal`] makes such a container.
+//! [`encode`] adds no header or checksum, so use it inside a container that has both. [`seal`]
+//! makes such a container.
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -13,7 +13,7 @@ use crate::{Format, UnknownVersion};
 pub enum DecodeError {
     #[error("the checksum does not match")]
     Checksum,
-    /// The bytes are sound, and another build wrote them.
+    /// The bytes are intact, but of a version that this build does not read.
     #[error(transparent)]
     Version(#[from] UnknownVersion),
     #[error("the bytes are malformed")]
@@ -57,8 +57,8 @@ pub fn take<'a, T: Deserialize<'a>>(rest: &mut &'a [u8]) -> Result<T, DecodeErro
 
 /// Encodes `value` between its format's header and a checksum.
 ///
-/// No version may move the first byte or change the checksum: they are how every other version
-/// tells it from damage.
+/// No version may move the first byte or change the checksum, since that is how other builds tell
+/// an unknown version from corruption.
 pub fn seal<T: Serialize + ?Sized>(format: Format, value: &T) -> Vec<u8> {
     // Room for a bookmark, which every call seals.
     let mut buffer = Vec::with_capacity(64);
@@ -100,7 +100,7 @@ pub fn fingerprint<T: Serialize + ?Sized>(value: &T) -> u64 {
     xxhash_rust::xxh3::xxh3_64(&encode(value))
 }
 
-/// A string or some bytes, left where they lie in an encoding and copied whole into another.
+/// A string or byte string, borrowed from an encoding without checking it for UTF-8.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub struct RawBytes<'a>(pub &'a [u8]);
 

@@ -12,19 +12,21 @@ use crate::{
     ValueRef, WriteIntent, WriteTarget, limits,
 };
 
-/// For each attribute that is named, written or found: about what it takes once it is decoded.
+/// Charged for each attribute that is named, written or found: about its size once decoded.
 pub const ATTRIBUTE_OVERHEAD: usize = 96;
-/// From this cost on, a request is *heavy*: it waits for others of its size, and light ones pass it.
+/// From this cost on, a request is *heavy*: it queues with others of its size, and light ones pass
+/// it.
 pub const HEAVY: usize = 16 << 10;
-/// The log is slower than any one node, so on their way into it changes are classed from here on.
+/// The same threshold for writes and transactions. It is lower, since the log is slower than any
+/// node.
 pub const HEAVY_CHANGE: usize = HEAVY / 4;
 pub const CHANGE_CLASSES: usize = SIZE_CLASSES + 1;
 /// The most that one write or transaction is charged.
 pub const MAX_COST: usize = 16 << 20;
 /// Each size class is four times the last, and the last has no end.
 pub const SIZE_CLASSES: usize = 5;
-/// Each word of a `text` attribute is an entry in the index, and words are some six bytes apart. So
-/// past this much in one request, such a byte costs as much as this many others.
+/// Each word of a `text` attribute is an index entry, and words are about six bytes long. So beyond
+/// this much text in one request, each byte costs `TEXT_FACTOR` times as much.
 const FREE_TEXT_BYTES: usize = 1 << 10;
 const TEXT_FACTOR: usize = 16;
 
@@ -48,7 +50,7 @@ pub fn headroom(cost: usize, pool: usize) -> usize {
     (pool / 4 + (pool / 4).min(cost.saturating_mul(8))).min(pool.saturating_sub(cost))
 }
 
-/// Of one attribute, without its entity's key.
+/// The cost of one attribute, without its entity's key.
 #[inline]
 pub fn attribute(name: &str, value: Option<ValueRef<'_>>) -> usize {
     ATTRIBUTE_OVERHEAD + name.len() + value.map_or(0, ValueRef::size)
@@ -64,7 +66,7 @@ pub fn indexing<'a>(
     bytes.saturating_sub(FREE_TEXT_BYTES) * (TEXT_FACTOR - 1)
 }
 
-/// Of a plain write, with its indexing.
+/// The cost of a plain write, including its indexing.
 pub fn write(attributes: &Attributes, entity: &Key, changes: &Changes) -> usize {
     let cost = entity.len() + changes.cost();
     if changes.as_bytes().len() <= FREE_TEXT_BYTES {
@@ -75,7 +77,7 @@ pub fn write(attributes: &Attributes, entity: &Key, changes: &Changes) -> usize 
 }
 
 impl Call {
-    /// What holding it takes. That is its cost, except that a plain write stays packed.
+    /// The memory that the call takes. That is its cost, except that a plain write stays encoded.
     pub fn memory(&self) -> usize {
         match self {
             Self::Write { entity, changes, .. } => entity.len() + changes.as_bytes().len(),
@@ -86,7 +88,7 @@ impl Call {
         }
     }
 
-    /// Of the request alone. What it finds is charged when that is known.
+    /// The cost of the request alone. Its results are charged when they are known.
     pub fn cost(&self) -> usize {
         match self {
             Self::Write { entity, changes, .. } => entity.len() + changes.cost(),
@@ -106,7 +108,7 @@ impl Call {
 }
 
 impl Query {
-    /// Of the question alone.
+    /// The cost of the query alone, without its results.
     pub fn cost(&self) -> usize {
         match self {
             Self::Get(entities) => entities.iter().map(|(key, it)| read(key, it)).sum(),
@@ -139,7 +141,7 @@ impl Conflict {
 }
 
 impl Transaction {
-    /// Without the values that it needs or copies.
+    /// Excludes the values that the transaction reads or copies.
     pub fn cost(&self) -> usize {
         let reads = self.reads.iter().map(|it| read(&it.entity, &it.attributes));
         let conditions = self.conditions.iter().map(condition);
@@ -148,7 +150,7 @@ impl Transaction {
     }
 }
 
-/// Of naming some of an entity's attributes.
+/// The cost of naming some of an entity's attributes.
 pub fn read(entity: &Key, attributes: &Selection) -> usize {
     entity.len()
         + match attributes {
@@ -189,7 +191,7 @@ fn intent(WriteIntent { target, remove, edits }: &WriteIntent) -> usize {
             + match edit {
                 Edit::Set(value) => value.size(),
                 Edit::Remove => 0,
-                // It reads the attribute too, which spells out the key again.
+                // An add also reads the attribute, which repeats the key.
                 Edit::Add(amount) => target + amount.size(),
                 Edit::Copy(source) => field(source),
             }

@@ -14,7 +14,7 @@ pub type Key = CompactString;
 /// An attribute's name.
 pub type Name = CompactString;
 
-/// One of the fixed shares that keys hash to. Stripes and shards are ranges of buckets.
+/// One of the fixed hash partitions of the key space. Stripes and shards are ranges of buckets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Bucket(pub u16);
 
@@ -36,8 +36,7 @@ impl Bucket {
     }
 }
 
-/// Four bytes that tell nearly any two keys apart. It can show that a key is not among some others,
-/// and never that it is.
+/// A short hash of a key. Different hashes prove that two keys differ; equal ones prove nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct KeyHash([u8; 4]);
 
@@ -157,15 +156,15 @@ value_from!(f64 => Float, bool => Boolean, Bytes => Bytes);
 
 /// New values for some of an entity's attributes; `None` removes one.
 ///
-/// A write is copied to dozens of replicas and looked into by few, so it travels packed, and
-/// costs at most one allocation however many attributes it sets. The bytes are always well formed.
+/// A write is copied to dozens of replicas and decoded by few. So it stays encoded, and costs at
+/// most one allocation however many attributes it sets. The bytes are always well formed.
 #[derive(Clone)]
 pub struct Changes(ChangeBytes);
 
 #[derive(Clone)]
 enum ChangeBytes {
     Shared(Bytes),
-    /// The first so many bytes. A transaction's usual write fits, and so needs no allocation.
+    /// A length and the bytes. A transaction's typical write fits, and so needs no allocation.
     Inline(u8, [u8; INLINE_BYTES]),
 }
 
@@ -176,7 +175,7 @@ impl Changes {
         Self::unpack(self.as_bytes())
     }
 
-    /// [`Changes::iter`], for a copy of [`Changes::as_bytes`] that lies elsewhere.
+    /// Like [`Changes::iter`], for bytes that were copied from [`Changes::as_bytes`].
     pub fn unpack(bytes: &[u8]) -> impl Iterator<Item = (&str, Option<ValueRef<'_>>)> + Clone {
         ChangeDecoder::new(bytes)
     }
@@ -198,13 +197,12 @@ impl Changes {
         }
     }
 
-    /// For bytes that were checked before they were logged. Were they malformed, the changes
-    /// would only end early.
+    /// Skips validation, for bytes that were validated before they were logged.
     pub fn from_logged_bytes(bytes: Bytes) -> Self {
         Self(ChangeBytes::Shared(bytes))
     }
 
-    /// The same, for bytes that it must copy.
+    /// Like [`Self::from_logged_bytes`], for bytes that must be copied.
     pub fn copy_logged_bytes(bytes: &[u8]) -> Self {
         let mut inline = [0; INLINE_BYTES];
         match inline.get_mut(..bytes.len()) {
@@ -216,17 +214,18 @@ impl Changes {
 
     /// The inverse of [`Changes::as_bytes`].
     pub fn from_bytes(bytes: Bytes) -> Result<Self, codec::DecodeError> {
-        let mut unpacker = ChangeDecoder::new(&bytes);
-        unpacker.by_ref().for_each(drop);
-        let is_whole = unpacker.rest.is_empty();
+        let mut decoder = ChangeDecoder::new(&bytes);
+        decoder.by_ref().for_each(drop);
+        let is_whole = decoder.rest.is_empty();
         is_whole.then_some(Self(ChangeBytes::Shared(bytes))).ok_or(codec::DecodeError::Malformed)
     }
 }
 
-/// Reads changes until the bytes end, or make no sense.
+/// Decodes changes until the bytes end or are malformed.
 ///
-/// Checking each little string for UTF-8 costs more than all the rest. But where the values are
-/// short strings, their tags and lengths are ASCII, and so one check of the whole will do.
+/// Validating each short string as UTF-8 costs more than all the rest. But if the values are short
+/// strings, their tags and lengths are ASCII, so one check of the whole buffer is enough. A
+/// property test compares this with the plain codec.
 #[derive(Clone)]
 struct ChangeDecoder<'a> {
     rest: &'a [u8],
@@ -330,7 +329,7 @@ impl Write {
         self.changes.get(attribute).or(self.removed.then_some(None))
     }
 
-    /// Roughly the memory it takes while it is packed. Pages end by it, so it is the same in every
+    /// Roughly its memory while encoded. Page boundaries depend on it, so it is the same in every
     /// build.
     pub fn weight(&self) -> usize {
         64 + self.entity.len() + self.changes.as_bytes().len()
@@ -358,10 +357,10 @@ pub struct RequestId {
 impl RequestId {
     /// Starts the client names that gateways use for requests that came without an id.
     pub const GATEWAY_PREFIX: char = '\0';
-    /// Stands between the holder of a token and the name that its client gave. No holder has it.
+    /// Separates a token's holder from the client name that it gave. No holder's name contains it.
     pub const SCOPE: char = ':';
 
-    /// For an id that came with a token: who holds that.
+    /// The holder of the token, for an id that came with one.
     pub fn holder(&self) -> &str {
         self.client.split(Self::SCOPE).next().unwrap_or_default()
     }
@@ -372,7 +371,7 @@ impl RequestId {
     }
 }
 
-/// One attribute of one entity: the unit of conflict.
+/// One attribute of one entity: the unit of conflict detection.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Field {
     pub entity: Key,

@@ -1,8 +1,8 @@
 //! Tells a resend from a different request that was given the same id.
 //!
-//! A gateway works it out once, and it goes through the log with the id. It covers what the request
-//! asks for, and nothing that may change between sends: not the bookmark, the timeout, the kind of
-//! ack, `settled_below`, the token's prefixes, or the order in which attributes are set.
+//! A gateway computes the fingerprint once, and it is logged with the id. It covers what the
+//! request asks for, and nothing that may change between sends: not the bookmark, the timeout, the
+//! kind of ack, `settled_below`, the token's prefixes, or the order in which attributes are set.
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -11,8 +11,8 @@ use smallvec::SmallVec;
 use crate::api::Call;
 use crate::{Changes, Key, RequestId, Transaction, WriteIntent, codec};
 
-/// The first eight bytes of a SHA-256. To match somebody else's request takes 2⁶⁴ tries. A client
-/// could find two of its own that match in 2³², for one id, and would deceive only itself.
+/// The first eight bytes of a SHA-256. Matching another client's request takes 2⁶⁴ tries. A client
+/// could find two of its own that collide in 2³², and would deceive only itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint([u8; 8]);
 
@@ -41,16 +41,14 @@ impl Fingerprint {
 }
 
 impl Call {
-    /// Puts the request's fingerprint in its stamp, if it has an id.
+    /// Puts the request's fingerprint in its idempotency key, if it has one.
     pub fn take_fingerprint(&mut self) {
         match self {
-            Self::Write { idempotency_key: Some(idempotency_key), entity, changes, ack: _ } => {
-                idempotency_key.fingerprint =
-                    Fingerprint::of_write(&idempotency_key.id, entity, changes);
+            Self::Write { idempotency_key: Some(key), entity, changes, ack: _ } => {
+                key.fingerprint = Fingerprint::of_write(&key.id, entity, changes);
             }
-            Self::Transact { idempotency_key: Some(idempotency_key), transaction } => {
-                idempotency_key.fingerprint =
-                    Fingerprint::of_transaction(&idempotency_key.id, transaction);
+            Self::Transact { idempotency_key: Some(key), transaction } => {
+                key.fingerprint = Fingerprint::of_transaction(&key.id, transaction);
             }
             _ => {}
         }

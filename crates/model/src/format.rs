@@ -1,7 +1,8 @@
 //! Every format that outlives a process or passes between two, each with a version of its own.
 //!
 //! A build reads only the versions that it writes. It refuses any other by name, and never takes
-//! one for damage. Tests hold each version's shape and bytes: `docs/internals/formats.md` says how to change one.
+//! one for corruption. Golden files hold each version's shape and bytes:
+//! `docs/internals/formats.md` says how to change one.
 
 use serde::{Deserialize, Serialize};
 
@@ -17,11 +18,11 @@ pub enum Format {
     Checkpoints,
     /// The files in which a hub or a stripe replica keeps its tapes.
     Log,
-    /// A node's stamp, and the names of its roles' folders.
+    /// A data folder's owner file, and the names of its roles' folders.
     Folder,
     /// The manifest and the tables of the stores' engine, whatever rows they hold.
     Tables,
-    /// What one kind of store keeps, which is also what it seeds a sibling with.
+    /// What one kind of store keeps, which is also what it seeds another copy with.
     Store(StoreKind),
     /// A key-value copy's tables in PostgreSQL.
     Postgres,
@@ -76,8 +77,8 @@ impl Format {
         self.name_and_version().1
     }
 
-    /// The formats that it carries. It states their versions too, so that a folder or a peer is
-    /// refused whole, before any of its parts has been acted on.
+    /// The formats that this one contains. Its header states their versions too, so that a folder
+    /// or a peer is refused as a whole, before any part has been used.
     pub const fn carries(self) -> &'static [Self] {
         use Format::{Checkpoints, Log, Records, Tables};
         match self {
@@ -122,7 +123,7 @@ impl Format {
     }
 }
 
-/// How a crate shows the tests of formats what it encodes, though its types are private.
+/// Lets a crate register its private encoded types with the golden-file tests.
 pub trait FormatRegistry {
     /// `T` is encoded in `format`. Every type that it holds is found from there.
     fn shape<T: Serialize + Deserialize<'static>>(&mut self, format: Format, name: &str);

@@ -1,4 +1,5 @@
-//! Meridian's vocabulary: what clients say, what they get back, and how a cluster is laid out.
+//! The data model: entities, transactions and their outcomes, the calls that clients make, their
+//! limits, and the cluster file.
 //!
 //! Nothing here does IO or knows how the log is replicated.
 

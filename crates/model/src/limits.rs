@@ -13,7 +13,8 @@ pub const REQUEST_BYTES: usize = 2 << 20;
 pub const ANSWER_BYTES: usize = 16 << 20;
 /// One shard's page of a scan, search, history or watch, unless its first item alone is larger.
 pub const PAGE_BYTES: usize = 1 << 20;
-/// Entities in a read; plain writes in one call; and reads, tests or writes in a transaction, each counted apart.
+/// Entities in a read; plain writes in one call; and reads, tests or writes in a transaction, each
+/// counted separately.
 pub const ENTITIES: usize = 1_000;
 /// Attributes named for one entity in one request.
 pub const ATTRIBUTES: usize = 1_024;
@@ -23,11 +24,11 @@ pub const PARTS: usize = 32_768;
 pub const CONDITION_DEPTH: usize = 8;
 /// Conditions and words in one search.
 pub const SEARCH_TERMS: usize = 32;
-/// Those that one token may read; and counted apart, write.
+/// Key prefixes that one token may read; and, separately, write.
 pub const PREFIXES: usize = 32;
-/// Those that one token's holder may have in progress at one gateway.
+/// Calls that one token's holder may have in progress at one gateway.
 pub const CALLS: usize = 25_000;
-/// Those of one kind that may wait for credit at one gateway, besides one from each session.
+/// Calls of one kind that may wait for credit at one gateway, besides one from each session.
 pub const QUEUED_CALLS: usize = 16_000;
 /// A rejection's list of conflicts stops once their keys and names pass this, so that all of it can
 /// be remembered for a resend. Each conflict counts for [`CONFLICT_BYTES`] more.

@@ -1,4 +1,5 @@
-//! One type for each number line, so that a block number cannot be mistaken for a position.
+//! A distinct type for each kind of number, so that a block number cannot be mistaken for a
+//! position.
 
 use std::fmt;
 use std::ops::{Add, AddAssign, Sub};
@@ -21,7 +22,7 @@ macro_rules! number {
     };
 }
 
-/// A place in a sequence. Items are numbered from 1, so 0 means "before the first".
+/// An index in a sequence. Items are numbered from 1, so 0 means "before the first".
 macro_rules! counter {
     ($(#[$doc:meta])* $name:ident) => {
         number!($(#[$doc])* $name(u64));
@@ -96,19 +97,20 @@ macro_rules! member {
 }
 
 counter! {
-    /// A place in the global log. Positions are dense, and `S(0)` is the starting state.
+    /// An entry's index in the global log, and so also a version and a snapshot. Positions are
+    /// dense. `S(n)` is the state after position `n`, and `S(0)` is the starting state.
     Position
 }
 counter! {
-    /// A plain write's place among all that one region has appended to one stripe.
+    /// A plain write's index in one region's log for one stripe.
     StripeOffset
 }
 counter! {
-    /// A record's place on a tape, whatever the tape holds.
+    /// A record's index on a tape, whatever the tape holds.
     Index
 }
 record_number! {
-    /// A batch of plain writes in one region's share of one stripe.
+    /// A batch of plain writes in one region's log for one stripe.
     BatchNumber
 }
 record_number! {
@@ -116,8 +118,7 @@ record_number! {
     BlockNumber
 }
 record_number! {
-    /// A fold in the merger's log. Verdict batches, shares and feed batches are numbered by their
-    /// fold.
+    /// A fold in the merger's log. Verdict, commit and feed batches have the number of their fold.
     FoldNumber
 }
 
@@ -127,20 +128,20 @@ number! {
 }
 
 member! {
-    /// A region, by its place in the cluster file.
+    /// A region, by its index in the cluster file.
     Region(u8)
 }
 member! {
-    /// Which of a group's replicas in a region. Replicas prefer peers in their own lane, so a
-    /// region holds as many independent paths to a verdict as it has lanes.
+    /// A replica's index in its group. Replicas prefer peers in their own lane, so a region has as
+    /// many independent paths to a verdict as it has lanes.
     Lane(u8)
 }
 member! {
-    /// A contiguous share of the buckets, with its own replicated log in every region.
+    /// A range of the buckets, with its own replicated log in every region.
     Stripe(u16)
 }
 member! {
-    /// A contiguous share of one stripe's buckets, as held by one kind of store.
+    /// A range of one stripe's buckets, as held by one kind of store.
     Shard(u16)
 }
 
@@ -154,12 +155,12 @@ pub struct Origin {
 }
 
 impl Origin {
-    /// The log that a region is founded with.
+    /// The log that a region starts with.
     pub fn first(region: Region) -> Self {
         Self { region, epoch: Epoch(0) }
     }
 
-    /// The log that takes this one's place if its region is rebuilt.
+    /// The log that replaces this one if its region is rebuilt.
     #[must_use]
     pub fn next(self) -> Self {
         Self { epoch: Epoch(self.epoch.0.saturating_add(1)), ..self }

@@ -9,23 +9,24 @@ pub enum Outcome {
     Committed {
         position: Position,
     },
-    /// Something it read was written after it read it. `conflicts` is sorted and never empty.
+    /// A read-write conflict: something that it read was *overtaken*, that is, written after its
+    /// snapshot. `conflicts` is sorted and never empty.
     Rejected {
         position: Position,
         conflicts: Vec<Conflict>,
         /// The list stopped at a [limit](ListSize), so other attributes may have been overtaken too.
         truncated: bool,
-        /// See [`Outcome::abridged`]. Every `value` is then `None`, which says nothing.
+        /// See [`Outcome::abridged`]. Every `value` is then `None`, which carries no meaning.
         values_omitted: bool,
     },
-    /// Its reads held, but it could not be carried out on the state it met.
+    /// It had no conflict, but a condition was false or a write could not be evaluated.
     Declined {
         position: Position,
         reason: Decline,
         /// As for a rejection. `found` may then lack some fields, too.
         values_omitted: bool,
     },
-    /// It reached the log too late to be judged.
+    /// It reached the log after its deadline, or read from before the conflict window.
     Expired {
         position: Position,
     },
@@ -42,7 +43,7 @@ impl Outcome {
         Self::Declined { position, reason, values_omitted: false }
     }
 
-    /// Where it was decided.
+    /// The position at which it was certified.
     pub fn position(&self) -> Position {
         let (Self::Committed { position }
         | Self::Rejected { position, .. }
@@ -63,8 +64,8 @@ impl Outcome {
         )
     }
 
-    /// What is remembered for half an hour, and so what a resend gets: the same, but without its
-    /// values if they are large. It is never more than a few KiB.
+    /// The form that the dedup table keeps, and so that a resend gets: the same outcome, without
+    /// its values if they are large. It is never more than a few KiB.
     #[must_use]
     pub fn abridged(&self) -> Self {
         match self {

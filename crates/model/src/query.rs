@@ -1,7 +1,7 @@
-//! What can be asked of one store shard at one position, and what it answers.
+//! The queries that one store shard answers at one position (an MVCC snapshot), and their answers.
 //!
-//! An answer is a function of the query and the log alone: every copy of a shard, in every
-//! region, gives the same one. The exceptions say so.
+//! An answer is a function of the query and the log alone: every copy of a shard, in every region,
+//! gives the same one. The exceptions are marked.
 
 use serde::{Deserialize, Serialize};
 
@@ -39,7 +39,7 @@ impl Query {
 
 /// What a store may spend on one attempt at a query.
 ///
-/// Nobody knows a query's cost beforehand, so it is tried on a small budget, and again on the next
+/// A query's cost is not known beforehand, so it is tried on a small budget, and again on the next
 /// whenever it runs out. Each budget has its own queue and threads, so a query waits only behind
 /// those of about its own cost. A budget never changes an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -47,7 +47,7 @@ pub enum QueryBudget {
     Light,
     Medium,
     Heavy,
-    /// It works until its caller gives up.
+    /// The query runs until its caller gives up.
     Unlimited,
 }
 
@@ -139,7 +139,7 @@ pub enum QueryError {
     /// Ask again with the next budget. Copies differ in what a query costs them.
     #[error("the query needs more than a {0:?} budget")]
     OverBudget(QueryBudget),
-    /// Not an ending: this copy is making progress, and no other need be asked.
+    /// Not final: this copy is making progress, and no other need be asked.
     #[error("the store is still working on the query")]
     InProgress,
 }

@@ -48,8 +48,8 @@ clock! {
 }
 
 impl Instant {
-    /// The next multiple of `period`. Timers set this way fire together, so the roles on a node
-    /// wake it once between them, and their messages share packets.
+    /// The next multiple of `period`. Timers set this way fire together, so a node's roles share
+    /// one wake-up, and their messages share packets.
     #[must_use]
     pub fn next_beat(self, period: Duration) -> Self {
         self.next_beat_at(period, Duration::ZERO)
@@ -74,6 +74,7 @@ impl LogTime {
 
 clock! {
     /// Time as a log records it: the sum of the intervals that its leaders measured between
-    /// records. It never goes back. Where request ids depend on it, other clocks hold it to real time.
+    /// records. It never goes back. Where request ids expire by it, a quorum of clocks keeps it
+    /// from running fast.
     LogTime
 }

@@ -20,7 +20,7 @@ pub struct Transaction {
     pub key_scope: KeyScope,
 }
 
-/// "I saw these attributes as they were at `position`."
+/// One item of the read set: these attributes, as read from the snapshot at `position`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Read {
     pub entity: Key,
@@ -86,7 +86,7 @@ impl Transaction {
         fields
     }
 
-    /// The same, in the order that the transaction names them, and as often.
+    /// Like [`Self::inputs`], in the order that the transaction names them, and with repeats.
     pub fn inputs_as_named(&self) -> Vec<FieldRef<'_>> {
         let mut fields = Vec::new();
         for condition in &self.conditions {

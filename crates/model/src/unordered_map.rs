@@ -1,11 +1,11 @@
-//! A hash map that cannot leak its order.
+//! A hash map for deterministic code.
 
 use std::borrow::Borrow;
 use std::collections::hash_map;
 use std::hash::Hash;
 
-/// A hash map without iteration. Its seed is random, so callers cannot flood one bucket, and yet
-/// nothing that is computed with it can depend on that seed.
+/// A hash map that cannot be iterated. Its seed is random, so callers cannot flood one bucket, and
+/// yet no result can depend on that seed.
 #[derive(Clone, Debug)]
 #[expect(clippy::disallowed_types, reason = "this is the wrapper that the lint points to")]
 pub struct UnorderedMap<K, V>(hash_map::HashMap<K, V, foldhash::fast::RandomState>);

@@ -50,7 +50,7 @@ impl Call {
             Self::Events { filter, limit, .. } => page(*limit).and(check.filter(filter)),
             Self::Verify { .. } => Ok(()),
             Self::Import { recipe } => check.spend(recipe.len()),
-            // Only their sum. Whatever else is wrong with one of them fails that one alone.
+            // Only the total size is checked here. Any other fault fails just the one write.
             Self::Writes { writes, .. } => {
                 count("writes in a call", writes.len(), 1, limits::ENTITIES)?;
                 writes.iter().try_for_each(|write| check.size_of_write(write))

@@ -31,23 +31,23 @@ fn transactions_go_to_express_gateways_only_where_there_are_any() {
 
 #[test]
 fn a_wrong_cluster_file_says_what_is_wrong() {
-    let complaint = |spoil: fn(&mut ClusterFile)| {
+    let error = |corrupt: fn(&mut ClusterFile)| {
         let mut file = three_regions();
-        spoil(&mut file);
+        corrupt(&mut file);
         Cluster::new(file).unwrap_err().to_string()
     };
     assert!(
-        complaint(|f| f.nodes[0].roles.retain(|r| *r != RoleName::Hub))
+        error(|f| f.nodes[0].roles.retain(|r| *r != RoleName::Hub))
             .ends_with("east needs 3 of hub")
     );
-    assert!(complaint(|f| f.nodes[0].roles.push(RoleName::Hub)).contains("lists hub twice"));
-    assert!(complaint(|f| f.nodes[1].name = "east-1".into()).contains("two nodes are named"));
-    assert!(complaint(|f| f.nodes[1].region = "north".into()).contains("no known region"));
+    assert!(error(|f| f.nodes[0].roles.push(RoleName::Hub)).contains("lists hub twice"));
+    assert!(error(|f| f.nodes[1].name = "east-1".into()).contains("two nodes are named"));
+    assert!(error(|f| f.nodes[1].region = "north".into()).contains("no known region"));
     assert!(
-        complaint(|f| (f.nodes[0].express, _) = (true, f.nodes[0].roles.remove(0)))
+        error(|f| (f.nodes[0].express, _) = (true, f.nodes[0].roles.remove(0)))
             .contains("runs no gateway")
     );
-    assert!(complaint(|f| f.shards.index = 4).contains("shards.index must be a multiple"));
+    assert!(error(|f| f.shards.index = 4).contains("shards.index must be a multiple"));
 }
 
 #[test]

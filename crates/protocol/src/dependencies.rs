@@ -1,4 +1,7 @@
-//! What a proposed transaction depends on. Its sequencer sums that up, and its certifiers check it.
+//! A transaction's read set: its explicit reads, and the *inputs* whose values its conditions and
+//! writes need.
+//!
+//! The sequencer summarises it in the block, and certifiers check it against the log.
 
 use std::convert::Infallible;
 
@@ -11,7 +14,7 @@ use crate::records::PreRead;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum DependencyKind {
     Read(usize),
-    /// The inputs of one entity, by the first of them.
+    /// The inputs that belong to one entity, by the index of the first.
     Inputs(usize),
 }
 
@@ -27,7 +30,7 @@ impl<'a> Dependencies<'a> {
         Self { transaction, pre_read, inputs: transaction.inputs() }
     }
 
-    /// A read that the gateway re-checked is good up to its evidence.
+    /// A read that the gateway re-checked need only be checked from the pre-read's position on.
     fn checked_through(&self, read: &Read) -> Position {
         let rechecked = self.pre_read.filter(|pre_read| pre_read.overtaken.is_some());
         rechecked.map_or(read.position, |pre_read| pre_read.position.max(read.position))
@@ -37,12 +40,13 @@ impl<'a> Dependencies<'a> {
         self.pre_read.filter(|_| !self.inputs.is_empty()).map(|pre_read| pre_read.position)
     }
 
-    /// The furthest back that it reaches; `None` if it depends on nothing.
+    /// The oldest position that the transaction depends on; `None` if it reads nothing.
     pub fn base(&self) -> Option<Position> {
         let reads = self.transaction.reads.iter().map(|read| self.checked_through(read));
         reads.chain(self.inputs_at()).min()
     }
 
+    /// Visits each dependency, with the position after which a write to it matters.
     pub fn try_each<E>(
         &self,
         mut visit: impl FnMut(DependencyKind, &Key, &Selection, Position) -> Result<(), E>,
@@ -51,12 +55,8 @@ impl<'a> Dependencies<'a> {
             if at == 1 && Bug::IgnoreRead.is_planted() {
                 continue;
             }
-            visit(
-                DependencyKind::Read(at),
-                &read.entity,
-                &read.attributes,
-                self.checked_through(read),
-            )?;
+            let after = self.checked_through(read);
+            visit(DependencyKind::Read(at), &read.entity, &read.attributes, after)?;
         }
         let Some(after) = self.inputs_at() else { return Ok(()) };
         let mut first = 0;
@@ -68,15 +68,15 @@ impl<'a> Dependencies<'a> {
         Ok(())
     }
 
-    /// The same, for only those that a plain write could have touched.
+    /// Like [`Self::try_each`], for only the dependencies that a plain write could have changed.
     pub fn for_each_plain(
         &self,
         attributes: &Attributes,
         mut visit: impl FnMut(DependencyKind, &Key, &Selection, Position),
     ) {
-        let Ok(()) = self.try_each::<Infallible>(|need, entity, selection, after| {
+        let Ok(()) = self.try_each::<Infallible>(|kind, entity, selection, after| {
             if !attributes.are_transactional(selection) {
-                visit(need, entity, selection, after);
+                visit(kind, entity, selection, after);
             }
             Ok(())
         });

@@ -1,5 +1,5 @@
-//! What a hub or a stripe replica needs from its disk: a few tapes, each a numbered run of
-//! records with some named notes beside it.
+//! The storage interface of a hub or a stripe replica. It holds a few *tapes*, each a numbered
+//! sequence of records with some metadata beside it.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -44,7 +44,7 @@ impl TapeId {
         }
     }
 
-    /// Where a disk keeps this tape. Each epoch's goes on from the last one's, in the same place.
+    /// The name under which a disk keeps this tape. Each epoch continues the previous one's tape.
     #[must_use]
     pub fn slot(self) -> Self {
         self.in_epoch(Epoch(0))
@@ -53,9 +53,9 @@ impl TapeId {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TapeRecord {
-    /// The Raft term on a tape that this role's group decides; otherwise 0.
+    /// The Raft term, on a tape that this role's group commits; otherwise 0.
     pub term: u64,
-    /// Raft's own remark. Only the group sees it.
+    /// The context of the Raft entry. Only the group reads it.
     pub context: Bytes,
     /// Empty in a record that Raft added for its own purposes.
     pub data: Bytes,
@@ -70,7 +70,7 @@ pub enum MetadataKey {
     Checkpoint,
     /// Raft's term, vote and commit index, and whether this disk has a right to vote.
     HardState,
-    /// Which boot of each member the tape's records last named.
+    /// The boot of each member that the tape's records last registered.
     Registrations,
 }
 
@@ -92,7 +92,7 @@ pub enum DiskChange {
         tape: TapeId,
         through: Index,
     },
-    /// Drops every record, and no note.
+    /// Drops every record, and keeps the metadata.
     Clear {
         tape: TapeId,
     },
@@ -111,8 +111,8 @@ pub struct SyncId(pub u64);
 pub trait TapeReader: Send + Sync {
     /// The first record of `range`, and those after it while they fit in `max_bytes`.
     ///
-    /// It does not return if the disk is damaged: the host unwinds the role, sets the disk aside,
-    /// and starts again from an empty one.
+    /// If the disk is corrupt, this does not return: the host unwinds the role, sets the disk
+    /// aside, and restarts the role on an empty one.
     fn read(&self, tape: TapeId, range: RangeInclusive<Index>, max_bytes: usize)
     -> Vec<TapeRecord>;
 }
@@ -142,9 +142,9 @@ impl RecoveredDisk {
 /// Tells a disk from a copy of it, such as a backup that has been restored.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DiskIdentity {
-    /// A copy has another, if its host can tell or has been told.
+    /// A copy has a different id, if the host can detect that or has been told.
     pub id: u64,
-    /// The operator says that it lacks nothing which the original had.
+    /// The operator has confirmed that the copy has everything that the original had.
     pub is_complete: bool,
 }
 

@@ -1,19 +1,18 @@
-//! How well a replica would do as its group's leader, and the one rule that moves the lead.
+//! How well a replica would do as its group's leader, and the one rule for transferring leadership.
 //!
-//! A leader that has a quorum may still be unable to do its work. So every replica of every group
-//! works out what it could get done if it led, and says so in each message. Nothing here depends on
-//! who leads now, so replicas compare alike, and the lead does not go back and forth.
+//! A leader that has a quorum may still be unable to do its work. So every replica estimates how
+//! well it would lead, and reports that in each Raft message. The estimate does not depend on who
+//! leads now, so all replicas rank each other alike, and leadership does not flap.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Another region must be quicker by this much, and by a twentieth. It is what the measurements'
-/// noise comes to.
+/// A replica in another region must be faster by this much plus 5%, which covers measurement noise.
 const REMOTE_MARGIN: Duration = Duration::from_millis(3);
-/// Neighbours are equally well placed, unless a link is sick.
+/// Replicas in one region have the same latency, unless a link is faulty.
 const LOCAL_MARGIN: Duration = Duration::from_millis(50);
-/// A leader may be late this many times as often as a neighbour, and these thousandths more.
+/// A leader may stall this many times as much as another replica in its region, plus this margin.
 const STALL_RATE_FACTOR: u32 = 3;
 const STALL_RATE_MARGIN: u32 = 30;
 
@@ -26,15 +25,15 @@ pub struct Fitness {
     pub stall_rate: u16,
 }
 
-/// What would keep work from being done at all, the gravest first. The default is nothing.
+/// What would stop a leader from working at all, most serious first. The default is none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Obstacles {
     /// It could not be elected, or could commit nothing.
     pub lacks_quorum: bool,
     /// Its disk is nearly full, or has fallen behind the others'.
     pub cannot_write: bool,
-    /// The groups whose work it could not pass on: stripes for a sequencer, the sequencer for a
-    /// stripe, and regions for the merger.
+    /// How many groups it could not exchange work with: stripes for a sequencer, the sequencer for
+    /// a stripe, and regions for the merger.
     pub missing_inputs: u16,
 }
 
@@ -48,20 +47,20 @@ pub enum Advantage {
 
 impl Fitness {
     /// Whether this replica would lead better than `leader`, by enough to be worth the change.
-    pub fn advantage_over(&self, leader: &Self, are_neighbours: bool) -> Option<Advantage> {
+    pub fn advantage_over(&self, leader: &Self, same_region: bool) -> Option<Advantage> {
         if self.obstacles != leader.obstacles {
             return (self.obstacles < leader.obstacles).then_some(Advantage::FewerObstacles);
         }
-        let margin = if are_neighbours { LOCAL_MARGIN } else { REMOTE_MARGIN };
+        let margin = if same_region { LOCAL_MARGIN } else { REMOTE_MARGIN };
         let is_quicker = |one: &Self, other: &Self| {
             other.latency.saturating_sub(one.latency) > one.latency / 20 + margin
         };
         if is_quicker(self, leader) {
             return Some(Advantage::LessLatency);
         }
-        let is_more_punctual = u32::from(leader.stall_rate)
+        let stalls_less = u32::from(leader.stall_rate)
             >= STALL_RATE_FACTOR * u32::from(self.stall_rate) + STALL_RATE_MARGIN;
-        let is_gain = are_neighbours && is_more_punctual && !is_quicker(leader, self);
+        let is_gain = same_region && stalls_less && !is_quicker(leader, self);
         is_gain.then_some(Advantage::FewerStalls)
     }
 }
@@ -88,7 +87,7 @@ mod tests {
         let all = values.iter().flat_map(|latency| {
             values
                 .iter()
-                .flat_map(|late| [0, 1].map(|lacks| fitness(lacks, *latency, *late as u16)))
+                .flat_map(|stalls| [0, 1].map(|lacks| fitness(lacks, *latency, *stalls as u16)))
         });
         for (one, other) in all.clone().flat_map(|one| all.clone().map(move |other| (one, other))) {
             for near in [false, true] {

@@ -1,7 +1,7 @@
-//! Where a transaction's time goes.
+//! A breakdown of a transaction's latency, for the metrics.
 //!
-//! Each role times the hops that begin and end with it, so no two clocks are ever compared. What
-//! they leave unaccounted for is time on the wire.
+//! Each role times the hops that begin and end with it, so no two clocks are ever compared. The
+//! remainder is time on the network.
 
 use std::collections::VecDeque;
 
@@ -9,7 +9,7 @@ use meridian_model::Instant;
 
 use crate::Effect;
 
-/// With this many steps inside one hop, later ones share the last one's start.
+/// How many start times one hop tracks. Beyond this, items go untimed.
 const STARTS: usize = 1_024;
 
 /// In the order that a transaction meets them.
@@ -27,7 +27,7 @@ pub enum Hop {
     Fold,
     /// A voter has been sent a fold that it is not yet ready for.
     Gate,
-    /// A voter has taken a fold, and has yet to hear that a quorum holds it. In the leader's region
+    /// A voter has accepted a fold, and has yet to learn that it committed. In the leader's region
     /// this is the wide-area round trip.
     Vote,
     /// A certifier has a committed fold, and waits for the screens.
@@ -59,7 +59,7 @@ impl Hop {
 pub struct Stopwatch {
     hop: Hop,
     entered: u64,
-    /// The last number of each lot that is inside, and when it came.
+    /// For each group of items inside the hop: its last number, and when it entered.
     starts: VecDeque<(u64, Instant)>,
 }
 
@@ -87,7 +87,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn each_lot_is_timed_from_entering_to_leaving_unless_it_is_taken_back() {
+    fn each_group_is_timed_from_entering_to_leaving_unless_it_is_rolled_back() {
         let mut stopwatch = Stopwatch::new(Hop::Vote);
         let mut watch = |micros, span| {
             let mut effects = Vec::new();

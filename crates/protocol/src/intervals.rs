@@ -1,9 +1,8 @@
-//! How a cluster slows its rounds as it grows, so that no role's messages grow with it.
+//! Batching intervals that widen as a cluster grows, so that no role's message rate grows with it.
 //!
-//! Some things go to many peers at once: a fold to every stripe and express gateway, a batch's acks
-//! to every gateway. Each round of those is given time in proportion to its peers, and so their
-//! messages a second stay level while each carries more. With three machines to a region
-//! they make no difference.
+//! Some messages fan out: a fold goes to every stripe and express gateway, and a batch's acks to
+//! every gateway. Their interval is proportional to the number of peers, so the rate stays constant
+//! while each message carries more. With three machines in a region, none of this adds any delay.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -14,17 +13,17 @@ use crate::timing::BEAT;
 
 /// For each message that a fold makes a hub exchange with a stripe or a gateway.
 const FOLD_SLOT: Duration = Duration::from_micros(120);
-/// A question, its answer, and a share.
+/// A screen request, its response, and a commit batch.
 const FOLD_MESSAGES_PER_STRIPE: u32 = 3;
 /// For each gateway that sends the sequencer's leader proposals, beyond the three of the smallest cluster.
 const PROPOSAL_SLOT: Duration = Duration::from_micros(300);
 const FEW_GATEWAYS: u32 = 3;
-/// On each beat every gateway sends every stripe writes, and every stripe syncs nine disks. So the beat
-/// is doubled past a few stripes, and lengthened by one for each so many gateways. Past three, a write
-/// would wait too long.
+/// On each beat every gateway sends writes to every stripe, and every stripe syncs nine disks. So
+/// the beat doubles beyond a few stripes, and grows by one for each so many gateways. It is capped,
+/// or a write would wait too long.
 const FEW_STRIPES: u32 = 4;
 const GATEWAYS_TO_A_BEAT: u32 = 20;
-const MOST_BEATS: u32 = 3;
+const MAX_BEATS: u32 = 3;
 
 /// The peers of one hub.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -40,11 +39,12 @@ pub struct PeerCounts {
 pub struct SendIntervals {
     /// The least time between folds.
     pub folds: Duration,
-    /// And between one gateway's messages to the sequencer.
+    /// The least time between one gateway's messages to the sequencer.
     pub proposals: Duration,
-    /// Of plain writes: a whole number of [`BEAT`]s.
+    /// The group-commit interval of plain writes: a whole number of [`BEAT`]s.
     pub beat: Duration,
-    /// The same, of the hubs' news to gateways. A transaction may have to wait for that.
+    /// The interval of a hub's progress reports to gateways, which a transaction may have to wait
+    /// for.
     pub progress: Duration,
 }
 
@@ -74,8 +74,7 @@ impl PeerCounts {
     pub fn intervals(self) -> SendIntervals {
         let Self { stripes, express, ordinary } = self;
         let transacting = if express == 0 { ordinary } else { express };
-        let progress =
-            BEAT * (express + ordinary).div_ceil(GATEWAYS_TO_A_BEAT).clamp(1, MOST_BEATS);
+        let progress = BEAT * (express + ordinary).div_ceil(GATEWAYS_TO_A_BEAT).clamp(1, MAX_BEATS);
         SendIntervals {
             folds: FOLD_SLOT * (FOLD_MESSAGES_PER_STRIPE * stripes + transacting),
             proposals: PROPOSAL_SLOT * transacting.saturating_sub(FEW_GATEWAYS),

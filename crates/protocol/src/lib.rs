@@ -1,7 +1,8 @@
-//! What roles say to each other, what they record, and the one shape that they all have.
+//! The messages between roles, the records that they log, and the interface that they all
+//! implement.
 //!
 //! A [`Role`] is a state machine with no IO of its own. A node hosts it with sockets, disks and
-//! timers; the simulator hosts the same code with fakes.
+//! timers, and the simulator hosts the same code with simulated ones. Start with [`records`].
 
 pub mod credit;
 pub mod dependencies;

@@ -1,4 +1,4 @@
-//! Everything that one role can say to another.
+//! Every message between roles. Any of them may be lost, delayed, reordered or duplicated.
 
 use std::time::Duration;
 
@@ -18,12 +18,12 @@ use crate::{BootId, Effect, Fitness};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
-    /// Between the replicas of the group that decides this tape.
+    /// Between the replicas of the Raft group that commits this tape.
     Raft(TapeId, RaftEnvelope),
-    /// Between the same, after a sync.
+    /// Between the same replicas, after a sync.
     SyncNotice(TapeId, SyncNotice),
-    /// A heartbeat from the holder of some tapes to those who might follow them. `leads` says
-    /// that it leads its stripe, or its region's sequencer.
+    /// A heartbeat from the holder of some tapes to their possible followers. `leads` says whether
+    /// the sender leads its stripe, or its region's sequencer.
     Offers {
         leads: bool,
         tapes: Vec<TapeOffer>,
@@ -31,8 +31,8 @@ pub enum Message {
     /// Between a tape's follower and its source.
     Tape(TapeId, TapeMessage),
 
-    /// Gateway to the leader of a stripe in `term`; no other takes them. Each write is answered,
-    /// sooner or later, in an `AppendResult`, unless the region's log is not in this epoch.
+    /// Gateway to a stripe's leader in `term`; no other accepts these writes. Each is answered in
+    /// an `AppendResult`, unless the region's log is not in this epoch.
     Append {
         epoch: Epoch,
         term: u64,
@@ -75,7 +75,7 @@ pub enum Message {
     /// Between all the merger's voters, every heartbeat.
     Readiness(Readiness),
 
-    /// Judge to screen.
+    /// Certifier to screen.
     ScreenRequest(ScreenRequest),
     ScreenResponse(ScreenResponse),
 
@@ -88,33 +88,32 @@ pub enum Message {
     },
     /// Gateway to store: stop working on these queries.
     Cancel(Vec<CorrelationId>),
-    /// A store to the source of its paced feed: a query is waiting, so send the next records at once.
+    /// Store to the source of its feed: a query is waiting, so send the next records at once.
     Expedite,
-    /// I will never need the log through here again. A store says it to the replicas of its stripe,
-    /// and a stripe replica to its region's hubs.
+    /// The sender will never need the log through here again, so it may be trimmed. From a store to
+    /// its stripe's replicas, and from a stripe replica to its region's hubs.
     Saved(Watermark),
     /// A stripe replica to a store in any region: I am short of space, so save this fold soon.
     Save(FoldNumber),
     /// Between two copies of one shard.
     Seeding(SeedMessage),
 
-    /// Every closing so far, oldest first. If there are any, a hub sends them every heartbeat to
-    /// the other hubs and to its region's stripe replicas.
+    /// The end of every closed epoch, oldest first. If there are any, a hub sends them every
+    /// heartbeat to the other hubs and to its region's stripe replicas.
     EpochEnds(Vec<EpochEnd>),
-    /// What a stripe remembers of its requests, for the day that its region is destroyed. Its
-    /// leader leaves it with the other regions' replicas, and they answer a `FetchDedupSnapshot`
-    /// with it.
+    /// A stripe's dedup table, in case its region is destroyed. Its leader sends it to the other
+    /// regions' replicas, which return it in response to a `FetchDedupSnapshot`.
     DedupSnapshot(Origin, Bytes),
     /// A replica asks for a dedup snapshot of its own region's log: of a closed one, to start from;
     /// or of the open one, for positions that it missed.
     FetchDedupSnapshot(Origin),
 
-    /// A replica that has started asks the holders of its group's tape in other regions what they
-    /// have, every heartbeat until its [`ForkCheck`] is known.
+    /// A restarted replica asks the other regions how their copies of its group's tape end, every
+    /// heartbeat until its [`ForkCheck`] is known.
     RequestTailDigest(TapeId, BootId),
     TailDigest(TailDigest),
 
-    /// A stripe's leader, or the merger's, to its witnesses: what do your clocks read?
+    /// A stripe's leader, or the merger's, asks its clock peers for their clock readings.
     CheckTime(TimeCheck),
     Clock {
         check: TimeCheck,
@@ -142,7 +141,7 @@ impl Message {
         }
     }
 
-    /// Whether it carries records of a tape, or a say in them.
+    /// Whether it carries a tape's records, or an ack or a vote for them.
     pub fn moves_a_tape(&self) -> bool {
         matches!(self, Self::Raft(..) | Self::SyncNotice(..) | Self::Tape(..))
     }
@@ -163,7 +162,7 @@ impl Message {
     }
 }
 
-/// Matches an answer to its question. A gateway counts up from its boot's random number.
+/// Matches a response to its request. A gateway counts up from its random boot id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CorrelationId(pub u64);
 
@@ -172,15 +171,15 @@ pub struct CorrelationId(pub u64);
 pub enum DenialReason {
     NotLeader,
     Overloaded,
-    /// This request must wait, though others need not: its answer depends on writes that have yet
-    /// to commit, or its first position has to be fetched.
+    /// Retry this request later: its answer depends on writes that have yet to commit, or the
+    /// position of its first send has to be fetched.
     Deferred,
     /// Its id has been forgotten, so it may be a resend.
     TooOld,
     /// Its id is remembered for a different request. That one has committed, so this is final.
     IdReused,
-    /// There is no room to remember its id. Certifiers say the same to every copy with this
-    /// correlation id, and so does a stripe's leader for the rest of its term.
+    /// The dedup table has no room for its id. Every duplicate with this correlation id gets the
+    /// same from certifiers, and from a stripe's leader for the rest of its term.
     OverQuota,
     /// It claims a read at or past its own position.
     Malformed,
@@ -207,30 +206,31 @@ pub struct RaftEnvelope {
     pub body: Bytes,
 }
 
-/// How far a replica's word can be trusted.
+/// How far a replica's acks and votes can be trusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReplicaState {
-    /// It started from an empty disk, and has no say.
+    /// It started from an empty disk, and is a learner: it counts towards no quorum.
     Empty,
     /// It restarted, and its disk may be an old copy. A quorum that counts it needs one more.
     Unregistered,
+    /// Its group has committed a record of this boot, so it has caught up and counts in full.
     Registered,
-    /// Another process has since started under its name. It has no say for as long as it runs.
+    /// Another process has since started under its name. This one will never count again.
     Superseded,
     /// It is unregistered, and its disk is known to be a copy. Only one such counts in a region.
     Restored,
 }
 
-/// Whether a replica's log is the one that the other regions have been copying. Each outranks those
-/// before it, and passes from neighbour to neighbour.
+/// Whether a replica's log agrees with the copies in other regions. A later variant overrides an
+/// earlier one, and spreads between a group's replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ForkCheck {
     /// It has not compared them since it started, and takes no part in the global log.
     Unchecked,
     Checked,
-    /// Its group went on from old disks. It will never lead, and its region must be rebuilt.
+    /// Its group continued from old disks. It will never lead, and its region must be rebuilt.
     Forked,
 }
 
@@ -244,7 +244,7 @@ pub struct TailDigest {
     pub fingerprint: Option<u64>,
 }
 
-/// How far a leader's log had come when it asked for the time.
+/// A leader's term and log time when it asked for clock readings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TimeCheck {
     pub term: u64,
@@ -302,13 +302,14 @@ pub struct StripeReport {
     pub leads: Option<u64>,
     /// What the stripe has committed in this region.
     pub length: StripeLength,
-    /// How much of that the sequencer may seal.
+    /// How much of `length` the sequencer may seal.
     pub released: StripeLength,
-    /// The keys of the last so many writes of that, in order. Each is sent once.
+    /// The key hashes of the last writes in `released`, in order. Each is sent once.
     pub keys: Vec<KeyHash>,
     /// A regional ack, or a lot of data, is waiting for a block.
     pub awaits_seal: bool,
-    /// For each region, the batches that this replica has synced. Empty while it is superseded.
+    /// For each region, the batches that this replica has synced, which is what the gate goes by.
+    /// Empty while it is superseded.
     pub held: Vec<(Epoch, BatchNumber)>,
     /// See [`ForkCheck`].
     pub is_checked: bool,
@@ -332,10 +333,12 @@ pub enum DiskPressure {
 }
 
 impl DiskPressure {
-    /// From each replica's last word, and whether it is still heard. A group writes past one full
-    /// disk, but past nobody's budget: the rest of that disk is what it needs to merge and trim.
+    /// A group's pressure, from each replica's last report and whether it is still in contact. A
+    /// majority can write despite one full disk. But one replica over its budget stops writes,
+    /// since it needs the rest of its disk to merge and trim.
     pub fn of_group(replicas: impl Iterator<Item = (Self, bool)> + Clone) -> Self {
-        let low_on_disk = replicas.clone().filter(|(room, _)| *room == Self::LowOnDisk).count();
+        let low_on_disk =
+            replicas.clone().filter(|(pressure, _)| *pressure == Self::LowOnDisk).count();
         if 2 * low_on_disk > replicas.clone().count() {
             Self::LowOnDisk
         } else if replicas.into_iter().any(|replica| replica == (Self::OverBudget, true)) {
@@ -349,7 +352,8 @@ impl DiskPressure {
 /// What a hub knows of its region. It is sent every heartbeat, and when it changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RegionMetadata {
-    /// The count of changes since that boot, so that a late copy is not taken for news.
+    /// The hub's boot and its count of changes, so that a delayed message is not taken for a newer
+    /// one.
     pub revision: (BootId, u64),
     pub epoch: Epoch,
     pub health: RegionHealth,
@@ -369,13 +373,13 @@ pub enum RegionHealth {
     Open,
     /// What is logged now would wait seconds for a position.
     Behind,
-    /// No other region can be heard.
+    /// No other region can be reached.
     CutOff,
     /// The hub has not caught up since it started, so its position may be very old.
     Starting,
 }
 
-/// Of two claims, the one with the later term is the newer.
+/// Of two hints, the one with the later term is the newer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LeaderHint {
     pub term: u64,
@@ -389,7 +393,7 @@ pub enum Submission {
     Barrier(CorrelationId),
 }
 
-/// How far a certifier has ruled, with the verdicts that the receiver was waiting for.
+/// How far a certifier has got, with the verdicts that the receiving gateway is waiting for.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CertifierProgress {
     pub head: Watermark,
@@ -405,7 +409,8 @@ pub struct CertifierProgress {
     pub verdicts: Vec<(CorrelationId, Result<Outcome, DenialReason>)>,
 }
 
-/// "I am registered, and in `term` I have synced the tape through `index`, which is of that term."
+/// An ack that a registered replica sends to all the voters: in `term` it has synced the tape
+/// through `index`, which is of that term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SyncNotice {
     pub term: u64,
@@ -423,30 +428,32 @@ pub struct PeerPing {
     pub echo: Option<Instant>,
 }
 
+/// A merger voter's report to the others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Readiness {
     pub health: RegionHealth,
-    /// For each region, the blocks that the sender would take a fold for at once.
+    /// For each region, the last block for which the sender's gate is open.
     pub ready: Vec<BlockNumber>,
-    /// And those that it could commit if it led, since a quorum that it reaches would take one too.
+    /// For each region, the last block that it could commit if it led, since a quorum is ready too.
     pub reach: Vec<BlockNumber>,
     /// The longest [queue](crate::credit) in its lane, from a verdict batch to a key-value store.
     pub queue: Duration,
 }
 
-/// Which plain writes touched what the transactions of `fold` depend on? A certifier asks as soon
-/// as it sees the fold, which may never be committed.
+/// Asks which plain writes conflict with the transactions of `fold`. A certifier sends it
+/// speculatively, as soon as it sees the fold, which may never commit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScreenRequest {
     pub fold: FoldNumber,
-    /// Tells this fold, and all before it, from any other under the same number.
+    /// The fold's Raft term, which tells it, and all before it, from any other with the same
+    /// number.
     pub term: u64,
     /// This stripe's runs in `fold` and in the folds just before it that have no verdict batch yet.
     pub runs: Vec<Vec<BatchRun>>,
     pub probes: Vec<ConflictProbe>,
 }
 
-/// The last write to each of these attributes strictly between two positions.
+/// Asks for the last write to each of these attributes strictly between two positions.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConflictProbe {
     pub entity: Key,
@@ -454,7 +461,7 @@ pub struct ConflictProbe {
     pub after: Position,
     /// Its transaction's position. The probes of one transaction come together, in the log's order.
     pub before: Position,
-    /// Its transaction's, which those probes share.
+    /// Its transaction's budget, which those probes share.
     pub budget: u32,
 }
 
@@ -466,12 +473,12 @@ pub struct ScreenResponse {
     pub results: Option<ProbeResults>,
 }
 
-/// A probe is named by its place in the `ScreenRequest`, and left out if it found nothing.
+/// A probe is named by its index in the `ScreenRequest`, and left out if it found nothing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ProbeResults {
     pub last_writes: Vec<(u32, LastWrite)>,
-    /// The first probe of each transaction that passed its budget here, and what it had come to. None
-    /// of its touches are given. Every screen withholds the same ones.
+    /// For each transaction that exceeded its budget here: its first probe, and the amount charged.
+    /// None of its writes are listed. All of a stripe's screens withhold the same ones.
     pub withheld: Vec<(u32, u32)>,
 }
 
@@ -494,7 +501,7 @@ pub struct QueryRequest {
     pub query: Query,
 }
 
-/// A copy whose feed is gone pulls a checkpoint from another, one chunk at a time.
+/// A store copy whose feed has been trimmed pulls a checkpoint from another, one chunk at a time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SeedMessage {
     /// Chunk 0 starts a transfer, of a checkpoint that is at least as late as `at_least`.

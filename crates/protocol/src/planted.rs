@@ -15,21 +15,21 @@ pub enum Bug {
     TrustRestored,
     /// Any five of the merger's nine voters are a quorum, wherever they are.
     CountHeads,
-    /// A voter takes a fold before its region holds the data.
+    /// A voter accepts a fold before its lane has the data on disk.
     IgnoreGate,
-    /// Two voters may both speak for one stripe replica's disk.
+    /// Two voters may both count one stripe replica's disk.
     PublishFromOneDisk,
-    /// A replica that is not registered says what it holds, and counts that itself.
+    /// An unregistered replica sends sync notices, and counts its own.
     HoldUnregistered,
-    /// A certifier rules on, however far behind its disk is.
+    /// A certifier keeps certifying, however far behind its disk is.
     OutrunOwnDisk,
     /// The log is trimmed once one region's stores have saved it.
     TrimStoredOnce,
-    /// A hub that is short of room trims verdict batches which the stripes have yet to get.
+    /// A hub that is low on disk trims verdict batches which the stripes have yet to get.
     TrimUnpublished,
     /// The certifier never looks at a transaction's second read.
     IgnoreRead,
-    /// A certifier's filter takes writes whose keys it was not told for no writes at all.
+    /// A certifier's filter ignores writes whose key hashes are missing.
     TrustMissingKeys,
     /// The certifier remembers a rejected transaction's writes.
     RejectedWriteConflicts,
@@ -43,7 +43,7 @@ pub enum Bug {
     IgnoreBookmark,
     /// A gateway answers `latest` from whatever its region has.
     StaleLatest,
-    /// A copy of a destroyed region's log keeps what lies past the closing.
+    /// A copy of a destroyed region's log keeps what lies past the end of its epoch.
     KeepUnfoldedTail,
     /// A rebuilt region does not remember the requests of its last epoch.
     ForgetDedupSnapshot,
@@ -51,7 +51,7 @@ pub enum Bug {
     IgnoreLoss,
     /// A wiped stripe replica is called caught up before it has the other regions' batches again.
     SkipBackfilling,
-    /// A rebuild closes an epoch that another may be about to found.
+    /// A rebuild closes an epoch that another may be about to bootstrap.
     CloseUnabandoned,
     /// A group of old disks elects a leader, though other regions have more of its log.
     IgnoreCopies,
@@ -59,21 +59,21 @@ pub enum Bug {
     SkipComparison,
     /// A hub whose own log matches rejoins, though a stripe's that its blocks name may not.
     IgnoreForkedStripe,
-    /// A screen keeps what it guessed from a fold that was never committed.
+    /// A screen keeps its speculation on a fold that never committed.
     KeepWrongGuess,
-    /// A screen answers for one fold from what it guessed about the successor of its rival.
+    /// A screen answers for one fold from its speculation on the successor of a competing fold.
     KeepLaterGuess,
     /// The certifier follows a pointer to an entity that the token may not write.
     WriteOutsideScope,
     /// The index finds entities that the token may not read.
     SearchOutsideScope,
-    /// A leader lets request ids grow old by its own clock, whatever its witnesses say.
+    /// A leader lets request ids grow old by its own clock, whatever its clock peers report.
     BelieveOwnClock,
-    /// One witness is enough to confirm the leader's clock.
+    /// One clock peer is enough to confirm the leader's clock.
     BelieveAnyClockPeer,
     /// A get waits for its first copy, however late that is.
     NeverHedge,
-    /// A batch is sealed before it has crossed to another region.
+    /// A batch is sealed before another region has received it.
     NeverHoldBack,
 }
 

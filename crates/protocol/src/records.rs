@@ -1,8 +1,14 @@
-//! What is written on each tape, in the order that a write meets them.
+//! The records on each tape, in the order that a write meets them.
 //!
-//! The global log is never stored whole. It is defined by the folds: each takes the regions in
-//! turn, and each region's newly folded blocks in turn; a block is its stripes' new writes, stripe
-//! by stripe, and then its proposals. Every write and every proposal takes one position.
+//! [`Batch`]es, [`Block`]s and [`Fold`]s are committed by Raft groups. [`VerdictBatch`]es,
+//! [`CommitBatch`]es and [`FeedBatch`]es are deterministic functions of those.
+//!
+//! The global log is never stored whole. The folds define it: each takes the regions in turn, and
+//! each region's newly folded blocks in turn. A block is its stripes' new writes, stripe by stripe,
+//! and then its proposals. Every write and every proposal takes one position.
+//!
+//! Some readers decode only a record's leading fields, so the order of fields matters. Tests hold
+//! each such reader to its record.
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
@@ -23,7 +29,7 @@ use crate::dependencies::Dependencies;
 use crate::turns::TurnClaim;
 use crate::{CorrelationId, DenialReason};
 
-/// The quickest that also codes letters by their frequency, which is half of the gain.
+/// The fastest level that also entropy-codes literals, which is half of the gain.
 const ZSTD_LEVEL: i32 = 1;
 const ONE_TYPE: &str = "a tape holds records of one type";
 
@@ -51,16 +57,16 @@ pub struct BatchedWrite {
 
 /// Plain writes that a stripe's leader appended together. Resends are already left out.
 ///
-/// Batches are most of what goes to the disks and between regions, nine times over. So the leader
-/// [packs](Batch::pack) each one, and that is the record.
+/// Batches are most of the disk and wide-area traffic, since nine replicas hold each. So the leader
+/// [compresses](Batch::pack) them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
-    /// This stripe's own log time, as far as witnesses confirm it. By this it forgets request ids.
+    /// This stripe's log time, as confirmed by the clock quorum. Request ids expire by it.
     pub time: LogTime,
     pub updates: Vec<BatchedWrite>,
 }
 
-/// A [`BatchedWrite`] where it lies in its batch.
+/// A [`BatchedWrite`] borrowed from its batch, with the same encoding.
 #[derive(Clone, Copy, Debug, Deserialize)]
 pub struct BatchedWriteRef<'a> {
     #[serde(borrow)]
@@ -130,7 +136,7 @@ impl BatchedWriteRef<'_> {
         IdempotencyKey { id, settled_below, quota_kib, fingerprint }
     }
 
-    /// Its changes stay in `batch`.
+    /// The changes are not copied, and keep `batch` alive.
     pub fn write(&self, batch: &Bytes) -> Write {
         let changes = Changes::from_logged_bytes(batch.slice_ref(self.changes.0));
         Write { entity: text(self.entity), removed: false, changes }
@@ -141,12 +147,12 @@ fn text(RawBytes(bytes): RawBytes<'_>) -> Key {
     Key::from_utf8(bytes).expect(ONE_TYPE)
 }
 
-/// How long one region's share of one stripe is.
+/// The length of one region's log for one stripe.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StripeLength {
     pub batches: BatchNumber,
     pub writes: StripeOffset,
-    /// Unpacked.
+    /// Before compression.
     pub bytes: u64,
     /// The batches that Raft added: one for each new leader, and a registration for each restart. A
     /// replica that has counted fewer may have lost its disk since.
@@ -163,15 +169,16 @@ pub struct Block {
     /// The proposals' budgets together, so that a fold can be sized without decoding them.
     pub budget: u64,
     pub proposals: Proposals,
-    /// For each growth, its writes' keys in order; or none, if the sequencer did not know them all.
+    /// For each growth, its writes' key hashes in order; or none, if the sequencer lacked any of
+    /// them.
     pub keys: Vec<Vec<KeyHash>>,
 }
 
-/// A block's proposals, end to end.
+/// A block's proposals, still encoded.
 ///
-/// Decoded, each takes five times the memory, in ten pieces. A certifier keeps a block for a round
-/// trip, by when those would have left the processor's cache. So each is decoded only as it is
-/// judged.
+/// Decoded, each takes five times the memory, in ten allocations. A certifier keeps a block for a
+/// round trip, by when those would have left the CPU cache. So each is decoded only as it is
+/// certified.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Proposals {
     pub count: u64,
@@ -180,7 +187,8 @@ pub struct Proposals {
     pub plain_reads: Vec<PlainRead>,
 }
 
-/// Some proposal depends on an entity, where a plain write after this position could have changed it.
+/// An entity that some proposal read, and that a plain write after this position would conflict
+/// with.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PlainRead {
     pub bucket: Bucket,
@@ -195,13 +203,11 @@ impl Proposals {
             count += 1;
             codec::encode_into(&proposal, &mut packed);
             let Command::Transact { transaction, pre_read } = &proposal.command else { continue };
-            Dependencies::of(transaction, pre_read.as_ref()).for_each_plain(
-                attributes,
-                |_, entity, _, after| {
-                    let (bucket, key) = (Bucket::of(entity), KeyHash::of(entity.as_bytes()));
-                    plain_reads.push(PlainRead { bucket, key, after });
-                },
-            );
+            let deps = Dependencies::of(transaction, pre_read.as_ref());
+            deps.for_each_plain(attributes, |_, entity, _, after| {
+                let (bucket, key) = (Bucket::of(entity), KeyHash::of(entity.as_bytes()));
+                plain_reads.push(PlainRead { bucket, key, after });
+            });
         }
         Self { count, packed: packed.into(), plain_reads }
     }
@@ -231,24 +237,25 @@ impl StripeGrowth {
     }
 }
 
-/// Something for the certifier to rule on.
+/// A transaction, or an import, as it is logged. It has no effect until it is certified.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Proposal {
     pub caller: ReplyTo,
     pub idempotency_key: IdempotencyKey,
     /// It expires if its fold is later than this.
     pub deadline: LogTime,
-    /// The [cost](meridian_model::cost) that queues, blocks, folds and the window set aside for it.
-    /// It may write this much, and find a little more. If that is too little, it has no effect.
+    /// The [cost] that queues, blocks, folds and the conflict window reserve
+    /// for it. It may write this much, and read a little more. If it needs more, it is denied with
+    /// no effect.
     pub budget: u32,
     pub command: Command,
 }
 
 impl Proposal {
-    /// What any transaction may find on top of its budget: enough for a usual rejection.
+    /// What any transaction may read on top of its budget: enough for a typical rejection.
     pub const FREE_BYTES: usize = 2 << 10;
 
-    /// What a transaction will cost if its evidence is still true when it is judged.
+    /// What a transaction will cost, if its inputs do not change before it is certified.
     pub fn budget_for(
         attributes: &Attributes,
         transaction: &Transaction,
@@ -264,7 +271,7 @@ impl Proposal {
             Edit::Set(value) => Some((name.as_str(), value.size())),
             Edit::Copy(source) => {
                 let size = size_of_input(source)?;
-                // One that would write more is stopped before it does.
+                // A transaction that would write more is stopped before it does.
                 copies = limits::REQUEST_BYTES.min(copies + size);
                 Some((name.as_str(), size))
             }
@@ -281,7 +288,7 @@ impl Proposal {
 pub struct ReplyTo {
     pub gateway: u16,
     pub correlation_id: CorrelationId,
-    /// If it takes turns on a hot field. No verdict depends on this.
+    /// Set if the caller takes turns on a hot field. No verdict depends on this.
     pub turn_claim: Option<TurnClaim>,
 }
 
@@ -297,14 +304,15 @@ pub enum Command {
     },
 }
 
-/// What the gateway saw in the key-value store at `position`, so that the certifier need only look
-/// at the log after it. A transaction with inputs has none only if they were too large to attach.
+/// What the gateway read from the key-value store at `position`, so that the certifier needs only
+/// the log after that, and never waits for a store. A transaction with inputs lacks one only if
+/// they were too large to attach.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PreRead {
     pub position: Position,
     /// The value of each of [`Transaction::inputs`].
     pub inputs: Vec<Option<Value>>,
-    /// If the gateway re-checked every read from before `position`: what had overtaken them.
+    /// If the gateway re-checked every read from before `position`: the conflicts that it found.
     pub overtaken: Option<Vec<Conflict>>,
 }
 
@@ -315,10 +323,11 @@ impl PreRead {
     }
 }
 
-/// "Each region through this block": the merger's whole contribution.
+/// One step of the global log: through which block each region's log now counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fold {
-    /// As far as witnesses confirm it, since the certifiers forget request ids by it.
+    /// The global log's time, as confirmed by the clock quorum. Certifiers expire request ids by
+    /// it.
     pub time: LogTime,
     /// One for each region.
     pub through: Vec<BlockId>,
@@ -332,11 +341,11 @@ pub struct Fold {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EpochEnd {
     pub last: BlockId,
-    /// The end of the global log at the closing.
+    /// The end of the global log when the epoch was closed.
     pub position: Position,
     /// The positions that the region's logs have taken, in all epochs so far.
     pub entries: u64,
-    /// Of the stripes that have ever grown.
+    /// The length of each stripe that has ever grown.
     pub lengths: BTreeMap<Stripe, StripeLength>,
 }
 
@@ -355,14 +364,14 @@ pub struct BatchRun {
     pub first: Position,
 }
 
-/// The end of a fold. An index that has applied part of the next has a later `position`.
+/// The end of a fold. An index store that has applied part of the next fold has a later `position`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Watermark {
     pub fold: FoldNumber,
     pub position: Position,
 }
 
-/// One fold, laid out over its positions.
+/// The positions that one fold assigns: those after `after`, through `through`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FoldLayout {
     pub after: Position,
@@ -378,12 +387,13 @@ pub struct FoldLayout {
     pub runs: Vec<BatchRun>,
 }
 
-/// One fold with its verdicts. It is a function of the global log, so every certifier writes the
-/// same one, and a certifier that has fallen behind copies it instead of working it out.
+/// One fold with its verdicts. It is a function of the global log, so every certifier produces the
+/// same bytes, and one that has fallen behind copies it from another.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct VerdictBatch {
     pub layout: FoldLayout,
-    /// Transactions in this fold that reach back before here have expired.
+    /// The start of the conflict window. Transactions in this fold that read before here have
+    /// expired.
     pub horizon: Watermark,
     pub verdicts: Vec<Verdict>,
     pub import: Option<String>,

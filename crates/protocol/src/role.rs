@@ -10,9 +10,11 @@ use crate::disk::{DiskChange, SyncId};
 use crate::hop::Hop;
 use crate::status::Status;
 
-/// A host gives a role whatever inputs are waiting, then one [`Input::Tick`]; and another `Tick`
-/// whenever [`Role::wake_at`] comes. Roles gather work as inputs arrive and act on the `Tick`, so
-/// batches grow with the load and are never waited for when there is none.
+/// A deterministic state machine with no IO.
+///
+/// The host gives a role all the inputs that are waiting, and then one [`Input::Tick`]; and another
+/// `Tick` whenever [`Role::wake_at`] comes. Roles gather work as inputs arrive and act on the
+/// `Tick`, so batches grow with the load, and add no delay when there is none.
 pub trait Role {
     fn step(&mut self, now: Instant, input: Input, effects: &mut Vec<Effect>);
 
@@ -24,7 +26,7 @@ pub trait Role {
 
 #[derive(Debug)]
 pub enum Input {
-    /// The host vouches that `from` is in the cluster file, and for nothing in `message`.
+    /// The host guarantees that `from` is in the cluster file. It has not validated `message`.
     Message {
         from: Peer,
         message: Message,
@@ -42,9 +44,9 @@ pub enum Input {
 #[serde(rename_all = "snake_case")]
 pub enum AdminCommand {
     /// Start a new group from an empty disk. Only this boot obeys, so that a late or repeated
-    /// order cannot found a disk that was wiped since.
+    /// command cannot bootstrap a disk that was wiped since.
     Bootstrap(BootId),
-    /// A hub that is still blank in this epoch of its region's log will never found it.
+    /// A hub that is still empty in this epoch of its region's log promises never to bootstrap it.
     Abandon(Epoch),
     /// The merger's leader ends this regional log at its last folded block, for ever.
     Close(Origin),
@@ -54,14 +56,14 @@ pub enum AdminCommand {
     StepDown,
     /// A store stops applying its feed, or starts again.
     Hold(bool),
-    /// A gateway or a stripe finds out whether work could be decided, by sending some that takes no
-    /// position. Its status says for how long it has waited.
+    /// A gateway or a stripe checks that the log can commit, by sending work that takes no
+    /// position. Its status says how long that has waited.
     Probe,
 }
 
 #[derive(Debug)]
 pub enum Effect {
-    /// The message may be lost, delayed, overtaken or repeated.
+    /// The message may be lost, delayed, reordered or duplicated.
     Send { to: Peer, message: Message },
     /// Writes land in order, each whole or not at all. A crash may lose those not yet synced.
     Write { changes: Vec<DiskChange>, sync: Option<SyncId> },
@@ -79,7 +81,7 @@ impl SendTo for Vec<Effect> {
     }
 }
 
-/// A random number that the host draws each time it starts a role. It tells a replica from its
-/// earlier selves, and is the role's only source of randomness.
+/// A random number that the host draws each time it starts a role. It tells one run of a replica
+/// from another, and is the role's only source of randomness.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BootId(pub u64);

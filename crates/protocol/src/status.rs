@@ -1,4 +1,4 @@
-//! What a role says of itself, for `meridian status`, the metrics and the simulator.
+//! The status that a role reports, for `meridian status`, the metrics and the simulator.
 
 use std::fmt;
 use std::time::Duration;
@@ -62,7 +62,7 @@ pub struct HubStatus {
     pub ids: DedupStatus,
 }
 
-/// How full a certifier's, or a stripe's, table of request ids is.
+/// How full a certifier's, or a stripe's, dedup table is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DedupStatus {
     pub clients: u64,
@@ -73,7 +73,7 @@ pub struct DedupStatus {
 /// The quota of which the largest part has been used.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QuotaUse {
-    /// Whose token it is. Empty for what all clients share.
+    /// The holder of the token. Empty for the quota that all clients share.
     pub holder: Key,
     pub bytes: u64,
     pub quota_bytes: u64,
@@ -104,9 +104,9 @@ pub struct Hotspot {
     pub conflicts_per_s: f64,
     /// Commits by those who take turns on it, from all regions.
     pub commits_per_s: f64,
-    /// Transactions that this hub has turned away because the line was full.
+    /// Transactions that this hub has refused because the wait queue was full.
     pub refusals_per_s: f64,
-    /// Callers in its line, from all regions.
+    /// Callers in its wait queue, from all regions.
     pub waiting: u64,
 }
 
@@ -115,9 +115,9 @@ pub struct StripeStatus {
     pub group: GroupStatus,
     /// How far its feed goes.
     pub fed: Watermark,
-    /// Since it started, it has made sure of having everything that it may have had before.
+    /// Since it started, it has refetched every remote batch that its disk may have held before.
     pub backfilled: bool,
-    /// Writes that it has taken and not yet answered.
+    /// Writes that it has accepted and not yet answered.
     pub waiting: u64,
     /// For how long a probe has waited for a batch of its group to reach the global log.
     pub undecided: Option<Duration>,
@@ -162,7 +162,7 @@ pub struct GatewayStatus {
     pub queued: u64,
     /// And the light calls that wait for credit.
     pub admitting: u64,
-    /// What its [credit](crate::credit) goes by.
+    /// The queue delay that sets its [credit](crate::credit).
     pub queue: Duration,
     /// The gets that it has sent to a second copy because the first was late, since it started.
     pub hedges: u64,
@@ -184,7 +184,7 @@ impl Undecided {
 }
 
 impl Status {
-    /// What the role at `me` has seen to be held up, if only briefly.
+    /// The kinds of work that the role at `me` has seen stalled, however briefly.
     pub fn undecided(&self, me: Peer) -> Vec<Undecided> {
         match (self, me) {
             (Self::Gateway(gateway), _) => gateway.undecided.clone(),
@@ -213,7 +213,7 @@ impl Status {
         }
     }
 
-    /// How far it has come through the global log. A gateway counts no folds.
+    /// How far the role has got in the global log. `None` for a gateway, which counts no folds.
     pub fn mark(&self) -> Option<Watermark> {
         match self {
             Self::Hub(hub) => Some(hub.certified),
@@ -248,7 +248,7 @@ impl Status {
             RegionHealth::CutOff => Some(Trouble::CutOff),
             RegionHealth::Starting => Some(Trouble::Starting),
         };
-        let on_disk = |room| match room {
+        let on_disk = |pressure| match pressure {
             DiskPressure::Normal => None,
             DiskPressure::OverBudget => Some(Trouble::OverBudget),
             DiskPressure::LowOnDisk => Some(Trouble::LowOnDisk),

@@ -1,14 +1,14 @@
-//! What can keep a role from its full duties.
+//! The reasons for which a role is reported as unhealthy.
 
 use std::fmt;
 
 use serde::Serialize;
 
-/// It is shown as the end of a sentence about the role.
+/// `Display` gives the end of a sentence whose subject is the role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(into = "&str")]
 pub enum Trouble {
-    /// Only its host can say this of a role.
+    /// Reported by the host, since the role cannot.
     Stuck,
     Forked,
     OldCopies,
@@ -27,7 +27,7 @@ pub enum Trouble {
     Held,
     Seeding,
     Importing,
-    /// Only one who compares roles can say this.
+    /// Found by comparing roles, and never reported by one.
     Lagging,
 }
 

@@ -1,7 +1,7 @@
-//! What gateways and hubs say to each other about taking turns on a hot field.
+//! The messages between gateways and hubs about taking turns on a hot field.
 //!
-//! All of it is advice. A message that is lost, late or repeated changes when a transaction is
-//! logged or answered, or whether it is refused before it is sent; never its verdict.
+//! All of them are advisory. One that is lost, late or repeated can change when a transaction is
+//! logged or answered, or get it refused before it is sent, but never changes its verdict.
 
 use std::time::Duration;
 
@@ -11,8 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::CorrelationId;
 
-/// Names the line of callers who wait to write one field. Two fields with the same name would only
-/// take turns with each other.
+/// A hash that names the wait queue of one field. Two fields that collide only share a queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WaitQueueId(u64);
 
@@ -22,7 +21,7 @@ impl WaitQueueId {
     }
 }
 
-/// A gateway's question, before it logs a transaction that reads and writes a hot field.
+/// A gateway sends this before it logs a transaction that reads and writes a hot field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TurnRequest {
     pub correlation_id: CorrelationId,
@@ -34,11 +33,12 @@ pub struct TurnRequest {
     pub timeout: Duration,
 }
 
-/// Goes through the log with a transaction, so that every region keeps the same line.
+/// Logged with a transaction, so that every region derives the same wait queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TurnClaim {
     pub wait_queue: WaitQueueId,
-    /// The place whose turn this is. Without one, a rejection takes a place at the back.
+    /// The position of the rejection whose turn this attempt uses. Without one, a rejection joins
+    /// the back of the queue.
     pub turn: Option<Position>,
     /// The longest that its rejection will be held.
     pub timeout_ms: u16,
@@ -52,10 +52,10 @@ impl TurnClaim {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TurnSignal {
-    /// To a knock: log it, with this bid or as if it were cold.
+    /// Answers a request: log the transaction, with this claim or with none.
     Enter(Option<TurnClaim>),
-    /// To a knock: its turn would come too late. It is worth knocking again after this long.
+    /// Answers a request: its turn would come too late, so retry after this long.
     Full(Duration),
-    /// To a bid that was rejected: tell its caller now. The field was last written here.
+    /// Return the held rejection to its caller now. The field was last written at this position.
     Release(Position),
 }

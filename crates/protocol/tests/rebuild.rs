@@ -1,4 +1,4 @@
-//! Whose word the rebuild command takes for which epoch is open.
+//! Which hubs the rebuild command trusts to say which epoch is open.
 
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{
@@ -65,7 +65,7 @@ fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
 }
 
 /// The west was destroyed, rebuilt and destroyed again, while one old leader slept. If the command
-/// set out to close epoch 0, it would take epoch 1 for its own work, and found that a second time.
+/// set out to close epoch 0, it would take epoch 1 for its own work, and bootstrap that a second time.
 #[test]
 fn a_leader_that_nobody_follows_cannot_say_which_epoch_is_open() {
     let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 1);
@@ -86,7 +86,7 @@ fn a_leader_that_nobody_follows_cannot_say_which_epoch_is_open() {
     assert_eq!(step, RebuildStep::Wait(RebuildWait::EpochEnd, vec![(leader, close)]));
 }
 
-/// Whether the command sets out, when only these hubs have a say in the merger and follow the first.
+/// Whether the command sets out, when only these hubs vote in the merger and follow the first.
 fn finds_a_merger(followers: &[(u8, u8)]) -> bool {
     let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 1);
     let cluster = Cluster::new(file).unwrap();
@@ -97,8 +97,9 @@ fn finds_a_merger(followers: &[(u8, u8)]) -> bool {
         let Status::Hub(follower) = status else { unreachable!() };
         follower.merger.replica_state = ReplicaState::Registered;
     }
-    let roll = all.iter().map(|(peer, status)| (*peer, status)).collect();
-    Rebuild::of(WEST).next(&cluster, &roll) != RebuildStep::Wait(RebuildWait::Merger, Vec::new())
+    let statuses = all.iter().map(|(peer, status)| (*peer, status)).collect();
+    Rebuild::of(WEST).next(&cluster, &statuses)
+        != RebuildStep::Wait(RebuildWait::Merger, Vec::new())
 }
 
 #[test]

@@ -1,11 +1,10 @@
-//! How often something has been happening lately.
+//! An exponentially decaying count, which gives the recent rate of an event.
 
 use std::time::Duration;
 
 /// An event this old counts for about a third of a new one.
 const MEMORY: Duration = Duration::from_secs(2);
 
-/// A count that fades.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct DecayingCount(f64);
 

@@ -1,11 +1,11 @@
-//! Finds the fields that transactions fight over, and has their callers take turns.
+//! Detects contended ("hot") fields, and has their callers take turns.
 //!
-//! Read-then-commit allows a field one commit for each round trip, however many try. So on a hot
-//! field a caller loses once, in the log, and hears of it only when it can win: see [`wait_queue`].
-//! Every hub reads the same lines from the verdict batches, so regions share turns without a
-//! message between them, and a new leader has nothing to recover.
+//! Optimistic concurrency control allows a field one commit for each round trip, however many
+//! callers try. So on a hot field a caller is rejected once, in the log, and is told only when its
+//! retry can win: see [`wait_queue`]. Every hub derives the same queues from the verdict batches,
+//! so regions share turns without any message, and a new leader has nothing to recover.
 //!
-//! This is only scheduling. Every verdict is still the certifier's, and nothing here is saved.
+//! Turns are advisory. They never change a verdict, and nothing here is saved.
 
 mod decaying_count;
 mod wait_queue;
@@ -15,7 +15,7 @@ use std::collections::btree_map::Entry;
 
 use meridian_model::{Conflict, Field, Instant, LogTime, Outcome, Region};
 use meridian_protocol::CorrelationId;
-use meridian_protocol::records::{Verdict, VerdictBatch};
+use meridian_protocol::records::{ReplyTo, Verdict, VerdictBatch};
 use meridian_protocol::status::Hotspot;
 use meridian_protocol::turns::{TurnRequest, TurnSignal, WaitQueueId};
 
@@ -23,13 +23,13 @@ use self::decaying_count::DecayingCount;
 use self::wait_queue::{HubTime, WaitQueue};
 use crate::Certifier;
 
-/// The fields that are watched. Past half of this, each review forgets the coolest; past all of it,
-/// a new field waits for the next review.
-const WATCHED: usize = 2_048;
-pub const TURNS_BYTES: usize = WATCHED * wait_queue::BYTES;
-/// The fields that are named to gateways as hot.
+/// How many fields are tracked. Each review keeps the hotter half; while the table is full, new
+/// fields are ignored.
+const MAX_TRACKED: usize = 2_048;
+pub const TURNS_BYTES: usize = MAX_TRACKED * wait_queue::BYTES;
+/// How many hot fields are sent to gateways.
 const HOT_FIELDS: usize = 512;
-/// The conflicts of one rejection that are counted.
+/// How many conflicts of one rejection are counted.
 const CONFLICTS: usize = 4;
 const REPORTED: usize = 10;
 /// In conflicts a second: a field becomes hot, stops being hot, and is forgotten.
@@ -37,7 +37,7 @@ const HOT_ABOVE: f64 = 1.0;
 const COOL_BELOW: f64 = 0.4;
 const FORGOTTEN_BELOW: f64 = 0.05;
 
-/// What to tell which of the region's gateways, about which of its correlation ids.
+/// Signals to send, each with its gateway's number and the correlation id of its request.
 pub type TurnSignals = Vec<(u16, CorrelationId, TurnSignal)>;
 
 /// A field that has had a conflict lately.
@@ -45,29 +45,23 @@ pub type TurnSignals = Vec<(u16, CorrelationId, TurnSignal)>;
 struct ContendedField {
     field: Field,
     conflicts: DecayingCount,
-    /// The conflicts that a transaction caused. Plain writes take no turns.
+    /// The conflicts with a transaction. Only those count towards being hot: plain writes take no
+    /// turns.
     contests: DecayingCount,
     commits: DecayingCount,
     refusals: DecayingCount,
     is_hot: bool,
-    wait_queue: WaitQueue,
+    queue: WaitQueue,
 }
 
 impl ContendedField {
-    fn new(field: Field, home: Region) -> Self {
+    fn new(field: Field, region: Region) -> Self {
         let [conflicts, contests, commits, refusals] = [DecayingCount::default(); 4];
-        Self {
-            field,
-            conflicts,
-            contests,
-            commits,
-            refusals,
-            is_hot: false,
-            wait_queue: WaitQueue::new(home),
-        }
+        let queue = WaitQueue::new(region);
+        Self { field, conflicts, contests, commits, refusals, is_hot: false, queue }
     }
 
-    /// Turns keep conflicts down, so those whom they refuse count too.
+    /// Turns keep conflicts down, so refused requests count as contention too.
     fn pressure(&self) -> f64 {
         self.conflicts.per_s() + self.refusals.per_s()
     }
@@ -79,62 +73,50 @@ impl ContendedField {
             conflicts_per_s: self.conflicts.per_s(),
             commits_per_s: self.commits.per_s(),
             refusals_per_s: self.refusals.per_s(),
-            waiting: self.wait_queue.waiting() as u64,
+            waiting: self.queue.waiting() as u64,
         }
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct TurnScheduler {
-    home: Region,
+    region: Region,
     fields: BTreeMap<WaitQueueId, ContendedField>,
     /// The time of the last verdict batch, and what it was at the last review.
     logged: LogTime,
     reviewed: LogTime,
     hottest: Vec<Hotspot>,
-    turn_signals: TurnSignals,
+    signals: TurnSignals,
     wake_at: Instant,
 }
 
 impl TurnScheduler {
-    pub fn new(home: Region) -> Self {
-        Self {
-            home,
-            fields: BTreeMap::new(),
-            logged: LogTime::ZERO,
-            reviewed: LogTime::ZERO,
-            hottest: Vec::new(),
-            turn_signals: Vec::new(),
-            wake_at: Instant::NEVER,
-        }
+    pub fn new(region: Region) -> Self {
+        Self { region, wake_at: Instant::NEVER, ..Self::default() }
     }
 
-    /// Takes in the next verdict batch, after `certifier` has.
-    pub fn learn(&mut self, now: Instant, verdict_batch: &VerdictBatch, certifier: &Certifier) {
-        self.logged = verdict_batch.layout.time;
-        let at = self.moment(now);
-        for verdict in &verdict_batch.verdicts {
+    /// Applies the next verdict batch, after `certifier` has.
+    pub fn learn(&mut self, now: Instant, batch: &VerdictBatch, certifier: &Certifier) {
+        self.logged = batch.layout.time;
+        let at = self.time(now);
+        for verdict in &batch.verdicts {
             self.count_conflicts(verdict, certifier);
-            if let Some(turn_claim) = verdict.caller.turn_claim {
-                let Some(spot) = self.fields.get_mut(&turn_claim.wait_queue) else {
-                    self.let_go(verdict);
+            if let Some(claim) = verdict.caller.turn_claim {
+                let Some(entry) = self.fields.get_mut(&claim.wait_queue) else {
+                    self.release(verdict);
                     continue;
                 };
                 if verdict.result == Ok(Outcome::Committed { position: verdict.position }) {
-                    spot.commits.add();
+                    entry.commits.add();
                 }
-                spot.wait_queue.on_verdict(at, verdict, turn_claim, &mut self.turn_signals);
+                entry.queue.on_verdict(at, verdict, claim, &mut self.signals);
             }
         }
-        // Only now, so that whoever is released hears of the whole fold's writes.
-        for turn_claim in
-            verdict_batch.verdicts.iter().filter_map(|verdict| verdict.caller.turn_claim)
-        {
-            if let Some(ContendedField { wait_queue, .. }) =
-                self.fields.get_mut(&turn_claim.wait_queue)
-            {
-                wait_queue.advance(at, &mut self.turn_signals);
-                self.wake_at = self.wake_at.min(wait_queue.wake_at());
+        // After all the verdicts, so that a released caller learns of the whole fold's writes.
+        for claim in batch.verdicts.iter().filter_map(|verdict| verdict.caller.turn_claim) {
+            if let Some(ContendedField { queue, .. }) = self.fields.get_mut(&claim.wait_queue) {
+                queue.advance(at, &mut self.signals);
+                self.wake_at = self.wake_at.min(queue.wake_at());
             }
         }
     }
@@ -143,42 +125,32 @@ impl TurnScheduler {
         &mut self,
         now: Instant,
         gateway: u16,
-        turn_request: TurnRequest,
+        request: TurnRequest,
         certifier: &Certifier,
     ) {
-        let at = self.moment(now);
-        // The id comes first: a resend is owed its first outcome, however long the line is.
-        let is_resend = turn_request
-            .idempotency_key
-            .as_ref()
-            .is_some_and(|idempotency_key| certifier.remembered_outcome(idempotency_key).is_some());
-        let Some(spot) = self.fields.get_mut(&turn_request.wait_queue).filter(|_| !is_resend)
-        else {
-            return self.turn_signals.push((
-                gateway,
-                turn_request.correlation_id,
-                TurnSignal::Enter(None),
-            ));
+        let (at, key) = (self.time(now), request.idempotency_key.as_ref());
+        // A resend must get its first outcome, however long the queue is.
+        let is_resend = key.is_some_and(|key| certifier.remembered_outcome(key).is_some());
+        let Some(entry) = self.fields.get_mut(&request.wait_queue).filter(|_| !is_resend) else {
+            return self.signals.push((gateway, request.correlation_id, TurnSignal::Enter(None)));
         };
-        if !spot.wait_queue.request_turn(at, gateway, turn_request, &mut self.turn_signals) {
-            spot.refusals.add();
+        if !entry.queue.request_turn(at, gateway, request, &mut self.signals) {
+            entry.refusals.add();
         }
-        self.wake_at = self.wake_at.min(spot.wait_queue.wake_at());
+        self.wake_at = self.wake_at.min(entry.queue.wake_at());
     }
 
-    /// Does whatever is due, and gives all that there is to tell.
+    /// Handles the timeouts that are due, and returns the signals to send.
     pub fn tick(&mut self, now: Instant) -> TurnSignals {
         if now >= self.wake_at {
-            let at = self.moment(now);
+            let at = self.time(now);
             self.wake_at = Instant::NEVER;
-            for ContendedField { wait_queue, .. } in
-                self.fields.values_mut().filter(|spot| !spot.wait_queue.is_idle())
-            {
-                wait_queue.advance(at, &mut self.turn_signals);
-                self.wake_at = self.wake_at.min(wait_queue.wake_at());
+            for entry in self.fields.values_mut().filter(|it| !it.queue.is_idle()) {
+                entry.queue.advance(at, &mut self.signals);
+                self.wake_at = self.wake_at.min(entry.queue.wake_at());
             }
         }
-        std::mem::take(&mut self.turn_signals)
+        std::mem::take(&mut self.signals)
     }
 
     pub fn wake_at(&self) -> Instant {
@@ -188,27 +160,23 @@ impl TurnScheduler {
     /// Call it every heartbeat. Returns the hot fields.
     pub fn review(&mut self, now: Instant) -> Vec<Field> {
         let elapsed = self.logged - std::mem::replace(&mut self.reviewed, self.logged);
-        for spot in self.fields.values_mut() {
-            let bar = if spot.is_hot { COOL_BELOW } else { HOT_ABOVE };
-            spot.is_hot = spot.contests.per_s() > bar;
-            let ContendedField { conflicts, contests, commits, refusals, .. } = spot;
+        for entry in self.fields.values_mut() {
+            let threshold = if entry.is_hot { COOL_BELOW } else { HOT_ABOVE };
+            entry.is_hot = entry.contests.per_s() > threshold;
+            let ContendedField { conflicts, contests, commits, refusals, .. } = entry;
             [conflicts, contests, commits, refusals].into_iter().for_each(|it| it.decay(elapsed));
         }
         let mut ranked: Vec<(&WaitQueueId, &ContendedField)> = self.fields.iter().collect();
         ranked.sort_by(|(_, a), (_, b)| b.pressure().total_cmp(&a.pressure()));
-        let warm = ranked.partition_point(|(_, spot)| spot.pressure() >= FORGOTTEN_BELOW);
-        let (kept, forgotten) = ranked.split_at(warm.min(WATCHED / 2));
-        let kept = kept.iter().map(|(_, spot)| *spot);
-        let notable = kept.clone().take_while(|spot| spot.pressure() > HOT_ABOVE);
+        let warm = ranked.partition_point(|(_, it)| it.pressure() >= FORGOTTEN_BELOW);
+        let (kept, forgotten) = ranked.split_at(warm.min(MAX_TRACKED / 2));
+        let kept = kept.iter().map(|(_, it)| *it);
+        let notable = kept.clone().take_while(|it| it.pressure() > HOT_ABOVE);
         self.hottest = notable.take(REPORTED).map(ContendedField::hotspot).collect();
-        let hot = kept.filter(|spot| spot.is_hot).take(HOT_FIELDS);
-        let hot = hot.map(|spot| spot.field.clone()).collect();
+        let hot = kept.filter(|it| it.is_hot).take(HOT_FIELDS);
+        let hot = hot.map(|it| it.field.clone()).collect();
         for id in forgotten.iter().map(|(id, _)| **id).collect::<Vec<_>>() {
-            self.fields
-                .remove(&id)
-                .expect("it was ranked")
-                .wait_queue
-                .close(now, &mut self.turn_signals);
+            self.fields.remove(&id).expect("it was ranked").queue.close(now, &mut self.signals);
         }
         hot
     }
@@ -218,7 +186,7 @@ impl TurnScheduler {
         &self.hottest
     }
 
-    fn moment(&self, now: Instant) -> HubTime {
+    fn time(&self, now: Instant) -> HubTime {
         HubTime { now, logged: self.logged }
     }
 
@@ -232,29 +200,27 @@ impl TurnScheduler {
         for Conflict { entity, attribute, overtaken_at, .. } in conflicts.iter().take(CONFLICTS) {
             let Some(attribute) = attribute else { continue };
             let field = Field::new(entity.clone(), attribute.clone());
-            let has_room = self.fields.len() < WATCHED;
-            let spot = match self.fields.entry(WaitQueueId::of(&field)) {
+            let has_room = self.fields.len() < MAX_TRACKED;
+            let entry = match self.fields.entry(WaitQueueId::of(&field)) {
                 Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(new) if has_room => new.insert(ContendedField::new(field, self.home)),
+                Entry::Vacant(new) if has_room => {
+                    new.insert(ContendedField::new(field, self.region))
+                }
                 Entry::Vacant(_) => continue,
             };
-            spot.conflicts.add();
-            spot.wait_queue.on_written(*overtaken_at);
-            if certifier.committed_to(&spot.field, *overtaken_at) {
-                spot.contests.add();
+            entry.conflicts.add();
+            entry.queue.on_written(*overtaken_at);
+            if certifier.committed_to(&entry.field, *overtaken_at) {
+                entry.contests.add();
             }
         }
     }
 
-    /// For a bid whose line has been forgotten.
-    fn let_go(&mut self, verdict: &Verdict) {
-        if verdict.origin == self.home {
-            let Verdict { caller, position, .. } = *verdict;
-            self.turn_signals.push((
-                caller.gateway,
-                caller.correlation_id,
-                TurnSignal::Release(position),
-            ));
+    /// Releases a caller whose queue has been forgotten.
+    fn release(&mut self, verdict: &Verdict) {
+        if verdict.origin == self.region {
+            let ReplyTo { gateway, correlation_id, .. } = verdict.caller;
+            self.signals.push((gateway, correlation_id, TurnSignal::Release(verdict.position)));
         }
     }
 }

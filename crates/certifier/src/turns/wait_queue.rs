@@ -1,13 +1,14 @@
-//! The callers who wait to write one field.
+//! The queue of callers who wait to write one hot field.
 //!
-//! A *place* is a logged rejection whose caller has not been told of it yet. Places are in log
-//! order, so every region has the same line. The front one has the *turn*: its caller is told, reads
-//! again, and commits with nobody in its way.
+//! A *queued caller* is a rejection that is in the log, and that its gateway is holding back. They
+//! queue in log order, so every region has the same queue. The caller at the front has the *turn*:
+//! its rejection is released, and it reads again and commits with no competition.
 //!
-//! In front of the line each region has a *door*. It refuses those whose turn would come too late,
-//! and delays a newcomer that could still commit until it can only take a place.
+//! Each region also has its own *entry queue*, for transactions that are not yet in the log. A
+//! newcomer is refused if its turn would come too late. One that could commit ahead of the turn is
+//! delayed until it can only be rejected, and so join the queue.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use meridian_model::api::IdempotencyKey;
@@ -18,28 +19,31 @@ use meridian_protocol::turns::{TurnClaim, TurnRequest, TurnSignal};
 
 use super::TurnSignals;
 
-/// A line may be as long as its callers' patience, so a burst or a fixed crowd is served in order.
-/// But once it has overflowed, length commits no more and makes everyone late. It is then kept this
-/// short, until all whom it refused are due back.
+/// The queue may grow as long as its callers' timeouts allow, so a burst is served in order. But
+/// under sustained overload a long queue adds latency and no commits. So after an overflow the wait
+/// is capped at this, until all the refused callers are due back.
 const SHORT_WAIT: Duration = Duration::from_millis(800);
-/// Bounds the places, and also each of the door's two queues.
+/// Bounds `queued`, `entry_queue` and `entering`.
 const MAX_QUEUED: usize = 128;
-/// What a turn is taken to last until one has been timed.
+/// The assumed length of a turn, until one has been measured.
 const FIRST_INTERVAL: Duration = Duration::from_millis(70);
-/// A turn lapses after three times the usual, within these bounds.
-const TURN_LIMITS: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(1));
-/// A newcomer may have the turn of a caller who has not come back by then.
+/// A turn times out after three times the average length, within these bounds.
+const MIN_TURN: Duration = Duration::from_millis(250);
+const MAX_TURN: Duration = Duration::from_secs(1);
+/// A newcomer may take the turn of a caller who has not retried within this time.
 const GRACE: Duration = Duration::from_millis(30);
-/// A caller who is beaten in its own turn keeps it, for this many attempts in all.
-const TRIES: u8 = 3;
-/// After this many lapses in a row, the callers are evidently not the kind who try again.
-const LAPSES: u8 = 2;
-/// The longest that a newcomer waits at the door, or is expected in the log after it.
+/// A caller who is rejected during its own turn keeps the turn, for this many attempts in all.
+const MAX_ATTEMPTS: u8 = 3;
+/// After this many timeouts in a row, the callers evidently do not retry, and all are released.
+const MAX_TIMEOUTS: u8 = 2;
+/// The longest that a newcomer waits in the entry queue, or is then expected to take to reach the
+/// log.
 const ENTRY_LIMIT: Duration = Duration::from_millis(300);
-const LEAST_HINT: Duration = Duration::from_millis(150);
-const LONGEST_HINT: Duration = Duration::from_secs(10);
+/// Bounds on the retry delay that is suggested to a refused caller.
+const MIN_RETRY_AFTER: Duration = Duration::from_millis(150);
+const MAX_RETRY_AFTER: Duration = Duration::from_secs(10);
 
-/// Of one line's places and its door.
+/// The most memory that one field's queues take.
 #[expect(clippy::disallowed_methods, reason = "it only goes into the sum of a node's memory")]
 pub(super) const BYTES: usize =
     MAX_QUEUED * (size_of::<QueuedCaller>() + size_of::<PendingEntry>());
@@ -55,64 +59,54 @@ pub(super) struct HubTime {
 struct QueuedCaller {
     position: Position,
     origin: Region,
-    caller: (u16, CorrelationId),
+    gateway: u16,
+    correlation_id: CorrelationId,
     client: Option<u64>,
-    /// When its caller gives up. In log time, so that all regions pass over the same places.
+    /// When the caller gives up. It is in log time, so that all regions skip the same callers.
     until: LogTime,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Turn {
     since: HubTime,
-    /// This region has let its attempt through.
+    /// This region has admitted the attempt that uses the turn.
     is_taken: bool,
 }
 
 #[derive(Debug)]
 struct PendingEntry {
     gateway: u16,
-    request_turn: TurnRequest,
+    request: TurnRequest,
     client: Option<u64>,
     since: Instant,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct WaitQueue {
-    home: Region,
-    /// The last write to the field that a verdict has told of.
+    region: Region,
+    /// The last write to the field that any verdict has shown.
     written: Position,
     queued: VecDeque<QueuedCaller>,
-    /// The front place's, once it has begun.
+    /// The front caller's turn, once it has begun.
     turn: Option<Turn>,
-    /// The front place's attempts that were beaten.
-    beaten: u8,
-    lapses: u8,
-    /// The last turn's caller never came back under its name. Some use a new one for each request.
+    /// How often the front caller has been rejected during its turn.
+    losses: u8,
+    timeouts: u8,
+    /// The last turn was taken under another client name. Some callers use a new name for each
+    /// request.
     names_change: bool,
-    /// How long turns have been taking.
+    /// The moving average of the length of a turn.
     interval: Duration,
     entry_queue: VecDeque<PendingEntry>,
-    /// When each newcomer was let through that has no verdict yet.
+    /// When each admitted newcomer that has no verdict yet was admitted.
     entering: VecDeque<Instant>,
-    /// When the last caller who found it overflowing was told to come back.
+    /// When the last refused caller was told to retry.
     booked_until: Instant,
 }
 
 impl WaitQueue {
-    pub(super) fn new(home: Region) -> Self {
-        Self {
-            home,
-            written: Position::ZERO,
-            queued: VecDeque::new(),
-            turn: None,
-            beaten: 0,
-            lapses: 0,
-            names_change: false,
-            interval: FIRST_INTERVAL,
-            entry_queue: VecDeque::new(),
-            entering: VecDeque::new(),
-            booked_until: Instant::ZERO,
-        }
+    pub(super) fn new(region: Region) -> Self {
+        Self { region, interval: FIRST_INTERVAL, ..Self::default() }
     }
 
     pub(super) fn waiting(&self) -> usize {
@@ -127,120 +121,116 @@ impl WaitQueue {
         self.written = self.written.max(position);
     }
 
-    /// Takes in the verdict on a bid. Follow it with [`WaitQueue::advance`].
+    /// Applies the verdict of a transaction with a turn claim. Follow it with
+    /// [`WaitQueue::advance`].
     pub(super) fn on_verdict(
         &mut self,
         at: HubTime,
         verdict: &Verdict,
-        turn_claim: TurnClaim,
-        turn_signals: &mut TurnSignals,
+        claim: TurnClaim,
+        signals: &mut TurnSignals,
     ) {
-        if verdict.origin == self.home && turn_claim.turn.is_none() {
+        if verdict.origin == self.region && claim.turn.is_none() {
             self.entering.pop_front();
         }
-        // A resend repeats a verdict that the line has had already.
+        // A resend repeats a verdict that the queue has already applied.
         let outcome = verdict.result.as_ref().ok().filter(|it| it.position() == verdict.position);
         let is_committed = outcome.is_some_and(Outcome::is_committed);
         if is_committed {
             self.on_written(verdict.position);
         }
-        let place = matches!(outcome, Some(Outcome::Rejected { .. })).then(|| QueuedCaller {
+        let caller = matches!(outcome, Some(Outcome::Rejected { .. })).then(|| QueuedCaller {
             position: verdict.position,
             origin: verdict.origin,
-            caller: (verdict.caller.gateway, verdict.caller.correlation_id),
+            gateway: verdict.caller.gateway,
+            correlation_id: verdict.caller.correlation_id,
             client: client_of(&verdict.idempotency_key),
-            until: at.logged + turn_claim.timeout(),
+            until: at.logged + claim.timeout(),
         });
-        // Its region may have seen the turns before it lapse sooner than this one did.
-        let Some(ahead) = self.queued.iter().position(|it| Some(it.position) == turn_claim.turn)
-        else {
-            return place.into_iter().for_each(|place| self.join(place, turn_signals));
+        // The caller's region may have timed out the turns ahead of it sooner than this one did.
+        let Some(ahead) = self.queued.iter().position(|it| Some(it.position) == claim.turn) else {
+            return caller.into_iter().for_each(|caller| self.join(caller, signals));
         };
-        (0..ahead).for_each(|_| self.dismiss(turn_signals));
+        (0..ahead).for_each(|_| self.pop_front(signals));
         if let Some(turn) = self.turn.filter(|_| is_committed) {
-            // By the log's clock: a hub that is catching up sees turn after turn take no time.
-            self.interval =
-                (self.interval * 7 + (at.logged - turn.since.logged).min(TURN_LIMITS.1)) / 8;
+            // In log time, because to a hub that is catching up, turns would seem to take no time.
+            self.interval = (self.interval * 7 + (at.logged - turn.since.logged).min(MAX_TURN)) / 8;
         }
-        let beaten = self.beaten + 1;
-        self.lapses = 0;
-        self.dismiss(turn_signals);
-        match place {
-            Some(place) if beaten < TRIES => {
-                self.queued.push_front(place);
-                self.beaten = beaten;
+        let losses = self.losses + 1;
+        self.timeouts = 0;
+        self.pop_front(signals);
+        match caller {
+            Some(caller) if losses < MAX_ATTEMPTS => {
+                self.queued.push_front(caller);
+                self.losses = losses;
             }
-            Some(place) => self.join(place, turn_signals),
+            Some(caller) => self.join(caller, signals),
             None => {}
         }
     }
 
-    /// Returns whether it was let in, now or soon.
+    /// Returns `false` if the request is refused.
     pub(super) fn request_turn(
         &mut self,
         at: HubTime,
         gateway: u16,
-        request_turn: TurnRequest,
-        turn_signals: &mut TurnSignals,
+        request: TurnRequest,
+        signals: &mut TurnSignals,
     ) -> bool {
-        let client = request_turn.idempotency_key.as_ref().and_then(client_of);
-        let newcomer = PendingEntry { gateway, request_turn, client, since: at.now };
+        let client = request.idempotency_key.as_ref().and_then(client_of);
+        let newcomer = PendingEntry { gateway, request, client, since: at.now };
         self.names_change &= self.queued.front().is_none_or(|front| front.client != client);
         if self.may_take_turn(at.now, &newcomer) {
-            self.take_turn(at.now, &newcomer, turn_signals);
+            self.take_turn(at.now, &newcomer, signals);
             return true;
         }
         while self.entering.pop_front_if(|since| at.now - *since >= ENTRY_LIMIT).is_some() {}
-        if let Some(hint) = self.refusal(at.now, newcomer.request_turn.timeout) {
-            turn_signals.push((
-                gateway,
-                newcomer.request_turn.correlation_id,
-                TurnSignal::Full(hint),
-            ));
+        if let Some(retry_after) = self.refusal(at.now, newcomer.request.timeout) {
+            signals.push((gateway, newcomer.request.correlation_id, TurnSignal::Full(retry_after)));
             return false;
         }
         self.entry_queue.push_back(newcomer);
-        self.admit_entries(at.now, turn_signals);
+        self.admit_entries(at.now, signals);
         true
     }
 
-    /// Does whatever is due.
-    pub(super) fn advance(&mut self, at: HubTime, turn_signals: &mut TurnSignals) {
+    /// Times out the current turn if it is overdue, starts the next, and admits newcomers.
+    pub(super) fn advance(&mut self, at: HubTime, signals: &mut TurnSignals) {
         if self.turn.is_some_and(|turn| at.now >= turn.since.now + self.turn_limit()) {
-            self.lapses = self.lapses.saturating_add(1);
-            let count = if self.lapses < LAPSES { 1 } else { self.queued.len() };
-            (0..count).for_each(|_| self.dismiss(turn_signals));
+            self.timeouts = self.timeouts.saturating_add(1);
+            let count = if self.timeouts < MAX_TIMEOUTS { 1 } else { self.queued.len() };
+            (0..count).for_each(|_| self.pop_front(signals));
         }
         while let (None, Some(front)) = (self.turn, self.queued.front()) {
             if front.until < at.logged + self.interval {
-                self.dismiss(turn_signals);
+                self.pop_front(signals);
             } else {
-                self.release(front, turn_signals);
+                self.release(front, signals);
                 self.turn = Some(Turn { since: at, is_taken: false });
             }
         }
-        self.admit_entries(at.now, turn_signals);
+        self.admit_entries(at.now, signals);
     }
 
     pub(super) fn wake_at(&self) -> Instant {
-        let lapse = self.turn.map(|turn| turn.since.now + self.turn_limit());
+        let expiry = self.turn.map(|turn| turn.since.now + self.turn_limit());
         let first = self.entry_queue.front();
         let grace = first.and(self.open_turn()).map(|(_, turn)| turn.since.now + GRACE);
-        let dues = [lapse, grace, first.map(|newcomer| newcomer.since + ENTRY_LIMIT)];
-        dues.into_iter().flatten().min().unwrap_or(Instant::NEVER)
+        let deadlines = [expiry, grace, first.map(|newcomer| newcomer.since + ENTRY_LIMIT)];
+        deadlines.into_iter().flatten().min().unwrap_or(Instant::NEVER)
     }
 
-    /// Lets everyone go, for a line that is being forgotten.
-    pub(super) fn close(&mut self, now: Instant, turn_signals: &mut TurnSignals) {
-        (0..self.queued.len()).for_each(|_| self.dismiss(turn_signals));
-        self.admit_entries(now, turn_signals);
+    /// Releases everyone, before the queue is dropped.
+    pub(super) fn close(&mut self, now: Instant, signals: &mut TurnSignals) {
+        (0..self.queued.len()).for_each(|_| self.pop_front(signals));
+        self.admit_entries(now, signals);
     }
 
     fn turn_limit(&self) -> Duration {
-        (3 * self.interval).clamp(TURN_LIMITS.0, TURN_LIMITS.1)
+        (3 * self.interval).clamp(MIN_TURN, MAX_TURN)
     }
 
-    /// The hint for a newcomer whose turn would come too late.
+    /// The retry delay for a newcomer whose turn would come too late; `None` if it may queue.
     fn refusal(&mut self, now: Instant, timeout: Duration) -> Option<Duration> {
         let (ahead, short) = (self.ahead(), SHORT_WAIT.max(4 * self.interval));
         let timeout = if now < self.booked_until { timeout.min(short) } else { timeout };
@@ -250,127 +240,122 @@ impl WaitQueue {
             return None;
         }
         if needed <= short {
-            return Some((needed / 2).max(LEAST_HINT));
+            return Some((needed / 2).max(MIN_RETRY_AFTER));
         }
-        // Each is told to come back after those refused before it. Were they all to try again soon,
-        // the turns would go to callers who are late already.
+        // Refused callers are told to retry one after another. If they all retried soon, the turns
+        // would go to callers who are already late.
         let after_others =
-            self.booked_until.max(now + needed / 2) + self.interval * self.competitors();
-        self.booked_until = after_others.min(now + LONGEST_HINT);
+            self.booked_until.max(now + needed / 2) + self.interval * self.regions_queued();
+        self.booked_until = after_others.min(now + MAX_RETRY_AFTER);
         Some(self.booked_until - now)
     }
 
-    /// How many would be served before a newcomer. The other regions in the line are taken to be
-    /// letting in as many as this one, which it cannot see yet.
+    /// How many callers would be served before a newcomer. Other regions' entry queues cannot be
+    /// seen, so they are assumed to be as long as this one.
     fn ahead(&self) -> usize {
         self.queued.len()
-            + self.competitors() as usize * (self.entry_queue.len() + self.entering.len())
+            + self.regions_queued() as usize * (self.entry_queue.len() + self.entering.len())
     }
 
-    /// How many regions are in the line, counting this one.
-    fn competitors(&self) -> u32 {
-        let mut rivals: Vec<Region> = self.queued.iter().map(|place| place.origin).collect();
-        rivals.push(self.home);
-        rivals.sort_unstable();
-        rivals.dedup();
-        rivals.len() as u32
+    /// How many regions have callers in the queue, counting this one.
+    fn regions_queued(&self) -> u32 {
+        let regions = self.queued.iter().map(|it| it.origin).chain([self.region]);
+        BTreeSet::from_iter(regions).len() as u32
     }
 
     /// The turn, if it is this region's and its attempt has yet to come.
     fn open_turn(&self) -> Option<(&QueuedCaller, Turn)> {
-        let front = self.queued.front().filter(|front| front.origin == self.home)?;
+        let front = self.queued.front().filter(|front| front.origin == self.region)?;
         Some((front, self.turn.filter(|turn| !turn.is_taken)?))
     }
 
-    /// A retry is a new request, so the turn's own caller is known only by its name, if it gives
-    /// one, or by its having read at the position of its rejection.
+    /// A retry has a new request id. So the turn's owner is recognised only by its client name, if
+    /// it gives one, or by having read at the position of its rejection.
     fn may_take_turn(&self, now: Instant, newcomer: &PendingEntry) -> bool {
         let Some((front, turn)) = self.open_turn() else { return false };
-        let PendingEntry { ref request_turn, client, .. } = *newcomer;
-        if request_turn.read >= self.written {
+        let PendingEntry { ref request, client, .. } = *newcomer;
+        if request.read >= self.written {
             let is_anyones =
                 self.names_change || now >= turn.since.now + GRACE || !self.is_guarded();
             client == front.client || is_anyones
         } else {
-            let is_named = client.is_some() && request_turn.read > front.position;
-            client == front.client && (is_named || request_turn.read == front.position)
+            let is_named = client.is_some() && request.read > front.position;
+            client == front.client && (is_named || request.read == front.position)
         }
     }
 
-    fn take_turn(&mut self, now: Instant, newcomer: &PendingEntry, turn_signals: &mut TurnSignals) {
-        let front = self.queued.front().expect("a turn is the front place's");
+    fn take_turn(&mut self, now: Instant, newcomer: &PendingEntry, signals: &mut TurnSignals) {
+        let front = self.queued.front().expect("the front caller has the turn");
         self.names_change = front.client != newcomer.client;
-        self.enter(now, newcomer, Some(front.position), turn_signals);
+        self.enter(now, newcomer, Some(front.position), signals);
         self.turn.iter_mut().for_each(|turn| turn.is_taken = true);
-        self.admit_entries(now, turn_signals);
+        self.admit_entries(now, signals);
     }
 
-    /// Whether a newcomer that could commit must not go now. When only one waits it may: whoever
-    /// loses that race is next, which is quicker than waiting to lose.
+    /// Whether a newcomer that could commit must wait. With only one caller queued it need not: the
+    /// loser of that race is next anyway.
     fn is_guarded(&self) -> bool {
-        let is_on_its_way = self.turn.is_some_and(|turn| turn.is_taken);
-        !is_on_its_way && (self.queued.len() > 1 || self.beaten > 0)
+        let is_in_flight = self.turn.is_some_and(|turn| turn.is_taken);
+        !is_in_flight && (self.queued.len() > 1 || self.losses > 0)
     }
 
-    fn admit_entries(&mut self, now: Instant, turn_signals: &mut TurnSignals) {
+    fn admit_entries(&mut self, now: Instant, signals: &mut TurnSignals) {
         for newcomer in std::mem::take(&mut self.entry_queue) {
-            let could_commit = newcomer.request_turn.read >= self.written;
+            let could_commit = newcomer.request.read >= self.written;
             if self.may_take_turn(now, &newcomer) {
-                self.take_turn(now, &newcomer, turn_signals);
+                self.take_turn(now, &newcomer, signals);
             } else if could_commit && self.is_guarded() && now < newcomer.since + ENTRY_LIMIT {
                 self.entry_queue.push_back(newcomer);
             } else {
-                self.enter(now, &newcomer, None, turn_signals);
+                self.enter(now, &newcomer, None, signals);
                 self.entering.push_back(now);
             }
         }
     }
 
-    /// Its gateway holds a rejection no longer than the bid says, which bounds what a lost turn
-    /// signal costs.
+    /// Admits a newcomer to the log. The claim limits how long its gateway holds a rejection back,
+    /// which bounds the cost of a lost signal.
     fn enter(
         &self,
         now: Instant,
         newcomer: &PendingEntry,
         turn: Option<Position>,
-        turn_signals: &mut TurnSignals,
+        signals: &mut TurnSignals,
     ) {
-        let TurnRequest { correlation_id, wait_queue, timeout, .. } = newcomer.request_turn;
+        let TurnRequest { correlation_id, wait_queue, timeout, .. } = newcomer.request;
         let ample = 2 * (self.interval * self.ahead() as u32 + self.turn_limit());
         let left = timeout.saturating_sub(now - newcomer.since).min(ample);
-        let turn_claim = TurnClaim {
-            wait_queue,
-            turn,
-            timeout_ms: left.as_millis().try_into().unwrap_or(u16::MAX),
-        };
-        turn_signals.push((newcomer.gateway, correlation_id, TurnSignal::Enter(Some(turn_claim))));
+        let timeout_ms = left.as_millis().try_into().unwrap_or(u16::MAX);
+        let claim = TurnClaim { wait_queue, turn, timeout_ms };
+        signals.push((newcomer.gateway, correlation_id, TurnSignal::Enter(Some(claim))));
     }
 
-    fn join(&mut self, place: QueuedCaller, turn_signals: &mut TurnSignals) {
+    fn join(&mut self, caller: QueuedCaller, signals: &mut TurnSignals) {
         if self.queued.len() < MAX_QUEUED {
-            self.queued.push_back(place);
+            self.queued.push_back(caller);
         } else {
-            self.release(&place, turn_signals);
+            self.release(&caller, signals);
         }
     }
 
-    /// Takes away the front place.
-    fn dismiss(&mut self, turn_signals: &mut TurnSignals) {
+    /// Removes the front caller, and releases it if its turn had not begun.
+    fn pop_front(&mut self, signals: &mut TurnSignals) {
         let was_released = self.turn.take().is_some();
-        self.beaten = 0;
+        self.losses = 0;
         if let Some(front) = self.queued.pop_front().filter(|_| !was_released) {
-            self.release(&front, turn_signals);
+            self.release(&front, signals);
         }
     }
 
-    fn release(&self, place: &QueuedCaller, turn_signals: &mut TurnSignals) {
-        if place.origin == self.home {
-            turn_signals.push((place.caller.0, place.caller.1, TurnSignal::Release(self.written)));
+    fn release(&self, caller: &QueuedCaller, signals: &mut TurnSignals) {
+        if caller.origin == self.region {
+            let QueuedCaller { gateway, correlation_id, .. } = *caller;
+            signals.push((gateway, correlation_id, TurnSignal::Release(self.written)));
         }
     }
 }
 
 /// `None` for a caller who gave no id.
-fn client_of(idempotency_key: &IdempotencyKey) -> Option<u64> {
-    idempotency_key.id.public().map(|id| codec::fingerprint(&id.client))
+fn client_of(key: &IdempotencyKey) -> Option<u64> {
+    key.id.public().map(|id| codec::fingerprint(&id.client))
 }

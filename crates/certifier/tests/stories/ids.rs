@@ -23,32 +23,33 @@ fn sent(
     proposal
 }
 
-fn result(bench: &mut StoryHarness, proposal: Proposal) -> Result<Outcome, DenialReason> {
-    bench.fold(None, vec![proposal]).remove(0).result
+fn result(harness: &mut StoryHarness, proposal: Proposal) -> Result<Outcome, DenialReason> {
+    harness.fold(None, vec![proposal]).remove(0).result
 }
 
 #[test]
 fn a_different_transaction_under_a_used_id_is_denied_even_in_the_same_fold() {
-    let mut bench = StoryHarness::new();
+    let mut harness = StoryHarness::new();
     let clauses = ["set=a.x:1", "set=a.x:2", "set=a.x:1"];
-    let verdicts = bench.fold(None, clauses.map(|it| sent("us:desk", (1, 0), 1, it)).into());
+    let verdicts = harness.fold(None, clauses.map(|it| sent("us:desk", (1, 0), 1, it)).into());
     let first = Ok(Outcome::Committed { position: Position(1) });
     let results = Vec::from_iter(verdicts.iter().map(|it| (it.result.clone(), it.writes.len())));
     assert_eq!(results, [(first.clone(), 1), (Err(DenialReason::IdReused), 0), (first, 0)]);
 
-    bench.certifier = Certifier::restore(&checkpoint(&mut bench.certifier));
+    harness.certifier = Certifier::restore(&checkpoint(&mut harness.certifier));
     let late = sent("us:desk", (1, 0), 2, "set=a.x:2");
     assert_eq!(
-        bench.certifier.remembered_outcome(&late.idempotency_key),
+        harness.certifier.remembered_outcome(&late.idempotency_key),
         Some(Err(DenialReason::IdReused))
     );
 }
 
 #[test]
 fn past_its_quota_a_holder_is_refused_and_no_copy_of_that_send_runs_when_there_is_room() {
-    let mut bench = StoryHarness::new();
-    let mut send =
-        |name, id, correlation_id| result(&mut bench, sent(name, id, correlation_id, "set=a.x:1"));
+    let mut harness = StoryHarness::new();
+    let mut send = |name, id, correlation_id| {
+        result(&mut harness, sent(name, id, correlation_id, "set=a.x:1"))
+    };
     let refused = (1..).find(|n| send("us:desk", (*n, 0), *n).is_err()).unwrap();
     assert_eq!(send("us:desk", (refused, 0), refused), Err(DenialReason::OverQuota));
     assert!(send("them:desk", (1, 0), 1).is_ok());
@@ -60,20 +61,21 @@ fn past_its_quota_a_holder_is_refused_and_no_copy_of_that_send_runs_when_there_i
 }
 
 /// Runs a transaction and resends it. Gives both outcomes, and the memory that it is charged for.
-fn resent(bench: &mut StoryHarness, clauses: &[&str]) -> (Outcome, Outcome, u64) {
-    let before = bench.certifier.ids().bytes;
+fn resent(harness: &mut StoryHarness, clauses: &[&str]) -> (Outcome, Outcome, u64) {
+    let before = harness.certifier.ids().bytes;
     let name = format!("client-{before}");
-    let [first, again] = [(); 2].map(|()| bench.settle(proposal(&name, clauses)).0.result.unwrap());
-    (first, again, bench.certifier.ids().bytes - before)
+    let [first, again] =
+        [(); 2].map(|()| harness.send_until_final(proposal(&name, clauses)).0.result.unwrap());
+    (first, again, harness.certifier.ids().bytes - before)
 }
 
 #[test]
 fn large_values_are_not_remembered_and_the_resend_says_so() {
-    let mut bench = StoryHarness::new();
+    let mut harness = StoryHarness::new();
     for (bytes, is_omitted) in [(1 << 10, false), ((1 << 10) + 1, true), (1 << 20, true)] {
-        bench.run(&format!("write a.x:{}", "x".repeat(bytes)));
+        harness.run(&format!("write a.x:{}", "x".repeat(bytes)));
         for clause in ["read=a@0", "if=a.x:null", "if=a.x<1"] {
-            let (first, again, charged) = resent(&mut bench, &[clause]);
+            let (first, again, charged) = resent(&mut harness, &[clause]);
             assert_eq!((first.omits_values(), again.omits_values()), (false, is_omitted));
             assert_eq!((first.position(), first == again), (again.position(), !is_omitted));
             assert!(charged < 2 << 10, "{clause} is charged {charged}");
@@ -83,27 +85,28 @@ fn large_values_are_not_remembered_and_the_resend_says_so() {
 
 #[test]
 fn a_resend_is_told_that_the_first_list_was_cut_for_its_values() {
-    let mut bench = StoryHarness::new();
+    let mut harness = StoryHarness::new();
     for key in ["a", "b", "c"] {
-        bench.run(&format!("write {key}.x:{}", "x".repeat(limits::VALUE_BYTES)));
+        harness.run(&format!("write {key}.x:{}", "x".repeat(limits::VALUE_BYTES)));
     }
-    let (_, again, _) = resent(&mut bench, &["read=a@0", "read=b@0", "read=c@0"]);
+    let (_, again, _) = resent(&mut harness, &["read=a@0", "read=b@0", "read=c@0"]);
     let Outcome::Rejected { conflicts, truncated, values_omitted, .. } = again else { panic!() };
     assert_eq!((conflicts.len(), truncated, values_omitted), (2, true, true));
 }
 
 #[test]
 fn however_many_keys_an_outcome_names_it_is_remembered_in_a_few_kib() {
-    let mut bench = StoryHarness::new();
+    let mut harness = StoryHarness::new();
     let keys = Vec::from_iter((0..40).map(|n| format!("{n:0width$}", width = limits::KEY_BYTES)));
-    keys.iter().for_each(|key| drop(bench.run(&format!("write {key}.x:1"))));
+    keys.iter().for_each(|key| drop(harness.run(&format!("write {key}.x:1"))));
 
     let reads = Vec::from_iter(keys.iter().map(|key| format!("read={key}@0")));
-    let (first, again, charged) = resent(&mut bench, &Vec::from_iter(reads.iter().map(|it| &**it)));
+    let (first, again, charged) =
+        resent(&mut harness, &Vec::from_iter(reads.iter().map(|it| &**it)));
     assert!(matches!(first, Outcome::Rejected { truncated: true, .. }), "{first:?}");
     assert!(again == first && charged < 6 << 10);
 
     let tests = Vec::from_iter(keys.iter().map(|key| format!("{key}.x:null")));
-    let (first, again, charged) = resent(&mut bench, &[&format!("if={}", tests.join("|"))]);
+    let (first, again, charged) = resent(&mut harness, &[&format!("if={}", tests.join("|"))]);
     assert!(again.omits_values() && again.position() == first.position() && charged < 6 << 10);
 }

@@ -1,27 +1,28 @@
-//! Keeps a leader's clock from hurrying the time by which request ids are forgotten.
+//! Stops one fast clock from making request ids expire early.
 //!
-//! A leader asks its *witnesses*, the other replicas in every region, what their clocks read. Its
-//! log's time goes no faster than its own clock, nor than a quorum of all the clocks: two of three in
-//! each of two regions. **Unless the leader's clock and a whole quorum are fast, then over any span
-//! that time gains on true time by at most one [`LEEWAY`] for each witness, and one more.** That holds
-//! however messages are lost, delayed or repeated, and however often the lead changes.
+//! Dedup tables forget ids by log time, which the leader advances. So the leader asks its *clock
+//! peers*, the other replicas in every region, for their clock readings. Log time advances no
+//! faster than the leader's clock, nor than a quorum of all the clocks: two of three in each of two
+//! regions. **Unless the leader's clock and a whole quorum are fast, log time gains on true time,
+//! over any span, by at most one [`LEEWAY`] for each peer, plus one.** That holds however messages
+//! are lost, delayed or repeated, and however often the leader changes.
 //!
-//! Without a quorum the time stands still: forgetting late is safe. No more than a quorum can be
-//! asked for, since that is all that may be left of a cluster which must still go on.
+//! Without a quorum log time stands still, since forgetting late is safe. More than a quorum cannot
+//! be required: that may be all that is left of the cluster.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meridian_model::{Instant, LogTime, Peer};
 use meridian_protocol::planted::Bug;
-use meridian_protocol::{BootId, Effect, Message, ReplicaState, SendTo, TimeCheck};
+use meridian_protocol::{BootId, Effect, Message, SendTo, TimeCheck};
 use meridian_replication::VoterSet;
 
-/// How far an answer may let the time go past what it was at the question. So the time that passed
-/// while a witness was not heard is not made up later, at the cost of ids that are still young.
+/// How far one reading may let log time advance past its value in the request. So time that passed
+/// while a peer was unreachable is not added later, when it would age newer ids too.
 const LEEWAY: Duration = Duration::from_secs(10);
 
-/// What one witness has said in this term.
+/// One peer's latest reading in this term, and the log time that it allows.
 #[derive(Debug)]
 struct ClockReading {
     boot: BootId,
@@ -29,11 +30,11 @@ struct ClockReading {
     allows: LogTime,
 }
 
-/// The default is nobody, as on a single machine, whose clock has to be believed.
+/// The default has no peers, and trusts the leader's clock, as a single machine must.
 #[derive(Debug, Default)]
 pub struct ClockQuorum {
     peers: Vec<Peer>,
-    /// Of `peers` by their places, and then the leader.
+    /// Indexed as `peers`, with the leader last.
     voter_set: VoterSet,
     term: u64,
     readings: BTreeMap<Peer, ClockReading>,
@@ -50,13 +51,13 @@ impl ClockQuorum {
         Self { peers, voter_set, ..Self::default() }
     }
 
-    /// Forgets all that was said, and hears only answers to this term's questions.
+    /// Forgets all readings, and from now on accepts only responses to this term's requests.
     pub(crate) fn start(&mut self, term: u64) {
         (self.term, self.readings, self.next_check) = (term, BTreeMap::new(), Instant::ZERO);
         self.allowed = LogTime::ZERO;
     }
 
-    /// For a leader to call on every tick. It asks once an `interval`.
+    /// The leader calls this on every tick. It sends requests once an `interval`.
     pub(crate) fn check(
         &mut self,
         now: Instant,
@@ -73,35 +74,29 @@ impl ClockQuorum {
         }
     }
 
-    /// Takes in a [`Message::Clock`].
+    /// Handles a [`Message::Clock`].
     pub fn on_clock(&mut self, from: Peer, check: TimeCheck, boot: BootId, reading: Instant) {
         if check.term != self.term || !self.peers.contains(&from) {
             return;
         }
         let first = || ClockReading { boot, reading, allows: check.time };
-        let word = self.readings.entry(from).or_insert_with(first);
-        if word.boot != boot {
-            *word = first();
-        } else if reading > word.reading {
-            // The clock was read after the question was asked, so that much time had passed.
-            let allows = word.allows + (reading - word.reading);
-            (word.reading, word.allows) = (reading, allows.clamp(check.time, check.time + LEEWAY));
+        let last = self.readings.entry(from).or_insert_with(first);
+        if last.boot != boot {
+            *last = first();
+        } else if reading > last.reading {
+            // The clock was read after the request was sent, so at least `check.time` had passed.
+            let allows = last.allows + (reading - last.reading);
+            (last.reading, last.allows) = (reading, allows.clamp(check.time, check.time + LEEWAY));
         }
-        let times = self.readings.values().map(|word| word.allows);
+        let times = self.readings.values().map(|last| last.allows);
         self.allowed = times.filter(|time| self.is_allowed(*time)).fold(self.allowed, LogTime::max);
     }
 
-    /// The leader has its say in [`Self::advance`], and agrees to anything here.
+    /// The leader counts as agreeing here. Its own clock is applied in [`Self::advance`].
     fn is_allowed(&self, time: LogTime) -> bool {
-        let allows = |peer| self.readings.get(peer).is_some_and(|word| word.allows >= time);
-        let say = |at: usize| {
-            if self.peers.get(at).is_none_or(allows) {
-                ReplicaState::Registered
-            } else {
-                ReplicaState::Empty
-            }
-        };
-        self.voter_set.is_quorum(say) || Bug::BelieveAnyClockPeer.is_planted()
+        let allows = |peer| self.readings.get(peer).is_some_and(|last| last.allows >= time);
+        self.voter_set.includes_quorum(|at| self.peers.get(at).is_none_or(allows))
+            || Bug::BelieveAnyClockPeer.is_planted()
     }
 
     /// The time for a record that comes `elapsed`, by the leader's clock, after the one at `time`.

@@ -5,22 +5,25 @@ use super::*;
 const STEP: Duration = Duration::from_millis(100);
 const HOUR: u32 = 36_000;
 
+fn hub(nth: u8) -> Peer {
+    Peer::Hub { region: Region(nth / 3), lane: Lane(nth % 3) }
+}
+
 /// A leader in region 0 that writes a record at every step of true time.
 struct ClockHarness {
-    clock_quorum: ClockQuorum,
+    quorum: ClockQuorum,
     check: TimeCheck,
     /// Each region's.
     clocks: [Instant; 3],
     boot: BootId,
-    /// Answers on their way.
+    /// Responses in flight.
     answers: Vec<(Peer, TimeCheck, BootId, Instant)>,
 }
 
 impl ClockHarness {
     fn new() -> Self {
-        let hub = |nth: u8| Peer::Hub { region: Region(nth / 3), lane: Lane(nth % 3) };
         Self {
-            clock_quorum: ClockQuorum::among((0..9).map(hub), hub(0)),
+            quorum: ClockQuorum::among((0..9).map(hub), hub(0)),
             check: TimeCheck { term: 1, time: LogTime::ZERO },
             clocks: [Instant::ZERO; 3],
             boot: BootId(0),
@@ -28,29 +31,25 @@ impl ClockHarness {
         }
     }
 
-    /// With each region's clocks at these rates, and up to `heard` answers arriving at each step.
+    /// With each region's clocks at these rates, and up to `arrivals` answers arriving at each step.
     /// Returns the seconds that the log's time gained.
-    fn run(&mut self, steps: u32, rates: [u32; 3], heard: usize) -> u64 {
+    fn run(&mut self, steps: u32, rates: [u32; 3], arrivals: usize) -> u64 {
         let start = self.check.time;
         for _ in 0..steps {
             self.clocks = [0, 1, 2].map(|region| self.clocks[region] + STEP * rates[region]);
             let mut effects = Vec::new();
-            self.clock_quorum.check(
-                self.clocks[0],
-                self.check,
-                Duration::from_secs(1),
-                &mut effects,
-            );
-            self.check.time = self.clock_quorum.advance(self.check.time, STEP * rates[0]);
+            self.quorum.check(self.clocks[0], self.check, 10 * STEP, &mut effects);
+            self.check.time = self.quorum.advance(self.check.time, STEP * rates[0]);
             for effect in effects {
                 let Effect::Send { to, message: Message::CheckTime(check) } = effect else {
-                    panic!("{effect:?} is not a question")
+                    panic!("{effect:?} is not a request")
                 };
                 self.answers.push((to, check, self.boot, self.clocks[to.region().index()]));
             }
-            for (from, check, boot, reading) in self.answers.drain(..heard.min(self.answers.len()))
+            for (from, check, boot, reading) in
+                self.answers.drain(..arrivals.min(self.answers.len()))
             {
-                self.clock_quorum.on_clock(from, check, boot, reading);
+                self.quorum.on_clock(from, check, boot, reading);
             }
         }
         (self.check.time - start).as_secs()
@@ -58,7 +57,7 @@ impl ClockHarness {
 }
 
 #[test]
-fn time_keeps_its_interval_past_one_fast_region_or_one_stopped_clock_peer() {
+fn time_keeps_its_rate_despite_one_fast_region_or_one_stopped_clock_peer() {
     for rates in [[1, 1, 1], [10, 1, 1], [1_000, 1, 1], [1, 10, 1], [1, 0, 1]] {
         let gained = ClockHarness::new().run(HOUR, rates, 8);
         assert!((3_598..=3_600).contains(&gained), "{gained} s in an hour, at {rates:?}");
@@ -66,7 +65,7 @@ fn time_keeps_its_interval_past_one_fast_region_or_one_stopped_clock_peer() {
 }
 
 #[test]
-fn time_stands_still_in_a_cut_and_is_not_made_up_from_late_answers() {
+fn time_stands_still_in_a_partition_and_is_not_made_up_from_late_answers() {
     let mut leader = ClockHarness::new();
     leader.run(100, [10, 1, 1], 8);
     assert!(leader.run(HOUR / 10, [10, 1, 1], 0) <= LEEWAY.as_secs());
@@ -91,34 +90,32 @@ fn elections_and_restarts_add_no_time() {
 
 #[test]
 fn two_fast_machines_do_not_age_ids() {
-    let hub = |nth: u8| Peer::Hub { region: Region(nth / 3), lane: Lane(nth % 3) };
-    let mut clock_quorum = ClockQuorum::among((0..9).map(hub), hub(0));
+    let mut quorum = ClockQuorum::among((0..9).map(hub), hub(0));
     let mut check = TimeCheck { term: 1, time: LogTime::ZERO };
-    clock_quorum.start(1);
+    quorum.start(1);
     for step in 1..=2_400 {
         for nth in 3..9 {
             let rate = if nth == 8 { 10 } else { 1 };
-            clock_quorum.on_clock(hub(nth), check, BootId(0), Instant::ZERO + STEP * step * rate);
+            quorum.on_clock(hub(nth), check, BootId(0), Instant::ZERO + STEP * step * rate);
         }
-        check.time = clock_quorum.advance(check.time, STEP * 10);
+        check.time = quorum.advance(check.time, STEP * 10);
     }
     let aged = check.time - LogTime::ZERO;
     assert!(aged < meridian_model::limits::RESEND_HORIZON, "ids aged {aged:?} in four minutes");
 }
 
 /// The seconds that the time gains in a minute, with the leader's clock first. A rate of `None` is
-/// a witness that does not answer.
+/// a peer that does not answer.
 fn gain(rates: [Option<u32>; 9]) -> u64 {
-    let hub = |nth: usize| Peer::Hub { region: Region(nth as u8 / 3), lane: Lane(nth as u8 % 3) };
-    let mut clock_quorum = ClockQuorum::among((0..9).map(hub), hub(0));
+    let mut quorum = ClockQuorum::among((0..9).map(hub), hub(0));
     let mut check = TimeCheck { term: 1, time: LogTime::ZERO };
-    clock_quorum.start(1);
+    quorum.start(1);
     for second in 0..=60 {
         for (nth, rate) in (1..9).filter_map(|nth| Some((nth, rates[nth]?))) {
             let reading = Instant::ZERO + Duration::from_secs(1) * second * rate;
-            clock_quorum.on_clock(hub(nth), check, BootId(0), reading);
+            quorum.on_clock(hub(nth as u8), check, BootId(0), reading);
         }
-        check.time = clock_quorum.advance(check.time, Duration::from_secs(1) * rates[0].unwrap());
+        check.time = quorum.advance(check.time, Duration::from_secs(1) * rates[0].unwrap());
     }
     (check.time - LogTime::ZERO).as_secs()
 }

@@ -1,4 +1,4 @@
-//! The writes that wait for their ack, and the answers that wait to be sent.
+//! The writes that wait for their ack, by stripe offset, and the responses that wait to be sent.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,11 +11,11 @@ use meridian_protocol::{
 
 use super::locator::position_in;
 
-/// Writes and resends are turned away while this many wait for the same kind of ack.
-const WAITERS: usize = 200_000;
-/// Of both lines, whose nodes may be half empty.
+/// Writes and resends are refused while this many wait for the same kind of ack.
+const MAX_WAITERS: usize = 200_000;
+/// The most memory that both queues take, with half-empty B-tree nodes.
 #[expect(clippy::disallowed_methods, reason = "it only goes into the sum of a node's memory")]
-pub(super) const BYTES: usize = 4 * WAITERS * size_of::<(StripeOffset, AckWaiter)>();
+pub(super) const BYTES: usize = 4 * MAX_WAITERS * size_of::<(StripeOffset, AckWaiter)>();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct AckWaiter {
@@ -38,7 +38,7 @@ impl PendingAcks {
     }
 
     pub(super) fn is_full(&self, ack: Ack) -> bool {
-        WAITERS <= if ack == Ack::Regional { self.regional.len() } else { self.global.len() }
+        MAX_WAITERS <= if ack == Ack::Regional { self.regional.len() } else { self.global.len() }
     }
 
     pub(super) fn awaits_seal(&self) -> bool {
@@ -46,8 +46,8 @@ impl PendingAcks {
     }
 
     pub(super) fn wait(&mut self, waiter: AckWaiter, ack: Ack, offset: StripeOffset) {
-        let line = if ack == Ack::Regional { &mut self.regional } else { &mut self.global };
-        line.insert((offset, waiter));
+        let queue = if ack == Ack::Regional { &mut self.regional } else { &mut self.global };
+        queue.insert((offset, waiter));
     }
 
     pub(super) fn forget_waiters(&mut self) {
@@ -63,7 +63,8 @@ impl PendingAcks {
 
     pub(super) fn placed(&mut self, run: &BatchRun) {
         while let Some((offset, waiter)) = next_through(&mut self.global, run.growth.to.writes) {
-            // If this replica has skipped its run, a resend gets it once the gap has been filled.
+            // If this replica missed the write's run, a resend gets the position once the gap is
+            // filled.
             let position = position_in(run, offset).ok_or(DenialReason::Deferred);
             self.answer(waiter, position.map(WriteAck::Global));
         }
@@ -81,7 +82,7 @@ impl PendingAcks {
     }
 }
 
-fn next_through(line: &mut AckQueue, through: StripeOffset) -> Option<(StripeOffset, AckWaiter)> {
-    line.first().filter(|(offset, _)| *offset <= through)?;
-    line.pop_first()
+fn next_through(queue: &mut AckQueue, through: StripeOffset) -> Option<(StripeOffset, AckWaiter)> {
+    queue.first().filter(|(offset, _)| *offset <= through)?;
+    queue.pop_first()
 }

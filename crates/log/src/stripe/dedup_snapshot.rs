@@ -1,8 +1,9 @@
-//! A stripe's checkpoint as other regions keep it, so that its request ids outlive its region.
+//! A copy of a stripe's checkpoint that other regions keep, so that resends are still recognised
+//! after the stripe's region has been destroyed and rebuilt.
 //!
-//! A dedup snapshot speaks only for the part of the log that was folded when it was made. That part
-//! is in every later epoch, so a dedup snapshot never has to be taken back. Whoever holds one, and
-//! the batches and runs that follow it, can bring it up to date.
+//! A snapshot covers only the part of the log that was folded when it was made. Every later epoch
+//! includes that part, so a snapshot is never rolled back. Any replica that holds the later batches
+//! and their positions can bring it up to date.
 
 use bytes::Bytes;
 use meridian_model::{BatchNumber, codec};
@@ -14,54 +15,51 @@ use super::locator::{WriteLocation, WriteLocator};
 
 /// The last batch that the snapshot covers; `None` if it is malformed. No bytes at all stand for
 /// the snapshot of an empty log.
-pub fn reach(dedup_snapshot: &[u8]) -> Option<BatchNumber> {
-    if dedup_snapshot.is_empty() {
+pub fn reach(snapshot: &[u8]) -> Option<BatchNumber> {
+    if snapshot.is_empty() {
         return Some(BatchNumber::ZERO);
     }
-    Some(codec::decode_prefix::<StripeLength>(dedup_snapshot).ok()?.batches)
+    Some(codec::decode_prefix::<StripeLength>(snapshot).ok()?.batches)
 }
 
-/// Makes it speak for the batches through `through`, which must be folded, with the positions
-/// that `runs` give them. `None` if some of them are not held.
+/// Extends the snapshot to cover the batches through `through`, which must be folded, with the
+/// positions that `runs` give them. `None` if a batch is missing or the snapshot is malformed.
 pub fn extend<'a>(
-    dedup_snapshot: &[u8],
+    snapshot: &[u8],
     through: BatchNumber,
     batches: CommittedTape<'_>,
     runs: impl Iterator<Item = &'a BatchRun>,
 ) -> Option<Bytes> {
-    let mut draft = DedupSnapshotBuilder::open(dedup_snapshot, through)?;
-    draft.advance(batches, u64::MAX)?;
-    Some(draft.finish(runs))
+    let mut builder = DedupSnapshotBuilder::open(snapshot, through)?;
+    builder.advance(batches, u64::MAX)?;
+    Some(builder.finish(runs))
 }
 
-/// The same a little at a time. Seconds of a busy log take too long to go through in one tick.
+/// Does what [`extend`] does, incrementally. Seconds of a busy log take too long for one tick.
 pub struct DedupSnapshotBuilder {
     state: StripeState,
     through: BatchNumber,
 }
 
 impl DedupSnapshotBuilder {
-    pub fn open(dedup_snapshot: &[u8], through: BatchNumber) -> Option<Self> {
-        Some(Self { state: open(dedup_snapshot)?, through })
+    pub fn open(snapshot: &[u8], through: BatchNumber) -> Option<Self> {
+        Some(Self { state: open(snapshot)?, through })
     }
 
     pub fn through(&self) -> BatchNumber {
         self.through
     }
 
-    /// Takes in batches until they come to `bytes`, and says whether that was the last of them.
-    /// `None` if some of them are not held.
+    /// Applies about `bytes` of batches, and returns whether that was the last. `None` if one is
+    /// missing.
     pub fn advance(&mut self, batches: CommittedTape<'_>, bytes: u64) -> Option<bool> {
         let enough = self.state.length.bytes.saturating_add(bytes);
         while self.state.length.batches < self.through && self.state.length.bytes < enough {
             let batch = batches.get(self.state.length.batches.next())?;
-            self.state.apply(&batch, |sessions, time, update, place| {
-                let idempotency_key = &update.idempotency_key();
-                if matches!(
-                    sessions.lookup(idempotency_key),
-                    DedupResult::New | DedupResult::TooOld
-                ) {
-                    sessions.insert(time, idempotency_key, place);
+            self.state.apply(&batch, |dedup, time, write, location| {
+                let key = &write.idempotency_key();
+                if matches!(dedup.lookup(key), DedupResult::New | DedupResult::TooOld) {
+                    dedup.insert(time, key, location);
                 }
             });
         }
@@ -69,25 +67,20 @@ impl DedupSnapshotBuilder {
     }
 
     pub fn finish<'a>(mut self, runs: impl Iterator<Item = &'a BatchRun>) -> Bytes {
-        let mut places = WriteLocator::default();
-        runs.for_each(|run| places.learn(run));
-        self.state.settle(&places);
-        self.state.settled = self.state.length;
+        let mut locator = WriteLocator::default();
+        runs.for_each(|run| locator.learn(run));
+        self.state.record_positions(&locator);
+        self.state.folded = self.state.length;
         codec::encode(&self.state)
     }
 }
 
-/// The state at the dedup snapshot's reach, without the writes that were not yet folded.
-pub(super) fn open(dedup_snapshot: &[u8]) -> Option<StripeState> {
-    let mut state = if dedup_snapshot.is_empty() {
-        StripeState::default()
-    } else {
-        codec::decode(dedup_snapshot).ok()?
-    };
-    let settled = state.settled;
-    state
-        .sessions
-        .undo(|place| matches!(place, WriteLocation::Regional(at) if *at > settled.writes));
-    state.length = settled;
+/// The state at the snapshot's [`reach`], without the writes that were not yet folded.
+pub(super) fn open(snapshot: &[u8]) -> Option<StripeState> {
+    let mut state =
+        if snapshot.is_empty() { StripeState::default() } else { codec::decode(snapshot).ok()? };
+    state.length = state.folded;
+    let end = state.length.writes;
+    state.dedup.undo(|it| matches!(it, WriteLocation::Regional(offset) if *offset > end));
     Some(state)
 }

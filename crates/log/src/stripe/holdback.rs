@@ -1,12 +1,12 @@
 //! Keeps a stripe's batches out of the region's blocks until another region has received them.
 //!
-//! A fold cannot commit until the batches that it names are on disks abroad, and every transaction
-//! behind it waits as well. Among many stripes, some batch is always late. So a batch is *released*
-//! to the sequencer only when it has crossed: a late one then delays its own writes and nothing else.
-//! By the time that its block follows, it has had a round trip to reach every disk that it needs.
+//! A fold cannot commit until its batches are on disks in another region, and every later
+//! transaction waits behind it. Among many stripes, some batch is always late. So a batch is
+//! *released* to the sequencer only once it has been received remotely, and a late batch delays
+//! only its own writes. By the time its block follows, it has had a round trip to reach every disk
+//! that the gate checks.
 //!
-//! This decides only when a write gets its place. No promise rests on it, since voters check the
-//! disks for themselves.
+//! This affects only when a write gets its position. Durability does not depend on it.
 
 use std::collections::VecDeque;
 
@@ -21,7 +21,7 @@ const BATCHES: usize = 4_096;
 #[derive(Debug, Default)]
 pub(super) struct HoldBack {
     released: StripeLength,
-    /// Of the writes that have been released, and not yet reported.
+    /// The key hashes of the writes that have been released, and not yet reported.
     keys: RecentKeys,
     /// For each later batch: the stripe's length after it, and the keys of its writes if known.
     held: VecDeque<(StripeLength, Vec<KeyHash>)>,
@@ -32,12 +32,12 @@ impl HoldBack {
         self.released
     }
 
-    /// Of the last writes released, in order.
+    /// The key hashes of the last writes released, in order.
     pub(super) fn take_keys(&mut self) -> Vec<KeyHash> {
         self.keys.take()
     }
 
-    /// Takes in a committed batch, which has brought the stripe to this length.
+    /// Holds a committed batch, which has brought the stripe to this length.
     pub(super) fn hold(&mut self, length: StripeLength, keys: Vec<KeyHash>) {
         if self.held.len() == BATCHES {
             self.held.pop_front();

@@ -1,4 +1,4 @@
-//! Where a write lies: first in its region's stripe, and later in the global log.
+//! Maps a write's offset in its stripe to its position in the global log.
 
 use meridian_model::{Position, StripeOffset};
 use meridian_protocol::records::{BatchRun, StripeLength};
@@ -13,8 +13,8 @@ pub(super) enum WriteLocation {
 
 impl MemorySize for WriteLocation {}
 
-/// The runs seen since the last checkpoint. Looking a resend up here is much cheaper than
-/// updating a session for every write that gets its position.
+/// The runs seen since the last checkpoint. Looking up the rare resend here is much cheaper than
+/// updating the dedup table for every write that gets its position.
 #[derive(Debug, Default)]
 pub(super) struct WriteLocator {
     runs: Vec<BatchRun>,
@@ -38,14 +38,15 @@ impl WriteLocator {
         self.runs.retain(|run| run.growth.to.writes > offset);
     }
 
-    /// `None` if the write has a position that this replica never saw, having been re-seeded.
-    pub(super) fn refine(&self, place: WriteLocation) -> Option<WriteLocation> {
-        match place {
+    /// Replaces an offset with its position, if it has one yet. `None` if it has a position that
+    /// this replica missed.
+    pub(super) fn refine(&self, location: WriteLocation) -> Option<WriteLocation> {
+        match location {
             WriteLocation::Regional(offset) if offset <= self.placed.writes => {
                 let at = self.runs.partition_point(|run| run.growth.to.writes < offset);
                 position_in(self.runs.get(at)?, offset).map(WriteLocation::Global)
             }
-            _ => Some(place),
+            _ => Some(location),
         }
     }
 }

@@ -1,7 +1,12 @@
-//! One region's share of one stripe: its plain writes, in the order that its leader took them.
+//! One region's log for one stripe: its plain writes, group-committed in batches by a Raft group.
 //!
-//! The leader leaves resends out before it proposes a batch, so every write on the tape counts,
-//! and those who read the tape in other regions need no memory of request ids.
+//! The leader gives each write the next *offset*, and proposes a batch on each beat. It acks the
+//! write when the sequencer has sealed that offset ([`StripeLog::on_sealed`]) or, for a global ack,
+//! when a committed fold has given it a position ([`StripeLog::on_placed`]). **An offset is acked
+//! only once this replica has committed it.**
+//!
+//! The leader drops resends before it proposes a batch. So every write on the tape takes effect,
+//! and readers in other regions need no dedup table.
 
 mod acks;
 pub mod dedup_snapshot;
@@ -35,54 +40,55 @@ use self::locator::{WriteLocation, WriteLocator};
 use crate::ClockQuorum;
 use crate::pacer::{self, Pacer};
 
-/// Gateways send their writes on the beat. A batch is made this long after it, when they have come.
+/// Gateways send their writes on the beat. A batch is cut this long after it, when they have
+/// arrived.
 const AFTER_BEAT: Duration = Duration::from_millis(3);
 /// Fewer writes than this wait one more beat, unless one wants a regional ack.
 /// However small, a batch costs two dozen messages and eighteen syncs, with its block.
 const SPARSE_WRITES: usize = 4;
-/// Sessions are forgotten by log time. So while they are crowded, it is kept going with no writes.
+/// Request ids expire by log time. So while the dedup table is nearly full, an idle leader proposes
+/// an empty batch this often.
 const IDLE_INTERVAL: Duration = Duration::from_secs(5);
-/// How often a leader asks its witnesses for the time.
+/// How often a leader checks its clock against the [`ClockQuorum`].
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const UNCOMMITTED_BATCHES: u64 = 4;
 const BATCH_BYTES: usize = 1 << 20;
-/// Writes beyond this, waiting for a batch, are refused.
+/// New writes are refused while this much waits for a batch.
 const WRITES_BYTES: usize = 16 << 20;
-/// So are writes beyond this that wait for a block. A block takes all of them, and so does one fold.
+/// Or while this much waits for a block, since one block, and so one fold, takes all of it.
 const UNSEALED_BYTES: u64 = 32 << 20;
-/// The most that a stripe can grow by in one block: that much, and what had been taken meanwhile.
+/// The most that a stripe can grow by in one block: that limit, plus the writes already accepted.
 pub const MAX_GROWTH_BYTES: usize = UNSEALED_BYTES as usize
     + WRITES_BYTES
     + (UNCOMMITTED_BATCHES as usize + 1) * (BATCH_BYTES + limits::REQUEST_BYTES);
 /// The most that a leader holds of writes, of their ids, and of those who wait for acks.
 pub const LEADER_BYTES: usize = 2 * WRITES_BYTES + pacer::BYTES + acks::BYTES;
-/// Past this many, a region's stripes share the same rate of heavy writes. Three regions then take two
-/// seconds to fill the certifier's window, which is long enough for a transaction to be judged.
+/// Beyond this many, a region's stripes divide a fixed rate of heavy writes between them. Three
+/// regions then take two seconds to fill the conflict window, which is long enough to certify a
+/// transaction.
 const PACED_STRIPES: usize = 6;
 
+type WriteIds = DedupTable<WriteLocation>;
+
+/// The stripe's replicated state, and so its checkpoint.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct StripeState {
-    /// This much of the log is folded, and the sessions have its positions. It comes first, so
-    /// that it can be read without the rest.
-    settled: StripeLength,
+    /// This much of the log is folded, and `dedup` has its positions. It must be the first field:
+    /// [`dedup_snapshot::reach`] reads it without the rest.
+    folded: StripeLength,
     length: StripeLength,
     time: LogTime,
     /// See [`BatchRecord::measured`].
     measured: LogTime,
-    sessions: DedupTable<WriteLocation>,
+    dedup: WriteIds,
 }
 
 impl StripeState {
-    /// Takes in the next batch, whose writes `remember` notes in the sessions.
+    /// Applies the next committed batch. `remember` adds each write to the dedup table.
     fn apply(
         &mut self,
         record: &[u8],
-        mut remember: impl FnMut(
-            &mut DedupTable<WriteLocation>,
-            LogTime,
-            &BatchedWriteRef<'_>,
-            WriteLocation,
-        ),
+        mut remember: impl FnMut(&mut WriteIds, LogTime, &BatchedWriteRef<'_>, WriteLocation),
     ) {
         let data = Batch::unpack(record);
         let (time, updates) = Batch::open(&data);
@@ -92,32 +98,33 @@ impl StripeState {
         self.time = time.max(self.time);
         self.measured =
             BatchRecord::of(record).map_or(self.measured, |it| it.measured.max(self.measured));
-        self.sessions.sweep(self.time);
-        for update in updates {
+        self.dedup.sweep(self.time);
+        for write in updates {
             self.length.writes += 1;
-            let place = WriteLocation::Regional(self.length.writes);
-            remember(&mut self.sessions, self.time, &update, place);
+            let location = WriteLocation::Regional(self.length.writes);
+            remember(&mut self.dedup, self.time, &write, location);
         }
     }
 
-    /// Gives the sessions their positions. Returns whether it had them all.
-    fn settle(&mut self, places: &WriteLocator) -> bool {
-        let mut is_whole = true;
-        for place in self.sessions.outcomes_mut() {
-            let refined = places.refine(*place);
-            is_whole &= refined.is_some();
-            *place = refined.unwrap_or(*place);
+    /// Replaces offsets in the dedup table with positions. Returns `false` if any position was
+    /// missed.
+    fn record_positions(&mut self, locator: &WriteLocator) -> bool {
+        let mut is_complete = true;
+        for location in self.dedup.outcomes_mut() {
+            let refined = locator.refine(*location);
+            is_complete &= refined.is_some();
+            *location = refined.unwrap_or(*location);
         }
         // A dedup snapshot with gaps must not take the place of one without.
-        if is_whole {
-            let placed = min_by_key(places.placed(), self.length, |length| length.batches);
-            self.settled = max_by_key(placed, self.settled, |length| length.batches);
+        if is_complete {
+            let placed = min_by_key(locator.placed(), self.length, |length| length.batches);
+            self.folded = max_by_key(placed, self.folded, |length| length.batches);
         }
-        is_whole
+        is_complete
     }
 }
 
-/// A write that has been taken, and is not yet committed.
+/// A write that the leader has accepted, and that has not yet committed.
 struct Uncommitted {
     offset: StripeOffset,
     fingerprint: Fingerprint,
@@ -127,50 +134,45 @@ struct Uncommitted {
 #[derive(Default)]
 struct StripeLeader {
     term: u64,
-    /// The offset of the last write taken.
-    taken: StripeOffset,
+    /// The offset of the last write accepted.
+    last_offset: StripeOffset,
     uncommitted: UnorderedMap<RequestId, Uncommitted>,
     reservations: Reservations,
     refusals: Refusals,
-    /// Heavy writes, until they may be taken.
+    /// Heavy writes, until they may be accepted.
     pacer: Pacer<(Ack, BatchedWrite)>,
     queue: Vec<BatchedWrite>,
     queue_bytes: usize,
     time: LogTime,
     measured: LogTime,
     batched_at: Instant,
-    /// Its last batch was urgent, and so has released all before it.
+    /// The last batch was urgent, and so has released all the batches before it.
     was_urgent: bool,
     /// A batch is wanted, even with no writes.
     is_probing: bool,
 }
 
 impl StripeLeader {
-    /// Takes a new write, if there is room to remember it.
+    /// Accepts a new write, if the dedup table has room for its id.
     fn enqueue(
         &mut self,
-        sessions: &DedupTable<WriteLocation>,
+        dedup: &WriteIds,
         correlation_id: CorrelationId,
-        update: BatchedWrite,
+        write: BatchedWrite,
     ) -> Result<WriteLocation, DenialReason> {
-        let (idempotency_key, offset) = (&update.idempotency_key, self.taken.next());
-        if self.refusals.covers(idempotency_key, correlation_id) {
+        let (key, offset) = (&write.idempotency_key, self.last_offset.next());
+        if self.refusals.covers(key, correlation_id) {
             return Err(DenialReason::OverQuota);
         }
-        let reserved =
-            self.reservations.reserve(sessions, idempotency_key, &WriteLocation::Regional(offset));
+        let reserved = self.reservations.reserve(dedup, key, &WriteLocation::Regional(offset));
         if let Err(DenialReason::OverQuota) = reserved {
-            self.refusals.add(self.time, idempotency_key, correlation_id);
+            self.refusals.add(self.time, key, correlation_id);
         }
-        let write = Uncommitted {
-            offset,
-            fingerprint: idempotency_key.fingerprint,
-            reservation: reserved?,
-        };
-        self.uncommitted.insert(idempotency_key.id.clone(), write);
-        self.taken = offset;
-        self.queue_bytes += size(&update);
-        self.queue.push(update);
+        let pending = Uncommitted { offset, fingerprint: key.fingerprint, reservation: reserved? };
+        self.uncommitted.insert(key.id.clone(), pending);
+        self.last_offset = offset;
+        self.queue_bytes += size(&write);
+        self.queue.push(write);
         Ok(WriteLocation::Regional(offset))
     }
 }
@@ -178,24 +180,26 @@ impl StripeLeader {
 pub struct StripeLog {
     pub group: RaftGroup,
     pub clock_quorum: ClockQuorum,
-    /// A batch that is held back has several beats in hand, since the other regions are that far.
+    /// The other regions are several beats away, so local messages about a held-back batch can
+    /// wait.
     pub has_slack: bool,
     state: StripeState,
     locator: WriteLocator,
     acks: PendingAcks,
     holdback: HoldBack,
-    /// How many of its bytes this replica has heard to be in blocks.
+    /// How many of the stripe's bytes this replica knows to be sealed.
     sealed_bytes: u64,
     has_gaps: bool,
-    lead: Option<StripeLeader>,
+    leader: Option<StripeLeader>,
     intervals: SendIntervals,
     attributes: Attributes,
     heavy_cost_per_s: usize,
 }
 
 impl StripeLog {
-    pub fn new(group: RaftGroup, clock_quorum: ClockQuorum, intervals: SendIntervals) -> Self {
-        let (state, locator, acks) = Default::default();
+    pub fn new(group: RaftGroup, clock_quorum: ClockQuorum, cluster: &Cluster) -> Self {
+        let (state, locator, acks, holdback) = Default::default();
+        let stripes = cluster.stripes().len().max(PACED_STRIPES);
         let mut log = Self {
             group,
             clock_quorum,
@@ -203,24 +207,16 @@ impl StripeLog {
             state,
             locator,
             acks,
-            holdback: HoldBack::default(),
+            holdback,
             sealed_bytes: 0,
             has_gaps: false,
-            lead: None,
-            intervals,
-            attributes: Attributes::default(),
-            heavy_cost_per_s: pacer::COST_PER_S,
+            leader: None,
+            intervals: SendIntervals::of(cluster),
+            attributes: cluster.attributes().clone(),
+            heavy_cost_per_s: pacer::COST_PER_S * PACED_STRIPES / stripes,
         };
         log.apply();
         log
-    }
-
-    /// For a stripe of this cluster, which decides what a write costs and how many may be heavy.
-    #[must_use]
-    pub fn in_cluster(self, cluster: &Cluster) -> Self {
-        let stripes = cluster.stripes().len().max(PACED_STRIPES);
-        let heavy_cost_per_s = pacer::COST_PER_S * PACED_STRIPES / stripes;
-        Self { attributes: cluster.attributes().clone(), heavy_cost_per_s, ..self }
     }
 
     /// What is committed.
@@ -228,25 +224,26 @@ impl StripeLog {
         self.state.length
     }
 
-    /// What the sequencer may seal. See [`holdback`].
+    /// What the sequencer may seal. See `holdback.rs`.
     pub fn released(&self) -> StripeLength {
         self.holdback.released()
     }
 
-    /// Of the last writes released. Only a leader has them, and gives each once.
+    /// The key hashes of the last writes released. Only a leader has them, and it returns each
+    /// once.
     pub fn take_keys(&mut self) -> Vec<KeyHash> {
         self.holdback.take_keys()
     }
 
-    /// Call it after every tick, with how far the log is known to have `crossed` to another region.
-    /// A regional ack cannot wait for that, since the region may be cut off.
-    pub fn release(&mut self, crossed: Index) {
+    /// Call it after every tick, with how far another region has `received` the log. A regional ack
+    /// does not wait for that, since this region may be cut off.
+    pub fn release(&mut self, received: Index) {
         let all = self.state.length.batches;
         let is_urgent = self.awaits_seal() || Bug::NeverHoldBack.is_planted();
-        self.holdback.release_through(if is_urgent { all } else { crossed.into() });
+        self.holdback.release_through(if is_urgent { all } else { received.into() });
     }
 
-    /// What is known to have its place in the global log.
+    /// What is known to have positions in the global log.
     pub fn placed(&self) -> StripeLength {
         self.locator.placed()
     }
@@ -260,11 +257,11 @@ impl StripeLog {
     }
 
     pub fn ids(&self) -> DedupStatus {
-        self.state.sessions.status()
+        self.state.dedup.status()
     }
 
-    /// For writes that were sent to the leader of `term`. With `full`, the disk has no room, and
-    /// only resends are answered.
+    /// Handles writes that a gateway sent to the leader of `term`. With `full`, the disk has no
+    /// room, and only resends are answered.
     pub fn append(
         &mut self,
         gateway: Peer,
@@ -272,21 +269,22 @@ impl StripeLog {
         writes: Vec<(CorrelationId, Ack, BatchedWrite)>,
         full: bool,
     ) {
-        for (correlation_id, ack, update) in writes {
-            let mut cost = cost::write(&self.attributes, &update.entity, &update.changes);
-            // One index may follow the stripes of every region, so its work counts twice here.
+        for (correlation_id, ack, write) in writes {
+            let mut cost = cost::write(&self.attributes, &write.entity, &write.changes);
+            // One index shard applies every region's writes to the stripe, so indexing counts
+            // double here.
             if cost >= cost::HEAVY_CHANGE {
-                cost += cost.saturating_sub(update.entity.len() + update.changes.cost());
+                cost += cost.saturating_sub(write.entity.len() + write.changes.cost());
             }
-            let write = (ack, update);
-            let write = match &mut self.lead {
-                Some(lead) if lead.term == term && !full => {
-                    lead.pacer.hold((gateway, correlation_id), cost, write)
+            let request = (ack, write);
+            let request = match &mut self.leader {
+                Some(leader) if leader.term == term && !full => {
+                    leader.pacer.hold((gateway, correlation_id), cost, request)
                 }
-                _ => Some(write),
+                _ => Some(request),
             };
-            if let Some(write) = write {
-                self.append_one(term, AckWaiter { gateway, correlation_id }, write, full);
+            if let Some(request) = request {
+                self.append_one(term, AckWaiter { gateway, correlation_id }, request, full);
             }
         }
     }
@@ -295,18 +293,14 @@ impl StripeLog {
         &mut self,
         term: u64,
         waiter: AckWaiter,
-        (ack, update): (Ack, BatchedWrite),
+        (ack, write): (Ack, BatchedWrite),
         full: bool,
     ) {
         if self.acks.is_full(ack) {
             return self.acks.answer(waiter, Err(DenialReason::Overloaded));
         }
-        match self.take(
-            term,
-            waiter.correlation_id,
-            update,
-            full || self.unsealed_bytes() >= UNSEALED_BYTES,
-        ) {
+        let full = full || self.unsealed_bytes() >= UNSEALED_BYTES;
+        match self.accept(term, waiter.correlation_id, write, full) {
             Ok(WriteLocation::Global(position)) => {
                 self.acks.answer(waiter, Ok(WriteAck::Global(position)))
             }
@@ -315,16 +309,23 @@ impl StripeLog {
         }
     }
 
-    /// When a heavy write may next be taken. They stop well short of the limits that refuse light ones.
+    /// When a heavy write may next be accepted. They stop well short of the limits that refuse
+    /// light ones.
     fn next_release(&self) -> Instant {
-        let has_room = |lead: &&StripeLeader| {
-            lead.queue_bytes < BATCH_BYTES && self.unsealed_bytes() < UNSEALED_BYTES / 2
+        let has_room = |leader: &&StripeLeader| {
+            leader.queue_bytes < BATCH_BYTES && self.unsealed_bytes() < UNSEALED_BYTES / 2
         };
-        self.lead.as_ref().filter(has_room).map_or(Instant::NEVER, |lead| lead.pacer.wake_at())
+        self.leader
+            .as_ref()
+            .filter(has_room)
+            .map_or(Instant::NEVER, |leader| leader.pacer.wake_at())
     }
 
-    /// An offset names a write only once it is committed. This leader may have been deposed without
-    /// knowing it, and then the writes that were sealed at its later offsets are its successor's.
+    /// Sends the regional acks that a sealed block covers.
+    ///
+    /// An offset identifies a write only once it has committed. This leader may have been deposed
+    /// without knowing it, and then the writes sealed at its uncommitted offsets are its
+    /// successor's.
     pub fn on_sealed(&mut self, block: BlockId, length: StripeLength) {
         if block.origin.epoch == self.group.epoch() {
             self.sealed_bytes = self.sealed_bytes.max(length.bytes);
@@ -332,7 +333,8 @@ impl StripeLog {
         }
     }
 
-    /// Learns where a run of this log's own writes lies in the global log.
+    /// Sends the global acks for a run of this log's writes, which a committed fold has given
+    /// positions. As in [`Self::on_sealed`], only committed offsets are acked.
     pub fn on_placed(&mut self, run: &BatchRun) {
         // A later epoch has other writes at the same offsets.
         if run.origin.epoch > self.group.epoch() {
@@ -349,15 +351,15 @@ impl StripeLog {
         self.group.tick(now, |_| true, disk, effects);
         self.apply();
         let term = self.group.leading();
-        if term != self.lead.as_ref().map(|lead| lead.term) {
-            // Offsets that were never committed may now go to other writes. Nobody is told:
-            // gateways resend when the leader changes.
+        if term != self.leader.as_ref().map(|leader| leader.term) {
+            // Uncommitted offsets may now go to other writes, so their waiters are dropped.
+            // Gateways resend when the leader changes.
             self.acks.forget_waiters();
             let StripeState { length, time, measured, .. } = self.state;
-            let taken = length.writes;
-            self.lead = term.map(|term| StripeLeader {
+            let last_offset = length.writes;
+            self.leader = term.map(|term| StripeLeader {
                 term,
-                taken,
+                last_offset,
                 time,
                 measured,
                 batched_at: now,
@@ -365,11 +367,11 @@ impl StripeLog {
                 ..StripeLeader::default()
             });
         }
-        if let Some(StripeLeader { term, time, .. }) = self.lead {
+        if let Some(StripeLeader { term, time, .. }) = self.leader {
             self.clock_quorum.check(now, TimeCheck { term, time }, CHECK_INTERVAL, effects);
         }
         while now >= self.next_release()
-            && let Some(StripeLeader { term, pacer, .. }) = &mut self.lead
+            && let Some(StripeLeader { term, pacer, .. }) = &mut self.leader
             && let (term, Some(((gateway, correlation_id), write))) = (*term, pacer.release(now))
         {
             self.append_one(term, AckWaiter { gateway, correlation_id }, write, false);
@@ -380,9 +382,9 @@ impl StripeLog {
         }
     }
 
-    /// Has a leader propose a batch, if only an empty one.
+    /// Makes a leader propose a batch, even an empty one.
     pub fn probe(&mut self) {
-        self.lead.iter_mut().for_each(|lead| lead.is_probing = true);
+        self.leader.iter_mut().for_each(|leader| leader.is_probing = true);
     }
 
     pub fn send_acks(&mut self, effects: &mut Vec<Effect>) {
@@ -393,97 +395,95 @@ impl StripeLog {
         self.group.wake_at().min(self.next_batch()).min(self.next_release())
     }
 
-    /// Writes down the sessions, with every position learned so far. The runs that gave those
-    /// positions are then not needed again. Returns what it wrote, which is a [`dedup_snapshot`].
+    /// Saves the dedup table with every position known so far, after which the runs that gave those
+    /// positions are not needed. Returns the checkpoint, which is also a [`dedup_snapshot`].
     pub fn checkpoint(&mut self, disk: &mut DiskQueue) -> Bytes {
-        self.has_gaps = !self.state.settle(&self.locator);
+        self.has_gaps = !self.state.record_positions(&self.locator);
         self.locator.forget_through(self.state.length.writes);
         let state = codec::encode(&self.state);
         self.group.checkpoint(self.state.length.batches.into(), state.clone(), disk);
         state
     }
 
-    /// Whether, as of its last checkpoint, it remembers requests and not their positions. It then
-    /// skipped their shares, having been away for longer than the log is kept.
+    /// Whether the last checkpoint had request ids without their positions. That happens when a
+    /// replica is down for longer than commit batches are kept.
     pub fn has_gaps(&self) -> bool {
         self.has_gaps
     }
 
-    /// Takes the positions that it lacks from anybody's [`dedup_snapshot`] of this log.
-    pub fn fill_gaps(&mut self, dedup_snapshot: &[u8]) {
-        let Ok(theirs) = codec::decode::<StripeState>(dedup_snapshot) else { return };
-        self.state.sessions.merge(&theirs.sessions, |place, known| {
-            if matches!(*place, WriteLocation::Regional(offset) if offset <= theirs.length.writes)
+    /// Copies the missing positions from another replica's [`dedup_snapshot`] of this log.
+    pub fn fill_gaps(&mut self, snapshot: &[u8]) {
+        let Ok(theirs) = codec::decode::<StripeState>(snapshot) else { return };
+        self.state.dedup.merge(&theirs.dedup, |location, known| {
+            if matches!(*location, WriteLocation::Regional(offset) if offset <= theirs.length.writes)
                 && let WriteLocation::Global(_) = known
             {
-                *place = *known;
+                *location = *known;
             }
         });
     }
 
-    /// Gives up a log that has been closed, and is a blank replica of the next.
+    /// Abandons a closed log, and becomes an empty replica of the next epoch.
     pub fn enter_next_epoch(&mut self, epoch: Epoch, now: Instant, disk: &mut DiskQueue) {
         self.group.enter_next_epoch(epoch, now, disk);
-        (self.state, self.locator, self.acks, self.lead, self.sealed_bytes) = Default::default();
+        (self.state, self.locator, self.acks, self.leader, self.sealed_bytes) = Default::default();
         self.holdback = HoldBack::default();
         self.clock_quorum.start(0);
     }
 
-    /// Takes up where the last epoch's log ended, if `dedup_snapshot` goes exactly that far.
+    /// Continues from the end of the previous epoch, if `snapshot` covers exactly that much.
     pub fn install_initial_checkpoint(
         &mut self,
         end: StripeLength,
-        dedup_snapshot: &[u8],
+        snapshot: &[u8],
         now: Instant,
         disk: &mut DiskQueue,
     ) {
-        if let Some(mut state) =
-            dedup_snapshot::open(dedup_snapshot).filter(|state| state.length == end)
-        {
-            if Bug::ForgetDedupSnapshot.is_planted() {
-                state.sessions = DedupTable::default();
-            }
-            self.group.install_initial_checkpoint(
-                end.batches.into(),
-                codec::encode(&state),
-                now,
-                disk,
-            );
-            (self.state, self.sealed_bytes) = (state, end.bytes);
+        let state = dedup_snapshot::open(snapshot);
+        let Some(mut state) = state.filter(|state| state.length == end) else { return };
+        if Bug::ForgetDedupSnapshot.is_planted() {
+            state.dedup = DedupTable::default();
         }
+        self.group.install_initial_checkpoint(end.batches.into(), codec::encode(&state), now, disk);
+        (self.state, self.sealed_bytes) = (state, end.bytes);
     }
 
     fn unsealed_bytes(&self) -> u64 {
         self.state.length.bytes.saturating_sub(self.sealed_bytes)
     }
 
-    /// Finds the place of a resend, or gives a new write the next one.
-    fn take(
+    /// Finds where a resend was logged, or gives a new write the next offset.
+    fn accept(
         &mut self,
         term: u64,
         correlation_id: CorrelationId,
-        update: BatchedWrite,
+        write: BatchedWrite,
         full: bool,
     ) -> Result<WriteLocation, DenialReason> {
-        // A leader's refusals end with its term, so it takes nothing that was sent to another.
-        let lead =
-            self.lead.as_mut().filter(|lead| lead.term == term).ok_or(DenialReason::NotLeader)?;
-        let (sessions, idempotency_key) = (&self.state.sessions, &update.idempotency_key);
-        match (lead.uncommitted.get(&idempotency_key.id), sessions.lookup(idempotency_key)) {
-            (Some(first), _) if first.fingerprint == idempotency_key.fingerprint => {
+        // A leader's record of refusals ends with its term, so it accepts nothing sent to another
+        // term.
+        let leader = self
+            .leader
+            .as_mut()
+            .filter(|leader| leader.term == term)
+            .ok_or(DenialReason::NotLeader)?;
+        let (dedup, key) = (&self.state.dedup, &write.idempotency_key);
+        match (leader.uncommitted.get(&key.id), dedup.lookup(key)) {
+            (Some(first), _) if first.fingerprint == key.fingerprint => {
                 Ok(WriteLocation::Regional(first.offset))
             }
-            // The first may yet be lost with this leader, and then a copy of this one could run.
+            // Not `IdReused` yet: the first write may be lost, and a duplicate of this one then
+            // commit.
             (Some(_), _) => Err(DenialReason::Deferred),
-            (None, DedupResult::Seen(place)) => {
-                self.locator.refine(*place).ok_or(DenialReason::Deferred)
+            (None, DedupResult::Seen(location)) => {
+                self.locator.refine(*location).ok_or(DenialReason::Deferred)
             }
             (None, DedupResult::Reused) => Err(DenialReason::IdReused),
             (None, DedupResult::TooOld) => Err(DenialReason::TooOld),
-            (None, DedupResult::New) if full || lead.queue_bytes >= WRITES_BYTES => {
+            (None, DedupResult::New) if full || leader.queue_bytes >= WRITES_BYTES => {
                 Err(DenialReason::Overloaded)
             }
-            (None, DedupResult::New) => lead.enqueue(sessions, correlation_id, update),
+            (None, DedupResult::New) => leader.enqueue(dedup, correlation_id, write),
         }
     }
 
@@ -497,14 +497,14 @@ impl StripeLog {
         }
         for batch in batches.between(applied, batches.head()) {
             let mut keys = Vec::new();
-            self.state.apply(&batch, |sessions, time, update, place| {
-                let idempotency_key = &update.idempotency_key();
-                keys.extend(self.lead.is_some().then(|| KeyHash::of(update.entity.0)));
-                sessions.insert(time, idempotency_key, place);
-                if let Some(lead) = &mut self.lead
-                    && let Some(write) = lead.uncommitted.remove(&idempotency_key.id)
+            self.state.apply(&batch, |dedup, time, write, location| {
+                let key = &write.idempotency_key();
+                keys.extend(self.leader.is_some().then(|| KeyHash::of(write.entity.0)));
+                dedup.insert(time, key, location);
+                if let Some(leader) = &mut self.leader
+                    && let Some(pending) = leader.uncommitted.remove(&key.id)
                 {
-                    lead.reservations.release(idempotency_key, write.reservation);
+                    leader.reservations.release(key, pending.reservation);
                 }
             });
             self.holdback.hold(self.state.length, keys);
@@ -516,18 +516,18 @@ impl StripeLog {
     }
 
     fn next_batch(&self) -> Instant {
-        match &self.lead {
+        match &self.leader {
             _ if !self.group.has_room(UNCOMMITTED_BATCHES) => Instant::NEVER,
-            Some(lead) if !lead.queue.is_empty() => {
-                let is_sparse = lead.queue.len() < SPARSE_WRITES && !self.acks.awaits_seal();
-                self.beat_after(lead.batched_at + BEAT * u32::from(is_sparse))
+            Some(leader) if !leader.queue.is_empty() => {
+                let is_sparse = leader.queue.len() < SPARSE_WRITES && !self.acks.awaits_seal();
+                self.beat_after(leader.batched_at + BEAT * u32::from(is_sparse))
             }
-            Some(lead) if lead.is_probing => lead.batched_at,
+            Some(leader) if leader.is_probing => leader.batched_at,
             // A resend may want a regional ack for a write that is being held back.
-            Some(lead) if self.acks.awaits_seal() && !lead.was_urgent => {
-                self.beat_after(lead.batched_at)
+            Some(leader) if self.acks.awaits_seal() && !leader.was_urgent => {
+                self.beat_after(leader.batched_at)
             }
-            Some(lead) if self.state.sessions.is_nearly_full() => lead.batched_at + IDLE_INTERVAL,
+            Some(leader) if self.state.dedup.is_nearly_full() => leader.batched_at + IDLE_INTERVAL,
             _ => Instant::NEVER,
         }
     }
@@ -538,27 +538,29 @@ impl StripeLog {
     }
 
     fn batch(&mut self, now: Instant) {
-        let lead = self.lead.as_mut().expect("only a leader batches");
+        let leader = self.leader.as_mut().expect("only a leader batches");
         let mut bytes = 0;
-        let fits = |update: &&BatchedWrite| {
+        let fits = |write: &&BatchedWrite| {
             let fits = bytes < BATCH_BYTES;
-            bytes += if fits { size(update) } else { 0 };
+            bytes += if fits { size(write) } else { 0 };
             fits
         };
-        let count = lead.queue.iter().take_while(fits).count();
-        lead.queue_bytes -= bytes;
-        lead.time = self.clock_quorum.advance(lead.time, now - lead.batched_at);
-        lead.measured = lead.measured.advanced(now - lead.batched_at);
-        (lead.batched_at, lead.is_probing) = (now, false);
-        let updates = lead.queue.drain(..count).collect();
-        lead.was_urgent = self.acks.awaits_seal();
-        self.group.propose(Batch { time: lead.time, updates }.pack(lead.measured, lead.was_urgent));
-        // The followers have no use for it until it is folded, and the next batch will tell them.
-        let can_wait = self.has_slack && !lead.was_urgent;
+        let count = leader.queue.iter().take_while(fits).count();
+        leader.queue_bytes -= bytes;
+        leader.time = self.clock_quorum.advance(leader.time, now - leader.batched_at);
+        leader.measured = leader.measured.advanced(now - leader.batched_at);
+        (leader.batched_at, leader.is_probing) = (now, false);
+        let updates = leader.queue.drain(..count).collect();
+        leader.was_urgent = self.acks.awaits_seal();
+        self.group
+            .propose(Batch { time: leader.time, updates }.pack(leader.measured, leader.was_urgent));
+        // Followers need not learn of the commit until it is folded, so the next batch can tell
+        // them.
+        let can_wait = self.has_slack && !leader.was_urgent;
         self.group.defer_announcement(if can_wait { self.beat_after(now) + BEAT } else { now });
     }
 }
 
-fn size(update: &BatchedWrite) -> usize {
-    cost::ATTRIBUTE_OVERHEAD + update.entity.len() + update.changes.as_bytes().len()
+fn size(write: &BatchedWrite) -> usize {
+    cost::ATTRIBUTE_OVERHEAD + write.entity.len() + write.changes.as_bytes().len()
 }

@@ -1,4 +1,4 @@
-//! The cluster file as it is written.
+//! The cluster file, as written in TOML and not yet validated.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -65,7 +65,7 @@ pub struct Attributes {
     pub indexed: BTreeSet<Name>,
     /// Searchable by word.
     pub text: BTreeSet<Name>,
-    /// Written only by transactions.
+    /// Written only by transactions, so reading them needs no screen.
     pub transactional: BTreeSet<Name>,
 }
 
@@ -110,7 +110,7 @@ pub struct NodeConfig {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub prefault_mib: Option<NonZeroU32>,
     pub roles: Vec<RoleName>,
-    /// Its gateway is kept for clients that run transactions. It still takes any call.
+    /// Its gateway is reserved for clients that run transactions. It still takes any call.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub express: bool,
     /// The URL of a PostgreSQL database, in which it keeps its copies of key-value shards.
@@ -194,7 +194,7 @@ impl TryFrom<String> for RoleName {
 }
 
 impl ClusterFile {
-    /// The smallest layout: a node for each lane of each region, with the stores dealt out among
+    /// The smallest layout: a node for each lane of each region, with the stores spread among
     /// them, and a gateway on each. Its addresses are empty, for the caller to fill in.
     pub fn compact(id: ClusterId, regions: &[&str], replicas: u8, stripes: u16) -> Self {
         let stores: Vec<RoleName> = (StoreKind::ALL.into_iter())

@@ -67,7 +67,7 @@ impl Cluster {
         self.file.secure
     }
 
-    /// Whatever calls the cluster through this value shows these. They are no part of the file.
+    /// Adds the credentials that clients of this value present. They are not part of the file.
     #[must_use]
     pub fn with_credentials(self, credentials: Credentials) -> Self {
         Self { credentials: Some(credentials), ..self }
@@ -86,8 +86,8 @@ impl Cluster {
         &self.file.attributes
     }
 
-    /// A hash of everything that verdicts, positions and stored data depend on. Nodes that differ
-    /// in it refuse to talk, and a folder refuses a node whose config hash differs from its own.
+    /// A hash of everything that verdicts, positions and stored data depend on. Nodes whose hashes
+    /// differ refuse to connect, and a node refuses a data folder that was written under another.
     pub fn config_hash(&self) -> u64 {
         let ClusterFile { id, regions, replicas, stripes, shards, attributes, secure: _, nodes: _ } =
             &self.file;
@@ -159,7 +159,7 @@ impl Cluster {
         gateways.take_while(|peer| self.has(*peer)).collect()
     }
 
-    /// Whether this is a gateway that is kept for clients that run transactions.
+    /// Whether this is a gateway that is reserved for clients that run transactions.
     pub fn is_express(&self, peer: Peer) -> bool {
         matches!(peer, Peer::Gateway { .. })
             && self.host(peer).is_some_and(|host| self.nodes()[host].express)

@@ -1,4 +1,4 @@
-//! The address of one role. Protocol code speaks to peers, and never knows where they run.
+//! The address of one role. Protocol code sends to peers, and never knows on which node they run.
 
 use std::fmt;
 

@@ -4,7 +4,6 @@
 use bytes::Bytes;
 use meridian_log::{ClockQuorum, StripeLog};
 use meridian_model::{Cluster, Index, Origin, Peer, Region};
-use meridian_protocol::SendIntervals;
 use meridian_protocol::disk::{RecoveredDisk, TapeId};
 use meridian_protocol::records::BatchRun;
 use meridian_replication::{CommittedTape, Mirror, Publisher, RaftGroup, Tape};
@@ -56,8 +55,7 @@ impl RegionBatches {
             publisher: Publisher::regional(tape_of(home).in_epoch(group.epoch()), home),
             unpacked: DecodedBatchCache::default(),
             received_earlier: [Index::ZERO; 2],
-            log: StripeLog::new(group, clock_quorum, SendIntervals::of(cluster))
-                .in_cluster(cluster),
+            log: StripeLog::new(group, clock_quorum, cluster),
             mirrors: cluster
                 .regions()
                 .map(|region| (region != home).then(|| mirror(region)))

@@ -3,7 +3,7 @@ use meridian_model::api::IdempotencyKey;
 use meridian_model::*;
 use meridian_protocol::disk::{RecoveredDisk, TapeId};
 use meridian_protocol::records::{BatchedWrite, StripeGrowth, StripeLength};
-use meridian_protocol::{BootId, ConflictProbe, SendIntervals};
+use meridian_protocol::{BootId, ConflictProbe};
 use meridian_replication::{DiskQueue, Mirror, Publisher, RaftGroup, RaftGroupConfig, Tape};
 
 use super::*;
@@ -23,11 +23,9 @@ fn one_batch(writes: usize, first: u64) -> (RegionBatches, BatchRun) {
         wide_area: false,
     };
     let empty = RecoveredDisk::empty();
-    let log = StripeLog::new(
-        RaftGroup::open(config, &empty, Instant::ZERO),
-        ClockQuorum::default(),
-        SendIntervals::default(),
-    );
+    let file = cluster::ClusterFile::example(ClusterId(1), &["east"], 1, 1);
+    let group = RaftGroup::open(config, &empty, Instant::ZERO);
+    let log = StripeLog::new(group, ClockQuorum::default(), &Cluster::new(file).unwrap());
 
     let idempotency_key = IdempotencyKey::new(RequestId { client: "c".into(), sequence: 1 }, 0);
     let changes = [("n", Some(ValueRef::Integer(1)))].into_iter().collect();
