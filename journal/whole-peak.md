@@ -12,9 +12,13 @@ and called that machine's gateway. The hosts took up to two cores of some worker
 | the same | 4 M; 50 s | 100% | 928 / 1,477 / 3,015 | 184 / 218 / 868 | 66 | clients do not hedge |
 | 9752d20 | 42 M; 80 s | 99.6% | 565 / 450 / 696 | 144 / 109 / 183 | 69 | busy threads pinned for the last 30 s |
 | 9752d20 | 42 M; 60 s | 100% | 405 / 396 / 713 | 137 / 114 / 224 | 65 | one key-value copy; the same machines again |
-| **ac3c8b1** | **168 M; 120 s** | **98.3%** | **407 / 342 / 598** | **150 / 145 / 220** | **76** | |
+| ac3c8b1 | 168 M; 120 s | 98.3% | 407 / 342 / 598 | 150 / 145 / 220 | 76 | |
+| 134471a | 42 M; 45 s | 99.6% | 667 / 570 / 750 | | 62 | [a prefaulted heap](prefaulted-heap.md); its first two seconds showed [the receive window](receive-window.md) |
+| **4b32053** | **168 M; 300 s** | **100%** | **119 / 124 / 195** | **99 / 90 / 129** | **62** | fresh machines |
+| **the same** | **168 M; 300 s** | **99.98%** | **125 / 145 / 132** | **98 / 93 / 114** | **62** | the same machines, emptied |
+| **the same** | **168 M; 300 s** | **100%** | **141 / 103 / 140** | **109 / 89 / 118** | **62** | and again |
 
-On c448077, without TLS and with one key-value copy, the last line was 97%, 605 / 431 / 1,090 and 196 / 161 / 265, on 60 cores.
+On c448077, without TLS and with one key-value copy, the run of ac3c8b1 was 97%, 605 / 431 / 1,090 and 196 / 161 / 265, on 60 cores.
 
 ## What the runs showed
 
@@ -28,9 +32,29 @@ On c448077, without TLS and with one key-value copy, the last line was 97%, 605 
 - **Our mistake:** with under 20 million shipments, 1.6 to 8% of cold transactions conflict at the whole peak. The p99 of those four runs includes a second try.
 - Pinning threads to cores changed nothing.
 
-## What is left
+- **The first ten seconds** once set the whole run's p99. We blamed page faults alone, and they were the lesser half: the rest was TCP's receive window.
 
-- **The first ten seconds.** Fresh machines fault in their memory, everything costs half as much again, and nearly all the refusals fall there.
-- **The workers are full.** Beside our three cores each has the generator's one, the network's one, and what its host takes. Its threads wait for a core
-  as long as they run. Of our 76 cores, gateways take 23, key-value stores and their pool 23, stripes 11, the other stores 10, and hubs 5.
-- **A region's verdicts wait for every stripe's foreign batches,** which reach it through one replica each. A verdict could be given before its position is announced for reading.
+## The three runs of five minutes
+
+In each, the generators kept up, two or three cold transactions of 11 million went unanswered, and 74 or 75% of hot ones committed within a second. The aim was the
+floor + 100 ms over the run, and + 60 in the median second. **The median second met it in two runs. The whole run missed it in all three,** each time in one region, by 15, 5 and 1 ms.
+The disks would hold about 250 million shipments with two copies, but not with five minutes of log and archive beside them.
+
+- **A starved worker sets its region's tail.** In the first run's worst 25 seconds, one worker in west lost 3.4 of its 8 cores to its host. Its generator's calls start late whatever we do,
+  and they are an eighth of the region's.
+- **The index misses its second.** Its p99 lag was 7.4, 1.6 and 4.3 s, and a search's p99 about 570 ms; the other stores were within 270 ms. The lag begins after 150 s in every run. We infer that
+  the index then starts to flush its recent changes, which it does inside its applies, and on a starved worker cannot keep up. It has only one copy.
+- **62 cores, where the aim was 45.** Key-value stores and their pool take 21, gateways 19, stripes 9, the other stores 6, and hubs 4.5. We tried to halve the first two, and
+  gained [6%](store-cpu.md) and [8%](gateway-threads.md): both profiles are flat, and a gateway's is half kernel, at one send and one receive for each call.
+
+**Power loss,** at the whole peak, over 42 million shipments (which half filled the disks that can lose power), in [one run](reports/power-loss-whole-peak.json) with no breach. The longest wait of a cold
+transaction that was not rejected was **1,207 ms** when the merger's leader lost power, against an aim of 1,000, and 573 ms for a worker. Seven cold transactions failed in those two windows.
+
+**Three 4-core machines** took all of `small.toml --scale 3 --data-scale 1` for 30 s, on 7.3 cores. Cold p99 was 321 / 451 / 317 ms, but that of updates was 1,064 / 3,830 / 1,154, against an aim of 1,000.
+
+## Next
+
+- Flush the index apart from its applies.
+- A second key-value copy that holds only `transactional` attributes would save about three cores, and half the disk.
+- One key-value thread for each machine would send about 40% fewer small packets.
+- A region's verdicts wait for every stripe's batches from the other regions. A verdict could be given before its position is announced for reading.
