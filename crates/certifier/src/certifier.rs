@@ -118,7 +118,7 @@ impl Certifier {
 
     /// Gives each proposal of the next committed fold its verdict.
     pub fn certify_fold(&mut self, certification: Certification) -> VerdictBatch {
-        assert!(certification.unanswered().is_empty(), "a verdict deps every screen's answer");
+        assert!(certification.unanswered().is_empty(), "a verdict needs every screen's answer");
         let Certification { mut batch, horizon, mut last_writes, charged, .. } = certification;
         last_writes.sort_by_key(|(owner, kind, _)| (*owner, *kind));
         let mut last_writes = VecDeque::from(last_writes);

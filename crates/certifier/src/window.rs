@@ -22,8 +22,8 @@ pub struct WindowSize {
 
 impl Default for WindowSize {
     fn default() -> Self {
-        // A read may be a fifth of this old. Its transaction may then need four round trips of 2 s
-        // to be folded: through a third region, and by way of a remote store.
+        // The gateway re-checks reads that are over 2 s old, which leaves 8 s to commit. That is four
+        // round trips of 2 s: through a third region, and by way of a remote store.
         Self { time: Duration::from_secs(10), weight: 384 << 20 }
     }
 }

@@ -1,4 +1,4 @@
-//! The limits that clients can meet. Each is stated in the README.
+//! The limits that clients can meet. The README lists the main ones.
 
 use std::time::Duration;
 

@@ -1,8 +1,9 @@
-//! Batching intervals that widen as a cluster grows, so that no role's message rate grows with it.
+//! Batching intervals that widen as a cluster grows, to hold down each role's message rate.
 //!
 //! Some messages fan out: a fold goes to every stripe and express gateway, and a batch's acks to
 //! every gateway. Their interval is proportional to the number of peers, so the rate stays constant
 //! while each message carries more. With three machines in a region, none of this adds any delay.
+//! An *express* gateway is one that a large cluster sets apart for clients that run transactions.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -389,7 +389,7 @@ pub struct LeaderHint {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Submission {
     Proposal(Box<Proposal>),
-    /// Asks for a new block. Once that is folded, so is everything acked anywhere before now.
+    /// Asks for a new block. Once that is folded, so is everything with a global ack so far.
     Barrier(CorrelationId),
 }
 

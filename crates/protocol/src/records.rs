@@ -438,7 +438,8 @@ pub struct FeedBatch {
     pub after: Position,
     pub through: Position,
     pub time: LogTime,
-    /// `S(0)` is the data that this recipe describes. Only ever with `after` at 0; build it first.
+    /// Names the dataset that is the state at position 0. It is set only when `after` is 0, and a
+    /// store must load it before it applies the entries.
     pub import: Option<String>,
     pub entries: Vec<Entry>,
 }

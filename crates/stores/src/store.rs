@@ -17,8 +17,8 @@ use crate::{Dataset, QueryMeter, ScrubThrottle, StoreError};
 /// One thread at a time calls `import`, `apply` or `restore`. Meanwhile one more may `save`, and
 /// any number may do the rest.
 pub trait Store: Send + Sync {
-    /// Makes `S(0)` this shard's part of `dataset`, counting entities in `done`. The store must be
-    /// at position 0. A crash before the next save undoes it.
+    /// Loads this shard's part of `dataset` as the initial state, counting entities in `done`. The
+    /// store must be at position 0. A crash before the next save undoes it.
     fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<(), StoreError>;
 
     /// Applies the batches of consecutive folds, starting at `first`, and ignores their `import`.

@@ -63,9 +63,9 @@ pub const MAX_GROWTH_BYTES: usize = UNSEALED_BYTES as usize
     + (UNCOMMITTED_BATCHES as usize + 1) * (BATCH_BYTES + limits::REQUEST_BYTES);
 /// The most that a leader holds of writes, of their ids, and of those who wait for acks.
 pub const LEADER_BYTES: usize = 2 * WRITES_BYTES + pacer::BYTES + acks::BYTES;
-/// Beyond this many, a region's stripes divide a fixed rate of heavy writes between them. Three
-/// regions then take two seconds to fill the conflict window, which is long enough to certify a
-/// transaction.
+/// Beyond this many, a region's stripes divide a fixed rate of heavy writes between them.
+/// Otherwise heavy writes could fill the conflict window (384 MiB), and so expire a transaction's
+/// reads, in less than the two seconds that certifying it may take.
 const PACED_STRIPES: usize = 6;
 
 type WriteIds = DedupTable<WriteLocation>;

@@ -5,10 +5,12 @@
 //! unregistered replica needs one more than a majority.** It then shares two members with every
 //! other quorum, and at most one of the two has forgotten.
 //!
-//! That holds only if its unregistered members were all unregistered at one moment. Otherwise each
-//! could have been the one bad disk in turn. So their votes and acks count only for a campaign or a
-//! record that is newer than their boot. If an empty replica was there at that moment too, it was
-//! the bad disk, and the others count in full.
+//! That holds only if its unregistered members were all unregistered at one moment. Only one disk
+//! may be bad at a time, but A could answer from an old disk and then catch up, after which B may
+//! come back with an old disk and answer too: two answers of three, and both have forgotten. So an
+//! unregistered replica's votes and acks count only for a campaign or a record that is newer than its
+//! boot. If an empty replica was there at that moment too, it was the bad disk, and the others count
+//! in full.
 //!
 //! A group that spans regions needs such a quorum in a majority of regions: four of nine replicas.
 //! That leaves out the slowest of each three, and any two quorums still meet in some region. A

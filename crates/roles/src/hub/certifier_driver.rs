@@ -144,7 +144,7 @@ impl CertifierDriver {
         Watermark { fold: self.tape.head().into(), position: self.layout.through }
     }
 
-    /// False between a rebase and the first verdict batch after it.
+    /// False from when the tape is reset to a checkpoint (a rebase) until the next verdict batch.
     pub(super) fn knows_head(&self) -> bool {
         self.tape.head() > self.tape.base()
     }
