@@ -113,7 +113,7 @@ def test_the_console_shows_only_what_its_token_allows(operator, page):
     sign_in(operator.read("depot-17.token"))
     expect(page.locator("#denial")).to_contain_text("may not see status")
     sign_in(operator.read("viewer.token"))
-    expect(page.locator(".node.well")).to_have_count(9)
+    expect(page.locator(".node.healthy")).to_have_count(9)
     expect(page.locator("[data-fault], [data-heal]")).to_have_count(0)
     for entity, shown in [("shipment/1", "loaded"), ("slot/1", "may not read")]:
         page.get_by_label("Entity").fill(entity)
