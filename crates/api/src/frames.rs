@@ -5,7 +5,7 @@
 //! `Response` with the request's tag from the gateway. The tag is in the header, and unset
 //! in the body, so that even a request that cannot be decoded gets an answer.
 //!
-//! Both sides skip fields that they do not know, so clients and gateways upgrade independently.
+//! Clients and gateways upgrade independently: `service.proto` says which unknown fields they skip.
 
 use std::time::Duration;
 

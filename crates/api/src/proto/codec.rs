@@ -1,7 +1,9 @@
 //! The protobuf wire format: reading fields where they lie, and appending them to a buffer.
 //!
 //! As in any proto3 parser, an unknown field is skipped, a missing one has its default, and of a
-//! field that is sent twice the last counts (two embedded messages are not merged).
+//! scalar that is sent twice the last counts. Nothing else is ever dropped: an embedded message that
+//! is sent twice is refused instead of merged, and so are two members of a `oneof`. The rules are at
+//! the top of `service.proto`.
 
 use std::cell::Cell;
 use std::ops::RangeInclusive;
@@ -19,6 +21,8 @@ pub(super) fn invalid<T>(why: impl Into<String>) -> Decoded<T> {
 
 /// Every field in `proto/` has a number below this, so its key is one byte.
 const FIELD_NUMBERS: usize = 16;
+/// The numbers kept for later fields that change a message's meaning, and so cannot be skipped.
+const MUST_UNDERSTAND: RangeInclusive<u32> = 1_000..=1_999;
 /// How deeply messages may nest.
 const DEPTH: u8 = 32;
 
@@ -137,15 +141,24 @@ pub(super) struct ProtoReader<'a> {
     bytes: &'a [u8],
     /// By field number: the offset just past the key of its last occurrence, or 0 if it has none.
     offsets: [u32; FIELD_NUMBERS],
+    /// A bit for each field number that occurs. Bit 0 stands for all the numbers that have no bit.
+    present: u16,
+    /// A bit for each field number that occurs more than once.
+    repeated: u16,
     budget: &'a FieldBudget,
     depth: u8,
 }
 
 impl<'a> ProtoReader<'a> {
     pub(super) fn new(bytes: &'a [u8], budget: &'a FieldBudget) -> Decoded<Self> {
-        let mut reader = Self { bytes, offsets: [0; FIELD_NUMBERS], budget, depth: 0 };
+        let mut reader = Self::unlocated(bytes, budget, 0);
         reader.locate_fields()?;
         Ok(reader)
+    }
+
+    #[inline]
+    fn unlocated(bytes: &'a [u8], budget: &'a FieldBudget, depth: u8) -> Self {
+        Self { bytes, offsets: [0; FIELD_NUMBERS], present: 0, repeated: 0, budget, depth }
     }
 
     #[inline]
@@ -156,10 +169,16 @@ impl<'a> ProtoReader<'a> {
                 0 => None,
                 number @ ..FIELD_NUMBERS => {
                     self.offsets[number] = (self.bytes.len() - payload.len()) as u32;
+                    self.repeated |= self.present & 1 << number;
+                    self.present |= 1 << number;
                     skip_payload(*key, payload)
                 }
                 // A longer key, so an unknown field.
-                _ => skip_field(rest),
+                _ => {
+                    check_long_key(rest)?;
+                    self.present |= 1;
+                    skip_field(rest)
+                }
             };
             let Some(next) = next else { return invalid("the message is not valid protobuf") };
             (rest, count) = (next, count + 1);
@@ -181,11 +200,20 @@ impl<'a> ProtoReader<'a> {
         self.offsets[number] != 0
     }
 
-    /// Which field of a `oneof` is set, or 0 if none is.
+    /// Whether the message has any field but these.
+    pub(super) fn has_other_than(&self, known: &[usize]) -> bool {
+        known.iter().fold(self.present, |others, number| others & !(1 << number)) != 0
+    }
+
+    /// Which field of a `oneof` is set, or 0 if none that this release knows is.
     #[inline]
-    pub(super) fn which(&self, oneof: RangeInclusive<usize>) -> usize {
-        let later = |best, it| if self.offsets[it] > self.offsets[best] { it } else { best };
-        (*oneof.start()..oneof.end() + 1).fold(0, later)
+    pub(super) fn which(&self, oneof: RangeInclusive<usize>) -> Decoded<usize> {
+        let members = (2 << oneof.end()) - (1 << oneof.start());
+        match u32::from(self.present) & members {
+            0 => Ok(0),
+            set if set.is_power_of_two() => Ok(set.trailing_zeros() as usize),
+            _ => invalid("two members of a oneof are set"),
+        }
     }
 
     /// The items of a repeated field.
@@ -195,7 +223,7 @@ impl<'a> ProtoReader<'a> {
         number: usize,
     ) -> impl Iterator<Item = Decoded<T>> {
         let (mut cursor, mut rest) = (self.clone(), self.bytes);
-        cursor.offsets[number] = 0;
+        (cursor.offsets[number], cursor.repeated) = (0, 0);
         std::iter::from_fn(move || {
             while cursor.offsets[number] < self.offsets[number] {
                 let field = rest;
@@ -216,8 +244,10 @@ impl<'a> ProtoReader<'a> {
         number: usize,
         read: impl FnOnce(&Self) -> Decoded<T>,
     ) -> Decoded<T> {
-        let (bytes, depth) = (self.get(number)?, self.depth + 1);
-        let mut inner = Self { bytes, offsets: [0; FIELD_NUMBERS], budget: self.budget, depth };
+        if self.repeated & 1 << number != 0 {
+            return invalid("an embedded message is sent twice, and the two are not merged");
+        }
+        let mut inner = Self::unlocated(self.get(number)?, self.budget, self.depth + 1);
         inner.locate_fields()?;
         read(&inner)
     }
@@ -230,6 +260,22 @@ impl<'a> ProtoReader<'a> {
             ([.., key], payload) if key & 7 == wire_type => Ok(payload),
             _ => invalid("a field of the message has the wrong wire type"),
         }
+    }
+}
+
+/// Checks that a field whose key has several bytes may be skipped. A padded key could hide a known
+/// field.
+#[cold]
+fn check_long_key(field: &[u8]) -> Decoded<()> {
+    let mut payload = field;
+    match prost::encoding::decode_key(&mut payload) {
+        Ok((number, _)) if MUST_UNDERSTAND.contains(&number) => {
+            invalid(format!("field {number} is of a later release, and cannot be ignored"))
+        }
+        Ok((number, _)) if prost::encoding::key_len(number) == field.len() - payload.len() => {
+            Ok(())
+        }
+        _ => invalid("a field's key is overlong or out of range"),
     }
 }
 

@@ -39,7 +39,7 @@ impl<'a> ProtoMessage<'a> for ValueRef<'a> {
     }
 
     fn read(value: &ProtoReader<'a>) -> Decoded<Self> {
-        match value.which(1..=5) {
+        match value.which(1..=5)? {
             1 => value.get(1).map(Self::String),
             2 => value.get(2).map(Self::Integer),
             3 => value.get(3).map(Self::Float),
@@ -130,7 +130,10 @@ impl ProtoMessage<'_> for At {
     }
 
     fn read(at: &ProtoReader<'_>) -> Decoded<Self> {
-        match at.which(1..=3) {
+        if at.has_other_than(&[1, 2, 3]) {
+            return invalid("the choice of snapshot is of a later release than this gateway");
+        }
+        match at.which(1..=3)? {
             1 => at.get(1).map(Self::Exactly),
             2 => at.get(2).map(Self::AtLeast),
             3 if at.get(3)? => Ok(Self::Latest),

@@ -55,7 +55,7 @@ pub fn encode_request(request: &CallRequest, timeout: Duration, bytes: &mut Vec<
 /// Decodes a `Request`.
 pub fn decode_request(bytes: &[u8]) -> Result<CallRequest, Error> {
     decode(bytes, |request| {
-        let number = request.which(WRITE..=WRITES);
+        let number = request.which(WRITE..=WRITES)?;
         request.embedded(number, |call| read_request(number, call))
     })
 }
@@ -90,9 +90,12 @@ impl UnaryMethod {
 /// Decodes a `WatchRequest`.
 pub fn decode_watch(bytes: &[u8]) -> Result<(WatchCursor, Option<Bookmark>), Error> {
     decode(bytes, |watch| {
-        let start = match watch.which(2..=3) {
+        let start = match watch.which(2..=3)? {
             2 => Start::After(watch.get(2)?),
             3 if watch.get(3)? => Start::Snapshot,
+            0 if watch.has_other_than(&[1, BOOKMARK]) => {
+                return invalid("the watch's start may be of a later release than this gateway");
+            }
             _ => Start::Now,
         };
         Ok((WatchCursor::new(watch.get(1)?, start), read_bookmark(watch)?))

@@ -70,10 +70,12 @@ pub fn encode_session(
 /// request, so it becomes [`Code::Unknown`].
 pub fn decode_response(bytes: &[u8]) -> Result<CallResponse, Error> {
     let budget = FieldBudget::unlimited();
-    let answer = ProtoReader::new(bytes, &budget).and_then(|it| match it.which(WRITE..=WRITES) {
-        _ if it.has(ERROR) => it.get(ERROR).map(Err),
-        number => it.embedded(number, |reply| read_response(number, reply)).map(Ok),
-    });
+    let answer =
+        ProtoReader::new(bytes, &budget).and_then(|it| match it.which(WRITE..=WRITES)? {
+            0 if it.has(ERROR) => it.get(ERROR).map(Err),
+            _ if it.has(ERROR) => invalid("it has both a reply and an error"),
+            number => it.embedded(number, |reply| read_response(number, reply)).map(Ok),
+        });
     answer.unwrap_or_else(|error| {
         let message = format!("the gateway's answer is malformed: {}", error.message);
         Err(Error::new(Code::Unknown, message))

@@ -22,7 +22,7 @@ impl ProtoMessage<'_> for Condition {
     }
 
     fn read(condition: &ProtoReader<'_>) -> Decoded<Self> {
-        match condition.which(1..=3) {
+        match condition.which(1..=3)? {
             1 => condition.embedded(1, |test| Ok(Self::Test(test.get(1)?, Test::read(test)?))),
             2 => condition.embedded(2, |group| group.get(1).map(Self::All)),
             3 => condition.embedded(3, |group| group.get(1).map(Self::Any)),
@@ -47,7 +47,7 @@ impl ProtoMessage<'_> for Test {
     }
 
     fn read(test: &ProtoReader<'_>) -> Decoded<Self> {
-        match test.which(2..=8) {
+        match test.which(2..=8)? {
             2 => Ok(if test.get(2)? { Self::Present } else { Self::Absent }),
             3 => test.get(3).map(Self::Equals),
             4 => test.get(4).map(Self::NotEquals),
@@ -70,7 +70,7 @@ impl ProtoMessage<'_> for WriteIntent {
     }
 
     fn read(intent: &ProtoReader<'_>) -> Decoded<Self> {
-        let target = match intent.which(1..=2) {
+        let target = match intent.which(1..=2)? {
             1 => WriteTarget::Key(intent.get(1)?),
             2 => WriteTarget::From(intent.get(2)?),
             _ => return invalid("a write's target is missing"),
@@ -92,7 +92,7 @@ impl ProtoMessage<'_> for (Name, Edit) {
     }
 
     fn read(edit: &ProtoReader<'_>) -> Decoded<Self> {
-        let kind = match edit.which(2..=5) {
+        let kind = match edit.which(2..=5)? {
             2 => Edit::Set(edit.get(2)?),
             3 if edit.get(3)? => Edit::Remove,
             3 => return invalid("`remove` must be true"),
@@ -124,7 +124,7 @@ impl ProtoMessage<'_> for Outcome {
 
     fn read(response: &ProtoReader<'_>) -> Decoded<Self> {
         let position: Position = response.get(1)?;
-        match response.which(2..=5) {
+        match response.which(2..=5)? {
             2 => Ok(Self::Committed { position }),
             3 => response.embedded(3, |it| {
                 let (conflicts, truncated, values_omitted) = (it.get(1)?, it.get(2)?, it.get(3)?);
@@ -157,7 +157,7 @@ impl ProtoMessage<'_> for Decline {
     }
 
     fn read(declined: &ProtoReader<'_>) -> Decoded<Self> {
-        let reason = declined.which(1..=3);
+        let reason = declined.which(1..=3)?;
         declined.embedded(reason, |it| match reason {
             1 => Ok(Self::Condition { index: it.get(1)?, found: it.get(2)? }),
             2 => Ok(Self::WrongType { field: it.get(1)?, found: it.get(2)? }),

@@ -9,7 +9,9 @@ use meridian_api::watch::{Start, WatchCursor};
 use meridian_model::api::{Ack, At, CallResponse, CopyDigest, PageToken, PlainWrite, Reply};
 use meridian_model::query::{Cell, Digest, EntityState, KeyFilter, Search};
 use prost::Message;
-use protox::prost_reflect::{DescriptorPool, DynamicMessage, ReflectMessage, Value as Dynamic};
+use protox::prost_reflect::{
+    DescriptorPool, DynamicMessage, FieldDescriptor, ReflectMessage, Value as Dynamic,
+};
 
 use super::*;
 
@@ -225,9 +227,12 @@ fn every_response_is_encoded_as_the_schema_says() {
 }
 
 /// The message as a later release might send it: with new fields of every wire type, in itself and
-/// in every message inside it.
+/// in every message inside it but `At`, which allows none.
 fn with_unknown_fields(message: &DynamicMessage) -> DynamicMessage {
     let mut later = message.clone();
+    if message.descriptor().name() == "At" {
+        return later;
+    }
     for (_, value) in later.fields_mut() {
         let items = match value {
             Dynamic::List(items) => &mut items[..],
@@ -263,6 +268,122 @@ fn fields_and_codes_of_a_later_release_are_accepted() {
     }
     let error = parse("Response", r#"error {code: 99 message: "new"}"#).encode_to_vec();
     assert_eq!(proto::decode_response(&error), Err(Error::new(Code::Unknown, "new")));
+}
+
+fn embed(number: u32, body: Vec<u8>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    prost::encoding::bytes::encode(number, &body, &mut bytes);
+    bytes
+}
+
+/// Bytes to append to a message, each time to a fresh copy.
+type Suffixes = fn(&DynamicMessage) -> Vec<Vec<u8>>;
+
+/// Every encoding of `message` in which it, or one message inside it, has one suffix.
+fn with_each_suffix(message: &DynamicMessage, suffixes: Suffixes) -> Vec<Vec<u8>> {
+    let own = suffixes(message).into_iter().map(|it| [message.encode_to_vec(), it].concat());
+    let mut encodings: Vec<_> = own.collect();
+    for (field, value) in message.fields() {
+        let mut others = message.clone();
+        others.clear_field(&field);
+        let items = value.as_list().unwrap_or(std::slice::from_ref(value));
+        let inner = items.iter().filter_map(Dynamic::as_message);
+        for bytes in inner.flat_map(|it| with_each_suffix(it, suffixes)) {
+            encodings.push([others.encode_to_vec(), embed(field.number(), bytes)].concat());
+        }
+    }
+    encodings
+}
+
+#[track_caller]
+fn assert_invalid<T: std::fmt::Debug>(decoded: Result<T, Error>) {
+    assert_eq!(decoded.unwrap_err().code, Code::Invalid);
+}
+
+/// Tries each suffix on every message inside every kind of request.
+fn assert_refused_everywhere(suffixes: Suffixes) {
+    let encodings: Vec<_> =
+        requests().iter().flat_map(|(_, wire)| with_each_suffix(wire, suffixes)).collect();
+    assert!(encodings.len() > 20);
+    encodings.iter().for_each(|bytes| assert_invalid(proto::decode_request(bytes)));
+    for bytes in with_each_suffix(&parse("WatchRequest", "$FILTER after: 4"), suffixes) {
+        assert_invalid(proto::decode_watch(&bytes));
+    }
+}
+
+/// A message of the same type with only this field, even if its value is the default.
+fn only(message: &DynamicMessage, field: &FieldDescriptor) -> Vec<u8> {
+    let mut alone = DynamicMessage::new(message.descriptor());
+    alone.set_field(field, message.get_field(field).into_owned());
+    alone.encode_to_vec()
+}
+
+#[test]
+fn an_embedded_message_that_is_sent_twice_is_refused() {
+    assert_refused_everywhere(|message| {
+        let embedded = message.fields().filter(|(_, value)| value.as_message().is_some());
+        embedded.map(|(field, _)| only(message, &field)).collect()
+    });
+    let halves = ["conditions {test {field $FIELD present: true}}", r#"writes {entity: "b"}"#];
+    let halves = halves.map(|it| parse("Request", &format!("transact {{{it}}}")).encode_to_vec());
+    assert_invalid(proto::decode_request(&halves.concat()));
+}
+
+#[test]
+fn a_second_member_of_a_oneof_is_refused() {
+    assert_refused_everywhere(|message| {
+        let oneofs = message.fields().filter_map(|(field, _)| field.containing_oneof());
+        let members = oneofs.flat_map(|oneof| oneof.fields().collect::<Vec<_>>());
+        members.filter(|it| !message.has_field(it)).map(|it| only(message, &it)).collect()
+    });
+    let both = ["import {position: 9}", "error {code: CODE_OVERLOADED}"];
+    let both = both.map(|it| parse("Response", it).encode_to_vec()).concat();
+    assert_eq!(proto::decode_response(&both).unwrap_err().code, Code::Unknown);
+}
+
+#[test]
+fn an_overlong_or_out_of_range_key_is_refused() {
+    // Fields 2, 0 and 16 with a padded key, and fields 2^29 and 2^29 + 2.
+    assert_refused_everywhere(|_| {
+        let keys: [&[u8]; _] = [
+            &[0x92, 0],
+            &[0x82, 0],
+            &[0x82, 0x81, 0],
+            &[0x82, 0x80, 0x80, 0x80, 0x10],
+            &[0x92, 0x80, 0x80, 0x80, 0x10],
+        ];
+        keys.map(|key| [key, &[0]].concat()).into()
+    });
+}
+
+#[test]
+fn an_unknown_field_that_must_be_understood_is_refused() {
+    assert_refused_everywhere(|_| [1_000, 1_999].map(|number| embed(number, vec![])).into());
+}
+
+#[test]
+fn an_unknown_choice_does_not_read_as_the_default() {
+    for number in [9, 16] {
+        let unknown = embed(number, vec![]);
+        let refuses = |method, bytes: Vec<u8>| {
+            assert_invalid(UnaryMethod::named(method).unwrap().decode(&bytes));
+        };
+        for (method, at) in [("Read", 2), ("Search", 5), ("History", 4), ("Scan", 4)] {
+            refuses(method, embed(at, unknown.clone()));
+        }
+        // A condition, a test, a target, an edit and a value.
+        refuses("Transact", embed(2, unknown.clone()));
+        refuses("Transact", embed(2, embed(1, unknown.clone())));
+        refuses("Transact", embed(3, unknown.clone()));
+        refuses("Transact", embed(3, [embed(1, vec![]), embed(4, unknown.clone())].concat()));
+        refuses("Write", embed(2, embed(2, unknown.clone())));
+
+        assert_invalid(proto::decode_watch(&unknown));
+        let resume = parse("WatchRequest", "after: 4").encode_to_vec();
+        assert!(proto::decode_watch(&[resume, unknown].concat()).is_ok());
+    }
+    assert!(proto::decode_watch(&parse("WatchRequest", "$FILTER").encode_to_vec()).is_ok());
+    assert_invalid(proto::decode_request(&parse("Request", "write {ack: 2}").encode_to_vec()));
 }
 
 #[test]
