@@ -197,10 +197,12 @@ async fn a_lagging_store_stops_no_commit_and_catches_up_through_a_crash() {
     let hit = demo.fault("lag east/archive");
     others_commit(&demo, &[]).await;
     assert!(lag() > Some(0));
-    let cluster_status = ClusterStatus::take_settled(&demo.cluster).await;
-    let problems = cluster_status.problems();
+    // A held shard's lag may grow from one snapshot to the next.
+    let mut problems = demo.problems().await;
+    problems.dedup_by_key(|it| it.split(", with ").next().map(str::to_owned));
     assert_eq!(problems.len(), 2, "both shards are held: {problems:?}");
     assert!(problems.iter().all(|problem| problem.starts_with("archive")), "{problems:?}");
+    let cluster_status = ClusterStatus::take(&demo.cluster).await;
 
     demo.fault(&format!("kill {}", hit[0]));
     demo.heal().await;

@@ -1,12 +1,14 @@
 //! Runs the binary, and calls gateways.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use meridian_admin::{ClusterStatus, http, wait_for};
+use meridian_admin::{ClusterStatus, POLL, http, wait_for};
 pub(crate) use meridian_lab::local::REGIONS;
 use meridian_model::Cluster;
+use meridian_protocol::Trouble;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -16,6 +18,35 @@ pub(crate) use crate::support::*;
 /// What a bare `start` needs, to have the same attributes as a demo.
 pub(crate) const FREIGHT: &str =
     "--indexed status,destination,carrier --text description --transactional slot,truck,holder";
+
+const LEADERLESS: &str = "knows of no leader";
+/// The recovery bound of promise 19, without its round trips.
+const LONGEST_ELECTION: Duration = Duration::from_secs(3);
+
+/// Takes snapshots until every group has a leader, and gives every other problem that any of them
+/// showed. A missing leader counts too, once it has outlasted an election.
+async fn problems_but_elections(mut snapshot: impl AsyncFnMut() -> Vec<String>) -> Vec<String> {
+    let (started, mut problems) = (Instant::now(), BTreeSet::new());
+    loop {
+        let is_early = started.elapsed() < LONGEST_ELECTION;
+        let (elections, others): (Vec<_>, Vec<_>) =
+            snapshot().await.into_iter().partition(|it| is_early && it.ends_with(LEADERLESS));
+        problems.extend(others);
+        if elections.is_empty() {
+            return problems.into_iter().collect();
+        }
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+#[tokio::test]
+async fn an_election_excuses_no_other_problem() {
+    let election = format!("hub on east-1 {}", Trouble::Leaderless);
+    let silent = "west-2 does not answer".to_owned();
+    let mut snapshots = [vec![election, silent.clone()], vec![]].into_iter();
+    assert_eq!(problems_but_elections(async || snapshots.next().unwrap()).await, [silent]);
+    assert_eq!(snapshots.next(), None, "it waits for the leader");
+}
 
 pub(crate) struct DemoProcess {
     pub(crate) process: RunningCommand,
@@ -66,13 +97,17 @@ impl DemoProcess {
         wait_for(&self.cluster, TIMEOUT, ClusterStatus::is_healthy).await.unwrap();
     }
 
-    /// Nothing is healed, and a node that is slow to answer counts as harmed. Like `status`, this
-    /// allows only for an election that ends within the recovery bound.
+    /// Nothing is healed, and a node that is slow to answer counts as harmed. Only a brief
+    /// election is allowed for.
     pub(crate) async fn is_unharmed(&self) {
-        assert_eq!(ClusterStatus::take_settled(&self.cluster).await.problems(), [] as [String; 0]);
+        assert_eq!(self.problems().await, [] as [String; 0]);
         for words in ["this node is stopping", "starts empty"] {
             assert_eq!(self.logged(words), [] as [String; 0]);
         }
+    }
+
+    pub(crate) async fn problems(&self) -> Vec<String> {
+        problems_but_elections(async || ClusterStatus::take(&self.cluster).await.problems()).await
     }
 
     pub(crate) fn gateway(&self, node: &str) -> HttpGateway {
