@@ -210,8 +210,16 @@ impl Admission {
 
     /// The retry hint comes after all of the token's calls that are queued or were refused earlier.
     pub(super) fn refuse(&mut self, now: Instant, cost: AdmissionCost, task: &Task) -> Error {
-        let AdmissionQueue { credit, waiting, .. } = &mut self.queues[cost.queue];
-        let each = Duration::from_secs_f64((cost.price * waiting.len()) as f64 / credit.per_s());
+        let AdmissionQueue { credit, waiting, running, max_running, .. } =
+            &mut self.queues[cost.queue];
+        let mut per_s = credit.per_s();
+        if cost.queue == Priority::Transaction as usize && running >= max_running {
+            // Slots are the limit, and credit may have none. Assume that each is held for a window.
+            per_s = per_s.min(*max_running as f64 / credit::TRANSACTIONS.as_secs_f64());
+        }
+        // A transaction that waited for a slot had paid already, but its retry will pay again.
+        let price = cost.price.max(1);
+        let each = Duration::from_secs_f64((price * waiting.len()) as f64 / per_s);
         let WaitingCalls { calls, booked_until } =
             waiting.get_mut(&task.from.holder).expect("calls wait");
         let ahead = (each * calls.len() as u32).max(*booked_until - now).max(RETRY_HINT) + each;

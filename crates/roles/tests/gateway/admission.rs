@@ -223,4 +223,6 @@ fn a_transaction_waits_for_a_slot_after_its_pre_read_and_does_not_read_again() {
 
     rig.pass(2_000);
     assert_eq!(rig.hints.len(), 5_000, "the rest are refused, and not left in doubt");
+    let distinct: std::collections::BTreeSet<_> = rig.hints.iter().collect();
+    assert!(distinct.len() > 2_500, "they all come back at {} moments", distinct.len());
 }
