@@ -3,6 +3,8 @@
 use meridian_model::UnknownVersion;
 use meridian_model::codec::DecodeError;
 
+pub type Result<T, E = StoreError> = std::result::Result<T, E>;
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
     /// A failed write is never retried. Drop the store, and reopen it once the disk is healthy.

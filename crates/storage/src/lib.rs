@@ -12,7 +12,9 @@ pub mod space;
 pub mod varint;
 pub mod volume;
 
-pub use error::StoreError;
+use std::sync::{Mutex, MutexGuard};
+
+pub use error::{Result, StoreError};
 pub use formats::describe_formats;
 
 /// Called with the size of each read that a scrub makes. It may sleep, and returns false to stop.
@@ -20,3 +22,7 @@ pub type ScrubThrottle<'a> = &'a mut dyn FnMut(usize) -> bool;
 
 /// The usual size of such a read.
 pub const SCRUB_BYTES: usize = 256 << 10;
+
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
+}

@@ -23,7 +23,7 @@ mod terms;
 mod time_index;
 
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 pub use archive::{BlobStore, MANIFEST, Upload};
 pub use dataset::{Dataset, Recipes};
@@ -32,16 +32,18 @@ pub use formats::describe_formats;
 pub use index::{Index, IndexTuning};
 pub use kv::{answers, exchange};
 pub use meridian_storage::engine::MemoryDisk;
-pub use meridian_storage::{ScrubThrottle, StoreError};
+pub use meridian_storage::{Result, ScrubThrottle, StoreError};
 pub use query_meter::{ITEM_WORK, LOOKUP_WORK, QueryMeter};
 pub use replica::{JobClass, JobDone, REPLICA_BYTES, SEEDING_CHUNKS, StoreJob, StoreReplica};
 pub use spec::{StoreSpec, Tuning};
-pub use store::{AnswerError, Checkpoint, Chunk, SaveUrgency, Store, assert_follows};
+pub use store::{AnswerError, AnswerResult, Checkpoint, Chunk, SaveUrgency, Store, assert_follows};
 pub use terms::Term;
 pub use time_index::TimeIndex;
 
 use meridian_model::StoreKind;
 use meridian_storage::engine::{DiskEngine, Engine, MemoryEngine};
+use meridian_storage::lock;
+use stream::EventStream;
 
 /// Where a store keeps its data.
 #[derive(Clone, Copy)]
@@ -52,7 +54,7 @@ pub enum Medium<'a> {
 }
 
 impl Medium<'_> {
-    pub fn engine(self, tuning: &Tuning) -> Result<Arc<dyn Engine>, StoreError> {
+    pub fn engine(self, tuning: &Tuning) -> Result<Arc<dyn Engine>> {
         Ok(match self {
             Self::Folder(path) => Arc::new(DiskEngine::open(path, &tuning.engine())?),
             Self::Memory(disk) => Arc::new(MemoryEngine::open(disk)),
@@ -61,34 +63,30 @@ impl Medium<'_> {
 }
 
 /// Opens the store that `spec` describes, as it was last saved; or an empty one.
-pub fn open(spec: &StoreSpec, medium: Medium<'_>) -> Result<Arc<dyn Store>, StoreError> {
+pub fn open(spec: &StoreSpec, medium: Medium<'_>) -> Result<Arc<dyn Store>> {
     match spec.kind {
         StoreKind::Kv => on_engine::<kv::Kv>(spec, medium),
         StoreKind::Index => on_engine::<Index>(&Index::spec(spec), medium),
         StoreKind::Archive => Ok(Arc::new(archive::Archive::open(spec, medium)?)),
-        StoreKind::Stream => {
-            on_engine::<stream::EventStream>(&stream::EventStream::spec(spec), medium)
-        }
+        StoreKind::Stream => on_engine::<EventStream>(&EventStream::spec(spec), medium),
     }
 }
 
 /// Opens an archive on a blob store of the caller's choice.
-pub fn open_archive(
-    spec: &StoreSpec,
-    blobs: Arc<dyn BlobStore>,
-) -> Result<Arc<dyn Store>, StoreError> {
+pub fn open_archive(spec: &StoreSpec, blobs: Arc<dyn BlobStore>) -> Result<Arc<dyn Store>> {
     Ok(Arc::new(archive::Archive::on(blobs, spec)?))
 }
 
-fn on_engine<S: Schema>(
-    spec: &StoreSpec,
-    medium: Medium<'_>,
-) -> Result<Arc<dyn Store>, StoreError> {
+fn on_engine<S: Schema>(spec: &StoreSpec, medium: Medium<'_>) -> Result<Arc<dyn Store>> {
     Ok(Arc::new(EngineStore::<S>::open(medium.engine(&spec.tuning)?, spec)?))
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no holder panics")
+fn read<T>(lock: &RwLock<T>) -> RwLockReadGuard<'_, T> {
+    lock.read().expect("no writer panics")
+}
+
+fn write<T>(lock: &RwLock<T>) -> RwLockWriteGuard<'_, T> {
+    lock.write().expect("no writer panics")
 }
 
 // The unit tests share the integration tests' helpers, which call this crate by its name.

@@ -12,19 +12,19 @@ use meridian_model::query::{Query, QueryAnswer, QueryError};
 use meridian_model::{FoldNumber, Position, Write};
 use meridian_protocol::records::{FeedBatch, Watermark};
 
-use crate::{Dataset, QueryMeter, ScrubThrottle, StoreError};
+use crate::{Dataset, QueryMeter, Result, ScrubThrottle, StoreError};
 
 /// One thread at a time calls `import`, `apply` or `restore`. Meanwhile one more may `save`, and
 /// any number may do the rest.
 pub trait Store: Send + Sync {
     /// Loads this shard's part of `dataset` as the initial state, counting entities in `done`. The
     /// store must be at position 0. A crash before the next save undoes it.
-    fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<(), StoreError>;
+    fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<()>;
 
     /// Applies the batches of consecutive folds, starting at `first`, and ignores their `import`.
     /// It waits for no save, except that the index may save in the middle of a large fold. Panics
     /// if it would skip or repeat: see [`assert_follows`].
-    fn apply(&self, first: FoldNumber, batches: &[FeedBatch]) -> Result<(), StoreError>;
+    fn apply(&self, first: FoldNumber, batches: &[FeedBatch]) -> Result<()>;
 
     fn applied(&self) -> Watermark;
 
@@ -34,10 +34,10 @@ pub trait Store: Send + Sync {
     fn save_urgency(&self) -> SaveUrgency;
 
     /// Atomically makes everything applied before the call durable, together with its watermark.
-    fn save(&self) -> Result<(), StoreError>;
+    fn save(&self) -> Result<()>;
 
     /// Answers as of `at`. A position that is not applied yet is `Unavailable`.
-    fn answer(&self, at: Position, query: &Query) -> Result<QueryAnswer, AnswerError> {
+    fn answer(&self, at: Position, query: &Query) -> AnswerResult {
         self.answer_under(&QueryMeter::default(), at, query)
     }
 
@@ -45,24 +45,19 @@ pub trait Store: Send + Sync {
     ///
     /// A digest reports its progress to `meter`, and may take any time: it keeps the snapshot that
     /// it needs, even after the horizon passes `at`, and blocks nothing but a restore.
-    fn answer_under(
-        &self,
-        meter: &QueryMeter,
-        at: Position,
-        query: &Query,
-    ) -> Result<QueryAnswer, AnswerError>;
+    fn answer_under(&self, meter: &QueryMeter, at: Position, query: &Query) -> AnswerResult;
 
     /// A snapshot of the store as it is now, or as it was saved. `None` while the store is
     /// importing or restoring.
-    fn checkpoint(&self) -> Result<Option<Box<dyn Checkpoint>>, StoreError>;
+    fn checkpoint(&self) -> Result<Option<Box<dyn Checkpoint>>>;
 
     /// Takes the next chunk of a sibling's checkpoint; number 0 starts over. After the last, the
     /// store is saved at the checkpoint's watermark. Until then it may be `Unavailable`, and a
     /// crash leaves it either empty or as it was.
-    fn restore(&self, chunk: &Chunk) -> Result<(), StoreError>;
+    fn restore(&self, chunk: &Chunk) -> Result<()>;
 
     /// Verifies the checksums of every saved file, to find corruption that no query has met.
-    fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<(), StoreError>;
+    fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<()>;
 }
 
 /// How urgently a store needs a save.
@@ -80,7 +75,7 @@ pub trait Checkpoint: Send {
     fn mark(&self) -> Watermark;
 
     /// The next chunk, of about [`crate::Tuning::chunk_bytes`]. Not called after the last.
-    fn next_chunk(&mut self) -> Result<Chunk, StoreError>;
+    fn next_chunk(&mut self) -> Result<Chunk>;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -100,6 +95,8 @@ pub enum AnswerError {
     #[error(transparent)]
     Store(#[from] StoreError),
 }
+
+pub type AnswerResult<T = QueryAnswer> = Result<T, AnswerError>;
 
 impl From<DecodeError> for AnswerError {
     fn from(error: DecodeError) -> Self {

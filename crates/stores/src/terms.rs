@@ -39,16 +39,6 @@ impl Term {
     }
 
     /// Visits each term of one attribute, using `self` as the buffer. Terms may repeat.
-    pub fn visit_attribute(
-        &mut self,
-        attributes: &Attributes,
-        name: &str,
-        value: ValueRef<'_>,
-        visit: impl FnMut(&Self),
-    ) {
-        self.visit(TermKinds::of(attributes, name), name, value, visit);
-    }
-
     pub(crate) fn visit(
         &mut self,
         uses: TermKinds,
@@ -79,7 +69,8 @@ impl Term {
     ) -> BTreeSet<Self> {
         let (mut term, mut terms) = (Self::default(), BTreeSet::new());
         for (name, value) in present {
-            term.visit_attribute(attributes, name, value, |term| _ = terms.insert(term.clone()));
+            let kinds = TermKinds::of(attributes, name);
+            term.visit(kinds, name, value, |term| _ = terms.insert(term.clone()));
         }
         terms
     }

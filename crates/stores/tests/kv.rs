@@ -12,7 +12,7 @@ use meridian_model::{
     Format, LogTime, Position, Selection, StoreKind, UnknownVersion, ValueRef, Write,
 };
 use meridian_storage::engine::{Engine, MemoryEngine};
-use meridian_stores::{AnswerError, Medium, MemoryDisk, SaveUrgency, Store, StoreError, Tuning};
+use meridian_stores::{AnswerError, Medium, MemoryDisk, Store, StoreError, Tuning};
 
 use crate::common::{first_entity, get_all};
 
@@ -36,9 +36,7 @@ fn apply(store: &dyn Store, writes: impl IntoIterator<Item = Write>) {
 
 fn fold(store: &dyn Store, writes: impl IntoIterator<Item = Write>) {
     apply(store, writes);
-    if store.save_urgency() >= SaveUrgency::Due {
-        store.save().unwrap();
-    }
+    common::save_if_due(store);
 }
 
 fn tables(folder: &Path) -> Vec<std::path::PathBuf> {
@@ -118,9 +116,8 @@ fn forgetting_a_removal_never_brings_the_value_back() {
         apply(&*store, keys().map(unset));
         (0..100).for_each(|_| apply(&*store, []));
         (0..2).for_each(|_| store.save().unwrap());
-        let Ok(QueryAnswer::Entities { entities, removals_after, .. }) =
-            store.answer(Position(200), &get)
-        else {
+        let answer = store.answer(Position(200), &get).unwrap();
+        let QueryAnswer::Entities { entities, removals_after, .. } = answer else {
             panic!("not the answer to a get")
         };
         assert_eq!(removals_after, Position(200));
@@ -181,16 +178,9 @@ fn answers_stay_within_their_size_limit() {
     fold(&*store, keys.clone().map(|key| set(&key, "a", &mebibyte)));
     let get = Query::Get(keys.map(|key| (key.into(), Selection::All)).collect());
     assert_eq!(store.answer(Position(20), &get), Err(QueryError::TooLarge.into()));
-    let scan = Query::Scan {
-        filter: KeyFilter::default(),
-        after: None,
-        after_attribute: None,
-        limit: 100,
-    };
-    let page = store.answer(Position(20), &scan);
-    assert!(
-        matches!(page, Ok(QueryAnswer::Scanned { entities, more: true, .. }) if entities.len() < 16)
-    );
+    let page = store.answer(Position(20), &common::scan(KeyFilter::default(), 100)).unwrap();
+    let QueryAnswer::Scanned { entities, more, .. } = page else { panic!("not a scan") };
+    assert!(more && entities.len() < 16);
 }
 
 #[test]
@@ -208,10 +198,7 @@ fn damage_to_any_file_is_reported_or_harmless() {
     store.save().unwrap();
     let (intact, mut reported) = (digest(store).unwrap(), 0);
 
-    let others = fs::read_dir(folder.path()).unwrap().map(|file| file.unwrap().path());
-    for file in
-        others.filter(|path| path.is_file()).chain(tables(folder.path())).collect::<Vec<_>>()
-    {
+    for file in files(folder.path()) {
         let bytes = fs::read(&file).unwrap();
         let flipped = (0..bytes.len())
             .step_by(1 + bytes.len() / 200)
@@ -230,11 +217,15 @@ fn damage_to_any_file_is_reported_or_harmless() {
     assert!(matches!(open(Medium::Folder(folder.path())), Err(StoreError::Damaged(_))));
 }
 
+fn files(folder: &Path) -> Vec<std::path::PathBuf> {
+    let others = fs::read_dir(folder).unwrap().map(|file| file.unwrap().path());
+    others.filter(|path| path.is_file()).chain(tables(folder)).collect()
+}
+
 fn copy_of(folder: &Path) -> tempfile::TempDir {
     let copy = tempfile::tempdir().unwrap();
     fs::create_dir(copy.path().join("tables")).unwrap();
-    let files = fs::read_dir(folder).unwrap().map(|file| file.unwrap().path());
-    for file in files.filter(|path| path.is_file()).chain(tables(folder)) {
+    for file in files(folder) {
         fs::copy(&file, copy.path().join(file.strip_prefix(folder).unwrap())).unwrap();
     }
     copy

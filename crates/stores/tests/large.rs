@@ -11,12 +11,13 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use meridian_model::query::{KeyFilter, Query, QueryAnswer, QueryBudget, QueryError, Search};
+use meridian_model::query::QueryBudget::{self, Heavy, Light, Unlimited};
+use meridian_model::query::{KeyFilter, Query, QueryAnswer, QueryError, Search};
 use meridian_model::{
     Buckets, Changes, Key, KeyScope, LogTime, Name, Position, Selection, StoreKind, ValueRef,
     Write, limits,
 };
-use meridian_stores::{AnswerError, Medium, QueryMeter, SaveUrgency, Store, Tuning};
+use meridian_stores::{AnswerError, Medium, QueryMeter, Store, Tuning};
 
 use crate::common::{first_entity, get_all};
 
@@ -56,9 +57,7 @@ fn fold(store: &dyn Store, entries: impl IntoIterator<Item = Vec<Write>>) {
     let entries = Vec::from_iter(entries);
     let through = store.applied().position + entries.len() as u64;
     common::apply(store, LogTime::ZERO + Duration::from_millis(through.0), entries).unwrap();
-    if store.save_urgency() >= SaveUrgency::Due {
-        store.save().unwrap();
-    }
+    common::save_if_due(store);
 }
 
 /// The whale's attributes, a page at a time.
@@ -100,7 +99,7 @@ fn reading_a_few_attributes_costs_the_same_however_many_others_there_are() {
     let some = ("whale".into(), Selection::only(["a7", "a5000", "absent"]));
     let costs = [0..20, 20..200].map(|batches| {
         batches.for_each(|batch| widen(&*store, batch, Some(ValueRef::Integer(1))));
-        let (answer, work) = within(QueryBudget::Light, &*store, &Query::Get(vec![some.clone()]));
+        let (answer, work) = within(Light, &*store, &Query::Get(vec![some.clone()]));
         assert!(
             matches!(answer, Ok(QueryAnswer::Entities { entities, .. }) if entities[0].cells.len() == 2)
         );
@@ -110,14 +109,10 @@ fn reading_a_few_attributes_costs_the_same_however_many_others_there_are() {
 
     // Emptying it makes it readable again at once, and whole.
     let whole = get_all("whale");
-    assert_eq!(within(QueryBudget::Unlimited, &*store, &whole).0, Err(QueryError::TooLarge.into()));
+    assert_eq!(within(Unlimited, &*store, &whole).0, Err(QueryError::TooLarge.into()));
     (1..200).for_each(|batch| widen(&*store, batch, None));
-    let (Ok(QueryAnswer::Entities { entities, .. }), _) =
-        within(QueryBudget::Unlimited, &*store, &whole)
-    else {
-        panic!("it is still too large")
-    };
-    assert_eq!(entities[0].cells.iter().filter(|cell| cell.value.is_some()).count(), 1_000);
+    let entity = first_entity(&*store, store.applied().position, &whole);
+    assert_eq!(entity.cells.iter().filter(|cell| cell.value.is_some()).count(), 1_000);
 }
 
 #[test]
@@ -129,7 +124,7 @@ fn every_kind_of_query_stops_at_its_budget_and_a_larger_one_changes_no_answer() 
     let nowhere = KeyFilter { buckets: Buckets::part(0, 4_096), ..KeyFilter::default() };
     let key_scope = KeyScope::Prefixes(["elsewhere/".into()].into());
     let search = Search { text: "fish".into(), key_scope, ..Search::default() };
-    let scan = Query::Scan { filter: nowhere, after: None, after_attribute: None, limit };
+    let scan = common::scan(nowhere, limit);
     for (kind, queries) in [
         (StoreKind::Kv, vec![repeated.clone(), scan]),
         (StoreKind::Archive, vec![repeated, Query::History { entity, after: None, limit }]),
@@ -141,14 +136,9 @@ fn every_kind_of_query_stops_at_its_budget_and_a_larger_one_changes_no_answer() 
         (0..20).for_each(|batch| widen(&*store, batch, Some(ValueRef::Integer(1))));
         fold(&*store, (0..20).map(|entry| describe(1_000 * entry, "fish")));
         for query in queries {
-            let over = QueryError::OverBudget(QueryBudget::Light);
-            assert_eq!(
-                within(QueryBudget::Light, &*store, &query).0,
-                Err(over.into()),
-                "in the {kind}"
-            );
-            let [heavy, unlimited] = [QueryBudget::Heavy, QueryBudget::Unlimited]
-                .map(|it| within(it, &*store, &query).0);
+            let [light, heavy, unlimited] =
+                [Light, Heavy, Unlimited].map(|it| within(it, &*store, &query).0);
+            assert_eq!(light, Err(QueryError::OverBudget(Light).into()), "in the {kind}");
             assert!(heavy.is_ok() && heavy == unlimited, "in the {kind}");
         }
     }
@@ -164,7 +154,7 @@ fn a_get_is_charged_for_the_later_writes_that_it_steps_over() {
     fold(&*store, (1..=50_000).map(write));
     let get = get_all("hot");
     let ask = |budget| store.answer_under(&QueryMeter::new(budget), Position(7), &get);
-    assert_eq!(ask(QueryBudget::Light), Err(QueryError::OverBudget(QueryBudget::Light).into()));
+    assert_eq!(ask(Light), Err(QueryError::OverBudget(Light).into()));
     let Ok(QueryAnswer::Entities { entities, .. }) = ask(QueryBudget::Medium) else {
         panic!("no answer")
     };
@@ -179,7 +169,7 @@ fn the_archive_digests_an_entity_in_parts_and_agrees_with_the_key_value_store() 
         let store = open_as(kind, folder.path());
         (0..200).for_each(|batch| widen(&*store, batch, Some(ValueRef::Integer(1))));
         (50..60).for_each(|batch| widen(&*store, batch, None));
-        match within(QueryBudget::Unlimited, &*store, &Query::digest(Position::ZERO)).0 {
+        match within(Unlimited, &*store, &Query::digest(Position::ZERO)).0 {
             Ok(QueryAnswer::Digest(digest)) => digest.state.unwrap(),
             other => panic!("{other:?} is no digest"),
         }
@@ -194,8 +184,7 @@ fn describe(first: usize, text: &str) -> Vec<Write> {
 }
 
 fn hits(store: &dyn Store, word: &str) -> usize {
-    let search = Search { text: word.into(), ..Search::default() };
-    let query = Query::Search { search, after: None, limit: 2_000 };
+    let query = Query::Search { search: common::by_text(word), after: None, limit: 2_000 };
     match store.answer(store.applied().position, &query) {
         Ok(QueryAnswer::Hits { hits, .. }) => hits.len(),
         other => panic!("{other:?} does not answer a search"),
@@ -252,9 +241,9 @@ fn an_entity_that_is_larger_than_memory_is_written_read_in_part_and_handed_on() 
     assert_eq!(ask(get(Selection::All)), Err(QueryError::TooLarge.into()));
     assert_eq!(count_by_scanning(&*store), ATTRIBUTES + 1);
     assert!(ask(Query::digest(Position::ZERO)).is_ok());
-    let part = ask(get(Selection::Only(vec!["a0".into(), "small".into()])));
-    let Ok(QueryAnswer::Entities { entities, .. }) = part else { panic!("a part can be read") };
-    let found = ["a0", "small"].map(|name| entities[0].value(name).unwrap().as_ref());
+    let some = get(Selection::only(["a0", "small"]));
+    let part = first_entity(&*store, store.applied().position, &some);
+    let found = ["a0", "small"].map(|name| part.value(name).unwrap().as_ref());
     assert!(found == [ValueRef::Bytes(&value), ValueRef::Bytes(&[99])]);
 
     let mut checkpoint = store.checkpoint().unwrap().unwrap();

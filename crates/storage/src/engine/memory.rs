@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Bound;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use meridian_model::Position;
@@ -13,7 +13,7 @@ use super::{
     CompactionFilterFactory, CompactionScope, Engine, FilterDecision, LookupLimits, RESERVED, Row,
     Rows, Slice, VersionVisitor,
 };
-use crate::StoreError;
+use crate::{Result, StoreError, lock};
 
 type MemoryFiles = Arc<BTreeMap<String, Bytes>>;
 /// A row's key and version, which sort as rows do.
@@ -39,38 +39,38 @@ impl MemoryDisk {
     /// An independent disk with the same contents.
     #[must_use]
     pub fn copy(&self) -> Self {
-        Self(Arc::new(Mutex::new(MemoryMedia { fails_at: None, ..self.media().clone() })))
+        Self(Arc::new(Mutex::new(MemoryMedia { fails_at: None, ..lock(&self.0).clone() })))
     }
 
     /// Lets this many more write steps succeed, and fails the rest until [`Self::repair`]. A save
     /// has one step before it takes effect, and one after.
     pub fn fail_after(&self, steps: u64) {
-        let mut media = self.media();
+        let mut media = lock(&self.0);
         media.fails_at = Some(media.steps + steps);
     }
 
     /// From now on, a lookup of a saved row counts as a page cache miss.
     pub fn stop_caching(&self) {
-        self.media().is_uncached = true;
+        lock(&self.0).is_uncached = true;
     }
 
     pub fn repair(&self) {
-        self.media().fails_at = None;
+        lock(&self.0).fails_at = None;
     }
 
     pub fn used_bytes(&self) -> usize {
-        let media = self.media();
+        let media = lock(&self.0);
         let rows = media.rows.iter().map(|((key, _), value)| key.len() + value.len());
         rows.chain(media.files.values().map(Bytes::len)).sum()
     }
 
     pub fn files(&self) -> MemoryFiles {
-        Arc::clone(&self.media().files)
+        Arc::clone(&lock(&self.0).files)
     }
 
     /// Writes or deletes a whole file, with a step on each side.
-    pub fn set_file(&self, path: &str, bytes: Option<Bytes>) -> Result<(), StoreError> {
-        let mut media = self.media();
+    pub fn set_file(&self, path: &str, bytes: Option<Bytes>) -> Result<()> {
+        let mut media = lock(&self.0);
         media.step()?;
         let files = Arc::make_mut(&mut media.files);
         match bytes {
@@ -79,10 +79,6 @@ impl MemoryDisk {
         };
         media.step()
     }
-
-    fn media(&self) -> MutexGuard<'_, MemoryMedia> {
-        self.0.lock().expect("no holder panics")
-    }
 }
 
 impl MemoryMedia {
@@ -90,7 +86,7 @@ impl MemoryMedia {
         self.is_uncached && self.rows.contains_key(row_key)
     }
 
-    fn step(&mut self) -> Result<(), StoreError> {
+    fn step(&mut self) -> Result<()> {
         if self.fails_at == Some(self.steps) {
             return Err(StoreError::Disk("an injected failure".into()));
         }
@@ -126,18 +122,14 @@ fn set(rows: &mut MemoryTable, key: VersionedKey, value: Option<Slice>) {
 
 impl MemoryEngine {
     pub fn open(disk: &MemoryDisk) -> Self {
-        let MemoryMedia { rows, metadata, .. } = disk.media().clone();
+        let MemoryMedia { rows, metadata, .. } = lock(&disk.0).clone();
         let live = Mutex::new(MemoryState { rows, ..MemoryState::default() });
         Self { disk: disk.clone(), recovered_metadata: metadata, live }
     }
 
-    fn live(&self) -> MutexGuard<'_, MemoryState> {
-        self.live.lock().expect("no holder panics")
-    }
-
     fn write(&self, key: &[u8], version: Position, value: Option<&[u8]>) {
         assert!(key.first().is_some_and(|first| *first != RESERVED), "not a usable key");
-        let mut live = self.live();
+        let mut live = lock(&self.live);
         live.unsealed_bytes += key.len() + value.map_or(0, <[u8]>::len);
         let (key, value) = ((Slice::from(key), Reverse(version)), value.map(Slice::from));
         live.unsaved.push((key.clone(), value.clone()));
@@ -157,10 +149,7 @@ impl MemoryState {
         let seed = media.steps;
         let whole = xxh3_64_with_seed(&[], seed).is_multiple_of(2);
         let scope = if whole { CompactionScope::Oldest } else { CompactionScope::Some };
-        let Some(mut filter) = self.make_filter.as_ref().map(|make_filter| make_filter(scope))
-        else {
-            return;
-        };
+        let Some(mut filter) = self.make_filter.as_ref().map(|make| make(scope)) else { return };
         let is_seen = |(key, Reverse(version)): &VersionedKey| {
             whole || xxh3_64_with_seed(key, seed ^ version.0 << 32).is_multiple_of(2)
         };
@@ -168,9 +157,7 @@ impl MemoryState {
         for (row_key, value) in media.rows.iter().filter(|(row_key, _)| is_seen(row_key)) {
             match filter.decide(&row_key.0, row_key.1.0, value) {
                 FilterDecision::Keep => {}
-                FilterDecision::Replace(value) => {
-                    changes.push((row_key.clone(), Some(Slice::from(value))))
-                }
+                FilterDecision::Replace(new) => changes.push((row_key.clone(), Some(new.into()))),
                 FilterDecision::Remove => changes.push((row_key.clone(), None)),
             }
         }
@@ -190,10 +177,10 @@ impl Engine for MemoryEngine {
         at: Position,
         limits: &mut LookupLimits,
         visit: VersionVisitor<'_>,
-    ) -> Result<(), StoreError> {
+    ) -> Result<()> {
         let row_keys = (key.into(), Reverse(at))..=(key.into(), Reverse(Position::ZERO));
-        for (row_key @ (_, Reverse(version)), value) in self.live().rows.range(row_keys) {
-            if !limits.may_wait && self.disk.media().must_read(row_key) {
+        for (row_key @ (_, Reverse(version)), value) in lock(&self.live).rows.range(row_keys) {
+            if !limits.may_wait && lock(&self.disk.0).must_read(row_key) {
                 return Err(StoreError::WouldBlock);
             }
             if visit(*version, value)?.is_break() {
@@ -204,7 +191,7 @@ impl Engine for MemoryEngine {
     }
 
     fn range(&self, start: &[u8], end: &[u8]) -> Rows {
-        let (rows, end) = (self.live().rows.clone(), Slice::from(end));
+        let (rows, end) = (lock(&self.live).rows.clone(), Slice::from(end));
         let mut from = Bound::Included((Slice::from(start), Reverse(Position(u64::MAX))));
         Box::new(std::iter::from_fn(move || {
             let next = rows.range::<VersionedKey, _>((from.as_ref(), Bound::Unbounded)).next();
@@ -215,11 +202,11 @@ impl Engine for MemoryEngine {
     }
 
     fn approximate_rows(&self) -> u64 {
-        self.live().rows.len() as u64
+        lock(&self.live).rows.len() as u64
     }
 
     fn last_saved_key(&self) -> Option<Slice> {
-        self.disk.media().rows.keys().next_back().map(|(key, _)| key.clone())
+        lock(&self.disk.0).rows.keys().next_back().map(|(key, _)| key.clone())
     }
 
     fn put_version(&self, key: &[u8], version: Position, value: &[u8]) {
@@ -231,17 +218,17 @@ impl Engine for MemoryEngine {
     }
 
     fn unsealed_bytes(&self) -> usize {
-        self.live().unsealed_bytes
+        lock(&self.live).unsealed_bytes
     }
 
     fn seal(&self, metadata: &[u8]) {
-        let mut live = self.live();
+        let mut live = lock(&self.live);
         live.sealed = Some((live.unsaved.len(), metadata.to_vec()));
         live.unsealed_bytes = 0;
     }
 
-    fn save(&self) -> Result<(), StoreError> {
-        let (mut live, mut media) = (self.live(), self.disk.media());
+    fn save(&self) -> Result<()> {
+        let (mut live, mut media) = (lock(&self.live), lock(&self.disk.0));
         media.step()?;
         let Some((writes, metadata)) = live.sealed.take() else { return Ok(()) };
         // Compacting first exposes a filter that drops rows which the saved state still needs.
@@ -256,8 +243,8 @@ impl Engine for MemoryEngine {
         self.recovered_metadata.clone()
     }
 
-    fn clear(&self, metadata: &[u8]) -> Result<(), StoreError> {
-        let (mut live, mut media) = (self.live(), self.disk.media());
+    fn clear(&self, metadata: &[u8]) -> Result<()> {
+        let (mut live, mut media) = (lock(&self.live), lock(&self.disk.0));
         media.step()?;
         media.metadata = Some(metadata.to_vec());
         media.step()?;
@@ -265,12 +252,12 @@ impl Engine for MemoryEngine {
         Ok(())
     }
 
-    fn load(&self, rows: &mut dyn Iterator<Item = Row>) -> Result<(), StoreError> {
+    fn load(&self, rows: &mut dyn Iterator<Item = Row>) -> Result<()> {
         let rows: Vec<Row> = rows.collect();
         let in_order = |a: &Row, b: &Row| (&a.key, b.version) < (&b.key, a.version);
         assert!(rows.is_sorted_by(in_order), "loaded rows must be in order");
         rows.iter().for_each(|row| self.put_version(&row.key, row.version, &row.value));
-        let (mut live, mut media) = (self.live(), self.disk.media());
+        let (mut live, mut media) = (lock(&self.live), lock(&self.disk.0));
         media.step()?;
         let writes = live.unsaved.len();
         live.flush(writes, &mut media);
@@ -278,8 +265,8 @@ impl Engine for MemoryEngine {
         media.step()
     }
 
-    fn discard(&self, start: &[u8], end: &[u8]) -> Result<(), StoreError> {
-        let (mut live, mut media) = (self.live(), self.disk.media());
+    fn discard(&self, start: &[u8], end: &[u8]) -> Result<()> {
+        let (mut live, mut media) = (lock(&self.live), lock(&self.disk.0));
         let expired = media.rows.keys().filter(|it| *start <= *it.0 && *it.0 < *end);
         for key in Vec::from_iter(expired.cloned()) {
             media.step()?;
@@ -290,6 +277,6 @@ impl Engine for MemoryEngine {
     }
 
     fn set_compaction_filter(&self, make_filter: CompactionFilterFactory) {
-        self.live().make_filter = Some(make_filter);
+        lock(&self.live).make_filter = Some(make_filter);
     }
 }

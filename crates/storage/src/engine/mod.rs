@@ -19,7 +19,7 @@ use meridian_model::Position;
 use meridian_model::codec::DecodeError;
 pub use tuning::EngineTuning;
 
-use crate::{ScrubThrottle, StoreError};
+use crate::{Result, ScrubThrottle};
 
 /// Keys are at most this long. They are never empty, and never start with [`RESERVED`].
 pub const KEY_BYTES: usize = u16::MAX as usize;
@@ -44,7 +44,7 @@ impl Row {
 
 /// Rows by key, and newest first within a key. It is a snapshot: later writes and compactions do
 /// not show in it.
-pub type Rows = Box<dyn Iterator<Item = Result<Row, StoreError>> + Send>;
+pub type Rows = Box<dyn Iterator<Item = Result<Row>> + Send>;
 
 /// Visits one version of a key, and says whether to continue with the next older one. It must be
 /// quick, and must not call the engine.
@@ -54,7 +54,7 @@ pub type VersionVisitor<'a> =
 pub struct LookupLimits {
     /// Skipping a row that is too new costs one step. The lookup stops when none is left.
     pub steps: usize,
-    /// If false, a lookup that needs the disk fails with [`StoreError::WouldBlock`].
+    /// If false, a lookup that needs the disk fails with [`crate::StoreError::WouldBlock`].
     pub may_wait: bool,
 }
 
@@ -65,12 +65,7 @@ impl LookupLimits {
 /// One thread at a time writes and seals. Meanwhile one more may save, and any number may read.
 pub trait Engine: Send + Sync {
     /// Visits the versions of `key` that are no later than `at`, newest first.
-    fn versions(
-        &self,
-        key: &[u8],
-        at: Position,
-        visit: VersionVisitor<'_>,
-    ) -> Result<(), StoreError> {
+    fn versions(&self, key: &[u8], at: Position, visit: VersionVisitor<'_>) -> Result<()> {
         self.versions_within(key, at, &mut { LookupLimits::NONE }, visit)
     }
 
@@ -80,10 +75,10 @@ pub trait Engine: Send + Sync {
         at: Position,
         limits: &mut LookupLimits,
         visit: VersionVisitor<'_>,
-    ) -> Result<(), StoreError>;
+    ) -> Result<()>;
 
     /// For a key that has no history.
-    fn get(&self, key: &[u8]) -> Result<Option<Slice>, StoreError> {
+    fn get(&self, key: &[u8]) -> Result<Option<Slice>> {
         let mut found = None;
         self.versions(key, Position::ZERO, &mut |_, value| {
             found = Some(value.into());
@@ -126,29 +121,29 @@ pub trait Engine: Send + Sync {
     fn seal(&self, metadata: &[u8]);
 
     /// Atomically makes everything that is sealed durable.
-    fn save(&self) -> Result<(), StoreError>;
+    fn save(&self) -> Result<()>;
 
     /// The metadata that was durable when the engine was opened.
     fn recovered_metadata(&self) -> Option<Vec<u8>>;
 
     /// Saves `metadata`, and then drops every row and the compaction filter. A crash may leave rows
     /// behind, so the metadata should mark them as invalid. Must not overlap a save.
-    fn clear(&self, metadata: &[u8]) -> Result<(), StoreError>;
+    fn clear(&self, metadata: &[u8]) -> Result<()>;
 
     /// Bulk-loads sorted rows straight to disk; fastest if they sort after all others. It may make
     /// earlier writes durable without their metadata, so use it only between a `clear` and the next
     /// valid save. The iterator may write to the engine.
-    fn load(&self, rows: &mut dyn Iterator<Item = Row>) -> Result<(), StoreError>;
+    fn load(&self, rows: &mut dyn Iterator<Item = Row>) -> Result<()>;
 
     /// Drops saved rows from `start` up to `end`, as far as whole SSTs allow. Only for the first of
     /// the [append-only](EngineTuning::append_only_from) keys. Must not overlap a save.
-    fn discard(&self, start: &[u8], end: &[u8]) -> Result<(), StoreError>;
+    fn discard(&self, start: &[u8], end: &[u8]) -> Result<()>;
 
     /// Later compactions pass their rows through a filter from `factory`.
     fn set_compaction_filter(&self, factory: CompactionFilterFactory);
 
     /// Verifies the checksums of every saved file.
-    fn scrub(&self, _pace: ScrubThrottle<'_>) -> Result<(), StoreError> {
+    fn scrub(&self, _pace: ScrubThrottle<'_>) -> Result<()> {
         Ok(())
     }
 }

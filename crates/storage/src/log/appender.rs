@@ -31,14 +31,7 @@ impl DirectAppender {
     pub(super) fn open(volume: &dyn Volume, path: &Path) -> io::Result<Self> {
         let file = volume.open_direct(path)?;
         let length = file.bytes()? as usize;
-        Ok(Self {
-            file,
-            length,
-            end: 0,
-            usual_bytes: 0,
-            last_block: Vec::new(),
-            buffer: Vec::new(),
-        })
+        Ok(Self { file, length, end: 0, usual_bytes: 0, last_block: vec![], buffer: vec![] })
     }
 
     pub(super) fn end(&self) -> usize {

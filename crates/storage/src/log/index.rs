@@ -35,10 +35,8 @@ impl LogIndex {
     pub(super) fn insert(&mut self, header: &ItemHeader, location: ItemLocation) {
         match *header {
             ItemHeader::Start { salt, .. } => {
-                self.files.insert(
-                    location.file,
-                    FileExtent { salt, start: location.end(), end: location.end() },
-                );
+                let start = location.end();
+                self.files.insert(location.file, FileExtent { salt, start, end: start });
             }
             ItemHeader::Record { tape, index, .. } => {
                 self.tapes.entry(tape).or_default().replace_from(index, location);
@@ -56,11 +54,7 @@ impl LogIndex {
 
     /// The first file that holds a live record.
     pub(super) fn oldest_record(&self) -> Option<u64> {
-        self.tapes
-            .values()
-            .filter_map(|tape| tape.locations.front())
-            .map(|location| location.file)
-            .min()
+        self.tapes.values().filter_map(|tape| Some(tape.locations.front()?.file)).min()
     }
 }
 

@@ -130,8 +130,8 @@ impl LogReader {
         range: RangeInclusive<Index>,
         max_bytes: usize,
     ) -> Vec<ItemLocation> {
-        let (log_index, count) = (self.index(), range.end().next() - *range.start());
-        let Some(held) = log_index.tapes.get(&tape) else { return Vec::new() };
+        let (index, count) = (self.index(), range.end().next() - *range.start());
+        let Some(held) = index.tapes.get(&tape) else { return Vec::new() };
         let mut locations = held.from(*range.start()).take(count as usize);
         let Some(first) = locations.next() else { return Vec::new() };
         let mut bytes = first.length as usize;
@@ -157,10 +157,8 @@ impl LogReader {
         locations.iter().map(open).collect()
     }
 
-    fn bytes(
-        &self,
-        ItemLocation { file, offset, length }: ItemLocation,
-    ) -> Result<Vec<u8>, RoleFailure> {
+    fn bytes(&self, span: ItemLocation) -> Result<Vec<u8>, RoleFailure> {
+        let ItemLocation { file, offset, length } = span;
         let mut bytes = vec![0; length as usize];
         let read = self.dir.volume.open(&self.dir.path_of(file)).and_then(|file| {
             // The kernel's default read-ahead is megabytes, and every sync would queue behind it.

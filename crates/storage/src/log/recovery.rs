@@ -52,10 +52,7 @@ pub(super) fn recover(dir: &LogDirectory) -> Result<RecoveredLog, RoleFailure> {
         if end.replace(contents.end).is_some_and(|end| end != contents.previous_end) {
             return Err(damaged(number - 1, "is truncated"));
         }
-        contents
-            .items
-            .iter()
-            .for_each(|(header, location)| recovery.index.insert(header, *location));
+        contents.items.iter().for_each(|(header, at)| recovery.index.insert(header, *at));
     }
     // A killed process can leave a write that is readable but not yet durable. The file's name is
     // durable, since it is synced before the first write.

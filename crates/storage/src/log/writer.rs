@@ -112,8 +112,8 @@ impl LogWriter {
             self.current.appender.write(&self.staged)
         })?;
         self.current.appender.sync()?;
-        let mut log_index = self.reader.index();
-        self.items.drain(..).for_each(|(header, location)| log_index.insert(&header, location));
+        let mut index = self.reader.index();
+        self.items.drain(..).for_each(|(header, location)| index.insert(&header, location));
         let dead = std::mem::replace(&mut self.oldest, oldest)..oldest;
         self.spares.files.extend(dead.map(|file| (file, Instant::now())));
         let bytes = self.staged.len();
@@ -136,11 +136,11 @@ impl LogWriter {
 
     /// Stages the metadata of files that hold no live record. Must precede any newer staged change.
     pub(super) fn carry_metadata_forward(&mut self) -> Result<(), RoleFailure> {
-        let log_index = self.reader.index();
-        let kept = log_index.oldest_record().unwrap_or(self.current.number);
-        let stranded = log_index.metadata.iter().filter(|(_, location)| location.file < kept);
+        let index = self.reader.index();
+        let kept = index.oldest_record().unwrap_or(self.current.number);
+        let stranded = index.metadata.iter().filter(|(_, location)| location.file < kept);
         let stranded: Vec<_> = stranded.map(|(name, location)| (*name, *location)).collect();
-        drop(log_index);
+        drop(index);
         for ((tape, key), location) in stranded {
             self.add(ItemHeader::Metadata { tape, key }, &self.reader.metadata_at(location)?);
             // However large the metadata grows, it must not fill each new file by itself.
@@ -166,9 +166,9 @@ impl LogWriter {
 
     /// Uses only durable state, so that a torn write cannot have freed the file that it replaces.
     fn oldest_needed(&self) -> u64 {
-        let log_index = self.reader.index();
-        let metadata = log_index.metadata.values().map(|location| location.file);
-        metadata.chain(log_index.oldest_record()).fold(self.current.number, u64::min)
+        let index = self.reader.index();
+        let metadata = index.metadata.values().map(|location| location.file);
+        metadata.chain(index.oldest_record()).fold(self.current.number, u64::min)
     }
 
     fn stage_start(&mut self, previous_end: u32) {

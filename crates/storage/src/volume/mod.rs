@@ -65,13 +65,10 @@ pub trait Volume: Send + Sync {
     /// Syncs every folder above `path`, since any of them may be new.
     fn sync_ancestors(&self, path: &Path) -> Result<()> {
         use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+        // We could not have created anything in a folder that fails in one of these ways.
+        let skipped = [InvalidInput, PermissionDenied, ReadOnlyFilesystem];
         path.ancestors().try_for_each(|path| match self.sync_parent(path) {
-            // We could not have created anything in such a folder.
-            Err(error)
-                if matches!(error.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem) =>
-            {
-                Ok(())
-            }
+            Err(error) if skipped.contains(&error.kind()) => Ok(()),
             synced => synced,
         })
     }

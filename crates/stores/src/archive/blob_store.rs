@@ -7,33 +7,33 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::{MemoryDisk, StoreError};
+use crate::{MemoryDisk, Result, StoreError};
 
 pub trait BlobStore: Send + Sync {
-    fn put(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+    fn put(&self, path: &str, bytes: Bytes) -> Result<()> {
         let mut upload = self.upload(path)?;
         upload.write(&bytes)?;
         upload.finish()
     }
 
     /// For a file that may not fit in memory.
-    fn upload(&self, path: &str) -> Result<Box<dyn Upload>, StoreError>;
+    fn upload(&self, path: &str) -> Result<Box<dyn Upload>>;
 
     /// Reads exactly `range`. A missing or short file counts as corruption.
-    fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes, StoreError>;
+    fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes>;
 
     /// The size of every file under `folder`; an empty name lists everything.
-    fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>, StoreError>;
+    fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>>;
 
     /// A crash may undo the deletion.
-    fn delete(&self, path: &str) -> Result<(), StoreError>;
+    fn delete(&self, path: &str) -> Result<()>;
 }
 
 /// Dropping an unfinished upload leaves no file.
 pub trait Upload: Send {
-    fn write(&mut self, bytes: &[u8]) -> Result<(), StoreError>;
+    fn write(&mut self, bytes: &[u8]) -> Result<()>;
 
-    fn finish(self: Box<Self>) -> Result<(), StoreError>;
+    fn finish(self: Box<Self>) -> Result<()>;
 }
 
 pub(super) fn damaged(path: &str, problem: impl std::fmt::Display) -> StoreError {
@@ -41,24 +41,24 @@ pub(super) fn damaged(path: &str, problem: impl std::fmt::Display) -> StoreError
 }
 
 impl BlobStore for MemoryDisk {
-    fn upload(&self, path: &str) -> Result<Box<dyn Upload>, StoreError> {
+    fn upload(&self, path: &str) -> Result<Box<dyn Upload>> {
         Ok(Box::new(MemoryUpload { disk: self.clone(), path: path.into(), bytes: Vec::new() }))
     }
 
-    fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
+    fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
         let files = self.files();
         let holds = |file: &&Bytes| range.start <= range.end && range.end <= file.len() as u64;
         let file = files.get(path).filter(holds).ok_or_else(|| damaged(path, "it is too short"))?;
         Ok(file.slice(range.start as usize..range.end as usize))
     }
 
-    fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>, StoreError> {
+    fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>> {
         let files = self.files();
         let within = files.iter().filter(|(path, _)| path.starts_with(folder));
         Ok(within.map(|(path, bytes)| (path.clone(), bytes.len() as u64)).collect())
     }
 
-    fn delete(&self, path: &str) -> Result<(), StoreError> {
+    fn delete(&self, path: &str) -> Result<()> {
         self.set_file(path, None)
     }
 }
@@ -70,12 +70,12 @@ struct MemoryUpload {
 }
 
 impl Upload for MemoryUpload {
-    fn write(&mut self, bytes: &[u8]) -> Result<(), StoreError> {
+    fn write(&mut self, bytes: &[u8]) -> Result<()> {
         self.bytes.extend_from_slice(bytes);
         Ok(())
     }
 
-    fn finish(self: Box<Self>) -> Result<(), StoreError> {
+    fn finish(self: Box<Self>) -> Result<()> {
         self.disk.set_file(&self.path, Some(self.bytes.into()))
     }
 }

@@ -19,7 +19,7 @@ use super::object::ObjectMeta;
 use super::object_writer::ObjectWriter;
 use super::postings::{FAN_IN, GroupNumber, PostingRun, RunHeader, RunMerge};
 use super::write_buffer::WriteBuffer;
-use crate::{StoreError, Tuning};
+use crate::{Result, StoreError, Tuning};
 
 pub const MANIFEST: &str = "manifest.json";
 pub(super) const PAGE_FOLDER: &str = "pages";
@@ -29,7 +29,7 @@ pub(super) const PAGE_FOLDER: &str = "pages";
 pub(super) struct ArchiveSizes {
     /// The raw size of a row group. A lookup decodes at least one row group.
     pub(super) group_bytes: usize,
-    block_postings: usize,
+    block_len: usize,
     /// The postings that each merge moves during one save: several times what a save can add.
     merge_postings: usize,
     page_objects: usize,
@@ -39,7 +39,7 @@ impl ArchiveSizes {
     pub(super) fn new(Tuning { save_bytes, .. }: &Tuning) -> Self {
         Self {
             group_bytes: (save_bytes / 8).min(128 << 10),
-            block_postings: (save_bytes >> 10).clamp(2, 512),
+            block_len: (save_bytes >> 10).clamp(2, 512),
             merge_postings: save_bytes / 16,
             page_objects: (save_bytes >> 11).clamp(2, 256),
         }
@@ -47,7 +47,7 @@ impl ArchiveSizes {
 }
 
 #[derive(Clone, Default)]
-pub(super) struct ArchiveCatalog {
+pub(super) struct Catalog {
     pub(super) mark: Watermark,
     pub(super) time: LogTime,
     pub(super) names: AttributeBits,
@@ -79,7 +79,7 @@ impl ArchiveManifest {
         self.checksum = crc32c::crc32c(&codec::encode(self));
     }
 
-    fn parse(json: &[u8]) -> Result<Self, StoreError> {
+    fn parse(json: &[u8]) -> Result<Self> {
         #[derive(Deserialize)]
         struct AnyVersion {
             format: u8,
@@ -94,7 +94,7 @@ impl ArchiveManifest {
         }
     }
 
-    fn parse_as_current(json: &[u8]) -> Result<Self, StoreError> {
+    fn parse_as_current(json: &[u8]) -> Result<Self> {
         let manifest: Self = serde_json::from_slice(json).map_err(|why| damaged(MANIFEST, why))?;
         let claimed = manifest.checksum;
         let mut manifest = Self { format: FORMAT.version(), ..manifest };
@@ -115,16 +115,13 @@ fn json(value: &impl Serialize) -> Vec<u8> {
     serde_json::to_vec(value).expect("a manifest is plain JSON")
 }
 
-impl ArchiveCatalog {
+impl Catalog {
     pub(super) fn empty(mark: Watermark) -> Self {
         Self { mark, ..Self::default() }
     }
 
     /// Reads the manifest, given the size of each file on the blob store.
-    pub(super) fn load(
-        blobs: &dyn BlobStore,
-        sizes: &BTreeMap<String, u64>,
-    ) -> Result<Self, StoreError> {
+    pub(super) fn load(blobs: &dyn BlobStore, sizes: &BTreeMap<String, u64>) -> Result<Self> {
         let size = sizes.get(MANIFEST).ok_or_else(|| damaged(MANIFEST, "it is missing"))?;
         let manifest = ArchiveManifest::parse(&blobs.read(MANIFEST, 0..*size)?)?;
         let mut objects = Vec::new();
@@ -151,14 +148,11 @@ impl ArchiveCatalog {
     }
 
     /// Makes this the catalog that a restart will find.
-    pub(super) fn commit(
-        &mut self,
-        blobs: &dyn BlobStore,
-        sizes: ArchiveSizes,
-    ) -> Result<(), StoreError> {
+    pub(super) fn commit(&mut self, blobs: &dyn BlobStore, sizes: ArchiveSizes) -> Result<()> {
         while let Some(objects) = self.objects.get(self.paged..self.paged + sizes.page_objects) {
             let page = json(&ManifestPage { objects: objects.into() });
-            let mut file = FileRef::of(String::new(), &page);
+            let mut file = FileRef::default();
+            file.extend(&page);
             file.path = format!("{PAGE_FOLDER}/{:08}-{:08x}.json", self.pages.len(), file.crc32c);
             blobs.put(&file.path, page.into())?;
             self.pages.push(file);
@@ -184,7 +178,7 @@ impl ArchiveCatalog {
         blobs: &dyn BlobStore,
         sizes: ArchiveSizes,
         writes: &WriteBuffer,
-    ) -> Result<(), StoreError> {
+    ) -> Result<()> {
         let Some(writer) = ObjectWriter::begin(blobs, writes, self.groups(), sizes)? else {
             return Ok(());
         };
@@ -194,7 +188,7 @@ impl ArchiveCatalog {
             return Ok(());
         }
         let groups = object.groups.clone();
-        let run = PostingRun::create(blobs, &object.file, groups, postings, sizes.block_postings)?;
+        let run = PostingRun::create(blobs, &object.file, groups, postings, sizes.block_len)?;
         self.objects.push(object.into());
         self.runs.push(run.into());
         Ok(())
@@ -207,7 +201,7 @@ impl ArchiveCatalog {
         blobs: &dyn BlobStore,
         sizes: ArchiveSizes,
         under_way: &mut BTreeMap<u8, RunMerge>,
-    ) -> Result<(), StoreError> {
+    ) -> Result<()> {
         for tier in 0..u8::MAX {
             let first = self.runs.partition_point(|run| run.header.tier > tier);
             let is_alike =
@@ -215,7 +209,7 @@ impl ArchiveCatalog {
             let Some(runs) = self.runs[first..].first_chunk().filter(is_alike) else { continue };
             let mut merge = match under_way.remove(&tier) {
                 Some(merge) => merge,
-                None => RunMerge::begin(blobs, runs, sizes.block_postings)?,
+                None => RunMerge::begin(blobs, runs, sizes.block_len)?,
             };
             if merge.step(blobs, sizes.merge_postings)? {
                 self.runs.splice(first..first + FAN_IN, [merge.finish()?.into()]);

@@ -133,11 +133,8 @@ pub(super) fn file_writer() -> Result<FileWriter> {
     for leaf in [Leaf::Entity, Leaf::Position] {
         let path = leaf.column().path().clone();
         properties = properties.set_column_statistics_enabled(path, EnabledStatistics::Chunk);
-        sorted.push(SortingColumn {
-            column_idx: leaf as i32,
-            descending: false,
-            nulls_first: false,
-        });
+        let column_idx = leaf as i32;
+        sorted.push(SortingColumn { column_idx, descending: false, nulls_first: false });
     }
     let properties = properties.set_sorting_columns(Some(sorted));
     FileWriter::new(Vec::new(), SCHEMA.root_schema_ptr(), properties.build().into())

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::columns::ArchiveRow;
 use super::object::ObjectMeta;
 use super::snapshot::ArchiveSnapshot;
-use crate::{AnswerError, digest};
+use crate::{AnswerResult, digest};
 
 /// A cell's memory in a B-tree whose nodes are about half full.
 const CELL_BYTES: usize = 2 * size_of::<(u64, u64)>();
@@ -26,10 +26,10 @@ pub(super) fn digest(
     snapshot: &ArchiveSnapshot<'_>,
     changes_after: Position,
     memory: usize,
-) -> Result<Digest, AnswerError> {
+) -> AnswerResult<Digest> {
     // Only outside readers use the Parquet footers, so nothing else would notice corruption in one.
     for file in snapshot.catalog.files() {
-        file.verify(snapshot.blobs)?;
+        file.scrub(snapshot.blobs, &mut |_| true)?;
         snapshot.meter.report_progress(0, 1)?;
     }
     let (mut state, mut changes, mut rows) = (0_u64, 0_u64, 0);
@@ -79,11 +79,7 @@ struct EntitySums {
 }
 
 impl AttributeRange {
-    fn replay(
-        &mut self,
-        snapshot: &ArchiveSnapshot<'_>,
-        object: &ObjectMeta,
-    ) -> Result<(), AnswerError> {
+    fn replay(&mut self, snapshot: &ArchiveSnapshot<'_>, object: &ObjectMeta) -> AnswerResult<()> {
         if object.first_position > snapshot.at {
             return Ok(());
         }

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::FORMAT;
 use super::blob_store::{BlobStore, damaged};
-use crate::{ScrubThrottle, StoreError};
+use crate::{Result, ScrubThrottle};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct FileRef {
@@ -33,16 +33,6 @@ impl PartChecksum {
 }
 
 impl FileRef {
-    pub(super) fn empty(path: String) -> Self {
-        Self { path, ..Self::default() }
-    }
-
-    pub(super) fn of(path: String, bytes: &[u8]) -> Self {
-        let mut file = Self::empty(path);
-        file.extend(bytes);
-        file
-    }
-
     pub(super) fn extend(&mut self, bytes: &[u8]) {
         self.bytes += bytes.len() as u64;
         self.crc32c = crc32c::crc32c_append(self.crc32c, bytes);
@@ -53,7 +43,7 @@ impl FileRef {
         blobs: &dyn BlobStore,
         range: Range<u64>,
         expected: PartChecksum,
-    ) -> Result<T, StoreError> {
+    ) -> Result<T> {
         let sealed = blobs.read(&self.path, range)?;
         if PartChecksum::of(&sealed) != expected {
             return Err(damaged(&self.path, "it is not what the manifest names"));
@@ -68,7 +58,7 @@ impl FileRef {
         blobs: &dyn BlobStore,
         seen: &mut Self,
         max_bytes: usize,
-    ) -> Result<Bytes, StoreError> {
+    ) -> Result<Bytes> {
         let end = self.bytes.min(seen.bytes.saturating_add(max_bytes as u64));
         let piece = blobs.read(&self.path, seen.bytes..end)?;
         seen.extend(&piece);
@@ -78,16 +68,8 @@ impl FileRef {
         Ok(piece)
     }
 
-    pub(super) fn verify(&self, blobs: &dyn BlobStore) -> Result<(), StoreError> {
-        self.scrub(blobs, &mut |_| true).map(drop)
-    }
-
     /// Returns false if `throttle` stopped the scrub.
-    pub(super) fn scrub(
-        &self,
-        blobs: &dyn BlobStore,
-        throttle: ScrubThrottle<'_>,
-    ) -> Result<bool, StoreError> {
+    pub(super) fn scrub(&self, blobs: &dyn BlobStore, throttle: ScrubThrottle<'_>) -> Result<bool> {
         let mut seen = Self::default();
         while seen.bytes < self.bytes {
             if !throttle(self.read_next(blobs, &mut seen, SCRUB_BYTES)?.len()) {

@@ -16,7 +16,7 @@ use meridian_storage::volume::{ThrottledWriter, Volume, WritePriority};
 
 use super::blob_store::{BlobStore, Upload, damaged};
 use super::{FOLDERS, object};
-use crate::StoreError;
+use crate::{Result, StoreError};
 
 /// The suffix of a temporary file, so that no outside reader takes one for an object.
 const TEMPORARY: &str = "#draft";
@@ -32,7 +32,7 @@ impl LocalBlobStore {
         volume: Arc<dyn Volume>,
         root: &Path,
         keeps_up: Arc<AtomicBool>,
-    ) -> Result<Self, StoreError> {
+    ) -> Result<Self> {
         volume.create_folder(root)?;
         for folder in FOLDERS {
             volume.create_folder(&root.join(folder))?;
@@ -71,7 +71,7 @@ fn unreadable(path: &str, error: io::Error) -> StoreError {
 }
 
 impl BlobStore for LocalBlobStore {
-    fn upload(&self, path: &str) -> Result<Box<dyn Upload>, StoreError> {
+    fn upload(&self, path: &str) -> Result<Box<dyn Upload>> {
         let temporary = self.root.join([path, TEMPORARY].concat());
         // Even an import produces bytes more slowly than normal priority allows.
         let keeps_up = Arc::clone(&self.keeps_up);
@@ -86,7 +86,7 @@ impl BlobStore for LocalBlobStore {
         }))
     }
 
-    fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
+    fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
         let read = || {
             let file = self.volume.open(&self.root.join(path))?;
             if range.start > range.end || range.end > file.bytes()? {
@@ -98,13 +98,13 @@ impl BlobStore for LocalBlobStore {
         read().map_err(|error| unreadable(path, error))
     }
 
-    fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>, StoreError> {
+    fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>> {
         let size = |name: &str| self.volume.open(&self.root.join(name))?.bytes();
         let files = self.names(folder)?.into_iter().filter(|name| !name.ends_with(TEMPORARY));
         files.map(|name| Ok((name.clone(), size(&name)?))).collect()
     }
 
-    fn delete(&self, path: &str) -> Result<(), StoreError> {
+    fn delete(&self, path: &str) -> Result<()> {
         Ok(self.volume.remove(&self.root.join(path))?)
     }
 }
@@ -118,11 +118,11 @@ struct LocalUpload<H> {
 }
 
 impl<H: Fn() -> WritePriority + Send> Upload for LocalUpload<H> {
-    fn write(&mut self, bytes: &[u8]) -> Result<(), StoreError> {
+    fn write(&mut self, bytes: &[u8]) -> Result<()> {
         Ok(self.file.write_all(bytes)?)
     }
 
-    fn finish(mut self: Box<Self>) -> Result<(), StoreError> {
+    fn finish(mut self: Box<Self>) -> Result<()> {
         self.file.flush()?;
         self.volume.rename(self.temporary.as_ref().expect("it is finished once"), &self.path)?;
         self.temporary = None;

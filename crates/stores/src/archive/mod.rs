@@ -36,7 +36,7 @@ use std::sync::{Arc, Mutex, Weak};
 
 pub use blob_store::{BlobStore, Upload};
 pub use catalog::MANIFEST;
-use catalog::{ArchiveCatalog, ArchiveSizes};
+use catalog::{ArchiveSizes, Catalog};
 use folder::LocalBlobStore;
 use meridian_model::query::{Query, QueryAnswer, QueryError};
 use meridian_model::{FoldNumber, Format, FormatRegistry, LogTime, Position, StoreKind, Write};
@@ -49,8 +49,8 @@ use write_buffer::{SpareSegments, WriteBuffer};
 
 use crate::store::writes_of;
 use crate::{
-    AnswerError, Checkpoint, Chunk, Dataset, Medium, QueryMeter, SaveUrgency, ScrubThrottle, Store,
-    StoreError, StoreSpec, assert_follows, lock,
+    AnswerResult, Checkpoint, Chunk, Dataset, Medium, QueryMeter, Result, SaveUrgency,
+    ScrubThrottle, Store, StoreError, StoreSpec, assert_follows, lock,
 };
 
 const FORMAT: Format = Format::Store(StoreKind::Archive);
@@ -75,7 +75,7 @@ pub(crate) struct Archive {
 #[derive(Default)]
 struct ArchiveWriter {
     /// Every catalog that a reader may still be using.
-    published: Vec<Weak<ArchiveCatalog>>,
+    published: Vec<Weak<Catalog>>,
     /// Some objects or pages may have been kept only for the readers of an old catalog.
     has_orphans: bool,
     incoming: Option<ArchiveRestore>,
@@ -85,9 +85,9 @@ struct ArchiveWriter {
 #[derive(Default)]
 struct ArchiveState {
     /// The catalog in the durable manifest.
-    saved: Arc<ArchiveCatalog>,
+    saved: Arc<Catalog>,
     /// The same, or one with an unsaved import. `None` during an import or a restore.
-    current: Option<Arc<ArchiveCatalog>>,
+    current: Option<Arc<Catalog>>,
     unsaved: WriteBuffer,
     spares: SpareSegments,
     applied: Watermark,
@@ -100,14 +100,14 @@ struct ArchiveState {
 }
 
 impl ArchiveState {
-    fn new(saved: Arc<ArchiveCatalog>, serving: bool) -> Self {
+    fn new(saved: Arc<Catalog>, serving: bool) -> Self {
         let (applied, time, current) = (saved.mark, saved.time, serving.then(|| saved.clone()));
         Self { saved, current, applied, time, save_began: time, ..Self::default() }
     }
 }
 
 impl ArchiveWriter {
-    fn publish(&mut self, catalog: ArchiveCatalog) -> Arc<ArchiveCatalog> {
+    fn publish(&mut self, catalog: Catalog) -> Arc<Catalog> {
         let catalog = Arc::new(catalog);
         self.published.retain(|old| old.strong_count() > 0);
         self.published.push(Arc::downgrade(&catalog));
@@ -115,7 +115,7 @@ impl ArchiveWriter {
     }
 
     /// Deletes the files in `folders` that no live catalog lists.
-    fn remove_orphans(&self, blobs: &dyn BlobStore, folders: &[&str]) -> Result<(), StoreError> {
+    fn remove_orphans(&self, blobs: &dyn BlobStore, folders: &[&str]) -> Result<()> {
         let in_use: Vec<_> = self.published.iter().filter_map(Weak::upgrade).collect();
         for folder in folders {
             let mut orphans = blobs.list(folder)?;
@@ -127,7 +127,7 @@ impl ArchiveWriter {
         Ok(())
     }
 
-    fn remove_all_orphans(&mut self, blobs: &dyn BlobStore) -> Result<(), StoreError> {
+    fn remove_all_orphans(&mut self, blobs: &dyn BlobStore) -> Result<()> {
         self.has_orphans = self.published.iter().filter(|it| it.strong_count() > 0).count() > 1;
         self.remove_orphans(blobs, &FOLDERS)
     }
@@ -143,7 +143,7 @@ pub(crate) fn describe_format(formats: &mut impl FormatRegistry) {
 }
 
 impl Archive {
-    pub(crate) fn open(spec: &StoreSpec, medium: Medium<'_>) -> Result<Self, StoreError> {
+    pub(crate) fn open(spec: &StoreSpec, medium: Medium<'_>) -> Result<Self> {
         match medium {
             Medium::Folder(folder) => {
                 let keeps_up = Arc::default();
@@ -155,17 +155,17 @@ impl Archive {
         }
     }
 
-    pub(crate) fn on(blobs: Arc<dyn BlobStore>, spec: &StoreSpec) -> Result<Self, StoreError> {
+    pub(crate) fn on(blobs: Arc<dyn BlobStore>, spec: &StoreSpec) -> Result<Self> {
         let (sizes, mut writer) = (ArchiveSizes::new(&spec.tuning), ArchiveWriter::default());
         let mut files = blobs.list("")?;
         // A manifest always precedes other files, so a lost one cannot make them look like orphans.
         if !files.keys().any(|path| FOLDERS.iter().any(|folder| path.starts_with(folder)))
             && !files.contains_key(catalog::MANIFEST)
         {
-            ArchiveCatalog::default().commit(&*blobs, sizes)?;
+            Catalog::default().commit(&*blobs, sizes)?;
             files = blobs.list("")?;
         }
-        let live = ArchiveState::new(writer.publish(ArchiveCatalog::load(&*blobs, &files)?), true);
+        let live = ArchiveState::new(writer.publish(Catalog::load(&*blobs, &files)?), true);
         writer.remove_all_orphans(&*blobs)?;
         let (writer, live, keeps_up) = (writer.into(), live.into(), Arc::default());
         Ok(Self { blobs, spec: spec.clone(), sizes, writer, live, keeps_up })
@@ -175,9 +175,9 @@ impl Archive {
     fn replace(
         &self,
         writer: &mut ArchiveWriter,
-        mut catalog: ArchiveCatalog,
+        mut catalog: Catalog,
         serving: bool,
-    ) -> Result<(), StoreError> {
+    ) -> Result<()> {
         writer.merges.clear();
         self.keeps_up.store(false, Ordering::Relaxed);
         catalog.commit(&*self.blobs, self.sizes)?;
@@ -187,11 +187,11 @@ impl Archive {
 }
 
 impl Store for Archive {
-    fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<(), StoreError> {
+    fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<()> {
         let (mut writer, mark) = (lock(&self.writer), self.applied());
         assert_eq!(mark.position, Position::ZERO, "only an empty log imports");
         done.store(0, Ordering::Relaxed);
-        let mut catalog = ArchiveCatalog::empty(mark);
+        let mut catalog = Catalog::empty(mark);
         self.replace(&mut writer, catalog.clone(), false)?;
         let mut entities = dataset.entities(self.spec.buckets).peekable();
         let mut spares = SpareSegments::default();
@@ -212,7 +212,7 @@ impl Store for Archive {
         Ok(())
     }
 
-    fn apply(&self, first: FoldNumber, batches: &[FeedBatch]) -> Result<(), StoreError> {
+    fn apply(&self, first: FoldNumber, batches: &[FeedBatch]) -> Result<()> {
         for (batch, nth) in batches.iter().zip(0..) {
             let live = &mut *lock(&self.live);
             assert!(live.current.is_some(), "nothing is applied half way through a restore");
@@ -239,7 +239,7 @@ impl Store for Archive {
         self.spec.tuning.urgency(live.unsaved_bytes, live.time - live.save_began, live.imported)
     }
 
-    fn save(&self) -> Result<(), StoreError> {
+    fn save(&self) -> Result<()> {
         let (mut writer, mut live) = (lock(&self.writer), lock(&self.live));
         let Some(mut catalog) = live.current.as_deref().cloned() else { return Ok(()) };
         (catalog.mark, catalog.time) = (live.applied, live.time);
@@ -264,12 +264,7 @@ impl Store for Archive {
         }
     }
 
-    fn answer_under(
-        &self,
-        meter: &QueryMeter,
-        at: Position,
-        query: &Query,
-    ) -> Result<QueryAnswer, AnswerError> {
+    fn answer_under(&self, meter: &QueryMeter, at: Position, query: &Query) -> AnswerResult {
         let live = lock(&self.live);
         let catalog = live.current.clone().filter(|_| at <= live.applied.position);
         let (catalog, unsaved) = (catalog.ok_or(QueryError::Unavailable)?, live.unsaved.clone());
@@ -286,19 +281,19 @@ impl Store for Archive {
         }
     }
 
-    fn checkpoint(&self) -> Result<Option<Box<dyn Checkpoint>>, StoreError> {
+    fn checkpoint(&self) -> Result<Option<Box<dyn Checkpoint>>> {
         let live = lock(&self.live);
         let (blobs, chunk_bytes) = (Arc::clone(&self.blobs), self.spec.tuning.chunk_bytes);
         let saved = live.current.is_some().then(|| Arc::clone(&live.saved));
         Ok(saved.map(|saved| Box::new(ArchiveExport::new(blobs, saved, chunk_bytes)) as _))
     }
 
-    fn restore(&self, chunk: &Chunk) -> Result<(), StoreError> {
+    fn restore(&self, chunk: &Chunk) -> Result<()> {
         let mut writer = lock(&self.writer);
         let (mut incoming, piece) = (writer.incoming.take(), ChunkBody::unpack(chunk)?);
         if chunk.number == 0 {
             incoming = Some(ArchiveRestore::default());
-            self.replace(&mut writer, ArchiveCatalog::default(), false)?;
+            self.replace(&mut writer, Catalog::default(), false)?;
         }
         let incoming = incoming.filter(|incoming| incoming.chunks == chunk.number);
         let mut incoming = incoming.ok_or(StoreError::BadCheckpoint)?;
@@ -309,7 +304,7 @@ impl Store for Archive {
         Ok(())
     }
 
-    fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<(), StoreError> {
+    fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<()> {
         // Holding a catalog keeps its files, so a catalog is held for only one file at a time.
         for nth in 0.. {
             let catalog = Arc::clone(&lock(&self.live).saved);

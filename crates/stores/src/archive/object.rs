@@ -13,7 +13,7 @@ use super::blob_store::{BlobStore, damaged};
 use super::columns::{ArchiveRow, COLUMNS, ColumnChunks};
 use super::file::{FileRef, PartChecksum};
 use super::postings::GroupNumber;
-use crate::StoreError;
+use crate::Result;
 
 pub(super) const FOLDER: &str = "objects";
 
@@ -57,7 +57,7 @@ impl ObjectMeta {
         self.last_position == Position::ZERO
     }
 
-    pub(super) fn directory(&self, blobs: &dyn BlobStore) -> Result<Vec<RowGroupMeta>, StoreError> {
+    pub(super) fn directory(&self, blobs: &dyn BlobStore) -> Result<Vec<RowGroupMeta>> {
         self.file.unseal(blobs, self.directory.clone(), self.directory_hash)
     }
 
@@ -69,7 +69,7 @@ impl ObjectMeta {
         first: &str,
         end: Option<&str>,
         visit: impl FnMut(ArchiveRow<'_>),
-    ) -> Result<(), StoreError> {
+    ) -> Result<()> {
         let path = &self.file.path;
         let length: u64 = group.lengths.into_iter().map(u64::from).sum();
         let mut bytes = blobs.read(path, group.offset..group.offset.saturating_add(length))?;

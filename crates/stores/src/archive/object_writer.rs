@@ -14,7 +14,7 @@ use super::object::{ObjectMeta, RowGroupMeta};
 use super::postings::{GroupNumber, GroupPosting, PostingHash};
 use super::row_group::RowGroupBuilder;
 use super::write_buffer::{BufferedWrite, WriteBuffer};
-use crate::StoreError;
+use crate::Result;
 
 const ENCODES: &str = "any write can be encoded in memory";
 
@@ -35,7 +35,7 @@ impl<'a> ObjectWriter<'a> {
         writes: &'a WriteBuffer,
         first: GroupNumber,
         ArchiveSizes { group_bytes, .. }: ArchiveSizes,
-    ) -> Result<Option<Self>, StoreError> {
+    ) -> Result<Option<Self>> {
         let Some((first_position, last_position)) = writes.positions() else { return Ok(None) };
         // Another version of the library may encode the same writes as other bytes.
         let source = codec::fingerprint(&(writes.fingerprint(), group_bytes, DEFAULT_CREATED_BY));
@@ -58,7 +58,7 @@ impl<'a> ObjectWriter<'a> {
     pub(super) fn write(
         mut self,
         names: &mut AttributeBits,
-    ) -> Result<(ObjectMeta, Vec<GroupPosting>), StoreError> {
+    ) -> Result<(ObjectMeta, Vec<GroupPosting>)> {
         let (mut sorted, mut rows) = (self.writes.sorted().peekable(), Vec::new());
         while sorted.peek().is_some() {
             let mut bytes = 0;
@@ -84,11 +84,7 @@ impl<'a> ObjectWriter<'a> {
         Ok((object, postings))
     }
 
-    fn write_group(
-        &mut self,
-        rows: &[BufferedWrite<'_>],
-        names: &mut AttributeBits,
-    ) -> Result<(), StoreError> {
+    fn write_group(&mut self, rows: &[BufferedWrite<'_>], names: &mut AttributeBits) -> Result<()> {
         let (columns, offset) = (self.split(rows, names), self.file.bytes_written());
         let metadata = columns.write(&mut self.file).expect(ENCODES);
         self.file.flush().expect(ENCODES);

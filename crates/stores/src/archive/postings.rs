@@ -15,7 +15,7 @@ use super::FORMAT;
 use super::blob_store::{BlobStore, Upload};
 use super::file::{FileRef, PartChecksum};
 use super::names::AttributeMask;
-use crate::StoreError;
+use crate::Result;
 
 pub(super) const FOLDER: &str = "index";
 
@@ -89,7 +89,7 @@ pub(super) struct PostingRun {
 }
 
 impl PostingRun {
-    pub(super) fn open(blobs: &dyn BlobStore, header: RunHeader) -> Result<Self, StoreError> {
+    pub(super) fn open(blobs: &dyn BlobStore, header: RunHeader) -> Result<Self> {
         let range = header.fences_at..header.file.bytes;
         Ok(Self { fences: header.file.unseal(blobs, range, header.fences_hash)?, header })
     }
@@ -100,15 +100,15 @@ impl PostingRun {
         object: &FileRef,
         groups: Range<GroupNumber>,
         mut postings: Vec<GroupPosting>,
-        block_postings: usize,
-    ) -> Result<Self, StoreError> {
+        block_len: usize,
+    ) -> Result<Self> {
         postings.sort_unstable_by_key(GroupPosting::order);
         postings.dedup_by(|duplicate, kept| {
             let same = duplicate.order() == kept.order();
             kept.touched.add(if same { duplicate.touched } else { AttributeMask::NOTHING });
             same
         });
-        let mut writer = RunWriter::new(blobs, groups, 0, &[object], block_postings)?;
+        let mut writer = RunWriter::new(blobs, groups, 0, &[object], block_len)?;
         postings.into_iter().try_for_each(|posting| writer.push(posting))?;
         writer.finish()
     }
@@ -119,7 +119,7 @@ impl PostingRun {
         blobs: &'a dyn BlobStore,
         key: PostingHash,
         groups: Range<GroupNumber>,
-    ) -> impl DoubleEndedIterator<Item = Result<GroupPosting, StoreError>> + 'a {
+    ) -> impl DoubleEndedIterator<Item = Result<GroupPosting>> + 'a {
         let own = &self.header.groups;
         let wanted = (key, groups.start.max(own.start))..(key, groups.end.min(own.end));
         let start = self.fences.partition_point(|fence| fence.first <= wanted.start);
@@ -131,7 +131,7 @@ impl PostingRun {
         })
     }
 
-    fn block(&self, blobs: &dyn BlobStore, block: usize) -> Result<Vec<GroupPosting>, StoreError> {
+    fn block(&self, blobs: &dyn BlobStore, block: usize) -> Result<Vec<GroupPosting>> {
         let (file, fence) = (&self.header.file, &self.fences[block]);
         let end = self.fences.get(block + 1).map_or(self.header.fences_at, |next| next.offset);
         let mut postings: Vec<GroupPosting> = file.unseal(blobs, fence.offset..end, fence.hash)?;
@@ -161,12 +161,12 @@ impl RunMerge {
     pub(super) fn begin(
         blobs: &dyn BlobStore,
         runs: &[Arc<PostingRun>; FAN_IN],
-        block_postings: usize,
-    ) -> Result<Self, StoreError> {
+        block_len: usize,
+    ) -> Result<Self> {
         let (first, last) = (&runs[0].header, &runs[FAN_IN - 1].header);
         let (groups, tier) = (first.groups.start..last.groups.end, first.tier.saturating_add(1));
         let sources = runs.each_ref().map(|run| &run.header.file);
-        let writer = RunWriter::new(blobs, groups, tier, &sources, block_postings)?;
+        let writer = RunWriter::new(blobs, groups, tier, &sources, block_len)?;
         let input = |run: Arc<PostingRun>| MergeInput {
             unread: 0..run.fences.len(),
             run,
@@ -176,11 +176,7 @@ impl RunMerge {
     }
 
     /// Moves at most this many postings. Returns whether the merge is complete.
-    pub(super) fn step(
-        &mut self,
-        blobs: &dyn BlobStore,
-        postings: usize,
-    ) -> Result<bool, StoreError> {
+    pub(super) fn step(&mut self, blobs: &dyn BlobStore, postings: usize) -> Result<bool> {
         for _ in 0..postings {
             for MergeInput { run, unread, block } in &mut self.inputs {
                 if block.as_slice().is_empty()
@@ -199,7 +195,7 @@ impl RunMerge {
         Ok(false)
     }
 
-    pub(super) fn finish(self) -> Result<PostingRun, StoreError> {
+    pub(super) fn finish(self) -> Result<PostingRun> {
         self.writer.finish()
     }
 }
@@ -208,7 +204,7 @@ struct RunWriter {
     run: PostingRun,
     upload: Box<dyn Upload>,
     block: Vec<GroupPosting>,
-    block_postings: usize,
+    block_len: usize,
 }
 
 impl RunWriter {
@@ -217,24 +213,24 @@ impl RunWriter {
         groups: Range<GroupNumber>,
         tier: u8,
         sources: &[&FileRef],
-        block_postings: usize,
-    ) -> Result<Self, StoreError> {
-        let source = xxh3_64(&codec::encode(&(sources, block_postings)));
+        block_len: usize,
+    ) -> Result<Self> {
+        let source = xxh3_64(&codec::encode(&(sources, block_len)));
         let (file, fences_at, fences_hash) = Default::default();
         let mut header = RunHeader { file, groups, tier, source, fences_at, fences_hash };
         header.file.path = header.path();
         let upload = blobs.upload(&header.file.path)?;
         let run = PostingRun { header, fences: Vec::new() };
-        Ok(Self { run, upload, block: Vec::new(), block_postings })
+        Ok(Self { run, upload, block: Vec::new(), block_len })
     }
 
-    fn push(&mut self, posting: GroupPosting) -> Result<(), StoreError> {
+    fn push(&mut self, posting: GroupPosting) -> Result<()> {
         self.block.push(posting);
-        if self.block.len() >= self.block_postings { self.end_block() } else { Ok(()) }
+        if self.block.len() >= self.block_len { self.end_block() } else { Ok(()) }
     }
 
     /// Hashes are delta-encoded, which halves their size.
-    fn end_block(&mut self) -> Result<(), StoreError> {
+    fn end_block(&mut self) -> Result<()> {
         let Some(first) = self.block.first().map(GroupPosting::order) else { return Ok(()) };
         let mut before = first.0;
         for posting in &mut self.block {
@@ -247,12 +243,12 @@ impl RunWriter {
         self.write(&bytes)
     }
 
-    fn write(&mut self, bytes: &[u8]) -> Result<(), StoreError> {
+    fn write(&mut self, bytes: &[u8]) -> Result<()> {
         self.run.header.file.extend(bytes);
         self.upload.write(bytes)
     }
 
-    fn finish(mut self) -> Result<PostingRun, StoreError> {
+    fn finish(mut self) -> Result<PostingRun> {
         self.end_block()?;
         self.run.header.fences_at = self.run.header.file.bytes;
         let fences = codec::seal(FORMAT, &self.run.fences);

@@ -10,22 +10,22 @@ use meridian_model::query::{QueryAnswer, QueryError};
 use meridian_model::{Key, Name, Position, Selection, Value, ValueRef, Write, limits};
 
 use super::blob_store::{BlobStore, damaged};
-use super::catalog::ArchiveCatalog;
+use super::catalog::Catalog;
 use super::names::{AttributeBits, AttributeMask};
 use super::object::RowGroupMeta;
 use super::postings::{GroupNumber, GroupPosting, PostingHash};
 use super::write_buffer::{BufferedWrite, WriteBuffer};
 use crate::answers::{self, GetBuilder, SelectedNames};
-use crate::{AnswerError, ITEM_WORK, LOOKUP_WORK, QueryMeter, StoreError};
+use crate::{AnswerResult, ITEM_WORK, LOOKUP_WORK, QueryMeter, Result};
 
 /// The work charged for each stored byte of a row group that is decoded.
 const DECODING_WORK: usize = 4;
 
-type HistoryChange = Result<(Position, Write), AnswerError>;
+type HistoryChange = AnswerResult<(Position, Write)>;
 
 pub(super) struct ArchiveSnapshot<'a> {
     pub(super) blobs: &'a dyn BlobStore,
-    pub(super) catalog: Arc<ArchiveCatalog>,
+    pub(super) catalog: Arc<Catalog>,
     pub(super) unsaved: WriteBuffer,
     pub(super) at: Position,
     pub(super) meter: &'a QueryMeter,
@@ -37,7 +37,7 @@ impl ArchiveSnapshot<'_> {
         entity: &str,
         after: Option<Position>,
         limit: u32,
-    ) -> Result<QueryAnswer, AnswerError> {
+    ) -> AnswerResult {
         let mut lookup = EntityLookup::new(self, entity, after)?;
         let saved = lookup.postings().flat_map(|posting| {
             match posting.map_err(Into::into).and_then(|posting| lookup.writes(posting.group)) {
@@ -60,7 +60,7 @@ impl ArchiveSnapshot<'_> {
         Ok(QueryAnswer::History { changes, more: false })
     }
 
-    pub(super) fn get(&self, asked: &[(Key, Selection)]) -> Result<QueryAnswer, AnswerError> {
+    pub(super) fn get(&self, asked: &[(Key, Selection)]) -> AnswerResult {
         answers::charge_for_names(self.meter, asked)?;
         let mut found = GetBuilder::new(self.meter, asked.len());
         for (nth, (entity, selection)) in asked.iter().enumerate() {
@@ -80,7 +80,7 @@ impl ArchiveSnapshot<'_> {
         &'a self,
         entity: &'a str,
         selection: &'a Selection,
-    ) -> Result<StateBuilder<'a>, AnswerError> {
+    ) -> AnswerResult<StateBuilder<'a>> {
         let mut state =
             StateBuilder::new(&self.catalog.names, SelectedNames::new(selection), self.meter);
         state.add_earlier(self.unsaved_of(entity, None)?)?;
@@ -115,7 +115,7 @@ impl ArchiveSnapshot<'_> {
     }
 
     /// The only row group of the import that could hold `entity`.
-    fn imported_group(&self, entity: &str) -> Result<Option<GroupNumber>, StoreError> {
+    fn imported_group(&self, entity: &str) -> Result<Option<GroupNumber>> {
         let objects = self.catalog.imported();
         let earlier = &objects[..objects.partition_point(|it| *it.first_entity <= *entity)];
         let Some(object) = earlier.last() else { return Ok(None) };
@@ -147,9 +147,7 @@ impl<'a> EntityLookup<'a> {
         Ok(Self { snapshot, entity, after, directory: None })
     }
 
-    fn postings(
-        &self,
-    ) -> impl DoubleEndedIterator<Item = Result<GroupPosting, StoreError>> + use<'a> {
+    fn postings(&self) -> impl DoubleEndedIterator<Item = Result<GroupPosting>> + use<'a> {
         let ArchiveSnapshot { blobs, catalog, at, .. } = self.snapshot;
         let objects = &catalog.objects;
         let edge = |nth: usize| objects.get(nth).map_or(catalog.groups(), |it| it.groups.start);
@@ -164,7 +162,7 @@ impl<'a> EntityLookup<'a> {
         imported.chain(catalog.runs.iter().flat_map(move |run| run.find(*blobs, key, start..end)))
     }
 
-    fn writes(&mut self, number: GroupNumber) -> Result<Vec<(Position, Write)>, AnswerError> {
+    fn writes(&mut self, number: GroupNumber) -> AnswerResult<Vec<(Position, Write)>> {
         let ArchiveSnapshot { blobs, catalog, at, meter, .. } = self.snapshot;
         let nth = catalog.objects.partition_point(|object| object.groups.end <= number);
         let object = &catalog.objects[nth];
@@ -222,7 +220,7 @@ impl<'a> StateBuilder<'a> {
     fn add_earlier(
         &mut self,
         writes: impl DoubleEndedIterator<Item = HistoryChange>,
-    ) -> Result<(), AnswerError> {
+    ) -> AnswerResult<()> {
         for change in writes.rev() {
             let (version, write) = change?;
             for (name, value) in write.changes.iter() {

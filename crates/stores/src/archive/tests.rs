@@ -16,7 +16,7 @@ use rand_pcg::Pcg64Mcg;
 use super::blob_store::Upload;
 use super::*;
 use crate::common::{self, first_entity, get_all, restore};
-use crate::{MemoryDisk, Tuning};
+use crate::{AnswerError, MemoryDisk, Tuning};
 
 fn spec(tuning: Tuning) -> StoreSpec {
     common::spec(StoreKind::Archive, tuning)
@@ -46,6 +46,13 @@ fn history(entity: &str, after: Option<u64>, limit: u32) -> Query {
 
 fn get(archive: &Archive, entity: &str, at: Position) -> EntityState {
     first_entity(archive, at, &get_all(entity))
+}
+
+fn writes_to(archive: &Archive, entity: &str, at: Position) -> u64 {
+    match archive.answer(at, &history(entity, None, 100)) {
+        Ok(QueryAnswer::History { changes, .. }) => changes.len() as u64,
+        other => panic!("{other:?} does not answer a history"),
+    }
 }
 
 fn objects(disk: &MemoryDisk) -> BTreeMap<String, Bytes> {
@@ -116,13 +123,12 @@ fn a_crashed_save_leaves_nothing_behind() {
 #[test]
 fn a_temporary_file_on_a_real_disk_is_removed() {
     let folder = tempfile::tempdir().unwrap();
-    let open = || Archive::open(&spec(Tuning::tiny()), Medium::Folder(folder.path())).unwrap();
-    let archive = open();
+    let archive = Archive::open(&spec(Tuning::tiny()), Medium::Folder(folder.path())).unwrap();
     save(&archive, shipments(0..5)).unwrap();
     std::mem::forget(archive.blobs.upload("objects/cut-short.parquet").unwrap());
     let count = || fs::read_dir(folder.path().join(object::FOLDER)).unwrap().count();
     assert_eq!(count(), 2);
-    open();
+    Archive::open(&spec(Tuning::tiny()), Medium::Folder(folder.path())).unwrap();
     assert_eq!(count(), 1);
 }
 
@@ -355,10 +361,7 @@ fn a_long_merge_is_spread_over_saves_and_a_restart_begins_it_again() {
     let mut archive = open(&disk).unwrap();
     for round in 1..=100 {
         save(&archive, (0..100).map(|n| set(&format!("shipment/{n}"), "weight", round))).unwrap();
-        let answer = archive.answer(archive.applied().position, &history("shipment/7", None, 100));
-        assert!(
-            matches!(answer, Ok(QueryAnswer::History { changes, .. }) if changes.len() as i64 == round)
-        );
+        assert_eq!(writes_to(&archive, "shipment/7", archive.applied().position), round as u64);
         waited += lock(&archive.writer).merges.len();
         if round == 70 {
             assert!(lock(&archive.writer).merges.contains_key(&2));
@@ -392,10 +395,7 @@ fn a_folder_may_be_killed_or_lose_power_at_any_step_and_again_as_it_reopens() {
         let Watermark { fold, position } = archive.saved();
         assert!(fold.0 as usize >= at_least, "a save was lost");
         archive.scrub(&mut |_| true).unwrap();
-        let changes = archive.answer(position, &history("shipment/0", None, 100)).unwrap();
-        assert!(
-            matches!(changes, QueryAnswer::History { changes, .. } if changes.len() as u64 == fold.0)
-        );
+        assert_eq!(writes_to(&archive, "shipment/0", position), fold.0);
         (volume, fold.0 as usize)
     };
     for (step, state) in volume.states().into_iter().enumerate() {

@@ -9,13 +9,13 @@ use serde::{Deserialize, Serialize};
 
 use super::FORMAT;
 use super::blob_store::{BlobStore, Upload};
-use super::catalog::ArchiveCatalog;
+use super::catalog::Catalog;
 use super::file::FileRef;
 use super::names::AttributeBits;
 use super::object::ObjectMeta;
 use super::postings::{PostingRun, RunHeader};
-use crate::StoreError::{self, BadCheckpoint};
-use crate::{Checkpoint, Chunk};
+use crate::StoreError::BadCheckpoint;
+use crate::{Checkpoint, Chunk, Result};
 
 /// A chunk's contents, after its number.
 #[derive(Serialize, Deserialize)]
@@ -26,7 +26,7 @@ pub(super) enum ChunkBody {
 }
 
 impl ChunkBody {
-    pub(super) fn unpack(chunk: &Chunk) -> Result<Self, StoreError> {
+    pub(super) fn unpack(chunk: &Chunk) -> Result<Self> {
         let (number, piece): (u64, Self) =
             codec::unseal(FORMAT, &chunk.data).map_err(|_| BadCheckpoint)?;
         let agrees = number == chunk.number && chunk.last == matches!(piece, Self::End(..));
@@ -52,7 +52,7 @@ impl TransferFile {
 pub(super) struct ArchiveExport {
     blobs: Arc<dyn BlobStore>,
     /// Holding the catalog keeps its files from being deleted.
-    catalog: Arc<ArchiveCatalog>,
+    catalog: Arc<Catalog>,
     chunk_bytes: usize,
     chunks: u64,
     parts: usize,
@@ -63,14 +63,14 @@ pub(super) struct ArchiveExport {
 impl ArchiveExport {
     pub(super) fn new(
         blobs: Arc<dyn BlobStore>,
-        catalog: Arc<ArchiveCatalog>,
+        catalog: Arc<Catalog>,
         chunk_bytes: usize,
     ) -> Self {
         Self { blobs, catalog, chunk_bytes, chunks: 0, parts: 0, sent: FileRef::default() }
     }
 
-    fn next_piece(&mut self) -> Result<ChunkBody, StoreError> {
-        let ArchiveCatalog { mark, time, names, objects, runs, .. } = &*self.catalog;
+    fn next_piece(&mut self) -> Result<ChunkBody> {
+        let Catalog { mark, time, names, objects, runs, .. } = &*self.catalog;
         let part = match self.parts.checked_sub(objects.len()).map(|run| runs.get(run)) {
             None => TransferFile::Object(Arc::clone(&objects[self.parts])),
             Some(Some(run)) => TransferFile::Run(run.header.clone()),
@@ -89,7 +89,7 @@ impl Checkpoint for ArchiveExport {
         self.catalog.mark
     }
 
-    fn next_chunk(&mut self) -> Result<Chunk, StoreError> {
+    fn next_chunk(&mut self) -> Result<Chunk> {
         let (number, piece) = (self.chunks, self.next_piece()?);
         self.chunks += 1;
         let last = matches!(piece, ChunkBody::End(..));
@@ -100,7 +100,7 @@ impl Checkpoint for ArchiveExport {
 #[derive(Default)]
 pub(super) struct ArchiveRestore {
     pub(super) chunks: u64,
-    catalog: ArchiveCatalog,
+    catalog: Catalog,
     /// The file that is arriving, and its size and checksum so far.
     file: Option<(Box<dyn Upload>, FileRef)>,
 }
@@ -111,15 +111,12 @@ impl ArchiveRestore {
         &mut self,
         blobs: &dyn BlobStore,
         piece: ChunkBody,
-    ) -> Result<Option<ArchiveCatalog>, StoreError> {
+    ) -> Result<Option<Catalog>> {
         self.chunks += 1;
+        let is_whole = self.file.is_none() && self.catalog.indexed() == self.catalog.groups();
         match piece {
             ChunkBody::Of(part, bytes) => self.receive(blobs, part, &bytes).map(|()| None),
-            ChunkBody::End(..)
-                if self.file.is_some() || self.catalog.indexed() != self.catalog.groups() =>
-            {
-                Err(BadCheckpoint)
-            }
+            ChunkBody::End(..) if !is_whole => Err(BadCheckpoint),
             ChunkBody::End(mark, time, names) => {
                 let mut catalog = std::mem::take(&mut self.catalog);
                 (catalog.mark, catalog.time, catalog.names) = (mark, time, names);
@@ -128,12 +125,7 @@ impl ArchiveRestore {
         }
     }
 
-    fn receive(
-        &mut self,
-        blobs: &dyn BlobStore,
-        part: TransferFile,
-        bytes: &[u8],
-    ) -> Result<(), StoreError> {
+    fn receive(&mut self, blobs: &dyn BlobStore, part: TransferFile, bytes: &[u8]) -> Result<()> {
         // The path is recomputed here, so that a chunk cannot choose where it is written.
         let (path, groups, next) = match &part {
             TransferFile::Object(object) => (object.path(), &object.groups, self.catalog.groups()),
@@ -144,7 +136,7 @@ impl ArchiveRestore {
         }
         let (mut upload, mut arrived) = match self.file.take() {
             Some(begun) => begun,
-            None => (blobs.upload(&path)?, FileRef::empty(path)),
+            None => (blobs.upload(&path)?, FileRef { path, ..FileRef::default() }),
         };
         upload.write(bytes)?;
         arrived.extend(bytes);

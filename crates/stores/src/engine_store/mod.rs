@@ -13,9 +13,9 @@ pub(crate) mod parts;
 pub(crate) mod transfer;
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard};
+use std::sync::{Arc, Mutex, RwLock};
 
-use meridian_model::query::{Query, QueryAnswer, QueryError};
+use meridian_model::query::{Query, QueryError};
 use meridian_model::{FoldNumber, LogTime, Position, codec};
 use meridian_protocol::records::{FeedBatch, Watermark};
 use meridian_storage::engine::{CompactionFilterFactory, Engine};
@@ -24,8 +24,8 @@ pub(crate) use transfer::EngineExport;
 use transfer::EngineRestore;
 
 use crate::{
-    AnswerError, Checkpoint, Chunk, Dataset, QueryMeter, SaveUrgency, ScrubThrottle, Store,
-    StoreError, StoreSpec, TimeIndex, Tuning, assert_follows, lock,
+    AnswerResult, Checkpoint, Chunk, Dataset, QueryMeter, Result, SaveUrgency, ScrubThrottle,
+    Store, StoreError, StoreSpec, TimeIndex, Tuning, assert_follows, lock, read, write,
 };
 
 /// How one kind of store lays itself out in rows.
@@ -36,17 +36,17 @@ pub trait Schema: Sized + Send + Sync + 'static {
     const PART_BYTES: Option<usize> = None;
 
     /// `engine` is empty, or holds the rows of a save.
-    fn open(engine: Arc<dyn Engine>, spec: &StoreSpec) -> Result<Self, StoreError>;
+    fn open(engine: Arc<dyn Engine>, spec: &StoreSpec) -> Result<Self>;
 
     /// Fills an empty engine. To bound its memory it may call [`Engine::load`].
-    fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<(), StoreError>;
+    fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<()>;
 
     /// Must not change answers at earlier positions, even half way through. Readers are already
     /// limited to `horizon`.
-    fn apply(&self, batch: &FeedBatch, horizon: Horizon) -> Result<(), StoreError>;
+    fn apply(&self, batch: &FeedBatch, horizon: Horizon) -> Result<()>;
 
     /// Writes any buffered rows to the engine, before a save or a checkpoint.
-    fn seal(&self) -> Result<(), StoreError> {
+    fn seal(&self) -> Result<()> {
         Ok(())
     }
 
@@ -73,7 +73,7 @@ pub trait Schema: Sized + Send + Sync + 'static {
 
     /// `view.at` was within the horizon when the call began. Call [`QueryView::check`] after
     /// starting the last read, in case the horizon has passed it since.
-    fn answer(&self, view: &QueryView<'_>, query: &Query) -> Result<QueryAnswer, AnswerError>;
+    fn answer(&self, view: &QueryView<'_>, query: &Query) -> AnswerResult;
 }
 
 /// The MVCC garbage-collection horizon.
@@ -173,22 +173,15 @@ pub struct EngineStore<S> {
 }
 
 impl<S: Schema> EngineStore<S> {
-    pub fn open(engine: Arc<dyn Engine>, spec: &StoreSpec) -> Result<Self, StoreError> {
+    pub fn open(engine: Arc<dyn Engine>, spec: &StoreSpec) -> Result<Self> {
         let metadata = engine.recovered_metadata();
-        let header: StoreHeader = metadata.map_or(Ok(StoreHeader::default()), |metadata| {
-            codec::unseal(spec.format(), &metadata)
-        })?;
+        let header = metadata.map(|sealed| codec::unseal(spec.format(), &sealed)).transpose()?;
+        let header: StoreHeader = header.unwrap_or_default();
         if !header.is_valid {
             engine.clear(&codec::seal(spec.format(), &header))?;
         }
-        let store = Self {
-            engine,
-            spec: spec.clone(),
-            saving: Mutex::default(),
-            writer: Mutex::default(),
-            schema: RwLock::new(None),
-            progress: Mutex::default(),
-        };
+        let (saving, writer, schema, progress) = Default::default();
+        let store = Self { engine, spec: spec.clone(), saving, writer, schema, progress };
         store.resume(&mut lock(&store.writer), header)?;
         Ok(store)
     }
@@ -197,16 +190,8 @@ impl<S: Schema> EngineStore<S> {
         lock(&self.writer).header.clone()
     }
 
-    fn schema(&self) -> RwLockReadGuard<'_, Option<S>> {
-        self.schema.read().expect("no writer panics")
-    }
-
-    fn set_schema(&self, schema: Option<S>) {
-        *self.schema.write().expect("no writer panics") = schema;
-    }
-
     /// Starts serving rows that are saved with `header`.
-    fn resume(&self, writer: &mut StoreWriter, header: StoreHeader) -> Result<(), StoreError> {
+    fn resume(&self, writer: &mut StoreWriter, header: StoreHeader) -> Result<()> {
         let schema = S::open(Arc::clone(&self.engine), &self.spec)?;
         let (mark, horizon) = (header.mark, header.horizon());
         if let Some(factory) = schema.compaction_filter(horizon) {
@@ -216,13 +201,13 @@ impl<S: Schema> EngineStore<S> {
             SharedProgress { applied: mark, horizon, saved: mark, urgency: SaveUrgency::NotNeeded };
         let header = StoreHeader { is_valid: true, ..header };
         *writer = StoreWriter { sealed_at: header.time, header, incoming: None };
-        self.set_schema(Some(schema));
+        *write(&self.schema) = Some(schema);
         Ok(())
     }
 
     /// Stops serving and drops every row. A restart will now resume at `mark`, whose position is 0.
-    fn empty(&self, mark: Watermark) -> Result<(), StoreError> {
-        self.set_schema(None);
+    fn empty(&self, mark: Watermark) -> Result<()> {
+        *write(&self.schema) = None;
         let header = StoreHeader { mark, ..StoreHeader::default() };
         self.engine.clear(&codec::seal(self.spec.format(), &header))?;
         *lock(&self.progress) =
@@ -231,13 +216,8 @@ impl<S: Schema> EngineStore<S> {
     }
 
     /// Unless `ends_fold`, the last batch is only a part, and its fold does not count as applied.
-    fn apply_at_once(
-        &self,
-        first: FoldNumber,
-        batches: &[FeedBatch],
-        ends_fold: bool,
-    ) -> Result<(), StoreError> {
-        let (mut writer, schema) = (lock(&self.writer), self.schema());
+    fn apply_step(&self, first: FoldNumber, batches: &[FeedBatch], ends_fold: bool) -> Result<()> {
+        let (mut writer, schema) = (lock(&self.writer), read(&self.schema));
         let schema = schema.as_ref().expect("nothing is applied half way through a restore");
         let (tuning, horizon) = (&self.spec.tuning, writer.header.horizon());
         for (batch, nth) in batches.iter().zip(0..) {
@@ -259,9 +239,9 @@ impl<S: Schema> EngineStore<S> {
     }
 
     /// Fixes the contents of the next save.
-    fn seal(&self) -> Result<Option<SavePoint>, StoreError> {
+    fn seal(&self) -> Result<Option<SavePoint>> {
         let mut writer = lock(&self.writer);
-        let Some(schema) = &*self.schema() else { return Ok(None) };
+        let Some(schema) = &*read(&self.schema) else { return Ok(None) };
         schema.seal()?;
         self.engine.seal(&codec::seal(self.spec.format(), &writer.header));
         writer.sealed_at = writer.header.time;
@@ -272,26 +252,26 @@ impl<S: Schema> EngineStore<S> {
 }
 
 impl<S: Schema> Store for EngineStore<S> {
-    fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<(), StoreError> {
+    fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<()> {
         let (_saving, writer) = (lock(&self.saving), lock(&self.writer));
         assert_eq!(writer.header.mark.position, Position::ZERO, "only an empty log imports");
         done.store(0, Ordering::Relaxed);
         self.empty(writer.header.mark)?;
         let schema = S::open(Arc::clone(&self.engine), &self.spec)?;
         schema.import(dataset, done)?;
-        self.set_schema(Some(schema));
+        *write(&self.schema) = Some(schema);
         Ok(())
     }
 
-    fn apply(&self, first: FoldNumber, batches: &[FeedBatch]) -> Result<(), StoreError> {
+    fn apply(&self, first: FoldNumber, batches: &[FeedBatch]) -> Result<()> {
         let has_large = |bytes: &usize| batches.iter().any(|batch| parts::is_over(batch, *bytes));
         let Some(bytes) = S::PART_BYTES.filter(has_large) else {
-            return self.apply_at_once(first, batches, true);
+            return self.apply_step(first, batches, true);
         };
         for (batch, nth) in batches.iter().zip(0..) {
             for part in parts::split(batch, bytes) {
                 let ends_fold = part.through == batch.through;
-                self.apply_at_once(first + nth, &[part], ends_fold)?;
+                self.apply_step(first + nth, &[part], ends_fold)?;
                 if self.save_urgency() == SaveUrgency::Full {
                     self.save()?;
                 }
@@ -312,12 +292,12 @@ impl<S: Schema> Store for EngineStore<S> {
         lock(&self.progress).urgency
     }
 
-    fn save(&self) -> Result<(), StoreError> {
+    fn save(&self) -> Result<()> {
         let _saving = lock(&self.saving);
         let Some(SavePoint { mark, horizon, expired_before }) = self.seal()? else { return Ok(()) };
         self.engine.save()?;
         lock(&self.progress).saved = mark;
-        let Some(schema) = &*self.schema() else { return Ok(()) };
+        let Some(schema) = &*read(&self.schema) else { return Ok(()) };
         if let Some(factory) = schema.compaction_filter(horizon) {
             self.engine.set_compaction_filter(factory);
         }
@@ -325,12 +305,7 @@ impl<S: Schema> Store for EngineStore<S> {
             .map_or(Ok(()), |end| self.engine.discard(&[self.spec.tuning.append_only_from], &end))
     }
 
-    fn answer_under(
-        &self,
-        meter: &QueryMeter,
-        at: Position,
-        query: &Query,
-    ) -> Result<QueryAnswer, AnswerError> {
+    fn answer_under(&self, meter: &QueryMeter, at: Position, query: &Query) -> AnswerResult {
         // The lock is contended only when the rows are about to be replaced.
         let schema = self.schema.try_read().map_err(|_| QueryError::Unavailable)?;
         let view = QueryView { at, meter, progress: &self.progress };
@@ -340,19 +315,19 @@ impl<S: Schema> Store for EngineStore<S> {
         schema.answer(&view, query)
     }
 
-    fn checkpoint(&self) -> Result<Option<Box<dyn Checkpoint>>, StoreError> {
+    fn checkpoint(&self) -> Result<Option<Box<dyn Checkpoint>>> {
         // Do not queue behind an import.
-        if self.schema().is_none() {
+        if read(&self.schema).is_none() {
             return Ok(None);
         }
         let writer = lock(&self.writer);
-        let Some(schema) = &*self.schema() else { return Ok(None) };
+        let Some(schema) = &*read(&self.schema) else { return Ok(None) };
         schema.seal()?;
         let (header, rows) = (writer.header.clone(), self.engine.snapshot());
         Ok(Some(Box::new(EngineExport::new(self.spec.format(), header, rows, &self.spec.tuning))))
     }
 
-    fn restore(&self, chunk: &Chunk) -> Result<(), StoreError> {
+    fn restore(&self, chunk: &Chunk) -> Result<()> {
         let (_saving, mut writer) = (lock(&self.saving), lock(&self.writer));
         let incoming =
             if chunk.number == 0 { Some(EngineRestore::default()) } else { writer.incoming.take() };
@@ -373,7 +348,7 @@ impl<S: Schema> Store for EngineStore<S> {
         self.resume(&mut writer, header)
     }
 
-    fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<(), StoreError> {
+    fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<()> {
         self.engine.scrub(throttle)
     }
 }

@@ -7,7 +7,7 @@ use meridian_storage::engine::{KEY_BYTES, RESERVED, Row, Rows};
 use serde::{Deserialize, Serialize};
 
 use super::StoreHeader;
-use crate::{Checkpoint, Chunk, StoreError, Tuning};
+use crate::{Checkpoint, Chunk, Result, StoreError, Tuning};
 use meridian_model::codec::RawBytes;
 
 #[derive(Serialize, Deserialize)]
@@ -28,14 +28,8 @@ pub(crate) struct EngineExport {
 
 impl EngineExport {
     pub(crate) fn new(format: Format, header: StoreHeader, rows: Rows, tuning: &Tuning) -> Self {
-        let chunk_bytes = tuning.chunk_bytes;
-        Self {
-            format,
-            header: StoreHeader { is_valid: true, ..header },
-            rows,
-            chunk_bytes,
-            sent: 0,
-        }
+        let header = StoreHeader { is_valid: true, ..header };
+        Self { format, header, rows, chunk_bytes: tuning.chunk_bytes, sent: 0 }
     }
 }
 
@@ -44,7 +38,7 @@ impl Checkpoint for EngineExport {
         self.header.mark
     }
 
-    fn next_chunk(&mut self) -> Result<Chunk, StoreError> {
+    fn next_chunk(&mut self) -> Result<Chunk> {
         let (mut rows, mut bytes) = (Vec::new(), 0);
         while bytes < self.chunk_bytes
             && let Some(row) = self.rows.next().transpose()?
@@ -54,11 +48,9 @@ impl Checkpoint for EngineExport {
         }
         let (number, last) = (self.sent, bytes < self.chunk_bytes);
         self.sent += 1;
-        let rows = rows
-            .iter()
-            .map(|row| (RawBytes(&row.key), row.version, RawBytes(&row.value)))
-            .collect();
-        let body = CheckpointChunk { number, rows, header: last.then(|| self.header.clone()) };
+        let rows = rows.iter().map(|row| (RawBytes(&row.key), row.version, RawBytes(&row.value)));
+        let header = last.then(|| self.header.clone());
+        let body = CheckpointChunk { number, rows: rows.collect(), header };
         Ok(Chunk { number, data: Bytes::from(codec::seal(self.format, &body)), last })
     }
 }
@@ -75,11 +67,7 @@ pub(super) struct EngineRestore {
 
 impl EngineRestore {
     /// Returns the header if this was the last chunk.
-    pub(super) fn take(
-        &mut self,
-        format: Format,
-        chunk: &Chunk,
-    ) -> Result<Option<StoreHeader>, StoreError> {
+    pub(super) fn take(&mut self, format: Format, chunk: &Chunk) -> Result<Option<StoreHeader>> {
         let body: CheckpointChunk =
             codec::unseal(format, &chunk.data).map_err(|_| StoreError::BadCheckpoint)?;
         if (body.number, chunk.number, chunk.last)

@@ -18,14 +18,14 @@ use meridian_storage::engine::{Engine, RESERVED};
 use meridian_storage::varint;
 
 use super::rows::{ColumnId, DocId, RowTable, damaged};
-use crate::StoreError;
+use crate::Result;
 
 /// Large enough that a common value occurs many times in one row.
 const ROW_BYTES: usize = 256 << 10;
 
 /// One write to one column of one entity.
 #[derive(Clone, Copy)]
-pub(super) struct ChangeLogRecord<'a> {
+pub(super) struct LoggedChange<'a> {
     pub(super) position: Position,
     pub(super) entity: DocId,
     pub(super) column: ColumnId,
@@ -50,9 +50,9 @@ pub(super) fn key_after(flushed: Position) -> [u8; 13] {
 pub(super) fn replay(
     engine: &dyn Engine,
     flushed: Position,
-    is_known: impl Fn(&ChangeLogRecord<'_>) -> bool,
-    mut visit: impl FnMut(&[ChangeLogRecord<'_>]),
-) -> Result<(), StoreError> {
+    is_known: impl Fn(&LoggedChange<'_>) -> bool,
+    mut visit: impl FnMut(&[LoggedChange<'_>]),
+) -> Result<()> {
     for row in engine.range(&key_after(flushed), &[RESERVED]) {
         let row = row?;
         let records = decode(&row.value).ok().filter(|records| records.iter().all(&is_known));
@@ -62,7 +62,7 @@ pub(super) fn replay(
 }
 
 impl ChangeLog {
-    pub(super) fn push(&mut self, engine: &dyn Engine, record: ChangeLogRecord<'_>) {
+    pub(super) fn push(&mut self, engine: &dyn Engine, record: LoggedChange<'_>) {
         // A position is never split between rows, so no two rows have the same key.
         if self.buffered_bytes() >= ROW_BYTES && record.position > self.last {
             self.flush(engine);
@@ -91,14 +91,14 @@ impl ChangeLog {
     }
 }
 
-fn decode(mut values: &[u8]) -> Result<Vec<ChangeLogRecord<'_>>, DecodeError> {
+fn decode(mut values: &[u8]) -> Result<Vec<LoggedChange<'_>>, DecodeError> {
     let mut heads = varint::take_bytes(&mut values)?;
     let (mut records, mut position) = (Vec::new(), Position::ZERO);
     while !heads.is_empty() {
         position.0 = position.0.wrapping_add(varint::take(&mut heads)?);
         let mut narrow = || varint::take(&mut heads)?.try_into().or(Err(DecodeError::Malformed));
         let (entity, column, value) = (narrow()?, narrow()?, codec::take(&mut values)?);
-        records.push(ChangeLogRecord { position, entity, column, value });
+        records.push(LoggedChange { position, entity, column, value });
     }
     Ok(records)
 }

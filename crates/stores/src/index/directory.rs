@@ -13,7 +13,7 @@ use meridian_storage::engine::Engine;
 
 use super::key_page::{self, KEYS_PER_PAGE, KeyReader, slot_of};
 use super::rows::{DocId, RowLayout, RowTable, damaged, group_in};
-use crate::StoreError;
+use crate::{Result, StoreError};
 
 /// Two bytes of a key's hash, and its doc id.
 pub(super) type DirectoryEntry = [u8; 6];
@@ -73,7 +73,7 @@ impl EntityDirectory {
         layout: RowLayout,
         entities: u32,
         cache_bytes: usize,
-    ) -> Result<Self, StoreError> {
+    ) -> Result<Self> {
         let mut keys = KeyReader::new(&*engine);
         let open_page = (entities - entities % KEYS_PER_PAGE..entities).map(|at| keys.get(at));
         let open_page = open_page.collect::<Result<_, _>>()?;
@@ -108,20 +108,20 @@ impl EntityDirectory {
         &mut self,
         key: &str,
         (bucket, fingerprint): BucketSlot,
-    ) -> Result<Option<DocId>, StoreError> {
+    ) -> Result<Option<DocId>> {
         let engine = &*self.engine;
         let entries = self.buckets.get(bucket.into(), || read_bucket(engine, bucket))?;
         for entity in matches(entries, fingerprint) {
             if entity >= self.entities {
                 return Err(damaged("a bucket points past the last entity"));
             }
-            let (key_page, slot) = slot_of(entity);
-            let found = if key_page == slot_of(self.entities).0 {
+            let (number, slot) = slot_of(entity);
+            let found = if number == slot_of(self.entities).0 {
                 self.open_page.get(slot).is_some_and(|open| open == key)
             } else {
-                let key_page =
-                    self.key_pages.get(key_page as usize, || key_page::read(engine, key_page))?;
-                let (prefix, suffix) = key_page::key_at(key_page, slot)?;
+                let page =
+                    self.key_pages.get(number as usize, || key_page::read(engine, number))?;
+                let (prefix, suffix) = key_page::key_at(page, slot)?;
                 key.as_bytes().strip_prefix(prefix) == Some(suffix)
             };
             if found {
@@ -132,11 +132,7 @@ impl EntityDirectory {
     }
 
     /// Assigns a doc id to a key that [`Self::find`] did not find.
-    pub(super) fn add(
-        &mut self,
-        key: &Key,
-        (bucket, fingerprint): BucketSlot,
-    ) -> Result<DocId, StoreError> {
+    pub(super) fn add(&mut self, key: &Key, (bucket, fingerprint): BucketSlot) -> Result<DocId> {
         let entity = self.entities;
         self.entities = one_more(entity)?;
         let entry = entry(fingerprint, entity);
@@ -156,13 +152,13 @@ impl EntityDirectory {
     /// Makes every added key visible to [`KeyReader`].
     pub(super) fn publish(&mut self) {
         if std::mem::take(&mut self.is_dirty) {
-            self.engine
-                .put(&key_page::row_key(self.entities - 1), &key_page::write(&self.open_page));
+            let page = key_page::write(&self.open_page);
+            self.engine.put(&key_page::row_key(self.entities - 1), &page);
         }
     }
 }
 
-pub(super) fn one_more(entities: u32) -> Result<u32, StoreError> {
+pub(super) fn one_more(entities: u32) -> Result<u32> {
     let full = || StoreError::Disk("an index shard is full at 2^32 keys; use more shards".into());
     entities.checked_add(1).ok_or_else(full)
 }
@@ -177,7 +173,7 @@ fn sorted(mut bucket: Vec<u8>) -> Vec<u8> {
     bucket
 }
 
-fn read_bucket(engine: &dyn Engine, bucket: u16) -> Result<Vec<u8>, StoreError> {
+fn read_bucket(engine: &dyn Engine, bucket: u16) -> Result<Vec<u8>> {
     let mut entries = Vec::new();
     for row in RowTable::Buckets.group(engine, bucket.into()) {
         entries.extend_from_slice(&row?.value);
@@ -207,7 +203,7 @@ impl DirectoryCache {
         table: RowTable,
         count: u32,
         finish: impl Fn(Vec<u8>) -> Vec<u8>,
-    ) -> Result<(), StoreError> {
+    ) -> Result<()> {
         let mut joined = Vec::new();
         for row in engine.range(&table.key(0, 0), &table.key(count, 0)) {
             let row = row?;
@@ -224,11 +220,7 @@ impl DirectoryCache {
         Ok(())
     }
 
-    fn get(
-        &mut self,
-        number: usize,
-        read: impl FnOnce() -> Result<Vec<u8>, StoreError>,
-    ) -> Result<&[u8], StoreError> {
+    fn get(&mut self, number: usize, read: impl FnOnce() -> Result<Vec<u8>>) -> Result<&[u8]> {
         if number >= self.slots.len() {
             self.slots.resize(number + 1, None);
         }

@@ -14,11 +14,11 @@ use std::sync::RwLock;
 use meridian_model::Position;
 use meridian_storage::engine::{Engine, Rows, Slice};
 
+use super::IndexShared;
 use super::page::{self, PostingList};
 use super::recent::ZoneDelta;
 use super::rows::{RowLayout, RowTable, Zone, number_in};
-use super::{IndexShared, read, write};
-use crate::StoreError;
+use crate::{Result, read, write};
 
 /// The effort, in bytes, charged for visiting a page and for dropping a change.
 const PAGE_EFFORT: usize = 256;
@@ -41,7 +41,7 @@ impl PatchedZone {
         Self { pages: RowTable::Pages.group(engine, zone).peekable(), delta }
     }
 
-    pub(super) fn next_page(&mut self) -> Result<Option<PatchedPage>, StoreError> {
+    pub(super) fn next_page(&mut self) -> Result<Option<PatchedPage>> {
         let ZoneDelta { superseded, added, .. } = &mut self.delta;
         let stored = match self.pages.peek() {
             Some(row) => Some(number_in(&row.as_ref().map_err(Clone::clone)?.key)?),
@@ -68,12 +68,8 @@ pub(super) struct PostingFlush {
 
 impl PostingFlush {
     /// From now on, positions before `through` cannot be read.
-    pub(super) fn begin(
-        shared: &RwLock<IndexShared>,
-        layout: RowLayout,
-        through: Position,
-    ) -> Self {
-        let mut shared = write(shared);
+    pub(super) fn begin(lock: &RwLock<IndexShared>, layout: RowLayout, through: Position) -> Self {
+        let mut shared = write(lock);
         shared.floor = shared.floor.max(through);
         let zones = 0..layout.zones(shared.entities);
         Self { through, zones, open: None, delta: ZoneDelta::default() }
@@ -86,7 +82,7 @@ impl PostingFlush {
         shared: &RwLock<IndexShared>,
         layout: RowLayout,
         mut effort: usize,
-    ) -> Result<bool, StoreError> {
+    ) -> Result<bool> {
         while !self.zones.is_empty() {
             if effort == 0 {
                 return Ok(false);
@@ -112,17 +108,11 @@ impl PostingFlush {
     }
 
     /// Returns the page's size.
-    fn rewrite_page(
-        &mut self,
-        engine: &dyn Engine,
-        layout: RowLayout,
-    ) -> Result<usize, StoreError> {
+    fn rewrite_page(&mut self, engine: &dyn Engine, layout: RowLayout) -> Result<usize> {
         let (zone, pages) = (self.zones.start, self.open.as_mut().expect("a zone is open"));
         // Every change supersedes something, so with nothing superseded the zone is up to date.
-        let untouched = pages.delta.superseded.is_empty();
-        let Some(PatchedPage { hash, old, lists }) =
-            (if untouched { None } else { pages.next_page()? })
-        else {
+        let page = if pages.delta.superseded.is_empty() { None } else { pages.next_page()? };
+        let Some(PatchedPage { hash, old, lists }) = page else {
             (self.open, self.zones.start) = (None, zone + 1);
             return Ok(0);
         };

@@ -14,7 +14,7 @@ use super::directory::{self, DirectoryEntry};
 use super::key_page::{self, KEYS_PER_PAGE};
 use super::page::{self, PostingList, Superseded};
 use super::rows::{ColumnId, RowLayout, RowTable, ZoneOffset};
-use crate::{StoreError, Term};
+use crate::{Result, Term};
 
 /// A posting list's memory beyond its term and its offsets.
 const LIST_BYTES: usize = 128;
@@ -57,13 +57,11 @@ impl<'a> IndexBuilder<'a> {
         }
     }
 
-    pub(super) fn add(&mut self, key: Key, attributes: &Changes) -> Result<(), StoreError> {
+    pub(super) fn add(&mut self, key: Key, attributes: &Changes) -> Result<()> {
         let (entity, mut searchable) = (self.entities, false);
         let offset = self.layout.split(entity).1;
         for (name, value) in attributes.iter() {
-            let Some(column) = self.columns.named(name).filter(|_| value.is_some()) else {
-                continue;
-            };
+            let Some(column) = value.and(self.columns.named(name)) else { continue };
             searchable = true;
             self.post(column, value, offset);
         }
@@ -87,7 +85,7 @@ impl<'a> IndexBuilder<'a> {
     }
 
     /// Returns the number of doc ids assigned.
-    pub(super) fn finish(mut self) -> Result<u32, StoreError> {
+    pub(super) fn finish(mut self) -> Result<u32> {
         self.write_lists()?;
         self.write_buckets()?;
         self.close_key_page()?;
@@ -109,7 +107,7 @@ impl<'a> IndexBuilder<'a> {
         });
     }
 
-    fn close_key_page(&mut self) -> Result<(), StoreError> {
+    fn close_key_page(&mut self) -> Result<()> {
         if self.open_key_page.is_empty() {
             return Ok(());
         }
@@ -117,7 +115,7 @@ impl<'a> IndexBuilder<'a> {
         self.key_pages.push(&key_page::row_key(self.entities - 1), &key_page)
     }
 
-    fn write_lists(&mut self) -> Result<(), StoreError> {
+    fn write_lists(&mut self) -> Result<()> {
         let zone = self.layout.split(self.entities.saturating_sub(1)).0;
         let mut pages = BTreeMap::<_, Vec<_>>::new();
         for (column, lists) in (0..).zip(&mut self.lists) {
@@ -138,7 +136,7 @@ impl<'a> IndexBuilder<'a> {
         load.flush()
     }
 
-    fn write_buckets(&mut self) -> Result<(), StoreError> {
+    fn write_buckets(&mut self) -> Result<()> {
         let first = u64::from(self.entities) - self.entries.len() as u64;
         self.entries.sort_unstable_by_key(|&(bucket, [a, b, c, d, e, f])| {
             u64::from(bucket) << 48 | u64::from_be_bytes([0, 0, a, b, c, d, e, f])
@@ -166,13 +164,13 @@ impl<'a> BulkLoad<'a> {
         Self { engine, rows: Vec::new(), bytes: 0, limit }
     }
 
-    fn push(&mut self, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
+    fn push(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
         self.rows.push(Row::new(key, value));
         self.bytes += size_of::<Row>() + value.len();
         if self.bytes >= self.limit { self.flush() } else { Ok(()) }
     }
 
-    fn flush(&mut self) -> Result<(), StoreError> {
+    fn flush(&mut self) -> Result<()> {
         self.bytes = 0;
         if self.rows.is_empty() { Ok(()) } else { self.engine.load(&mut self.rows.drain(..)) }
     }

@@ -8,7 +8,7 @@ use meridian_model::Key;
 use meridian_storage::engine::Engine;
 
 use super::rows::{DocId, RowTable, damaged};
-use crate::StoreError;
+use crate::Result;
 
 pub(super) const KEYS_PER_PAGE: u32 = 64;
 
@@ -30,44 +30,43 @@ pub(super) fn write(keys: &[Key]) -> Vec<u8> {
         prefix = &prefix[..key.bytes().zip(prefix).take_while(|(a, b)| a == *b).count()];
     }
     let suffixes = keys.iter().map(|key| &key.as_bytes()[prefix.len()..]);
-    let mut key_page = vec![0; ENDS_BYTES];
+    let mut page = vec![0; ENDS_BYTES];
     for (nth, part) in [prefix].into_iter().chain(suffixes).enumerate() {
-        key_page.extend_from_slice(part);
-        let end = u16::try_from(key_page.len()).expect("keys are short");
-        key_page[2 * nth..][..2].copy_from_slice(&end.to_le_bytes());
+        page.extend_from_slice(part);
+        let end = u16::try_from(page.len()).expect("keys are short");
+        page[2 * nth..][..2].copy_from_slice(&end.to_le_bytes());
     }
-    key_page
+    page
 }
 
-pub(super) fn read(engine: &dyn Engine, key_page: u32) -> Result<Vec<u8>, StoreError> {
-    let row = engine.get(&RowTable::KeyPages.key(key_page, 0))?;
+pub(super) fn read(engine: &dyn Engine, page: u32) -> Result<Vec<u8>> {
+    let row = engine.get(&RowTable::KeyPages.key(page, 0))?;
     Ok(row.ok_or_else(|| damaged("a key page is missing"))?.to_vec())
 }
 
 /// A key, as the page's common prefix and the key's own suffix.
-pub(super) fn key_at(key_page: &[u8], slot: usize) -> Result<(&[u8], &[u8]), StoreError> {
-    let end = |nth| Some(usize::from(u16::from_le_bytes(*key_page.as_chunks().0.get(nth)?)));
-    let parts =
-        || Some((key_page.get(ENDS_BYTES..end(0)?)?, key_page.get(end(slot)?..end(slot + 1)?)?));
+pub(super) fn key_at(page: &[u8], slot: usize) -> Result<(&[u8], &[u8])> {
+    let end = |nth| Some(usize::from(u16::from_le_bytes(*page.as_chunks().0.get(nth)?)));
+    let parts = || Some((page.get(ENDS_BYTES..end(0)?)?, page.get(end(slot)?..end(slot + 1)?)?));
     parts().ok_or_else(|| damaged("a key page is too short"))
 }
 
 /// Bytes to prefetch for [`key_at`], located without reading the page.
-pub(super) fn prefetch_targets(key_page: &[u8], slot: usize) -> [Option<&u8>; 4] {
-    let suffix = key_page.len().saturating_sub(ENDS_BYTES) * slot / KEYS_PER_PAGE as usize;
-    [0, 2 * slot, ENDS_BYTES, ENDS_BYTES + suffix].map(|offset| key_page.get(offset))
+pub(super) fn prefetch_targets(page: &[u8], slot: usize) -> [Option<&u8>; 4] {
+    let suffix = page.len().saturating_sub(ENDS_BYTES) * slot / KEYS_PER_PAGE as usize;
+    [0, 2 * slot, ENDS_BYTES, ENDS_BYTES + suffix].map(|offset| page.get(offset))
 }
 
 /// Reads keys by doc id. It is fastest if the ids ascend.
 pub(super) struct KeyReader<'a> {
     engine: &'a dyn Engine,
     held: Option<u32>,
-    key_page: Vec<u8>,
+    page: Vec<u8>,
 }
 
 impl<'a> KeyReader<'a> {
     pub(super) fn new(engine: &'a dyn Engine) -> Self {
-        Self { engine, held: None, key_page: Vec::new() }
+        Self { engine, held: None, page: Vec::new() }
     }
 
     /// Whether `get` would need no read.
@@ -75,12 +74,12 @@ impl<'a> KeyReader<'a> {
         self.held == Some(slot_of(entity).0)
     }
 
-    pub(super) fn get(&mut self, entity: DocId) -> Result<Key, StoreError> {
-        let (key_page, nth) = slot_of(entity);
-        if self.held != Some(key_page) {
-            (self.key_page, self.held) = (read(self.engine, key_page)?, Some(key_page));
+    pub(super) fn get(&mut self, entity: DocId) -> Result<Key> {
+        let (page, nth) = slot_of(entity);
+        if self.held != Some(page) {
+            (self.page, self.held) = (read(self.engine, page)?, Some(page));
         }
-        let (prefix, suffix) = key_at(&self.key_page, nth)?;
+        let (prefix, suffix) = key_at(&self.page, nth)?;
         Key::from_utf8([prefix, suffix].concat()).map_err(|_| damaged("a key is not UTF-8"))
     }
 }

@@ -23,10 +23,10 @@ pub(crate) mod rows;
 mod search;
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
-use change_log::{ChangeLog, ChangeLogRecord};
+use change_log::{ChangeLog, LoggedChange};
 use columns::IndexColumns;
 use directory::EntityDirectory;
 use flush::{PatchedZone, PostingFlush};
@@ -42,8 +42,8 @@ use rows::{RowLayout, RowTable, Zone, damaged};
 use search::{HitPage, Searcher};
 
 use crate::{
-    AnswerError, Dataset, Horizon, QueryView, Schema, StoreError, StoreSpec, TimeIndex, Tuning,
-    digest, lock,
+    AnswerResult, Dataset, Horizon, QueryView, Result, Schema, StoreSpec, TimeIndex, Tuning,
+    digest, lock, read, write,
 };
 
 /// The index's part of [`Tuning`].
@@ -120,7 +120,7 @@ struct IndexWriter {
     directory: EntityDirectory,
     change_log: ChangeLog,
     time_index: TimeIndex,
-    posting_flush: Option<PostingFlush>,
+    flush: Option<PostingFlush>,
     /// The pages include every change through here.
     flushed: Position,
     /// The number of entities, and `flushed`, as last written to the engine.
@@ -136,18 +136,8 @@ struct IndexShared {
     floor: Position,
 }
 
-fn read(shared: &RwLock<IndexShared>) -> RwLockReadGuard<'_, IndexShared> {
-    shared.read().expect("no writer panics")
-}
-
-fn write(shared: &RwLock<IndexShared>) -> RwLockWriteGuard<'_, IndexShared> {
-    shared.write().expect("no writer panics")
-}
-
 /// Splits off the records of one step, and returns them with the size of their values.
-fn take_step<'a, 'b>(
-    records: &mut &'a [ChangeLogRecord<'b>],
-) -> (&'a [ChangeLogRecord<'b>], usize) {
+fn take_step<'a, 'b>(records: &mut &'a [LoggedChange<'b>]) -> (&'a [LoggedChange<'b>], usize) {
     let (mut count, mut bytes) = (0, 0);
     while bytes < STEP_BYTES
         && let Some(record) = records.get(count)
@@ -160,7 +150,7 @@ fn take_step<'a, 'b>(
 impl Schema for Index {
     const PART_BYTES: Option<usize> = Some(4 * STEP_BYTES);
 
-    fn open(engine: Arc<dyn Engine>, spec: &StoreSpec) -> Result<Self, StoreError> {
+    fn open(engine: Arc<dyn Engine>, spec: &StoreSpec) -> Result<Self> {
         let (tuning, columns) = (spec.tuning.index, IndexColumns::new(&spec.attributes));
         let saved = engine.get(&RowTable::Layout.key(0, 0))?;
         let saved = saved.map(|row| codec::decode(&row)).transpose()?;
@@ -169,7 +159,7 @@ impl Schema for Index {
             return Err(damaged("the rows have an unknown layout"));
         }
         let mut recent = RecentChanges::default();
-        let is_known = |record: &ChangeLogRecord<'_>| {
+        let is_known = |record: &LoggedChange<'_>| {
             record.entity < entities && (record.column as usize) < columns.len()
         };
         change_log::replay(&*engine, flushed, is_known, |records| {
@@ -181,7 +171,7 @@ impl Schema for Index {
             directory,
             change_log: ChangeLog::default(),
             time_index: TimeIndex::default(),
-            posting_flush: None,
+            flush: None,
             flushed,
             sealed: (entities, flushed),
         });
@@ -190,7 +180,7 @@ impl Schema for Index {
         Ok(Self { engine, tuning, buckets: spec.buckets, layout, columns, writer, shared })
     }
 
-    fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<(), StoreError> {
+    fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<()> {
         let memory = self.tuning.directory_bytes;
         let mut importer = IndexBuilder::new(&*self.engine, self.layout, &self.columns, memory / 3);
         for (key, attributes) in dataset.entities(self.buckets) {
@@ -204,7 +194,7 @@ impl Schema for Index {
         Ok(())
     }
 
-    fn apply(&self, batch: &FeedBatch, horizon: Horizon) -> Result<(), StoreError> {
+    fn apply(&self, batch: &FeedBatch, horizon: Horizon) -> Result<()> {
         let writer = &mut *lock(&self.writer);
         let records = self.resolve(&mut writer.directory, batch)?;
         let expired = horizon.oldest.max(writer.time_index.horizon());
@@ -231,7 +221,7 @@ impl Schema for Index {
         }
     }
 
-    fn seal(&self) -> Result<(), StoreError> {
+    fn seal(&self) -> Result<()> {
         let writer = &mut *lock(&self.writer);
         writer.change_log.flush(&*self.engine);
         let now = (writer.directory.entities(), writer.flushed);
@@ -253,7 +243,7 @@ impl Schema for Index {
         Some(change_log::key_after(lock(&self.writer).flushed).into())
     }
 
-    fn answer(&self, view: &QueryView<'_>, query: &Query) -> Result<QueryAnswer, AnswerError> {
+    fn answer(&self, view: &QueryView<'_>, query: &Query) -> AnswerResult {
         match query {
             Query::Search { search, after, limit } => {
                 self.search(view, search, HitPage::new(&search.key_scope, *after, *limit))
@@ -273,24 +263,16 @@ impl Index {
         StoreSpec { tuning, ..spec.clone() }
     }
 
-    fn retained(
-        &self,
-        view: &QueryView<'_>,
-    ) -> Result<RwLockReadGuard<'_, IndexShared>, QueryError> {
+    fn retained(&self, view: &QueryView<'_>) -> AnswerResult<RwLockReadGuard<'_, IndexShared>> {
         let shared = read(&self.shared);
         let oldest = view.check(view.at)?.oldest.max(shared.floor);
         if view.at < oldest {
-            return Err(QueryError::TooOld { oldest, newest: view.newest().max(oldest) });
+            return Err(QueryError::TooOld { oldest, newest: view.newest().max(oldest) }.into());
         }
         Ok(shared)
     }
 
-    fn search(
-        &self,
-        view: &QueryView<'_>,
-        search: &Search,
-        mut hits: HitPage<'_>,
-    ) -> Result<QueryAnswer, AnswerError> {
+    fn search(&self, view: &QueryView<'_>, search: &Search, mut hits: HitPage<'_>) -> AnswerResult {
         let terms = self.columns.wanted(search);
         if terms.is_empty() {
             return Err(QueryError::Unsupported.into());
@@ -312,13 +294,13 @@ impl Index {
         &self,
         directory: &mut EntityDirectory,
         batch: &'a FeedBatch,
-    ) -> Result<Vec<ChangeLogRecord<'a>>, StoreError> {
+    ) -> Result<Vec<LoggedChange<'a>>> {
         let (mut records, mut writes) = (Vec::with_capacity(2 * batch.entries.len()), Vec::new());
         for entry in &batch.entries {
             for write in &entry.writes {
                 let (position, first) = (entry.position, records.len());
                 self.columns.written(write, |column, value| {
-                    records.push(ChangeLogRecord { position, entity: 0, column, value });
+                    records.push(LoggedChange { position, entity: 0, column, value });
                 });
                 if records.len() > first {
                     writes.push((&write.entity, first..records.len()));
@@ -334,7 +316,7 @@ impl Index {
                 None => directory.add(key, located)?,
             };
             for nth in own {
-                records[retained] = ChangeLogRecord { entity, ..records[nth] };
+                records[retained] = LoggedChange { entity, ..records[nth] };
                 retained += 1;
             }
         }
@@ -351,16 +333,16 @@ impl Index {
         expired: Position,
         applied: Position,
         effort: usize,
-    ) -> Result<(), StoreError> {
+    ) -> Result<()> {
         loop {
-            if writer.posting_flush.is_none() {
+            if writer.flush.is_none() {
                 let begin = |through| PostingFlush::begin(&self.shared, self.layout, through);
-                writer.posting_flush = self.due(expired, applied).map(begin);
+                writer.flush = self.due(expired, applied).map(begin);
             }
-            let Some(posting_flush) = &mut writer.posting_flush else { return Ok(()) };
-            if posting_flush.step(&*self.engine, &self.shared, self.layout, effort)? {
-                writer.flushed = writer.flushed.max(posting_flush.through);
-                writer.posting_flush = None;
+            let Some(flush) = &mut writer.flush else { return Ok(()) };
+            if flush.step(&*self.engine, &self.shared, self.layout, effort)? {
+                writer.flushed = writer.flushed.max(flush.through);
+                writer.flush = None;
             }
             if read(&self.shared).recent.bytes() <= self.tuning.recent_bytes {
                 return Ok(());
@@ -388,7 +370,7 @@ impl Index {
 
     /// Takes a snapshot of every zone before reading any. A flush that runs before a snapshot
     /// changes only postings that the zone's delta replaces, and a later flush does not show.
-    fn digest(&self, view: &QueryView<'_>) -> Result<u64, AnswerError> {
+    fn digest(&self, view: &QueryView<'_>) -> AnswerResult<u64> {
         let entities = self.retained(view)?.entities;
         let (count, mut zones, mut sum) = (self.layout.zones(entities), Vec::new(), 0u64);
         for zone in 0..count {
@@ -403,7 +385,7 @@ impl Index {
     }
 
     /// Releases the lock between steps, since the writer waits for it.
-    fn zone_delta(&self, view: &QueryView<'_>, zone: Zone) -> Result<ZoneDelta, QueryError> {
+    fn zone_delta(&self, view: &QueryView<'_>, zone: Zone) -> AnswerResult<ZoneDelta> {
         let mut delta = ZoneDelta::default();
         loop {
             view.meter.report_progress(0, 1)?;
@@ -421,7 +403,7 @@ impl Index {
         zone: Zone,
         mut pages: PatchedZone,
         entities: u32,
-    ) -> Result<u64, AnswerError> {
+    ) -> AnswerResult<u64> {
         let mut keys = KeyReader::new(&*self.engine);
         let numbers = (self.layout.join(zone, 0)..entities).take(self.layout.zone_size());
         let keys = numbers.map(|entity| keys.get(entity)).collect::<Result<Vec<Key>, _>>()?;

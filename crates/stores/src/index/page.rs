@@ -9,7 +9,7 @@ use meridian_model::codec::{self, DecodeError};
 use serde::{Deserialize, Serialize};
 
 use super::rows::{ColumnId, RowLayout, ZoneOffset};
-use crate::StoreError;
+use crate::Result;
 use meridian_model::codec::RawBytes;
 
 /// The entities of one zone that have one term in one column.
@@ -108,7 +108,7 @@ pub(super) fn amend(
     page: Option<&[u8]>,
     superseded: &Superseded,
     added: Vec<PostingList>,
-) -> Result<Vec<PostingList>, StoreError> {
+) -> Result<Vec<PostingList>> {
     let mut lists = added;
     for packed in page.map_or(Ok(Vec::new()), read)? {
         let mut offsets = Vec::new();

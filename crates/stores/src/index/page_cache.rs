@@ -13,7 +13,7 @@ use meridian_model::codec::DecodeError;
 use meridian_storage::engine::{Engine, Slice};
 
 use super::rows::{RowLayout, RowTable, Zone};
-use crate::{StoreError, lock};
+use crate::{Result, lock};
 
 /// A page is cached if its size is at least this fraction of a bitmap's.
 const MIN_FRACTION: usize = 4;
@@ -42,7 +42,7 @@ impl PageCache {
         engine: &dyn Engine,
         (zone, hash): (Zone, u64),
         mut visit: impl FnMut(&[u8]) -> Result<(), DecodeError>,
-    ) -> Result<(), StoreError> {
+    ) -> Result<()> {
         let known = lock(&self.held).pages.get(&(zone, hash)).cloned();
         if let Some(page) = known {
             return Ok(visit(&page)?);

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use meridian_model::{Position, UnorderedMap};
 
-use super::change_log::ChangeLogRecord;
+use super::change_log::LoggedChange;
 use super::columns::IndexColumns;
 use super::lexicon::{ChangeNumber, Lexicon, Posting, Postings};
 use super::page::{Bitmap, PostingList, Superseded};
@@ -65,16 +65,16 @@ impl RecentChanges {
     ///
     /// Nearly every step here misses the CPU cache. So each step is a short loop over all the
     /// records, in which the misses overlap.
-    pub(super) fn record(&mut self, records: &[ChangeLogRecord<'_>], columns: &IndexColumns) {
+    pub(super) fn record(&mut self, records: &[LoggedChange<'_>], columns: &IndexColumns) {
         let (start, first) = (self.len, self.first());
         let numbers = (start..).map(|nth| first.wrapping_add(nth as u32));
         self.latest.resize_with(columns.len(), UnorderedMap::default);
-        let link = |(record, number): (&ChangeLogRecord<'_>, ChangeNumber)| {
+        let link = |(record, number): (&LoggedChange<'_>, ChangeNumber)| {
             let before = self.latest[record.column as usize].insert(record.entity, number);
             number.wrapping_sub(before.unwrap_or(number))
         };
         let links: Vec<u32> = records.iter().zip(numbers.clone()).map(link).collect();
-        for (&ChangeLogRecord { position, entity, column, .. }, &previous) in
+        for (&LoggedChange { position, entity, column, .. }, &previous) in
             records.iter().zip(&links)
         {
             self.push(ColumnChange { position, entity, column, previous, next: 0 });
@@ -85,8 +85,7 @@ impl RecentChanges {
         }
 
         let mut scratch = Term::default();
-        for (&ChangeLogRecord { entity, column, value, .. }, change) in records.iter().zip(numbers)
-        {
+        for (&LoggedChange { entity, column, value, .. }, change) in records.iter().zip(numbers) {
             let add = |term: &Term| self.lexicon.add(term, Posting { entity, change });
             columns.terms(column, value, &mut scratch, add);
         }
@@ -267,7 +266,7 @@ mod tests {
         let words = Vec::from_iter((0..20).map(|nth| format!("word{nth}")));
         let records = Vec::from_iter((0..).zip(&words).map(|(entity, word)| {
             let (position, value) = (Position(u64::from(entity) + 1), Some(ValueRef::String(word)));
-            ChangeLogRecord { position, entity, column: 0, value }
+            LoggedChange { position, entity, column: 0, value }
         }));
         let gather = |recent: &RecentChanges, delta: &mut ZoneDelta, mut effort| {
             recent.as_of(Position(15)).gather(delta, RowLayout::TINY, 0, &mut effort)
@@ -302,7 +301,7 @@ mod tests {
             RecentChanges { origin: ChangeNumber::MAX - CHUNK as u32, ..RecentChanges::default() };
         let records = (1..=3 * CHUNK).map(|nth| {
             let value = Some(ValueRef::String(["even", "odd"][nth % 2]));
-            ChangeLogRecord { position: Position(nth as u64), entity: 7, column: 0, value }
+            LoggedChange { position: Position(nth as u64), entity: 7, column: 0, value }
         });
         let attributes = Attributes { text: ["notes".into()].into(), ..Attributes::default() };
         recent.record(&records.collect::<Vec<_>>(), &IndexColumns::new(&attributes));

@@ -4,7 +4,7 @@ use meridian_storage::engine::{Engine, Rows, prefix_end};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::StoreError;
+use crate::{Result, StoreError};
 
 /// An entity's dense number in this shard, which is its `Ordinal` in search results.
 pub(super) type DocId = u32;
@@ -79,13 +79,13 @@ impl RowTable {
 }
 
 /// The `group` that [`RowTable::key`] was given.
-pub(super) fn group_in(key: &[u8]) -> Result<u32, StoreError> {
+pub(super) fn group_in(key: &[u8]) -> Result<u32> {
     let group = key.get(1..).and_then(<[u8]>::first_chunk);
     Ok(u32::from_be_bytes(*group.ok_or_else(|| damaged("a row's key is too short"))?))
 }
 
 /// The `number` that [`RowTable::key`] was given.
-pub(super) fn number_in(key: &[u8]) -> Result<u64, StoreError> {
+pub(super) fn number_in(key: &[u8]) -> Result<u64> {
     let number = key.last_chunk().ok_or_else(|| damaged("a row's key is too short"))?;
     Ok(u64::from_be_bytes(*number))
 }

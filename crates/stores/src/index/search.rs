@@ -19,7 +19,7 @@ use super::page::{self, Bitmap, PackedList};
 use super::page_cache::PageCache;
 use super::recent::AsOf;
 use super::rows::{ColumnId, DocId, RowLayout, Zone, ZoneOffset};
-use crate::{AnswerError, ITEM_WORK, LOOKUP_WORK, QueryMeter, Term};
+use crate::{AnswerResult, ITEM_WORK, LOOKUP_WORK, QueryMeter, Term};
 
 /// Checking a candidate exactly costs about as much as scanning this many recent postings.
 const CHECK_COST: usize = 64;
@@ -100,7 +100,7 @@ impl Searcher<'_> {
         &self,
         terms: &[(Term, &[ColumnId])],
         hits: &mut HitPage<'_>,
-    ) -> Result<Option<QueryAnswer>, AnswerError> {
+    ) -> AnswerResult<Option<QueryAnswer>> {
         let (began, first) = (self.meter.spent(), self.layout.split(hits.next).0);
         let clauses = terms.iter().map(|(term, columns)| self.clause(first, term, columns));
         let mut clauses = clauses.collect::<Result<Vec<_>, _>>()?;
@@ -137,7 +137,7 @@ impl Searcher<'_> {
         zone: Zone,
         term: &'a Term,
         columns: &'a [ColumnId],
-    ) -> Result<Clause<'a>, AnswerError> {
+    ) -> AnswerResult<Clause<'a>> {
         let (postings, by_zone) = (self.recent.postings(term), OnceCell::new());
         let mut clause = Clause { term, columns, postings, by_zone, size: 0, flushed: Vec::new() };
         self.read(zone, &mut clause, |_| Vec::new())?;
@@ -151,7 +151,7 @@ impl Searcher<'_> {
         zone: Zone,
         clause: &mut Clause<'_>,
         choose: impl Fn(&PackedList<'_>) -> Vec<ZoneOffset>,
-    ) -> Result<(), AnswerError> {
+    ) -> AnswerResult<()> {
         let term = clause.term.as_bytes();
         self.meter.spend(LOOKUP_WORK + term.len())?;
         clause.size = clause.postings.len() / self.zones.max(1) as usize;
@@ -172,7 +172,7 @@ impl Searcher<'_> {
         zone: Zone,
         from: ZoneOffset,
         rarest: &mut Clause<'_>,
-    ) -> Result<(Vec<ZoneOffset>, Option<ZoneOffset>), AnswerError> {
+    ) -> AnswerResult<(Vec<ZoneOffset>, Option<ZoneOffset>)> {
         let most = self.layout.zone_size() / ZONE_STEPS;
         self.meter.spend(rarest.size)?;
         self.read(zone, rarest, |list| {
@@ -202,7 +202,7 @@ impl Searcher<'_> {
         mut candidates: Vec<ZoneOffset>,
         others: &mut [Clause<'_>],
         marks: &mut Bitmap,
-    ) -> Result<Vec<ZoneOffset>, AnswerError> {
+    ) -> AnswerResult<Vec<ZoneOffset>> {
         for clause in others {
             if candidates.is_empty() {
                 break;
@@ -227,11 +227,7 @@ impl Searcher<'_> {
         Ok(candidates)
     }
 
-    fn recent_in<'a>(
-        &self,
-        zone: Zone,
-        clause: &'a Clause<'_>,
-    ) -> Result<&'a [Posting], QueryError> {
+    fn recent_in<'a>(&self, zone: Zone, clause: &'a Clause<'_>) -> AnswerResult<&'a [Posting]> {
         let in_zone = clause.by_zone.get().map(|by_zone| by_zone[zone as usize].len());
         self.meter.spend(POSTING_WORK * in_zone.unwrap_or(clause.postings.len()))?;
         let by_zone = clause.by_zone.get_or_init(|| {
@@ -273,13 +269,13 @@ fn distinct(mut offsets: Vec<ZoneOffset>) -> Vec<ZoneOffset> {
 mod tests {
     use std::collections::BTreeMap;
 
-    use meridian_model::query::{Query, Search};
+    use meridian_model::query::Query;
     use meridian_model::{Changes, Key, Position, StoreKind, ValueRef};
 
     use super::*;
     use crate::index::Index;
     use crate::index::rows::RowTable;
-    use crate::{EngineStore, Medium, MemoryDisk, Store, StoreError, Tuning};
+    use crate::{AnswerError, EngineStore, Medium, MemoryDisk, Store, StoreError, Tuning};
 
     #[test]
     fn a_common_term_is_read_only_where_the_page_lies() {
@@ -297,7 +293,7 @@ mod tests {
         }
 
         let ask = |limit| {
-            let search = Search { text: "fish".into(), ..Search::default() };
+            let search = crate::common::by_text("fish");
             let after = Some(Ordinal(layout.join(3, 0).into()));
             store.answer(Position::ZERO, &Query::Search { search, after, limit })
         };

@@ -10,6 +10,7 @@ use meridian_model::query::{Cell, CellRef, Digest, EntityState, QueryAnswer, Que
 use meridian_model::{Attributes, Key, Name, Position, Selection, cost, limits};
 
 use super::ShortVec;
+use crate::terms::TermKinds;
 use crate::{ITEM_WORK, QueryMeter, Term, digest};
 
 /// An answer holds at most this many bytes of tombstones, and reports the rest as forgotten.
@@ -138,10 +139,8 @@ impl<'a> ScanBuilder<'a> {
 
     fn close(&mut self) {
         if let Some(entity) = self.open.take() {
-            self.entities.push((
-                entity,
-                EntityState { cells: mem::take(&mut self.cells), removed_at: None },
-            ));
+            let cells = mem::take(&mut self.cells);
+            self.entities.push((entity, EntityState { cells, removed_at: None }));
         }
     }
 
@@ -176,7 +175,7 @@ impl<'a> DigestBuilder<'a> {
             self.counted.clear();
         }
         self.state = self.state.wrapping_add(digest::cell(entity, name, value, version));
-        self.scratch.visit_attribute(self.attributes, name, value, |term| {
+        self.scratch.visit(TermKinds::of(self.attributes, name), name, value, |term| {
             if self.counted.insert(term.clone()) {
                 self.terms = self.terms.wrapping_add(digest::term(entity, term));
             }

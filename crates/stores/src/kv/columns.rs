@@ -15,7 +15,7 @@ use meridian_storage::engine::Engine;
 use super::ShortVec;
 use super::row::{self, AttributeRef, CellEncoding, RawCell};
 use super::symbols::{SymbolEncoder, Symbols};
-use crate::{StoreError, Tuning};
+use crate::{Result, Tuning};
 
 /// Later names are stored inline in every cell.
 pub(super) const COLUMNS: usize = 127;
@@ -73,10 +73,8 @@ impl PendingCell<'_> {
     fn write<'a>(self, codes: &mut impl Iterator<Item = &'a [u8]>, into: &mut Vec<u8>) {
         let codes = if self.is_compressed { codes.next() } else { None };
         match (self.attribute, codes, self.value) {
-            (AttributeRef::Column(number), Some(codes), Some(text))
-                if codes.len() <= text.size() =>
-            {
-                row::put_compressed_cell(number, codes, into);
+            (AttributeRef::Column(nth), Some(codes), Some(text)) if codes.len() <= text.size() => {
+                row::put_compressed_cell(nth, codes, into);
             }
             _ => row::put_cell(self.attribute, self.value, into),
         }
@@ -89,10 +87,7 @@ struct TrainingSamples {
     bytes: usize,
 }
 
-pub(super) fn open(
-    engine: &dyn Engine,
-    tuning: &Tuning,
-) -> Result<(KvColumns, ColumnTrainer), StoreError> {
+pub(super) fn open(engine: &dyn Engine, tuning: &Tuning) -> Result<(KvColumns, ColumnTrainer)> {
     let columns = KvColumns(std::array::from_fn(|_| OnceLock::new()));
     let enough_bytes = TRAINING_BYTES.min(tuning.table_bytes / 16);
     let mut trainer = ColumnTrainer { samples: IndexMap::default(), enough_bytes };
@@ -145,9 +140,8 @@ impl ColumnTrainer {
         (engine, columns): (&dyn Engine, &KvColumns),
         writes: impl Iterator<Item = &'a Changes> + Clone,
     ) -> CellBuffer {
-        let (count, bytes) = writes
-            .clone()
-            .fold((0, 0), |(count, bytes), changes| (count + 1, bytes + changes.as_bytes().len()));
+        let sizes = writes.clone().map(|changes| changes.as_bytes().len());
+        let (count, bytes) = sizes.fold((0, 0), |(count, bytes), size| (count + 1, bytes + size));
         let mut cells =
             CellBuffer { bytes: Vec::with_capacity(bytes), ends: Vec::with_capacity(count) };
         let mut encoder = SymbolEncoder::with_capacity(bytes.min(GROUP_BYTES));

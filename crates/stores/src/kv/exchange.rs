@@ -21,7 +21,7 @@ use super::row::{self, AttributeRef};
 use super::split::{self, SplitId};
 use crate::engine_store::EngineExport;
 use crate::{
-    Checkpoint, Chunk, EngineStore, Medium, MemoryDisk, Store, StoreError, StoreHeader, StoreSpec,
+    Checkpoint, Chunk, EngineStore, Medium, MemoryDisk, Result, Store, StoreHeader, StoreSpec,
     Tuning,
 };
 
@@ -44,9 +44,10 @@ impl EntityVersion {
     }
 }
 
-/// Each version comes with the position at which it was superseded, if it has been.
-pub type Versions =
-    Box<dyn Iterator<Item = Result<(EntityVersion, Option<Position>), StoreError>> + Send>;
+/// A version, with the position at which it was superseded, if it has been.
+pub type VersionUntil = (EntityVersion, Option<Position>);
+
+pub type Versions = Box<dyn Iterator<Item = Result<VersionUntil>> + Send>;
 
 /// `versions` must be all those visible within the horizon of `header`: first the entities', by
 /// key; and then the attributes', by `split_at`, key and name. Newer versions come first.
@@ -54,7 +55,7 @@ pub fn checkpoint(
     header: StoreHeader,
     versions: Versions,
     tuning: &Tuning,
-) -> Result<Box<dyn Checkpoint>, StoreError> {
+) -> Result<Box<dyn Checkpoint>> {
     let engine = MemoryEngine::open(&MemoryDisk::default());
     let (columns, trainer) = columns::open(&engine, tuning)?;
     let (versions, splits) = (versions.peekable(), BTreeMap::new());
@@ -77,7 +78,7 @@ struct RowEncoder {
 }
 
 impl RowEncoder {
-    fn next_row(&mut self) -> Option<Result<Row, StoreError>> {
+    fn next_row(&mut self) -> Option<Result<Row>> {
         let is_entity = |next: &Result<(EntityVersion, _), _>| {
             next.as_ref().map_or(true, |(version, _)| version.attribute().is_none())
         };
@@ -108,7 +109,7 @@ impl RowEncoder {
     }
 
     /// The columns' rows have been sent already, so the name is stored inline.
-    fn attribute_row(&self, version: EntityVersion) -> Result<Row, StoreError> {
+    fn attribute_row(&self, version: EntityVersion) -> Result<Row> {
         let EntityVersion { entity, since, split_at, state } = version;
         let split = split_at.and_then(|at| self.splits.get(&(at, entity)));
         let (split, (name, version, value)) =
@@ -128,14 +129,14 @@ pub struct StagingStore {
 }
 
 impl StagingStore {
-    pub fn open(spec: &StoreSpec, medium: Medium<'_>) -> Result<Self, StoreError> {
+    pub fn open(spec: &StoreSpec, medium: Medium<'_>) -> Result<Self> {
         let engine = medium.engine(&spec.tuning)?;
         let store = EngineStore::open(Arc::clone(&engine), spec)?;
         Ok(Self { engine, store, tuning: spec.tuning })
     }
 
     /// As [`Store::restore`]. With the last chunk it gives every version, in no useful order.
-    pub fn take(&self, chunk: &Chunk) -> Result<Option<(StoreHeader, Versions)>, StoreError> {
+    pub fn take(&self, chunk: &Chunk) -> Result<Option<(StoreHeader, Versions)>> {
         self.store.restore(chunk)?;
         if !chunk.last {
             return Ok(None);
@@ -171,7 +172,7 @@ struct RowDecoder {
 }
 
 impl RowDecoder {
-    fn next_version(&mut self) -> Result<Option<(EntityVersion, Option<Position>)>, StoreError> {
+    fn next_version(&mut self) -> Result<Option<VersionUntil>> {
         while let Some(row) = self.next_row()? {
             let newer = self.newer.replace(row.clone()).filter(|newer| newer.key == row.key);
             let until = newer.map(|newer| newer.version);
@@ -186,7 +187,7 @@ impl RowDecoder {
     }
 
     /// Leaves in `chain` the older rows that the returned one needs.
-    fn next_row(&mut self) -> Result<Option<Row>, StoreError> {
+    fn next_row(&mut self) -> Result<Option<Row>> {
         if self.chain.is_empty() {
             let is_older = |chain: &VecDeque<Row>, row: &Result<Row, _>| {
                 row.as_ref().ok().zip(chain.back()).is_none_or(|(row, last)| row.key == last.key)
@@ -202,11 +203,7 @@ impl RowDecoder {
         Ok(self.chain.pop_front())
     }
 
-    fn version(
-        &mut self,
-        row: &Row,
-        until: Option<Position>,
-    ) -> Result<Option<(EntityVersion, Option<Position>)>, StoreError> {
+    fn version(&mut self, row: &Row, until: Option<Position>) -> Result<Option<VersionUntil>> {
         let (merge, mut cells) = (&mut self.merge, Vec::new());
         merge.clear();
         for row in std::iter::once(row).chain(&self.chain) {

@@ -28,7 +28,7 @@ use std::sync::{Arc, Mutex};
 use columns::{ColumnTrainer, KvColumns};
 use image_policy::ImagePolicy;
 use merge::RowMerger;
-use meridian_model::query::{Query, QueryAnswer, QueryError};
+use meridian_model::query::{Query, QueryError};
 use meridian_model::{Attributes, Buckets, Position, Write};
 use meridian_protocol::records::FeedBatch;
 use meridian_storage::engine::{CompactionFilterFactory, Engine, Row};
@@ -36,8 +36,8 @@ use split::{SplitId, Splits, VisibleSplits};
 
 use crate::store::writes_of;
 use crate::{
-    AnswerError, Dataset, Horizon, QueryMeter, QueryView, Schema, StoreError, StoreSpec, Tuning,
-    lock,
+    AnswerError, AnswerResult, Dataset, Horizon, QueryMeter, QueryView, Result, Schema, StoreError,
+    StoreSpec, Tuning, lock,
 };
 
 /// An import encodes this many entities together.
@@ -66,7 +66,7 @@ struct KvWriter {
 }
 
 impl Schema for Kv {
-    fn open(engine: Arc<dyn Engine>, spec: &StoreSpec) -> Result<Self, StoreError> {
+    fn open(engine: Arc<dyn Engine>, spec: &StoreSpec) -> Result<Self> {
         let Tuning { cache_bytes, split_bytes, seed, .. } = spec.tuning;
         let (image_policy, splits) =
             (ImagePolicy::within(cache_bytes / 32, seed), Splits::open(&*engine)?);
@@ -78,7 +78,7 @@ impl Schema for Kv {
         Ok(Self { engine, buckets, attributes, columns, split_bytes, splits: visible, writer })
     }
 
-    fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<(), StoreError> {
+    fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<()> {
         let KvWriter { trainer, key, value, .. } = &mut *lock(&self.writer);
         let mut entities = dataset.entities(self.buckets);
         let next_rows = || {
@@ -97,7 +97,7 @@ impl Schema for Kv {
         self.engine.load(&mut std::iter::from_fn(next_rows).flatten())
     }
 
-    fn apply(&self, batch: &FeedBatch, _: Horizon) -> Result<(), StoreError> {
+    fn apply(&self, batch: &FeedBatch, _: Horizon) -> Result<()> {
         let mut writer = lock(&self.writer);
         let writes = writes_of(batch);
         let changes = writes.clone().map(|(_, write)| &write.changes);
@@ -118,7 +118,7 @@ impl Schema for Kv {
         Some(Arc::new(move |scope| Box::new(gc::VersionGc::new(horizon, scope, splits.clone()))))
     }
 
-    fn answer(&self, view: &QueryView<'_>, query: &Query) -> Result<QueryAnswer, AnswerError> {
+    fn answer(&self, view: &QueryView<'_>, query: &Query) -> AnswerResult {
         match query {
             Query::Get(wanted) => self.get(view, wanted),
             Query::Scan { filter, after, after_attribute, limit } => {
@@ -138,7 +138,7 @@ impl Kv {
         at: Position,
         write: &Write,
         cells: &[u8],
-    ) -> Result<(), StoreError> {
+    ) -> Result<()> {
         let KvWriter { image_policy, splits, merge, key, value, .. } = writer;
         let (engine, entity) = (&*self.engine, &write.entity);
         row::write_key(entity, key);
@@ -176,7 +176,7 @@ impl Kv {
         (key, at): (&[u8], Position),
         value: &mut Vec<u8>,
         must: bool,
-    ) -> Result<bool, StoreError> {
+    ) -> Result<bool> {
         let meter =
             if must { QueryMeter::default() } else { QueryMeter::default().without_waiting() };
         merge.clear();
@@ -191,12 +191,7 @@ impl Kv {
     }
 
     /// Gives each cell of the row `value` a row of its own.
-    fn write_attributes(
-        &self,
-        split: SplitId,
-        at: Position,
-        value: &[u8],
-    ) -> Result<(), StoreError> {
+    fn write_attributes(&self, split: SplitId, at: Position, value: &[u8]) -> Result<()> {
         let (mut cells, mut image) = (row::EntityRow::parse(at, value)?, Vec::new());
         while let Some(cell) = cells.next_cell()? {
             row::write_image(at, None, [(cell.version, cell.whole)].into_iter(), &mut image);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::iter::Peekable;
 use std::ops::ControlFlow;
 
-use meridian_model::query::{CellRef, KeyFilter, QueryAnswer, QueryBudget};
+use meridian_model::query::{CellRef, KeyFilter, QueryBudget};
 use meridian_model::{Key, Name, Position, Selection, limits};
 use meridian_storage::engine::{LookupLimits, Rows, Slice, prefix_end};
 
@@ -13,7 +13,7 @@ use super::merge::RowMerger;
 use super::row::{self, AttributeRef};
 use super::split::{self, SplitId};
 use super::{Kv, ShortVec};
-use crate::{AnswerError, ITEM_WORK, LOOKUP_WORK, QueryMeter, QueryView};
+use crate::{AnswerError, AnswerResult, ITEM_WORK, LOOKUP_WORK, QueryMeter, QueryView};
 
 /// The work of skipping a version that is newer than the query's position.
 const STEP_WORK: usize = 32;
@@ -29,7 +29,7 @@ impl Kv {
         (key, at): (&[u8], Position),
         meter: &QueryMeter,
         wanted: impl Fn(AttributeRef<'_>) -> bool,
-    ) -> Result<(), AnswerError> {
+    ) -> AnswerResult<()> {
         meter.spend(LOOKUP_WORK)?;
         // A lookup that stops early has counted more work than is left, so the charge below fails.
         let (left, most_steps) = (meter.left(), meter.left() / STEP_WORK + 1);
@@ -42,11 +42,7 @@ impl Kv {
         Ok(meter.spend(merge.work + (most_steps - limits.steps) * STEP_WORK)?)
     }
 
-    pub(super) fn get(
-        &self,
-        view: &QueryView<'_>,
-        asked: &[(Key, Selection)],
-    ) -> Result<QueryAnswer, AnswerError> {
+    pub(super) fn get(&self, view: &QueryView<'_>, asked: &[(Key, Selection)]) -> AnswerResult {
         answers::charge_for_names(view.meter, asked)?;
         let (mut found, mut merge) =
             (GetBuilder::new(view.meter, asked.len()), RowMerger::default());
@@ -85,7 +81,7 @@ impl Kv {
         merge: &mut RowMerger,
         wanted: &SelectedNames<'_>,
         found: &mut GetBuilder<'_>,
-    ) -> Result<(), AnswerError> {
+    ) -> AnswerResult<()> {
         merge.unpack(&self.columns, |name| wanted.contains(name), |cell| Ok(found.push(cell)?))
     }
 
@@ -96,7 +92,7 @@ impl Kv {
         split: SplitId,
         wanted: &SelectedNames<'_>,
         found: &mut GetBuilder<'_>,
-    ) -> Result<(), AnswerError> {
+    ) -> AnswerResult<()> {
         let Some(names) = wanted.names() else {
             let mut walk = self.walk_attributes(view, split, None)?;
             while walk.next_key(|_| true)?.is_some() {
@@ -119,7 +115,7 @@ impl Kv {
         view: &'a QueryView<'_>,
         split: SplitId,
         after: Option<&Name>,
-    ) -> Result<EntityIterator<'a>, AnswerError> {
+    ) -> AnswerResult<EntityIterator<'a>> {
         view.meter.spend(RANGE_WORK)?;
         let first = split.attribute_key("");
         let start = after.map_or(first.clone(), |it| split.attribute_key(&format!("{it}\0")));
@@ -132,7 +128,7 @@ impl Kv {
         filter: &KeyFilter,
         (after, after_attribute): (Option<&Key>, Option<&Name>),
         limit: u32,
-    ) -> Result<QueryAnswer, AnswerError> {
+    ) -> AnswerResult {
         let rows = self.rows_for(filter, after, after_attribute.is_some());
         let (mut walk, mut page) =
             (EntityIterator::new(rows, view)?, ScanBuilder::new(view.meter, limit));
@@ -175,7 +171,7 @@ impl Kv {
         self.engine.range(&start.max(resume.unwrap_or_default()), &end)
     }
 
-    pub(super) fn digest(&self, view: &QueryView<'_>) -> Result<QueryAnswer, AnswerError> {
+    pub(super) fn digest(&self, view: &QueryView<'_>) -> AnswerResult {
         let mut attributes = EntityIterator::new(split::all_attributes(&*self.engine), view)?;
         let mut entities =
             EntityIterator::new(self.rows_for(&KeyFilter::default(), None, false), view)?;
@@ -218,14 +214,14 @@ struct EntityIterator<'a> {
 
 impl<'a> EntityIterator<'a> {
     /// `rows` is a snapshot, so the iteration may continue after the horizon passes its position.
-    fn new(rows: Rows, view: &'a QueryView<'_>) -> Result<Self, AnswerError> {
+    fn new(rows: Rows, view: &'a QueryView<'_>) -> AnswerResult<Self> {
         view.check(view.at)?;
         let (at, meter) = (view.at, view.meter);
         Ok(Self { rows: rows.peekable(), at, meter, merge: RowMerger::default(), passed: 0 })
     }
 
     /// For a key that is not `wanted`, `merge` is left empty.
-    fn next_key(&mut self, wanted: impl Fn(&[u8]) -> bool) -> Result<Option<Slice>, AnswerError> {
+    fn next_key(&mut self, wanted: impl Fn(&[u8]) -> bool) -> AnswerResult<Option<Slice>> {
         let Some(first) = self.rows.peek() else { return Ok(None) };
         let key = first.as_ref().map_err(Clone::clone)?.key.clone();
         let is_wanted = wanted(&key);

@@ -200,9 +200,8 @@ impl<'a> RawCell<'a> {
             column if column <= COLUMNS as u64 => AttributeRef::Column(column as u8 - 1),
             _ => return Err(DecodeError::Malformed),
         };
-        let form = [CellEncoding::Removal, CellEncoding::Plain, CellEncoding::Compressed]
-            .get(head as usize % 4);
-        let form = *form.ok_or(DecodeError::Malformed)?;
+        let forms = [CellEncoding::Removal, CellEncoding::Plain, CellEncoding::Compressed];
+        let form = *forms.get(head as usize % 4).ok_or(DecodeError::Malformed)?;
         let value = if form == CellEncoding::Removal { &[] } else { varint::take_bytes(rest)? };
         Ok(Self { attribute, version, form, value, whole: &start[..start.len() - rest.len()] })
     }

@@ -16,7 +16,7 @@ use meridian_model::{Key, Position, UnorderedMap};
 use meridian_storage::engine::{Engine, Rows};
 
 use super::row::{ATTRIBUTE, SPLIT};
-use crate::{StoreError, lock};
+use crate::{Result, lock};
 
 /// No id is used twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,7 +78,7 @@ pub(super) struct Splits {
 }
 
 impl Splits {
-    pub(super) fn open(engine: &dyn Engine) -> Result<Self, StoreError> {
+    pub(super) fn open(engine: &dyn Engine) -> Result<Self> {
         let mut splits = Self::default();
         for row in engine.range(&[SPLIT], &[SPLIT + 1]) {
             let row = row?;

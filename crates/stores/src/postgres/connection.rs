@@ -14,7 +14,7 @@ use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Config, NoTls, Row, RowStream, Statement};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use crate::StoreError;
+use crate::{Result, StoreError};
 
 /// How long a server may be silent before the connection is dropped, unless the URL sets a timeout.
 const TIMEOUT: Duration = Duration::from_secs(20);
@@ -38,7 +38,7 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     builder.enable_all().build().expect("a thread can start")
 });
 
-pub(crate) type Parameters<'a> = &'a [&'a (dyn ToSql + Sync)];
+pub(crate) type Params<'a> = &'a [&'a (dyn ToSql + Sync)];
 
 /// Dropping it closes the socket, which rolls back whatever was not committed.
 pub(crate) struct PgConnection {
@@ -51,7 +51,7 @@ pub(crate) struct PgConnection {
 pub(crate) struct PgRows(Pin<Box<RowStream>>);
 
 impl PgConnection {
-    pub(crate) fn open(config: &Config) -> Result<Self, StoreError> {
+    pub(crate) fn open(config: &Config) -> Result<Self> {
         let mut config = config.clone();
         config.options(format!("{OPTIONS} {}", config.get_options().unwrap_or_default()));
         config.connect_timeout(config.get_connect_timeout().copied().unwrap_or(TIMEOUT));
@@ -72,39 +72,27 @@ impl PgConnection {
         Ok(connection)
     }
 
-    pub(crate) fn run(&self, statements: &str) -> Result<(), StoreError> {
+    pub(crate) fn run(&self, statements: &str) -> Result<()> {
         wait(self.client.batch_execute(statements))
     }
 
     /// Returns the number of rows changed.
-    pub(crate) fn execute(
-        &mut self,
-        sql: &'static str,
-        parameters: Parameters<'_>,
-    ) -> Result<u64, StoreError> {
+    pub(crate) fn execute(&mut self, sql: &'static str, params: Params<'_>) -> Result<u64> {
         let statement = self.prepare(sql)?;
-        wait(self.client.execute(&statement, parameters))
+        wait(self.client.execute(&statement, params))
     }
 
-    pub(crate) fn query(
-        &mut self,
-        sql: &'static str,
-        parameters: Parameters<'_>,
-    ) -> Result<PgRows, StoreError> {
+    pub(crate) fn query(&mut self, sql: &'static str, params: Params<'_>) -> Result<PgRows> {
         let statement = self.prepare(sql)?;
-        Ok(PgRows(Box::pin(wait(self.client.query_raw(&statement, parameters.iter().copied()))?)))
+        Ok(PgRows(Box::pin(wait(self.client.query_raw(&statement, params.iter().copied()))?)))
     }
 
-    pub(crate) fn row(
-        &mut self,
-        sql: &'static str,
-        parameters: Parameters<'_>,
-    ) -> Result<Option<Row>, StoreError> {
+    pub(crate) fn row(&mut self, sql: &'static str, params: Params<'_>) -> Result<Option<Row>> {
         let statement = self.prepare(sql)?;
-        wait(self.client.query_opt(&statement, parameters))
+        wait(self.client.query_opt(&statement, params))
     }
 
-    fn prepare(&mut self, sql: &'static str) -> Result<Statement, StoreError> {
+    fn prepare(&mut self, sql: &'static str) -> Result<Statement> {
         if !self.prepared.contains_key(sql) {
             self.prepared.insert(sql, wait(self.client.prepare(sql))?);
         }
@@ -119,7 +107,7 @@ impl Drop for PgConnection {
 }
 
 impl Iterator for PgRows {
-    type Item = Result<Row, StoreError>;
+    type Item = Result<Row>;
 
     fn next(&mut self) -> Option<Self::Item> {
         wait(self.0.try_next()).transpose()
@@ -127,9 +115,7 @@ impl Iterator for PgRows {
 }
 
 /// Blocks any thread, whether or not it belongs to a runtime.
-fn wait<T>(
-    request: impl Future<Output = Result<T, tokio_postgres::Error>>,
-) -> Result<T, StoreError> {
+fn wait<T>(request: impl Future<Output = Result<T, tokio_postgres::Error>>) -> Result<T> {
     let _inside = RUNTIME.enter();
     futures_executor::block_on(request).map_err(unreachable)
 }

@@ -69,11 +69,8 @@ impl PgShard {
         boot: BootId,
         staging: &Path,
     ) -> Result<Arc<dyn Store>, StoreError> {
-        Ok(Arc::new(store::Postgres::open(
-            PgLease { location: self.clone(), boot },
-            spec,
-            staging,
-        )?))
+        let lease = PgLease { location: self.clone(), boot };
+        Ok(Arc::new(store::Postgres::open(lease, spec, staging)?))
     }
 
     /// Checks that the copy could be opened now, and changes nothing.
@@ -84,8 +81,8 @@ impl PgShard {
     /// Makes the copy empty.
     pub fn discard(&self) -> Result<(), StoreError> {
         let forget = "DELETE FROM shards WHERE shard = $1 AND cluster = $2 AND node = $3";
-        let mut connection = PgConnection::open(&self.database)?;
-        connection.execute(forget, &[&self.number(), &self.cluster.0, &self.node]).map(drop)
+        let mut conn = PgConnection::open(&self.database)?;
+        conn.execute(forget, &[&self.number(), &self.cluster.0, &self.node]).map(drop)
     }
 
     fn number(&self) -> i16 {

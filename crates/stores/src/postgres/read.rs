@@ -2,18 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_model::query::{KeyFilter, QueryAnswer, QueryError};
+use meridian_model::query::{KeyFilter, QueryError};
 use meridian_model::{Buckets, Key, Name, Position, Selection, limits};
 use tokio_postgres::Row;
 
-use super::connection::{Parameters, PgConnection, PgRows};
-use super::row::{self, FOR_EVER, bigint, column, escape};
+use super::connection::{Params, PgConnection, PgRows};
+use super::row::{self, FOR_EVER, bigint, column, escape, smallints};
 use super::{PgLease, write};
 use crate::answers::{self, DigestBuilder, GetBuilder, ScanBuilder, SelectedNames};
 use crate::exchange::{self, EntityVersion};
 use crate::{
-    AnswerError, Checkpoint, Horizon, ITEM_WORK, LOOKUP_WORK, QueryMeter, ScrubThrottle,
-    StoreError, StoreHeader, StoreSpec,
+    AnswerError, AnswerResult, Checkpoint, Horizon, ITEM_WORK, LOOKUP_WORK, QueryMeter, Result,
+    ScrubThrottle, StoreHeader, StoreSpec,
 };
 
 /// The rows that one statement of a scan or a scrub returns, and that one of a get looks up.
@@ -53,20 +53,20 @@ const SCRUB: &str = "SELECT key, name, until, state FROM versions
     ORDER BY key, name, until LIMIT $6";
 
 pub(crate) struct PgSnapshot {
-    connection: PgConnection,
+    conn: PgConnection,
     header: StoreHeader,
 }
 
 impl PgSnapshot {
-    pub(crate) fn begin(mut connection: PgConnection, lease: &PgLease) -> Result<Self, StoreError> {
-        connection.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")?;
-        let own = connection.row(HEADER, &[&lease.location.number(), &lease.boot()])?;
-        Ok(Self { connection, header: write::header(&own.ok_or_else(PgLease::lost)?)? })
+    pub(crate) fn begin(mut conn: PgConnection, lease: &PgLease) -> Result<Self> {
+        conn.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")?;
+        let own = conn.row(HEADER, &[&lease.location.number(), &lease.boot()])?;
+        Ok(Self { conn, header: write::header(&own.ok_or_else(PgLease::lost)?)? })
     }
 
-    pub(crate) fn end(self) -> Result<PgConnection, StoreError> {
-        self.connection.run("COMMIT")?;
-        Ok(self.connection)
+    pub(crate) fn end(self) -> Result<PgConnection> {
+        self.conn.run("COMMIT")?;
+        Ok(self.conn)
     }
 
     pub(crate) fn query<'a>(
@@ -79,25 +79,22 @@ impl PgSnapshot {
         if at < oldest {
             return Err(QueryError::TooOld { oldest, newest });
         }
-        let query = PgQuery { connection: &mut self.connection, at, removals_after, meter };
+        let query = PgQuery { conn: &mut self.conn, at, removals_after, meter };
         if at > newest { Err(QueryError::Unavailable) } else { Ok(query) }
     }
 
     /// `None` at position 0, where an import may be waiting for its fold.
-    pub(crate) fn checkpoint(
-        self,
-        spec: &StoreSpec,
-    ) -> Result<Option<Box<dyn Checkpoint>>, StoreError> {
-        let Self { mut connection, header } = self;
+    pub(crate) fn checkpoint(self, spec: &StoreSpec) -> Result<Option<Box<dyn Checkpoint>>> {
+        let Self { mut conn, header } = self;
         if header.mark().position == Position::ZERO {
             return Ok(None);
         }
-        let (start, end) = (spec.buckets.start as i16, spec.buckets.end as i16);
+        let (start, end) = smallints(spec.buckets);
         let oldest = bigint(header.horizon().oldest);
         // The second query is sent only after the first has ended, since a connection answers in
         // order.
         let rows = [CHECKPOINT_ENTITIES, CHECKPOINT_ATTRIBUTES].into_iter().flat_map(move |sql| {
-            let (rows, error) = match connection.query(sql, &[&start, &end, &oldest]) {
+            let (rows, error) = match conn.query(sql, &[&start, &end, &oldest]) {
                 Ok(rows) => (Some(rows), None),
                 Err(error) => (None, Some(Err(error))),
             };
@@ -114,14 +111,14 @@ impl PgSnapshot {
 
 /// One query, at a position that its snapshot can answer at.
 pub(crate) struct PgQuery<'a> {
-    connection: &'a mut PgConnection,
+    conn: &'a mut PgConnection,
     at: Position,
     removals_after: Position,
     meter: &'a QueryMeter,
 }
 
 impl PgQuery<'_> {
-    pub(crate) fn get(&mut self, asked: &[(Key, Selection)]) -> Result<QueryAnswer, AnswerError> {
+    pub(crate) fn get(&mut self, asked: &[(Key, Selection)]) -> AnswerResult {
         answers::charge_for_names(self.meter, asked)?;
         let mut found = GetBuilder::new(self.meter, asked.len());
         for (some, first) in asked.chunks(ROWS).zip((0..).step_by(ROWS)) {
@@ -146,11 +143,11 @@ impl PgQuery<'_> {
         &mut self,
 
         rows: impl IntoIterator<Item = (&'a str, &'a str)>,
-    ) -> Result<PgRows, AnswerError> {
+    ) -> AnswerResult<PgRows> {
         let (keys, names): (Vec<_>, Vec<_>) =
             rows.into_iter().map(|(key, name)| (escape(key), escape(name))).unzip();
         self.meter.spend(LOOKUP_WORK * keys.len())?;
-        Ok(self.connection.query(GET, &[&keys, &names, &bigint(self.at)])?)
+        Ok(self.conn.query(GET, &[&keys, &names, &bigint(self.at)])?)
     }
 
     fn select(
@@ -159,7 +156,7 @@ impl PgQuery<'_> {
         whole: &EntityVersion,
         wanted: &SelectedNames<'_>,
         found: &mut GetBuilder<'_>,
-    ) -> Result<(), AnswerError> {
+    ) -> AnswerResult<()> {
         let mut take = |version: &EntityVersion| {
             self.meter.spend(version.state.weight())?;
             let mut cells = version.state.cell_refs().filter(|cell| wanted.contains(cell.0));
@@ -168,7 +165,7 @@ impl PgQuery<'_> {
         let (key, at_sql) = (whole.entity.as_str(), bigint(self.at));
         let mut rows = match (whole.split_at, wanted.names()) {
             (None, _) => return take(whole),
-            (_, None) => self.connection.query(GET_SPLIT, &[&escape(key), &at_sql])?,
+            (_, None) => self.conn.query(GET_SPLIT, &[&escape(key), &at_sql])?,
             (_, Some(names)) => self.look_up(names.iter().map(|name| (key, *name)))?,
         };
         rows.try_for_each(|row| take(&charged(&row?, self.meter)?))
@@ -180,7 +177,7 @@ impl PgQuery<'_> {
         (own, filter): (Buckets, &KeyFilter),
         (after, after_attribute): (Option<&Key>, Option<&Name>),
         limit: u32,
-    ) -> Result<QueryAnswer, AnswerError> {
+    ) -> AnswerResult {
         // No key that starts with the prefix comes after this.
         let last =
             format!("{}{}", filter.prefix, char::MAX.to_string().repeat(limits::KEY_BYTES / 4));
@@ -210,9 +207,8 @@ impl PgQuery<'_> {
         while count == max_rows && !page.is_full() {
             let (key, name) = &cursor.clone();
             count = 0;
-            let parameters: Parameters<'_> =
-                &[&first, &last, key, name, &start, &end, &at, &max_rows];
-            for row in self.connection.query(SCAN, parameters)? {
+            let params: Params<'_> = &[&first, &last, key, name, &start, &end, &at, &max_rows];
+            for row in self.conn.query(SCAN, params)? {
                 let (row, is_full) = (row?, page.is_full());
                 (count, cursor) = (count + 1, (column(&row, "key")?, column(&row, "name")?));
                 if !is_full {
@@ -224,13 +220,12 @@ impl PgQuery<'_> {
         Ok(page.finish())
     }
 
-    pub(crate) fn digest(&mut self, spec: &StoreSpec) -> Result<QueryAnswer, AnswerError> {
-        let (start, end, at) =
-            (spec.buckets.start as i16, spec.buckets.end as i16, bigint(self.at));
-        let count = self.connection.row(COUNT, &[&start, &end, &at])?.ok_or_else(PgLease::lost)?;
+    pub(crate) fn digest(&mut self, spec: &StoreSpec) -> AnswerResult {
+        let ((start, end), at) = (smallints(spec.buckets), bigint(self.at));
+        let count = self.conn.row(COUNT, &[&start, &end, &at])?.ok_or_else(PgLease::lost)?;
         let (count, mut sums) =
             (column::<i64>(&count, "count")?, DigestBuilder::new(&spec.attributes));
-        for (row, done) in self.connection.query(DIGEST, &[&start, &end, &at])?.zip(0..) {
+        for (row, done) in self.conn.query(DIGEST, &[&start, &end, &at])?.zip(0..) {
             self.meter.report_progress(done, count as u64)?;
             let EntityVersion { entity, state, .. } = row::version(&row?)?;
             state.cell_refs().for_each(|cell| sums.add(&entity, cell));
@@ -239,24 +234,22 @@ impl PgQuery<'_> {
     }
 }
 
-fn charged(row: &Row, meter: &QueryMeter) -> Result<EntityVersion, AnswerError> {
+fn charged(row: &Row, meter: &QueryMeter) -> AnswerResult<EntityVersion> {
     meter.spend(ITEM_WORK + column::<&[u8]>(row, "state")?.len())?;
     Ok(row::version(row)?)
 }
 
 /// Holds no snapshot, which would keep the server from vacuuming for hours.
 pub(crate) fn scrub(
-    mut connection: PgConnection,
+    mut conn: PgConnection,
     own: Buckets,
     throttle: ScrubThrottle<'_>,
-) -> Result<(), StoreError> {
-    let (start, end, max_rows) = (own.start as i16, own.end as i16, ROWS as i64);
+) -> Result<()> {
+    let ((start, end), max_rows) = (smallints(own), ROWS as i64);
     let mut after = (String::new(), String::new(), 0_i64);
     loop {
         let mut bytes = 0;
-        for row in
-            connection.query(SCRUB, &[&start, &end, &after.0, &after.1, &after.2, &max_rows])?
-        {
+        for row in conn.query(SCRUB, &[&start, &end, &after.0, &after.1, &after.2, &max_rows])? {
             let row = row?;
             row::version(&row)?;
             bytes += 2 * column::<&[u8]>(&row, "state")?.len();

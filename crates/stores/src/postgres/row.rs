@@ -5,12 +5,12 @@
 
 use meridian_api::json;
 use meridian_model::query::{Cell, EntityState};
-use meridian_model::{Bucket, Format, Position, Value, Write, codec};
+use meridian_model::{Bucket, Buckets, Format, Position, Value, Write, codec};
 use tokio_postgres::Row;
 use tokio_postgres::types::FromSql;
 
-use super::connection::{Parameters, PgConnection, unreachable};
-use crate::StoreError;
+use super::connection::{Params, PgConnection, unreachable};
+use crate::Result;
 use crate::exchange::EntityVersion;
 
 /// The `until` of an entity's newest version.
@@ -30,17 +30,21 @@ pub(crate) fn bigint(position: Position) -> i64 {
     position.0.cast_signed()
 }
 
+pub(crate) fn smallints(Buckets { start, end }: Buckets) -> (i16, i16) {
+    (start as i16, end as i16)
+}
+
 /// PostgreSQL's text cannot hold a zero byte. This escaping keeps strings distinct and in order.
 pub(crate) fn escape(text: &str) -> String {
     text.replace('\x01', "\x01\x02").replace('\0', "\x01\x01")
 }
 
-pub(crate) fn column<'a, T: FromSql<'a>>(row: &'a Row, name: &str) -> Result<T, StoreError> {
+pub(crate) fn column<'a, T: FromSql<'a>>(row: &'a Row, name: &str) -> Result<T> {
     row.try_get(name).map_err(unreachable)
 }
 
 /// Decodes a row's `state`, and verifies its checksum.
-pub(crate) fn version(row: &Row) -> Result<EntityVersion, StoreError> {
+pub(crate) fn version(row: &Row) -> Result<EntityVersion> {
     Ok(codec::unseal(Format::Postgres, column(row, "state")?)?)
 }
 
@@ -96,10 +100,10 @@ pub(crate) struct Inserts {
 impl Inserts {
     pub(crate) fn add(
         &mut self,
-        connection: &mut PgConnection,
+        conn: &mut PgConnection,
         version: &EntityVersion,
         until: i64,
-    ) -> Result<(), StoreError> {
+    ) -> Result<()> {
         let sealed = codec::seal(Format::Postgres, version);
         self.bytes += 2 * sealed.len();
         self.added += 1;
@@ -111,16 +115,16 @@ impl Inserts {
         self.splits.push(version.split_at.map(bigint));
         self.attributes.push(attributes(version));
         self.states.push(sealed);
-        if self.bytes >= INSERT_BYTES { self.flush(connection) } else { Ok(()) }
+        if self.bytes >= INSERT_BYTES { self.flush(conn) } else { Ok(()) }
     }
 
-    pub(crate) fn flush(&mut self, connection: &mut PgConnection) -> Result<(), StoreError> {
+    pub(crate) fn flush(&mut self, conn: &mut PgConnection) -> Result<()> {
         let Self { since, until, buckets, keys, names, splits, attributes, states, bytes, .. } =
             &std::mem::replace(self, Self { added: self.added, ..Self::default() });
         if *bytes > 0 {
-            let columns: Parameters<'_> =
+            let columns: Params<'_> =
                 &[since, until, buckets, keys, names, splits, attributes, states];
-            connection.execute(INSERT, columns)?;
+            conn.execute(INSERT, columns)?;
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 
-use meridian_model::query::{Query, QueryAnswer, QueryError};
+use meridian_model::query::{Query, QueryError};
 use meridian_model::{FoldNumber, Position};
 use meridian_protocol::records::{FeedBatch, Watermark};
 
@@ -15,8 +15,8 @@ use super::read::{self, PgSnapshot};
 use super::write::PgWriter;
 use crate::exchange::StagingStore;
 use crate::{
-    AnswerError, Checkpoint, Chunk, Dataset, Medium, QueryMeter, SaveUrgency, ScrubThrottle, Store,
-    StoreError, StoreSpec, lock,
+    AnswerResult, Checkpoint, Chunk, Dataset, Medium, QueryMeter, Result, SaveUrgency,
+    ScrubThrottle, Store, StoreError, StoreSpec, lock,
 };
 
 pub(crate) struct Postgres {
@@ -33,41 +33,29 @@ pub(crate) struct Postgres {
 }
 
 impl Postgres {
-    pub(crate) fn open(
-        lease: PgLease,
-        spec: &StoreSpec,
-        staging: &Path,
-    ) -> Result<Self, StoreError> {
+    pub(crate) fn open(lease: PgLease, spec: &StoreSpec, staging: &Path) -> Result<Self> {
         let lease = Arc::new(lease);
         let writer = PgWriter::open(Arc::clone(&lease), spec)?;
-        let store = Self {
-            lease,
-            spec: spec.clone(),
-            progress: Mutex::new((writer.header.mark(), SaveUrgency::NotNeeded)),
-            writer: Mutex::new(writer),
-            idle: Mutex::default(),
-            staging: Mutex::default(),
-            staging_folder: staging.to_owned(),
-        };
+        let progress = Mutex::new((writer.header.mark(), SaveUrgency::NotNeeded));
+        let (spec, writer, staging_folder) = (spec.clone(), Mutex::new(writer), staging.to_owned());
+        let (idle, staging) = Default::default();
+        let store = Self { lease, spec, progress, writer, idle, staging, staging_folder };
         store.clear_staging(&mut None)?;
         Ok(store)
     }
 
-    fn write(
-        &self,
-        step: impl FnOnce(&mut PgWriter) -> Result<(), StoreError>,
-    ) -> Result<(), StoreError> {
+    fn write(&self, step: impl FnOnce(&mut PgWriter) -> Result<()>) -> Result<()> {
         let mut writer = lock(&self.writer);
         step(&mut writer)?;
         *lock(&self.progress) = (writer.header.mark(), SaveUrgency::Due);
         Ok(())
     }
 
-    fn connect(&self) -> Result<PgConnection, StoreError> {
+    fn connect(&self) -> Result<PgConnection> {
         PgConnection::open(&self.lease.location.database)
     }
 
-    fn clear_staging(&self, staging: &mut Option<StagingStore>) -> Result<(), StoreError> {
+    fn clear_staging(&self, staging: &mut Option<StagingStore>) -> Result<()> {
         *staging = None;
         match std::fs::remove_dir_all(&self.staging_folder) {
             Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
@@ -77,11 +65,11 @@ impl Postgres {
 }
 
 impl Store for Postgres {
-    fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<(), StoreError> {
+    fn import(&self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<()> {
         self.write(|writer| writer.import(dataset, done))
     }
 
-    fn apply(&self, first: FoldNumber, batches: &[FeedBatch]) -> Result<(), StoreError> {
+    fn apply(&self, first: FoldNumber, batches: &[FeedBatch]) -> Result<()> {
         self.write(|writer| writer.apply(first, batches))
     }
 
@@ -97,17 +85,12 @@ impl Store for Postgres {
         lock(&self.progress).1
     }
 
-    fn save(&self) -> Result<(), StoreError> {
+    fn save(&self) -> Result<()> {
         lock(&self.progress).1 = SaveUrgency::NotNeeded;
         Ok(())
     }
 
-    fn answer_under(
-        &self,
-        meter: &QueryMeter,
-        at: Position,
-        query: &Query,
-    ) -> Result<QueryAnswer, AnswerError> {
+    fn answer_under(&self, meter: &QueryMeter, at: Position, query: &Query) -> AnswerResult {
         if at > self.applied().position {
             return Err(QueryError::Unavailable.into());
         }
@@ -125,16 +108,16 @@ impl Store for Postgres {
             (Ok(mut reader), Query::Digest { .. }) => Ok(reader.digest(&self.spec)?),
             (Ok(_), _) => Err(QueryError::Unsupported),
         };
-        let connection = snapshot.end()?;
-        lock(&self.idle).push(connection);
+        let conn = snapshot.end()?;
+        lock(&self.idle).push(conn);
         Ok(answer?)
     }
 
-    fn checkpoint(&self) -> Result<Option<Box<dyn Checkpoint>>, StoreError> {
+    fn checkpoint(&self) -> Result<Option<Box<dyn Checkpoint>>> {
         PgSnapshot::begin(self.connect()?, &self.lease)?.checkpoint(&self.spec)
     }
 
-    fn restore(&self, chunk: &Chunk) -> Result<(), StoreError> {
+    fn restore(&self, chunk: &Chunk) -> Result<()> {
         let mut staging = lock(&self.staging);
         if chunk.number == 0 {
             self.clear_staging(&mut staging)?;
@@ -146,7 +129,7 @@ impl Store for Postgres {
         self.clear_staging(&mut staging)
     }
 
-    fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<(), StoreError> {
+    fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<()> {
         read::scrub(self.connect()?, self.spec.buckets, throttle)
     }
 }

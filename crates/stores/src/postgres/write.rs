@@ -10,10 +10,10 @@ use meridian_protocol::records::FeedBatch;
 
 use super::PgLease;
 use super::connection::PgConnection;
-use super::row::{self, FOR_EVER, Inserts, bigint, column, escape};
-use crate::exchange::{EntityVersion, Versions};
+use super::row::{self, FOR_EVER, Inserts, bigint, column, escape, smallints};
+use crate::exchange::{EntityVersion, VersionUntil, Versions};
 use crate::store::writes_of;
-use crate::{Dataset, Horizon, StoreError, StoreHeader, StoreSpec, answers};
+use crate::{Dataset, Horizon, Result, StoreError, StoreHeader, StoreSpec, answers};
 
 /// One apply deletes at most this many more dead rows than it adds, so that none takes long.
 const GARBAGE_ROWS: usize = 1_000;
@@ -70,18 +70,18 @@ type EntityWrites<'a> = Vec<(Position, &'a Write)>;
 pub(crate) struct PgWriter {
     lease: Arc<PgLease>,
     spec: StoreSpec,
-    connection: PgConnection,
+    conn: PgConnection,
     pub(crate) header: StoreHeader,
     /// Every row that is dead under this horizon has been deleted.
     collected: Horizon,
 }
 
 impl PgWriter {
-    pub(crate) fn open(lease: Arc<PgLease>, spec: &StoreSpec) -> Result<Self, StoreError> {
-        let (connection, header) = begin_claim(&lease)?;
-        connection.run("COMMIT")?;
+    pub(crate) fn open(lease: Arc<PgLease>, spec: &StoreSpec) -> Result<Self> {
+        let (conn, header) = begin_claim(&lease)?;
+        conn.run("COMMIT")?;
         let (spec, collected) = (spec.clone(), Horizon::default());
-        let mut writer = Self { lease, spec, connection, header, collected };
+        let mut writer = Self { lease, spec, conn, header, collected };
         // Rows at position 0 are from an import whose fold was not applied, or a discarded copy.
         if writer.header.mark().position == Position::ZERO {
             writer.replace(writer.header.clone(), std::iter::empty())?;
@@ -89,11 +89,7 @@ impl PgWriter {
         Ok(writer)
     }
 
-    pub(crate) fn import(
-        &mut self,
-        dataset: &dyn Dataset,
-        done: &AtomicU64,
-    ) -> Result<(), StoreError> {
+    pub(crate) fn import(&mut self, dataset: &dyn Dataset, done: &AtomicU64) -> Result<()> {
         assert_eq!(self.header.mark().position, Position::ZERO, "only an empty log imports");
         done.store(0, Ordering::Relaxed);
         let versions = dataset.entities(self.spec.buckets).map(|(entity, changes)| {
@@ -105,20 +101,12 @@ impl PgWriter {
         self.replace(self.header.clone(), versions)
     }
 
-    pub(crate) fn restore(
-        &mut self,
-        header: StoreHeader,
-        versions: Versions,
-    ) -> Result<(), StoreError> {
+    pub(crate) fn restore(&mut self, header: StoreHeader, versions: Versions) -> Result<()> {
         self.collected = Horizon::default();
         self.replace(header, versions)
     }
 
-    pub(crate) fn apply(
-        &mut self,
-        first: FoldNumber,
-        batches: &[FeedBatch],
-    ) -> Result<(), StoreError> {
+    pub(crate) fn apply(&mut self, first: FoldNumber, batches: &[FeedBatch]) -> Result<()> {
         let mut header = self.header.clone();
         for (batch, nth) in batches.iter().zip(0..) {
             header.advance(first + nth, batch, &self.spec.tuning);
@@ -136,7 +124,7 @@ impl PgWriter {
                 self.write(&mut inserts, version, writes, header.horizon())?;
             }
         }
-        inserts.flush(&mut self.connection)?;
+        inserts.flush(&mut self.conn)?;
         self.collect_garbage(header.horizon(), inserts.added)?;
         self.commit(header)
     }
@@ -145,10 +133,10 @@ impl PgWriter {
     fn supersede(
         &mut self,
         by_entity: &[(&Key, EntityWrites<'_>)],
-    ) -> Result<BTreeMap<Key, EntityVersion>, StoreError> {
+    ) -> Result<BTreeMap<Key, EntityVersion>> {
         let firsts = by_entity.iter().map(|(key, writes)| (escape(key), bigint(writes[0].0)));
         let (keys, firsts): (Vec<_>, Vec<_>) = firsts.unzip();
-        let rows = self.connection.query(SUPERSEDE, &[&keys, &firsts])?;
+        let rows = self.conn.query(SUPERSEDE, &[&keys, &firsts])?;
         rows.map(|row| row::version(&row?).map(|it| (it.entity.clone(), it))).collect()
     }
 
@@ -159,7 +147,7 @@ impl PgWriter {
         mut version: EntityVersion,
         writes: &EntityWrites<'_>,
         horizon: Horizon,
-    ) -> Result<(), StoreError> {
+    ) -> Result<()> {
         for (nth, &(at, write)) in writes.iter().enumerate() {
             if version.split_at.is_some() {
                 self.supersede_split(inserts, at, write)?;
@@ -171,7 +159,7 @@ impl PgWriter {
             if version.split_at.is_some() || bytes > self.spec.tuning.split_bytes {
                 self.add_attributes(inserts, &mut version)?;
             } else if until > bigint(at) {
-                inserts.add(&mut self.connection, &version, until)?;
+                inserts.add(&mut self.conn, &version, until)?;
             }
         }
         Ok(())
@@ -183,44 +171,39 @@ impl PgWriter {
         inserts: &mut Inserts,
         at: Position,
         write: &Write,
-    ) -> Result<u64, StoreError> {
-        inserts.flush(&mut self.connection)?;
+    ) -> Result<u64> {
+        inserts.flush(&mut self.conn)?;
         let (key, at) = (escape(&write.entity), bigint(at));
         if write.removed {
-            return self.connection.execute(SUPERSEDE_SPLIT, &[&key, &at]);
+            return self.conn.execute(SUPERSEDE_SPLIT, &[&key, &at]);
         }
         let names = Vec::from_iter(write.changes.iter().map(|(name, _)| escape(name)));
-        self.connection.execute(SUPERSEDE_ATTRIBUTES, &[&key, &at, &names])
+        self.conn.execute(SUPERSEDE_ATTRIBUTES, &[&key, &at, &names])
     }
 
     /// Moves each cell of `version` to a row of its own, splitting the entity if that is new.
-    fn add_attributes(
-        &mut self,
-        inserts: &mut Inserts,
-        version: &mut EntityVersion,
-    ) -> Result<(), StoreError> {
+    fn add_attributes(&mut self, inserts: &mut Inserts, version: &mut EntityVersion) -> Result<()> {
         let cells = std::mem::take(&mut version.state.cells);
         if version.split_at.is_none() {
             version.split_at = Some(version.since);
-            inserts.add(&mut self.connection, version, FOR_EVER)?;
+            inserts.add(&mut self.conn, version, FOR_EVER)?;
         }
         cells.into_iter().try_for_each(|cell| {
             let state = EntityState { cells: vec![cell], removed_at: None };
-            inserts.add(&mut self.connection, &EntityVersion { state, ..version.clone() }, FOR_EVER)
+            inserts.add(&mut self.conn, &EntityVersion { state, ..version.clone() }, FOR_EVER)
         })
     }
 
-    fn collect_garbage(&mut self, horizon: Horizon, added: usize) -> Result<(), StoreError> {
+    fn collect_garbage(&mut self, horizon: Horizon, added: usize) -> Result<()> {
         if horizon == self.collected {
             return Ok(());
         }
-        let (start, end) = self.buckets();
+        let (start, end) = smallints(self.spec.buckets);
         let (oldest, removals) = (bigint(horizon.oldest), bigint(horizon.removals_after));
-        let max_rows = (added + GARBAGE_ROWS) as i64;
-        let dropped = self
-            .connection
-            .execute(COLLECT_GARBAGE, &[&start, &end, &oldest, &removals, &max_rows])?;
-        if dropped < max_rows as u64 {
+        let limit = (added + GARBAGE_ROWS) as i64;
+        let dropped =
+            self.conn.execute(COLLECT_GARBAGE, &[&start, &end, &oldest, &removals, &limit])?;
+        if dropped < limit as u64 {
             self.collected = horizon;
         }
         Ok(())
@@ -230,50 +213,44 @@ impl PgWriter {
     fn replace(
         &mut self,
         header: StoreHeader,
-        versions: impl Iterator<Item = Result<(EntityVersion, Option<Position>), StoreError>>,
-    ) -> Result<(), StoreError> {
-        let ((start, end), mut inserts) = (self.buckets(), Inserts::default());
+        versions: impl Iterator<Item = Result<VersionUntil>>,
+    ) -> Result<()> {
+        let ((start, end), mut inserts) = (smallints(self.spec.buckets), Inserts::default());
         self.begin(&header)?;
-        self.connection.execute(CLEAR, &[&start, &end])?;
+        self.conn.execute(CLEAR, &[&start, &end])?;
         for version in versions {
             let (version, until) = version?;
-            inserts.add(&mut self.connection, &version, until.map_or(FOR_EVER, bigint))?;
+            inserts.add(&mut self.conn, &version, until.map_or(FOR_EVER, bigint))?;
         }
-        inserts.flush(&mut self.connection)?;
+        inserts.flush(&mut self.conn)?;
         self.commit(header)
     }
 
     /// The lock on the shard's row keeps a later boot waiting until this transaction has ended.
-    fn begin(&mut self, next: &StoreHeader) -> Result<(), StoreError> {
+    fn begin(&mut self, next: &StoreHeader) -> Result<()> {
         let (shard, boot, header) =
             (self.lease.location.number(), self.lease.boot(), codec::seal(Format::Postgres, next));
         let (position, oldest) = (bigint(next.mark().position), bigint(next.horizon().oldest));
-        self.connection.run("BEGIN")?;
-        let moved =
-            self.connection.execute(ADVANCE, &[&shard, &boot, &position, &oldest, &header])?;
+        self.conn.run("BEGIN")?;
+        let moved = self.conn.execute(ADVANCE, &[&shard, &boot, &position, &oldest, &header])?;
         if moved == 1 { Ok(()) } else { Err(PgLease::lost()) }
     }
 
-    fn commit(&mut self, next: StoreHeader) -> Result<(), StoreError> {
-        self.connection.run("COMMIT")?;
+    fn commit(&mut self, next: StoreHeader) -> Result<()> {
+        self.conn.run("COMMIT")?;
         self.header = next;
         Ok(())
-    }
-
-    fn buckets(&self) -> (i16, i16) {
-        (self.spec.buckets.start as i16, self.spec.buckets.end as i16)
     }
 }
 
 /// Nothing changes until the caller commits.
-pub(crate) fn begin_claim(lease: &PgLease) -> Result<(PgConnection, StoreHeader), StoreError> {
-    let mut connection = PgConnection::open(&lease.location.database)?;
-    connection.run(IDLE_TIMEOUT)?;
-    connection
-        .run("BEGIN; SELECT pg_advisory_xact_lock(hashtext(current_setting('search_path')))")?;
-    create_tables(&mut connection)?;
-    let header = take_over(&mut connection, lease)?;
-    Ok((connection, header))
+pub(crate) fn begin_claim(lease: &PgLease) -> Result<(PgConnection, StoreHeader)> {
+    let mut conn = PgConnection::open(&lease.location.database)?;
+    conn.run(IDLE_TIMEOUT)?;
+    conn.run("BEGIN; SELECT pg_advisory_xact_lock(hashtext(current_setting('search_path')))")?;
+    create_tables(&mut conn)?;
+    let header = take_over(&mut conn, lease)?;
+    Ok((conn, header))
 }
 
 fn absent(entity: &Key) -> EntityVersion {
@@ -282,26 +259,24 @@ fn absent(entity: &Key) -> EntityVersion {
 }
 
 /// Checks first, so that a database role needs no right to create what already exists.
-fn create_tables(connection: &mut PgConnection) -> Result<(), StoreError> {
-    let found = connection.row(INSPECT_SCHEMA, &[])?.ok_or_else(PgLease::lost)?;
+fn create_tables(conn: &mut PgConnection) -> Result<()> {
+    let found = conn.row(INSPECT_SCHEMA, &[])?.ok_or_else(PgLease::lost)?;
     if !column::<bool>(&found, "is_utf8")? {
         return Err(StoreError::Unreachable("the database's encoding must be UTF8".into()));
     }
     if !column::<bool>(&found, "has_schema")? {
-        connection.run(&format!("CREATE SCHEMA {}", column::<&str>(&found, "schema")?))?;
+        conn.run(&format!("CREATE SCHEMA {}", column::<&str>(&found, "schema")?))?;
     }
     if !column::<bool>(&found, "has_tables")? {
-        connection.run(include_str!("tables.sql"))?;
+        conn.run(include_str!("tables.sql"))?;
     }
     Ok(())
 }
 
 /// Refuses a shard that another node owns: two nodes would count as two safe copies, and be one.
-fn take_over(connection: &mut PgConnection, lease: &PgLease) -> Result<StoreHeader, StoreError> {
+fn take_over(conn: &mut PgConnection, lease: &PgLease) -> Result<StoreHeader> {
     let (location, shard) = (&lease.location, lease.location.number());
-    if let Some(owner) =
-        connection.row(OTHER_OWNER, &[&shard, &location.cluster.0, &location.node])?
-    {
+    if let Some(owner) = conn.row(OTHER_OWNER, &[&shard, &location.cluster.0, &location.node])? {
         let node: &str = column(&owner, "node")?;
         let whose = if column(&owner, "is_foreign")? { "another" } else { "this" };
         return Err(StoreError::Unreachable(format!(
@@ -309,11 +284,11 @@ fn take_over(connection: &mut PgConnection, lease: &PgLease) -> Result<StoreHead
         )));
     }
     let (of, boot) = (location.shards as i16, lease.boot());
-    let own = connection.row(CLAIM, &[&shard, &of, &location.cluster.0, &location.node, &boot])?;
+    let own = conn.row(CLAIM, &[&shard, &of, &location.cluster.0, &location.node, &boot])?;
     header(&own.ok_or_else(PgLease::lost)?)
 }
 
-pub(crate) fn header(shard: &tokio_postgres::Row) -> Result<StoreHeader, StoreError> {
+pub(crate) fn header(shard: &tokio_postgres::Row) -> Result<StoreHeader> {
     let sealed: Option<&[u8]> = column(shard, "header")?;
     Ok(sealed.map(|it| codec::unseal(Format::Postgres, it)).transpose()?.unwrap_or_default())
 }

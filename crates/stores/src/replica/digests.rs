@@ -66,7 +66,7 @@ impl DigestJobs {
         let fits = |job: &&mut DigestJob| job.scope == scope && job.waiters.len() < MAX_WAITERS;
         let Some(job) = self.known.get_mut(&id).filter(fits) else { return false };
         let wait = WAIT.min((until.max(now) - now) / 2);
-        job.waiters.push((request.from, request.correlation_id, now + wait));
+        job.waiters.push((request.from, request.id, now + wait));
         job.asked_at = now;
         true
     }
@@ -108,14 +108,12 @@ impl DigestJobs {
                 jobs.push(StoreJob(JobKind::Digest { at, query, meter }));
             }
             let is_done = matches!(job.stage, DigestStage::Done(_));
-            for (to, correlation_id, _) in
-                job.waiters.extract_if(.., |(_, _, due)| is_done || *due <= now)
-            {
+            for (to, query, _) in job.waiters.extract_if(.., |(.., due)| is_done || *due <= now) {
                 let response = match &job.stage {
                     DigestStage::Done(response) => response.clone(),
                     _ => Ok(QueryAnswer::Digesting { percent: job.meter.percent() }),
                 };
-                answer(to, correlation_id, response);
+                answer(to, query, response);
             }
         }
     }

@@ -12,7 +12,7 @@ use meridian_protocol::{BootId, Effect, Message, SeedMessage, SendTo};
 
 use super::job::{JobKind, StoreJob};
 use super::recipient::WINDOW;
-use crate::{Checkpoint, Chunk, Store, StoreError};
+use crate::{Checkpoint, Chunk, Result, Store};
 
 /// Each transfer holds a window of chunks, and keeps old files from being deleted.
 pub(super) const MAX_TRANSFERS: usize = 3;
@@ -27,7 +27,7 @@ pub(crate) type CheckpointId = (BootId, u64);
 type TransferKey = (Peer, u64);
 
 struct SeedTransfer {
-    checkpoint_id: CheckpointId,
+    id: CheckpointId,
     at_least: FoldNumber,
     /// `None` before the first job, during any, and after the last.
     checkpoint: Option<Box<dyn Checkpoint>>,
@@ -45,42 +45,42 @@ impl SeedTransfer {
 }
 
 pub(super) struct Donor {
-    last_checkpoint_id: CheckpointId,
+    last_id: CheckpointId,
     transfers: BTreeMap<TransferKey, SeedTransfer>,
     is_reading: bool,
 }
 
 /// The job of reading one more chunk.
 pub(super) struct ChunkJob {
-    checkpoint_id: CheckpointId,
+    id: CheckpointId,
     at_least: FoldNumber,
     checkpoint: Option<Box<dyn Checkpoint>>,
 }
 
 pub(super) struct ChunkResult {
-    checkpoint_id: CheckpointId,
+    id: CheckpointId,
     /// `None` if the store has no checkpoint that is recent enough.
     chunk: Option<Chunk>,
     checkpoint: Option<Box<dyn Checkpoint>>,
 }
 
 impl ChunkJob {
-    pub(super) fn run(self, store: &dyn Store) -> Result<ChunkResult, StoreError> {
-        let Self { checkpoint_id, at_least, checkpoint } = self;
+    pub(super) fn run(self, store: &dyn Store) -> Result<ChunkResult> {
+        let Self { id, at_least, checkpoint } = self;
         let checkpoint = if checkpoint.is_some() { checkpoint } else { store.checkpoint()? };
         let Some(mut checkpoint) = checkpoint.filter(|it| it.mark().fold >= at_least) else {
-            return Ok(ChunkResult { checkpoint_id, chunk: None, checkpoint: None });
+            return Ok(ChunkResult { id, chunk: None, checkpoint: None });
         };
         let mut chunk = checkpoint.next_chunk()?;
-        chunk.data = codec::encode(&(checkpoint_id, chunk.data));
+        chunk.data = codec::encode(&(id, chunk.data));
         let checkpoint = (!chunk.last).then_some(checkpoint);
-        Ok(ChunkResult { checkpoint_id, chunk: Some(chunk), checkpoint })
+        Ok(ChunkResult { id, chunk: Some(chunk), checkpoint })
     }
 }
 
 impl Donor {
     pub(super) fn new(boot: BootId) -> Self {
-        Self { last_checkpoint_id: (boot, 0), transfers: BTreeMap::new(), is_reading: false }
+        Self { last_id: (boot, 0), transfers: BTreeMap::new(), is_reading: false }
     }
 
     /// `at_least` is `None` if this copy cannot start a transfer now.
@@ -113,9 +113,9 @@ impl Donor {
             let Some((&old, _)) = spent.min_by_key(|(_, transfer)| transfer.pulled) else { return };
             self.transfers.remove(&old);
         }
-        self.last_checkpoint_id.1 += 1;
+        self.last_id.1 += 1;
         let transfer = SeedTransfer {
-            checkpoint_id: self.last_checkpoint_id,
+            id: self.last_id,
             at_least,
             checkpoint: None,
             read: 0,
@@ -132,17 +132,17 @@ impl Donor {
         }
         let unfinished =
             self.transfers.values_mut().filter(|it| it.read < it.wanted && !it.is_all_read());
-        let SeedTransfer { checkpoint_id, at_least, checkpoint, .. } =
+        let SeedTransfer { id, at_least, checkpoint, .. } =
             unfinished.min_by_key(|it| it.pulled)?;
         self.is_reading = true;
-        let (checkpoint_id, at_least, checkpoint) = (*checkpoint_id, *at_least, checkpoint.take());
-        Some(StoreJob(JobKind::ReadChunk(ChunkJob { checkpoint_id, at_least, checkpoint })))
+        let (id, at_least, checkpoint) = (*id, *at_least, checkpoint.take());
+        Some(StoreJob(JobKind::ReadChunk(ChunkJob { id, at_least, checkpoint })))
     }
 
     pub(super) fn chunk_read(&mut self, read: ChunkResult, effects: &mut Vec<Effect>) {
         self.is_reading = false;
         let mut transfers = self.transfers.iter_mut();
-        let found = transfers.find(|(_, it)| it.checkpoint_id == read.checkpoint_id);
+        let found = transfers.find(|(_, it)| it.id == read.id);
         let Some((&name, transfer)) = found else { return };
         let Some(chunk) = read.chunk else {
             self.transfers.remove(&name);

@@ -16,7 +16,9 @@ use super::feed;
 use super::queries::WaitingQuery;
 use super::recipient::RestoreProgress;
 use crate::engine_store::parts;
-use crate::{AnswerError, Chunk, QueryMeter, Recipes, SaveUrgency, Store, StoreError};
+use crate::{
+    AnswerError, AnswerResult, Chunk, QueryMeter, Recipes, Result, SaveUrgency, Store, StoreError,
+};
 
 /// Answers to one gateway share a message until it is this large.
 const MESSAGE_BYTES: usize = 1 << 20;
@@ -101,7 +103,7 @@ pub(super) enum JobKind {
 
 pub(super) struct QueuedQuery {
     pub(super) from: Peer,
-    pub(super) correlation_id: CorrelationId,
+    pub(super) id: CorrelationId,
     pub(super) at: Position,
     pub(super) budget: QueryBudget,
     pub(super) query: Query,
@@ -177,16 +179,13 @@ impl StoreJob {
     }
 
     /// After an error, drop the replica and its store, and do what the error says.
-    pub fn run(self, store: &dyn Store) -> Result<JobDone, StoreError> {
+    pub fn run(self, store: &dyn Store) -> Result<JobDone> {
         let mut replies = Vec::new();
         let outcome = match self.0 {
             JobKind::Apply { records, kind, importer } => {
                 let complete = apply(store, kind, &records, &importer)?;
-                JobOutcome::Applied {
-                    mark: store.applied(),
-                    complete,
-                    urgency: store.save_urgency(),
-                }
+                let (mark, urgency) = (store.applied(), store.save_urgency());
+                JobOutcome::Applied { mark, complete, urgency }
             }
             JobKind::Save => {
                 store.save()?;
@@ -198,9 +197,9 @@ impl StoreJob {
                 JobOutcome::Answered(class, left)
             }
             JobKind::AnswerCostly { request, meter } => {
-                let QueuedQuery { from, correlation_id, at, query, .. } = request;
+                let QueuedQuery { from, id, at, query, .. } = request;
                 let response = for_client(store.answer_under(&meter, at, &query))?;
-                let answers = vec![(correlation_id, response)];
+                let answers = vec![(id, response)];
                 if !meter.is_abandoned() {
                     let applied = store.applied().position;
                     replies.push((from, Message::Answers { applied, answers }));
@@ -233,7 +232,7 @@ fn apply(
     kind: StoreKind,
     records: &[Bytes],
     importer: &Importer,
-) -> Result<bool, StoreError> {
+) -> Result<bool> {
     let mut reached = store.applied().position;
     let decode = |record: &Bytes| {
         let batch = parts::rest(feed::decode(record, kind)?, reached);
@@ -266,7 +265,7 @@ fn is_well_formed(reached: Position, batch: &FeedBatch) -> bool {
 }
 
 /// Separates the errors that go to the client from those that go to the host.
-fn for_client(result: Result<QueryAnswer, AnswerError>) -> Result<QueryResponse, StoreError> {
+fn for_client(result: AnswerResult) -> Result<QueryResponse> {
     match result {
         Ok(answer) => Ok(Ok(answer)),
         Err(AnswerError::Query(error)) => Ok(Err(error)),
@@ -279,12 +278,12 @@ fn answer(
     class: JobClass,
     requests: Vec<WaitingQuery>,
     left: &mut Vec<WaitingQuery>,
-) -> Result<Vec<(Peer, Message)>, StoreError> {
+) -> Result<Vec<(Peer, Message)>> {
     let mut replies = Vec::new();
     let mut gathered = BTreeMap::<Peer, (Vec<_>, usize)>::new();
     let message = |answers| Message::Answers { applied: store.applied().position, answers };
     for waiting in requests {
-        let QueuedQuery { from, correlation_id, at, budget, ref query } = waiting.request;
+        let QueuedQuery { from, id, at, budget, ref query } = waiting.request;
         let meter = QueryMeter::new(budget);
         let meter = if class == JobClass::Urgent { meter.without_waiting() } else { meter };
         let result = match for_client(store.answer_under(&meter, at, query)) {
@@ -296,7 +295,7 @@ fn answer(
         };
         let (answers, bytes) = gathered.entry(from).or_default();
         *bytes += codec::encoded_len(&result);
-        answers.push((correlation_id, result));
+        answers.push((id, result));
         if *bytes >= MESSAGE_BYTES {
             replies.extend(gathered.remove(&from).map(|(answers, _)| (from, message(answers))));
         }
@@ -324,7 +323,7 @@ impl Importer {
         (of > 0).then(|| (self.done.load(Relaxed).min(of), of))
     }
 
-    fn import(&self, store: &dyn Store, recipe: &str) -> Result<(), StoreError> {
+    fn import(&self, store: &dyn Store, recipe: &str) -> Result<()> {
         let refusal = |why| StoreError::Import(format!("{recipe:?}: {why}"));
         let dataset = self.recipes.open(recipe).map_err(refusal)?;
         self.of.store(dataset.estimate(self.buckets).max(1), Relaxed);

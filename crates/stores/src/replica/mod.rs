@@ -64,7 +64,7 @@ pub struct StoreReplica {
     /// The feed's head at the last `Expedite`. `None` for the stores that never send one: a
     /// key-value store's feed is prompt anyway, and a stream's readers always wait.
     expedited_after: Option<Index>,
-    apply_queue: ApplyQueue,
+    backlog: ApplyQueue,
     applied: Watermark,
     saved: Watermark,
     urgency: SaveUrgency,
@@ -166,7 +166,7 @@ impl StoreReplica {
             follower,
             expedited_after: matches!(kind, StoreKind::Index | StoreKind::Archive)
                 .then_some(Index::ZERO),
-            apply_queue: ApplyQueue::after(store.applied()),
+            backlog: ApplyQueue::after(store.applied()),
             applied: store.applied(),
             saved: store.saved(),
             urgency: store.save_urgency(),
@@ -200,7 +200,7 @@ impl StoreReplica {
             JobOutcome::Applied { mark, complete, urgency } => {
                 (self.applying, self.applied, self.urgency) = (false, mark, urgency);
                 if !complete {
-                    self.apply_queue = ApplyQueue::after(mark);
+                    self.backlog = ApplyQueue::after(mark);
                 }
             }
             JobOutcome::Saved { mark, urgency } => {
@@ -209,16 +209,14 @@ impl StoreReplica {
             }
             JobOutcome::Answered(class, left) => self.queries.answered(class, left),
             JobOutcome::AnsweredCostly(meter) => self.queries.answered_costly(&meter),
-            JobOutcome::Digested(meter, response) => {
-                self.queries.digests.finished(&meter, response)
-            }
+            JobOutcome::Digested(meter, answer) => self.queries.digests.finished(&meter, answer),
             JobOutcome::ChunkRead(result) => self.donor.chunk_read(result, &mut self.outbox),
             JobOutcome::Restored { transfer, progress, applied, saved } => {
                 (self.applying, self.applied, self.saved) = (false, applied, saved);
                 let recipient = self.recipient.as_mut().expect("it stays while a restore is out");
                 if recipient.restored(now, transfer, progress) {
                     self.stop_seeding();
-                    self.apply_queue = ApplyQueue::after(applied);
+                    self.backlog = ApplyQueue::after(applied);
                     self.seedings += 1;
                     self.urgency = SaveUrgency::NotNeeded;
                 }
@@ -230,9 +228,9 @@ impl StoreReplica {
         match message {
             Message::Offers { leads, tapes } => self.follower.offered(now, from, leads, &tapes),
             Message::Tape(TapeId::Feed, TapeMessage::Records { first, records }) => {
-                let next = self.follower.received(now, from, self.apply_queue.head, first, records);
+                let next = self.follower.received(now, from, self.backlog.head, first, records);
                 if self.recipient.is_none() {
-                    self.apply_queue.extend(next);
+                    self.backlog.extend(next);
                 }
             }
             Message::Queries(asked) => self.queries.admit(now, from, asked, self.applied.position),
@@ -240,7 +238,7 @@ impl StoreReplica {
             Message::Save(fold) if self.wanted <= self.saved.fold || fold < self.wanted => {
                 self.wanted = fold;
             }
-            Message::Cancel(correlation_ids) => self.queries.cancel(from, &correlation_ids),
+            Message::Cancel(ids) => self.queries.cancel(from, &ids),
             Message::Seeding(seeding) if self.siblings.contains(&from) => match seeding {
                 SeedMessage::Pull { transfer, chunk, at_least } => {
                     let fit = self.recipient.is_none() && self.applied.fold >= at_least;
@@ -284,15 +282,15 @@ impl StoreReplica {
         if self.is_stopped() {
             self.follower.pause(now, effects);
         } else {
-            self.follower.tick(now, self.apply_queue.head, self.applied.fold.into(), effects);
+            self.follower.tick(now, self.backlog.head, self.applied.fold.into(), effects);
         }
         if !self.applying
             && !self.is_stopped()
             && self.urgency < SaveUrgency::Full
-            && self.apply_queue.bytes > 0
+            && self.backlog.bytes > 0
         {
             self.applying = true;
-            let (records, importer) = (self.apply_queue.take(), Arc::clone(&self.importer));
+            let (records, importer) = (self.backlog.take(), Arc::clone(&self.importer));
             self.jobs.push(StoreJob(JobKind::Apply { records, kind: self.kind, importer }));
         }
         let is_wanted = self.saved.fold < self.wanted && self.wanted <= self.applied.fold;
@@ -305,12 +303,11 @@ impl StoreReplica {
     /// Asks for the feed early while queries wait for it: once for each feed message, and only when
     /// there is nothing left to apply.
     fn expedite(&mut self, effects: &mut Vec<Effect>) {
-        let is_awaited = self.queries.are_parked() && !self.applying && self.apply_queue.bytes == 0;
-        if let Some(asked) =
-            self.expedited_after.as_mut().filter(|it| **it != self.apply_queue.head)
+        let is_awaited = self.queries.are_parked() && !self.applying && self.backlog.bytes == 0;
+        if let Some(asked) = self.expedited_after.as_mut().filter(|it| **it != self.backlog.head)
             && let Some(source) = self.follower.source().filter(|_| is_awaited)
         {
-            *asked = self.apply_queue.head;
+            *asked = self.backlog.head;
             effects.send(source, Message::Expedite);
         }
     }
@@ -318,22 +315,19 @@ impl StoreReplica {
     /// Starts re-seeding if the feed has been trimmed past this copy, and stops if the feed is back
     /// before the store has been changed.
     fn check_stranded(&mut self, now: Instant) {
-        let base = self.follower.stranded_below(now, self.apply_queue.head).map(FoldNumber::from);
+        let base = self.follower.stranded_below(now, self.backlog.head).map(FoldNumber::from);
         self.stranded_since = base.map(|_| self.stranded_since.unwrap_or(now));
         // A replica of the stripe that has not been heard from yet may still have the records.
         let is_sure = self.stranded_since.is_some_and(|since| now - since >= 2 * FAILURE_TIMEOUT);
         let is_idle =
-            !self.applying && !self.saving && !self.is_stopped() && self.apply_queue.bytes == 0;
+            !self.applying && !self.saving && !self.is_stopped() && self.backlog.bytes == 0;
+        let is_offered = || self.follower.offered_head(now).is_some();
         match (&mut self.recipient, base) {
             (None, Some(base)) if is_sure && is_idle => {
                 self.recipient = Some(Recipient::new(now, base, self.transfer));
             }
             (Some(recipient), Some(base)) => recipient.need(base),
-            (Some(recipient), None)
-                if !recipient.has_touched_store() && self.follower.offered_head(now).is_some() =>
-            {
-                self.stop_seeding();
-            }
+            (Some(it), None) if !it.has_touched_store() && is_offered() => self.stop_seeding(),
             _ => {}
         }
     }
@@ -343,8 +337,7 @@ impl StoreReplica {
     }
 
     fn stop_seeding(&mut self) {
-        self.transfer =
-            self.recipient.take().map_or(self.transfer, |recipient| recipient.next_transfer());
+        self.transfer = self.recipient.take().map_or(self.transfer, |it| it.next_transfer());
         self.stranded_since = None;
     }
 }

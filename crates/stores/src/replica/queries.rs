@@ -77,9 +77,9 @@ impl QueryScheduler {
         asked: Vec<QueryRequest>,
         applied: Position,
     ) {
-        for QueryRequest { correlation_id, at, once, timeout, budget, query } in asked {
+        for QueryRequest { correlation_id: id, at, once, timeout, budget, query } in asked {
             let weight = size_of::<WaitingQuery>() + query.cost();
-            let request = QueuedQuery { from, correlation_id, at, budget, query };
+            let request = QueuedQuery { from, id, at, budget, query };
             let waiting =
                 WaitingQuery { request, until: now + timeout.min(limits::TIMEOUT), weight };
             if once.max(at) <= applied {
@@ -111,11 +111,11 @@ impl QueryScheduler {
     }
 
     /// Only costly queries are worth cancelling.
-    pub(super) fn cancel(&mut self, from: Peer, correlation_ids: &[CorrelationId]) {
+    pub(super) fn cancel(&mut self, from: Peer, ids: &[CorrelationId]) {
         for (_, queue) in
             self.queues.iter_mut().filter(|(class, _)| matches!(class, JobClass::Costly(_)))
         {
-            queue.drop_if(|caller, _| caller.0 == from && correlation_ids.contains(&caller.1));
+            queue.drop_if(|caller, _| caller.0 == from && ids.contains(&caller.1));
         }
     }
 
@@ -134,8 +134,8 @@ impl QueryScheduler {
         for (class, queue) in &mut self.queues {
             jobs.extend(std::iter::from_fn(|| queue.job(now, *class)));
         }
-        self.digests.tick(now, jobs, |to, correlation_id, response| {
-            self.replies.entry(to).or_default().push((correlation_id, response));
+        self.digests.tick(now, jobs, |to, id, response| {
+            self.replies.entry(to).or_default().push((id, response));
         });
         for (gateway, answers) in std::mem::take(&mut self.replies) {
             effects.send(gateway, Message::Answers { applied, answers });
@@ -148,8 +148,8 @@ impl QueryScheduler {
         for queue in self.queues.values_mut() {
             let has_moved = |it: &mut RunningQuery| it.spent.replace(it.meter.spent()) != it.spent;
             if queue.running.iter_mut().map(has_moved).fold(false, |any, moved| any | moved) {
-                for (to, correlation_id) in queue.callers() {
-                    let keep_alive = (correlation_id, Err(QueryError::InProgress));
+                for (to, id) in queue.callers() {
+                    let keep_alive = (id, Err(QueryError::InProgress));
                     self.replies.entry(to).or_default().push(keep_alive);
                 }
             }
@@ -169,13 +169,13 @@ impl QueryScheduler {
         self.parked.len() + self.queues.values().map(|queue| queue.waiting.len()).sum::<usize>()
     }
 
-    /// `should_drop` is given each query's deadline.
-    fn remove(&mut self, should_drop: impl Fn(Instant) -> bool) -> Vec<WaitingQuery> {
-        let parked = self.parked.extract_if(.., |_, waiting| should_drop(waiting.until));
+    /// `unwanted` is given each query's deadline.
+    fn remove(&mut self, unwanted: impl Fn(Instant) -> bool) -> Vec<WaitingQuery> {
+        let parked = self.parked.extract_if(.., |_, waiting| unwanted(waiting.until));
         let mut removed: Vec<WaitingQuery> = parked.map(|(_, waiting)| waiting).collect();
         self.parked_bytes -= removed.iter().map(|waiting| waiting.weight).sum::<usize>();
         for queue in self.queues.values_mut() {
-            removed.extend(queue.drop_if(|_, until| should_drop(until)));
+            removed.extend(queue.drop_if(|_, until| unwanted(until)));
         }
         removed
     }
@@ -189,11 +189,9 @@ impl QueryScheduler {
     }
 
     fn join(&mut self, class: JobClass, waiting: WaitingQuery) {
-        let QueuedQuery { from, correlation_id, budget, .. } = waiting.request;
+        let QueuedQuery { from, id, budget, .. } = waiting.request;
         let queue = self.queues.entry(class).or_default();
-        if budget > QueryBudget::Light
-            && queue.callers().any(|caller| caller == (from, correlation_id))
-        {
+        if budget > QueryBudget::Light && queue.callers().any(|caller| caller == (from, id)) {
             return;
         } else if queue.bytes >= QUEUE_BYTES {
             return self.refuse(&waiting);
@@ -203,7 +201,7 @@ impl QueryScheduler {
     }
 
     fn refuse(&mut self, WaitingQuery { request, .. }: &WaitingQuery) {
-        let refusal = (request.correlation_id, Err(QueryError::Unavailable));
+        let refusal = (request.id, Err(QueryError::Unavailable));
         self.replies.entry(request.from).or_default().push(refusal);
     }
 }
@@ -212,21 +210,20 @@ impl JobQueue {
     /// The sender and id of each query that is waiting or running.
     fn callers(&self) -> impl Iterator<Item = (Peer, CorrelationId)> {
         let running = self.running.iter().filter(|it| !it.meter.is_abandoned());
-        let waiting = self.waiting.iter().map(|it| (it.request.from, it.request.correlation_id));
+        let waiting = self.waiting.iter().map(|it| (it.request.from, it.request.id));
         running.map(|it| it.caller).chain(waiting)
     }
 
     /// Cancels the matching queries that are running, and returns those that were waiting.
     fn drop_if(
         &mut self,
-        should_drop: impl Fn((Peer, CorrelationId), Instant) -> bool,
+        unwanted: impl Fn((Peer, CorrelationId), Instant) -> bool,
     ) -> VecDeque<WaitingQuery> {
-        let running = self.running.iter().filter(|it| should_drop(it.caller, it.until));
+        let running = self.running.iter().filter(|it| unwanted(it.caller, it.until));
         running.for_each(|it| it.meter.abandon());
-        let should_drop =
-            |it: &WaitingQuery| should_drop((it.request.from, it.request.correlation_id), it.until);
+        let unwanted = |it: &WaitingQuery| unwanted((it.request.from, it.request.id), it.until);
         let gone: VecDeque<WaitingQuery>;
-        (gone, self.waiting) = self.waiting.drain(..).partition(should_drop);
+        (gone, self.waiting) = self.waiting.drain(..).partition(unwanted);
         self.bytes -= gone.iter().map(|waiting| waiting.weight).sum::<usize>();
         gone
     }
@@ -239,14 +236,8 @@ impl JobQueue {
         self.in_flight += 1;
         if let JobClass::Costly(budget) = class {
             let WaitingQuery { request, until, .. } = first;
-            let (caller, meter) =
-                ((request.from, request.correlation_id), Arc::new(QueryMeter::new(budget)));
-            self.running.push(RunningQuery {
-                caller,
-                until,
-                meter: Arc::clone(&meter),
-                spent: None,
-            });
+            let (caller, meter) = ((request.from, request.id), Arc::new(QueryMeter::new(budget)));
+            self.running.push(RunningQuery { caller, until, meter: meter.clone(), spent: None });
             return Some(StoreJob(JobKind::AnswerCostly { request, meter }));
         }
         let (mut bytes, mut requests) = (first.weight, vec![first]);

@@ -75,14 +75,12 @@ impl Recipient {
     }
 
     pub(super) fn receive(&mut self, now: Instant, from: Peer, seeding: &SeedMessage) {
-        let current = (self.attempt.source, self.attempt.transfer);
+        let is_current = |id| (Some(from), id) == (self.attempt.source, self.attempt.transfer);
         let can_continue = match *seeding {
-            SeedMessage::Chunk { transfer, chunk, ref data, last }
-                if (Some(from), transfer) == current =>
-            {
+            SeedMessage::Chunk { transfer, chunk, ref data, last } if is_current(transfer) => {
                 self.attempt.take(now, chunk, data, last)
             }
-            SeedMessage::Declined { transfer } => (Some(from), transfer) != current,
+            SeedMessage::Declined { transfer } => !is_current(transfer),
             _ => true,
         };
         if !can_continue {

@@ -17,7 +17,7 @@ use object_store::path::Path;
 use object_store::{Error, GetOptions, MultipartUpload, ObjectStore, ObjectStoreExt, PutMode};
 
 use super::{RUNTIME, S3Folder, unreachable, wait};
-use crate::{BlobStore, MANIFEST, StoreError, Upload, lock};
+use crate::{BlobStore, MANIFEST, Result, StoreError, Upload, lock};
 
 /// S3 refuses smaller parts, except for the last; and some servers want them all the same size.
 const PART_BYTES: usize = 8 << 20;
@@ -29,7 +29,7 @@ pub(crate) struct S3BlobStore {
 }
 
 impl S3BlobStore {
-    pub(crate) fn claim(folder: S3Folder) -> Result<Self, StoreError> {
+    pub(crate) fn claim(folder: S3Folder) -> Result<Self> {
         let mut blobs = Self { folder, condition: PutMode::Create.into() };
         let found = match wait(blobs.folder.server.get(&blobs.path(MANIFEST))) {
             Err(Error::NotFound { .. }) => return Ok(blobs),
@@ -41,7 +41,7 @@ impl S3BlobStore {
         Ok(blobs)
     }
 
-    fn replace_manifest(&self, json: &[u8]) -> Result<(), StoreError> {
+    fn replace_manifest(&self, json: &[u8]) -> Result<()> {
         // An ETag is a hash of the bytes, so no two manifests may be identical. Random trailing
         // white space ensures that, and does not change the JSON.
         let salt = (0..64).map(|_| if rand::random() { b' ' } else { b'\t' });
@@ -52,7 +52,7 @@ impl S3BlobStore {
         Ok(())
     }
 
-    fn require_own_manifest(&self) -> Result<(), StoreError> {
+    fn require_own_manifest(&self) -> Result<()> {
         let if_match = match &*lock(&self.condition) {
             PutMode::Update(own) => own.e_tag.clone(),
             PutMode::Create | PutMode::Overwrite => None,
@@ -75,19 +75,19 @@ impl S3BlobStore {
 }
 
 impl BlobStore for S3BlobStore {
-    fn put(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+    fn put(&self, path: &str, bytes: Bytes) -> Result<()> {
         if path == MANIFEST {
             return self.replace_manifest(&bytes);
         }
         wait(self.folder.server.put(&self.path(path), bytes.into())).map(drop).map_err(unreachable)
     }
 
-    fn upload(&self, path: &str) -> Result<Box<dyn Upload>, StoreError> {
+    fn upload(&self, path: &str) -> Result<Box<dyn Upload>> {
         let (folder, path) = (self.folder.clone(), self.path(path));
         Ok(Box::new(S3Upload { folder, path, unsent: Vec::new(), parts: None }))
     }
 
-    fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
+    fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
         let (server, at) = (&self.folder.server, self.path(path));
         let error = match wait(server.get_range(&at, range.clone())) {
             Ok(bytes) if range.start + bytes.len() as u64 == range.end => return Ok(bytes),
@@ -103,7 +103,7 @@ impl BlobStore for S3BlobStore {
         }
     }
 
-    fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>, StoreError> {
+    fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>> {
         let (_inside, mut sizes) = (RUNTIME.enter(), BTreeMap::new());
         for file in block_on_stream(self.folder.server.list(Some(&self.path(folder)))) {
             let file = file.map_err(unreachable)?;
@@ -113,7 +113,7 @@ impl BlobStore for S3BlobStore {
         self.require_own_manifest().map(|()| sizes)
     }
 
-    fn delete(&self, path: &str) -> Result<(), StoreError> {
+    fn delete(&self, path: &str) -> Result<()> {
         wait(self.folder.server.delete(&self.path(path))).map_err(unreachable)
     }
 }
@@ -148,7 +148,7 @@ impl S3Upload {
 }
 
 impl Upload for S3Upload {
-    fn write(&mut self, bytes: &[u8]) -> Result<(), StoreError> {
+    fn write(&mut self, bytes: &[u8]) -> Result<()> {
         self.unsent.extend_from_slice(bytes);
         while self.unsent.len() > PART_BYTES {
             let rest = self.unsent.split_off(PART_BYTES);
@@ -158,7 +158,7 @@ impl Upload for S3Upload {
         Ok(())
     }
 
-    fn finish(mut self: Box<Self>) -> Result<(), StoreError> {
+    fn finish(mut self: Box<Self>) -> Result<()> {
         wait(self.complete()).map_err(unreachable)
     }
 }

@@ -14,7 +14,7 @@ mod tests;
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::sync::{Arc, Mutex, RwLock};
 
 use block::{EventBlock, PARTITIONS};
 use meridian_model::query::{Digest, Query, QueryAnswer, QueryError};
@@ -25,8 +25,8 @@ use page::EventPage;
 use size_index::SizeIndex;
 
 use crate::{
-    AnswerError, Dataset, Horizon, LOOKUP_WORK, QueryView, Schema, StoreError, StoreSpec, Tuning,
-    digest, lock,
+    AnswerError, AnswerResult, Dataset, Horizon, LOOKUP_WORK, QueryView, Result, Schema,
+    StoreError, StoreSpec, Tuning, digest, lock, read, write,
 };
 
 const BLOCK_TAG: u8 = b'b';
@@ -81,14 +81,6 @@ impl EventStream {
         StoreSpec { tuning, ..spec.clone() }
     }
 
-    fn tail(&self) -> RwLockReadGuard<'_, StreamTail> {
-        self.tail.read().expect("no writer panics")
-    }
-
-    fn tail_mut(&self) -> RwLockWriteGuard<'_, StreamTail> {
-        self.tail.write().expect("no writer panics")
-    }
-
     /// Writes the open block to the engine.
     fn close(&self, tail: &mut StreamTail) {
         let Some(last) = tail.open.last() else { return };
@@ -122,12 +114,12 @@ impl EventStream {
         buckets: Buckets,
         after: Position,
         through: Position,
-        mut visit: impl FnMut(&EventBlock, Position) -> Result<ControlFlow<()>, AnswerError>,
-    ) -> Result<ControlFlow<()>, AnswerError> {
+        mut visit: impl FnMut(&EventBlock, Position) -> AnswerResult<ControlFlow<()>>,
+    ) -> AnswerResult<ControlFlow<()>> {
         view.check(after)?;
         let mut seen = after;
         while seen < through {
-            let tail = self.tail();
+            let tail = read(&self.tail);
             let block = if seen < tail.after {
                 drop(tail);
                 self.stored_after(view, buckets, after, seen)?
@@ -154,7 +146,7 @@ impl EventStream {
         buckets: Buckets,
         after: Position,
         seen: Position,
-    ) -> Result<Arc<EventBlock>, AnswerError> {
+    ) -> AnswerResult<Arc<EventBlock>> {
         let missing = || StoreError::Damaged(format!("the stream has no block after {seen}"));
         // A byte is decompressed, and then copied.
         let charge = |bytes: usize| view.meter.spend(LOOKUP_WORK + 2 * bytes);
@@ -173,7 +165,7 @@ impl EventStream {
     }
 
     /// Each block is a separate walk, so the stream may drop the blocks that have been read.
-    fn digest(&self, view: &QueryView<'_>, after: Position) -> Result<Digest, AnswerError> {
+    fn digest(&self, view: &QueryView<'_>, after: Position) -> AnswerResult<Digest> {
         view.check(after)?;
         let (mut sum, mut done) = (0_u64, after);
         while done < view.at {
@@ -191,7 +183,7 @@ impl EventStream {
 }
 
 impl Schema for EventStream {
-    fn open(engine: Arc<dyn Engine>, spec: &StoreSpec) -> Result<Self, StoreError> {
+    fn open(engine: Arc<dyn Engine>, spec: &StoreSpec) -> Result<Self> {
         let sizes = engine.last_saved_key().map_or(Ok(None), |key| engine.get(&key))?;
         let sizes = sizes.map(|row| codec::decode::<SizeIndex>(&row));
         let sizes = sizes.transpose()?.unwrap_or_default();
@@ -202,12 +194,12 @@ impl Schema for EventStream {
     }
 
     /// The initial state produces no events.
-    fn import(&self, _: &dyn Dataset, _: &AtomicU64) -> Result<(), StoreError> {
+    fn import(&self, _: &dyn Dataset, _: &AtomicU64) -> Result<()> {
         Ok(())
     }
 
-    fn apply(&self, batch: &FeedBatch, _: Horizon) -> Result<(), StoreError> {
-        let mut tail = self.tail_mut();
+    fn apply(&self, batch: &FeedBatch, _: Horizon) -> Result<()> {
+        let mut tail = write(&self.tail);
         for entry in &batch.entries {
             tail.open.push(entry);
             if tail.open.bytes() >= BLOCK_BYTES.min(self.tuning.save_bytes / 8) {
@@ -217,8 +209,8 @@ impl Schema for EventStream {
         Ok(())
     }
 
-    fn seal(&self) -> Result<(), StoreError> {
-        self.close(&mut self.tail_mut());
+    fn seal(&self) -> Result<()> {
+        self.close(&mut write(&self.tail));
         if self.engine.unsealed_bytes() > 0 {
             let sizes = lock(&self.size_index);
             self.engine.put(&size_index_key(sizes.last()), &codec::encode(&*sizes));
@@ -227,7 +219,7 @@ impl Schema for EventStream {
     }
 
     fn buffered_bytes(&self) -> usize {
-        self.tail().open.bytes()
+        read(&self.tail).open.bytes()
     }
 
     fn floor(&self) -> Position {
@@ -238,7 +230,7 @@ impl Schema for EventStream {
         Some(block_key(horizon.oldest.next()).into())
     }
 
-    fn answer(&self, view: &QueryView<'_>, query: &Query) -> Result<QueryAnswer, AnswerError> {
+    fn answer(&self, view: &QueryView<'_>, query: &Query) -> AnswerResult {
         match query {
             Query::Events { filter, after, limit } => {
                 let newest = view.newest().max(*after);

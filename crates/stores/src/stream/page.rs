@@ -6,7 +6,7 @@ use meridian_model::query::{KeyFilter, QueryAnswer, QueryBudget, QueryError};
 use meridian_model::{Bucket, Buckets, Entry, Position, cost, limits};
 
 use super::block::EventBlock;
-use crate::{AnswerError, ITEM_WORK, QueryMeter};
+use crate::{AnswerError, AnswerResult, ITEM_WORK, QueryMeter};
 
 pub(super) struct EventPage<'a> {
     filter: &'a KeyFilter,
@@ -43,7 +43,7 @@ impl<'a> EventPage<'a> {
         &mut self,
         block: &EventBlock,
         after: Position,
-    ) -> Result<ControlFlow<()>, AnswerError> {
+    ) -> AnswerResult<ControlFlow<()>> {
         let KeyFilter { entity, prefix, .. } = self.filter;
         for record in block.select(self.buckets, after, self.newest) {
             self.through = record.position.previous();
@@ -72,10 +72,7 @@ impl<'a> EventPage<'a> {
     /// A page can end anywhere, so a query that has spent its budget returns what it has. But a
     /// light budget is too small for a subscriber to catch up with, so that one fails and is
     /// retried with more.
-    pub(super) fn finish(
-        mut self,
-        walked: Result<ControlFlow<()>, AnswerError>,
-    ) -> Result<QueryAnswer, AnswerError> {
+    pub(super) fn finish(mut self, walked: AnswerResult<ControlFlow<()>>) -> AnswerResult {
         let through = match walked {
             Ok(ControlFlow::Continue(())) => self.newest,
             Ok(ControlFlow::Break(())) => self.through,

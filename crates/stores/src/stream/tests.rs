@@ -8,7 +8,7 @@ use meridian_model::{StoreKind, ValueRef, limits};
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::{Medium, MemoryDisk, QueryMeter, SaveUrgency, Store, common};
+use crate::{Medium, MemoryDisk, QueryMeter, Store, common};
 
 fn open(medium: Medium<'_>, save_bytes: usize, stream_bytes: u64) -> Arc<dyn Store> {
     let stream_retention = Duration::from_secs(3_600);
@@ -24,9 +24,7 @@ fn fill(store: &dyn Store, folds: u64, value_bytes: usize) {
         rand_pcg::Pcg64Mcg::seed_from_u64(position.0).fill_bytes(&mut value);
         let write = common::set(&format!("shipment/{position}"), "photo", ValueRef::Bytes(&value));
         common::apply(store, meridian_model::LogTime::ZERO, [vec![write]]).unwrap();
-        if store.save_urgency() >= SaveUrgency::Due {
-            store.save().unwrap();
-        }
+        common::save_if_due(store);
     }
 }
 

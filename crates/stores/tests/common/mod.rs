@@ -2,13 +2,13 @@
 
 #![allow(dead_code, reason = "each test program uses only some")]
 
-use meridian_model::query::{EntityState, Query, QueryAnswer};
+use meridian_model::query::{EntityState, KeyFilter, Query, QueryAnswer, Search};
 use meridian_model::{
     Attributes, Buckets, Changes, Entry, Key, LogTime, Position, Region, Selection, StoreKind,
     ValueRef, Write,
 };
 use meridian_protocol::records::FeedBatch;
-use meridian_stores::{Checkpoint, Store, StoreError, StoreSpec, Tuning};
+use meridian_stores::{Checkpoint, SaveUrgency, Store, StoreError, StoreSpec, Tuning};
 
 pub(crate) fn spec(kind: StoreKind, tuning: Tuning) -> StoreSpec {
     StoreSpec { kind, buckets: Buckets::ALL, attributes: Attributes::freight(), tuning }
@@ -56,4 +56,18 @@ pub(crate) fn restore(store: &dyn Store, checkpoint: &mut dyn Checkpoint) {
             return;
         }
     }
+}
+
+pub(crate) fn save_if_due(store: &dyn Store) {
+    if store.save_urgency() >= SaveUrgency::Due {
+        store.save().unwrap();
+    }
+}
+
+pub(crate) fn scan(filter: KeyFilter, limit: u32) -> Query {
+    Query::Scan { filter, after: None, after_attribute: None, limit }
+}
+
+pub(crate) fn by_text(text: &str) -> Search {
+    Search { text: text.into(), ..Search::default() }
 }

@@ -87,16 +87,9 @@ impl StoreHarness {
             &self.model
         };
         let positions = (oldest.0..applied.position.0).step_by(stride).map(Position);
+        let (kind, traffic) = (self.kind, &mut self.traffic);
         for at in positions.chain([applied.position]) {
-            ModelComparison {
-                kind: self.kind,
-                store,
-                model,
-                traffic: &mut self.traffic,
-                oldest,
-                at,
-            }
-            .run();
+            ModelComparison { kind, store, model, traffic, oldest, at }.run();
         }
     }
 }

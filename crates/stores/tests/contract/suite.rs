@@ -158,11 +158,8 @@ pub(crate) fn answers_while_it_applies_and_saves(kind: StoreKind) {
 }
 
 pub(crate) fn a_checkpoint_makes_an_equal_copy(kind: StoreKind) {
-    for (seed, disk) in [
-        (10, StoreDisk::fallible as fn() -> StoreDisk),
-        (11, StoreDisk::fallible),
-        (13, StoreDisk::real),
-    ] {
+    let [fallible, real] = [StoreDisk::fallible, StoreDisk::real];
+    for (seed, disk) in [(10, fallible), (11, fallible), (13, real)] {
         let (mut harness, disks) = (StoreHarness::new(kind, seed), [disk(), disk()]);
         let [source, replica] = [harness.open(&disks[0]), harness.open(&disks[1])];
         harness.follow(&*replica, 20).unwrap();

@@ -227,7 +227,7 @@ fn values_and_words_longer_than_any_row_key_are_told_apart() {
     for (at, last, expected) in
         [(0, 'a', "a"), (0, 'b', "b"), (0, 'c', ""), (1, 'a', ""), (1, 'b', "b"), (1, 'c', "a")]
     {
-        let by_word = Search { text: long(last), ..Search::default() };
+        let by_word = common::by_text(&long(last));
         let by_value =
             Search { equals: vec![("title".into(), long(last).into())], ..Default::default() };
         for search in [by_word, by_value] {
@@ -243,7 +243,7 @@ fn odd_queries_get_plain_answers() {
     world.grow();
     world.feed(&*copy.store).unwrap();
     let ask = |search: &Search, after, limit| page(&*copy.store, world.end(), search, after, limit);
-    let fish = Search { text: "fish".into(), ..Search::default() };
+    let fish = common::by_text("fish");
     let unlisted = Search { equals: vec![("plain".into(), "fish".into())], ..Default::default() };
 
     assert_eq!(ask(&Search::default(), None, 5), Err(QueryError::Unsupported));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_model::cluster::ClusterFile;
-use meridian_model::query::{Query, QueryBudget, Search};
+use meridian_model::query::{Query, QueryBudget};
 use meridian_model::{
     Cluster, ClusterId, Index, Instant, Peer, Position, Region, Shard, StoreKind, codec,
 };
@@ -16,6 +16,7 @@ use meridian_protocol::{
 use meridian_replication::{Publisher, RecordSource};
 use meridian_stores::{Medium, MemoryDisk, Recipes, StoreReplica, StoreSpec, Tuning};
 
+use crate::common::by_text;
 use crate::world::{GATEWAY, stripe};
 
 const ME: Peer =
@@ -60,16 +61,9 @@ fn run(search_every: u64) -> (u64, usize) {
         if tick % search_every == 0 {
             let (at, timeout, budget) =
                 (Position(tick), Duration::from_secs(1), QueryBudget::Light);
-            let search = Search { text: "fish".into(), ..Search::default() };
-            let query = Query::Search { search, after: None, limit: 1 };
-            let asked = QueryRequest {
-                correlation_id: CorrelationId(tick),
-                at,
-                once: at,
-                timeout,
-                budget,
-                query,
-            };
+            let query = Query::Search { search: by_text("fish"), after: None, limit: 1 };
+            let correlation_id = CorrelationId(tick);
+            let asked = QueryRequest { correlation_id, at, once: at, timeout, budget, query };
             inbox.push((GATEWAY, Message::Queries(vec![asked])));
         }
         for effect in sent {

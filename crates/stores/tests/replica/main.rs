@@ -21,8 +21,8 @@ use crate::common::get_all as get;
 use world::{GATEWAY, ME, NEAR, ReplicaWorld, stripe};
 
 /// The `n` that the get with this correlation id found.
-fn found(world: &ReplicaWorld, correlation_id: u64) -> Option<Value> {
-    match world.answers()[&correlation_id] {
+fn found(world: &ReplicaWorld, id: u64) -> Option<Value> {
+    match world.answers()[&id] {
         Ok(QueryAnswer::Entities { entities, .. }) => entities[0].value("n").cloned(),
         other => panic!("{other:?} does not answer a get"),
     }
@@ -73,10 +73,8 @@ fn gets_that_wait_for_the_disk_do_so_together_and_hold_up_nothing_else() {
     world.ask([10], 105, &get("entity/105"));
     world.run_for(10);
     assert_eq!((world.answers().len(), found(&world, 10)), (1, Some(Value::Integer(105))));
-    assert_eq!(
-        world.copies[&ME].jobs.iter().filter(|job| job.job_class() == JobClass::Disk).count(),
-        10
-    );
+    let reads = world.copies[&ME].jobs.iter().filter(|job| job.job_class() == JobClass::Disk);
+    assert_eq!(reads.count(), 10);
     world.stuck.clear();
     world.ask([11], 105, &get("entity/1"));
     world.until(|world| world.answers().len() == 12);
@@ -118,8 +116,7 @@ fn answers_to_one_gateway_share_a_message() {
 fn a_flood_of_slow_or_early_queries_is_refused_and_holds_up_no_get() {
     let mut world = following(3);
     world.stuck = vec![JobClass::Query, JobClass::Digest, JobClass::Save];
-    let scan =
-        Query::Scan { filter: KeyFilter::default(), after: None, after_attribute: None, limit: 1 };
+    let scan = common::scan(KeyFilter::default(), 1);
     let floods = [(3, scan), (3, Query::digest(Position(0))), (9, get("a"))];
     for ((at, query), first) in floods.iter().zip([100_000, 200_000, 300_000]) {
         world.ask(first..first + 100_000, *at, query);
@@ -179,14 +176,14 @@ fn queries_for_a_far_position_give_way_to_one_for_the_next() {
 fn a_digest_outlasts_its_queries_and_is_given_only_to_its_own_verify() {
     let mut world = following(3);
     let digest_of = |id| Query::Digest { verify_id: VerifyId(id), changes_after: Position(3) };
-    let ask = |world: &mut ReplicaWorld, correlation_id, id| {
-        world.ask([correlation_id], 3, &digest_of(id));
-        world.until(|world| world.answers().contains_key(&correlation_id));
-        world.answers()[&correlation_id].clone()
+    let ask = |world: &mut ReplicaWorld, id, verify| {
+        world.ask([id], 3, &digest_of(verify));
+        world.until(|world| world.answers().contains_key(&id));
+        world.answers()[&id].clone()
     };
     let unfinished = Ok(QueryAnswer::Digesting { percent: 0 });
     world.stuck = vec![JobClass::Digest];
-    (1..4).for_each(|correlation_id| assert_eq!(ask(&mut world, correlation_id, 7), unfinished));
+    (1..4).for_each(|id| assert_eq!(ask(&mut world, id, 7), unfinished));
     assert_eq!(world.copies[&ME].jobs.len(), 1, "asking again starts nothing");
     world.stuck.clear();
     world.run_for(2);

@@ -57,17 +57,9 @@ fn cluster() -> Cluster {
     };
     let nodes = places.chain([("east", "kv/0")]).enumerate().map(node).collect();
     let (id, shards, attributes) = (ClusterId(1), Shards::each(1), Default::default());
-    Cluster::new(ClusterFile {
-        id,
-        regions,
-        replicas: 3,
-        stripes: 1,
-        shards,
-        attributes,
-        nodes,
-        secure: false,
-    })
-    .unwrap()
+    let (replicas, stripes, secure) = (3, 1, false);
+    let file = ClusterFile { id, regions, replicas, stripes, shards, attributes, nodes, secure };
+    Cluster::new(file).unwrap()
 }
 
 fn changes(number: i64) -> Changes {
@@ -185,19 +177,14 @@ impl ReplicaWorld {
         }
     }
 
-    pub(crate) fn ask(
-        &mut self,
-        correlation_ids: impl IntoIterator<Item = u64>,
-        at: u64,
-        query: &Query,
-    ) {
-        self.ask_within(QueryBudget::Light, correlation_ids, at, query);
+    pub(crate) fn ask(&mut self, ids: impl IntoIterator<Item = u64>, at: u64, query: &Query) {
+        self.ask_within(QueryBudget::Light, ids, at, query);
     }
 
     pub(crate) fn ask_within(
         &mut self,
         budget: QueryBudget,
-        correlation_ids: impl IntoIterator<Item = u64>,
+        ids: impl IntoIterator<Item = u64>,
         at: u64,
         query: &Query,
     ) {
@@ -210,7 +197,7 @@ impl ReplicaWorld {
             budget,
             query: query.clone(),
         };
-        let message = Message::Queries(correlation_ids.into_iter().map(ask).collect());
+        let message = Message::Queries(ids.into_iter().map(ask).collect());
         self.input(ME, Input::Message { from: GATEWAY, message });
     }
 

@@ -12,9 +12,9 @@ use super::merge_iterator::MergeIterator;
 use super::picker::CompactionPicker;
 use super::table_writer::TableWriter;
 use super::{EngineShared, all_keys, lock};
-use crate::StoreError;
 use crate::engine::{CompactionFilter, CompactionScope, FilterDecision, Slice};
 use crate::volume::WritePriority;
+use crate::{Result, StoreError};
 
 /// One step reads about this many SSTs.
 const STEP_TABLES: usize = 4;
@@ -47,7 +47,7 @@ impl Compactor {
     }
 
     /// Returns once `ready` is true, or there is nothing left to compact.
-    pub(super) fn wait_until(&self, ready: impl Fn() -> bool) -> Result<(), StoreError> {
+    pub(super) fn wait_until(&self, ready: impl Fn() -> bool) -> Result<()> {
         let waits = |now: &mut CompactorState| {
             now.failure.is_none() && (now.wanted || now.running) && !ready()
         };
@@ -88,7 +88,7 @@ impl Compactor {
 }
 
 /// Returns false if there was nothing to do.
-fn step(engine: &EngineShared, compactions: &mut Vec<Compaction>) -> Result<bool, StoreError> {
+fn step(engine: &EngineShared, compactions: &mut Vec<Compaction>) -> Result<bool> {
     let free_from = compactions.last().map_or(0, |compaction| compaction.runs[0] + 1);
     compactions.extend(Compaction::begin(engine, free_from));
     let Some(mut compaction) = compactions.pop() else { return Ok(false) };
@@ -118,7 +118,7 @@ impl Compaction {
         let streams = Vec::from_iter(runs.iter().map(|number| all[number].stream(&all_keys())));
         Some(Self {
             changes: MergeIterator::new(streams.into_iter()),
-            filter: saved.make_filter.as_ref().map(|make_filter| make_filter(scope)),
+            filter: saved.make_filter.as_ref().map(|make| make(scope)),
             from: all_keys().start,
             clears: saved.clears,
             runs,
@@ -127,7 +127,7 @@ impl Compaction {
     }
 
     /// Returns whether there is more to do.
-    fn step(&mut self, engine: &EngineShared) -> Result<bool, StoreError> {
+    fn step(&mut self, engine: &EngineShared) -> Result<bool> {
         let priority = || {
             WritePriority::normal_if(engine.compactor.is_awaited() || engine.picker().is_behind())
         };
@@ -151,11 +151,7 @@ impl Compaction {
     }
 
     /// Copies about `bytes` of rows, and returns the first key that was not copied.
-    fn copy(
-        &mut self,
-        mut bytes: usize,
-        writer: &mut TableWriter<'_>,
-    ) -> Result<Option<Slice>, StoreError> {
+    fn copy(&mut self, mut bytes: usize, writer: &mut TableWriter<'_>) -> Result<Option<Slice>> {
         if self.changes.change().is_none() {
             self.changes.advance()?;
         }

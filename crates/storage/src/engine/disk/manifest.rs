@@ -13,7 +13,7 @@ use meridian_model::{Format, codec};
 
 use super::run::{SortedRun, TableSlice};
 use super::table::{SsTable, TableFolder, TableMeta};
-use crate::StoreError;
+use crate::Result;
 use crate::volume::Volume;
 
 const MANIFEST_FILE: &str = "manifest";
@@ -32,7 +32,7 @@ pub(crate) type EncodedManifest = (Option<Vec<u8>>, Vec<(u64, Vec<(TableMeta, Ve
 
 impl EngineManifest {
     /// Reads the manifest, or creates one in an empty folder.
-    pub(super) fn open(folder: &Path, ssts: &Arc<TableFolder>) -> Result<Self, StoreError> {
+    pub(super) fn open(folder: &Path, ssts: &Arc<TableFolder>) -> Result<Self> {
         let volume = &*ssts.volume;
         let is_new = || volume.list(&ssts.folder).is_err();
         let path = folder.join(MANIFEST_FILE);
@@ -55,7 +55,7 @@ impl EngineManifest {
                 let table = Arc::new(SsTable::open(ssts, meta, true)?);
                 Ok(TableSlice { table, start: start.into() })
             };
-            let slices = slices.into_iter().map(open).collect::<Result<_, StoreError>>()?;
+            let slices = slices.into_iter().map(open).collect::<Result<_>>()?;
             manifest.runs.insert(number, SortedRun(slices));
         }
         let numbers = manifest.table_numbers();
@@ -98,7 +98,7 @@ impl EngineManifest {
         volume: &dyn Volume,
         folder: &Path,
         mut next: Self,
-    ) -> Result<(), StoreError> {
+    ) -> Result<()> {
         next.runs.retain(|_, run| !run.0.is_empty());
         next.tables().for_each(|table| table.is_listed.store(true, SeqCst));
         next.write(volume, folder)?;
@@ -110,7 +110,7 @@ impl EngineManifest {
         Ok(())
     }
 
-    fn write(&self, volume: &dyn Volume, folder: &Path) -> Result<(), StoreError> {
+    fn write(&self, volume: &dyn Volume, folder: &Path) -> Result<()> {
         let slice = |slice: &TableSlice| (slice.table.meta, slice.start.to_vec());
         let runs = self.runs.iter().map(|(at, run)| (*at, run.0.iter().map(slice).collect()));
         let stored: EncodedManifest = (self.metadata.clone(), runs.collect());

@@ -22,7 +22,7 @@ use super::arena::{Arena, words};
 use super::block::{BlockBuilder, RowChange};
 use super::merge_iterator::{BlockSource, BlockSources};
 use super::{LookupFlow, PointLookup, lock};
-use crate::StoreError;
+use crate::Result;
 use crate::engine::{KeyBuf, Slice};
 
 const HEADER_WORDS: usize = 3;
@@ -250,11 +250,8 @@ impl Memtable {
         while *sorted_to < length {
             let record = self.record(*sorted_to);
             let prefix = std::array::from_fn(|nth| self.key_word(&record, nth));
-            entries.push(SortEntry {
-                prefix,
-                key_bytes: record.key_bytes as u32,
-                at: *sorted_to as u32,
-            });
+            let (key_bytes, at) = (record.key_bytes as u32, *sorted_to as u32);
+            entries.push(SortEntry { prefix, key_bytes, at });
             *sorted_to = record.value_at() + words(record.value_bytes.unwrap_or(0));
         }
         while let Some(older) = segments.pop_if(|older| older.len() <= 2 * entries.len()) {
@@ -296,7 +293,7 @@ struct MemtableReader {
 }
 
 impl BlockSource for MemtableReader {
-    fn next_block(&mut self, block: &mut Vec<u8>) -> Result<Option<Slice>, StoreError> {
+    fn next_block(&mut self, block: &mut Vec<u8>) -> Result<Option<Slice>> {
         if self.left.is_empty() {
             return Ok(None);
         }

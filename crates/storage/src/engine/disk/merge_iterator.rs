@@ -8,12 +8,12 @@
 use meridian_model::Position;
 
 use super::block::{BlockCursor, RowChange};
-use crate::StoreError;
+use crate::Result;
 use crate::engine::{Row, Rows, Slice};
 
 pub(super) trait BlockSource: Send {
     /// Replaces `block` with the next one, if any. Rows before the returned key are to be skipped.
-    fn next_block(&mut self, block: &mut Vec<u8>) -> Result<Option<Slice>, StoreError>;
+    fn next_block(&mut self, block: &mut Vec<u8>) -> Result<Option<Slice>>;
 }
 
 /// Newest first.
@@ -33,11 +33,11 @@ struct MergeSource {
 impl MergeSource {
     /// Returns false at the end of the stream.
     #[inline]
-    fn advance(&mut self) -> Result<bool, StoreError> {
+    fn advance(&mut self) -> Result<bool> {
         Ok(self.cursor.advance(&self.block)? || self.enter_next_block()?)
     }
 
-    fn enter_next_block(&mut self) -> Result<bool, StoreError> {
+    fn enter_next_block(&mut self) -> Result<bool> {
         while let Some(first) = self.blocks.next_block(&mut self.block)? {
             self.cursor.rewind();
             while self.cursor.advance(&self.block)? {
@@ -77,7 +77,7 @@ impl MergeIterator {
         self.is_new_key
     }
 
-    pub(super) fn advance(&mut self) -> Result<Option<RowChange<'_>>, StoreError> {
+    pub(super) fn advance(&mut self) -> Result<Option<RowChange<'_>>> {
         loop {
             self.step()?;
             let Some(RowChange { version, .. }) = self.change() else { return Ok(None) };
@@ -89,7 +89,7 @@ impl MergeIterator {
     }
 
     #[inline]
-    fn step(&mut self) -> Result<(), StoreError> {
+    fn step(&mut self) -> Result<()> {
         if let Some(stream) = self.streams.get_mut(self.current) {
             if !stream.advance()? {
                 self.streams.remove(self.current);
@@ -108,7 +108,7 @@ impl MergeIterator {
         Ok(())
     }
 
-    fn open(&mut self) -> Result<(), StoreError> {
+    fn open(&mut self) -> Result<()> {
         for blocks in self.unopened.take().into_iter().flatten() {
             let mut stream =
                 MergeSource { blocks, block: Vec::new(), cursor: BlockCursor::default() };
@@ -129,7 +129,7 @@ impl MergeIterator {
         }))
     }
 
-    fn next_row(&mut self, end: &[u8]) -> Result<Option<Row>, StoreError> {
+    fn next_row(&mut self, end: &[u8]) -> Result<Option<Row>> {
         while let Some(RowChange { key, version, value }) =
             self.advance()?.filter(|it| it.key < end)
         {

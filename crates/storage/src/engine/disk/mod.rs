@@ -49,7 +49,7 @@ use super::{
     Slice, VersionVisitor,
 };
 use crate::volume::{FileSystem, Volume, WritePriority};
-use crate::{ScrubThrottle, StoreError};
+use crate::{Result, ScrubThrottle, lock};
 
 const TABLES_FOLDER: &str = "tables";
 
@@ -123,7 +123,7 @@ struct PointLookup<'a> {
 }
 
 /// Whether a search should continue into older data.
-type LookupFlow = Result<ControlFlow<()>, StoreError>;
+type LookupFlow = Result<ControlFlow<()>>;
 
 impl<'a> PointLookup<'a> {
     fn new(
@@ -149,10 +149,6 @@ impl<'a> PointLookup<'a> {
     }
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no holder panics")
-}
-
 fn all_keys() -> Range<Slice> {
     Slice::default()..Slice::from([RESERVED])
 }
@@ -166,15 +162,11 @@ where
 }
 
 impl DiskEngine {
-    pub fn open(folder: &Path, tuning: &EngineTuning) -> Result<Self, StoreError> {
+    pub fn open(folder: &Path, tuning: &EngineTuning) -> Result<Self> {
         Self::on(Arc::new(FileSystem), folder, tuning)
     }
 
-    fn on(
-        volume: Arc<dyn Volume>,
-        folder: &Path,
-        tuning: &EngineTuning,
-    ) -> Result<Self, StoreError> {
+    fn on(volume: Arc<dyn Volume>, folder: &Path, tuning: &EngineTuning) -> Result<Self> {
         let ssts = Arc::new(TableFolder::new(volume, folder.join(TABLES_FOLDER), *tuning));
         let manifest = EngineManifest::open(folder, &ssts)?;
         let recovered_metadata = manifest.metadata.clone();
@@ -206,7 +198,7 @@ impl DiskEngine {
     }
 
     /// Flushes the oldest `memtables` frozen memtables to a run. `None` keeps the saved metadata.
-    fn flush(&self, memtables: usize, metadata: Option<Vec<u8>>) -> Result<(), StoreError> {
+    fn flush(&self, memtables: usize, metadata: Option<Vec<u8>>) -> Result<()> {
         let EngineShared { ssts, saved, compactor, .. } = &*self.shared;
         let mut sealed = self.shared.version().sealed[..memtables].to_vec();
         // A flush without metadata is holding up a bulk load.
@@ -234,7 +226,7 @@ impl DiskEngine {
     }
 
     /// The newest run's number, if `row` sorts after everything in that run.
-    fn run_before(&self, row: &Row) -> Result<Option<u64>, StoreError> {
+    fn run_before(&self, row: &Row) -> Result<Option<u64>> {
         let (runs, tuning) = (Arc::clone(&self.shared.version().runs), &self.shared.ssts.tuning);
         let newest = runs.iter().rfind(|(_, run)| !run.is_append_only(tuning));
         let Some((number, run)) = newest else { return Ok(None) };
@@ -254,7 +246,7 @@ impl Engine for DiskEngine {
         at: Position,
         limits: &mut LookupLimits,
         visit: VersionVisitor<'_>,
-    ) -> Result<(), StoreError> {
+    ) -> Result<()> {
         let mut search = PointLookup::new(key, at, limits, visit);
         self.shared.version().search(&mut search, &mut Vec::new()).map(drop)
     }
@@ -302,7 +294,7 @@ impl Engine for DiskEngine {
         self.freeze_memtable();
     }
 
-    fn save(&self) -> Result<(), StoreError> {
+    fn save(&self) -> Result<()> {
         self.shared.compactor.wait_until(|| self.shared.picker().has_room())?;
         let mut sealed = lock(&self.sealed);
         let Some(metadata) = sealed.take() else { return Ok(()) };
@@ -315,7 +307,7 @@ impl Engine for DiskEngine {
         self.recovered_metadata.clone()
     }
 
-    fn clear(&self, metadata: &[u8]) -> Result<(), StoreError> {
+    fn clear(&self, metadata: &[u8]) -> Result<()> {
         *lock(&self.sealed) = None;
         self.freeze_memtable();
         let memtables = self.shared.version().sealed.len();
@@ -325,7 +317,7 @@ impl Engine for DiskEngine {
         self.shared.commit(saved, manifest, memtables)
     }
 
-    fn load(&self, rows: &mut dyn Iterator<Item = Row>) -> Result<(), StoreError> {
+    fn load(&self, rows: &mut dyn Iterator<Item = Row>) -> Result<()> {
         let EngineShared { ssts, saved, compactor, .. } = &*self.shared;
         self.freeze_memtable();
         let memtables = self.shared.version().sealed.len();
@@ -350,7 +342,7 @@ impl Engine for DiskEngine {
         Ok(())
     }
 
-    fn discard(&self, start: &[u8], end: &[u8]) -> Result<(), StoreError> {
+    fn discard(&self, start: &[u8], end: &[u8]) -> Result<()> {
         let saved = lock(&self.shared.saved);
         let is_due = |run: &SortedRun| run.first_key() >= Some(start) && run.has_table_before(end);
         if !saved.manifest.runs.values().any(is_due) {
@@ -366,7 +358,7 @@ impl Engine for DiskEngine {
         lock(&self.shared.saved).make_filter = Some(make_filter);
     }
 
-    fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<(), StoreError> {
+    fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<()> {
         // Holding an SST keeps its file, so only one is held at a time. SSTs written since the
         // start are left for the next scrub.
         let tables: Vec<_> =
@@ -414,7 +406,7 @@ impl EngineShared {
         mut saved: MutexGuard<'_, SavedState>,
         manifest: EngineManifest,
         memtables: usize,
-    ) -> Result<(), StoreError> {
+    ) -> Result<()> {
         saved.manifest.replace(&*self.ssts.volume, &self.folder, manifest)?;
         let runs = Arc::new(saved.manifest.runs.clone());
         let old = self.install_version(|lsm| {

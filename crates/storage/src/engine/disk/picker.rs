@@ -46,8 +46,7 @@ pub(super) struct CompactionPicker {
 impl CompactionPicker {
     pub(super) fn of(saved: &SavedState, tuning: &EngineTuning) -> Self {
         let runs = saved.manifest.runs.iter().filter(|(_, run)| !run.is_append_only(tuning));
-        let filter =
-            saved.make_filter.as_ref().map(|make_filter| make_filter(CompactionScope::Some));
+        let filter = saved.make_filter.as_ref().map(|make| make(CompactionScope::Some));
         let horizon = filter.map_or(Position(u64::MAX), |filter| filter.keeps_after());
         let old = runs.clone().skip(1).take_while(|(_, run)| run.newest() <= horizon);
         Self {

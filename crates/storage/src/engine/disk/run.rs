@@ -8,7 +8,7 @@ use meridian_model::Position;
 use super::merge_iterator::BlockSource;
 use super::table::{SsTable, TableScan};
 use super::{LookupFlow, PointLookup};
-use crate::StoreError;
+use crate::Result;
 use crate::engine::{EngineTuning, Slice};
 
 #[derive(Clone, Default)]
@@ -106,7 +106,7 @@ struct RunReader {
 }
 
 impl BlockSource for RunReader {
-    fn next_block(&mut self, block: &mut Vec<u8>) -> Result<Option<Slice>, StoreError> {
+    fn next_block(&mut self, block: &mut Vec<u8>) -> Result<Option<Slice>> {
         let mut first = Slice::default();
         loop {
             if let Some(next) = self.scan.as_mut().map_or(Ok(None), TableScan::next_block)? {

@@ -23,7 +23,7 @@ use super::footer::{BlockHandle, FencePointers, TableFooter, ends_early};
 use super::{LookupFlow, PointLookup};
 use crate::engine::EngineTuning;
 use crate::volume::{DeleteScheduler, FileHandle, Volume};
-use crate::{SCRUB_BYTES, ScrubThrottle, StoreError};
+use crate::{Result, SCRUB_BYTES, ScrubThrottle, StoreError};
 
 /// Beyond this many SSTs, files are opened for each read.
 const OPEN_FILES: usize = 512;
@@ -60,7 +60,7 @@ impl TableFolder {
 
     /// Turns off the kernel's read-ahead, which would only evict other blocks. Most reads are of
     /// one block, and a scan does its own read-ahead.
-    fn open(&self, number: u64) -> Result<Box<dyn FileHandle>, StoreError> {
+    fn open(&self, number: u64) -> Result<Box<dyn FileHandle>> {
         let file = self.volume.open(&self.path(number))?;
         file.expect_random_reads();
         Ok(file)
@@ -87,7 +87,7 @@ impl TableMeta {
     }
 
     /// Opens the file, and reads and verifies its footer.
-    fn check(&self, ssts: &TableFolder) -> Result<(Box<dyn FileHandle>, Vec<u8>), StoreError> {
+    fn check(&self, ssts: &TableFolder) -> Result<(Box<dyn FileHandle>, Vec<u8>)> {
         let file = ssts.open(self.number)?;
         if file.bytes()? != self.bytes {
             return Err(ssts.damaged(self.number));
@@ -113,11 +113,7 @@ pub(super) struct SsTable {
 }
 
 impl SsTable {
-    pub(super) fn open(
-        ssts: &Arc<TableFolder>,
-        meta: TableMeta,
-        is_listed: bool,
-    ) -> Result<Self, StoreError> {
+    pub(super) fn open(ssts: &Arc<TableFolder>, meta: TableMeta, is_listed: bool) -> Result<Self> {
         let (file, footer) = meta.check(ssts)?;
         let footer: TableFooter = codec::decode(&footer)?;
 
@@ -135,7 +131,7 @@ impl SsTable {
         &self.footer.last_key
     }
 
-    fn read(&self, at: u64, into: &mut [u8], may_wait: bool) -> Result<(), StoreError> {
+    fn read(&self, at: u64, into: &mut [u8], may_wait: bool) -> Result<()> {
         let file = match &self.file {
             Some(file) => file,
             None => &self.ssts.open(self.meta.number)?,
@@ -152,7 +148,7 @@ impl SsTable {
         handle: BlockHandle,
         stored: &'a [u8],
         buffer: &'a mut Vec<u8>,
-    ) -> Result<&'a [u8], StoreError> {
+    ) -> Result<&'a [u8]> {
         // Creating a decompressor runs CPUID, which is slow in a virtual machine.
         thread_local!(static ZSTD: RefCell<Decompressor<'static>> = RefCell::default());
         let damaged = || self.ssts.damaged(self.meta.number);
@@ -196,7 +192,7 @@ impl SsTable {
     }
 
     /// Returns false if `throttle` stopped the scrub.
-    pub(super) fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<bool, StoreError> {
+    pub(super) fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<bool> {
         // Opened by name, as a restart would open it.
         let (file, footer) = self.meta.check(&self.ssts)?;
         let (mut index, mut window) =
@@ -241,8 +237,8 @@ impl ReadWindow {
         &mut self,
         handle: BlockHandle,
         meta: TableMeta,
-        read: impl FnOnce(u64, &mut [u8]) -> Result<(), StoreError>,
-    ) -> Result<&[u8], StoreError> {
+        read: impl FnOnce(u64, &mut [u8]) -> Result<()>,
+    ) -> Result<&[u8]> {
         if handle.at + handle.bytes as u64 > self.at + self.bytes.len() as u64 {
             let left = (meta.footer_at - handle.at) as usize;
             let length = (2 * self.bytes.len()).min(READ_AHEAD_BYTES).min(left).max(handle.bytes);
@@ -265,7 +261,7 @@ pub(super) struct TableScan {
 
 impl TableScan {
     /// Starts at the first block that has a key from `start` on.
-    pub(super) fn new(table: Arc<SsTable>, start: &[u8]) -> Result<Self, StoreError> {
+    pub(super) fn new(table: Arc<SsTable>, start: &[u8]) -> Result<Self> {
         let near = table.footer.index_near(&table.fences, start, Position(u64::MAX));
         let mut index = BlockSeeker::new(near, start);
         let mut rest = index.rest;
@@ -276,7 +272,7 @@ impl TableScan {
         Ok(Self { table, index, window: ReadWindow::default(), plain: Vec::new() })
     }
 
-    pub(super) fn next_block(&mut self) -> Result<Option<&[u8]>, StoreError> {
+    pub(super) fn next_block(&mut self) -> Result<Option<&[u8]>> {
         let (table, mut index) = (&*self.table, BlockSeeker::new(&self.index, &[]));
         let Some(last) = index.next()? else { return Ok(None) };
         let (handle, passed) = (BlockHandle::in_index(&last)?, self.index.len() - index.rest.len());

@@ -10,7 +10,7 @@ use zstd::bulk::Compressor;
 use super::block::{BlockBuilder, RowChange};
 use super::footer::{BlockHandle, FooterBuilder};
 use super::table::{SsTable, TableFolder, TableMeta};
-use crate::StoreError;
+use crate::Result;
 use crate::volume::{ThrottledWriter, WritePriority};
 
 /// A point read copies and verifies a whole block. Each block takes about 20 bytes of index.
@@ -59,7 +59,7 @@ impl<'a> TableWriter<'a> {
     }
 
     #[inline]
-    pub(super) fn write(&mut self, change: RowChange<'_>) -> Result<(), StoreError> {
+    pub(super) fn write(&mut self, change: RowChange<'_>) -> Result<()> {
         let table_bytes = self.ssts.tuning.table_bytes;
         let max_bytes =
             if self.compressor.is_some() { COMPRESSED_BLOCK_BYTES } else { BLOCK_BYTES };
@@ -81,7 +81,7 @@ impl<'a> TableWriter<'a> {
     }
 
     /// The SSTs are durable, but no manifest lists them yet.
-    pub(super) fn finish(mut self) -> Result<Vec<SsTable>, StoreError> {
+    pub(super) fn finish(mut self) -> Result<Vec<SsTable>> {
         self.close_table()?;
         if !self.tables.is_empty() {
             self.ssts.volume.sync_folder(&self.ssts.folder)?;
@@ -89,7 +89,7 @@ impl<'a> TableWriter<'a> {
         Ok(self.tables)
     }
 
-    fn close_block(&mut self) -> Result<(), StoreError> {
+    fn close_block(&mut self) -> Result<()> {
         if self.block.is_empty() {
             return Ok(());
         }
@@ -121,7 +121,7 @@ impl<'a> TableWriter<'a> {
         Ok(())
     }
 
-    fn close_table(&mut self) -> Result<(), StoreError> {
+    fn close_table(&mut self) -> Result<()> {
         self.close_block()?;
         let Some((mut file, number)) = self.file.take() else { return Ok(()) };
         let footer = codec::encode(&std::mem::take(&mut self.footer).finish());

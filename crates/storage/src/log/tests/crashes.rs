@@ -20,7 +20,7 @@ const SURVIVAL_CHANCES: [f64; 4] = [0.0, 0.5, 0.9, 1.0];
 
 /// A state that a role has been promised, or may find.
 struct DurableState {
-    reference: ReferenceLog,
+    model: ReferenceLog,
     /// From the step at which it was asked for, until the step at which it was reported.
     pending: Range<usize>,
 }
@@ -42,7 +42,7 @@ impl CrashScenario {
         Self {
             volume: SimVolume::new(state, failing),
             space: SpaceMonitor::fixed(DISK_BYTES, if has_space { DISK_BYTES } else { 0 }),
-            promises: vec![DurableState { reference: found, pending: 0..0 }].into(),
+            promises: vec![DurableState { model: found, pending: 0..0 }].into(),
         }
     }
 
@@ -78,10 +78,9 @@ impl CrashScenario {
     /// Appends or overwrites, trims all but the last few records, and sometimes writes metadata.
     fn ask(&self) -> Vec<DiskChange> {
         let mut promises = self.promises.borrow_mut();
-        let mut reference = promises.last().unwrap().reference.clone();
+        let mut model = promises.last().unwrap().model.clone();
         let rng = &mut Pcg64Mcg::seed_from_u64(self.volume.steps() as u64);
-        let (tape, last) =
-            (TapeId::Folds, reference.span(TapeId::Folds).map_or(0, |(_, last)| last));
+        let (tape, last) = (TapeId::Folds, model.span(TapeId::Folds).map_or(0, |(_, last)| last));
         let first = last + u64::from(last == 0 || rng.random_ratio(4, 5));
         let mut changes = vec![
             append(tape, first, 2, rng.random(), 700 * rng.random_range(0..5)),
@@ -90,8 +89,8 @@ impl CrashScenario {
         if last == 0 || rng.random_ratio(1, 8) {
             changes.push(super::put(vec![rng.random::<u8>(); 3]));
         }
-        changes.iter().for_each(|change| reference.apply(change.clone()));
-        promises.push(DurableState { reference, pending: self.volume.steps()..usize::MAX });
+        changes.iter().for_each(|change| model.apply(change.clone()));
+        promises.push(DurableState { model, pending: self.volume.steps()..usize::MAX });
         changes
     }
 
@@ -100,21 +99,17 @@ impl CrashScenario {
         let promises = self.promises.borrow();
         let kept = promises.iter().rposition(|it| it.pending.end <= step).unwrap();
         let asked = promises[kept..].iter().take_while(|it| it.pending.start <= step);
-        asked.map(|promise| promise.reference.clone()).collect()
+        asked.map(|promise| promise.model.clone()).collect()
     }
 
     /// Recovers, and checks that the log holds one of `allowed`. That state is then a promise.
     fn recover(state: VolumeState, allowed: &[ReferenceLog], why: &str) -> (Self, LogWriter) {
         let scenario = Self::new(state, ReferenceLog::default(), true, None);
         let (reader, writer) = scenario.open().unwrap_or_else(|failure| panic!("{why}: {failure}"));
-        let holds = |reference: &&ReferenceLog| {
-            reference.read_back(&reader).is_ok_and(|read| read == **reference)
-        };
-        let reference =
-            allowed.iter().find(holds).unwrap_or_else(|| panic!("{why}: a write was lost"));
-        scenario
-            .promises
-            .replace(vec![DurableState { reference: reference.clone(), pending: 0..0 }]);
+        let holds =
+            |model: &&ReferenceLog| model.read_back(&reader).is_ok_and(|read| read == **model);
+        let model = allowed.iter().find(holds).unwrap_or_else(|| panic!("{why}: a write was lost"));
+        scenario.promises.replace(vec![DurableState { model: model.clone(), pending: 0..0 }]);
         (scenario, writer)
     }
 
@@ -140,8 +135,7 @@ impl CrashScenario {
     }
 
     fn check_every_crash(&self) {
-        let (_, newest) =
-            self.promises.borrow().last().unwrap().reference.span(TapeId::Folds).unwrap();
+        let (_, newest) = self.promises.borrow().last().unwrap().model.span(TapeId::Folds).unwrap();
         let dir = LogDirectory { volume: Arc::new(self.volume.clone()), path: DIR.into() };
         let files = dir.files().unwrap();
         assert!(newest > BOOTS * WRITES_PER_BOOT, "the scenario was cut short");

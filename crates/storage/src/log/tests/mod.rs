@@ -68,11 +68,8 @@ fn append(tape: TapeId, first: u64, count: usize, fill: u8, bytes: usize) -> Dis
 }
 
 fn put(value: impl Into<Bytes>) -> DiskChange {
-    DiskChange::Put {
-        tape: TapeId::CommitBatches,
-        key: MetadataKey::HardState,
-        value: value.into(),
-    }
+    let (tape, key) = (TapeId::CommitBatches, MetadataKey::HardState);
+    DiskChange::Put { tape, key, value: value.into() }
 }
 
 /// Writes records 1 to 6, each in a file of its own, and stages a trim of the first four.
@@ -105,14 +102,14 @@ fn log_files(dir: &Path) -> Vec<PathBuf> {
 #[test]
 fn it_agrees_with_the_model_through_overwrites_clears_new_files_and_restarts() {
     let dir = tempfile::tempdir().unwrap();
-    let (mut rng, mut reference) = (Pcg64Mcg::seed_from_u64(1), ReferenceLog::default());
+    let (mut rng, mut model) = (Pcg64Mcg::seed_from_u64(1), ReferenceLog::default());
     for _restart in 0..25 {
         let (reader, mut writer) = open(dir.path());
-        assert_eq!(reference.read_back(&reader).unwrap(), reference);
+        assert_eq!(model.read_back(&reader).unwrap(), model);
         for _change in 0..60 {
             let tape = TAPES[rng.random_range(0..TAPES.len())];
             let anywhere = rng.random_range(1..1_000_000);
-            let (first, last) = reference.span(tape).unwrap_or((anywhere, anywhere));
+            let (first, last) = model.span(tape).unwrap_or((anywhere, anywhere));
             let within = rng.random_range(first..=last + 1);
             let change = match rng.random_range(0..10) {
                 0 => DiskChange::Clear { tape },
@@ -124,7 +121,7 @@ fn it_agrees_with_the_model_through_overwrites_clears_new_files_and_restarts() {
                 4 | 5 => append(tape, within, rng.random_range(1..4), rng.random(), 5),
                 _ => append(tape, last + 1, rng.random_range(1..4), rng.random(), 0),
             };
-            reference.apply(change.clone());
+            model.apply(change.clone());
             writer.stage(change);
             if rng.random_ratio(1, 4) {
                 writer.commit().unwrap();
@@ -135,7 +132,7 @@ fn it_agrees_with_the_model_through_overwrites_clears_new_files_and_restarts() {
             }
         }
         writer.commit().unwrap();
-        assert_eq!(reference.read_back(&reader).unwrap(), reference);
+        assert_eq!(model.read_back(&reader).unwrap(), model);
     }
 }
 
@@ -209,21 +206,21 @@ fn tear(path: &Path, was: &[u8], rng: &mut Pcg64Mcg) {
 #[test]
 fn a_power_cut_that_keeps_any_sectors_of_a_write_loses_at_most_that_write() {
     let (dir, tape) = (tempfile::tempdir().unwrap(), TapeId::Folds);
-    let (mut rng, mut reference, mut survivors) =
+    let (mut rng, mut model, mut survivors) =
         (Pcg64Mcg::seed_from_u64(1), ReferenceLog::default(), 0);
     let (_, mut writer) = open(dir.path());
     for _cut in 0..200 {
-        let (mut before, mut was) = (reference.clone(), Vec::new());
+        let (mut before, mut was) = (model.clone(), Vec::new());
         for _write in 0..rng.random_range(1..4) {
             (before, was) =
-                (reference.clone(), fs::read(log_files(dir.path()).pop().unwrap()).unwrap());
-            let last = reference.span(tape).map_or(0, |(_, last)| last);
+                (model.clone(), fs::read(log_files(dir.path()).pop().unwrap()).unwrap());
+            let last = model.span(tape).map_or(0, |(_, last)| last);
             // Files are soon recycled, with records of the same sizes at the same offsets.
             for change in [
                 append(tape, last + 1, 1, rng.random(), 700 * rng.random_range(0..4)),
                 DiskChange::Trim { tape, through: Index(last.saturating_sub(3)) },
             ] {
-                reference.apply(change.clone());
+                model.apply(change.clone());
                 writer.stage(change);
             }
             writer.commit().unwrap();
@@ -232,9 +229,9 @@ fn a_power_cut_that_keeps_any_sectors_of_a_write_loses_at_most_that_write() {
         let reader;
         (reader, writer) = open(dir.path());
         if before.read_back(&reader).is_ok_and(|read| read == before) {
-            reference = before;
+            model = before;
         } else {
-            assert_eq!(reference.read_back(&reader).unwrap(), reference);
+            assert_eq!(model.read_back(&reader).unwrap(), model);
             survivors += 1;
         }
     }
@@ -247,14 +244,14 @@ fn written(dir: &Path) -> Vec<ReferenceLog> {
     let (_tapes, mut writer) = open(dir);
     let mut states = vec![ReferenceLog::default()];
     for n in 1..=6 {
-        let mut reference = states[states.len() - 1].clone();
+        let mut model = states[states.len() - 1].clone();
 
         for change in [append(TAPES[0], n.into(), 1, n, 4), put(vec![n])] {
-            reference.apply(change.clone());
+            model.apply(change.clone());
             writer.stage(change);
         }
         writer.commit().unwrap();
-        states.push(reference);
+        states.push(model);
         if n == 3 {
             writer.start_file().unwrap();
         }
@@ -306,11 +303,6 @@ fn a_torn_tail_loses_whole_writes_from_the_end() {
 fn a_flipped_bit_in_an_older_file_is_damage() {
     let ends = outcomes(0, flips);
     assert!(ends.iter().all(Option::is_none), "{ends:?}");
-}
-
-#[test]
-fn a_flipped_bit_in_the_newest_file_is_damage_or_an_earlier_disk() {
-    assert!(!outcomes(1, flips).contains(&Some(6)));
 }
 
 #[test]

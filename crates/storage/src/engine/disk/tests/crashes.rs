@@ -54,8 +54,8 @@ impl EngineCrashScenario {
             vec![DurableRows { metadata: None, rows: Some(Vec::new()), asked: 0, kept: 0 }];
         let mut scenario = Self { tuning, promises, start: Vec::new() };
         let ending = open(volume, &tuning).and_then(|disk| {
-            let reference = MemoryEngine::open(&MemoryDisk::default());
-            (0..ROUNDS).try_for_each(|round| scenario.round(round, volume, &disk, &reference))
+            let model = MemoryEngine::open(&MemoryDisk::default());
+            (0..ROUNDS).try_for_each(|round| scenario.round(round, volume, &disk, &model))
         });
         (scenario, ending)
     }
@@ -65,17 +65,17 @@ impl EngineCrashScenario {
         round: u8,
         volume: &SimVolume,
         disk: &DiskEngine,
-        reference: &MemoryEngine,
+        model: &MemoryEngine,
     ) -> Result<(), StoreError> {
         if round == RELOAD {
             self.promise(volume, b"cleared", None, || disk.clear(b"cleared"))?;
-            disk.load(&mut all(reference.snapshot()).into_iter())?;
+            disk.load(&mut all(model.snapshot()).into_iter())?;
         }
         let rng = &mut Pcg64Mcg::seed_from_u64(round.into());
         for nth in 0..12 {
             let (key, value) = (rng.random_range(0..KEYS), rng.random::<[u8; 100]>());
             let is_append_only = self.tuning.is_append_only(&[KEYS * (nth % 2)]);
-            for engine in [disk as &dyn Engine, reference] {
+            for engine in [disk as &dyn Engine, model] {
                 match key % 3 {
                     _ if is_append_only => engine.put(&[KEYS, round, nth], &value),
                     0 => engine.put_version(&[key], Position(round.into()), &value),
@@ -85,7 +85,7 @@ impl EngineCrashScenario {
             }
         }
         disk.seal(&[round]);
-        self.promise(volume, &[round], Some(all(reference.snapshot())), || disk.save())?;
+        self.promise(volume, &[round], Some(all(model.snapshot())), || disk.save())?;
         if self.tuning.is_append_only(&[KEYS]) {
             self.start = vec![KEYS, round / 2];
             disk.discard(&[self.tuning.append_only_from], &self.start)?;

@@ -57,13 +57,13 @@ fn write_some(engines: [&dyn Engine; 2], rng: &mut Pcg64Mcg, now: &mut Position)
     }
 }
 
-fn compare(disk: &dyn Engine, reference: &dyn Engine, rng: &mut Pcg64Mcg, now: Position) {
+fn compare(disk: &dyn Engine, model: &dyn Engine, rng: &mut Pcg64Mcg, now: Position) {
     for _ in 0..20 {
         let (key, at) = (any_key(rng).0, Position(rng.random_range(0..=now.0)));
-        assert!(versions(disk, &key, at) == versions(reference, &key, at), "{key:?} at {at}");
+        assert!(versions(disk, &key, at) == versions(model, &key, at), "{key:?} at {at}");
     }
     let (start, end) = (any_key(rng).0, any_key(rng).0);
-    assert!(all(disk.range(&start, &end)) == all(reference.range(&start, &end)));
+    assert!(all(disk.range(&start, &end)) == all(model.range(&start, &end)));
 }
 
 /// Closing stops a compaction between two steps, so this also resumes from half-compacted runs.
@@ -75,11 +75,11 @@ fn it_agrees_with_the_model_through_saves_compactions_and_crashes() {
         let tuning = EngineTuning::tiny();
         for _ in 0..8 {
             let disk = DiskEngine::open(folder.path(), &tuning).unwrap();
-            let reference = MemoryEngine::open(&volume);
-            assert_eq!(disk.recovered_metadata(), reference.recovered_metadata());
-            let engines: [&dyn Engine; 2] = [&disk, &reference];
+            let model = MemoryEngine::open(&volume);
+            assert_eq!(disk.recovered_metadata(), model.recovered_metadata());
+            let engines: [&dyn Engine; 2] = [&disk, &model];
             write_some(engines, rng, &mut now);
-            let (early, expected) = (disk.snapshot(), all(reference.snapshot()));
+            let (early, expected) = (disk.snapshot(), all(model.snapshot()));
             for _ in 0..12 {
                 write_some(engines, rng, &mut now);
                 let (metadata, action) = (now.0.to_le_bytes(), rng.random_range(0..40));
@@ -94,7 +94,7 @@ fn it_agrees_with_the_model_through_saves_compactions_and_crashes() {
                         }
                     }
                 }
-                compare(&disk, &reference, rng, now);
+                compare(&disk, &model, rng, now);
             }
             assert!(all(early) == expected, "a range does not change");
         }
@@ -103,17 +103,14 @@ fn it_agrees_with_the_model_through_saves_compactions_and_crashes() {
 
 #[test]
 fn loads_that_split_a_key_make_one_run_and_an_overwriting_load_makes_another() {
-    let (folder, reference) =
-        (tempfile::tempdir().unwrap(), MemoryEngine::open(&MemoryDisk::default()));
-    let other = MemoryEngine::open(&MemoryDisk::default());
+    let [model, other] = [(); 2].map(|()| MemoryEngine::open(&MemoryDisk::default()));
     let (rng, mut now) = (&mut Pcg64Mcg::seed_from_u64(1), Position::ZERO);
-    (0..10).for_each(|_| write_some([&reference, &other], rng, &mut now));
-    let (disk, rows) =
-        (DiskEngine::open(folder.path(), &EngineTuning::tiny()).unwrap(), reference.snapshot());
-    let rows = all(rows);
+    (0..10).for_each(|_| write_some([&model, &other], rng, &mut now));
+    let (folder, rows) = (tempfile::tempdir().unwrap(), all(model.snapshot()));
+    let disk = DiskEngine::open(folder.path(), &EngineTuning::tiny()).unwrap();
     rows.chunks(50).for_each(|some| disk.load(&mut some.iter().cloned()).unwrap());
     assert_eq!(disk.shared.version().runs.len(), 1);
-    compare(&disk, &reference, rng, now);
+    compare(&disk, &model, rng, now);
 
     let again = Row { value: "again".into(), ..rows[rows.len() - 1].clone() };
     disk.load(&mut [again.clone()].into_iter()).unwrap();
@@ -160,10 +157,8 @@ fn runs_stay_few_and_dead_rows_and_files_go() {
 
 #[test]
 fn append_only_rows_are_compressed_and_never_compacted() {
-    let (folder, tuning) = (
-        tempfile::tempdir().unwrap(),
-        EngineTuning { append_only_from: 9, ..EngineTuning::tiny() },
-    );
+    let folder = tempfile::tempdir().unwrap();
+    let tuning = EngineTuning { append_only_from: 9, ..EngineTuning::tiny() };
     let disk = DiskEngine::open(folder.path(), &tuning).unwrap();
     let append_only = || {
         let runs = Arc::clone(&disk.shared.version().runs);
