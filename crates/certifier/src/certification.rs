@@ -26,12 +26,13 @@ struct StripeProbes {
 #[derive(Debug)]
 pub struct Certification {
     pub(crate) batch: ProposalBatch,
-    pub(crate) horizon: Watermark,
+    pub horizon: Watermark,
     /// One for each stripe.
     stripe_probes: Vec<StripeProbes>,
     unanswered: Vec<Stripe>,
     pub(crate) last_writes: Vec<(usize, DependencyKind, LastWrite)>,
-    found_bytes: usize,
+    /// Roughly the memory that the screens' answers take.
+    pub found_bytes: usize,
     /// By proposal index: what all the screens together have charged to its budget.
     pub(crate) charged: BTreeMap<usize, usize>,
 }
@@ -79,18 +80,9 @@ impl Certification {
         &self.batch.layout
     }
 
-    pub fn horizon(&self) -> Watermark {
-        self.horizon
-    }
-
     /// The stripes whose screens have yet to answer.
     pub fn unanswered(&self) -> &[Stripe] {
         &self.unanswered
-    }
-
-    /// Roughly the memory that the screens' answers take.
-    pub fn found_bytes(&self) -> usize {
-        self.found_bytes
     }
 
     /// The sum of the transactions' budgets.

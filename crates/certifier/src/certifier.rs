@@ -99,11 +99,8 @@ impl Certifier {
 
     /// The first outcome of a resent transaction, or a denial if its id has been forgotten or was
     /// used for another request. `None` if the id is new.
-    pub fn remembered_outcome(
-        &self,
-        idempotency_key: &IdempotencyKey,
-    ) -> Option<Result<Outcome, DenialReason>> {
-        self.durable.outcomes.lookup(idempotency_key)
+    pub fn first_outcome(&self, key: &IdempotencyKey) -> Option<Result<Outcome, DenialReason>> {
+        self.durable.outcomes.lookup(key)
     }
 
     pub fn ids(&self) -> DedupStatus {
@@ -219,7 +216,7 @@ impl Certifier {
             }
         }
         for PositionedProposal { proposal, .. } in proposals {
-            std::hint::black_box(self.remembered_outcome(&proposal.idempotency_key));
+            std::hint::black_box(self.first_outcome(&proposal.idempotency_key));
         }
     }
 
@@ -231,7 +228,7 @@ impl Certifier {
         let Proposal { caller, idempotency_key: key, command, .. } = proposal;
         match command {
             // The id is checked first, or a resend would conflict with its own first copy.
-            Command::Transact { .. } if let Some(first) = self.remembered_outcome(key) => {
+            Command::Transact { .. } if let Some(first) = self.first_outcome(key) => {
                 Ok((first?, Vec::new()))
             }
             Command::Transact { transaction, pre_read } => {

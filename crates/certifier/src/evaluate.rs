@@ -51,7 +51,7 @@ impl InputValues<'_> {
         transaction: &Transaction,
         budget: u32,
     ) -> Result<Vec<Write>, AbortReason> {
-        if size(self.values.iter()) > limits::REQUEST_BYTES {
+        if self.values.iter().flatten().map(Value::size).sum::<usize>() > limits::REQUEST_BYTES {
             return Err(AbortReason::TooLarge);
         }
         for (index, condition) in (0..).zip(&transaction.conditions) {
@@ -206,10 +206,6 @@ fn pack(mut steps: Vec<ResolvedEdit<'_>>, bytes: usize) -> Vec<Write> {
         writes.push(Write { entity, removed: removal.is_some(), changes });
     }
     writes
-}
-
-fn size<'a>(values: impl Iterator<Item = &'a Option<Value>>) -> usize {
-    values.flatten().map(Value::size).sum()
 }
 
 fn wrong_type(field: &Field, found: &Value) -> Decline {

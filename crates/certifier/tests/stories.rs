@@ -15,11 +15,7 @@ use meridian_certifier::{
 use meridian_log::ProposalBatch;
 use meridian_model::api::IdempotencyKey;
 use meridian_model::cluster::ClusterFile;
-use meridian_model::{
-    Cluster, ClusterId, Condition, Conflict, Decline, Edit, Field, FoldNumber, KeyScope, LogTime,
-    Outcome, Position, Read, Region, RequestId, Selection, Test, Transaction, Value, Write,
-    WriteIntent, WriteTarget, codec,
-};
+use meridian_model::*;
 use meridian_protocol::records::{
     Command, FoldLayout, PreRead, Proposal, Proposals, ReplyTo, Verdict,
 };
@@ -47,15 +43,13 @@ fn checkpoint(certifier: &mut Certifier) -> Vec<u8> {
 impl StoryHarness {
     fn new() -> Self {
         let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, 4)).unwrap();
+        let size = WindowSize { time: Duration::from_secs(5), ..WindowSize::default() };
         Self {
             screens: cluster.stripes().map(|_| Screen::default()).collect(),
             cluster,
             certifier: Certifier::default(),
             adopter: Certifier::default(),
-            window: ConflictWindow::new(WindowSize {
-                time: Duration::from_secs(5),
-                ..WindowSize::default()
-            }),
+            window: ConflictWindow::new(size),
             layout: FoldLayout::default(),
             fold: FoldNumber::ZERO,
             asked_bytes: 0,
@@ -136,10 +130,6 @@ impl StoryHarness {
     }
 }
 
-fn idempotency_key(client: &str) -> IdempotencyKey {
-    IdempotencyKey::new(RequestId { client: client.into(), sequence: 1 }, 0)
-}
-
 fn field(text: &str) -> Field {
     let (entity, attribute) = text.split_once('.').unwrap();
     Field::new(entity, attribute)
@@ -204,10 +194,10 @@ fn proposal(name: &str, clauses: &[&str]) -> Proposal {
                 transaction.writes.push(edit(field(target), Edit::Copy(field(source))));
             }
             ("free", pointer) => {
-                let target = WriteTarget::From(field(pointer));
+                let free = edit(field("_.holder"), Edit::Remove);
                 transaction
                     .writes
-                    .push(WriteIntent { target, ..edit(field("_.holder"), Edit::Remove) });
+                    .push(WriteIntent { target: WriteTarget::From(field(pointer)), ..free });
             }
             ("scope", prefix) => transaction.key_scope = KeyScope::Prefixes([prefix.into()].into()),
             ("remove", entity) => {
@@ -223,7 +213,8 @@ fn proposal(name: &str, clauses: &[&str]) -> Proposal {
     let caller = ReplyTo { gateway: 0, correlation_id: CorrelationId(0), turn_claim: None };
     let budget = Proposal::budget_for(&Default::default(), &transaction, pre_read.as_ref());
     let command = Command::Transact { transaction, pre_read };
-    Proposal { caller, idempotency_key: idempotency_key(name), deadline, budget, command }
+    let idempotency_key = IdempotencyKey::new(RequestId { client: name.into(), sequence: 1 }, 0);
+    Proposal { caller, idempotency_key, deadline, budget, command }
 }
 
 fn show(value: Option<&Value>) -> String {
@@ -265,10 +256,8 @@ fn describe(verdict: &Verdict) -> String {
     match outcome {
         Outcome::Committed { .. } => format!("committed at {at}{writes}"),
         Outcome::Rejected { conflicts, .. } => {
-            format!(
-                "rejected at {at}: {}",
-                Vec::from_iter(conflicts.iter().map(conflict)).join(", ")
-            )
+            let conflicts = Vec::from_iter(conflicts.iter().map(conflict));
+            format!("rejected at {at}: {}", conflicts.join(", "))
         }
         Outcome::Declined { reason, .. } => format!("declined at {at}: {}", why(reason)),
         Outcome::Expired { .. } => format!("expired at {at}"),
@@ -332,9 +321,7 @@ fn a_transaction_costs_its_fold_only_its_budget_and_can_come_again_with_more() {
         let verdicts = harness.fold(None, (0..200).map(costly).collect());
         assert!(codec::encoded_len(&verdicts) < 200 * Proposal::FREE_BYTES);
         let (verdict, sends) = harness.send_until_final(costly(199));
-        assert!(
-            verdict.result.is_ok_and(|it| !matches!(it, Outcome::Expired { .. })) && sends <= 3
-        );
+        assert!(!matches!(verdict.result.unwrap(), Outcome::Expired { .. }) && sends <= 3);
     }
 }
 
@@ -381,10 +368,8 @@ fn what_several_screens_find_for_one_transaction_counts_together() {
     (0..12).for_each(|n| drop(harness.run(&format!("write e{n}.a:{}", "x".repeat(300)))));
     let proposal = proposal("t", &reads.iter().map(String::as_str).collect::<Vec<_>>());
     let (verdict, sends) = harness.send_until_final(proposal);
-    assert!(
-        matches!(verdict.result, Ok(Outcome::Rejected { conflicts, .. }) if conflicts.len() == 12)
-    );
-    assert_eq!(sends, 2);
+    let Ok(Outcome::Rejected { conflicts, .. }) = verdict.result else { panic!("{verdict:?}") };
+    assert_eq!((conflicts.len(), sends), (12, 2));
 }
 
 #[test]
@@ -399,11 +384,8 @@ fn a_transaction_that_no_budget_would_cover_gets_a_final_answer() {
 #[test]
 fn a_screen_request_is_no_larger_than_its_transaction() {
     let edits = (0..1_024).map(|n| (format!("{n}").into(), Edit::Add(1.into()))).collect();
-    let writes = vec![WriteIntent {
-        target: WriteTarget::Key("k".repeat(512).into()),
-        remove: false,
-        edits,
-    }];
+    let target = WriteTarget::Key("k".repeat(512).into());
+    let writes = vec![WriteIntent { target, remove: false, edits }];
     let pre_read = PreRead { position: Position::ZERO, inputs: vec![None; 1_024], overtaken: None };
     let transaction = Transaction { writes, ..Transaction::default() };
     let budget = transaction.cost() as u32;

@@ -6,15 +6,11 @@ use meridian_certifier::{Certification, Certifier, TurnScheduler, WriteFilter};
 use meridian_log::ProposalBatch;
 use meridian_model::api::IdempotencyKey;
 use meridian_model::cluster::ClusterFile;
-use meridian_model::{
-    Cluster, ClusterId, Conflict, Edit, Field, Instant, LogTime, Position, Read, Region, RequestId,
-    Selection, Transaction, WriteIntent, WriteTarget,
-};
+use meridian_model::*;
 use meridian_protocol::CorrelationId;
-use meridian_protocol::records::{
-    Command, FoldLayout, PreRead, Proposal, Proposals, ReplyTo, Watermark,
-};
-use meridian_protocol::turns::{TurnClaim, TurnRequest, TurnSignal, WaitQueueId};
+use meridian_protocol::records::*;
+use meridian_protocol::turns::TurnSignal::{self, Enter, Full, Release};
+use meridian_protocol::turns::{TurnClaim, TurnRequest, WaitQueueId};
 
 const HOT: &str = "container/1";
 const LONG: Duration = Duration::from_secs(4);
@@ -72,16 +68,12 @@ impl TurnsHarness {
         claim: Option<TurnClaim>,
         seen: Option<PreRead>,
     ) {
-        let reads = vec![Read {
-            entity: entity.into(),
-            attributes: Selection::only(["slot"]),
-            position: read,
-        }];
+        let attributes = Selection::only(["slot"]);
+        let reads = vec![Read { entity: entity.into(), attributes, position: read }];
         let edits = vec![("slot".into(), Edit::Set("slot/1".into()))];
         let writes =
             vec![WriteIntent { target: WriteTarget::Key(entity.into()), remove: false, edits }];
-        let transaction =
-            Transaction { reads, conditions: Vec::new(), writes, ..Default::default() };
+        let transaction = Transaction { reads, writes, ..Default::default() };
         let proposal = Proposal {
             caller: ReplyTo { gateway: 0, correlation_id: CorrelationId(who), turn_claim: claim },
             idempotency_key: idempotency_key(who, self.head.0),
@@ -120,14 +112,10 @@ impl TurnsHarness {
         }
     }
 
-    fn turn_request_as(
-        &mut self,
-        caller: u64,
-        idempotency_key: IdempotencyKey,
-        timeout: Duration,
-    ) -> Option<TurnSignal> {
+    /// For the request that has this `sequence` among the caller's.
+    fn request(&mut self, caller: u64, sequence: u64, timeout: Duration) -> Option<TurnSignal> {
         let (correlation_id, wait_queue) = (CorrelationId(caller), WaitQueueId::of(&slot(HOT)));
-        let (read, idempotency_key) = (self.head, Some(idempotency_key));
+        let (read, idempotency_key) = (self.head, Some(idempotency_key(caller, sequence)));
         let request = TurnRequest { correlation_id, wait_queue, read, idempotency_key, timeout };
         let now = Instant::ZERO + self.elapsed;
         self.turns[caller as usize % 3].request_turn(now, 0, request, &self.certifier);
@@ -136,13 +124,13 @@ impl TurnsHarness {
     }
 
     fn turn_request(&mut self, caller: u64, timeout: Duration) -> Option<TurnSignal> {
-        self.turn_request_as(caller, idempotency_key(caller, u64::MAX), timeout)
+        self.request(caller, u64::MAX, timeout)
     }
 
     #[track_caller]
     fn enter(&mut self, caller: u64) -> Option<TurnClaim> {
         match self.turn_request(caller, LONG) {
-            Some(TurnSignal::Enter(claim)) => claim,
+            Some(Enter(claim)) => claim,
             other => panic!("{caller} got {other:?}"),
         }
     }
@@ -155,8 +143,7 @@ impl TurnsHarness {
     }
 
     fn released(&mut self) -> Vec<u64> {
-        let released =
-            self.signals.extract_if(.., |(_, signal)| matches!(signal, TurnSignal::Release(_)));
+        let released = self.signals.extract_if(.., |(_, signal)| matches!(signal, Release(_)));
         released.map(|(caller, _)| caller).collect()
     }
 
@@ -189,10 +176,7 @@ fn a_newcomer_waits_in_the_entry_queue_until_it_cannot_beat_the_turn() {
     assert_eq!((regions.released(), regions.turn_request(3, LONG)), (vec![2], None));
     regions.take_turn(2);
     assert_eq!(regions.released(), [1]);
-    assert!(matches!(
-        regions.signals[..],
-        [(3, TurnSignal::Enter(Some(TurnClaim { turn: None, .. })))]
-    ));
+    assert!(matches!(regions.signals[..], [(3, Enter(Some(claim)))] if claim.turn.is_none()));
 }
 
 #[test]
@@ -223,23 +207,17 @@ fn a_neighbour_may_have_a_turn_that_is_not_taken_up() {
     let mut regions = TurnsHarness::with_queue(&[2, 1]);
     assert_eq!((regions.released(), regions.turn_request(5, LONG)), (vec![2], None));
     regions.wait(30);
-    assert!(matches!(
-        regions.signals[..],
-        [(5, TurnSignal::Enter(Some(TurnClaim { turn: Some(_), .. })))]
-    ));
+    assert!(matches!(regions.signals[..], [(5, Enter(Some(claim)))] if claim.turn.is_some()));
 }
 
 #[test]
 fn only_those_who_cannot_wait_are_refused_and_never_a_resend() {
     let mut regions = TurnsHarness::with_queue(&Vec::from_iter(1..=30));
     assert_eq!((regions.released(), regions.turn_request(33, LONG)), (vec![1], None));
-    assert!(matches!(regions.turn_request(36, Duration::from_secs(1)), Some(TurnSignal::Full(_))));
+    assert!(matches!(regions.turn_request(36, Duration::from_secs(1)), Some(Full(_))));
     // It has overflowed, and is to be kept short.
-    assert!(matches!(regions.turn_request(39, LONG), Some(TurnSignal::Full(_))));
-    assert_eq!(
-        regions.turn_request_as(0, idempotency_key(0, 5), Duration::ZERO),
-        Some(TurnSignal::Enter(None))
-    );
+    assert!(matches!(regions.turn_request(39, LONG), Some(Full(_))));
+    assert_eq!(regions.request(0, 5, Duration::ZERO), Some(Enter(None)));
 }
 
 #[test]
@@ -248,7 +226,7 @@ fn those_who_find_the_queue_overflowing_are_told_to_come_back_one_after_another(
     assert_eq!(regions.released(), [1]);
     let hints = Vec::from_iter((11..111).map(|nth| {
         match regions.turn_request(3 * nth, Duration::from_secs(1)) {
-            Some(TurnSignal::Full(hint)) => hint,
+            Some(Full(hint)) => hint,
             other => panic!("{other:?}"),
         }
     }));

@@ -128,10 +128,8 @@ impl BacklogLimiter {
 
     /// A voter's last report, if it is recent.
     pub fn readiness(&self, now: Instant, voter: Peer) -> Option<&Readiness> {
-        self.voters
-            .get(&voter)
-            .filter(|it| now - it.reported_at < FAILURE_TIMEOUT)
-            .map(|it| &it.report)
+        let voter = self.voters.get(&voter)?;
+        (now - voter.reported_at < FAILURE_TIMEOUT).then_some(&voter.report)
     }
 
     pub(crate) fn has_backlog(&self, region: Region) -> bool {

@@ -64,12 +64,9 @@ impl ProposalBatch {
     /// Decodes the proposals one at a time, on each call.
     pub fn positioned(&self) -> impl Iterator<Item = PositionedProposal> {
         self.proposals.iter().flat_map(|&(origin, first, ref proposals)| {
-            let placed = (first.0..).map(Position).zip(proposals.iter());
-            placed.map(move |(position, proposal)| PositionedProposal {
-                position,
-                origin,
-                proposal,
-            })
+            let place =
+                move |(position, proposal)| PositionedProposal { position, origin, proposal };
+            (first.0..).map(Position).zip(proposals.iter()).map(place)
         })
     }
 }

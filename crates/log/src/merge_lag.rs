@@ -41,15 +41,10 @@ struct LagTimer {
 
 impl LagTimer {
     /// Voters receive a backlog at different rates, so during one any progress resets the timer.
-    fn measure(
-        &mut self,
-        now: Instant,
-        [at, ahead]: [BlockNumber; 2],
-        is_backlog: bool,
-    ) -> Duration {
+    fn measure(&mut self, now: Instant, [at, ahead]: [BlockNumber; 2], backlog: bool) -> Duration {
         // The voter that set the goal may since have lost those blocks.
         self.goal = self.goal.min(ahead);
-        if at >= self.goal || (is_backlog && at > self.at) {
+        if at >= self.goal || (backlog && at > self.at) {
             (self.goal, self.since) = (ahead, now);
         }
         self.at = at;

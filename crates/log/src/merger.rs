@@ -83,6 +83,7 @@ impl RegionLog<'_> {
     }
 }
 
+#[derive(Default)]
 struct MergerLeader {
     term: u64,
     /// The last fold proposed, and when.
@@ -135,14 +136,7 @@ impl Merger {
         let term = self.group.elected();
         if term != self.leader.as_ref().map(|leader| leader.term) {
             let (fold, at) = (self.last_appended(), self.last.1);
-            self.leader = term.map(|term| MergerLeader {
-                term,
-                fold,
-                at,
-                interval: IDLE_INTERVAL,
-                epoch_end: None,
-                first_region: 0,
-            });
+            self.leader = term.map(|term| MergerLeader { term, fold, at, ..Default::default() });
         }
         if let Some(leader) = &mut self.leader {
             // Any faster, and a distant quorum would let the folds in flight reach their limit, and
@@ -184,9 +178,8 @@ impl Merger {
         if let Some(state) = folds.restore(&mut self.applied) {
             self.last = (records::read(state), now);
         }
-        if let Some(fold) =
-            folds.between(self.applied, folds.head()).filter(|f| !f.is_empty()).last()
-        {
+        let new = folds.between(self.applied, folds.head());
+        if let Some(fold) = new.filter(|fold| !fold.is_empty()).last() {
             self.last = (records::read(&fold), now);
         }
         self.applied = self.applied.max(folds.head());
@@ -260,7 +253,7 @@ fn extend(
             return Some(region);
         } else if log.goes_past(*through) {
             let cost;
-            (through.number, cost) = region_portion(through.number, log, interval);
+            (through.number, cost) = portion(through.number, log, interval);
             bytes += cost;
         }
     }
@@ -268,11 +261,7 @@ fn extend(
 }
 
 /// How far the next fold goes in a regional log that is folded through `folded`, and what that costs.
-fn region_portion(
-    folded: BlockNumber,
-    log: &RegionLog<'_>,
-    interval: Duration,
-) -> (BlockNumber, u64) {
+fn portion(folded: BlockNumber, log: &RegionLog<'_>, interval: Duration) -> (BlockNumber, u64) {
     if Index::from(folded) < log.blocks.base() {
         // The log has been trimmed past this leader's last fold, so it has been deposed.
         return (folded, 0);
@@ -318,7 +307,7 @@ mod tests {
     }
 
     fn blocks_in_a_fold(writes: u64, bytes: u64, interval: Duration) -> u64 {
-        region_portion(BlockNumber::ZERO, &log(&backlog(writes, bytes, 0)), interval).0.0
+        portion(BlockNumber::ZERO, &log(&backlog(writes, bytes, 0)), interval).0.0
     }
 
     #[test]

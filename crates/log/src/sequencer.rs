@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use meridian_model::{
-    Attributes, BlockId, Index, Instant, LogTime, Origin, Peer, Region, Stripe, codec, cost,
+    Attributes, BlockId, Cluster, Index, Instant, LogTime, Origin, Peer, Region, Stripe, codec,
+    cost,
 };
 use meridian_protocol::records::{
     self, Block, EpochEnd, Proposal, Proposals, StripeGrowth, StripeLength,
@@ -98,7 +99,8 @@ pub struct Sequencer {
 }
 
 impl Sequencer {
-    pub fn new(group: RaftGroup, region: Region, stripes: usize, attributes: Attributes) -> Self {
+    pub fn new(group: RaftGroup, region: Region, cluster: &Cluster) -> Self {
+        let (stripes, attributes) = (cluster.stripes().len(), cluster.attributes().clone());
         let lengths = vec![StripeLength::default(); stripes];
         let mut sequencer = Self {
             group,
@@ -140,9 +142,7 @@ impl Sequencer {
 
     /// How many proposals this leader has queued in all, and how many it has put in blocks.
     pub fn proposals(&self) -> (u64, u64) {
-        let count =
-            |leader: &SequencerLeader| (leader.sealed + leader.queue.len() as u64, leader.sealed);
-        self.leader.as_ref().map(count).unwrap_or_default()
+        self.leader.as_ref().map_or((0, 0), |it| (it.sealed + it.queue.len() as u64, it.sealed))
     }
 
     pub fn on_report(&mut self, from: Peer, stripe: Stripe, report: &StripeReport) {
@@ -176,23 +176,20 @@ impl Sequencer {
         let mut refused = Vec::new();
         for submission in submissions {
             match (submission, &mut self.leader) {
-                (Submission::Barrier(correlation_id), Some(leader))
-                    if leader.queue_bytes < QUEUE_BYTES =>
-                {
+                (Submission::Barrier(id), Some(leader)) if leader.queue_bytes < QUEUE_BYTES => {
                     leader.queue_bytes += cost::ATTRIBUTE_OVERHEAD;
-                    leader.barriers.entry(from).or_default().push(correlation_id);
+                    leader.barriers.entry(from).or_default().push(id);
                 }
                 (Submission::Proposal(mut proposal), Some(leader))
                     if !full && leader.queue_bytes < QUEUE_BYTES =>
                 {
                     proposal.budget = proposal.budget.min(cost::MAX_COST as u32);
-                    let (sender, cost) =
-                        ((from, proposal.caller.correlation_id), proposal.budget as usize);
-                    if let Some(light) = leader.pacer.hold(sender, cost, proposal) {
+                    let (id, cost) = (proposal.caller.correlation_id, proposal.budget as usize);
+                    if let Some(light) = leader.pacer.hold((from, id), cost, proposal) {
                         leader.enqueue(*light);
                     }
                 }
-                (Submission::Barrier(correlation_id), _) => refused.push(correlation_id),
+                (Submission::Barrier(id), _) => refused.push(id),
                 (Submission::Proposal(proposal), _) => refused.push(proposal.caller.correlation_id),
             }
         }
@@ -251,8 +248,8 @@ impl Sequencer {
     }
 
     fn next_seal(&self) -> Instant {
-        let Some(leader) = self.leader.as_ref().filter(|_| self.group.has_room(UNSEALED_BLOCKS))
-        else {
+        let leader = self.leader.as_ref().filter(|_| self.group.has_room(UNSEALED_BLOCKS));
+        let Some(leader) = leader else {
             return Instant::NEVER;
         };
         if !leader.queue.is_empty() || !leader.barriers.is_empty() {
@@ -268,9 +265,7 @@ impl Sequencer {
         let leader = self.leader.as_mut().expect("only a leader seals");
         let growth: Vec<StripeGrowth> = growth(&leader.lengths, &self.stripes).collect();
         growth.iter().for_each(|grown| leader.lengths[grown.stripe.index()] = grown.to);
-        let keys = |grown: &StripeGrowth| {
-            self.stripes[grown.stripe.index()].keys.take_last(grown.writes())
-        };
+        let keys = |it: &StripeGrowth| self.stripes[it.stripe.index()].keys.take_last(it.writes());
         let keys = growth.iter().map(keys).collect();
         let (mut count, mut budget) = (0, 0);
         while budget as usize + count * Proposal::FREE_BYTES < BLOCK_BYTES

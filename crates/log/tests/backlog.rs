@@ -40,12 +40,8 @@ impl MergerHarness {
         let empty = RecoveredDisk::empty();
         let mut blocks = Tape::open(TapeId::Folds, &empty, 0);
         blocks.extend((0..BLOCKS).map(block), &mut DiskQueue::default());
-        let report = Readiness {
-            health: RegionHealth::Open,
-            ready: vec![BlockNumber(0); 3],
-            reach: Vec::new(),
-            queue: Duration::ZERO,
-        };
+        let (health, ready_for) = (RegionHealth::Open, vec![BlockNumber(0); 3]);
+        let report = Readiness { health, ready: ready_for, reach: vec![], queue: Duration::ZERO };
         let reports = std::array::from_fn(|_| Some(report.clone()));
         let (backlogs, (folded, now)) = (BacklogLimiter::new(3, 9), Default::default());
         let mut leader = Self { backlogs, blocks, reports, folded, now };
@@ -68,9 +64,8 @@ impl MergerHarness {
             if self.now.as_micros().is_multiple_of(HEARTBEAT.as_micros() as u64) {
                 for (voter, report) in (0..).zip(self.reports.clone()) {
                     let from = Peer::Hub { region: Region(voter / 3), lane: Lane(voter % 3) };
-                    report
-                        .into_iter()
-                        .for_each(|it| self.backlogs.on_readiness(self.now, from, it));
+                    let Some(report) = report else { continue };
+                    self.backlogs.on_readiness(self.now, from, report);
                 }
             }
             for (region, folded) in (0..).map(Region).zip(&mut self.folded) {

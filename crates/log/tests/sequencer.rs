@@ -26,7 +26,7 @@ impl SequencerHarness {
         let me = Peer::Hub { region: Region(0), lane: Lane(0) };
         let mut disk = DiskQueue::default();
         let group = support::group_of_one(TapeId::Blocks(Origin::default()), me, &mut disk);
-        let sequencer = Sequencer::new(group, Region(0), 1, Default::default());
+        let sequencer = Sequencer::new(group, Region(0), &support::cluster(1));
         let (now, sent, read) = Default::default();
         let mut leader = Self { sequencer, disk, now, sent, read };
         while leader.sequencer.group.leading().is_none() {

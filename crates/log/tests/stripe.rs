@@ -7,10 +7,9 @@ use std::time::Duration;
 
 use meridian_log::{ClockQuorum, StripeLog, dedup_snapshot};
 use meridian_model::api::{Ack, IdempotencyKey};
-use meridian_model::cluster::ClusterFile;
 use meridian_model::{
-    BatchNumber, BlockId, Cluster, ClusterId, Fingerprint, Instant, KeyHash, Lane, Origin, Peer,
-    Position, Region, RequestId, Stripe, StripeOffset, ValueRef,
+    BatchNumber, BlockId, Fingerprint, Instant, KeyHash, Lane, Origin, Peer, Position, Region,
+    RequestId, Stripe, StripeOffset, ValueRef,
 };
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{BatchRun, BatchedWrite, StripeGrowth, StripeLength};
@@ -22,11 +21,17 @@ struct StripeHarness {
     log: StripeLog,
     disk: DiskQueue,
     now: Instant,
+    next: NextWrite,
+}
+
+/// What goes with the next write. Its sequence and correlation id are one more than these.
+#[derive(Default)]
+struct NextWrite {
     client: u32,
     sequence: u64,
     settled_below: u64,
     quota_kib: Option<NonZeroU32>,
-    correlation_id: CorrelationId,
+    correlation_id: u64,
     /// The term that writes are sent to.
     term: u64,
 }
@@ -40,41 +45,35 @@ impl StripeHarness {
         let me = Peer::Stripe { region: Region(0), stripe: Stripe(0), lane: Lane(0) };
         let mut disk = DiskQueue::default();
         let group = support::group_of_one(TapeId::Batches(Origin::default()), me, &mut disk);
-        let file = ClusterFile::example(ClusterId(1), &["east"], 1, stripes);
-        let log = StripeLog::new(group, ClockQuorum::default(), &Cluster::new(file).unwrap());
-        let mut leader = Self {
-            log,
-            disk,
-            now: Instant::ZERO,
-            client: 0,
-            sequence: 0,
-            settled_below: 0,
-            quota_kib: None,
-            correlation_id: CorrelationId(0),
-            term: 0,
-        };
+        let log = StripeLog::new(group, ClockQuorum::default(), &support::cluster(stripes));
+        let mut leader = Self { log, disk, now: Instant::ZERO, next: NextWrite::default() };
         while leader.log.group.leading().is_none() {
             leader.commit();
         }
-        leader.term = leader.log.group.leading().unwrap();
+        leader.next.term = leader.log.group.leading().unwrap();
         leader
     }
 
     fn write(&mut self, ack: Ack, bytes: usize) {
-        self.sequence += 1;
-        self.correlation_id.0 += 1;
-        let id = RequestId { client: self.client.to_string().into(), sequence: self.sequence };
+        self.next.sequence += 1;
+        self.next.correlation_id += 1;
+        let id =
+            RequestId { client: self.next.client.to_string().into(), sequence: self.next.sequence };
         let entity = "shipment/1".into();
         let changes = [("scan", Some(ValueRef::Bytes(&vec![0; bytes])))].into_iter().collect();
         let fingerprint = Fingerprint::of_write(&id, &entity, &changes);
-        let Self { settled_below, quota_kib, term, .. } = *self;
-        let update = BatchedWrite {
-            idempotency_key: IdempotencyKey { id, settled_below, quota_kib, fingerprint },
-            entity,
-            changes,
-        };
+        let NextWrite { settled_below, quota_kib, term, correlation_id, .. } = self.next;
+        let idempotency_key = IdempotencyKey { id, settled_below, quota_kib, fingerprint };
+        let update = BatchedWrite { idempotency_key, entity, changes };
         let gateway = Peer::Gateway { region: Region(0), number: 0 };
-        self.log.append(gateway, term, vec![(self.correlation_id, ack, update)], false);
+        self.log.append(gateway, term, vec![(CorrelationId(correlation_id), ack, update)], false);
+    }
+
+    /// Sends a write under the first id, and gives the answers.
+    fn send_first(&mut self, ack: Ack, bytes: usize) -> Vec<Result<WriteAck, DenialReason>> {
+        self.next.sequence = 0;
+        self.write(ack, bytes);
+        self.answers()
     }
 
     fn commit(&mut self) {
@@ -102,12 +101,8 @@ fn a_report_of_an_offset_acks_no_write_that_is_uncommitted() {
     let mut leader = StripeHarness::elected();
     leader.write(Ack::Regional, 8);
     leader.write(Ack::Global, 8);
-    let to = StripeLength {
-        batches: BatchNumber(2),
-        writes: StripeOffset(2),
-        bytes: 100,
-        control_records: 1,
-    };
+    let (batches, writes) = (BatchNumber(2), StripeOffset(2));
+    let to = StripeLength { batches, writes, bytes: 100, control_records: 1 };
     let growth = StripeGrowth { stripe: Stripe(0), from: StripeLength::default(), to };
     let run = BatchRun { origin: Origin::default(), growth, first: Position(7) };
     let report = |leader: &mut StripeHarness| {
@@ -182,7 +177,7 @@ fn the_first_write_is_batched_at_once_and_the_rest_after_each_beat_or_if_sparse_
 fn resends_cannot_fill_the_memory_with_callers() {
     let mut leader = StripeHarness::elected();
     for _ in 0..200_100 {
-        leader.sequence = 0;
+        leader.next.sequence = 0;
         leader.write(Ack::Regional, 8);
     }
     assert_eq!((leader.log.waiting(), leader.answers().len()), (200_000, 100));
@@ -204,22 +199,18 @@ fn a_replica_that_missed_a_position_fetches_it_and_never_says_too_old() {
         }
         leader.answers();
     }
-    let resend = |leader: &mut StripeHarness| {
-        leader.sequence = 0;
-        leader.write(Ack::Global, 8);
-        leader.answers()
-    };
+
     let with_gaps = absent.log.checkpoint(&mut absent.disk);
     assert!(absent.log.has_gaps());
     let reach = dedup_snapshot::reach(&with_gaps);
     assert_eq!(reach, Some(BatchNumber::ZERO), "or it would replace a complete snapshot");
-    assert_eq!(resend(&mut absent), [Err(DenialReason::Deferred)]);
+    assert_eq!(absent.send_first(Ack::Global, 8), [Err(DenialReason::Deferred)]);
 
     let complete = present.log.checkpoint(&mut present.disk);
     let reaches = [&complete[..], &complete[..1]].map(dedup_snapshot::reach);
     assert_eq!(reaches, [Some(present.log.length().batches), None]);
     absent.log.fill_gaps(&complete);
-    assert_eq!(resend(&mut absent), [Ok(WriteAck::Global(Position(7)))]);
+    assert_eq!(absent.send_first(Ack::Global, 8), [Ok(WriteAck::Global(Position(7)))]);
     absent.log.checkpoint(&mut absent.disk);
     assert!(!absent.log.has_gaps());
 }
@@ -229,7 +220,7 @@ fn a_stripe_filled_by_clients_that_each_came_once_has_room_again_when_they_are_f
     let mut leader = StripeHarness::elected();
     let newcomer_is_refused = |leader: &mut StripeHarness| {
         for _ in 0..5_000 {
-            leader.client += 1;
+            leader.next.client += 1;
             leader.write(Ack::Regional, 0);
         }
         let is_refused = leader.answers().contains(&Err(DenialReason::OverQuota));
@@ -258,10 +249,8 @@ fn a_dedup_snapshot_is_brought_up_to_date_a_little_at_a_time() {
     let mut builder = dedup_snapshot::DedupSnapshotBuilder::open(&[], through).unwrap();
     let steps = (1..).find(|_| builder.advance(batches, 2_000).unwrap());
     assert_eq!(steps, Some(10));
-    assert_eq!(
-        Some(builder.finish([].iter())),
-        dedup_snapshot::extend(&[], through, batches, [].iter())
-    );
+    let at_once = dedup_snapshot::extend(&[], through, batches, [].iter());
+    assert_eq!(Some(builder.finish([].iter())), at_once);
 }
 
 /// The first may be lost with its leader, and then a copy of the second could run elsewhere. So the
@@ -269,41 +258,36 @@ fn a_dedup_snapshot_is_brought_up_to_date_a_little_at_a_time() {
 #[test]
 fn a_different_write_under_a_used_id_waits_for_the_first_to_commit_and_is_then_denied() {
     let mut leader = StripeHarness::elected();
-    let send = |leader: &mut StripeHarness, ack, bytes| {
-        leader.sequence = 0;
-        leader.write(ack, bytes);
-        leader.answers()
-    };
-    assert_eq!(send(&mut leader, Ack::Global, 8), []);
-    assert_eq!(send(&mut leader, Ack::Regional, 9), [Err(DenialReason::Deferred)]);
+    assert_eq!(leader.send_first(Ack::Global, 8), []);
+    assert_eq!(leader.send_first(Ack::Regional, 9), [Err(DenialReason::Deferred)]);
     leader.commit();
-    assert_eq!(send(&mut leader, Ack::Regional, 9), [Err(DenialReason::IdReused)]);
-    assert_eq!(send(&mut leader, Ack::Regional, 8), [], "another ack is no other request");
+    assert_eq!(leader.send_first(Ack::Regional, 9), [Err(DenialReason::IdReused)]);
+    assert_eq!(leader.send_first(Ack::Regional, 8), [], "another ack is no other request");
     assert_eq!((leader.log.waiting(), leader.log.length().writes), (2, StripeOffset(1)));
 }
 
 #[test]
 fn no_copy_of_a_write_that_was_refused_for_its_quota_is_taken_when_there_is_room() {
     let mut leader = StripeHarness::elected();
-    leader.quota_kib = NonZeroU32::new(1);
+    leader.next.quota_kib = NonZeroU32::new(1);
     while leader.answers().is_empty() {
         leader.write(Ack::Global, 8);
         leader.commit();
     }
     let (refused, correlation_id, taken) =
-        (leader.sequence, leader.correlation_id, leader.log.length().writes);
-    leader.settled_below = refused;
+        (leader.next.sequence, leader.next.correlation_id, leader.log.length().writes);
+    leader.next.settled_below = refused;
     leader.write(Ack::Global, 8);
     leader.commit();
     assert_eq!(leader.log.length().writes, taken.next(), "it makes room by settling");
 
-    (leader.sequence, leader.correlation_id) = (refused - 1, CorrelationId(correlation_id.0 - 1));
+    (leader.next.sequence, leader.next.correlation_id) = (refused - 1, correlation_id - 1);
     leader.write(Ack::Global, 8);
     assert_eq!(leader.answers(), [Err(DenialReason::OverQuota)]);
 
     // The next leader knows nothing of that refusal, and takes nothing that was sent to this one.
-    (leader.sequence, leader.correlation_id, leader.term) =
-        (refused - 1, CorrelationId(99), leader.term - 1);
+    (leader.next.sequence, leader.next.correlation_id, leader.next.term) =
+        (refused - 1, 99, leader.next.term - 1);
     leader.write(Ack::Global, 8);
     assert_eq!(leader.answers(), [Err(DenialReason::NotLeader)]);
 }
@@ -326,7 +310,7 @@ fn a_batch_is_released_once_another_region_has_it() {
 fn a_regional_ack_releases_its_batch_by_way_of_the_log_even_for_a_resend() {
     let mut leader = StripeHarness::elected();
     let mut released_after = |ack, sequence| {
-        leader.sequence = sequence;
+        leader.next.sequence = sequence;
         leader.write(ack, 10);
         (0..3).for_each(|_| leader.commit());
         leader.log.released().writes.0

@@ -24,15 +24,9 @@ impl Mirror {
         Self { follower: Follower::new(tape.id(), sources), tape, publisher, delayed: None }
     }
 
-    pub fn receive(
-        &mut self,
-        now: Instant,
-        from: Peer,
-        message: TapeMessage,
-        disk: &mut DiskQueue,
-    ) {
+    pub fn receive(&mut self, now: Instant, from: Peer, sent: TapeMessage, disk: &mut DiskQueue) {
         let head = self.tape.head();
-        match message {
+        match sent {
             TapeMessage::Records { .. } if self.tape.is_backed_up() => {}
             TapeMessage::Records { first, records } => {
                 self.tape.extend(self.follower.received(now, from, head, first, records), disk);
@@ -47,7 +41,7 @@ impl Mirror {
                 }
             }
             TapeMessage::Follow { .. } | TapeMessage::Unfollow => {
-                self.publisher.requested(now, from, &message)
+                self.publisher.requested(now, from, &sent)
             }
         }
     }
@@ -61,12 +55,8 @@ impl Mirror {
     /// The answer to a [`Message::RequestTailDigest`].
     pub fn tail_digest(&self, boot: BootId) -> Message {
         let (tape, head) = (self.tape.id(), self.tape.head());
-        Message::TailDigest(TailDigest {
-            tape,
-            boot,
-            head,
-            fingerprint: self.tape.fingerprint(head),
-        })
+        let fingerprint = self.tape.fingerprint(head);
+        Message::TailDigest(TailDigest { tape, boot, head, fingerprint })
     }
 
     /// Moves to a later epoch, which has the same records through `shared`.

@@ -73,11 +73,8 @@ impl FollowerCursor {
         if !(base..head).contains(&self.sent) || self.in_flight_bytes >= WINDOW_BYTES {
             return Instant::NEVER;
         }
-        let resumes_at = if self.wakes_at.is_some_and(|at| at <= head) {
-            Instant::ZERO
-        } else {
-            self.paused_until
-        };
+        let is_woken = self.wakes_at.is_some_and(|at| at <= head);
+        let resumes_at = if is_woken { Instant::ZERO } else { self.paused_until };
         self.catch_up.as_ref().map_or(Instant::ZERO, |it| it.credit.opens_at()).max(resumes_at)
     }
 
@@ -138,20 +135,14 @@ pub struct Publisher {
     /// How far the tape is known to be in the global log. The owner updates this.
     pub folded: Index,
     /// The furthest that any follower in another region has received.
-    received_remotely: Index,
+    pub received_remotely: Index,
     wake_at: Instant,
 }
 
 impl Publisher {
     pub fn new(tape: TapeId) -> Self {
-        Self {
-            tape,
-            cursors: BTreeMap::new(),
-            home: None,
-            folded: Index::ZERO,
-            received_remotely: Index::ZERO,
-            wake_at: Instant::NEVER,
-        }
+        let (cursors, home, folded, received_remotely) = Default::default();
+        Self { tape, cursors, home, folded, received_remotely, wake_at: Instant::NEVER }
     }
 
     /// For a tape whose records start with their log time, and whose backlog must not swamp the
@@ -197,12 +188,7 @@ impl Publisher {
         self.cursors.entry(follower).and_modify(|cursor| cursor.paused_until = Instant::ZERO);
     }
 
-    pub fn tick(
-        &mut self,
-        now: Instant,
-        source: &mut impl RecordSource,
-        effects: &mut Vec<Effect>,
-    ) {
+    pub fn tick(&mut self, now: Instant, source: &mut impl RecordSource, out: &mut Vec<Effect>) {
         self.cursors.retain(|_, cursor| now - cursor.heard < LEASE);
         self.wake_at = Instant::NEVER;
         let (_, head) = source.extent();
@@ -215,15 +201,10 @@ impl Publisher {
             }
             if let Some(message) = cursor.advance(now, *reader, source) {
                 cursor.last_sent = now;
-                effects.send(*reader, Message::Tape(self.tape, message));
+                out.send(*reader, Message::Tape(self.tape, message));
             }
             self.wake_at = self.wake_at.min(cursor.due(source));
         }
-    }
-
-    /// How far a regional tape is known to have been received in another region.
-    pub fn received_remotely(&self) -> Index {
-        self.received_remotely
     }
 
     /// Each follower's [queueing delay](meridian_protocol::credit). It includes time in sockets and

@@ -53,11 +53,8 @@ impl ReadAhead {
         let found = chunks.iter().rposition(holds).and_then(|at| chunks.remove(at));
         let chunk = found.unwrap_or_else(|| {
             let is_sequential = chunks.iter().any(|chunk| chunk.end() == first);
-            let records = self.reader.read(
-                self.tape,
-                range,
-                if is_sequential { self.chunk_bytes } else { 0 },
-            );
+            let max_bytes = if is_sequential { self.chunk_bytes } else { 0 };
+            let records = self.reader.read(self.tape, range, max_bytes);
             let bytes = records.iter().map(|record| record.data.len()).sum();
             // One record may be larger than the whole cache's limit.
             let mut kept = bytes + chunks.iter().map(|chunk| chunk.bytes).sum::<usize>();
@@ -88,10 +85,8 @@ mod tests {
 
     impl TapeReader for Growing {
         fn read(&self, _: TapeId, range: RangeInclusive<Index>, _: usize) -> Vec<TapeRecord> {
-            vec![TapeRecord {
-                data: vec![0; range.start().0 as usize].into(),
-                ..TapeRecord::default()
-            }]
+            let data = vec![0; range.start().0 as usize].into();
+            vec![TapeRecord { data, ..TapeRecord::default() }]
         }
     }
 

@@ -32,10 +32,8 @@ impl MemorySize for TestOutcome {
 
 /// In a cluster with no tokens.
 fn key_for(client: usize, sequence: u64, settled_below: u64) -> IdempotencyKey {
-    IdempotencyKey::new(
-        RequestId { client: format!("client-{client:016}").into(), sequence },
-        settled_below,
-    )
+    let client = format!("client-{client:016}").into();
+    IdempotencyKey::new(RequestId { client, sequence }, settled_below)
 }
 
 fn held_by(holder: usize, kib: u32, mut key: IdempotencyKey) -> IdempotencyKey {
@@ -231,10 +229,7 @@ fn a_burst_that_has_yet_to_commit_cannot_pass_a_quota() {
             }
         }
         assert!((31 << 10..=32 << 10).contains(&table.status().bytes));
-        assert_eq!(
-            (denials[0], denials.pop()),
-            (DenialReason::Deferred, Some(DenialReason::OverQuota))
-        );
+        assert!(matches!(denials[..], [DenialReason::Deferred, .., DenialReason::OverQuota]));
     }
 }
 

@@ -32,13 +32,8 @@ impl RoleBudget {
             2 * CERTIFICATIONS_WEIGHT as usize + FOUND_BYTES + FILTER_BYTES + 3 * MAX_FOLD_BYTES;
         let certifier =
             self.window_size.weight as usize + SESSIONS_BYTES + CHECKPOINT_BYTES + COPIES_BYTES;
-        (tapes
-            + PROPOSALS_BYTES
-            + gate
-            + certifications
-            + certifier
-            + commit_batches::SPLIT_BYTES
-            + TURNS_BYTES) as u64
+        let others = PROPOSALS_BYTES + commit_batches::SPLIT_BYTES + TURNS_BYTES;
+        (tapes + gate + certifications + certifier + others) as u64
     }
 
     /// Without its screen.

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meridian_model::{Cluster, Lane, Peer, codec};
-use meridian_protocol::{Effect, Message, RelayHop, SendTo};
+use meridian_protocol::RelayHop::{From, To};
+use meridian_protocol::{Effect, Message, SendTo};
 
 #[derive(Debug)]
 pub(crate) struct RelayRouter {
@@ -35,20 +36,14 @@ impl RelayRouter {
         let is_gateway =
             |peer: Peer| matches!(peer, Peer::Gateway { region, .. } if region == me.region());
         let (gateway, message, via) = match message {
-            Message::Relay(RelayHop::To(end) | RelayHop::From(end), _)
-                if !self.cluster.has(end) =>
-            {
-                return None;
-            }
-            Message::Relay(RelayHop::To(to), body) => {
+            Message::Relay(To(end) | From(end), _) if !self.cluster.has(end) => return None,
+            Message::Relay(To(to), body) => {
                 if (is_gateway(from) && is_fellow(to)) || (is_fellow(from) && is_gateway(to)) {
-                    effects.send(to, Message::Relay(RelayHop::From(from), body));
+                    effects.send(to, Message::Relay(From(from), body));
                 }
                 return None;
             }
-            Message::Relay(RelayHop::From(gateway), body)
-                if is_fellow(from) && is_gateway(gateway) =>
-            {
+            Message::Relay(From(gateway), body) if is_fellow(from) && is_gateway(gateway) => {
                 (gateway, codec::decode(&body).ok()?, from.lane())
             }
             message if is_gateway(from) => (from, message, None),

@@ -4,16 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::cluster::ClusterFile;
-use meridian_model::{
-    BatchNumber, BlockNumber, Cluster, ClusterId, Epoch, Index, Instant, Lane, Origin, Peer,
-    Region, Stripe, codec,
-};
+use meridian_model::*;
 use meridian_protocol::disk::{RecoveredDisk, TapeId};
 use meridian_protocol::records::{Block, StripeGrowth, StripeLength};
-use meridian_protocol::{
-    AdminCommand, BootId, Effect, Input, Message, Role, StripeReport, TailDigest, TapeMessage,
-    TapeOffer,
-};
+use meridian_protocol::*;
 use meridian_roles::{Hub, RoleBudget};
 
 const BOOT: BootId = BootId(1);

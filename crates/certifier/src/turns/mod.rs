@@ -130,7 +130,7 @@ impl TurnScheduler {
     ) {
         let (at, key) = (self.time(now), request.idempotency_key.as_ref());
         // A resend must get its first outcome, however long the queue is.
-        let is_resend = key.is_some_and(|key| certifier.remembered_outcome(key).is_some());
+        let is_resend = key.is_some_and(|key| certifier.first_outcome(key).is_some());
         let Some(entry) = self.fields.get_mut(&request.wait_queue).filter(|_| !is_resend) else {
             return self.signals.push((gateway, request.correlation_id, TurnSignal::Enter(None)));
         };
@@ -191,12 +191,10 @@ impl TurnScheduler {
     }
 
     fn count_conflicts(&mut self, verdict: &Verdict, certifier: &Certifier) {
-        let conflicts = match &verdict.result {
-            Ok(Outcome::Rejected { position, conflicts, .. }) if *position == verdict.position => {
-                conflicts
-            }
-            _ => return,
-        };
+        let Ok(Outcome::Rejected { position, conflicts, .. }) = &verdict.result else { return };
+        if *position != verdict.position {
+            return;
+        }
         for Conflict { entity, attribute, overtaken_at, .. } in conflicts.iter().take(CONFLICTS) {
             let Some(attribute) = attribute else { continue };
             let field = Field::new(entity.clone(), attribute.clone());

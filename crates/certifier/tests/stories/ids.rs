@@ -2,29 +2,18 @@
 
 use std::num::NonZeroU32;
 
-use meridian_model::{Fingerprint, limits};
-
 use super::*;
 
 /// As a gateway sends it, for a token with a quota of 1 KiB.
-fn sent(
-    name: &str,
-    (sequence, settled_below): (u64, u64),
-    correlation_id: u64,
-    clause: &str,
-) -> Proposal {
+fn sent(name: &str, (sequence, settled_below): (u64, u64), send: u64, clause: &str) -> Proposal {
     let mut proposal = proposal(name, &[clause]);
     let Command::Transact { transaction, .. } = &proposal.command else { unreachable!() };
     let id = RequestId { client: name.into(), sequence };
     let (fingerprint, quota_kib) =
         (Fingerprint::of_transaction(&id, transaction), NonZeroU32::new(1));
     proposal.idempotency_key = IdempotencyKey { id, settled_below, quota_kib, fingerprint };
-    proposal.caller.correlation_id = CorrelationId(correlation_id);
+    proposal.caller.correlation_id = CorrelationId(send);
     proposal
-}
-
-fn result(harness: &mut StoryHarness, proposal: Proposal) -> Result<Outcome, DenialReason> {
-    harness.fold(None, vec![proposal]).remove(0).result
 }
 
 #[test]
@@ -38,18 +27,15 @@ fn a_different_transaction_under_a_used_id_is_denied_even_in_the_same_fold() {
 
     harness.certifier = Certifier::restore(&checkpoint(&mut harness.certifier));
     let late = sent("us:desk", (1, 0), 2, "set=a.x:2");
-    assert_eq!(
-        harness.certifier.remembered_outcome(&late.idempotency_key),
-        Some(Err(DenialReason::IdReused))
-    );
+    let remembered = harness.certifier.first_outcome(&late.idempotency_key);
+    assert_eq!(remembered, Some(Err(DenialReason::IdReused)));
 }
 
 #[test]
 fn past_its_quota_a_holder_is_refused_and_no_copy_of_that_send_runs_when_there_is_room() {
     let mut harness = StoryHarness::new();
-    let mut send = |name, id, correlation_id| {
-        result(&mut harness, sent(name, id, correlation_id, "set=a.x:1"))
-    };
+    let mut send =
+        |name, id, nth| harness.fold(None, vec![sent(name, id, nth, "set=a.x:1")]).remove(0).result;
     let refused = (1..).find(|n| send("us:desk", (*n, 0), *n).is_err()).unwrap();
     assert_eq!(send("us:desk", (refused, 0), refused), Err(DenialReason::OverQuota));
     assert!(send("them:desk", (1, 0), 1).is_ok());

@@ -38,16 +38,12 @@ pub fn extend<'a>(
 /// Does what [`extend`] does, incrementally. Seconds of a busy log take too long for one tick.
 pub struct DedupSnapshotBuilder {
     state: StripeState,
-    through: BatchNumber,
+    pub through: BatchNumber,
 }
 
 impl DedupSnapshotBuilder {
     pub fn open(snapshot: &[u8], through: BatchNumber) -> Option<Self> {
         Some(Self { state: open(snapshot)?, through })
-    }
-
-    pub fn through(&self) -> BatchNumber {
-        self.through
     }
 
     /// Applies about `bytes` of batches, and returns whether that was the last. `None` if one is

@@ -20,23 +20,14 @@ const BATCHES: usize = 4_096;
 
 #[derive(Debug, Default)]
 pub(super) struct HoldBack {
-    released: StripeLength,
+    pub(super) released: StripeLength,
     /// The key hashes of the writes that have been released, and not yet reported.
-    keys: RecentKeys,
+    pub(super) keys: RecentKeys,
     /// For each later batch: the stripe's length after it, and the keys of its writes if known.
     held: VecDeque<(StripeLength, Vec<KeyHash>)>,
 }
 
 impl HoldBack {
-    pub(super) fn released(&self) -> StripeLength {
-        self.released
-    }
-
-    /// The key hashes of the last writes released, in order.
-    pub(super) fn take_keys(&mut self) -> Vec<KeyHash> {
-        self.keys.take()
-    }
-
     /// Holds a committed batch, which has brought the stripe to this length.
     pub(super) fn hold(&mut self, length: StripeLength, keys: Vec<KeyHash>) {
         if self.held.len() == BATCHES {

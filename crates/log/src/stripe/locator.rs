@@ -19,7 +19,7 @@ impl MemorySize for WriteLocation {}
 pub(super) struct WriteLocator {
     runs: Vec<BatchRun>,
     /// Every write through here has a position, whether or not it is still known.
-    placed: StripeLength,
+    pub(super) placed: StripeLength,
 }
 
 impl WriteLocator {
@@ -28,10 +28,6 @@ impl WriteLocator {
             self.placed = run.growth.to;
             self.runs.push(*run);
         }
-    }
-
-    pub(super) fn placed(&self) -> StripeLength {
-        self.placed
     }
 
     pub(super) fn forget_through(&mut self, offset: StripeOffset) {

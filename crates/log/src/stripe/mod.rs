@@ -117,7 +117,7 @@ impl StripeState {
         }
         // A dedup snapshot with gaps must not take the place of one without.
         if is_complete {
-            let placed = min_by_key(locator.placed(), self.length, |length| length.batches);
+            let placed = min_by_key(locator.placed, self.length, |length| length.batches);
             self.folded = max_by_key(placed, self.folded, |length| length.batches);
         }
         is_complete
@@ -226,13 +226,13 @@ impl StripeLog {
 
     /// What the sequencer may seal. See `holdback.rs`.
     pub fn released(&self) -> StripeLength {
-        self.holdback.released()
+        self.holdback.released
     }
 
     /// The key hashes of the last writes released. Only a leader has them, and it returns each
     /// once.
     pub fn take_keys(&mut self) -> Vec<KeyHash> {
-        self.holdback.take_keys()
+        self.holdback.keys.take()
     }
 
     /// Call it after every tick, with how far another region has `received` the log. A regional ack
@@ -245,7 +245,7 @@ impl StripeLog {
 
     /// What is known to have positions in the global log.
     pub fn placed(&self) -> StripeLength {
-        self.locator.placed()
+        self.locator.placed
     }
 
     pub fn awaits_seal(&self) -> bool {
@@ -315,10 +315,7 @@ impl StripeLog {
         let has_room = |leader: &&StripeLeader| {
             leader.queue_bytes < BATCH_BYTES && self.unsealed_bytes() < UNSEALED_BYTES / 2
         };
-        self.leader
-            .as_ref()
-            .filter(has_room)
-            .map_or(Instant::NEVER, |leader| leader.pacer.wake_at())
+        self.leader.as_ref().filter(has_room).map_or(Instant::NEVER, |it| it.pacer.wake_at())
     }
 
     /// Sends the regional acks that a sealed block covers.
@@ -462,11 +459,8 @@ impl StripeLog {
     ) -> Result<WriteLocation, DenialReason> {
         // A leader's record of refusals ends with its term, so it accepts nothing sent to another
         // term.
-        let leader = self
-            .leader
-            .as_mut()
-            .filter(|leader| leader.term == term)
-            .ok_or(DenialReason::NotLeader)?;
+        let leader = self.leader.as_mut().filter(|leader| leader.term == term);
+        let leader = leader.ok_or(DenialReason::NotLeader)?;
         let (dedup, key) = (&self.state.dedup, &write.idempotency_key);
         match (leader.uncommitted.get(&key.id), dedup.lookup(key)) {
             (Some(first), _) if first.fingerprint == key.fingerprint => {

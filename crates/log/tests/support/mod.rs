@@ -1,17 +1,20 @@
 //! A Raft group of one, which commits a record as soon as its disk syncs.
 
-use meridian_model::{Instant, Peer};
+use meridian_model::cluster::ClusterFile;
+use meridian_model::{Cluster, ClusterId, Instant, Peer};
 use meridian_protocol::disk::{RecoveredDisk, TapeId};
 use meridian_protocol::{AdminCommand, BootId, Effect};
 use meridian_replication::{DiskQueue, RaftGroup, RaftGroupConfig};
 
+pub(crate) fn cluster(stripes: u16) -> Cluster {
+    Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, stripes)).unwrap()
+}
+
 /// Bootstrapped, and not yet elected.
 pub(crate) fn group_of_one(tape: TapeId, me: Peer, disk: &mut DiskQueue) -> RaftGroup {
-    let (members, boot, tail_bytes, message_bytes) = (vec![me], BootId(1), usize::MAX, 1 << 20);
-    let config =
-        RaftGroupConfig { tape, members, me, boot, tail_bytes, message_bytes, wide_area: false };
+    let config = RaftGroupConfig::local(tape, vec![me], me, BootId(1), usize::MAX);
     let mut group = RaftGroup::open(config, &RecoveredDisk::empty(), Instant::ZERO);
-    group.on_admin(AdminCommand::Bootstrap(boot), disk);
+    group.on_admin(AdminCommand::Bootstrap(BootId(1)), disk);
     group
 }
 

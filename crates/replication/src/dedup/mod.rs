@@ -26,7 +26,7 @@ use meridian_protocol::status::{DedupStatus, QuotaUse};
 use serde::{Deserialize, Serialize};
 
 pub use self::quota::SESSIONS_BYTES;
-use self::quota::{DedupQuota, QuotaHeadroom};
+use self::quota::{DedupQuota, Headroom};
 pub use self::refusals::Refusals;
 pub use self::reservations::{Reservation, Reservations};
 use self::session::{ClientSession, DedupEntry, SESSION_BYTES};
@@ -85,12 +85,8 @@ impl<T: MemorySize> DedupTable<T> {
         let Some(session) = self.session(key) else { return DedupResult::New };
         match session.get(key.id.sequence) {
             Some(_) if Bug::ForgetIds.is_planted() => DedupResult::New,
-            Some(first) if first.fingerprint == key.fingerprint => {
-                DedupResult::Seen(&first.outcome)
-            }
-            Some(first) if Bug::IgnoreFingerprints.is_planted() => {
-                DedupResult::Seen(&first.outcome)
-            }
+            Some(it) if it.fingerprint == key.fingerprint => DedupResult::Seen(&it.outcome),
+            Some(it) if Bug::IgnoreFingerprints.is_planted() => DedupResult::Seen(&it.outcome),
             Some(_) => DedupResult::Reused,
             None if session.has_forgotten(key.id.sequence) => DedupResult::TooOld,
             None => DedupResult::New,
@@ -109,9 +105,10 @@ impl<T: MemorySize> DedupTable<T> {
     /// fail.
     pub fn insert(&mut self, time: LogTime, key: &IdempotencyKey, outcome: T) {
         let (quota, client) = (DedupQuota::of(key), &key.id.client);
+        let new = || QuotaAccount { quota: 0, bytes: 0, clients: IndexMap::default() };
         let account = match self.accounts.get_mut(quota.account) {
             Some(account) => account,
-            None => self.accounts.entry(quota.account.into()).or_insert_with(QuotaAccount::new),
+            None => self.accounts.entry(quota.account.into()).or_insert_with(new),
         };
         let room = quota.room(account.bytes, self.holders_bytes);
         let known = account.clients.get_index_of(client);
@@ -175,11 +172,9 @@ impl<T: MemorySize> DedupTable<T> {
     /// Calls `merge` for every request that both tables remember, with its outcome in each.
     pub fn merge(&mut self, other: &Self, merge: impl Fn(&mut T, &T)) {
         for (name, account) in &mut self.accounts {
-            let Some(QuotaAccount { clients: others, .. }) = other.accounts.get(name) else {
-                continue;
-            };
+            let Some(others) = other.accounts.get(name) else { continue };
             for (client, session) in &mut account.clients {
-                let Some(other) = others.get(client) else { continue };
+                let Some(other) = others.clients.get(client) else { continue };
                 for ours in session.entries_mut() {
                     let theirs = other.get(ours.sequence);
                     if let Some(theirs) = theirs.filter(|it| it.fingerprint == ours.fingerprint) {
@@ -206,14 +201,14 @@ impl<T: MemorySize> DedupTable<T> {
     }
 
     /// As it would be if the request's holder had `own` bytes more, and all holders `all` more.
-    fn room(&self, key: &IdempotencyKey, own: usize, all: usize) -> QuotaHeadroom {
+    fn room(&self, key: &IdempotencyKey, own: usize, all: usize) -> Headroom {
         let quota = DedupQuota::of(key);
         let used = self.accounts.get(quota.account).map_or(0, |account| account.bytes);
         quota.room(used + own, self.holders_bytes + all)
     }
 
     /// What the request's account would be charged for `bytes` more in its session.
-    fn growth(&self, key: &IdempotencyKey, bytes: usize, room: QuotaHeadroom) -> usize {
+    fn growth(&self, key: &IdempotencyKey, bytes: usize, room: Headroom) -> usize {
         let client = &key.id.client;
         match self.session(key) {
             Some(it) => it.charge_with(key, bytes, room).saturating_sub(it.charge(client)),
@@ -233,11 +228,5 @@ impl<T: MemorySize> DedupTable<T> {
         };
         let is_any = self.holders().any(is_nearly_full);
         self.is_nearly_full = is_any;
-    }
-}
-
-impl<T> QuotaAccount<T> {
-    fn new() -> Self {
-        Self { quota: 0, bytes: 0, clients: IndexMap::default() }
     }
 }

@@ -32,7 +32,7 @@ pub(super) struct DedupQuota<'a> {
 
 /// How many more bytes one account may take.
 #[derive(Clone, Copy)]
-pub(super) struct QuotaHeadroom {
+pub(super) struct Headroom {
     /// Until it is at its quota, or the table is full for it.
     pub free: usize,
     /// Until it has used half of its quota.
@@ -59,14 +59,14 @@ impl<'a> DedupQuota<'a> {
     }
 
     /// For an account that has `used` bytes, when all holders together have `all`.
-    pub(super) fn room(self, used: usize, all: usize) -> QuotaHeadroom {
+    pub(super) fn room(self, used: usize, all: usize) -> Headroom {
         let is_gateways = self.account == GATEWAYS;
         let shared = SHARED_BYTES.saturating_sub(all);
         let reserve = (SHARED_BYTES + RESERVE_BYTES).saturating_sub(all);
         let guaranteed = GUARANTEED_BYTES.saturating_sub(used).min(reserve);
         let own = self.bytes.saturating_sub(used);
         let free = if is_gateways { own } else { own.min(shared.max(guaranteed)) };
-        QuotaHeadroom {
+        Headroom {
             free,
             ample: (self.bytes / 2).saturating_sub(used).min(free),
             is_nearly_full: 8 * used >= used + free,
@@ -75,7 +75,7 @@ impl<'a> DedupQuota<'a> {
     }
 }
 
-impl QuotaHeadroom {
+impl Headroom {
     pub(super) fn is_ample_for(self, growth: usize) -> bool {
         growth <= self.ample
     }

@@ -7,7 +7,7 @@ use meridian_model::{Fingerprint, LogTime};
 use serde::{Deserialize, Serialize};
 
 use super::MemorySize;
-use super::quota::QuotaHeadroom;
+use super::quota::Headroom;
 
 /// A request may be forgotten once its client has made this many later ones.
 const LATEST: usize = 64;
@@ -67,23 +67,12 @@ impl<T: MemorySize> ClientSession<T> {
     }
 
     /// The same, once a request has added `bytes` and dropped what it can.
-    pub(super) fn charge_with(
-        &self,
-        key: &IdempotencyKey,
-        bytes: usize,
-        room: QuotaHeadroom,
-    ) -> usize {
+    pub(super) fn charge_with(&self, key: &IdempotencyKey, bytes: usize, room: Headroom) -> usize {
         let (_, freed) = self.surplus(key, bytes, room);
         charge(&key.id.client, self.bytes - freed + bytes)
     }
 
-    pub(super) fn add(
-        &mut self,
-        time: LogTime,
-        key: &IdempotencyKey,
-        outcome: T,
-        room: QuotaHeadroom,
-    ) {
+    pub(super) fn add(&mut self, time: LogTime, key: &IdempotencyKey, outcome: T, room: Headroom) {
         let (sequence, bytes) = (key.id.sequence, DedupEntry::bytes_for(&outcome));
         let (count, freed) = self.surplus(key, bytes, room);
         let past = self.entries.drain(..count).next_back().map(|it| it.sequence.saturating_add(1));
@@ -121,7 +110,7 @@ impl<T: MemorySize> ClientSession<T> {
     ///
     /// Entries before the [`LATEST`] are kept only while there is room to spare. A nearly full
     /// account has none for a client that never sends `settled_below`.
-    fn surplus(&self, key: &IdempotencyKey, bytes: usize, room: QuotaHeadroom) -> (usize, usize) {
+    fn surplus(&self, key: &IdempotencyKey, bytes: usize, room: Headroom) -> (usize, usize) {
         let keeps_only_latest = room.is_nearly_full && key.settled_below == 0;
         let spare = if keeps_only_latest { 0 } else { CLIENT_BYTES.min(room.free / 8) };
         let (mut count, mut freed) = (0, 0);

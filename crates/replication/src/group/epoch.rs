@@ -36,19 +36,12 @@ impl RaftGroup {
         now: Instant,
         disk: &mut DiskQueue,
     ) {
-        assert!(
-            self.awaits_initial_checkpoint(),
-            "only a replica that knows nothing takes an initial checkpoint"
-        );
+        assert!(self.awaits_initial_checkpoint(), "only a replica that knows nothing takes one");
         let term = self.epoch().first_term();
         // The library gives term 0 to any index that it lacks, so only index 0 may really have it.
         let last_term = if last == Index::ZERO { 0 } else { term };
         self.node.mut_store().tape.rebase(last, last_term, Some((last, state)), disk);
-        self.restart(
-            PersistentState { term, commit: last, ..PersistentState::default() },
-            now,
-            disk,
-        );
+        self.restart(PersistentState { term, commit: last, ..Default::default() }, now, disk);
     }
 
     pub(super) fn bootstrap(&mut self, boot: BootId, epoch: Epoch, disk: &mut DiskQueue) {

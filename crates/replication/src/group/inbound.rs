@@ -10,7 +10,8 @@ use meridian_model::{Index, Instant, Peer};
 use meridian_protocol::timing::FAILURE_TIMEOUT;
 use meridian_protocol::{Effect, Message, RaftEnvelope, ReplicaState, SendTo};
 use protobuf::Message as _;
-use raft::eraftpb::{EntryType, Message as RaftMessage, MessageType};
+use raft::eraftpb::MessageType::*;
+use raft::eraftpb::{EntryType, Message as RaftMessage};
 use raft::{StateRole, vote_resp_msg_type};
 
 use super::{GATED_APPENDS, LogEnd, MemberState, RaftGroup, raft_id, storage};
@@ -20,13 +21,7 @@ use super::{GATED_APPENDS, LogEnd, MemberState, RaftGroup, raft_id, storage};
 const LAST_RESORT: Duration = Duration::from_secs(2);
 
 impl RaftGroup {
-    pub fn receive(
-        &mut self,
-        now: Instant,
-        from: Peer,
-        raft: RaftEnvelope,
-        effects: &mut Vec<Effect>,
-    ) {
+    pub fn receive(&mut self, now: Instant, from: Peer, raft: RaftEnvelope, out: &mut Vec<Effect>) {
         let sender = self.members.iter().position(|member| member.peer == from);
         let Some(sender) = sender.filter(|sender| *sender != self.me) else { return };
         if !self.note_peer_boot(now, sender, &raft) {
@@ -37,35 +32,28 @@ impl RaftGroup {
             self.fork_check = self.fork_check.max(raft.fork_check);
         }
         let message = RaftMessage::parse_from_carllerche_bytes(&raft.body).ok();
-        let Some(mut message) = message.filter(|message| self.is_well_formed(sender, message))
-        else {
-            return;
-        };
+        let message = message.filter(|it| self.is_well_formed(sender, it));
+        let Some(mut message) = message else { return };
         let empty = self.replica_state == ReplicaState::Empty;
         match message.msg_type {
             // The campaign may be older than this boot, which may have voted in it and forgotten.
-            MessageType::MsgRequestVote
-                if self.replica_state != ReplicaState::Registered && !for_this_boot => {}
-            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote if empty => {
-                self.announce_empty(&message, effects);
-            }
-            MessageType::MsgTimeoutNow if empty => {}
-            MessageType::MsgTimeoutNow => self.invitation = Some((now, message)),
-            MessageType::MsgRequestPreVote => self.on_pre_vote(now, sender, message),
-            MessageType::MsgRequestVote => self.on_vote_request(now, sender, message),
-            MessageType::MsgRequestVoteResponse | MessageType::MsgRequestPreVoteResponse
-                if !message.reject =>
-            {
+            MsgRequestVote if self.replica_state != ReplicaState::Registered && !for_this_boot => {}
+            MsgRequestVote | MsgRequestPreVote if empty => self.announce_empty(&message, out),
+            MsgTimeoutNow if empty => {}
+            MsgTimeoutNow => self.invitation = Some((now, message)),
+            MsgRequestPreVote => self.on_pre_vote(now, sender, message),
+            MsgRequestVote => self.on_vote_request(now, sender, message),
+            MsgRequestVoteResponse | MsgRequestPreVoteResponse if !message.reject => {
                 if for_this_boot {
                     self.start_streaming(now, sender, &message);
                     self.count_vote(now, sender, message);
                 }
             }
-            MessageType::MsgRequestVoteResponse if for_this_boot && self.is_leader() => {
+            MsgRequestVoteResponse if for_this_boot && self.is_leader() => {
                 self.start_streaming(now, sender, &message);
                 self.node.step(message);
             }
-            MessageType::MsgRequestPreVoteResponse => {
+            MsgRequestPreVoteResponse => {
                 self.members[sender].log_end = LogEnd::of(&message);
                 // Only to learn of a later term. Shown every rejection, the library would give up
                 // at a bare majority.
@@ -73,40 +61,33 @@ impl RaftGroup {
                     self.node.step(message);
                 }
             }
-            MessageType::MsgAppendResponse
+            MsgAppendResponse
                 if !message.reject && message.term == self.term() && self.is_leader() =>
             {
                 self.count_ack(now, sender, Index(message.index));
             }
-            MessageType::MsgHeartbeat => {
+            MsgHeartbeat => {
                 // The leader's commit index may assume records that only an earlier boot held.
                 if !for_this_boot || message.commit > self.node.last_index() {
                     message.commit = 0;
                 }
                 self.node.step(message);
             }
-            MessageType::MsgAppend if self.tape().is_backed_up() => {}
-            MessageType::MsgAppend if self.config.wide_area => self.hold_at_gate(message),
+            MsgAppend if self.tape().is_backed_up() => {}
+            MsgAppend if self.config.wide_area => self.hold_at_gate(message),
             _ => self.node.step(message),
         }
     }
 
     /// Like [`Self::receive`], for a replica that must stay out of its group for now. An empty one
     /// still tells candidates that it is empty, which may be what lets the others form a quorum.
-    pub fn abstain(
-        &mut self,
-        now: Instant,
-        from: Peer,
-        raft: RaftEnvelope,
-        effects: &mut Vec<Effect>,
-    ) {
-        use MessageType::{MsgRequestPreVote, MsgRequestVote};
+    pub fn abstain(&mut self, now: Instant, from: Peer, raft: RaftEnvelope, out: &mut Vec<Effect>) {
         let is_vote_request =
             |it: RaftMessage| matches!(it.msg_type, MsgRequestVote | MsgRequestPreVote);
         if self.replica_state == ReplicaState::Empty
             && RaftMessage::parse_from_carllerche_bytes(&raft.body).is_ok_and(is_vote_request)
         {
-            self.receive(now, from, raft, effects);
+            self.receive(now, from, raft, out);
         }
     }
 
@@ -164,10 +145,8 @@ impl RaftGroup {
         let replica_state = self.weigh(sender, raft.replica_state, raft.incarnation);
         let member = &mut self.members[sender];
         let is_rival = member.boot.is_some_and(|known| known != raft.boot);
-        if replica_state == ReplicaState::Superseded
-            && is_rival
-            && now - member.heard_at <= FAILURE_TIMEOUT
-        {
+        let is_heard = now - member.heard_at <= FAILURE_TIMEOUT;
+        if replica_state == ReplicaState::Superseded && is_rival && is_heard {
             return false;
         }
         (member.replica_state, member.fitness) = (replica_state, raft.fitness);
@@ -186,8 +165,8 @@ impl RaftGroup {
 
     fn count_vote(&mut self, now: Instant, voter: usize, grant: RaftMessage) {
         let wanted = match self.node.role() {
-            StateRole::PreCandidate => (MessageType::MsgRequestPreVoteResponse, self.term() + 1),
-            StateRole::Candidate => (MessageType::MsgRequestVoteResponse, self.term()),
+            StateRole::PreCandidate => (MsgRequestPreVoteResponse, self.term() + 1),
+            StateRole::Candidate => (MsgRequestVoteResponse, self.term()),
             StateRole::Follower | StateRole::Leader => return,
         };
         self.members[voter].grant = Some((grant, self.members[voter].replica_state));
@@ -234,23 +213,21 @@ impl RaftGroup {
         // The library gives term 0 to a record that it lacks, and so would find a match.
         let is_beyond = message.index > self.node.last_index();
         let shaped = match message.msg_type {
-            MessageType::MsgAppend if is_beyond && message.log_term == 0 => false,
-            MessageType::MsgAppend => (1..).zip(message.entries.iter()).all(|(offset, entry)| {
+            MsgAppend if is_beyond && message.log_term == 0 => false,
+            MsgAppend => (1..).zip(message.entries.iter()).all(|(offset, entry)| {
                 entry.index.checked_sub(offset) == Some(message.index)
                     && (1..=message.term).contains(&entry.term)
                     && entry.entry_type == EntryType::EntryNormal
             }),
-            MessageType::MsgSnapshot => {
-                storage::SnapshotContents::of(message.get_snapshot()).is_ok()
-            }
-            MessageType::MsgAppendResponse
-            | MessageType::MsgHeartbeat
-            | MessageType::MsgHeartbeatResponse
-            | MessageType::MsgRequestVote
-            | MessageType::MsgRequestVoteResponse
-            | MessageType::MsgRequestPreVote
-            | MessageType::MsgRequestPreVoteResponse
-            | MessageType::MsgTimeoutNow => true,
+            MsgSnapshot => storage::SnapshotContents::of(message.get_snapshot()).is_ok(),
+            MsgAppendResponse
+            | MsgHeartbeat
+            | MsgHeartbeatResponse
+            | MsgRequestVote
+            | MsgRequestVoteResponse
+            | MsgRequestPreVote
+            | MsgRequestPreVoteResponse
+            | MsgTimeoutNow => true,
             _ => false,
         };
         addressed && plausible && shaped && message.term > 0

@@ -69,10 +69,9 @@ impl FollowerProgress {
     }
 
     fn acked_range(&self) -> AckedRange {
-        let replica_state = self.acked_as.unwrap_or(ReplicaState::Empty);
-        let after =
-            if replica_state == ReplicaState::Registered { Index::ZERO } else { self.boot_seen_at };
-        AckedRange { after, through: self.acked, replica_state }
+        let state = self.acked_as.unwrap_or(ReplicaState::Empty);
+        let after = if state == ReplicaState::Registered { Index::ZERO } else { self.boot_seen_at };
+        AckedRange { after, through: self.acked, state }
     }
 
     pub(super) fn sent_snapshot(&mut self) {
@@ -98,10 +97,8 @@ impl RaftGroup {
     pub fn has_room(&self, window: u64) -> bool {
         // Followers can commit without the leader's disk, as long as that is not too far behind.
         let is_pipeline_full = self.node.last_index() - self.node.committed() >= window;
-        self.is_leader()
-            && !self.is_transferring()
-            && !is_pipeline_full
-            && !self.tape().is_backed_up()
+        let is_full = is_pipeline_full || self.tape().is_backed_up();
+        self.is_leader() && !self.is_transferring() && !is_full
     }
 
     /// Only after [`RaftGroup::has_room`].
@@ -182,7 +179,7 @@ impl RaftGroup {
         let term = self.term();
         if !self.is_leader() {
             self.leader_state = None;
-        } else if self.leader_state.as_ref().is_none_or(|leader_state| leader_state.term != term) {
+        } else if self.leader_state.as_ref().is_none_or(|it| it.term != term) {
             self.leader_state = Some(LeaderState {
                 term,
                 answer_by: now + self.round_trip + FAILURE_TIMEOUT,
@@ -229,13 +226,10 @@ impl RaftGroup {
     /// empty record if there is none. Its registration may not serve: a late message from an
     /// earlier boot resets its progress.
     fn propose_empty_for(&mut self, at: usize) {
-        let acked_range = self.members[at].progress.acked_range();
-        let counts_for_nothing = acked_range.after == acked_range.through
-            && acked_range.through.0 == self.node.last_index();
-        if counts_for_nothing
-            && self.node.committed() < self.node.last_index()
-            && !self.is_transferring()
-        {
+        let AckedRange { after, through, .. } = self.members[at].progress.acked_range();
+        let last = self.node.last_index();
+        let counts_for_nothing = after == through && through.0 == last;
+        if counts_for_nothing && self.node.committed() < last && !self.is_transferring() {
             let _ = self.node.propose(Vec::new(), Vec::new());
         }
     }
@@ -255,13 +249,12 @@ impl RaftGroup {
     }
 
     fn is_stalled(&mut self, now: Instant) -> bool {
-        let leader_state = self.leader_state.as_mut().expect("only a leader stalls");
-        if self.node.committed() != leader_state.waiting.0
-            || self.node.committed() == self.node.last_index()
-        {
-            leader_state.waiting = (self.node.committed(), now);
+        let LeaderState { waiting, .. } = self.leader_state.as_mut().expect("only a leader stalls");
+        let committed = self.node.committed();
+        if committed != waiting.0 || committed == self.node.last_index() {
+            *waiting = (committed, now);
         }
-        let waited = now - leader_state.waiting.1;
+        let waited = now - waiting.1;
         waited >= STALL && waited >= STALL + self.commit_time() && self.members.len() > 1
     }
 

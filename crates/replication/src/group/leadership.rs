@@ -45,9 +45,9 @@ impl FitnessInputs {
 }
 
 /// The progress of a leadership transfer.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub(super) enum LeaderTransfer {
-    #[default]
+    /// No replica looks fitter.
     None,
     /// Some replica has looked fitter since then.
     Considered(Instant),
@@ -116,8 +116,7 @@ impl RaftGroup {
 
     /// For a leader to call on every tick of the timer.
     pub(super) fn review_leadership(&mut self, now: Instant) {
-        let Some(transfer) = self.leader_state.as_ref().map(|leader_state| leader_state.transfer)
-        else {
+        let Some(transfer) = self.leader_state.as_ref().map(|it| it.transfer) else {
             return;
         };
         match (transfer, self.fitter_member(now)) {
@@ -151,9 +150,8 @@ impl RaftGroup {
     }
 
     pub(super) fn is_transferring(&self) -> bool {
-        self.leader_state.as_ref().is_some_and(|leader_state| {
-            matches!(leader_state.transfer, LeaderTransfer::Begun { .. })
-        })
+        let transfer = self.leader_state.as_ref().map(|it| it.transfer);
+        matches!(transfer, Some(LeaderTransfer::Begun { .. }))
     }
 
     /// For a stalled leader that is about to step down. No gate may admit its uncommitted records,
@@ -231,6 +229,6 @@ impl RaftGroup {
     }
 
     fn set_transfer(&mut self, transfer: LeaderTransfer) {
-        self.leader_state.iter_mut().for_each(|leader_state| leader_state.transfer = transfer);
+        self.leader_state.iter_mut().for_each(|it| it.transfer = transfer);
     }
 }

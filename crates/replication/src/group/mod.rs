@@ -90,6 +90,14 @@ pub struct RaftGroupConfig {
     pub wide_area: bool,
 }
 
+impl RaftGroupConfig {
+    /// For a group within one region.
+    pub fn local(tape: TapeId, members: Vec<Peer>, me: Peer, boot: BootId, tail: usize) -> Self {
+        let (tail_bytes, message_bytes) = (tail, 256 << 10);
+        Self { tape, members, me, boot, tail_bytes, message_bytes, wide_area: false }
+    }
+}
+
 /// What this replica knows of a member of the group, itself included.
 #[derive(Debug)]
 struct MemberState {
@@ -305,15 +313,12 @@ impl RaftGroup {
     }
 
     pub fn on_admin(&mut self, command: AdminCommand, disk: &mut DiskQueue) {
-        match (command, self.replica_state) {
-            (AdminCommand::Bootstrap(boot), ReplicaState::Empty) => {
-                self.bootstrap(boot, Epoch(0), disk)
-            }
-            (AdminCommand::Rebootstrap(boot, epoch), ReplicaState::Empty) => {
-                self.bootstrap(boot, epoch, disk)
-            }
-            (AdminCommand::Abandon(epoch), ReplicaState::Empty) => self.abandon(epoch),
-            (AdminCommand::StepDown, _) => self.hand_over(),
+        match command {
+            AdminCommand::StepDown => self.hand_over(),
+            _ if self.replica_state != ReplicaState::Empty => {}
+            AdminCommand::Bootstrap(boot) => self.bootstrap(boot, Epoch(0), disk),
+            AdminCommand::Rebootstrap(boot, epoch) => self.bootstrap(boot, epoch, disk),
+            AdminCommand::Abandon(epoch) => self.abandon(epoch),
             _ => {}
         }
     }
@@ -398,15 +403,10 @@ impl RaftGroup {
                 matches!(message.msg_type, MsgRequestVote | MsgRequestVoteResponse)
             });
             let messages = self.address(held);
-            let ready_number = ready.number();
+            let sync = self.last_sync;
+            let held = UnsyncedReady { sync, ready: ready.number(), ticks: 0, messages, has_votes };
             self.node.advance(ready);
-            self.unsynced.push_back(UnsyncedReady {
-                sync: self.last_sync,
-                ready: ready_number,
-                ticks: 0,
-                messages,
-                has_votes,
-            });
+            self.unsynced.push_back(held);
             self.release(effects);
         }
         self.committed = self.node.store().state.commit;
@@ -474,26 +474,18 @@ impl RaftGroup {
     }
 
     /// A member's state as it reports it, or `Superseded` if the log registers a later incarnation.
-    fn weigh(
-        &self,
-        member: usize,
-        replica_state: ReplicaState,
-        incarnation: Index,
-    ) -> ReplicaState {
-        let is_retired = replica_state == ReplicaState::Registered
+    fn weigh(&self, member: usize, state: ReplicaState, incarnation: Index) -> ReplicaState {
+        let is_retired = state == ReplicaState::Registered
             && self.registrations().supersede(member, incarnation)
             && !Bug::CountSuperseded.is_planted();
-        if is_retired { ReplicaState::Superseded } else { replica_state }
+        if is_retired { ReplicaState::Superseded } else { state }
     }
 
     fn request_registration(&mut self, disk: &mut DiskQueue) {
-        let Some(registration) = self.registrations().committed().get(&(self.me as u8)) else {
-            return;
-        };
-        let is_held = registration.index <= self.committed.min(self.tape().synced());
-        if registration.boot == self.config.boot && registration.index > self.incarnation && is_held
-        {
-            self.incarnation = registration.index;
+        let Some(mine) = self.registrations().committed.get(&(self.me as u8)) else { return };
+        let is_held = mine.index <= self.committed.min(self.tape().synced());
+        if mine.boot == self.config.boot && mine.index > self.incarnation && is_held {
+            self.incarnation = mine.index;
             match self.replica_state {
                 ReplicaState::Empty => self.join(disk),
                 _ => self.replica_state = ReplicaState::Registered,

@@ -163,14 +163,8 @@ impl RaftNode {
     pub(super) fn send_timeout_now(&mut self, to: usize, index: u64) {
         let (from, to, term) = (self.0.raft.id, raft_id(to), self.term());
         let msg_type = MessageType::MsgTimeoutNow;
-        self.0.raft.msgs.push(RaftMessage {
-            msg_type,
-            from,
-            to,
-            term,
-            index,
-            ..Default::default()
-        });
+        let request = RaftMessage { msg_type, from, to, term, index, ..Default::default() };
+        self.0.raft.msgs.push(request);
     }
 
     /// Lets the next CheckQuorum pass. It wants a bare majority, and four of nine can be a quorum.

@@ -21,7 +21,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meridian_model::{Index, Peer, Region};
-use meridian_protocol::ReplicaState;
+use meridian_protocol::ReplicaState::{
+    self, Empty, Registered, Restored, Superseded, Unregistered,
+};
 use meridian_protocol::planted::Bug;
 
 /// The members of one region that have voted or acked, by state.
@@ -33,14 +35,14 @@ struct VoteTally {
 }
 
 impl VoteTally {
-    fn of(replica_states: impl Iterator<Item = ReplicaState>) -> Self {
+    fn of(states: impl Iterator<Item = ReplicaState>) -> Self {
         let mut tally = Self::default();
-        for replica_state in replica_states {
-            match replica_state {
-                ReplicaState::Registered => tally.registered += 1,
-                ReplicaState::Unregistered => tally.unregistered += 1,
-                ReplicaState::Restored => tally.restored += 1,
-                ReplicaState::Empty | ReplicaState::Superseded => {}
+        for state in states {
+            match state {
+                Registered => tally.registered += 1,
+                Unregistered => tally.unregistered += 1,
+                Restored => tally.restored += 1,
+                Empty | Superseded => {}
             }
         }
         tally
@@ -63,20 +65,16 @@ impl VoteTally {
 pub(super) struct AckedRange {
     pub after: Index,
     pub through: Index,
-    pub replica_state: ReplicaState,
+    pub state: ReplicaState,
 }
 
 impl AckedRange {
     pub(super) fn registered(through: Index) -> Self {
-        Self { after: Index::ZERO, through, replica_state: ReplicaState::Registered }
+        Self { after: Index::ZERO, through, state: Registered }
     }
 
-    fn replica_state_at(self, index: Index) -> ReplicaState {
-        if self.after < index && index <= self.through {
-            self.replica_state
-        } else {
-            ReplicaState::Empty
-        }
+    fn state_at(self, index: Index) -> ReplicaState {
+        if self.after < index && index <= self.through { self.state } else { Empty }
     }
 }
 
@@ -93,18 +91,15 @@ impl VoterSet {
         let regions: Vec<_> = regions.into_values().collect();
         // Fewer than three cannot outvote a bad disk by themselves, and so all vote together.
         let are_small = regions.iter().any(|members| members.len() < 3);
-        Self(if are_small || Bug::CountHeads.is_planted() {
-            vec![regions.concat()]
-        } else {
-            regions
-        })
+        let is_flat = are_small || Bug::CountHeads.is_planted();
+        Self(if is_flat { vec![regions.concat()] } else { regions })
     }
 
     /// A member that has not voted or acked is given as `Empty`.
-    pub fn is_quorum(&self, replica_state: impl Fn(usize) -> ReplicaState) -> bool {
+    pub fn is_quorum(&self, state: impl Fn(usize) -> ReplicaState) -> bool {
         let (mut agreeing, mut is_everywhere) = (0, self.spans_regions());
         for members in &self.0 {
-            let tally = VoteTally::of(members.iter().map(|member| replica_state(*member)));
+            let tally = VoteTally::of(members.iter().map(|member| state(*member)));
             agreeing += usize::from(tally.is_quorum_of(members.len()));
             is_everywhere &= tally.is_majority_of(members.len());
         }
@@ -117,9 +112,7 @@ impl VoterSet {
 
     /// Whether some members would make a quorum, if all were registered.
     pub fn includes_quorum(&self, is_included: impl Fn(usize) -> bool) -> bool {
-        self.is_quorum(
-            |at| if is_included(at) { ReplicaState::Registered } else { ReplicaState::Empty },
-        )
+        self.is_quorum(|at| if is_included(at) { Registered } else { Empty })
     }
 
     /// How long it takes to hear back from the nearest quorum, given that for each member.
@@ -130,11 +123,10 @@ impl VoterSet {
     }
 
     /// The highest index that a quorum holds.
-    pub(super) fn held(&self, acked_range: impl Fn(usize) -> AckedRange) -> Index {
+    pub(super) fn held(&self, acked: impl Fn(usize) -> AckedRange) -> Index {
         let mut best = Index::ZERO;
-        for index in self.0.iter().flatten().map(|member| acked_range(*member).through) {
-            if index > best && self.is_quorum(|member| acked_range(member).replica_state_at(index))
-            {
+        for index in self.0.iter().flatten().map(|member| acked(*member).through) {
+            if index > best && self.is_quorum(|member| acked(member).state_at(index)) {
                 best = index;
             }
         }
@@ -158,12 +150,12 @@ mod tests {
     fn any_two_quorums_share_a_good_disk() {
         let nine = nine();
         let quorums = |bad: usize| -> Vec<u32> {
-            let replica_state = |set: u32, member: usize| match set & (1u32 << member) {
-                0 => ReplicaState::Empty,
-                _ if member == bad => ReplicaState::Unregistered,
-                _ => ReplicaState::Registered,
+            let state = |set: u32, member: usize| match set & (1u32 << member) {
+                0 => Empty,
+                _ if member == bad => Unregistered,
+                _ => Registered,
             };
-            (0..1 << 9).filter(|set| nine.is_quorum(|member| replica_state(*set, member))).collect()
+            (0..1 << 9).filter(|set| nine.is_quorum(|member| state(*set, member))).collect()
         };
         let earlier = quorums(9);
         assert_eq!(earlier.iter().filter(|set| set.count_ones() == 4).count(), 27);
@@ -177,18 +169,17 @@ mod tests {
     /// The model restarts too few of nine to need most of every region, so every mix is tried here.
     #[test]
     fn no_mix_of_restarts_and_copies_is_a_quorum_without_a_good_disk_of_each_earlier_one() {
-        use ReplicaState::{Empty, Registered, Restored, Unregistered};
         let nine = nine();
         let is_quorum = |set: &u32| nine.includes_quorum(|at| set >> at & 1 == 1);
         let smallest: Vec<u32> =
             (0..1 << 9).filter(is_quorum).filter(|set| set.count_ones() == 4).collect();
         for mix in 0..1usize << 18 {
-            let replica_state =
+            let state =
                 |at: usize| [Empty, Registered, Unregistered, Restored][mix >> (2 * at) & 3];
-            if !nine.is_quorum(replica_state) {
+            if !nine.is_quorum(state) {
                 continue;
             }
-            let those = |it| (0..9).map(|at| u32::from(replica_state(at) == it) << at).sum::<u32>();
+            let those = |it| (0..9).map(|at| u32::from(state(at) == it) << at).sum::<u32>();
             let (restarted, restored) = (those(Unregistered), those(Restored));
             let all = those(Registered) | restarted | restored;
             let one_disk = (0..9).map(|at| (restarted | restored) & 1 << at);

@@ -31,7 +31,7 @@ pub(super) type CommittedRegistrations = BTreeMap<u8, Registration>;
 /// Saved apart from the records, which get trimmed. Methods return whether they changed anything.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Registrations {
-    committed: CommittedRegistrations,
+    pub(super) committed: CommittedRegistrations,
     /// Uncommitted, oldest first.
     pending: Vec<(u8, Registration)>,
 }
@@ -42,15 +42,9 @@ pub(super) fn context(member: usize, boot: BootId) -> Vec<u8> {
 }
 
 impl Registrations {
-    pub(super) fn committed(&self) -> &CommittedRegistrations {
-        &self.committed
-    }
-
     pub(super) fn latest(&self, member: usize) -> Option<Registration> {
         let pending = self.pending.iter().filter(|(named, _)| usize::from(*named) == member);
-        let all = pending
-            .map(|(_, registration)| registration)
-            .chain(self.committed.get(&(member as u8)));
+        let all = pending.map(|(_, it)| it).chain(self.committed.get(&(member as u8)));
         all.max_by_key(|registration| registration.index).copied()
     }
 
@@ -62,7 +56,7 @@ impl Registrations {
     pub(super) fn append(&mut self, entries: &[Entry]) -> bool {
         let Some(first) = entries.first().map(|entry| Index(entry.index)) else { return false };
         let before = self.pending.len();
-        self.pending.retain(|(_, registration)| registration.index < first);
+        self.pending.retain(|(_, it)| it.index < first);
         let kept = self.pending.len();
         for entry in entries.iter().filter(|entry| !entry.context.is_empty()) {
             if let Ok((member, boot)) = codec::decode(&entry.context) {
@@ -73,7 +67,7 @@ impl Registrations {
     }
 
     pub(super) fn commit(&mut self, through: Index) -> bool {
-        let count = self.pending.partition_point(|(_, registration)| registration.index <= through);
+        let count = self.pending.partition_point(|(_, it)| it.index <= through);
         let settled: Vec<_> = self.pending.drain(..count).collect();
         self.learn(settled);
         count > 0

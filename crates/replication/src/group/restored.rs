@@ -29,10 +29,8 @@ impl RaftGroup {
 
     /// Once the replica is registered and checked, its disk no longer counts as a copy.
     pub(super) fn adopt_disk(&mut self, disk: &mut DiskQueue) {
-        if self.is_on_copied_disk()
-            && self.replica_state == ReplicaState::Registered
-            && self.is_checked()
-        {
+        let is_good = self.replica_state == ReplicaState::Registered && self.is_checked();
+        if is_good && self.is_on_copied_disk() {
             let store = self.node.mut_store();
             store.state.disk = store.disk;
             store.save_state(disk);

@@ -163,7 +163,7 @@ impl raft::Storage for RaftStorage {
     fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<Snapshot> {
         let data = codec::encode(&SnapshotContents {
             checkpoint: self.tape.checkpoint().cloned(),
-            registrations: self.registrations.committed().clone(),
+            registrations: self.registrations.committed.clone(),
         });
         let mut snapshot = Snapshot { data, ..Snapshot::default() };
         let start = snapshot.mut_metadata();

@@ -34,9 +34,7 @@ impl ModelSearch<'_> {
         if self.seen.insert(hash, ()).is_some() {
             return Ok(());
         }
-        if let Some(violation) =
-            self.sought.iter().find(|violation| self.rules.breaks(&state, **violation))
-        {
+        if let Some(violation) = self.sought.iter().find(|it| self.rules.breaks(&state, **it)) {
             return Err(*violation);
         }
         for (who, step) in self.rules.steps(&state) {
@@ -93,10 +91,8 @@ const NINE: Bounds = Bounds { regions: 3, elections: 1, terms: 2, records: 1, ..
 
 #[test]
 fn three_through_three_elections() {
-    check(
-        Bounds { elections: 3, terms: 4, bad_disks: 0, ..THREE },
-        &[(Gate, Exposed), (SyncFirst, Forked), (OwnTerm, Forked)],
-    );
+    let bounds = Bounds { elections: 3, terms: 4, bad_disks: 0, ..THREE };
+    check(bounds, &[(Gate, Exposed), (SyncFirst, Forked), (OwnTerm, Forked)]);
 }
 
 #[test]
@@ -137,18 +133,14 @@ fn three_with_a_replaced_machine_and_records_enough_to_fork() {
 
 #[test]
 fn five_with_a_stale_leader() {
-    check(
-        Bounds { elections: 1, terms: 2, bad_disks: 2, ..FIVE },
-        &[(AckKeepsReplicaState, Forked), (FreshAck, Forked)],
-    );
+    let bounds = Bounds { elections: 1, terms: 2, bad_disks: 2, ..FIVE };
+    check(bounds, &[(AckKeepsReplicaState, Forked), (FreshAck, Forked)]);
 }
 
 #[test]
 fn five_with_a_stale_candidate() {
-    check(
-        Bounds { terms: 2, bad_disks: 2, ..FIVE },
-        &[(VoteKeepsReplicaState, Forked), (FreshVote, Forked)],
-    );
+    let bounds = Bounds { terms: 2, bad_disks: 2, ..FIVE };
+    check(bounds, &[(VoteKeepsReplicaState, Forked), (FreshVote, Forked)]);
 }
 
 #[test]
@@ -159,10 +151,8 @@ fn nine_with_a_bad_disk() {
 #[test]
 fn nine_with_a_destroyed_region() {
     let needed = [VotesByRegion, AcksByRegion, EmptyNotCounted, CommittedRegistration];
-    check(
-        Bounds { bad_disks: 0, disasters: 1, ..NINE },
-        &needed.map(|safeguard| (safeguard, Lost)),
-    );
+    let bounds = Bounds { bad_disks: 0, disasters: 1, ..NINE };
+    check(bounds, &needed.map(|safeguard| (safeguard, Lost)));
 }
 
 #[test]

@@ -170,15 +170,8 @@ impl ModelState {
         regions.iter_mut().for_each(|region| region.sort_unstable());
         regions.sort_unstable();
         let counts = [self.elections, self.records, self.restarts, self.bad_disks, self.disasters];
-        (
-            regions,
-            self.campaigns,
-            self.commit_index,
-            counts,
-            self.was_wiped,
-            ghost,
-            self.registrations,
-        )
+        let Self { campaigns, commit_index, was_wiped, registrations, .. } = *self;
+        (regions, campaigns, commit_index, counts, was_wiped, ghost, registrations)
     }
 
     /// Those that can take a step.
@@ -187,11 +180,7 @@ impl ModelState {
     }
 
     /// The best vote or ack that any process has given as this member.
-    pub(crate) fn best_of(
-        &self,
-        member: usize,
-        said: impl Fn(usize) -> ReplicaState,
-    ) -> ReplicaState {
+    pub(crate) fn best(&self, member: usize, said: impl Fn(usize) -> ReplicaState) -> ReplicaState {
         let ghost = if self.replicas[member].is_successor { said(GHOST) } else { Empty };
         match (ghost, said(member)) {
             (Empty, own) | (_, own @ Registered) => own,

@@ -12,10 +12,7 @@ use meridian_model::{Lane, Peer, Region};
 use meridian_protocol::ReplicaState::{self, Empty, Registered, Restored, Unregistered};
 use meridian_replication::VoterSet;
 
-use crate::state::{
-    Campaign, GHOST, MAX_CAMPAIGNS, MAX_REPLICAS, ModelAck, ModelLog, ModelReplica, ModelState,
-    ModelTime,
-};
+use crate::state::*;
 use crate::vocabulary::ModelStep::*;
 use crate::vocabulary::Safeguard::*;
 use crate::vocabulary::{Bounds, ModelStep, Safeguard, SafetyViolation};
@@ -31,10 +28,8 @@ impl Rules {
     pub(crate) fn new(bounds: Bounds, without: Option<Safeguard>) -> Self {
         let voter_set = |by_region| {
             let lanes = if without == Some(by_region) { bounds.replicas() } else { bounds.lanes };
-            let hub = |at| Peer::Hub {
-                region: Region((at / lanes) as u8),
-                lane: Lane((at % lanes) as u8),
-            };
+            let (region, lane) = (|at| Region((at / lanes) as u8), |at| Lane((at % lanes) as u8));
+            let hub = |at| Peer::Hub { region: region(at), lane: lane(at) };
             VoterSet::of((0..bounds.replicas()).map(|at| (at, hub(at))))
         };
         let [voters, holders] = [VotesByRegion, AcksByRegion].map(voter_set);
@@ -44,9 +39,9 @@ impl Rules {
     pub(crate) fn breaks(&self, state: &ModelState, violation: SafetyViolation) -> bool {
         let Bounds { regions, lanes, .. } = self.bounds;
         state.committed().any(|(term, log)| match violation {
-            SafetyViolation::Forked => state
-                .committed()
-                .any(|(_, other)| !other.starts_with(log) && !log.starts_with(other)),
+            SafetyViolation::Forked => {
+                state.committed().any(|(_, it)| !it.starts_with(log) && !log.starts_with(it))
+            }
             SafetyViolation::Lost => {
                 let last = state.winners().map(|(_, won)| won).max_by_key(|won| won.term);
                 last.is_some_and(|last| last.term > term && !last.log.starts_with(log))
@@ -91,9 +86,8 @@ impl Rules {
         if state.elections < self.bounds.elections {
             // It may have been pushed to a later term by campaigns that came to nothing.
             let last = state.campaigns.iter().map(|campaign| campaign.term).max().unwrap_or(0);
-            steps.extend(
-                (me.term + 1..=self.bounds.terms.min(last + 1)).map(|term| StartCampaign { term }),
-            );
+            let terms = me.term + 1..=self.bounds.terms.min(last + 1);
+            steps.extend(terms.map(|term| StartCampaign { term }));
         }
         for at in (0..MAX_CAMPAIGNS).filter(|at| state.is_open(*at)) {
             let Campaign { term, log, saw_empty, .. } = state.campaigns[at];
@@ -110,7 +104,7 @@ impl Rules {
                 _ if voter == who => self.weight_in(state, me, log),
                 weight => weight,
             };
-            let vote = |member| match state.best_of(member, cast) {
+            let vote = |member| match state.best(member, cast) {
                 Unregistered if saw_empty => Registered,
                 weight => weight,
             };
@@ -308,7 +302,7 @@ impl Rules {
         for (term, commit_index) in state.commit_index.into_iter().enumerate() {
             let is_held = |index: &u8| {
                 let ack = |holder: usize| state.replicas[holder].acks[term].weight(*index);
-                self.holders.is_quorum(|member| state.best_of(member, ack))
+                self.holders.is_quorum(|member| state.best(member, ack))
             };
             state.commit_index[term] =
                 (commit_index + 1..=state.records).rfind(is_held).unwrap_or(commit_index);

@@ -26,11 +26,8 @@ fn followed(heads: impl Fn(u64) -> [u64; 3]) -> Vec<Peer> {
         }
         follower.tick(now, own, own, &mut effects);
         for effect in effects.into_iter().filter(|_| beat >= 20) {
-            if let Effect::Send { to, message: Message::Tape(_, TapeMessage::Follow { .. }) } =
-                effect
-            {
-                followed.insert(to);
-            }
+            let Effect::Send { to, message: Message::Tape(_, message) } = effect else { continue };
+            followed.extend(matches!(message, TapeMessage::Follow { .. }).then_some(to));
         }
     }
     followed.into_iter().collect()

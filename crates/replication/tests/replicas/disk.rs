@@ -17,13 +17,13 @@ use meridian_replication::DiskQueue;
 pub(crate) const TAPE: TapeId = TapeId::Folds;
 
 #[derive(Clone, Default)]
-pub(crate) struct TestDiskImage {
+pub(crate) struct TestImage {
     records: BTreeMap<Index, TapeRecord>,
     notes: BTreeMap<MetadataKey, Bytes>,
     identity: DiskIdentity,
 }
 
-impl TestDiskImage {
+impl TestImage {
     /// The same, on a disk that its host can tell from the original.
     pub(crate) fn copied(mut self) -> Self {
         self.identity.id += 1;
@@ -45,7 +45,7 @@ impl TestDiskImage {
     }
 }
 
-struct TestMedia(Mutex<TestDiskImage>);
+struct TestMedia(Mutex<TestImage>);
 
 impl TapeReader for TestMedia {
     fn read(&self, _: TapeId, range: RangeInclusive<Index>, max_bytes: usize) -> Vec<TapeRecord> {
@@ -70,16 +70,16 @@ pub(crate) struct TestDisk {
 }
 
 impl TestDisk {
-    pub(crate) fn with_image(image: TestDiskImage) -> Self {
+    pub(crate) fn with_image(image: TestImage) -> Self {
         Self { queue: DiskQueue::default(), media: Arc::new(TestMedia(Mutex::new(image))) }
     }
 
-    pub(crate) fn image(&self) -> TestDiskImage {
+    pub(crate) fn image(&self) -> TestImage {
         self.media.0.lock().unwrap().clone()
     }
 
     pub(crate) fn recover(&self) -> RecoveredDisk {
-        let TestDiskImage { records, notes: metadata, identity } = self.image();
+        let TestImage { records, notes: metadata, identity } = self.image();
         let tape = RecoveredTape { last: records.into_keys().next_back(), metadata };
         RecoveredDisk { tapes: [(TAPE, tape)].into(), tape_reader: self.media.clone(), identity }
     }

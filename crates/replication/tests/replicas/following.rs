@@ -5,12 +5,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_model::{Index, Instant, Lane, Peer, Region};
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{Effect, Message, TapeMessage, TapeOffer};
+use meridian_protocol::{Effect, Message, SendTo, TapeMessage, TapeOffer};
 use meridian_replication::{Follower, Mirror, Publisher, Tape, TapeSource};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg32;
 
-use crate::disk::{TAPE, TestDisk, TestDiskImage};
+use crate::disk::{TAPE, TestDisk, TestImage};
 
 const STEP: Duration = Duration::from_millis(10);
 const HOLDERS: usize = 3;
@@ -34,7 +34,7 @@ fn record(index: u64) -> Bytes {
     index.to_le_bytes().repeat(index as usize % 7 * 1_000).into()
 }
 
-fn holder(me: usize, image: TestDiskImage) -> (Mirror, TestDisk) {
+fn holder(me: usize, image: TestImage) -> (Mirror, TestDisk) {
     let disk = TestDisk::with_image(image);
     let others = (0..HOLDERS).filter(|other| me != 0 && *other != me);
     let sources = others.map(|other| TapeSource::ranked(peer(other), other as u8));
@@ -43,7 +43,7 @@ fn holder(me: usize, image: TestDiskImage) -> (Mirror, TestDisk) {
 
 impl FollowerChain {
     fn new(seed: u64, loss: fn(usize, usize) -> f64) -> Self {
-        let holders = (0..HOLDERS).map(|me| holder(me, TestDiskImage::default())).collect();
+        let holders = (0..HOLDERS).map(|me| holder(me, TestImage::default())).collect();
         let random = Pcg32::seed_from_u64(seed);
         Self { holders, in_flight: Vec::new(), loss, random, now: Instant::ZERO }
     }
@@ -60,9 +60,7 @@ impl FollowerChain {
         for (_, from, to, message) in self.in_flight.extract_if(.., |(due, ..)| *due <= now) {
             let (mirror, disk) = &mut self.holders[to];
             match message {
-                Message::Tape(_, message) => {
-                    mirror.receive(now, peer(from), message, &mut disk.queue)
-                }
+                Message::Tape(_, it) => mirror.receive(now, peer(from), it, &mut disk.queue),
                 Message::Offers { leads, tapes } => {
                     mirror.follower.offered(now, peer(from), leads, &tapes)
                 }
@@ -75,11 +73,9 @@ impl FollowerChain {
             disk.sync().into_iter().for_each(|sync| mirror.tape.on_synced(sync));
             mirror.tick(now, &mut effects);
             if now.as_micros().is_multiple_of(HEARTBEAT.as_micros() as u64) {
-                let message =
-                    Message::Offers { leads: false, tapes: vec![mirror.tape.committed().offer()] };
-                effects.extend(
-                    (0..HOLDERS).map(|to| Effect::Send { to: peer(to), message: message.clone() }),
-                );
+                let tapes = vec![mirror.tape.committed().offer()];
+                let offers = Message::Offers { leads: false, tapes };
+                (0..HOLDERS).for_each(|to| effects.send(peer(to), offers.clone()));
             }
             effects.into_iter().for_each(|effect| self.send(from, effect));
         }
@@ -121,7 +117,7 @@ fn every_record_arrives_once_and_in_order_through_loss_and_restarts() {
             chain.step();
             match step {
                 100 => chain.holders[1] = holder(1, chain.holders[1].1.image()),
-                200 => chain.holders[2] = holder(2, TestDiskImage::default()),
+                200 => chain.holders[2] = holder(2, TestImage::default()),
                 _ => {}
             }
         }
@@ -161,7 +157,7 @@ fn records_are_skipped_only_when_nobody_has_them() {
     for (trimmer, through, base) in [(0, 30, 0), (1, 20, 20)] {
         let (mirror, disk) = &mut chain.holders[trimmer];
         mirror.tape.trim(Index(through), &mut disk.queue);
-        chain.holders[2] = holder(2, TestDiskImage::default());
+        chain.holders[2] = holder(2, TestImage::default());
         chain.settle();
         assert_eq!(chain.holders[2].0.tape.base(), Index(base));
     }

@@ -14,9 +14,10 @@ use meridian_protocol::{
 };
 use meridian_replication::{RaftGroup, RaftGroupConfig};
 use protobuf::Message as _;
-use raft::eraftpb::{Message as RaftMessage, MessageType};
+use raft::eraftpb::Message as RaftMessage;
+use raft::eraftpb::MessageType::{self, *};
 
-use crate::disk::{TAPE, TestDisk, TestDiskImage};
+use crate::disk::{TAPE, TestDisk, TestImage};
 
 const STEP: Duration = Duration::from_millis(10);
 /// Time for several elections, and for the last resort.
@@ -68,16 +69,10 @@ pub(crate) fn peer(size: usize, member: usize) -> Peer {
     Peer::Hub { region: Region((member / lanes) as u8), lane: Lane((member % lanes) as u8) }
 }
 
-fn boot(size: usize, member: usize, boot: BootId, image: TestDiskImage) -> TestReplica {
-    let config = RaftGroupConfig {
-        tape: TAPE,
-        members: (0..size).map(|member| peer(size, member)).collect(),
-        me: peer(size, member),
-        boot,
-        tail_bytes: 0,
-        message_bytes: 1 << 10,
-        wide_area: size == MERGER,
-    };
+fn boot(size: usize, member: usize, boot: BootId, image: TestImage) -> TestReplica {
+    let members = (0..size).map(|member| peer(size, member)).collect();
+    let local = RaftGroupConfig::local(TAPE, members, peer(size, member), boot, 0);
+    let config = RaftGroupConfig { message_bytes: 1 << 10, wide_area: size == MERGER, ..local };
     let (disk, now) = (TestDisk::with_image(image), Instant::ZERO);
     let group = RaftGroup::open(config, &disk.recover(), now);
     let (sync_time, stalls, is_frozen, syncing) = Default::default();
@@ -89,7 +84,7 @@ impl GroupHarness {
     pub(crate) fn bootstrapped(size: usize) -> Self {
         let found = |member| {
             let name = BootId(member as u64);
-            let mut replica = boot(size, member, name, TestDiskImage::default());
+            let mut replica = boot(size, member, name, TestImage::default());
             replica.group.on_admin(AdminCommand::Bootstrap(name), &mut replica.disk.queue);
             replica.group.on_synced(replica.disk.sync().unwrap(), &mut Vec::new());
             replica
@@ -140,23 +135,19 @@ impl GroupHarness {
     /// The committed records that a replica still keeps, without Raft's own.
     pub(crate) fn records(&self, member: usize) -> Vec<Bytes> {
         let committed = self.replicas[member].group.committed();
-        committed
-            .between(committed.base(), committed.head())
-            .filter(|data| !data.is_empty())
-            .collect()
+        committed.between(committed.base(), committed.head()).filter(|it| !it.is_empty()).collect()
     }
 
-    pub(crate) fn backup(&self, member: usize) -> TestDiskImage {
+    pub(crate) fn backup(&self, member: usize) -> TestImage {
         self.replicas[member].disk.image()
     }
 
-    pub(crate) fn restore(&mut self, member: usize, image: TestDiskImage) {
-        self.boots += 1;
-        self.replicas[member] = boot(self.replicas.len(), member, BootId(self.boots), image);
+    pub(crate) fn restore(&mut self, member: usize, image: TestImage) {
+        self.replace(member, image);
     }
 
     /// Starts another machine under a member's name. Returns the old one, which is still running.
-    pub(crate) fn replace(&mut self, member: usize, image: TestDiskImage) -> TestReplica {
+    pub(crate) fn replace(&mut self, member: usize, image: TestImage) -> TestReplica {
         self.boots += 1;
         let new = boot(self.replicas.len(), member, BootId(self.boots), image);
         self.reroute(member, new)
@@ -172,7 +163,7 @@ impl GroupHarness {
     }
 
     pub(crate) fn wipe(&mut self, member: usize) {
-        self.restore(member, TestDiskImage::default());
+        self.restore(member, TestImage::default());
     }
 
     /// Whether `candidate` can be elected, and commit, with only these replicas running.
@@ -249,10 +240,8 @@ impl GroupHarness {
             }
             let Effect::Send { to, message: Message::Raft(_, raft) } = effect else { continue };
             let body = RaftMessage::parse_from_bytes(&raft.body).unwrap();
-            let is_vote = matches!(
-                body.msg_type,
-                MessageType::MsgRequestVoteResponse | MessageType::MsgRequestPreVoteResponse
-            );
+            let is_vote =
+                matches!(body.msg_type, MsgRequestVoteResponse | MsgRequestPreVoteResponse);
             let kind =
                 (!is_vote || raft.replica_state != ReplicaState::Empty).then_some(body.msg_type);
             let to = 3 * to.region().index() + to.lane().unwrap().index();
@@ -260,7 +249,7 @@ impl GroupHarness {
             self.sent.push(sent.clone());
             let is_shunned =
                 from != self.only_candidate && self.only_candidate < self.replicas.len();
-            let is_rival = kind == Some(MessageType::MsgRequestPreVote) && is_shunned;
+            let is_rival = kind == Some(MsgRequestPreVote) && is_shunned;
             if among.contains(&sent.to) && !is_rival && !(self.loses)(&sent) {
                 self.deliver(sent, among);
             }

@@ -3,18 +3,13 @@
 use meridian_protocol::ReplicaState::{Registered, Superseded};
 use raft::eraftpb::MessageType::MsgAppendResponse;
 
-use crate::disk::TestDiskImage;
+use crate::disk::TestImage;
 use crate::harness::{ALL, GroupHarness, MERGER, TestReplica};
 use crate::old_disks::led_by_the_first;
 
 /// Returns the old machine, once these members have registered the new one.
-fn replace(
-    rig: &mut GroupHarness,
-    member: usize,
-    image: TestDiskImage,
-    among: &[usize],
-) -> TestReplica {
-    let old = rig.replace(member, image);
+fn replace(rig: &mut GroupHarness, member: usize, disk: TestImage, among: &[usize]) -> TestReplica {
+    let old = rig.replace(member, disk);
     assert!(rig.registers(member, among));
     old
 }
@@ -49,7 +44,7 @@ fn nor_has_one_whose_disk_was_cloned_for_its_successor() {
 #[test]
 fn a_member_remembers_the_replacement_through_a_trim_a_snapshot_and_a_restart() {
     let mut rig = led_by_the_first(3);
-    let old = replace(&mut rig, 2, TestDiskImage::default(), ALL);
+    let old = replace(&mut rig, 2, TestImage::default(), ALL);
     rig.propose(0, "trimmed", ALL);
     rig.trim(0);
     for fault in [GroupHarness::wipe, GroupHarness::restart] {
@@ -66,7 +61,7 @@ fn a_member_remembers_the_replacement_through_a_trim_a_snapshot_and_a_restart() 
 fn a_member_whose_old_disk_has_forgotten_the_replacement_is_not_fooled() {
     let mut rig = led_by_the_first(3);
     let before = rig.backup(1);
-    let old = replace(&mut rig, 2, TestDiskImage::default(), ALL);
+    let old = replace(&mut rig, 2, TestImage::default(), ALL);
     assert!(rig.elects(1, &[1, 2]));
     rig.propose(1, "acked", &[1, 2]);
 
@@ -79,7 +74,7 @@ fn a_member_whose_old_disk_has_forgotten_the_replacement_is_not_fooled() {
 #[test]
 fn the_successor_does_not_count_until_a_quorum_of_the_others_has_heard_of_it() {
     let mut rig = led_by_the_first(3);
-    let old = rig.replace(2, TestDiskImage::default());
+    let old = rig.replace(2, TestImage::default());
     rig.propose(0, "", &[0, 2]);
 
     // The old machine takes its successor's registration, which member 1 has not seen.
@@ -92,7 +87,7 @@ fn the_successor_does_not_count_until_a_quorum_of_the_others_has_heard_of_it() {
 #[test]
 fn a_replaced_machines_acknowledgements_commit_nothing() {
     let mut rig = led_by_the_first(3);
-    let old = replace(&mut rig, 2, TestDiskImage::default(), ALL);
+    let old = replace(&mut rig, 2, TestImage::default(), ALL);
     rig.reroute(2, old);
     rig.propose(0, "doubtful", &[0, 2]);
     assert!(!rig.reaches(&[0, 2], |rig| !rig.records(0).is_empty()));
@@ -102,7 +97,7 @@ fn a_replaced_machines_acknowledgements_commit_nothing() {
 fn a_replaced_leader_neither_commits_nor_is_elected_again() {
     let mut rig = led_by_the_first(3);
     assert!(rig.elects(1, &[1, 2]));
-    let old = replace(&mut rig, 0, TestDiskImage::default(), ALL);
+    let old = replace(&mut rig, 0, TestImage::default(), ALL);
     rig.propose(1, "acked", &[0, 1]);
 
     rig.reroute(0, old);
@@ -117,7 +112,7 @@ fn three_machines_replaced_in_turn_do_not_make_a_second_group() {
     let mut old = Vec::new();
     for (member, leader) in [(2, 0), (1, 0), (0, 1)] {
         assert!(rig.elects(leader, if leader == 0 { ALL } else { &[1, 2] }));
-        old.push((member, replace(&mut rig, member, TestDiskImage::default(), ALL)));
+        old.push((member, replace(&mut rig, member, TestImage::default(), ALL)));
     }
     rig.propose(1, "acked", ALL);
 
@@ -130,7 +125,7 @@ fn three_machines_replaced_in_turn_do_not_make_a_second_group() {
 #[test]
 fn a_replaced_voter_of_nine_has_no_vote_though_its_own_region_never_heard() {
     let mut rig = led_by_the_first(MERGER);
-    let old = replace(&mut rig, 3, TestDiskImage::default(), &[0, 1, 3, 6, 7]);
+    let old = replace(&mut rig, 3, TestImage::default(), &[0, 1, 3, 6, 7]);
     rig.propose(0, "acked", &[0, 1, 3, 4]);
     assert_eq!(rig.records(0), ["acked"]);
 
@@ -143,7 +138,7 @@ fn a_replaced_voter_of_nine_has_no_vote_though_its_own_region_never_heard() {
 #[test]
 fn what_a_replaced_voter_holds_convinces_no_neighbour_of_a_commit() {
     let mut rig = led_by_the_first(MERGER);
-    let old = replace(&mut rig, 3, TestDiskImage::default(), &[0, 1, 3, 4, 6, 7]);
+    let old = replace(&mut rig, 3, TestImage::default(), &[0, 1, 3, 4, 6, 7]);
     rig.reroute(3, old);
     rig.sync_notices.clear();
 
@@ -155,7 +150,7 @@ fn what_a_replaced_voter_holds_convinces_no_neighbour_of_a_commit() {
 #[test]
 fn the_successor_keeps_its_place_however_long_the_old_machine_is_heard_instead() {
     let mut rig = led_by_the_first(3);
-    let old = replace(&mut rig, 2, TestDiskImage::default(), ALL);
+    let old = replace(&mut rig, 2, TestImage::default(), ALL);
     rig.propose(0, "acked", &[0, 2]);
 
     let new = rig.reroute(2, old);
@@ -173,7 +168,7 @@ fn the_successor_keeps_its_place_however_long_the_old_machine_is_heard_instead()
 #[test]
 fn a_superseded_process_counts_again_once_it_is_restarted() {
     let mut rig = led_by_the_first(3);
-    let old = replace(&mut rig, 2, TestDiskImage::default(), ALL);
+    let old = replace(&mut rig, 2, TestImage::default(), ALL);
     rig.propose(0, "acked", &[0, 2]);
 
     let new = rig.reroute(2, old);
@@ -189,7 +184,7 @@ fn a_superseded_process_counts_again_once_it_is_restarted() {
 #[test]
 fn a_leader_that_hears_them_both_goes_on_with_the_successor() {
     let mut rig = led_by_the_first(3);
-    let mut other = replace(&mut rig, 2, TestDiskImage::default(), ALL);
+    let mut other = replace(&mut rig, 2, TestImage::default(), ALL);
     for _ in 0..20 {
         for _machine in ["successor", "old"] {
             (0..15).for_each(|_| rig.step(ALL));

@@ -24,8 +24,7 @@ fn two_candidates_that_cannot_hear_each_other_do_not_split_the_vote() {
 
 #[test]
 fn a_longer_log_that_has_passed_no_pre_vote_does_not_unseat_a_winner() {
-    let mut rig = GroupHarness::bootstrapped(MERGER);
-    assert!(rig.elects(0, &Vec::from_iter(0..MERGER)));
+    let mut rig = GroupHarness::led_by_the_first(MERGER);
     rig.propose(0, "doubtful", &[0, 3]);
     // The first region is lost. The one survivor with that record asks for pre-votes, unheard.
     (0..200).for_each(|_| rig.step(&[3]));

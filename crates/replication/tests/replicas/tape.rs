@@ -5,7 +5,7 @@ use meridian_model::{Index, Lane, Peer, Region};
 use meridian_replication::{RecordSource, Tape};
 use proptest::prelude::*;
 
-use crate::disk::{TAPE, TestDisk, TestDiskImage};
+use crate::disk::{TAPE, TestDisk, TestImage};
 
 #[derive(Clone, Debug)]
 enum TapeAction {
@@ -69,7 +69,7 @@ proptest! {
         actions in prop::collection::vec(action(), 0..60),
         tail_limit in 0..2_000usize,
     ) {
-        let mut disk = TestDisk::with_image(TestDiskImage::default());
+        let mut disk = TestDisk::with_image(TestImage::default());
         let mut tape = Tape::open(TAPE, &disk.recover(), tail_limit);
         let (mut reference, mut durable) = (ReferenceTape::default(), ReferenceTape::default());
         let (mut unnoticed, mut is_clean) = (None, true);

@@ -246,11 +246,7 @@ impl Gateway {
     /// Returns whether the task must now wait for credit. It pays once, and again if it turns out
     /// to be heavier. After a wait it starts from the beginning, so the caller drops what it has
     /// fetched.
-    pub(super) fn queue_for_credit(
-        &mut self,
-        now: Instant,
-        task: &mut Task,
-    ) -> Result<bool, Error> {
+    pub(super) fn await_credit(&mut self, now: Instant, task: &mut Task) -> Result<bool, Error> {
         let is_unpaid =
             |cost: &AdmissionCost| task.admitted.is_none_or(|paid| paid.queue < cost.queue);
         let Some(cost) = AdmissionCost::of(task).filter(is_unpaid) else { return Ok(false) };

@@ -196,12 +196,10 @@ mod tests {
             file.nodes.push(NodeConfig { name, roles, region, ..NodeConfig::default() });
         }
         let cluster = Cluster::new(file).unwrap();
-        let machines_asked = |gateway| {
+        let machines_asked = |gateway| -> BTreeSet<_> {
             let mut copies = CopySelector::new(&cluster, Region(0), gateway);
             let first = |shard| copies.choose(Instant::ZERO, (StoreKind::Kv, shard), drop);
-            BTreeSet::from_iter(
-                cluster.shards(StoreKind::Kv).map(first).filter_map(|it| cluster.host(it)),
-            )
+            cluster.shards(StoreKind::Kv).map(first).filter_map(|it| cluster.host(it)).collect()
         };
         assert_eq!([2, 5].map(machines_asked), [[3, 5, 7, 9], [4, 6, 8, 10]].map(BTreeSet::from));
     }

@@ -6,7 +6,8 @@
 
 use meridian_model::api::Error;
 use meridian_model::{Cluster, Instant, Lane, Stripe};
-use meridian_protocol::{DiskPressure, RegionMetadata};
+use meridian_protocol::DiskPressure::{self, Normal};
+use meridian_protocol::RegionMetadata;
 
 use super::unavailable;
 use super::view::REGION_METADATA_LIFE;
@@ -26,17 +27,9 @@ impl DiskPressureView {
         Self(vec![HubDiskReport::default(); cluster.lanes().len()])
     }
 
-    pub(super) fn on_region_metadata(
-        &mut self,
-        now: Instant,
-        lane: Lane,
-        metadata: &RegionMetadata,
-    ) {
-        self.0[lane.index()] = HubDiskReport {
-            heard: now,
-            hub: metadata.disk_pressure,
-            stripes: metadata.stripe_disk_pressure.clone(),
-        };
+    pub(super) fn on_metadata(&mut self, now: Instant, lane: Lane, metadata: &RegionMetadata) {
+        let (hub, stripes) = (metadata.disk_pressure, metadata.stripe_disk_pressure.clone());
+        self.0[lane.index()] = HubDiskReport { heard: now, hub, stripes };
     }
 
     /// For a write to `stripe`, or with `None` for a proposal. Both need the sequencer.
@@ -55,10 +48,8 @@ impl DiskPressureView {
         // All must agree, since one hub may have a stale report from a replica that it cannot hear.
         let is_full = |stripe: Stripe| {
             let mut current = self.0.iter().filter(|report| is_current(report));
-            current.all(|report| {
-                report.stripes.get(stripe.index()).is_some_and(|it| *it != DiskPressure::Normal)
-            })
+            current.all(|it| it.stripes.get(stripe.index()).is_some_and(|it| *it != Normal))
         };
-        sequencer == DiskPressure::Normal && !stripe.is_some_and(is_full)
+        sequencer == Normal && !stripe.is_some_and(is_full)
     }
 }

@@ -49,7 +49,7 @@ use self::disk_pressure::DiskPressureView;
 use self::fair_queue::FlowId;
 use self::queries::QueryRouter;
 pub use self::slots::SLOTS_BYTES;
-use self::submitter::{Logged, SubmitResult, Submitter};
+use self::submitter::{LogResult, Logged, Submitter};
 use self::turns::{TurnClient, TurnState, TurnWait};
 use self::view::RegionState;
 use self::watchdog::{PROBE, Watchdog, is_decision, is_failure};
@@ -367,9 +367,7 @@ impl Gateway {
                 for (id, answer) in answers {
                     let result = self.queries.answered(now, self.view.head(), from, id, answer);
                     if let Some((task, answer)) = result {
-                        self.resume(now, task, |gateway, task| {
-                            gateway.on_answer(now, task, id, answer)
-                        });
+                        self.resume(now, task, |it, task| it.on_answer(now, task, id, answer));
                     }
                 }
             }
@@ -390,8 +388,8 @@ impl Gateway {
             }
             (Peer::Hub { lane, .. }, Message::RegionMetadata(metadata)) => {
                 self.enter(now, metadata.epoch);
-                self.disk_pressure.on_region_metadata(now, lane, &metadata);
-                if self.view.on_region_metadata(now, lane, metadata) {
+                self.disk_pressure.on_metadata(now, lane, &metadata);
+                if self.view.on_metadata(now, lane, metadata) {
                     self.next_sweep = now;
                     self.submitter.recheck_leaders(now);
                 }
@@ -405,7 +403,7 @@ impl Gateway {
                     self.watchdog.on_decided(now, None);
                 }
                 for (id, verdict) in verdicts {
-                    self.on_log_answer(now, id, verdict.map(Logged::Certified));
+                    self.on_reply(now, id, verdict.map(Logged::Certified));
                 }
             }
             (Peer::Hub { .. }, Message::HotFields(fields)) => self.turns.on_hot(now, fields),
@@ -414,20 +412,18 @@ impl Gateway {
             }
             (Peer::Hub { .. }, Message::BarrierPassed(ids, block)) => {
                 for id in ids {
-                    self.on_log_answer(now, id, Ok(Logged::Passed(block)));
+                    self.on_reply(now, id, Ok(Logged::Passed(block)));
                 }
             }
             (Peer::Hub { .. }, Message::Refused(ids, denial)) => {
-                for id in ids {
-                    self.on_log_answer(now, id, Err(denial));
-                }
+                ids.into_iter().for_each(|id| self.on_reply(now, id, Err(denial)));
             }
             (Peer::Stripe { stripe, .. }, Message::Appended(answers)) => {
                 if answers.iter().any(|answer| answer.result.is_ok()) {
                     self.watchdog.on_decided(now, Some(stripe));
                 }
                 for AppendResult { correlation_id: id, result } in answers {
-                    self.on_log_answer(now, id, result.map(Logged::Written));
+                    self.on_reply(now, id, result.map(Logged::Written));
                 }
             }
             _ => {}
@@ -443,23 +439,16 @@ impl Gateway {
         }
     }
 
-    fn on_log_answer(
-        &mut self,
-        now: Instant,
-        id: CorrelationId,
-        answer: Result<Logged, DenialReason>,
-    ) {
+    fn on_reply(&mut self, now: Instant, id: CorrelationId, answer: Result<Logged, DenialReason>) {
         if let Some((task, result)) = self.submitter.answered(now, id, answer) {
             self.on_logged(now, task, result);
         }
     }
 
-    fn on_logged(&mut self, now: Instant, task: TaskId, result: SubmitResult) {
+    fn on_logged(&mut self, now: Instant, task: TaskId, result: LogResult) {
         match (task, result) {
             (PROBE, Ok(Logged::Passed(block))) => self.on_probe_sealed(block),
-            (_, result) => {
-                self.resume(now, task, |gateway, task| gateway.conclude(now, task, result))
-            }
+            (_, result) => self.resume(now, task, |it, task| it.conclude(now, task, result)),
         }
     }
 
@@ -517,7 +506,7 @@ impl Gateway {
         for (task, result) in self.submitter.sweep(now, &self.view) {
             self.on_logged(now, task, result);
         }
-        self.queries.sweep(now, self.view.head(), self.view.health());
+        self.queries.sweep(now, self.view.head(), self.view.health);
     }
 }
 
@@ -541,19 +530,16 @@ impl Role for Gateway {
     }
 
     fn status(&self, now: Instant) -> Status {
-        let (health, head) = (self.view.health(), self.view.head());
-        let (waiting, queue) = (self.tasks.len() as u64, self.queue());
-        let (undecided, hedges) = (self.undecided(now), self.queries.hedges.count);
         let [admitting, queued] = self.admission.waiting();
         Status::Gateway(GatewayStatus {
-            health,
-            head,
-            waiting,
+            health: self.view.health,
+            head: self.view.head(),
+            waiting: self.tasks.len() as u64,
             queued,
             admitting,
-            queue,
-            undecided,
-            hedges,
+            queue: self.queue(),
+            undecided: self.undecided(now),
+            hedges: self.queries.hedges.count,
         })
     }
 }

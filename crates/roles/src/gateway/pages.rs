@@ -40,11 +40,9 @@ impl PageCursor {
             }
             page => page.ok(),
         };
-        let page =
-            page.filter(|it: &Self| (it.cluster, it.question) == (cluster, query_hash(call)));
-        let page = page.ok_or_else(|| {
-            Error::invalid("the page token is malformed, or is for another query")
-        })?;
+        let is_ours = |it: &Self| (it.cluster, it.question) == (cluster, query_hash(call));
+        let why = "the page token is malformed, or is for another query";
+        let page = page.filter(is_ours).ok_or_else(|| Error::invalid(why))?;
         if !page.meets(snapshot_of(call)) {
             return Err(Error::invalid(format!(
                 "the page token is for position {}, and the request asks for another snapshot",
@@ -55,12 +53,7 @@ impl PageCursor {
     }
 
     /// For the pages that follow the answer to `call`, which is at `at`. They start at `after`.
-    pub(crate) fn following(
-        call: &Call,
-        cluster: ClusterId,
-        at: Position,
-        after: ResumePoint,
-    ) -> Self {
+    pub(crate) fn next(call: &Call, cluster: ClusterId, at: Position, after: ResumePoint) -> Self {
         let was_latest = match Self::asked_for(call, cluster) {
             Ok(Some(page)) => page.was_latest,
             _ => snapshot_of(call) == At::Latest,

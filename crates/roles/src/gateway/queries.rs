@@ -56,6 +56,8 @@ enum QueryPhase {
     Asked,
 }
 
+type QueryOutbox = BTreeMap<Peer, Vec<QueryRequest>>;
+
 pub(super) struct QueryRouter {
     home: Region,
     pub(super) copies: CopySelector,
@@ -63,7 +65,7 @@ pub(super) struct QueryRouter {
     next_id: CorrelationId,
     pending: BTreeMap<CorrelationId, PendingQuery>,
     slots: QuerySlots,
-    outbox: BTreeMap<Peer, Vec<QueryRequest>>,
+    outbox: QueryOutbox,
     cancelled: BTreeMap<Peer, Vec<CorrelationId>>,
 }
 
@@ -303,13 +305,7 @@ impl PendingQuery {
         slots.join(now, self.request.budget, self.request.correlation_id);
     }
 
-    fn ask(
-        &mut self,
-        now: Instant,
-        copy: Peer,
-        home: Region,
-        outbox: &mut BTreeMap<Peer, Vec<QueryRequest>>,
-    ) {
+    fn ask(&mut self, now: Instant, copy: Peer, home: Region, outbox: &mut QueryOutbox) {
         let timeout = Duration::from_millis(match self.request.query {
             _ if self.request.budget > QueryBudget::Light => BUSY_TIMEOUT.as_millis() as u64,
             Query::Get(_) => 50,

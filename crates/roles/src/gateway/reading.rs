@@ -39,14 +39,14 @@ pub(super) enum ReadPlan {
 
 pub(super) type ShardParts = SmallVec<[(QueryTarget, Query); 1]>;
 
-pub(super) fn plan_get(
-    cluster: &Cluster,
-    kind: StoreKind,
-    entities: &[(Key, Selection)],
-) -> (ReadPlan, ShardParts) {
+pub(super) type Planned = (ReadPlan, ShardParts);
+/// One for each part.
+type Gathered = Vec<QueryAnswer>;
+
+pub(super) fn plan_get(cluster: &Cluster, kind: StoreKind, keys: &[(Key, Selection)]) -> Planned {
     let mut shards = SmallVec::<[(Shard, Vec<(Key, Selection)>); 4]>::new();
-    let mut parts = SmallVec::with_capacity(entities.len());
-    for entity in entities {
+    let mut parts = SmallVec::with_capacity(keys.len());
+    for entity in keys {
         let shard = cluster.shard_of(kind, &entity.0);
         let part = shards.iter().position(|(known, _)| *known == shard).unwrap_or_else(|| {
             shards.push((shard, Vec::new()));
@@ -65,7 +65,7 @@ pub(super) fn plan_search(
     search: &Search,
     limit: u32,
     page: Option<PageCursor>,
-) -> (ReadPlan, ShardParts) {
+) -> Planned {
     let (first, resume) = match page.map(|page| page.after) {
         Some(ResumePoint::Hit(shard, ordinal)) => (shard, Some(ordinal)),
         _ => (Shard(0), None),
@@ -84,13 +84,13 @@ pub(super) fn plan_history(
     entity: &Key,
     limit: u32,
     page: Option<PageCursor>,
-) -> (ReadPlan, ShardParts) {
+) -> Planned {
     let after = match page.map(|page| page.after) {
         Some(ResumePoint::Change(position)) => Some(position),
         _ => None,
     };
-    let target =
-        QueryTarget::AnyCopy(StoreKind::Archive, cluster.shard_of(StoreKind::Archive, entity));
+    let kind = StoreKind::Archive;
+    let target = QueryTarget::AnyCopy(kind, cluster.shard_of(kind, entity));
     (ReadPlan::Whole, smallvec![(target, Query::History { entity: entity.clone(), after, limit })])
 }
 
@@ -100,16 +100,14 @@ pub(super) fn plan_filtered(
     kind: StoreKind,
     filter: &KeyFilter,
     query: &Query,
-) -> (ReadPlan, ShardParts) {
+) -> Planned {
     let is_concerned = |shard: &Shard| match &filter.entity {
         Some(entity) => cluster.shard_of(kind, entity) == *shard,
         None => cluster.shard_buckets(kind, *shard).overlaps(filter.buckets),
     };
     let shards = cluster.shards(kind).filter(is_concerned);
-    (
-        ReadPlan::Whole,
-        shards.map(|shard| (QueryTarget::AnyCopy(kind, shard), query.clone())).collect(),
-    )
+    let part = |shard| (QueryTarget::AnyCopy(kind, shard), query.clone());
+    (ReadPlan::Whole, shards.map(part).collect())
 }
 
 /// The page is made from those of all the shards, so each is asked only for its share.
@@ -118,7 +116,7 @@ pub(super) fn plan_events(
     filter: &KeyFilter,
     after: Position,
     limit: u32,
-) -> (ReadPlan, ShardParts) {
+) -> Planned {
     let query = |limit| Query::Events { filter: filter.clone(), after, limit };
     let (plan, mut parts) = plan_filtered(cluster, StoreKind::Stream, filter, &query(limit));
     let share = limit.div_ceil(parts.len().clamp(1, MAX_PARTS) as u32);
@@ -126,17 +124,13 @@ pub(super) fn plan_events(
     (plan, parts)
 }
 
-pub(super) fn plan_verify(
-    cluster: &Cluster,
-    verify_id: VerifyId,
-    changes_after: Position,
-) -> (ReadPlan, ShardParts) {
+pub(super) fn plan_verify(cluster: &Cluster, id: VerifyId, changes_after: Position) -> Planned {
     let copies: Vec<Peer> =
         cluster.peers().filter(|peer| matches!(peer, Peer::Store { .. })).collect();
     let part =
-        |copy: &Peer| (QueryTarget::Exactly(*copy), Query::Digest { verify_id, changes_after });
+        |copy: &Peer| (QueryTarget::Exactly(*copy), Query::Digest { verify_id: id, changes_after });
     let parts = copies.iter().map(part).collect();
-    (ReadPlan::Verify { copies, verify_id, changes_after }, parts)
+    (ReadPlan::Verify { copies, verify_id: id, changes_after }, parts)
 }
 
 /// No correct store gives the wrong kind of answer, but a peer must not be able to crash a gateway.
@@ -147,7 +141,7 @@ fn mismatch() -> Error {
 /// The entities in the order asked, and the position after which all their removals are known.
 pub(super) fn entities(
     parts: &[u16],
-    answers: Vec<QueryAnswer>,
+    answers: Gathered,
 ) -> Result<(Vec<EntityState>, Position), Error> {
     let (mut shards, mut known_after) = (SmallVec::<[_; 4]>::new(), Position::ZERO);
     for answer in answers {
@@ -165,7 +159,7 @@ pub(super) fn entities(
 pub(super) fn hits(
     first: Shard,
     limit: u32,
-    answers: Vec<QueryAnswer>,
+    answers: Gathered,
 ) -> Result<(Vec<Key>, Option<ResumePoint>), Error> {
     let (mut keys, mut last) = (Vec::new(), None);
     for (shard, answer) in (first.0..).map(Shard).zip(answers) {
@@ -186,7 +180,7 @@ pub(super) fn hits(
 
 pub(super) fn history(
     position: Position,
-    answers: Vec<QueryAnswer>,
+    answers: Gathered,
     page: impl Fn(ResumePoint) -> PageCursor,
 ) -> Result<Reply, Error> {
     let Some(QueryAnswer::History { changes, more }) = answers.into_iter().next() else {
@@ -198,11 +192,7 @@ pub(super) fn history(
 }
 
 /// The keys are complete only up to the first one at which some shard stopped short.
-pub(super) fn scan(
-    position: Position,
-    limit: u32,
-    answers: Vec<QueryAnswer>,
-) -> Result<Reply, Error> {
+pub(super) fn scan(position: Position, limit: u32, answers: Gathered) -> Result<Reply, Error> {
     let (mut all, mut complete_through) = (Vec::new(), None::<(Key, bool)>);
     for answer in answers {
         let QueryAnswer::Scanned { entities, more, partial } = answer else {
@@ -231,10 +221,7 @@ fn fitting(limit: u32, sizes: impl Iterator<Item = usize>) -> usize {
 }
 
 /// Goes only as far as every shard has, so that a transaction's writes come in one entry.
-pub(super) fn events(
-    limit: u32,
-    answers: Vec<QueryAnswer>,
-) -> Result<(Vec<Entry>, Position), Error> {
+pub(super) fn events(limit: u32, answers: Gathered) -> Result<(Vec<Entry>, Position), Error> {
     let (mut parts, mut through) = (Vec::new(), Position(u64::MAX));
     for answer in answers {
         let QueryAnswer::Events { entries, through: reached } = answer else {
@@ -271,10 +258,7 @@ pub(super) fn still_digesting(answers: &[QueryAnswer]) -> Option<u8> {
 }
 
 /// Where one shard has fewer copies than another, its last copy stands in for the missing ones.
-pub(super) fn digests(
-    copies: &[Peer],
-    answers: Vec<QueryAnswer>,
-) -> Result<Vec<CopyDigest>, Error> {
+pub(super) fn digests(copies: &[Peer], answers: Gathered) -> Result<Vec<CopyDigest>, Error> {
     let mut stores: BTreeMap<_, BTreeMap<Shard, Vec<Digest>>> = BTreeMap::new();
     for (copy, answer) in copies.iter().zip(answers) {
         let (Peer::Store { region, kind, shard, .. }, QueryAnswer::Digest(digest)) =

@@ -39,16 +39,10 @@ impl LeaderRoutes {
     }
 
     /// Call it every heartbeat for each present leader, with whether it has kept a request waiting.
-    pub(super) fn maintain(
-        &mut self,
-        now: Instant,
-        leader: Peer,
-        is_late: bool,
-        out: &mut Vec<Effect>,
-    ) {
+    pub(super) fn tick(&mut self, now: Instant, leader: Peer, late: bool, out: &mut Vec<Effect>) {
         let route = self.routes.entry(leader).or_default();
         // A detour is dropped as soon as the direct route works again.
-        if now < route.trusted_until || !(is_late || route.via.is_some()) {
+        if now < route.trusted_until || !(late || route.via.is_some()) {
             route.probing_since = None;
             return;
         }
@@ -67,11 +61,8 @@ impl LeaderRoutes {
         (leader, via): (Peer, Option<Lane>),
         sent: Instant,
     ) -> bool {
-        let route = self.routes.get_mut(&leader);
-        let Some(route) = route.filter(|route| route.probing_since.is_some_and(|it| it <= sent))
-        else {
-            return false;
-        };
+        let is_asked = |it: &&mut LeaderRoute| it.probing_since.is_some_and(|since| since <= sent);
+        let Some(route) = self.routes.get_mut(&leader).filter(is_asked) else { return false };
         let has_changed = route.via != via;
         *route = LeaderRoute { via, probing_since: None, trusted_until: now + TRUSTED_FOR };
         has_changed

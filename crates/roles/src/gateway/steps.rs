@@ -10,8 +10,9 @@ use smallvec::SmallVec;
 
 use super::pages::{PageCursor, ResumePoint};
 use super::queries::first_budget;
-use super::reading::{self, ReadPlan, ShardParts};
-use super::submitter::{self, Logged, Payload, SubmitResult};
+use super::reading::{self, Planned, ReadPlan, ShardParts};
+use super::submitter::Logged::{Certified, OverBudget, Passed, Written};
+use super::submitter::{self, LogResult, Payload};
 use super::view::refusal;
 use super::{Freshness, Gateway, PendingRead, Task, TaskResult, TaskStage, pre_read, unavailable};
 
@@ -36,10 +37,8 @@ impl Gateway {
         };
         // No store here will reach such a bookmark, and its caller had better try another region.
         let reads_at_bookmark = !is_write && !matches!(at, At::Exactly(_));
-        if reads_at_bookmark
-            && known > self.view.head()
-            && self.view.health() == RegionHealth::CutOff
-        {
+        let is_cut_off = self.view.health == RegionHealth::CutOff;
+        if reads_at_bookmark && known > self.view.head() && is_cut_off {
             return Err(refusal(RegionHealth::CutOff));
         }
         // A position that the gateway has not heard of may be new, or may not exist. A barrier
@@ -93,7 +92,7 @@ impl Gateway {
     /// Asks the stores at `at`, or goes straight to the log.
     fn proceed(&mut self, now: Instant, task: &mut Task, at: Position) -> TaskResult {
         task.proceeded = now;
-        if self.request_turn(now, task) || self.queue_for_credit(now, task)? {
+        if self.request_turn(now, task) || self.await_credit(now, task)? {
             return Ok(None);
         }
         let cluster = &*self.cluster;
@@ -170,22 +169,15 @@ impl Gateway {
         Some(recent.max(task.bookmark.position).max(least.unwrap_or_default()))
     }
 
-    fn ask(
-        &mut self,
-        now: Instant,
-        task: &mut Task,
-        at: Position,
-        (plan, parts): (ReadPlan, ShardParts),
-    ) -> TaskResult {
+    fn ask(&mut self, now: Instant, task: &mut Task, at: Position, planned: Planned) -> TaskResult {
+        let (plan, parts) = planned;
         if parts.is_empty() {
             return Err(Error::invalid("the page token is for a shard that does not exist"));
         }
         self.abandon(task);
         // The initial state is complete only once a store has passed any import, at position 1.
         let once = at.max(self.view.head().min(Position(1)));
-        if parts.iter().any(|(_, query)| first_budget(query) > QueryBudget::Light) {
-            task.is_slow = true;
-        }
+        task.is_slow |= parts.iter().any(|(_, query)| first_budget(query) > QueryBudget::Light);
         let owner = (task.id, task.deadline);
         let positions = (at, once, self.view.head());
         let start = |(target, query)| self.queries.start(now, owner, target, positions, query);
@@ -280,7 +272,7 @@ impl Gateway {
         plan: ReadPlan,
         answers: Vec<QueryAnswer>,
     ) -> TaskResult {
-        let page = |call, after| PageCursor::following(call, self.cluster.id(), at, after);
+        let page = |call, after| PageCursor::next(call, self.cluster.id(), at, after);
         let reply = match (&mut task.call, plan) {
             (Call::Transact { transaction, .. }, ReadPlan::Get { parts, .. }) => {
                 let (found, removals_after) = reading::entities(&parts, answers)?;
@@ -328,7 +320,7 @@ impl Gateway {
         if let (Call::Transact { transaction, .. }, Some(pre_read)) = (&task.call, &pre_read) {
             task.cost = Proposal::budget_for(self.cluster.attributes(), transaction, Some(pre_read))
                 as usize;
-            if self.queue_for_credit(now, task)? {
+            if self.await_credit(now, task)? {
                 return Ok(None);
             }
         }
@@ -386,32 +378,29 @@ impl Gateway {
         &mut self,
         now: Instant,
         task: &mut Task,
-        result: SubmitResult,
+        result: LogResult,
     ) -> TaskResult {
         let (position, reply) = match (result?, &task.call) {
-            (Logged::Passed(block), _) if matches!(task.stage, TaskStage::Waiting(_)) => {
+            (Passed(block), _) if matches!(task.stage, TaskStage::Waiting(_)) => {
                 self.abandon(task);
                 task.bookmark.cover(block);
                 task.stage = TaskStage::Waiting(Freshness::Known);
                 return self.start(now, task);
             }
-            (
-                Logged::Written(WriteAck::Regional(block)),
-                Call::Write { ack: Ack::Regional, .. },
-            ) => {
+            (Written(WriteAck::Regional(block)), Call::Write { ack: Ack::Regional, .. }) => {
                 task.bookmark.cover(block);
                 return Ok(Some(Reply::Write { position: None }));
             }
-            (Logged::Written(WriteAck::Global(position)), Call::Write { ack, .. }) => {
+            (Written(WriteAck::Global(position)), Call::Write { ack, .. }) => {
                 (position, Reply::Write { position: (*ack == Ack::Global).then_some(position) })
             }
-            (Logged::Certified(Outcome::Committed { position }), Call::Import { .. }) => {
+            (Certified(Outcome::Committed { position }), Call::Import { .. }) => {
                 (position, Reply::Import { position })
             }
-            (Logged::Certified(outcome), Call::Transact { .. }) => {
+            (Certified(outcome), Call::Transact { .. }) => {
                 (outcome.position(), Reply::Transact(outcome))
             }
-            (Logged::OverBudget, _) => {
+            (OverBudget, _) => {
                 task.is_slow = true;
                 return Ok(None);
             }
@@ -425,7 +414,7 @@ impl Gateway {
     pub(super) fn time_out(&mut self, now: Instant, task: &mut Task) -> TaskResult {
         let known = self.view.head().max(task.bookmark.position);
         match (&task.stage, &task.call) {
-            (TaskStage::Logging(id), _) => Err(self.submitter.overdue(*id, self.view.health())),
+            (TaskStage::Logging(id), _) => Err(self.submitter.overdue(*id, self.view.health)),
             (TaskStage::Waiting(_), Call::Events { after: Some(after), .. }) if *after <= known => {
                 Ok(Some(no_events(task, *after)))
             }

@@ -63,7 +63,7 @@ pub(super) enum Logged {
     OverBudget,
 }
 
-pub(super) type SubmitResult = Result<Logged, Error>;
+pub(super) type LogResult = Result<Logged, Error>;
 
 struct PendingSubmit {
     task: TaskId,
@@ -121,14 +121,9 @@ pub(super) struct Submitter {
 }
 
 impl Submitter {
-    pub(super) fn new(
-        cluster: &Cluster,
-        region: Region,
-        gateway: u16,
-        first: CorrelationId,
-    ) -> Self {
+    pub(super) fn new(cluster: &Cluster, home: Region, gateway: u16, first: CorrelationId) -> Self {
         Self {
-            region,
+            region: home,
             gateway,
             alias: format!("{}{:x}", RequestId::GATEWAY_PREFIX, first.0).into(),
             next_id: first,
@@ -207,7 +202,7 @@ impl Submitter {
         now: Instant,
         id: CorrelationId,
         result: Result<Logged, DenialReason>,
-    ) -> Option<(TaskId, SubmitResult)> {
+    ) -> Option<(TaskId, LogResult)> {
         let pending = self.pending.get_mut(&id)?;
         let wait = match result {
             Ok(logged) => return Some((pending.task, Ok(logged))),
@@ -241,19 +236,14 @@ impl Submitter {
     }
 
     /// Looks for a better route to the leaders that have kept requests waiting.
-    pub(super) fn heartbeat(
-        &mut self,
-        now: Instant,
-        view: &RegionState,
-        effects: &mut Vec<Effect>,
-    ) {
+    pub(super) fn heartbeat(&mut self, now: Instant, view: &RegionState, out: &mut Vec<Effect>) {
         let old = self.pending.values().take_while(|it| now - it.started >= SUSPECT_AFTER);
         let late: BTreeSet<Option<Stripe>> = old.map(PendingSubmit::stripe).collect();
         let stripes = (0..self.stripes).map(|stripe| Some(Stripe(stripe)));
         for group in stripes.chain([None]) {
             if let Some(leader) = view.leader(group) {
                 let leader = replica(self.region, group, leader);
-                self.routes.maintain(now, leader, late.contains(&group), effects);
+                self.routes.tick(now, leader, late.contains(&group), out);
             }
         }
     }
@@ -273,19 +263,15 @@ impl Submitter {
 
     /// Resends what is due, and gives up on what a cut-off region cannot finish, so that its
     /// caller can try another.
-    pub(super) fn sweep(
-        &mut self,
-        now: Instant,
-        view: &RegionState,
-    ) -> Vec<(TaskId, SubmitResult)> {
+    pub(super) fn sweep(&mut self, now: Instant, view: &RegionState) -> Vec<(TaskId, LogResult)> {
         let mut results = Vec::new();
-        if now < self.first_resend && view.health() != RegionHealth::CutOff {
+        if now < self.first_resend && view.health != RegionHealth::CutOff {
             return results;
         }
         self.first_resend = Instant::NEVER;
         for (&id, pending) in &mut self.pending {
             let is_regional = matches!(pending.payload, Payload::Write(_, Ack::Regional, _));
-            if view.health() == RegionHealth::CutOff && !is_regional {
+            if view.health == RegionHealth::CutOff && !is_regional {
                 results.push((pending.task, Err(pending.giving_up(refusal(RegionHealth::CutOff)))));
             } else if now >= pending.resend_at || pending.leader != view.leader(pending.stripe()) {
                 self.outbox.send(now, self.region, id, pending, view);
@@ -341,7 +327,7 @@ impl SubmitOutbox {
         pending.unanswered += 1;
         let commit = match pending.payload {
             Payload::Write(_, Ack::Regional, _) | Payload::Barrier => Duration::ZERO,
-            _ => RESEND_ROUND_TRIPS * view.round_trip(),
+            _ => RESEND_ROUND_TRIPS * view.round_trip,
         };
         pending.resend_at = now + commit.max(RESEND * pending.unanswered);
         let submission = match &pending.payload {

@@ -27,9 +27,8 @@ const QUEUE_LIMIT: Duration = Duration::from_secs(4);
 const REFUSAL_DELAY: Duration = Duration::from_millis(100);
 
 /// How far a transaction has come with its turn.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub(super) enum TurnState {
-    #[default]
     NotRequested,
     /// It is submitted and answered like any other.
     Free,
@@ -39,7 +38,7 @@ pub(super) enum TurnState {
 
 impl TurnState {
     pub(super) fn turn_claim(self) -> Option<TurnClaim> {
-        if let Self::Claiming(turn_claim) = self { Some(turn_claim) } else { None }
+        if let Self::Claiming(claim) = self { Some(claim) } else { None }
     }
 }
 
@@ -97,7 +96,7 @@ impl TurnClient {
         if now - self.heard >= REGION_METADATA_LIFE {
             return None;
         }
-        let written = self.hot_writes(transaction);
+        let written = self.written(&transaction.writes);
         let contested = transaction.reads.iter().filter_map(|read| {
             let names = written.get(&read.entity)?;
             let first = match &read.attributes {
@@ -110,12 +109,9 @@ impl TurnClient {
     }
 
     /// The hot attributes that a transaction writes by name, or by removing their entity.
-    fn hot_writes<'a>(
-        &'a self,
-        transaction: &'a Transaction,
-    ) -> BTreeMap<&'a Key, BTreeSet<&'a Name>> {
+    fn written<'a>(&'a self, writes: &'a [WriteIntent]) -> BTreeMap<&'a Key, BTreeSet<&'a Name>> {
         let mut written = BTreeMap::<_, BTreeSet<_>>::new();
-        for WriteIntent { target, remove, edits } in &transaction.writes {
+        for WriteIntent { target, remove, edits } in writes {
             let WriteTarget::Key(entity) = target else { continue };
             let Some(hot) = self.hot.get(entity) else { continue };
             let names = written.entry(entity).or_default();
@@ -149,19 +145,16 @@ impl Gateway {
 
     /// Returns the reply, unless it is a rejection that must wait for its caller's turn.
     pub(super) fn hold(&mut self, now: Instant, task: &mut Task, reply: Reply) -> Option<Reply> {
-        match (&task.stage, task.turn_state, reply) {
-            (
-                &TaskStage::Logging(id),
-                TurnState::Claiming(turn_claim),
-                Reply::Transact(rejection @ Outcome::Rejected { .. }),
-            ) => {
-                if self.charge(task, &rejection).is_err() {
-                    return Some(Reply::Transact(rejection));
-                }
-                self.pause(task, id, now + turn_claim.timeout(), Some(Ok(rejection)));
+        let (&TaskStage::Logging(id), Some(claim)) = (&task.stage, task.turn_state.turn_claim())
+        else {
+            return Some(reply);
+        };
+        match reply {
+            Reply::Transact(it @ Outcome::Rejected { .. }) if self.charge(task, &it).is_ok() => {
+                self.pause(task, id, now + claim.timeout(), Some(Ok(it)));
                 None
             }
-            (.., reply) => Some(reply),
+            reply => Some(reply),
         }
     }
 

@@ -39,11 +39,11 @@ pub(super) struct RegionState {
     trail: VecDeque<(Instant, Position)>,
     /// The latest position given to any caller.
     acked: Position,
-    health: RegionHealth,
+    pub(super) health: RegionHealth,
     hubs: Vec<Option<HubReport>>,
     /// Some hub has said that its position is not an old one.
     has_snapshot: bool,
-    round_trip: Duration,
+    pub(super) round_trip: Duration,
     /// See [`CertifierProgress::queue`]. Any hub's will do.
     pub(super) queue: Duration,
     sequencer: Option<LeaderHint>,
@@ -86,14 +86,6 @@ impl RegionState {
         self.progress.0.fresh_from
     }
 
-    pub(super) fn health(&self) -> RegionHealth {
-        self.health
-    }
-
-    pub(super) fn round_trip(&self) -> Duration {
-        self.round_trip
-    }
-
     pub(super) fn leader(&self, stripe: Option<Stripe>) -> Option<LeaderHint> {
         stripe.map_or(self.sequencer, |stripe| self.stripes[stripe.index()])
     }
@@ -130,26 +122,21 @@ impl RegionState {
     }
 
     /// Returns whether a leader has changed.
-    pub(super) fn on_region_metadata(
-        &mut self,
-        now: Instant,
-        lane: Lane,
-        metadata: RegionMetadata,
-    ) -> bool {
+    pub(super) fn on_metadata(&mut self, now: Instant, lane: Lane, latest: RegionMetadata) -> bool {
         let (RegionMetadata { revision, health, .. }, last) =
-            (&metadata, &mut self.hubs[lane.index()]);
+            (&latest, &mut self.hubs[lane.index()]);
         if last.is_some_and(|last| last.revision.0 == revision.0 && last.revision.1 > revision.1) {
             return false;
         }
-        let round_trip = metadata.round_trip.min(Duration::from_secs(10));
+        let round_trip = latest.round_trip.min(Duration::from_secs(10));
         *last = Some(HubReport { revision: *revision, health: *health, round_trip, heard: now });
-        let known = self.stripes.iter_mut().zip(metadata.stripes);
+        let known = self.stripes.iter_mut().zip(latest.stripes);
         let mut changed = false;
-        for (known, claimed) in known.chain([(&mut self.sequencer, metadata.sequencer)]) {
+        for (known, claimed) in known.chain([(&mut self.sequencer, latest.sequencer)]) {
             changed |= claimed > *known;
             *known = claimed.max(*known);
         }
-        if metadata.health < self.health {
+        if latest.health < self.health {
             self.check_health(now);
         }
         changed

@@ -155,21 +155,20 @@ impl Gateway {
     /// Call it at each heartbeat.
     pub(super) fn watch(&mut self, now: Instant) {
         for kind in kinds(&self.cluster) {
-            let failures = self.watchdog.records[index(kind)]
-                .failures
-                .filter(|it| it.conditions == self.conditions(kind) && now - it.until < REMEMBERED);
-            self.watchdog.records[index(kind)].failures = failures;
+            let conditions = self.conditions(kind);
+            let failures = &mut self.watchdog.records[index(kind)].failures;
+            failures.take_if(|it| it.conditions != conditions || now - it.until >= REMEMBERED);
         }
         self.advance_probe(now);
     }
 
     fn conditions(&self, kind: Option<Stripe>) -> ObservedConditions {
-        let (health, leader) = (self.view.health(), self.view.leader(kind));
+        let (health, leader) = (self.view.health, self.view.leader(kind));
         ObservedConditions { health, leader, has_room: self.disk_pressure.have_room(kind) }
     }
 
     fn advance_probe(&mut self, now: Instant) {
-        let is_open = self.view.health() == RegionHealth::Open;
+        let is_open = self.view.health == RegionHealth::Open;
         let Watchdog { records, probe, probed } = &mut self.watchdog;
         let Some((due, stage)) = probe else { return };
         let is_over = records[0].decided > *due

@@ -70,6 +70,15 @@ impl PendingCertification {
     }
 }
 
+/// What the rest of the hub holds, that certifying needs.
+#[derive(Clone, Copy)]
+pub(super) struct FoldInputs<'a> {
+    pub folds: &'a RaftGroup,
+    /// For each region.
+    pub blocks: &'a [CommittedTape<'a>],
+    pub lane: &'a LaneView,
+}
+
 pub(super) struct CertifierDriver {
     cluster: Arc<Cluster>,
     window_size: WindowSize,
@@ -80,10 +89,10 @@ pub(super) struct CertifierDriver {
     window: ConflictWindow,
     filter: WriteFilter,
     /// Of the last verdict batch.
-    layout: FoldLayout,
+    pub(super) layout: FoldLayout,
     horizon: Watermark,
     /// The folds after the last verdict batch.
-    certifications: VecDeque<PendingCertification>,
+    pending: VecDeque<PendingCertification>,
     /// Verdict batches copied from other certifiers, which follow the last one on the tape.
     copies: VecDeque<Bytes>,
     copied_this_tick: usize,
@@ -105,6 +114,7 @@ impl CertifierDriver {
     ) -> Self {
         let source = |hub: Peer| TapeSource::ranked(hub, u8::from(hub.region() != me.region()));
         let sources = hubs(&cluster).filter(|hub| *hub != me).map(source);
+        let taken = vec![0; start.len()];
         let mut driver = Self {
             window_size: budget.window_size,
             tape: Tape::open(TapeId::VerdictBatches, disk, budget.tail_bytes),
@@ -113,13 +123,9 @@ impl CertifierDriver {
             core: Certifier::default(),
             window: ConflictWindow::new(budget.window_size),
             filter: WriteFilter::new(cluster.stripes().len()),
-            layout: FoldLayout {
-                taken: vec![0; start.len()],
-                folded: start,
-                ..FoldLayout::default()
-            },
+            layout: FoldLayout { taken, folded: start, ..FoldLayout::default() },
             horizon: Watermark::default(),
-            certifications: VecDeque::new(),
+            pending: VecDeque::new(),
             copies: VecDeque::new(),
             copied_this_tick: 0,
             weight_this_tick: 0,
@@ -134,10 +140,6 @@ impl CertifierDriver {
 
     pub(super) fn verdict_batches(&self) -> CommittedTape<'_> {
         self.tape.committed()
-    }
-
-    pub(super) fn layout(&self) -> &FoldLayout {
-        &self.layout
     }
 
     pub(super) fn head(&self) -> Watermark {
@@ -158,12 +160,11 @@ impl CertifierDriver {
             return Instant::ZERO;
         }
         let repeated = self.unanswered().take(REPEATED_CERTIFICATIONS);
-        repeated
-            .filter_map(|at| self.certifications[at].ask_again)
-            .fold(self.publisher.wake_at(), Instant::min)
+        let retries = repeated.filter_map(|at| self.pending[at].ask_again);
+        retries.fold(self.publisher.wake_at(), Instant::min)
     }
 
-    pub(super) fn on_tape_message(
+    pub(super) fn on_tape(
         &mut self,
         now: Instant,
         from: Peer,
@@ -190,11 +191,10 @@ impl CertifierDriver {
     pub(super) fn on_screened(&mut self, stripe: Stripe, response: ScreenResponse) {
         let ScreenResponse { fold, term, results } = response;
         let at = (fold - self.head().fold).checked_sub(1);
-        let found =
-            || self.certifications.iter().map(|it| it.certification.found_bytes()).sum::<usize>();
+        let found = || self.pending.iter().map(|it| it.certification.found_bytes).sum::<usize>();
         let is_empty = results.as_ref().is_none_or(|results| results.last_writes.is_empty());
         let at = at.filter(|at| *at == 0 || is_empty || found() < FOUND_BYTES);
-        let pending = at.and_then(|at| self.certifications.get_mut(at as usize));
+        let pending = at.and_then(|at| self.pending.get_mut(at as usize));
         if let Some((pending, results)) = pending.filter(|it| it.term == term).zip(results) {
             pending.certification.answer(stripe, results);
         }
@@ -202,12 +202,8 @@ impl CertifierDriver {
 
     /// Opens as many certifications as there is room for, unless the next verdict batch can be
     /// copied.
-    pub(super) fn open_certifications(
-        &mut self,
-        folds: &RaftGroup,
-        blocks: &[CommittedTape<'_>],
-        lane: &LaneView,
-    ) {
+    pub(super) fn open_certifications(&mut self, inputs: FoldInputs<'_>) {
+        let FoldInputs { folds, blocks, lane } = inputs;
         let committed = FoldNumber::from(folds.committed().head());
         self.review_certifications(folds, committed);
         if self.next_copy(lane).is_some() {
@@ -215,13 +211,13 @@ impl CertifierDriver {
         }
         // While the folds are behind the verdict batches, the uncommitted ones may be from a lost
         // term.
-        while self.certifications.len() < MAX_CERTIFICATIONS
+        while self.pending.len() < MAX_CERTIFICATIONS
             && !self.is_far_behind()
             && committed >= self.head().fold
         {
-            let fold = self.head().fold + self.certifications.len() as u64 + 1;
+            let fold = self.head().fold + self.pending.len() as u64 + 1;
             let previous =
-                self.certifications.back().map_or(&self.layout, |last| last.certification.layout());
+                self.pending.back().map_or(&self.layout, |last| last.certification.layout());
             let has_room = previous.weight - self.layout.weight < CERTIFICATIONS_WEIGHT;
             let Some((term, next)) = folds.peek_uncommitted(fold).filter(|_| has_room) else {
                 return;
@@ -235,30 +231,28 @@ impl CertifierDriver {
             let certification = Certification::new(proposals, horizon, &self.cluster, &self.filter);
             let (is_committed, ask_again) = (fold <= committed, None);
             let pending = PendingCertification { certification, term, is_committed, ask_again };
-            self.certifications.push_back(pending);
+            self.pending.push_back(pending);
         }
     }
 
     /// Drops the certifications whose folds have been replaced, and notes which are committed.
     fn review_certifications(&mut self, folds: &RaftGroup, committed: FoldNumber) {
         let certified = self.head().fold;
-        while let Some(last) = self.certifications.back().filter(|last| !last.is_committed)
-            && let fold = certified + self.certifications.len() as u64
+        while let Some(last) = self.pending.back().filter(|last| !last.is_committed)
+            && let fold = certified + self.pending.len() as u64
             && folds.peek_uncommitted(fold).is_none_or(|(term, _)| term != last.term)
         {
-            self.certifications.pop_back();
+            self.pending.pop_back();
             self.window.cut_back_to(fold.previous());
         }
-        let now_committed = self.certifications.iter_mut().take((committed - certified) as usize);
+        let now_committed = self.pending.iter_mut().take((committed - certified) as usize);
         now_committed.for_each(|pending| pending.is_committed = true);
     }
 
     /// Adds one verdict batch to the tape, if one can be had.
-    pub(super) fn next_verdict_batch(
+    pub(super) fn next_batch(
         &mut self,
-        folds: &RaftGroup,
-        blocks: &[CommittedTape<'_>],
-        lane: &LaneView,
+        inputs: FoldInputs<'_>,
         disk: &mut DiskQueue,
     ) -> Option<(FoldNumber, VerdictBatch)> {
         if self.tape.is_backed_up() {
@@ -267,7 +261,7 @@ impl CertifierDriver {
         } else if self.weight_this_tick >= TICK_WEIGHT {
             return None;
         }
-        let (batch, record) = self.certify(disk).or_else(|| self.copy(folds, blocks, lane))?;
+        let (batch, record) = self.certify(disk).or_else(|| self.copy(inputs))?;
         self.weight_this_tick += batch.layout.weight.saturating_sub(self.layout.weight);
         self.copies.pop_front();
         self.window.settle(batch.horizon);
@@ -276,14 +270,9 @@ impl CertifierDriver {
         Some((self.head().fold, batch))
     }
 
-    pub(super) fn tick(
-        &mut self,
-        now: Instant,
-        folds: &RaftGroup,
-        lane: &LaneView,
-        effects: &mut Vec<Effect>,
-    ) {
-        let can_certify = self.certifications.front().is_some_and(|next| self.can_certify(next));
+    pub(super) fn tick(&mut self, now: Instant, inputs: FoldInputs<'_>, effects: &mut Vec<Effect>) {
+        let FoldInputs { folds, lane, .. } = inputs;
+        let can_certify = self.pending.front().is_some_and(|next| self.can_certify(next));
         let is_full = std::mem::take(&mut self.weight_this_tick) >= TICK_WEIGHT;
         let has_more =
             std::mem::take(&mut self.copied_this_tick) == COPIES || is_full || can_certify;
@@ -341,24 +330,22 @@ impl CertifierDriver {
     /// Screens keep two windows. Waiting for the horizon to be synced means that a certifier that
     /// crashes comes back less than one window behind them, so they can still answer it.
     fn can_certify(&self, next: &PendingCertification) -> bool {
-        let is_synced = Index::from(next.certification.horizon().fold) <= self.tape.synced();
+        let is_synced = Index::from(next.certification.horizon.fold) <= self.tape.synced();
         next.is_ready() && (is_synced || Bug::OutrunOwnDisk.is_planted())
     }
 
     fn certify(&mut self, disk: &mut DiskQueue) -> Option<(VerdictBatch, Bytes)> {
-        let next = self.certifications.front()?;
+        let next = self.pending.front()?;
         if !self.can_certify(next) {
             if next.is_ready() {
                 disk.expedite();
             }
             return None;
         }
-        let batch = self.core.certify_fold(self.certifications.pop_front()?.certification);
+        let batch = self.core.certify_fold(self.pending.pop_front()?.certification);
         let record = codec::encode(&batch);
-        assert!(
-            self.copies.front().is_none_or(|copy| *copy == record),
-            "all certifiers give the same verdicts"
-        );
+        let agrees = self.copies.front().is_none_or(|copy| *copy == record);
+        assert!(agrees, "all certifiers give the same verdicts");
         Some((batch, record))
     }
 
@@ -372,19 +359,15 @@ impl CertifierDriver {
         is_held.then_some((record, layout))
     }
 
-    fn copy(
-        &mut self,
-        folds: &RaftGroup,
-        blocks: &[CommittedTape<'_>],
-        lane: &LaneView,
-    ) -> Option<(VerdictBatch, Bytes)> {
+    fn copy(&mut self, inputs: FoldInputs<'_>) -> Option<(VerdictBatch, Bytes)> {
+        let FoldInputs { folds, blocks, lane } = inputs;
         let (record, layout) = self.next_copy(lane).filter(|_| self.copied_this_tick < COPIES)?;
         let record = record.clone();
         self.copied_this_tick += 1;
         let batch: VerdictBatch = records::read(&record);
         let fold = self.head().fold.next();
-        if self.certifications.pop_front().is_none_or(|pending| !pending.is_committed) {
-            self.certifications.clear();
+        if self.pending.pop_front().is_none_or(|pending| !pending.is_committed) {
+            self.pending.clear();
             self.window.extend(fold, &layout);
             // It will soon be certifying again. With a gap in its filter it would ask every screen
             // about each fold, and so stay behind.
@@ -410,15 +393,13 @@ impl CertifierDriver {
 
     /// Rebuilds the certifier from the tape's checkpoint and the verdict batches around it.
     fn recover(&mut self) {
-        self.certifications.clear();
+        self.pending.clear();
         self.copies.clear();
         self.window = ConflictWindow::new(self.window_size);
         self.core =
             self.tape.checkpoint().map(|(_, state)| Certifier::restore(state)).unwrap_or_default();
-        let read = |driver: &Self, fold| {
-            driver.verdict_batches().get(fold).map(|r| records::read::<VerdictBatch>(&r))
-        };
-        let Some(last) = read(self, self.head().fold) else { return };
+        let read = |it: &Self, fold| it.verdict_batches().get(fold).map(|it| records::read(&it));
+        let Some(last): Option<VerdictBatch> = read(self, self.head().fold) else { return };
         let after = last.horizon.fold.min(self.checkpointed().into()).max(self.tape.base().into());
         for fold in (after.next().0..=self.head().fold.0).map(FoldNumber) {
             let batch = read(self, fold).expect("it is after the base");
@@ -431,22 +412,22 @@ impl CertifierDriver {
 
     /// The indices of the certifications that wait for a screen.
     fn unanswered(&self) -> impl Iterator<Item = usize> {
-        (0..self.certifications.len())
-            .filter(|at| !self.certifications[*at].certification.unanswered().is_empty())
+        (0..self.pending.len())
+            .filter(|at| !self.pending[*at].certification.unanswered().is_empty())
     }
 
     fn ask_screens(&mut self, now: Instant, lane: &LaneView, effects: &mut Vec<Effect>) {
         for (nth, at) in Vec::from_iter(self.unanswered()).into_iter().enumerate() {
-            let (screens, timeout) = match self.certifications[at].ask_again {
+            let (screens, timeout) = match self.pending[at].ask_again {
                 None => (FIRST_SCREENS, FIRST_TIMEOUT),
                 Some(due) if due <= now && nth < REPEATED_CERTIFICATIONS => {
                     (usize::MAX, LATER_TIMEOUT)
                 }
                 Some(_) => continue,
             };
-            let needed = TIMEOUT_PER_BYTE * self.certifications[at].certification.budget();
-            self.certifications[at].ask_again = Some(now + timeout.max(needed));
-            for stripe in self.certifications[at].certification.unanswered() {
+            let needed = TIMEOUT_PER_BYTE * self.pending[at].certification.budget();
+            self.pending[at].ask_again = Some(now + timeout.max(needed));
+            for stripe in self.pending[at].certification.unanswered() {
                 for screen in lane.screens(now, *stripe).take(screens) {
                     effects.send(screen, Message::ScreenRequest(self.ask(at, *stripe)));
                 }
@@ -461,9 +442,9 @@ impl CertifierDriver {
         };
         ScreenRequest {
             fold: self.head().fold + at as u64 + 1,
-            term: self.certifications[at].term,
-            runs: self.certifications.range(..=at).map(runs_in).collect(),
-            probes: self.certifications[at].certification.probes(stripe).to_vec(),
+            term: self.pending[at].term,
+            runs: self.pending.range(..=at).map(runs_in).collect(),
+            probes: self.pending[at].certification.probes(stripe).to_vec(),
         }
     }
 }

@@ -42,7 +42,7 @@ struct CatchUpTarget {
 
 #[derive(Debug)]
 pub(super) struct HealthMonitor {
-    health: RegionHealth,
+    pub(super) health: RegionHealth,
     had_majority: Instant,
     /// The health just before the region was cut off.
     before_cut: RegionHealth,
@@ -54,10 +54,6 @@ impl HealthMonitor {
     pub(super) fn new(now: Instant) -> Self {
         let health = RegionHealth::Starting;
         Self { health, had_majority: now, before_cut: health, targets: VecDeque::new() }
-    }
-
-    pub(super) fn health(&self) -> RegionHealth {
-        self.health
     }
 
     pub(super) fn check(&mut self, now: Instant, inputs: HealthInputs) {

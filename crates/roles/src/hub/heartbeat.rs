@@ -13,7 +13,7 @@ use meridian_protocol::{
 use meridian_replication::{CommittedTape, FitnessInputs};
 
 use super::health::HealthInputs;
-use super::{Hub, hubs, stripe_replicas};
+use super::{Hub, hubs, replicas_of, stripe_replicas};
 use crate::hubs_of;
 
 impl Hub {
@@ -30,7 +30,7 @@ impl Hub {
         let tapes: Vec<TapeOffer> =
             self.logs.all().map(CommittedTape::offer).chain([verdict_batches]).collect();
         let readiness = Readiness {
-            health: self.health_monitor.health(),
+            health: self.health_monitor.health,
             ready: self.logs.ready.clone(),
             reach: self.merge_lag.reach(),
             queue: self.lane_queue(now),
@@ -50,11 +50,8 @@ impl Hub {
 
     /// See [`Readiness::queue`].
     fn lane_queue(&self, now: Instant) -> Duration {
-        let local = self
-            .commit_batches
-            .publisher
-            .queues()
-            .filter(|(it, _)| it.region() == self.me.region());
+        let queues = self.commit_batches.publisher.queues();
+        let local = queues.filter(|(it, _)| it.region() == self.me.region());
         let to_stores =
             local.map(|(replica, queue)| queue.saturating_add(self.lane.store_queue(now, replica)));
         to_stores.max().unwrap_or_default()
@@ -74,13 +71,8 @@ impl Hub {
     /// reach.
     fn update_fitness(&mut self, now: Instant) {
         let (links, region) = (&self.links, self.me.region());
-        let to_stripes = self.cluster.stripes().map(|stripe| {
-            links.to_majority_of(self.cluster.lanes().map(|lane| Peer::Stripe {
-                region,
-                stripe,
-                lane,
-            }))
-        });
+        let to_stripe = |stripe| links.to_majority_of(replicas_of(&self.cluster, region, stripe));
+        let to_stripes = self.cluster.stripes().map(to_stripe);
         self.logs.sequencer.group.update_fitness(links, FitnessInputs::from_groups(to_stripes));
         let mut inputs = self.merge_lag.review(now, &self.logs.ready, links, &self.backlogs);
         inputs.missing = inputs.missing.max(self.regions_out_of_reach(now));
@@ -104,12 +96,12 @@ impl Hub {
     /// stripes'. Merge lag would show the same, but round trips later, when it might have been
     /// elected.
     fn regions_out_of_reach(&self, now: Instant) -> u16 {
-        let (region, lanes) = (self.me.region(), self.cluster.lanes());
+        let region = self.me.region();
         let hears_sequencer = self.links.to_majority_of(hubs_of(&self.cluster, region));
         let hears_of_batches = self.cluster.stripes().all(|stripe| {
             let replica = |lane| Peer::Stripe { region, stripe, lane };
             let in_lane = self.me.lane().and_then(|lane| self.links.round_trip(replica(lane)));
-            in_lane.or(self.links.to_majority_of(lanes.clone().map(replica))).is_some()
+            in_lane.or(self.links.to_majority_of(self.cluster.lanes().map(replica))).is_some()
         });
         let remote = self.cluster.regions().len() as u16 - 1;
         let gets_batches = hears_of_batches && !self.lane.has_isolated_stripe(now);
@@ -118,10 +110,8 @@ impl Hub {
 
     /// To the nearest hub of each region.
     pub(super) fn round_trips(&self) -> impl Iterator<Item = Option<Duration>> {
-        let nearest = |region| {
-            hubs_of(&self.cluster, region).filter_map(|hub| self.links.round_trip(hub)).min()
-        };
-        self.cluster.regions().map(nearest)
+        let to_hubs = |it| hubs_of(&self.cluster, it).filter_map(|hub| self.links.round_trip(hub));
+        self.cluster.regions().map(move |region| to_hubs(region).min())
     }
 
     fn health_inputs(&self, now: Instant) -> HealthInputs {
@@ -133,7 +123,7 @@ impl Hub {
             is_joined: self.logs.sequencer.group.replica_state() != ReplicaState::Empty,
             is_registered: self.merger.group.replica_state() == ReplicaState::Registered,
             sealed: self.logs.sequencer.group.committed().head().into(),
-            folded: self.certifier.layout().folded[self.me.region().index()].number,
+            folded: self.certifier.layout.folded[self.me.region().index()].number,
             known: self.merger.group.committed().head().max(offered).into(),
             offered: offered.into(),
             certified: self.certifier.head().fold,
@@ -144,12 +134,12 @@ impl Hub {
         let group = &self.logs.sequencer.group;
         let leader = group.leader().and_then(Peer::lane);
         RegionMetadata {
-            revision: self.subscribers.revision(),
+            revision: self.subscribers.revision,
             epoch: group.epoch(),
-            health: self.health_monitor.health(),
+            health: self.health_monitor.health,
             round_trip: self.round_trip,
             sequencer: leader.map(|lane| LeaderHint { term: group.term(), lane }),
-            stripes: self.lane.leaders().to_vec(),
+            stripes: self.lane.leaders.clone(),
             disk_pressure: self.disk_pressure(),
             stripe_disk_pressure: self.lane.disk_pressure(now),
         }

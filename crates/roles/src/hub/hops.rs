@@ -50,10 +50,7 @@ impl Hub {
         }
         hops.gate.watch(now, span(folds.arrived(), folds.last_index()), effects);
         hops.vote.watch(now, span(folds.last_index(), folds.committed().head()), effects);
-        hops.screen.watch(
-            now,
-            span(folds.committed().head(), certifier.head().fold.into()),
-            effects,
-        );
+        let certified = certifier.head().fold.into();
+        hops.screen.watch(now, span(folds.committed().head(), certified), effects);
     }
 }

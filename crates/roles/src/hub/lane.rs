@@ -11,14 +11,14 @@ use meridian_protocol::{DiskPressure, LeaderHint, StripeReport};
 
 use crate::lanes_from;
 
-/// A replica's last report.
+/// What a stripe replica last said, and when.
 #[derive(Clone, Debug, Default)]
-struct StripeReplicaView {
+struct LastReport {
     heard: Option<Instant>,
     report: StripeReport,
 }
 
-impl StripeReplicaView {
+impl LastReport {
     fn is_alive(&self, now: Instant) -> bool {
         self.heard.is_some_and(|heard| now - heard < FAILURE_TIMEOUT)
     }
@@ -30,8 +30,8 @@ pub(super) struct LaneView {
     /// This hub's lane, and then the others.
     lanes: Vec<Lane>,
     /// By stripe, and then by lane.
-    replicas: Vec<Vec<StripeReplicaView>>,
-    leaders: Vec<Option<LeaderHint>>,
+    replicas: Vec<Vec<LastReport>>,
+    pub(super) leaders: Vec<Option<LeaderHint>>,
     /// For each stripe, the count in sealed blocks.
     control_records: Vec<u64>,
 }
@@ -42,23 +42,17 @@ impl LaneView {
         Self {
             region,
             lanes: lanes_from(cluster, lane).collect(),
-            replicas: vec![vec![StripeReplicaView::default(); cluster.lanes().len()]; stripes],
+            replicas: vec![vec![LastReport::default(); cluster.lanes().len()]; stripes],
             leaders: vec![None; stripes],
             control_records: vec![0; stripes],
         }
     }
 
-    pub(super) fn on_report(
-        &mut self,
-        now: Instant,
-        stripe: Stripe,
-        lane: Lane,
-        report: StripeReport,
-    ) {
+    pub(super) fn hear(&mut self, now: Instant, stripe: Stripe, lane: Lane, report: StripeReport) {
         let leader = &mut self.leaders[stripe.index()];
         *leader = report.leads.map(|term| LeaderHint { term, lane }).max(*leader);
         let (heard, report) = (Some(now), StripeReport { keys: Vec::new(), ..report });
-        self.replicas[stripe.index()][lane.index()] = StripeReplicaView { heard, report };
+        self.replicas[stripe.index()][lane.index()] = LastReport { heard, report };
     }
 
     /// Notes how far each stripe is sealed. Returns whether a replica may have restarted, which
@@ -86,14 +80,9 @@ impl LaneView {
 
     /// Whether some stripe has no live replica that reaches another region.
     pub(super) fn has_isolated_stripe(&self, now: Instant) -> bool {
-        let is_connected = |replica: &StripeReplicaView| {
-            replica.is_alive(now) && replica.report.reaches_remote_region
-        };
+        let is_connected =
+            |replica: &LastReport| replica.is_alive(now) && replica.report.reaches_remote_region;
         self.replicas.iter().any(|stripe| !stripe.iter().any(is_connected))
-    }
-
-    pub(super) fn leaders(&self) -> &[Option<LeaderHint>] {
-        &self.leaders
     }
 
     /// The queueing delay at the key-value stores that a replica feeds. If it feeds none, the
@@ -101,16 +90,15 @@ impl LaneView {
     pub(super) fn store_queue(&self, now: Instant, replica: Peer) -> Duration {
         let Peer::Stripe { stripe, lane, .. } = replica else { return Duration::ZERO };
         let replicas = &self.replicas[stripe.index()];
-        let queue = |replica: &StripeReplicaView| {
-            replica.report.store_queue.filter(|_| replica.is_alive(now))
-        };
+        let queue =
+            |replica: &LastReport| replica.report.store_queue.filter(|_| replica.is_alive(now));
         let shortest = || replicas.iter().filter_map(queue).min();
         queue(&replicas[lane.index()]).or_else(shortest).unwrap_or_default()
     }
 
     /// For each stripe.
     pub(super) fn disk_pressure(&self, now: Instant) -> Vec<DiskPressure> {
-        let state = |it: &StripeReplicaView| (it.report.disk_pressure, it.is_alive(now));
+        let state = |it: &LastReport| (it.report.disk_pressure, it.is_alive(now));
         let of_stripe = |stripe: &Vec<_>| DiskPressure::of_group(stripe.iter().map(state));
         self.replicas.iter().map(of_stripe).collect()
     }
@@ -169,13 +157,13 @@ mod tests {
         let holds = |view: &LaneView| view.holds(Origin::first(Region(2)), &growth);
 
         view.on_sealed(&[after(1)]);
-        view.on_report(Instant::ZERO, Stripe(0), Lane(0), report(1));
+        view.hear(Instant::ZERO, Stripe(0), Lane(0), report(1));
         assert!(holds(&view) && !view.on_sealed(&[after(1)]));
 
         assert!(view.on_sealed(&[after(2)]) && !holds(&view));
-        view.on_report(Instant::ZERO, Stripe(0), Lane(0), report(1));
+        view.hear(Instant::ZERO, Stripe(0), Lane(0), report(1));
         assert!(!holds(&view), "a late copy of an old report counts");
-        view.on_report(Instant::ZERO, Stripe(0), Lane(0), report(2));
+        view.hear(Instant::ZERO, Stripe(0), Lane(0), report(2));
         assert!(holds(&view));
     }
 }

@@ -1,7 +1,7 @@
 //! The blocks that a hub holds: its own region's as a sequencer replica, and the others' as mirrors.
 
 use meridian_log::Sequencer;
-use meridian_model::{BlockNumber, Cluster, Lane, Origin, Peer, Region};
+use meridian_model::{BlockNumber, Cluster, Origin, Peer, Region};
 use meridian_protocol::disk::{RecoveredDisk, TapeId};
 use meridian_replication::{CommittedTape, Mirror, Publisher, RaftGroup, Tape, TapeSource};
 
@@ -20,27 +20,23 @@ pub(super) struct RegionLogs {
 impl RegionLogs {
     pub(super) fn open(
         cluster: &Cluster,
-        home: Region,
-        lane: Lane,
+        me: Peer,
         sequencers: RaftGroup,
         disk: &RecoveredDisk,
         budget: RoleBudget,
     ) -> Self {
+        let home = me.region();
         let mirror = |region| {
             let blocks = TapeId::Blocks(Origin::first(region));
             let tape = Tape::open(blocks, disk, budget.tail_bytes);
-            let sources = block_sources(cluster, home, lane, region);
+            let sources = block_sources(cluster, me, region);
             Mirror::new(tape, Publisher::regional(blocks, home), sources)
         };
-        let sequencer =
-            Sequencer::new(sequencers, home, cluster.stripes().len(), cluster.attributes().clone());
+        let sequencer = Sequencer::new(sequencers, home, cluster);
         Self {
             publisher: Publisher::regional(TapeId::Blocks(sequencer.origin()), home),
             sequencer,
-            mirrors: cluster
-                .regions()
-                .map(|region| (region != home).then(|| mirror(region)))
-                .collect(),
+            mirrors: cluster.regions().map(|it| (it != home).then(|| mirror(it))).collect(),
             ready: vec![BlockNumber::ZERO; cluster.regions().len()],
         }
     }
@@ -73,8 +69,8 @@ impl RegionLogs {
 /// A hub prefers to copy a remote log from the leader that seals it. Each block has waited for that
 /// machine already, and any other is one more that might stall. Next come the origin's other hubs,
 /// a third region, and this region.
-fn block_sources(cluster: &Cluster, home: Region, lane: Lane, origin: Region) -> Vec<TapeSource> {
-    let me = Peer::Hub { region: home, lane };
+fn block_sources(cluster: &Cluster, me: Peer, origin: Region) -> Vec<TapeSource> {
+    let (home, lane) = (me.region(), me.lane().unwrap_or_default());
     let source = |peer: Peer| match peer.region() {
         region if region == origin => TapeSource::ranked(peer, 1).or_as_leader(0),
         region if region != home => TapeSource::ranked(peer, 2),

@@ -3,13 +3,13 @@
 use std::task::Poll;
 use std::time::Duration;
 
-use meridian_model::{FoldNumber, Instant, Peer};
+use meridian_model::{FoldNumber, Instant};
 use meridian_protocol::DiskPressure;
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, VerdictBatch};
-use meridian_replication::CommittedTape;
+use meridian_replication::{CommittedTape, RaftGroup};
 
-use super::{Hub, hubs};
+use super::{Hub, hubs, replicas_of};
 use crate::{LogRole, RoleBudget};
 
 /// Between the steps of the certifier's checkpoint. Each takes about half as long.
@@ -18,12 +18,8 @@ const CHECKPOINT_PAUSE: Duration = Duration::from_millis(1);
 impl LogRole for Hub {
     fn log_bytes(&self) -> u64 {
         let mirrors = self.logs.mirrors.iter().flatten().map(|mirror| mirror.tape.bytes());
-        let own = [
-            self.logs.sequencer.group.bytes(),
-            self.merger.group.bytes(),
-            self.certifier.tape.bytes(),
-        ];
-        mirrors.chain(own).sum()
+        let groups = [&self.logs.sequencer.group, &self.merger.group].map(RaftGroup::bytes);
+        mirrors.chain(groups).sum::<u64>() + self.certifier.tape.bytes()
     }
 
     fn set_budget(&mut self, budget: RoleBudget) {
@@ -72,7 +68,7 @@ impl Hub {
     fn passed_on(&self) -> FoldNumber {
         let region = self.me.region();
         let by_majority = |stripe| {
-            let replicas = self.cluster.lanes().map(|lane| Peer::Stripe { region, stripe, lane });
+            let replicas = replicas_of(&self.cluster, region, stripe);
             let mut done: Vec<_> = replicas.map(|replica| self.retention.done(replica)).collect();
             done.sort_unstable();
             done[done.len() / 2]

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use meridian_certifier::TurnScheduler;
 use meridian_log::{BacklogLimiter, BlockHeader, ClockQuorum, MergeLagDetector, Merger, RegionLog};
-use meridian_model::{BlockId, BlockNumber, Cluster, Instant, Lane, Origin, Peer, Region, Stripe};
+use meridian_model::{BlockId, BlockNumber, Cluster, Instant, Origin, Peer, Region, Stripe};
 use meridian_protocol::disk::{RecoveredDisk, SyncId, TapeId};
 use meridian_protocol::records::{Command, EpochEnd, Proposal};
 use meridian_protocol::status::{HubStatus, Status};
@@ -35,7 +35,7 @@ use meridian_replication::{
     CommittedTape, DiskQueue, LinkMonitor, Mirror, RaftGroup, RaftGroupConfig, Retention,
 };
 
-use self::certifier_driver::CertifierDriver;
+use self::certifier_driver::{CertifierDriver, FoldInputs};
 use self::commit_batches::CommitBatchPublisher;
 use self::health::HealthMonitor;
 use self::hops::Hops;
@@ -92,23 +92,21 @@ impl Hub {
         now: Instant,
     ) -> Self {
         let Peer::Hub { region: home, lane } = me else { panic!("{me} is not a hub") };
-        let open = |tape, members: Vec<Peer>| {
-            let (wide_area, tail_bytes) = (tape == TapeId::Folds, budget.tail_bytes);
-            let message_bytes = if wide_area { FOLDS_MESSAGE_BYTES } else { 256 << 10 };
-            let config =
-                RaftGroupConfig { tape, members, me, boot, tail_bytes, message_bytes, wide_area };
-            RaftGroup::open(config, &disk, now)
-        };
-        let sequencers =
-            open(TapeId::Blocks(Origin::first(home)), hubs_of(&cluster, home).collect());
-        let logs = RegionLogs::open(&cluster, home, lane, sequencers, &disk, budget);
+        let config = |tape, hubs| RaftGroupConfig::local(tape, hubs, me, boot, budget.tail_bytes);
+        let blocks = config(TapeId::Blocks(Origin::first(home)), hubs_of(&cluster, home).collect());
+        let sequencers = RaftGroup::open(blocks, &disk, now);
+        let logs = RegionLogs::open(&cluster, me, sequencers, &disk, budget);
         let first = |region| BlockId { origin: Origin::first(region), number: BlockNumber::ZERO };
         let start: Vec<BlockId> = cluster.regions().map(first).collect();
         let others = hubs(&cluster).filter(|hub| *hub != me);
-        let voters = open(TapeId::Folds, hubs(&cluster).collect());
+        let folds = config(TapeId::Folds, hubs(&cluster).collect());
+        let folds =
+            RaftGroupConfig { message_bytes: FOLDS_MESSAGE_BYTES, wide_area: true, ..folds };
+        let voters = RaftGroup::open(folds, &disk, now);
         let clock_quorum = ClockQuorum::among(hubs(&cluster), me);
         let certifier = CertifierDriver::open(cluster.clone(), me, start.clone(), &disk, budget);
-        let lanes = cluster.lanes().len() as u32;
+        // A large checkpoint holds up a disk, so hubs that start together write theirs apart.
+        let stagger = budget.checkpoint_every / cluster.lanes().len() as u32 * u32::from(lane.0);
         let readers = others.chain(stripe_replicas(&cluster, home));
         Self {
             me,
@@ -132,10 +130,7 @@ impl Hub {
             health_monitor: HealthMonitor::new(now),
             hops: Hops::new(cluster.regions().len()),
             next_heartbeat: now,
-            // A large checkpoint holds up a disk, so hubs that start together write theirs apart.
-            checkpoint_schedule: CheckpointSchedule::new(
-                now + budget.checkpoint_every / lanes * u32::from(lane.0),
-            ),
+            checkpoint_schedule: CheckpointSchedule::new(now + stagger),
             resume_checkpoint_at: None,
             unfinished: false,
             cluster,
@@ -143,6 +138,8 @@ impl Hub {
     }
 
     fn receive(&mut self, now: Instant, from: Peer, message: Message, effects: &mut Vec<Effect>) {
+        let is_local = from.region() == self.me.region();
+        let is_current = |epoch| is_local && epoch == self.logs.sequencer.group.epoch();
         match (from, message) {
             (_, Message::Raft(TapeId::Folds, raft)) if !self.may_talk_to(from) => {
                 self.merger.group.abstain(now, from, raft, effects);
@@ -175,9 +172,7 @@ impl Hub {
             (Peer::Hub { .. }, Message::Offers { leads, tapes }) => {
                 self.on_offers(now, from, leads, &tapes);
             }
-            (Peer::Hub { .. }, Message::Tape(tape, message)) => {
-                self.on_tape_message(now, from, tape, message)
-            }
+            (Peer::Hub { .. }, Message::Tape(tape, it)) => self.on_tape(now, from, tape, it),
             (Peer::Hub { .. }, Message::RequestTailDigest(tape, boot)) => {
                 if let Some(mirror) = self.logs.mirror(tape) {
                     effects.send(from, mirror.tail_digest(boot));
@@ -186,61 +181,34 @@ impl Hub {
             (Peer::Hub { .. }, Message::TailDigest(tail_digest)) => {
                 self.logs.sequencer.group.on_tail_digest(from, tail_digest);
             }
-            (Peer::Hub { .. }, Message::EpochEnds(epoch_ends)) => {
-                self.learn_epoch_ends(now, epoch_ends)
+            (Peer::Hub { .. }, Message::EpochEnds(ends)) => self.learn_epoch_ends(now, ends),
+            (Peer::Stripe { .. }, Message::Tape(TapeId::CommitBatches, message)) => {
+                self.commit_batches.publisher.requested(now, from, &message);
             }
-            (Peer::Stripe { stripe, lane, .. }, message) => {
-                self.on_stripe_message(now, from, stripe, lane, message);
-            }
-            (Peer::Gateway { number, .. }, message) if from.region() == self.me.region() => {
-                self.on_gateway_message(now, from, number, message, effects);
-            }
-            _ => {}
-        }
-    }
-
-    fn on_stripe_message(
-        &mut self,
-        now: Instant,
-        from: Peer,
-        stripe: Stripe,
-        lane: Lane,
-        message: Message,
-    ) {
-        let is_local = from.region() == self.me.region();
-        match message {
-            Message::Tape(TapeId::CommitBatches, message) => {
-                self.commit_batches.publisher.requested(now, from, &message)
-            }
-            Message::StripeReport(report)
-                if is_local && report.epoch == self.logs.sequencer.group.epoch() =>
+            (Peer::Stripe { stripe, lane, .. }, Message::StripeReport(it))
+                if is_current(it.epoch) =>
             {
-                self.logs.sequencer.on_report(from, stripe, &report);
-                self.lane.on_report(now, stripe, lane, report);
+                self.logs.sequencer.on_report(from, stripe, &it);
+                self.lane.hear(now, stripe, lane, it);
             }
-            Message::ScreenResponse(response) => self.certifier.on_screened(stripe, response),
-            Message::Saved(mark) => self.retention.heard(now, from, mark.fold),
-            _ => {}
-        }
-    }
-
-    fn on_gateway_message(
-        &mut self,
-        now: Instant,
-        from: Peer,
-        number: u16,
-        message: Message,
-        effects: &mut Vec<Effect>,
-    ) {
-        match message {
-            Message::Subscribe => self.subscribers.renew(now, number),
-            Message::TurnRequests(requests) => self.on_turn_requests(now, number, requests),
-            Message::Submit(epoch, mut submissions)
-                if epoch == self.logs.sequencer.group.epoch() =>
+            (Peer::Stripe { stripe, .. }, Message::ScreenResponse(response)) => {
+                self.certifier.on_screened(stripe, response);
+            }
+            (Peer::Stripe { .. }, Message::Saved(it)) => self.retention.heard(now, from, it.fold),
+            (Peer::Gateway { number, .. }, Message::Subscribe) if is_local => {
+                self.subscribers.renew(now, number);
+            }
+            (Peer::Gateway { number, .. }, Message::TurnRequests(requests)) if is_local => {
+                for request in requests {
+                    self.turns.request_turn(now, number, request, &self.certifier.core);
+                }
+            }
+            (Peer::Gateway { number, .. }, Message::Submit(epoch, mut all))
+                if is_current(epoch) =>
             {
-                submissions.retain(|submission| !self.answer_resend(number, submission));
+                all.retain(|submission| !self.answer_resend(number, submission));
                 let full = self.disk_pressure() != DiskPressure::Normal;
-                self.logs.sequencer.submit(from, submissions, full, effects);
+                self.logs.sequencer.submit(from, all, full, effects);
             }
             _ => {}
         }
@@ -250,14 +218,11 @@ impl Hub {
     /// with the verdict can have it from another within milliseconds.
     fn answer_resend(&mut self, gateway: u16, submission: &Submission) -> bool {
         let Submission::Proposal(proposal) = submission else { return false };
-        let Proposal { caller, idempotency_key, command: Command::Transact { .. }, .. } =
-            &**proposal
-        else {
-            return false;
-        };
+        let Proposal { caller, idempotency_key, command, .. } = &**proposal;
+        let Command::Transact { .. } = command else { return false };
         // A transaction with a turn claim must go through the log, which is what updates the wait
         // queue.
-        let first = self.certifier.core.remembered_outcome(idempotency_key);
+        let first = self.certifier.core.first_outcome(idempotency_key);
         let first = first.filter(|it| it.is_ok() && caller.turn_claim.is_none());
         first.is_some_and(|it| self.subscribers.queue_verdict(gateway, caller.correlation_id, it))
     }
@@ -273,16 +238,14 @@ impl Hub {
             mirror.follower.offered(now, from, leads, offers);
         }
         self.certifier.follower.offered(now, from, false, offers);
-        if let Some(verdict_batches) =
-            offers.iter().find(|offer| offer.tape == TapeId::VerdictBatches)
-        {
-            self.retention.heard(now, from, verdict_batches.head.into());
+        if let Some(offer) = offers.iter().find(|offer| offer.tape == TapeId::VerdictBatches) {
+            self.retention.heard(now, from, offer.head.into());
         }
     }
 
-    fn on_tape_message(&mut self, now: Instant, from: Peer, tape: TapeId, message: TapeMessage) {
+    fn on_tape(&mut self, now: Instant, from: Peer, tape: TapeId, message: TapeMessage) {
         if tape == TapeId::VerdictBatches {
-            self.certifier.on_tape_message(now, from, message, &mut self.disk);
+            self.certifier.on_tape(now, from, message, &mut self.disk);
         } else if let Some(mirror) = self.logs.mirror(tape) {
             mirror.receive(now, from, message, &mut self.disk);
         } else if tape == self.logs.own_tape() {
@@ -304,7 +267,7 @@ impl Hub {
         let logs = &mut self.logs;
         logs.sequencer.tick(now, &mut self.disk, effects);
         logs.publisher.folded =
-            self.certifier.layout().folded[self.me.region().index()].number.into();
+            self.certifier.layout.folded[self.me.region().index()].number.into();
         logs.publisher.tick(now, &mut logs.sequencer.group.committed(), effects);
         logs.mirrors.iter_mut().flatten().for_each(|mirror| mirror.tick(now, effects));
         self.unfinished = self.find_ready();
@@ -319,19 +282,15 @@ impl Hub {
         self.merger.tick(now, &region_logs, &mut self.disk, effects);
 
         let blocks: Vec<CommittedTape<'_>> = self.logs.all().collect();
-        self.certifier.open_certifications(&self.merger.group, &blocks, &self.lane);
-        while let Some((fold, batch)) = self.certifier.next_verdict_batch(
-            &self.merger.group,
-            &blocks,
-            &self.lane,
-            &mut self.disk,
-        ) {
+        let inputs = FoldInputs { folds: &self.merger.group, blocks: &blocks, lane: &self.lane };
+        self.certifier.open_certifications(inputs);
+        while let Some((fold, batch)) = self.certifier.next_batch(inputs, &mut self.disk) {
             self.commit_batches.learn(fold, &batch);
             self.turns.learn(now, &batch, &self.certifier.core);
             self.subscribers.learn(batch.verdicts);
         }
-        self.certifier.open_certifications(&self.merger.group, &blocks, &self.lane);
-        self.certifier.tick(now, &self.merger.group, &self.lane, effects);
+        self.certifier.open_certifications(inputs);
+        self.certifier.tick(now, inputs, effects);
         // Before anything goes by the certifier's block numbers, which may now be of a later epoch.
         self.learn_own_epoch_ends(now);
 
@@ -359,7 +318,7 @@ impl Hub {
         let mut unfinished = false;
         for region in self.cluster.regions() {
             let (blocks, origin) = (self.logs.of(region.index()), self.logs.origin(region));
-            let certified = self.certifier.layout().folded[region.index()].number;
+            let certified = self.certifier.layout.folded[region.index()].number;
             let ready = self.logs.ready[region.index()].max(certified.min(blocks.head().into()));
             let mut ready = ready.max(blocks.base().into());
             let most = ready + READY_BLOCKS;
@@ -417,7 +376,7 @@ impl Role for Hub {
             self.backlogs.wake_at(),
             self.certifier.wake_at(),
             self.commit_batches.publisher.wake_at(),
-            self.subscribers.wake_at(),
+            self.subscribers.wake_at,
             self.turns.wake_at(),
             self.resume_checkpoint_at.unwrap_or(Instant::NEVER),
         ];
@@ -426,14 +385,14 @@ impl Role for Hub {
     }
 
     fn status(&self, _now: Instant) -> Status {
-        let taken = self.certifier.layout().taken[self.me.region().index()];
+        let taken = self.certifier.layout.taken[self.me.region().index()];
         let last_block = |region| BlockId {
             origin: self.logs.origin(region),
             number: self.logs.of(region.index()).head().into(),
         };
         Status::Hub(HubStatus {
             ids: self.certifier.core.ids(),
-            health: self.health_monitor.health(),
+            health: self.health_monitor.health,
             sequencer: self.logs.sequencer.group.status(),
             merger: self.merger.group.status(),
             blocks: self.cluster.regions().map(last_block).collect(),
@@ -446,19 +405,14 @@ impl Role for Hub {
     }
 }
 
-fn hubs(cluster: &Cluster) -> impl Iterator<Item = Peer> + Clone + use<> {
-    let lanes = cluster.lanes();
-    cluster
-        .regions()
-        .flat_map(move |region| lanes.clone().map(move |lane| Peer::Hub { region, lane }))
+fn hubs(cluster: &Cluster) -> impl Iterator<Item = Peer> + Clone {
+    cluster.regions().flat_map(|region| hubs_of(cluster, region))
 }
 
-fn stripe_replicas(
-    cluster: &Cluster,
-    region: Region,
-) -> impl Iterator<Item = Peer> + Clone + use<> {
-    let lanes = cluster.lanes();
-    let replicas =
-        move |stripe| lanes.clone().map(move |lane| Peer::Stripe { region, stripe, lane });
-    cluster.stripes().flat_map(replicas)
+fn stripe_replicas(cluster: &Cluster, region: Region) -> impl Iterator<Item = Peer> + Clone {
+    cluster.stripes().flat_map(move |stripe| replicas_of(cluster, region, stripe))
+}
+
+fn replicas_of(it: &Cluster, region: Region, stripe: Stripe) -> impl Iterator<Item = Peer> + Clone {
+    it.lanes().map(move |lane| Peer::Stripe { region, stripe, lane })
 }

@@ -33,7 +33,7 @@ struct GatewaySubscription {
     next_metadata: Instant,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct GatewaySubscriptions {
     region: Region,
     gateways: BTreeMap<u16, GatewaySubscription>,
@@ -46,8 +46,8 @@ pub(super) struct GatewaySubscriptions {
     /// See [`CertifierProgress::queue`].
     pub(super) queue: Duration,
     metadata: Option<RegionMetadata>,
-    revision: (BootId, u64),
-    wake_at: Instant,
+    pub(super) revision: (BootId, u64),
+    pub(super) wake_at: Instant,
 }
 
 impl GatewaySubscriptions {
@@ -55,24 +55,18 @@ impl GatewaySubscriptions {
         let region = me.region();
         Self {
             region,
-            gateways: BTreeMap::new(),
             transacting: cluster.gateways_for(region, true).into_iter().collect(),
             beat: SendIntervals::of(cluster).progress,
             lane: me.lane().map_or(0, |lane| lane.0.into()),
             lanes: cluster.lanes().len() as u32,
-            queue: Duration::ZERO,
-            metadata: None,
             revision: (boot, 0),
             wake_at: Instant::NEVER,
+            ..Self::default()
         }
     }
 
-    pub(super) fn revision(&self) -> (BootId, u64) {
-        self.revision
-    }
-
-    pub(super) fn gateways(&self) -> impl Iterator<Item = u16> {
-        self.gateways.keys().copied()
+    pub(super) fn has(&self, gateway: u16) -> bool {
+        self.gateways.contains_key(&gateway)
     }
 
     /// Those that are meant for transactions, and any other that has had a verdict lately.
@@ -137,10 +131,10 @@ impl GatewaySubscriptions {
                 }
                 let progress = CertifierProgress {
                     head,
-                    time: certifier.layout().time,
+                    time: certifier.layout.time,
                     fresh_from: certifier.fresh_from(),
-                    folded: certifier.layout().folded.clone(),
-                    closed: certifier.layout().closed.clone(),
+                    folded: certifier.layout.folded.clone(),
+                    closed: certifier.layout.closed.clone(),
                     queue: self.queue,
                     verdicts: std::mem::take(&mut subscriber.verdicts),
                 };
@@ -156,9 +150,5 @@ impl GatewaySubscriptions {
             self.wake_at = self.wake_at.min(subscriber.next_metadata);
         }
         self.metadata = Some(metadata);
-    }
-
-    pub(super) fn wake_at(&self) -> Instant {
-        self.wake_at
     }
 }

@@ -4,23 +4,11 @@
 use std::collections::BTreeMap;
 
 use meridian_model::{Instant, Peer};
-use meridian_protocol::turns::TurnRequest;
 use meridian_protocol::{Effect, Message, SendTo};
 
 use super::Hub;
 
 impl Hub {
-    pub(super) fn on_turn_requests(
-        &mut self,
-        now: Instant,
-        gateway: u16,
-        requests: Vec<TurnRequest>,
-    ) {
-        for request in requests {
-            self.turns.request_turn(now, gateway, request, &self.certifier.core);
-        }
-    }
-
     pub(super) fn send_turn_signals(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         let signals = self.turns.tick(now).into_iter().filter(|_| self.is_turn_coordinator());
         let mut by_gateway: BTreeMap<u16, Vec<_>> = BTreeMap::new();
@@ -28,8 +16,9 @@ impl Hub {
             by_gateway.entry(gateway).or_default().push((id, signal));
         }
         for (number, signals) in by_gateway {
-            if self.subscribers.gateways().any(|subscriber| subscriber == number) {
-                effects.send(self.gateway(number), Message::TurnSignals(signals));
+            if self.subscribers.has(number) {
+                let gateway = Peer::Gateway { region: self.me.region(), number };
+                effects.send(gateway, Message::TurnSignals(signals));
             }
         }
     }
@@ -45,9 +34,5 @@ impl Hub {
 
     fn is_turn_coordinator(&self) -> bool {
         self.logs.sequencer.group.leader() == Some(self.me)
-    }
-
-    fn gateway(&self, number: u16) -> Peer {
-        Peer::Gateway { region: self.me.region(), number }
     }
 }

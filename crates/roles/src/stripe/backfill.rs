@@ -19,7 +19,7 @@ use meridian_protocol::planted::Bug;
 use meridian_replication::DiskQueue;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum BackfillStep {
+enum Awaited {
     #[default]
     Registration,
     /// The commit batch that gives positions to this batch of its own region.
@@ -30,18 +30,18 @@ enum BackfillStep {
 
 #[derive(Debug, Default)]
 pub(super) struct Backfill {
-    awaited: BackfillStep,
+    awaited: Awaited,
     synced: SyncId,
 }
 
 impl Backfill {
     pub(super) fn is_done(&self) -> bool {
-        self.awaited == BackfillStep::Nothing || Bug::SkipBackfilling.is_planted()
+        self.awaited == Awaited::Nothing || Bug::SkipBackfilling.is_planted()
     }
 
     /// The region's epoch has ended, so the replica is empty again.
     pub(super) fn start_again(&mut self) {
-        self.awaited = BackfillStep::Registration;
+        self.awaited = Awaited::Registration;
     }
 
     pub(super) fn on_synced(&mut self, sync: SyncId) {
@@ -52,16 +52,14 @@ impl Backfill {
     pub(super) fn tick(&mut self, log: &StripeLog, disk: &DiskQueue) {
         self.awaited = match self.awaited {
             // Folds may since have depended on the disk of the process that replaced this one.
-            _ if log.group.replica_state() == ReplicaState::Superseded => {
-                BackfillStep::Registration
+            _ if log.group.replica_state() == ReplicaState::Superseded => Awaited::Registration,
+            Awaited::Registration if log.group.is_current() => {
+                Awaited::CommitBatch(log.length().batches)
             }
-            BackfillStep::Registration if log.group.is_current() => {
-                BackfillStep::CommitBatch(log.length().batches)
+            Awaited::CommitBatch(batch) if log.placed().batches >= batch => {
+                Awaited::Sync(disk.so_far())
             }
-            BackfillStep::CommitBatch(batch) if log.placed().batches >= batch => {
-                BackfillStep::Sync(disk.so_far())
-            }
-            BackfillStep::Sync(sync) if self.synced >= sync => BackfillStep::Nothing,
+            Awaited::Sync(sync) if self.synced >= sync => Awaited::Nothing,
             unchanged => unchanged,
         };
     }

@@ -44,11 +44,9 @@ impl RegionBatches {
         let (home, clock_quorum) = (me.region(), ClockQuorum::among(peers.iter().copied(), me));
         let tape_of = |region| TapeId::Batches(Origin::first(region));
         let mirror = |origin| {
-            Mirror::new(
-                Tape::open(tape_of(origin), disk, budget.tail_bytes),
-                Publisher::regional(tape_of(origin), home),
-                peers.iter().map(|peer| batch_source(*peer, home, origin)),
-            )
+            let tape = Tape::open(tape_of(origin), disk, budget.tail_bytes);
+            let sources = peers.iter().map(|peer| batch_source(*peer, home, origin));
+            Mirror::new(tape, Publisher::regional(tape_of(origin), home), sources)
         };
         group.await_sequencer();
         Self {
@@ -56,10 +54,7 @@ impl RegionBatches {
             unpacked: DecodedBatchCache::default(),
             received_earlier: [Index::ZERO; 2],
             log: StripeLog::new(group, clock_quorum, cluster),
-            mirrors: cluster
-                .regions()
-                .map(|region| (region != home).then(|| mirror(region)))
-                .collect(),
+            mirrors: cluster.regions().map(|it| (it != home).then(|| mirror(it))).collect(),
         }
     }
 
@@ -80,7 +75,7 @@ impl RegionBatches {
         if is_alone {
             group.committed().head()
         } else {
-            self.publisher.received_remotely().max(group.copied())
+            self.publisher.received_remotely.max(group.copied())
         }
     }
 

@@ -66,7 +66,7 @@ impl StripeReplica {
             self.backfill.start_again();
             // The feed so far names batches that are now gone.
             self.commit_batches.tape.trim(self.fed.fold.into(), &mut self.disk);
-            let runs = self.trim_points.runs_through(self.fed.fold, log.region);
+            let runs = self.trim_points.runs(self.fed.fold, log.region);
             runs.for_each(|run| batches.log.on_placed(run));
         }
     }
@@ -104,8 +104,7 @@ impl StripeReplica {
     /// Brings another region's dedup snapshot up to `through`, which this replica has fed.
     pub(super) fn extend_dedup_snapshot(&mut self, region: Region, through: BatchNumber) {
         let Some(mirror) = &mut self.batches.mirrors[region.index()] else { return };
-        let (old, runs) =
-            (snapshot_in(&mirror.tape), self.trim_points.runs_through(self.fed.fold, region));
+        let (old, runs) = (snapshot_in(&mirror.tape), self.trim_points.runs(self.fed.fold, region));
         if dedup_snapshot::reach(old) < Some(through)
             && let Some(new) = dedup_snapshot::extend(old, through, mirror.tape.committed(), runs)
         {
@@ -119,8 +118,7 @@ impl StripeReplica {
         let Some(mirror) = &self.batches.mirrors[region.index()] else { return };
         let (old, builders) = (snapshot_in(&mirror.tape), &mut self.transition.builders);
         if dedup_snapshot::reach(old) < Some(through) && !builders.contains_key(&region) {
-            builders
-                .extend(DedupSnapshotBuilder::open(old, through).map(|builder| (region, builder)));
+            builders.extend(DedupSnapshotBuilder::open(old, through).map(|it| (region, it)));
         }
     }
 
@@ -130,11 +128,11 @@ impl StripeReplica {
             return false;
         };
         let mirror = self.batches.mirrors[region.index()].as_mut().expect("it is another region");
-        let (through, bytes) = (builder.through(), self.budget.tail_bytes as u64 / BUILD_FRACTION);
+        let (through, bytes) = (builder.through, self.budget.tail_bytes as u64 / BUILD_FRACTION);
         let is_wanted = dedup_snapshot::reach(snapshot_in(&mirror.tape)) < Some(through);
         match is_wanted.then(|| builder.advance(mirror.tape.committed(), bytes)).flatten() {
             Some(true) => {
-                let new = builder.finish(self.trim_points.runs_through(self.fed.fold, region));
+                let new = builder.finish(self.trim_points.runs(self.fed.fold, region));
                 mirror.tape.set_checkpoint(through.into(), new, &mut self.disk);
             }
             Some(false) => drop(self.transition.builders.insert(region, builder)),
@@ -144,10 +142,9 @@ impl StripeReplica {
     }
 
     pub(super) fn fetch_dedup_snapshot(&mut self, now: Instant, effects: &mut Vec<Effect>) {
-        let Some(epoch_end) = self.unfetched().filter(|_| now >= self.transition.next_fetch) else {
-            return;
-        };
-        let log = epoch_end.last.origin;
+        let is_due = now >= self.transition.next_fetch;
+        let Some(end) = self.unfetched().filter(|_| is_due) else { return };
+        let log = end.last.origin;
         self.fetch_from_next(log, self.remote_replicas().collect(), effects);
         self.transition.next_fetch = now + FETCH_TIMEOUT;
     }
@@ -170,12 +167,7 @@ impl StripeReplica {
         self.transition.fetches += 1;
     }
 
-    pub(super) fn on_dedup_snapshot_fetch(
-        &mut self,
-        from: Peer,
-        log: Origin,
-        effects: &mut Vec<Effect>,
-    ) {
+    pub(super) fn on_fetch(&mut self, from: Peer, log: Origin, effects: &mut Vec<Effect>) {
         if log.region == from.region()
             && let Some(snapshot) = self.dedup_snapshot_for(log)
         {
@@ -192,9 +184,7 @@ impl StripeReplica {
         let end = match epoch_end {
             Some(epoch_end) if epoch_end.position > self.fed.position => return None,
             Some(epoch_end) => epoch_end.length(self.stripe).batches,
-            None => {
-                self.trim_points.runs_through(self.fed.fold, log.region).last()?.growth.to.batches
-            }
+            None => self.trim_points.runs(self.fed.fold, log.region).last()?.growth.to.batches,
         };
         let is_open = epoch_end.is_none();
         self.extend_dedup_snapshot(log.region, end);

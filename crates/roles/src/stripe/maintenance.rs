@@ -53,23 +53,14 @@ impl TrimPoints {
     }
 
     /// Takes the last runs from the checkpoint that came with a rebase.
-    pub(super) fn install_initial_checkpoint(
-        &mut self,
-        checkpoint: &[u8],
-        commit_batches: &mut Tape,
-        disk: &mut DiskQueue,
-    ) {
+    pub(super) fn install(&mut self, checkpoint: &[u8], tape: &mut Tape, disk: &mut DiskQueue) {
         let decoded = codec::decode::<StripeCheckpoint>(checkpoint);
         self.last_runs = decoded.map(|(_, last_runs)| last_runs).unwrap_or_default();
-        self.save(commit_batches, disk);
+        self.save(tape, disk);
     }
 
     /// One region's remembered runs through `base`, whose commit batches may be gone.
-    pub(super) fn runs_through(
-        &self,
-        base: FoldNumber,
-        region: Region,
-    ) -> impl Iterator<Item = &BatchRun> {
+    pub(super) fn runs(&self, base: FoldNumber, region: Region) -> impl Iterator<Item = &BatchRun> {
         let runs = self.last_runs.get(&region).into_iter().flatten();
         runs.filter(move |(fold, _)| *fold <= base).map(|(_, run)| run)
     }
@@ -106,7 +97,7 @@ impl TrimPoints {
         if self.passed.last().is_some_and(|last| last.fold >= fold) {
             return;
         }
-        self.passed.retain(|trim_point| trim_point.fold > commit_batches.base().into());
+        self.passed.retain(|point| point.fold > commit_batches.base().into());
         if self.passed.len() >= TRIM_POINTS {
             self.passed = self.passed.iter().step_by(2).cloned().collect();
         }
@@ -151,8 +142,8 @@ impl StripeReplica {
             self.checkpoint(now, effects);
         }
         let is_building = self.advance_dedup_snapshots();
-        if let Some(trim_point) = self.trim_points.trimming.take_if(|_| !is_building) {
-            self.trim(trim_point);
+        if let Some(point) = self.trim_points.trimming.take_if(|_| !is_building) {
+            self.trim(point);
         }
         is_building
     }
@@ -172,19 +163,19 @@ impl StripeReplica {
             effects.send(hub, Message::Saved(saved));
         }
         let base = FoldNumber::from(self.commit_batches.tape.base());
-        let mut ahead = self.trim_points.passed.iter().filter(|trim_point| trim_point.fold > base);
+        let mut ahead = self.trim_points.passed.iter().filter(|point| point.fold > base);
         let Some(nearest) = ahead.clone().next() else { return };
         let wanted = if self.feed.is_pressed {
             self.retention.expendable(nearest.fold)
         } else {
             self.retention.unneeded(now, base)
         };
-        let limit = wanted.min(self.screening.keeps_after()).min(self.stored_twice());
-        if let Some(trim_point) = ahead.rfind(|trim_point| trim_point.fold <= limit).cloned() {
-            for (region, through) in self.cluster.regions().zip(&trim_point.batches) {
+        let limit = wanted.min(self.screening.keeps_after).min(self.stored_twice());
+        if let Some(point) = ahead.rfind(|point| point.fold <= limit).cloned() {
+            for (region, through) in self.cluster.regions().zip(&point.batches) {
                 self.start_dedup_snapshot(region, *through);
             }
-            self.trim_points.trimming = Some(trim_point);
+            self.trim_points.trimming = Some(point);
         }
     }
 
@@ -192,7 +183,7 @@ impl StripeReplica {
     /// than the screen does.
     fn ask_for_saves(&self, effects: &mut Vec<Effect>) {
         if self.low_on_disk || self.disk_bytes() > self.budget.refuse_bytes / 2 {
-            let fold = self.screening.keeps_after();
+            let fold = self.screening.keeps_after;
             for (store, _) in self.saved.iter().filter(|(_, saved)| **saved < fold) {
                 effects.send(*store, Message::Save(fold));
             }
@@ -202,7 +193,7 @@ impl StripeReplica {
     fn drop_old_runs(&mut self) {
         for region in self.cluster.regions() {
             let fed = self.trim_points.batches[region.index()];
-            if self.trim_points.runs_through(self.fed.fold, region).count() > UNSNAPSHOTTED_RUNS {
+            if self.trim_points.runs(self.fed.fold, region).count() > UNSNAPSHOTTED_RUNS {
                 self.start_dedup_snapshot(region, fed);
             }
             let base = self.batches.of(region).base().into();

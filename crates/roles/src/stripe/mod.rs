@@ -6,7 +6,6 @@ mod backfill;
 mod batches;
 mod epoch_end;
 pub(crate) mod feed;
-mod fork_check;
 pub(crate) mod maintenance;
 mod peers;
 mod probe;
@@ -110,15 +109,9 @@ impl StripeReplica {
         let Peer::Stripe { region: home, stripe, lane } = me else {
             panic!("{me} is not a stripe")
         };
-        let config = RaftGroupConfig {
-            tape: TapeId::Batches(Origin::first(home)),
-            members: cluster.lanes().map(|lane| me.in_lane(lane)).collect(),
-            me,
-            boot,
-            tail_bytes: budget.tail_bytes,
-            message_bytes: 256 << 10,
-            wide_area: false,
-        };
+        let members = cluster.lanes().map(|lane| me.in_lane(lane)).collect();
+        let tape = TapeId::Batches(Origin::first(home));
+        let config = RaftGroupConfig::local(tape, members, me, boot, budget.tail_bytes);
         let peers: Vec<Peer> =
             replicas(&cluster, stripe, lane).filter(|peer| *peer != me).collect();
         let group = RaftGroup::open(config, &disk, now);
@@ -130,8 +123,9 @@ impl StripeReplica {
         );
         let trim_points = TrimPoints::recover(&commit_batches.tape, cluster.regions().len());
         let start = trim_points.restart_after(commit_batches.tape.committed());
-        trim_points.runs_through(start, home).for_each(|run| batches.log.on_placed(run));
+        trim_points.runs(start, home).for_each(|run| batches.log.on_placed(run));
         let stores = stores(&cluster, stripe).filter(|store| store.region() == home);
+        let readers = peers.iter().copied().chain(stores);
         Self {
             me,
             stripe,
@@ -153,10 +147,7 @@ impl StripeReplica {
             trim_points,
             transition: EpochTransition::default(),
             backfill: Backfill::default(),
-            retention: Retention::new(
-                peers.into_iter().chain(stores),
-                commit_batches.tape.base().into(),
-            ),
+            retention: Retention::new(readers, commit_batches.tape.base().into()),
             commit_batches,
             saved: BTreeMap::new(),
             next_heartbeat: now,
@@ -194,7 +185,7 @@ impl StripeReplica {
             (_, Message::Tape(TapeId::CommitBatches, message @ TapeMessage::Rebase { .. })) => {
                 self.rebase_commit_batches(now, from, message);
             }
-            (_, Message::Tape(tape, message)) => self.on_tape_message(now, from, tape, message),
+            (_, Message::Tape(tape, message)) => self.on_tape(now, from, tape, message),
             (Peer::Gateway { .. }, Message::Append { epoch, term, writes })
                 if epoch == self.batches.log.group.epoch() =>
             {
@@ -207,14 +198,12 @@ impl StripeReplica {
             (Peer::Hub { .. }, Message::ScreenRequest(ask)) => {
                 self.screening.on_request(now, from, ask)
             }
-            (Peer::Hub { .. }, Message::EpochEnds(epoch_ends)) => {
-                self.learn_epoch_ends(now, epoch_ends)
-            }
+            (Peer::Hub { .. }, Message::EpochEnds(ends)) => self.learn_epoch_ends(now, ends),
             (Peer::Stripe { .. }, Message::DedupSnapshot(log, snapshot)) => {
                 self.on_dedup_snapshot(now, log, snapshot);
             }
             (Peer::Stripe { .. }, Message::FetchDedupSnapshot(log)) => {
-                self.on_dedup_snapshot_fetch(from, log, effects)
+                self.on_fetch(from, log, effects)
             }
             (Peer::Stripe { .. }, Message::RequestTailDigest(tape, boot)) => {
                 let mut mirrors = self.batches.mirrors.iter().flatten();
@@ -222,8 +211,8 @@ impl StripeReplica {
                     effects.send(from, mirror.tail_digest(boot));
                 }
             }
-            (Peer::Stripe { .. }, Message::TailDigest(tail_digest)) => {
-                self.batches.log.group.on_tail_digest(from, tail_digest);
+            (Peer::Stripe { .. }, Message::TailDigest(digest)) => {
+                self.batches.log.group.on_tail_digest(from, digest);
             }
             (Peer::Stripe { .. }, Message::CheckTime(check)) => {
                 let boot = self.batches.log.group.status().boot;
@@ -238,6 +227,13 @@ impl StripeReplica {
             }
             _ => {}
         }
+    }
+
+    /// Whether tapes may pass between this replica and `peer`: see [`meridian_protocol::ForkCheck`].
+    /// Until its log is checked it sends no batch to other regions, and takes no commit batch from
+    /// them, since that might name batches under whose numbers this replica has others.
+    fn may_talk_to(&self, peer: Peer) -> bool {
+        peer.region() == self.me.region() || self.batches.log.group.is_checked()
     }
 
     fn on_offers(&mut self, now: Instant, from: Peer, leads: bool, offers: &[TapeOffer]) {
@@ -272,13 +268,13 @@ impl StripeReplica {
         self.commit_batches.receive(now, from, message, &mut self.disk);
         let tape = &mut self.commit_batches.tape;
         if tape.base() != old_base {
-            self.trim_points.install_initial_checkpoint(&checkpoint, tape, &mut self.disk);
-            let skipped = self.trim_points.runs_through(tape.base().into(), self.me.region());
+            self.trim_points.install(&checkpoint, tape, &mut self.disk);
+            let skipped = self.trim_points.runs(tape.base().into(), self.me.region());
             skipped.for_each(|run| self.batches.log.on_placed(run));
         }
     }
 
-    fn on_tape_message(&mut self, now: Instant, from: Peer, tape: TapeId, message: TapeMessage) {
+    fn on_tape(&mut self, now: Instant, from: Peer, tape: TapeId, message: TapeMessage) {
         let RegionBatches { log, publisher, mirrors, .. } = &mut self.batches;
         let mut mirrors = mirrors.iter_mut().flatten().chain([&mut self.commit_batches]);
         if let Some(mirror) = mirrors.find(|mirror| mirror.tape.id() == tape) {
@@ -427,7 +423,8 @@ impl StripeReplica {
         }
         self.probe.review(now, self.me, &self.batches.log);
         self.fetch_dedup_snapshot(now, effects);
-        self.compare_tails(now, effects);
+        let remote = self.remote_replicas();
+        self.batches.log.group.compare_tails(now, remote, true, effects);
         let leads = self.batches.log.group.leading().is_some();
         let commit_batches = self.commit_batches.tape.committed().offer();
         let feed =

@@ -55,14 +55,12 @@ impl Reporter {
         effects: &mut Vec<Effect>,
     ) {
         let last = self.last.as_ref().unwrap_or(&report);
-        let state = |report: &StripeReport| {
-            (report.leads, report.disk_pressure, report.length.control_records)
-        };
+        let state = |it: &StripeReport| (it.leads, it.disk_pressure, it.length.control_records);
         let for_all = is_heartbeat || state(last) != state(&report) || now >= self.due;
         let has_grown =
             last.released != report.released || (report.awaits_seal && !last.awaits_seal);
         let for_sequencer = report.leads.is_some() && has_grown;
-        let holds_more = !self.held_remote_batches(last).eq(self.held_remote_batches(&report));
+        let holds_more = !self.held_remote(last).eq(self.held_remote(&report));
         let for_lane = holds_more && self.expedited.is_some();
         self.expedited.take_if(|sync| *sync <= self.synced);
         for (lane, leads) in (0..).map(Lane).zip(&self.hub_leads) {
@@ -83,10 +81,7 @@ impl Reporter {
         self.due
     }
 
-    fn held_remote_batches(
-        &self,
-        report: &StripeReport,
-    ) -> impl Iterator<Item = (Epoch, BatchNumber)> {
+    fn held_remote(&self, report: &StripeReport) -> impl Iterator<Item = (Epoch, BatchNumber)> {
         let all = (0..).map(Region).zip(&report.held);
         all.filter(|(region, _)| *region != self.region).map(|(_, held)| *held)
     }

@@ -118,10 +118,8 @@ mod tests {
             removed: n > 100,
             changes: [("a", Some(ValueRef::Integer(n as i64)))].into_iter().collect(),
         };
-        let id = |n: u64| RequestId {
-            client: ["depot", "\0made up"][n as usize % 2].into(),
-            sequence: n,
-        };
+        let client = |n: u64| ["depot", "\0made up"][n as usize % 2].into();
+        let id = |sequence| RequestId { client: client(sequence), sequence };
         let origin = Origin::first(Region(2));
         let entry = |n, writes| Entry {
             position: Position(n),
@@ -134,10 +132,8 @@ mod tests {
                 let Write { entity, changes, .. } = write(n);
                 BatchedWrite { idempotency_key: IdempotencyKey::new(id(n), 3), entity, changes }
             };
-            codec::encode(&Batch {
-                time: LogTime::ZERO,
-                updates: (first..first + 5).map(update).collect(),
-            })
+            let updates = (first..first + 5).map(update).collect();
+            codec::encode(&Batch { time: LogTime::ZERO, updates })
         };
         let growth =
             StripeGrowth { stripe: Stripe(0), from: Default::default(), to: Default::default() };
@@ -158,16 +154,12 @@ mod tests {
         for (buckets, spliced) in shards.into_iter().zip(all) {
             let plain = (10..20).chain(21..31).map(|n| entry(n, vec![write(n)]));
             let mut entries: Vec<Entry> = plain.chain(commit_batch.entries.clone()).collect();
-            entries
-                .iter_mut()
-                .for_each(|it| it.writes.retain(|write| buckets.holds(&write.entity)));
+            entries.iter_mut().for_each(|it| it.writes.retain(|it| buckets.holds(&it.entity)));
             entries.retain(|entry| !entry.writes.is_empty());
             entries.sort_by_key(|entry| entry.position);
             let CommitBatch { after, through, time, import, .. } = commit_batch.clone();
-            assert_eq!(
-                spliced,
-                codec::encode(&FeedBatch { after, through, time, import, entries })
-            );
+            let expected = FeedBatch { after, through, time, import, entries };
+            assert_eq!(spliced, codec::encode(&expected));
         }
     }
 }

@@ -213,9 +213,7 @@ fn a_transaction_waits_for_a_slot_after_its_pre_read_and_does_not_read_again() {
     rig.pass(100);
     assert_eq!(rig.proposals.len(), 24_000);
 
-    let committed = Ok(Outcome::Committed { position: Position(1) });
-    let decided = rig.proposals.drain(..).take(1_000);
-    let verdicts = decided.map(|it| (it.caller.correlation_id, committed.clone())).collect();
+    let verdicts = commit(rig.proposals.drain(..).take(1_000), Position(1));
     rig.gateway.hear(HUB, Message::Progress(CertifierProgress { verdicts, ..progress(1, 1) }));
     rig.pass(100);
     assert_eq!((rig.proposals.len(), rig.queries.len()), (1_000, 0));

@@ -15,6 +15,7 @@ pub(crate) const REGION: Region = Region(0);
 pub(crate) const ME: Peer = Peer::Gateway { region: REGION, number: 0 };
 pub(crate) const HUB: Peer = Peer::Hub { region: REGION, lane: Lane(0) };
 
+pub(crate) type Verdicts = Vec<(CorrelationId, Result<Outcome, DenialReason>)>;
 pub(crate) type Answer = Result<QueryAnswer, QueryError>;
 
 pub(crate) struct TestGateway {
@@ -113,6 +114,10 @@ pub(crate) fn cluster(regions: usize, lanes: u8, stripes: u16) -> ClusterFile {
 pub(crate) fn progress(fold: u64, position: u64) -> CertifierProgress {
     let head = Watermark { fold: FoldNumber(fold), position: Position(position) };
     CertifierProgress { head, folded: vec![BlockId::default()], ..CertifierProgress::default() }
+}
+
+pub(crate) fn commit(proposals: impl Iterator<Item = Proposal>, position: Position) -> Verdicts {
+    proposals.map(|it| (it.caller.correlation_id, Ok(Outcome::Committed { position }))).collect()
 }
 
 /// An open region. Given a term, lane 0 leads the sequencer and the first stripe.

@@ -3,9 +3,9 @@
 use meridian_model::api::{Ack, Code};
 use meridian_model::query::{Cell, EntityState, Query};
 use meridian_model::*;
-use meridian_protocol::records::{Command, Proposal};
+use meridian_protocol::records::{Command, PreRead, Proposal};
 use meridian_protocol::status::Status;
-use meridian_protocol::{CertifierProgress, CorrelationId, DenialReason, Message, Role};
+use meridian_protocol::{CertifierProgress, DenialReason, Message, Role};
 
 use crate::harness::*;
 
@@ -32,16 +32,13 @@ impl HeavyHarness {
         rig
     }
 
-    fn certify(&mut self, verdicts: Vec<(CorrelationId, Result<Outcome, DenialReason>)>) {
+    fn certify(&mut self, verdicts: Verdicts) {
         let progress = CertifierProgress { fresh_from: HEAD, verdicts, ..progress(1, HEAD.0) };
         self.gateway.hear_hub(progress, metadata(Some(self.term)));
     }
 
     fn commit_all(&mut self) {
-        let committed = Ok(Outcome::Committed { position: HEAD });
-        let verdicts =
-            self.proposals.drain(..).map(|it| (it.caller.correlation_id, committed.clone()));
-        let verdicts = verdicts.collect();
+        let verdicts = commit(self.proposals.drain(..), HEAD);
         self.certify(verdicts);
     }
 
@@ -79,16 +76,18 @@ impl HeavyHarness {
     }
 }
 
+fn pre_read(proposal: &Proposal) -> &PreRead {
+    let Command::Transact { pre_read: Some(it), .. } = &proposal.command else { panic!() };
+    it
+}
+
 fn blob(bytes: usize) -> Value {
     Value::Bytes(vec![0; bytes].into())
 }
 
 fn entity(cells: impl IntoIterator<Item = (String, Value)>) -> EntityState {
-    let cell = |(name, value): (String, _)| Cell {
-        attribute: name.into(),
-        version: HEAD,
-        value: Some(value),
-    };
+    let cell =
+        |(name, it): (String, _)| Cell { attribute: name.into(), version: HEAD, value: Some(it) };
     EntityState { cells: cells.into_iter().map(cell).collect(), removed_at: None }
 }
 
@@ -99,9 +98,8 @@ fn smaller_writes_pass_those_that_wait_and_those_that_wait_too_long_are_refused(
     [20_000, 100].into_iter().for_each(|bytes| rig.write(bytes));
     rig.pass(20);
     assert_eq!(rig.writes, [(1 << 20) + 7, 20_007, 105]);
-    assert!(
-        matches!(rig.gateway.role.status(rig.gateway.now), Status::Gateway(it) if it.queued == 19)
-    );
+    let status = rig.gateway.role.status(rig.gateway.now);
+    assert!(matches!(status, Status::Gateway(it) if it.queued == 19));
 
     rig.pass(5_000);
     let refused = rig.ended().into_iter().filter(|it| *it == Some(Code::Overloaded));
@@ -193,10 +191,8 @@ fn a_new_leader_is_sent_what_is_pending_in_messages_of_a_bounded_size() {
     rig.term += 1;
     rig.pass(40);
     assert_eq!((rig.writes.len(), rig.proposals.len()), (2_000, 2_000));
-    assert!(
-        rig.proposals[..1_000].is_sorted_by_key(|it| it.caller.correlation_id)
-            && rig.largest < 2 << 20
-    );
+    assert!(rig.proposals[..1_000].is_sorted_by_key(|it| it.caller.correlation_id));
+    assert!(rig.largest < 2 << 20);
 }
 
 #[test]
@@ -206,9 +202,7 @@ fn an_entity_is_looked_up_once_for_all_its_inputs() {
     let adds = (0..1_000).map(|n| (name(n).into(), Edit::Add(1.into())));
     rig.transact(Transaction { writes: vec![edit("e", adds)], ..Transaction::default() });
     rig.pass(100);
-    let Command::Transact { pre_read: Some(pre_read), .. } = &rig.proposals[0].command else {
-        panic!()
-    };
+    let pre_read = pre_read(&rig.proposals[0]);
     assert!(pre_read.inputs.iter().cloned().eq((0..1_000).map(|n| (n % 2 == 0).then(|| n.into()))));
     assert_eq!(rig.gets, 1);
 }
@@ -219,16 +213,10 @@ fn a_recheck_is_given_up_when_its_conflicts_grow_too_many() {
     for (reads, conflicts) in [(2, Some(1_400)), (1_000, None)] {
         let mut rig = HeavyHarness::new();
         rig.entity = entity((0..700).map(|n| (format!("{n:03}"), true.into())));
-        let read = Read {
-            entity: "k".repeat(512).into(),
-            attributes: Selection::All,
-            position: Position(1),
-        };
+        let (entity, attributes) = ("k".repeat(512).into(), Selection::All);
+        let read = Read { entity, attributes, position: Position(1) };
         rig.transact(Transaction { reads: vec![read; reads], ..Transaction::default() });
         rig.pass(100);
-        let Command::Transact { pre_read: Some(it), .. } = &rig.proposals[0].command else {
-            panic!()
-        };
-        assert_eq!(it.overtaken.as_ref().map(Vec::len), conflicts);
+        assert_eq!(pre_read(&rig.proposals[0]).overtaken.as_ref().map(Vec::len), conflicts);
     }
 }

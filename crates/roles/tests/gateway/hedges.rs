@@ -42,13 +42,8 @@ fn gateway() -> TestGateway {
     TestGateway::new(file)
 }
 
-/// One get each millisecond.
-fn run(behaviour: CopyBehaviour) -> HedgeStats {
-    run_with_gaps(MS, behaviour)
-}
-
-/// Gets are at the newest position. The gateway is ticked only when it asks to be.
-fn run_with_gaps(gap: u64, behaviour: CopyBehaviour) -> HedgeStats {
+/// One get each `gap`, at the newest position. The gateway is ticked only when it asks to be.
+fn run(gap: u64, behaviour: CopyBehaviour) -> HedgeStats {
     let (mut gateway, mut due) = (gateway(), BTreeMap::<u64, Vec<Asked>>::new());
     let (mut latencies, mut sent, mut remote) = (Vec::new(), 0, 0);
     for tick in 0..RUN {
@@ -82,14 +77,14 @@ fn run_with_gaps(gap: u64, behaviour: CopyBehaviour) -> HedgeStats {
 
 #[test]
 fn when_all_is_well_few_gets_are_sent_twice() {
-    let seen = run(|_, sent| usual(sent));
+    let seen = run(MS, |_, sent| usual(sent));
     assert!(seen.p99 <= 2 * MS && seen.hedged <= 4 && seen.remote == 0);
 }
 
 #[test]
 fn a_copy_that_freezes_or_whose_feed_does_is_avoided_in_milliseconds() {
     // Either way it answers when the stall is over, since it lacks the position until then.
-    let seen = run(|copy, sent| usual(if copy == 0 { after_stall(sent) } else { sent }));
+    let seen = run(MS, |copy, sent| usual(if copy == 0 { after_stall(sent) } else { sent }));
     assert!(seen.p99 <= 4 * MS && seen.hedged <= 8 && seen.remote == 0);
 }
 
@@ -97,12 +92,12 @@ fn a_copy_that_freezes_or_whose_feed_does_is_avoided_in_milliseconds() {
 #[test]
 fn a_copy_that_is_seldom_asked_is_avoided_as_soon() {
     let behaviour = |copy, sent| usual(if copy == 0 { after_stall(sent) } else { sent });
-    let seen = run_with_gaps(9 * MS, behaviour);
+    let seen = run(9 * MS, behaviour);
     assert!(seen.p99 <= 7 * MS && seen.remote == 0);
 }
 
 #[test]
 fn when_both_are_slow_hedges_stay_within_their_budget() {
-    let seen = run(|_, sent| sent + 30 * MS + usual(sent) % 7);
+    let seen = run(MS, |_, sent| sent + 30 * MS + usual(sent) % 7);
     assert!(seen.p99 <= 31 * MS && seen.hedged <= 15 && seen.remote == 0);
 }

@@ -78,10 +78,8 @@ impl TurnHarness {
     }
 
     fn reject(&mut self, id: CorrelationId) {
-        self.hear(Message::Progress(CertifierProgress {
-            verdicts: vec![(id, Ok(REJECTION))],
-            ..progress(1, 0)
-        }));
+        let verdicts = vec![(id, Ok(REJECTION))];
+        self.hear(Message::Progress(CertifierProgress { verdicts, ..progress(1, 0) }));
     }
 
     fn until<T>(&mut self, mut found: impl FnMut(&mut Self) -> Option<T>) -> T {

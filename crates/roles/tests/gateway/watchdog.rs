@@ -56,9 +56,7 @@ impl WatchdogHarness {
             }
             Message::Append { writes, .. } => {
                 let result = denial.map_or(Ok(WriteAck::Global(position)), Err);
-                let answers = writes
-                    .into_iter()
-                    .map(|(correlation_id, ..)| AppendResult { correlation_id, result });
+                let answers = writes.iter().map(|it| AppendResult { correlation_id: it.0, result });
                 self.gateway.hear(to, Message::Appended(answers.collect()));
             }
             _ => {}

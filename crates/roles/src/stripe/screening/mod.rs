@@ -29,7 +29,8 @@ pub(super) struct ScreenDriver {
     speculations: VecDeque<Vec<BatchRun>>,
     /// The horizon of each fold in the window.
     horizons: VecDeque<(FoldNumber, Watermark)>,
-    keeps_after: FoldNumber,
+    /// The commit batches after this fold must be kept, to rebuild the screen.
+    pub(super) keeps_after: FoldNumber,
     parked: BTreeMap<(FoldNumber, Peer), ParkedRequest>,
 }
 
@@ -44,11 +45,6 @@ impl ScreenDriver {
         let screen = (fold == FoldNumber::ZERO).then(Screen::default);
         let (speculations, horizons, parked) = Default::default();
         Self { screen, speculations, horizons, keeps_after: fold, parked }
-    }
-
-    /// The commit batches after this fold must be kept, to rebuild the screen.
-    pub(super) fn keeps_after(&self) -> FoldNumber {
-        self.keeps_after
     }
 
     pub(super) fn skip_to(&mut self, fold: FoldNumber) {
@@ -71,42 +67,36 @@ impl ScreenDriver {
     pub(super) fn on_commit_batch(
         &mut self,
         fold: FoldNumber,
-        commit_batch: &CommitBatch,
+        commits: &CommitBatch,
         batches: &RegionBatches,
     ) {
         let screen =
-            self.screen.get_or_insert_with(|| Screen::after(fold.previous(), commit_batch.after));
-        if self.speculations.pop_front_if(|it| is_right(it, &commit_batch.runs)).is_none() {
+            self.screen.get_or_insert_with(|| Screen::after(fold.previous(), commits.after));
+        if self.speculations.pop_front_if(|it| is_right(it, &commits.runs)).is_none() {
             roll_back(screen, &mut self.speculations, 0);
-            if !apply_runs(screen, &commit_batch.runs, batches) {
-                *screen = Screen::after(fold, commit_batch.through);
+            if !apply_runs(screen, &commits.runs, batches) {
+                *screen = Screen::after(fold, commits.through);
             }
         }
         // It keeps a second window, for certifiers that have come back from a crash a little
         // behind.
-        self.horizons.push_back((fold, commit_batch.horizon));
+        self.horizons.push_back((fold, commits.horizon));
         while let Some((_, horizon)) =
-            self.horizons.pop_front_if(|(at, _)| *at <= commit_batch.horizon.fold)
+            self.horizons.pop_front_if(|(at, _)| *at <= commits.horizon.fold)
         {
             screen.forget_through(horizon.position);
             self.keeps_after = self.keeps_after.max(horizon.fold);
         }
     }
 
-    pub(super) fn answer(
-        &mut self,
-        now: Instant,
-        batches: &RegionBatches,
-        effects: &mut Vec<Effect>,
-    ) {
+    pub(super) fn answer(&mut self, now: Instant, batches: &RegionBatches, out: &mut Vec<Effect>) {
         let Some(screen) = &mut self.screen else { return };
-        self.parked.retain(|(fold, certifier), ParkedRequest { request, since, .. }| {
+        self.parked.retain(|(fold, hub), ParkedRequest { request, since, .. }| {
             if !speculate_through(screen, &mut self.speculations, request, batches) {
                 return now - *since < PARKED_FOR;
             }
             let (fold, term, results) = (*fold, request.term, screen.answer(&request.probes));
-            effects
-                .send(*certifier, Message::ScreenResponse(ScreenResponse { fold, term, results }));
+            out.send(*hub, Message::ScreenResponse(ScreenResponse { fold, term, results }));
             false
         });
     }

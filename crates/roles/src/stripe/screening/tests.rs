@@ -8,20 +8,14 @@ use meridian_replication::{DiskQueue, Mirror, Publisher, RaftGroup, RaftGroupCon
 
 use super::*;
 
+const HUB: Peer = Peer::Hub { region: Region(0), lane: Lane(0) };
+
 /// A stripe that holds a batch of writes to `e`, and a run that puts one of them at `first`.
 fn one_batch(writes: usize, first: u64) -> (RegionBatches, BatchRun) {
     let (stripe, origin) = (Stripe(0), Origin::first(Region(1)));
     let (own, other) = (TapeId::Batches(Origin::default()), TapeId::Batches(origin));
     let me = Peer::Stripe { region: Region(0), stripe, lane: Lane(0) };
-    let config = RaftGroupConfig {
-        tape: own,
-        members: vec![me],
-        me,
-        boot: BootId(1),
-        tail_bytes: 1 << 20,
-        message_bytes: 1 << 20,
-        wide_area: false,
-    };
+    let config = RaftGroupConfig::local(own, vec![me], me, BootId(1), 1 << 20);
     let empty = RecoveredDisk::empty();
     let file = cluster::ClusterFile::example(ClusterId(1), &["east"], 1, 1);
     let group = RaftGroup::open(config, &empty, Instant::ZERO);
@@ -35,11 +29,8 @@ fn one_batch(writes: usize, first: u64) -> (RegionBatches, BatchRun) {
     tape.extend([batch.into()], &mut DiskQueue::default());
     let mirrors = vec![None, Some(Mirror::new(tape, Publisher::new(other), []))];
 
-    let to = StripeLength {
-        batches: BatchNumber(1),
-        writes: StripeOffset(1),
-        ..StripeLength::default()
-    };
+    let (batches, writes) = (BatchNumber(1), StripeOffset(1));
+    let to = StripeLength { batches, writes, ..StripeLength::default() };
     let growth = StripeGrowth { stripe, from: StripeLength::default(), to };
     let run = BatchRun { origin, growth, first: Position(first) };
     let (publisher, unpacked) = (Publisher::new(own), Default::default());
@@ -60,7 +51,7 @@ fn request(
 ) -> Vec<u64> {
     let probes = vec![probe(before)];
     let request = ScreenRequest { fold: FoldNumber(runs.len() as u64), term: 1, runs, probes };
-    it.on_request(Instant::ZERO, Peer::Hub { region: Region(0), lane: Lane(0) }, request);
+    it.on_request(Instant::ZERO, HUB, request);
     let mut effects = Vec::new();
     it.answer(Instant::ZERO, batches, &mut effects);
     let [Effect::Send { message: Message::ScreenResponse(response), .. }] = &effects[..] else {
@@ -104,11 +95,7 @@ fn large_requests_wait_only_as_far_as_there_is_room_and_the_earliest_always() {
     {
         let probes = vec![probe(1); bytes / cost::ATTRIBUTE_OVERHEAD];
         let request = ScreenRequest { fold: FoldNumber(fold), term: 1, runs: Vec::new(), probes };
-        screening.on_request(
-            Instant::ZERO,
-            Peer::Hub { region: Region(0), lane: Lane(0) },
-            request,
-        );
+        screening.on_request(Instant::ZERO, HUB, request);
         assert_eq!(screening.parked.len(), kept);
     }
     assert_eq!(screening.parked.keys().next().unwrap().0, FoldNumber(1));
