@@ -26,7 +26,7 @@ pub(crate) struct TransactionBudget {
 
 /// The total that had been charged, including the charge that failed.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct BudgetExceeded(pub usize);
+pub struct BudgetExceeded(pub usize);
 
 #[derive(Debug)]
 struct BudgetCounter {

@@ -13,13 +13,13 @@ use meridian_protocol::planted::Bug;
 use crate::budget::BudgetExceeded;
 
 /// The value of each of [`Transaction::inputs`] just before the transaction's position.
-pub(crate) struct InputValues<'a> {
+pub struct InputValues<'a> {
     pub fields: &'a [FieldRef<'a>],
     pub values: Vec<Option<Value>>,
 }
 
 /// Why a transaction with no conflicts still does not commit.
-pub(crate) enum AbortReason {
+pub enum AbortReason {
     Declined(Decline),
     TooLarge,
     OverBudget(BudgetExceeded),
@@ -46,7 +46,7 @@ impl<'a> ResolvedEdit<'a> {
 
 impl InputValues<'_> {
     /// What the transaction writes, one entity at a time in key order.
-    pub(crate) fn evaluate(
+    pub fn evaluate(
         &self,
         transaction: &Transaction,
         budget: u32,

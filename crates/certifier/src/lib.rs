@@ -29,6 +29,7 @@ mod window;
 
 pub use certification::Certification;
 pub use certifier::Certifier;
+pub use evaluate::{AbortReason, InputValues};
 pub use filter::{FILTER_BYTES, WriteFilter};
 pub use formats::describe_formats;
 pub use screen::Screen;

@@ -10,6 +10,7 @@ use meridian_model::Bucket;
 use meridian_model::codec::encode_into;
 
 use crate::Setup;
+use crate::record::decode_each;
 
 /// The numbers of one partition's sampled entities in `S(0)`.
 #[derive(Default)]
@@ -39,12 +40,9 @@ impl ImportedEntities {
 
     pub(crate) fn numbers(&self) -> impl Iterator<Item = u64> {
         self.parts.iter().flat_map(|steps| {
-            let (mut rest, mut number) = (&steps[..], 0);
-            std::iter::from_fn(move || {
-                let step: u64;
-                (step, rest) = postcard::take_from_bytes(rest).ok()?;
-                number += step;
-                Some(number)
+            decode_each(steps).scan(0, |number, step: u64| {
+                *number += step;
+                Some(*number)
             })
         })
     }

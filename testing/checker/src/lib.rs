@@ -19,7 +19,7 @@ mod slices;
 
 pub use mesh::Mesh;
 pub use passes::check;
-pub use record::{Delivery, Exchange, Recorder, Spool};
+pub use record::{Exchange, Recorder, Spool};
 pub use report::{Breach, BreachKind, CheckCounts, CheckReport, DESCRIBED};
 pub use setup::{CheckResources, EntitySample, Imported, Setup};
 

@@ -43,10 +43,10 @@ pub(crate) enum ShuffleStage {
 pub struct Mesh {
     number: usize,
     /// By machine; `None` for this one.
-    connections: Vec<Option<MeshConnection>>,
+    links: Vec<Option<MeshLink>>,
 }
 
-struct MeshConnection {
+struct MeshLink {
     socket: TcpStream,
     reading: Mutex<BufReader<TcpStream>>,
     writing: Mutex<()>,
@@ -54,25 +54,22 @@ struct MeshConnection {
 
 impl Mesh {
     pub fn alone() -> Self {
-        Self { number: 0, connections: vec![None] }
+        Self { number: 0, links: vec![None] }
     }
 
     /// Waits until there are so many `machines`, counting this one, which is the first.
     pub fn lead(listener: &TcpListener, machines: usize) -> io::Result<Self> {
-        let (mut connections, mut addresses) = (vec![None], Vec::new());
+        let (mut links, mut addresses) = (vec![None], Vec::new());
         let deadline = Instant::now() + JOIN_TIMEOUT;
-        while connections.len() < machines {
-            let (connection, port): (MeshConnection, u16) =
-                MeshConnection::accept(listener, deadline)?;
-            addresses.push(SocketAddr::new(connection.socket.peer_addr()?.ip(), port));
-            connections.push(Some(connection));
+        while links.len() < machines {
+            let (link, port) = MeshLink::accept(listener, deadline)?;
+            addresses.push(SocketAddr::new(link.socket.peer_addr()?.ip(), port));
+            links.push(Some(link));
         }
-        for (number, connection) in connections.iter().enumerate().skip(1) {
-            connection
-                .iter()
-                .try_for_each(|connection| connection.send_message(&(number, &addresses)))?;
+        for (number, link) in links.iter().enumerate().skip(1) {
+            link.iter().try_for_each(|link| link.send(&(number, &addresses)))?;
         }
-        Ok(Self { number: 0, connections })
+        Ok(Self { number: 0, links })
     }
 
     /// Joins the first machine, which may not be there yet. It says where the others are.
@@ -82,29 +79,27 @@ impl Mesh {
             match TcpStream::connect(first) {
                 Err(error) if error.kind() == ErrorKind::InvalidInput => return Err(error),
                 Err(_) if Instant::now() < deadline => thread::sleep(10 * POLL),
-                socket => break MeshConnection::new(socket?)?,
+                socket => break MeshLink::new(socket?)?,
             }
         };
         let listener = TcpListener::bind((first.socket.local_addr()?.ip(), 0))?;
-        first.send_message(&(GREETING, listener.local_addr()?.port()))?;
-        let (number, addresses): (usize, Vec<SocketAddr>) = first.receive_message()?;
+        first.send(&(GREETING, listener.local_addr()?.port()))?;
+        let (number, addresses): (usize, Vec<SocketAddr>) = first.receive()?;
 
-        let mut connections = vec![Some(first)];
+        let mut links = vec![Some(first)];
         for earlier in addresses.iter().take(number.saturating_sub(1)) {
-            let connection = MeshConnection::new(TcpStream::connect(earlier)?)?;
-            connection.send_message(&(GREETING, number))?;
-            connections.push(Some(connection));
+            let link = MeshLink::new(TcpStream::connect(earlier)?)?;
+            link.send(&(GREETING, number))?;
+            links.push(Some(link));
         }
-        connections.resize_with(addresses.len() + 1, || None);
+        links.resize_with(addresses.len() + 1, || None);
         for _ in number..addresses.len() {
-            let (connection, later): (MeshConnection, usize) =
-                MeshConnection::accept(&listener, Instant::now() + JOIN_TIMEOUT)?;
-            let place =
-                connections.get_mut(later).filter(|place| later > number && place.is_none());
-            *place.ok_or_else(|| io::Error::other("a machine of another run called"))? =
-                Some(connection);
+            let (link, later): (_, usize) =
+                MeshLink::accept(&listener, Instant::now() + JOIN_TIMEOUT)?;
+            let place = links.get_mut(later).filter(|place| later > number && place.is_none());
+            *place.ok_or_else(|| io::Error::other("a machine of another run called"))? = Some(link);
         }
-        Ok(Self { number, connections })
+        Ok(Self { number, links })
     }
 
     /// This machine's, from 0.
@@ -113,18 +108,18 @@ impl Mesh {
     }
 
     pub fn machines(&self) -> usize {
-        self.connections.len()
+        self.links.len()
     }
 
     /// All-gather: sends `own` to every machine, and returns each machine's value, in order.
     pub fn gather<T: Serialize + DeserializeOwned>(&self, own: &T) -> io::Result<Vec<T>> {
         let own = CompressedBlock::of(&codec::encode(own));
-        let receive_message = |connection: &Option<MeshConnection>| {
-            connection.as_ref().map_or_else(|| decode(&own), MeshConnection::receive_message)
+        let receive = |(number, link): (usize, &Option<MeshLink>)| {
+            let value = link.as_ref().map_or_else(|| decode(&own), MeshLink::receive);
+            value.map_err(|error| blame(number, &error))
         };
-        let own = &own;
-        let send_own = |connection: &MeshConnection| connection.write(&[own]);
-        self.beside(send_own, || self.each(|number| receive_message(&self.connections[number])))
+        let receive_all = || self.links.iter().enumerate().map(receive).collect();
+        self.beside(|link| link.write(&[&own]), receive_all)
     }
 
     /// A moment just past, which is the same on every machine, whatever their wall clocks say. It
@@ -132,20 +127,17 @@ impl Mesh {
     pub fn common_moment(&self) -> io::Result<Instant> {
         self.gather(&())?;
         let zero = Instant::now();
-        let Some(first) = &self.connections[0] else {
-            let send_time = |connection: &MeshConnection| {
-                (0..CLOCK_SAMPLES).try_for_each(|_| {
-                    connection
-                        .receive_message()
-                        .and_then(|()| connection.send_message(&zero.elapsed()))
-                })
+        let Some(first) = &self.links[0] else {
+            let send_time = |link: &MeshLink| {
+                let answer = |()| link.send(&zero.elapsed());
+                (0..CLOCK_SAMPLES).try_for_each(|_| link.receive().and_then(answer))
             };
             return self.beside(send_time, || Ok(zero));
         };
         let mut best = (Duration::MAX, zero);
         for _ in 0..CLOCK_SAMPLES {
             let asked = Instant::now();
-            let told = first.send_message(&()).and_then(|()| first.receive_message::<Duration>());
+            let told = first.send(&()).and_then(|()| first.receive::<Duration>());
             let (told, round_trip) = (told.map_err(|error| blame(0, &error))?, asked.elapsed());
             best =
                 best.min((round_trip, (asked + round_trip / 2).checked_sub(told).unwrap_or(zero)));
@@ -160,58 +152,47 @@ impl Mesh {
         store: impl Fn(ShuffleStage, u16, &CompressedBlock) -> io::Result<()> + Sync,
         work: impl FnOnce() -> io::Result<T>,
     ) -> io::Result<T> {
-        let receive = |connection: &MeshConnection| {
-            while let Some((stage, file_number)) =
-                connection.receive_message::<Option<(ShuffleStage, u16)>>()?
-            {
-                store(stage, file_number, &connection.read()?)?;
+        let receive = |link: &MeshLink| {
+            while let Some((stage, file)) = link.receive::<Option<(ShuffleStage, u16)>>()? {
+                store(stage, file, &link.read()?)?;
             }
             Ok(())
         };
         self.beside(receive, || {
             let done = work()?;
-            self.connections
-                .iter()
-                .flatten()
-                .try_for_each(|connection| connection.send_message(&None::<()>))?;
+            self.links.iter().flatten().try_for_each(|link| link.send(&None::<()>))?;
             Ok(done)
         })
     }
 
-    pub(crate) fn owner(&self, file_number: u16) -> usize {
-        usize::from(file_number) % self.machines()
+    pub(crate) fn owner(&self, file: u16) -> usize {
+        usize::from(file) % self.machines()
     }
 
     pub(crate) fn send(
         &self,
         stage: ShuffleStage,
-        file_number: u16,
+        file: u16,
         block: &CompressedBlock,
     ) -> io::Result<()> {
-        let (owner, label) = (
-            self.owner(file_number),
-            CompressedBlock::of(&codec::encode(&Some((stage, file_number)))),
-        );
-        let connection = self.connections[owner].as_ref().expect("a machine sends itself nothing");
-        connection.write(&[&label, block]).map_err(|error| blame(owner, &error))
-    }
-
-    fn each<T>(&self, ask: impl Fn(usize) -> io::Result<T>) -> io::Result<Vec<T>> {
-        (0..self.machines()).map(|it| ask(it).map_err(|error| blame(it, &error))).collect()
+        let owner = self.owner(file);
+        let label = CompressedBlock::of(&codec::encode(&Some((stage, file))));
+        let link = self.links[owner].as_ref().expect("a machine sends itself nothing");
+        link.write(&[&label, block]).map_err(|error| blame(owner, &error))
     }
 
     /// Runs `task` on a thread for each connection, beside `work`. A failure closes every
     /// connection, so that no machine is left waiting.
     fn beside<T>(
         &self,
-        task: impl Fn(&MeshConnection) -> io::Result<()> + Sync,
+        task: impl Fn(&MeshLink) -> io::Result<()> + Sync,
         work: impl FnOnce() -> io::Result<T>,
     ) -> io::Result<T> {
         thread::scope(|scope| {
-            let connections = self.connections.iter().enumerate();
-            let tasks = connections.filter_map(|(number, connection)| {
-                let (connection, task) = (connection.as_ref()?, &task);
-                let task = move || task(connection).map_err(|error| blame(number, &error));
+            let links = self.links.iter().enumerate();
+            let tasks = links.filter_map(|(number, link)| {
+                let (link, task) = (link.as_ref()?, &task);
+                let task = move || task(link).map_err(|error| blame(number, &error));
                 Some(scope.spawn(move || self.or_hang_up(task)))
             });
             let tasks: Vec<_> = tasks.collect();
@@ -228,23 +209,20 @@ impl Mesh {
 
     fn or_hang_up<T>(&self, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
         /// It is dropped by a panic too.
-        struct HangUp<'a>(&'a [Option<MeshConnection>]);
+        struct HangUp<'a>(&'a [Option<MeshLink>]);
 
         impl Drop for HangUp<'_> {
             fn drop(&mut self) {
-                self.0
-                    .iter()
-                    .flatten()
-                    .for_each(|connection| _ = connection.socket.shutdown(Shutdown::Both));
+                self.0.iter().flatten().for_each(|link| _ = link.socket.shutdown(Shutdown::Both));
             }
         }
 
-        let mut guard = HangUp(&self.connections);
+        let mut guard = HangUp(&self.links);
         work().inspect(|_| guard.0 = &[])
     }
 }
 
-impl MeshConnection {
+impl MeshLink {
     fn new(socket: TcpStream) -> io::Result<Self> {
         socket.set_nonblocking(false)?;
         socket.set_nodelay(true)?;
@@ -265,13 +243,13 @@ impl MeshConnection {
                 thread::sleep(POLL);
                 continue;
             };
-            let connection = Self::new(socket)?;
-            connection.socket.set_read_timeout(Some(HELLO))?;
-            if let Ok((greeting, more)) = connection.receive_message::<(String, T)>()
+            let link = Self::new(socket)?;
+            link.socket.set_read_timeout(Some(HELLO))?;
+            if let Ok((greeting, more)) = link.receive::<(String, T)>()
                 && greeting == GREETING
             {
-                connection.socket.set_read_timeout(Some(STEP))?;
-                return Ok((connection, more));
+                link.socket.set_read_timeout(Some(STEP))?;
+                return Ok((link, more));
             }
         }
         Err(io::Error::other(format!("not all the machines had joined after {JOIN_TIMEOUT:?}")))
@@ -287,11 +265,11 @@ impl MeshConnection {
             .ok_or_else(|| ErrorKind::InvalidData.into())
     }
 
-    fn send_message(&self, message: &impl Serialize) -> io::Result<()> {
+    fn send(&self, message: &impl Serialize) -> io::Result<()> {
         self.write(&[&CompressedBlock::of(&codec::encode(message))])
     }
 
-    fn receive_message<T: DeserializeOwned>(&self) -> io::Result<T> {
+    fn receive<T: DeserializeOwned>(&self) -> io::Result<T> {
         decode(&self.read()?)
     }
 }

@@ -33,12 +33,6 @@ pub(crate) struct PartitionSummary {
 }
 
 impl PartitionSummary {
-    pub(crate) fn sum(all: Vec<Self>) -> Self {
-        let mut sum = Self::default();
-        all.into_iter().for_each(|summary| sum.add(summary));
-        sum
-    }
-
     pub(crate) fn add(&mut self, other: Self) {
         for (origin, steps) in other.blocks {
             self.blocks.entry(origin).or_default().add(steps);
@@ -62,17 +56,18 @@ pub(crate) fn check(
     facts: &mut FactWriter<'_>,
 ) -> (CheckReport, PartitionSummary) {
     let findings = BreachCollector::new();
-    let frame_index = FrameIndex::of(&record);
+    let index = FrameIndex::of(&record);
     let mut coverage = Coverage::new(&overview.watches, partition.buckets());
-    histories::add_coverage(&record, &frame_index.histories, &mut coverage);
-    let scans = Scans::of(&record, &frame_index.scans);
-    let transactions = RebuiltTransactions::of(&record, &frame_index, &findings);
-    final_state::emit_held(&record, &frame_index.closing, setup, facts);
-    order::emit_import(&record, &frame_index.imports, &findings, facts);
+    histories::add_coverage(&record, &index.histories, &mut coverage);
+    let scans = Scans::of(&record, &index.scans);
+    let transactions = RebuiltTransactions::of(&record, &index, &findings);
+    final_state::emit_held(&record, &index.closing, setup, facts);
+    order::emit_import(&record, &index.imports, &findings, facts);
 
     // One partition has every entity, and so resolves every target by itself.
     let untargeted = || if partition.of > 1 { overview.untargeted() } else { Timeline::default() };
-    let mut timelines = Timelines::new(partition, untargeted());
+    let mut timelines =
+        Timelines { partition, entities: Default::default(), anywhere: untargeted() };
     let open = transactions.add_unsettled(&record, &mut timelines, &findings);
     let final_check = FinalStateCheck::new(
         &record,
@@ -94,8 +89,8 @@ pub(crate) fn check(
         end: overview.end,
     };
     let mut placings = Placings { facts, blocks: BTreeMap::new(), of_transactions: Vec::new() };
-    let mut final_state = final_check.final_state(&frame_index.closing);
-    for (key, mut observations) in placer.by_entity(&frame_index) {
+    let mut final_state = final_check.final_state(&index.closing);
+    for (key, mut observations) in placer.by_entity(&index) {
         placer.place(key, &mut observations, &mut timelines.entities, &mut placings);
         final_check.check_entity(key, &observations.writes, &mut final_state);
     }
@@ -111,13 +106,11 @@ pub(crate) fn check(
         check_observed(&log, attempt, observed, &findings);
     }
     observations::give(&log, &transactions, &findings, facts);
-    reads::check(&log, &frame_index.reads, &findings);
+    reads::check(&log, &index.reads, &findings);
     scans.check(&log, &findings);
-    searches::check(&log, &frame_index.searches, &findings);
-    histories::check(&log, &frame_index.histories, &findings);
-    events::check(&log, &frame_index.observed_writes, &findings);
-    (
-        findings.into_report(|offset| log.record.describe(offset, None)),
-        PartitionSummary { blocks, open },
-    )
+    searches::check(&log, &index.searches, &findings);
+    histories::check(&log, &index.histories, &findings);
+    events::check(&log, &index.observed_writes, &findings);
+    let report = findings.into_report(|offset| log.record.describe(offset, None));
+    (report, PartitionSummary { blocks, open })
 }

@@ -36,20 +36,22 @@ pub fn check(
     let checker = Checker { setup, mesh, resources };
     let mut reader = SpoolReader::open(spool, resources.consumes_spool)?;
     let mut sketch = checker.sketch(&mut reader)?;
-    let overview = RunOverview::sum(mesh.gather(&sketch.overview(resources.threads))?);
+    let mut overview = RunOverview::default();
+    mesh.gather(&sketch.overview(resources.threads))?.into_iter().for_each(|it| overview.add(it));
     let count = resources.partitions.unwrap_or_else(|| partitions_for(&overview));
 
     let [partitions, slices] = [(); 2].map(|()| ShuffleFiles::new(count, mesh, resources.folder));
     let (partitions, slices) = (partitions?, slices?);
     let slicing = Slicing { count, top: overview.top };
     let files = [&partitions, &slices];
-    let store = |set, file_number, block: &_| files[set as usize].store(file_number, block);
+    let store = |set, number, block: &_| files[set as usize].store(number, block);
     let mut report = mesh.deliver(store, || checker.partition(reader, sketch, files, slicing))?;
-    let (found, summary) =
+    let (found, own) =
         mesh.deliver(store, || checker.check_partitions(&overview, files, slicing))?;
     report.add(found);
 
-    let summary = PartitionSummary::sum(mesh.gather(&summary)?);
+    let mut summary = PartitionSummary::default();
+    mesh.gather(&own)?.into_iter().for_each(|part| summary.add(part));
     let (found, edges) = checker.check_slices(&slices, &overview, &summary)?;
     report.add(found);
 
@@ -94,15 +96,8 @@ impl Checker<'_> {
         slicing: Slicing,
     ) -> io::Result<CheckReport> {
         let clock = self.mesh.number() as u16;
-        let partitioner = || {
-            Partitioner::new(
-                self.setup,
-                &sketch,
-                clock,
-                partitions,
-                FactWriter::new(slices, slicing),
-            )
-        };
+        let facts = || FactWriter::new(slices, slicing);
+        let partitioner = || Partitioner::new(self.setup, &sketch, clock, partitions, facts());
         let blocks = Mutex::new(reader.backwards());
         let reports = self.on_every_thread(|| {
             let mut partitioner = partitioner();
@@ -129,15 +124,11 @@ impl Checker<'_> {
             let start = next(&starts).expect("they never end");
             Ok(ImportedEntities::list(self.setup, start..count.min(start + each), &is_own))
         });
-        let mut imported_by_partition =
-            Vec::from_iter((0..partitions).map(|_| ImportedEntities::default()));
+        let mut lists = Vec::from_iter((0..partitions).map(|_| ImportedEntities::default()));
         for part in parts? {
-            imported_by_partition
-                .iter_mut()
-                .zip(part)
-                .for_each(|(imported, more)| imported.add(more));
+            lists.iter_mut().zip(part).for_each(|(imported, more)| imported.add(more));
         }
-        Ok(imported_by_partition)
+        Ok(lists)
     }
 
     fn check_partitions(
@@ -146,9 +137,8 @@ impl Checker<'_> {
         [partitions, slices]: [&ShuffleFiles<'_>; 2],
         slicing: Slicing,
     ) -> io::Result<(CheckReport, PartitionSummary)> {
-        let mut imported_by_partition = self.list_imported(slicing.count)?;
-        let with_imported =
-            |number: u16| (number, std::mem::take(&mut imported_by_partition[usize::from(number)]));
+        let mut lists = self.list_imported(slicing.count)?;
+        let with_imported = |number: u16| (number, std::mem::take(&mut lists[usize::from(number)]));
         let numbers = Mutex::new(partitions.own_by_size().into_iter().map(with_imported));
         let sum = Mutex::new((CheckReport::default(), PartitionSummary::default()));
         self.on_every_thread(|| {

@@ -28,9 +28,8 @@ pub(crate) struct ShuffleFiles<'a> {
 
 impl<'a> ShuffleFiles<'a> {
     pub(crate) fn new(count: u16, mesh: &'a Mesh, folder: &Path) -> io::Result<Self> {
-        let file = |file_number| {
-            let file =
-                (mesh.owner(file_number) == mesh.number()).then(|| tempfile::tempfile_in(folder));
+        let file = |number| {
+            let file = (mesh.owner(number) == mesh.number()).then(|| tempfile::tempfile_in(folder));
             Ok(Mutex::new(file.transpose()?.map(|file| (file, 0))))
         };
         Ok(Self { mesh, files: (0..count).map(file).collect::<io::Result<_>>()? })
@@ -41,8 +40,8 @@ impl<'a> ShuffleFiles<'a> {
     }
 
     /// Adds a block to one of this machine's shuffle files.
-    pub(crate) fn store(&self, file_number: u16, block: &CompressedBlock) -> io::Result<()> {
-        let mut file = self.files.get(usize::from(file_number)).map(lock);
+    pub(crate) fn store(&self, number: u16, block: &CompressedBlock) -> io::Result<()> {
+        let mut file = self.files.get(usize::from(number)).map(lock);
         let Some((file, length)) = file.as_mut().and_then(|file| file.as_mut()) else {
             return Err(io::Error::other("a block came to the wrong machine"));
         };
@@ -53,21 +52,19 @@ impl<'a> ShuffleFiles<'a> {
     /// This machine's shuffle files, largest first, so that no thread is left with a large one at
     /// the end.
     pub(crate) fn own_by_size(&self) -> Vec<u16> {
-        let length = |file_number: &u16| {
-            lock(&self.files[usize::from(*file_number)]).as_ref().map(|it| it.1)
-        };
+        let length = |number: &u16| lock(&self.files[usize::from(*number)]).as_ref().map(|it| it.1);
         let mut own: Vec<u16> =
-            (0..self.count()).filter(|file_number| length(file_number).is_some()).collect();
-        own.sort_by_key(|file_number| Reverse(length(file_number)));
+            (0..self.count()).filter(|number| length(number).is_some()).collect();
+        own.sort_by_key(|number| Reverse(length(number)));
         own
     }
 
     pub(crate) fn take(
         &self,
-        file_number: u16,
+        number: u16,
     ) -> io::Result<impl Iterator<Item = io::Result<CompressedBlock>> + use<>> {
         let (mut file, _) =
-            lock(&self.files[usize::from(file_number)]).take().expect("it is taken once");
+            lock(&self.files[usize::from(number)]).take().expect("it is taken once");
         CompressedBlock::END.write(&mut file)?;
         file.rewind()?;
         let mut file = BufReader::new(file);
@@ -90,12 +87,12 @@ impl<'a> ShuffleWriter<'a> {
     }
 
     /// What `append` adds stays in one block.
-    pub(crate) fn add(&mut self, file_number: u16, append: impl FnOnce(&mut Vec<u8>)) {
+    pub(crate) fn add(&mut self, number: u16, append: impl FnOnce(&mut Vec<u8>)) {
         let full = BLOCK_BYTES.min(BUFFERED_BYTES / self.blocks.len());
-        let block = &mut self.blocks[usize::from(file_number)];
+        let block = &mut self.blocks[usize::from(number)];
         append(block);
         if block.len() >= full {
-            self.send(file_number);
+            self.send(number);
         }
     }
 
@@ -105,17 +102,17 @@ impl<'a> ShuffleWriter<'a> {
     }
 
     pub(crate) fn finish(mut self) -> io::Result<()> {
-        (0..self.files.count()).for_each(|file_number| self.send(file_number));
+        (0..self.files.count()).for_each(|number| self.send(number));
         self.health()
     }
 
-    fn send(&mut self, file_number: u16) {
-        let (block, mesh) = (&mut self.blocks[usize::from(file_number)], self.files.mesh);
+    fn send(&mut self, number: u16) {
+        let (block, mesh) = (&mut self.blocks[usize::from(number)], self.files.mesh);
         if !block.is_empty() && self.failure.is_none() {
             let compressed = CompressedBlock::of(block);
-            self.failure = match mesh.owner(file_number) == mesh.number() {
-                true => self.files.store(file_number, &compressed).err(),
-                false => mesh.send(self.stage, file_number, &compressed).err(),
+            self.failure = match mesh.owner(number) == mesh.number() {
+                true => self.files.store(number, &compressed).err(),
+                false => mesh.send(self.stage, number, &compressed).err(),
             };
         }
         block.clear();

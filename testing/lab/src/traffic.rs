@@ -54,12 +54,8 @@ async fn tracker(client: Client, freight: Arc<Freight>) {
 
 async fn dispatcher(client: Client, freight: Arc<Freight>) {
     loop {
-        let _ = reassign(
-            &client,
-            pick(&freight, EntityKind::Container),
-            pick(&freight, EntityKind::Slot),
-        )
-        .await;
+        let container = pick(&freight, EntityKind::Container);
+        let _ = reassign(&client, container, pick(&freight, EntityKind::Slot)).await;
         sleep(DISPATCH_PAUSE).await;
     }
 }

@@ -71,17 +71,13 @@ impl<'a> FinalStateCheck<'a> {
         mut anywhere: Timeline,
     ) -> Self {
         let mut targets = Vec::new();
-        let live = transactions
-            .all
-            .iter()
-            .filter(|it| it.committed || it.request.fate == RequestFate::Open);
+        let live = transactions.all.iter().filter(|it| it.committed || it.request.is_open());
         for request in live.map(|attempt| attempt.request) {
             for intent in &transaction_of(&record.frame(request.first)).writes {
                 match &intent.target {
                     WriteTarget::Key(key) if !partition.holds(key) => {}
                     WriteTarget::Key(key) => targets.push((key.clone(), request)),
-                    WriteTarget::From(_) => WrittenValue::by(intent)
-                        .for_each(|(name, left)| anywhere.add_unplaced(name, left, Position::ZERO)),
+                    WriteTarget::From(_) => anywhere.add_intent(intent, Position::ZERO),
                 }
             }
         }
@@ -127,10 +123,9 @@ impl<'a> FinalStateCheck<'a> {
         let mut claim = |name, left, timing| claims.entry(name).or_default().push((left, timing));
         for plain in writes.iter().filter(|plain| plain.request.fate != RequestFate::Refused) {
             let timing = self.timing(&plain.request);
-            plain
-                .written
-                .changes()
-                .for_each(|(name, it)| claim(name, WrittenValue::Value(it), timing));
+            for (name, value) in plain.written.changes() {
+                claim(name, WrittenValue::Value(value), timing);
+            }
         }
         for (transaction, timing) in &transactions {
             let own =

@@ -41,17 +41,12 @@ impl<'r> HistoryPage<'r> {
 
     fn check(&self, offset: FrameOffset, log: &RebuiltLog<'_>, findings: &BreachCollector) {
         let entity = log.entity(self.key);
-        let mut previous = self.after;
+        let mut last = self.after;
         for (at, written) in &self.entries {
-            if Some(*at) <= previous || *at > self.through || written.entity != self.key {
-                breach!(
-                    findings,
-                    WrongHistory,
-                    [offset],
-                    "{at} does not belong after {previous:?}"
-                );
+            if Some(*at) <= last || *at > self.through || written.entity != self.key {
+                breach!(findings, WrongHistory, [offset], "{at} does not belong after {last:?}");
             }
-            previous = Some(*at);
+            last = Some(*at);
         }
         if self.after.is_none() {
             let due = entity.imported().map(|changes| changes.as_bytes());

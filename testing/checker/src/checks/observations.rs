@@ -65,9 +65,8 @@ impl ObservationSource<'_> {
                     let value = entity.cell(name, self.last).1.map(|value| value.to_owned());
                     observations.overtaken.insert(Field::new(entity.key, name), (version, value));
                 }
-                let mut unplaced_writes =
-                    entity.unplaced_in(name, version.max(read.position), self.last);
-                observations.is_in_doubt |= unplaced_writes.next().is_some();
+                let mut unplaced = entity.unplaced_in(name, version.max(read.position), self.last);
+                observations.is_in_doubt |= unplaced.next().is_some();
             }
         }
         for field in

@@ -50,16 +50,8 @@ impl<'a> Partitioner<'a> {
             (ShuffleWriter::new(partitions, ShuffleStage::Partitions), partitions.count());
         let buckets = (0..Bucket::COUNT).map(Bucket).filter(|it| setup.sample.contains(*it));
         let sampled = buckets.map(|bucket| bucket.part(partitions)).collect();
-        Self {
-            setup,
-            sketch,
-            clock,
-            partitions,
-            sampled,
-            writer,
-            facts,
-            report: CheckReport::default(),
-        }
+        let report = CheckReport::default();
+        Self { setup, sketch, clock, partitions, sampled, writer, facts, report }
     }
 
     pub(crate) fn route(&mut self, record: &RecordedHistory) -> io::Result<()> {

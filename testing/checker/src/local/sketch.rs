@@ -3,16 +3,16 @@
 use std::collections::BTreeMap;
 
 use meridian_model::query::KeyFilter;
-use meridian_model::{Instant, Outcome, Position, WriteIntent, WriteTarget, codec};
+use meridian_model::{Instant, Position, WriteIntent, WriteTarget, codec};
 use serde::{Deserialize, Serialize};
 
 use super::reuse::ReuseCandidates;
 use crate::prefix_max::PrefixMax;
 use crate::rebuild::coverage::Watches;
 use crate::rebuild::pages::entity_bytes;
-use crate::rebuild::timeline::{Timeline, WrittenValue};
-use crate::rebuild::transactions::transaction_of;
-use crate::record::{Frame, FrameCursor, FrameKind, RecordedHistory, RequestIdRef};
+use crate::rebuild::timeline::Timeline;
+use crate::rebuild::transactions::{outcome_of, transaction_of};
+use crate::record::{Frame, FrameCursor, FrameKind, RecordedHistory};
 
 /// Of one machine's spool. Its prefix maxima rise with each fold, and not with each answer.
 #[derive(Default)]
@@ -104,8 +104,7 @@ impl Sketch {
 
     /// Returns whether it was answered with a commit.
     fn add_transaction(&mut self, frame: &Frame<'_>) -> bool {
-        let (_, outcome): (Option<RequestIdRef<'_>>, Option<Outcome>) = { frame.body }.take();
-        let committed = matches!(outcome, Some(Outcome::Committed { .. }));
+        let committed = outcome_of(frame).is_some_and(|outcome| outcome.is_committed());
         if committed || frame.head.is_unknown() {
             let writes = transaction_of(frame).writes.into_iter();
             for intent in writes.filter(|intent| matches!(intent.target, WriteTarget::From(_))) {
@@ -128,10 +127,7 @@ impl Sketch {
             sum.acked.add(sketch.acked);
             sketch.searches.frames().for_each(|frame| sum.searches.copy(&frame));
             sketch.suspects.invalid.frames().for_each(|frame| sum.suspects.add(&frame));
-            sketch
-                .untargeted
-                .into_iter()
-                .for_each(|(intent, sent)| sum.note_untargeted(intent, sent));
+            sketch.untargeted.into_iter().for_each(|(it, sent)| sum.note_untargeted(it, sent));
             sketch.largest_scanned.into_iter().for_each(|(at, bytes)| sum.note_scanned(at, bytes));
             sum.overview.add(sketch.overview);
         }
@@ -141,10 +137,8 @@ impl Sketch {
     /// Takes out what the other machines need to know.
     pub(crate) fn overview(&mut self, threads: usize) -> RunOverview {
         let untargeted = self.untargeted.iter().map(|(intent, sent)| {
-            (
-                codec::decode(intent).expect("it was encoded here"),
-                self.seen.before(sent.as_micros()),
-            )
+            let after = self.seen.before(sent.as_micros());
+            (codec::decode(intent).expect("it was encoded here"), after)
         });
         let (untargeted, threads) = (untargeted.collect(), threads as u64);
         self.overview.watches.chain();
@@ -153,13 +147,7 @@ impl Sketch {
 }
 
 impl RunOverview {
-    pub(crate) fn sum(overviews: Vec<Self>) -> Self {
-        let mut sum = Self::default();
-        overviews.into_iter().for_each(|overview| sum.add(overview));
-        sum
-    }
-
-    fn add(&mut self, other: Self) {
+    pub(crate) fn add(&mut self, other: Self) {
         self.bytes += other.bytes;
         self.threads += other.threads;
         (self.top, self.end) = (self.top.max(other.top), self.end.max(other.end));
@@ -172,8 +160,7 @@ impl RunOverview {
     pub(crate) fn untargeted(&self) -> Timeline {
         let mut untargeted = Timeline::default();
         for (intent, after) in &self.untargeted {
-            WrittenValue::by(intent)
-                .for_each(|(name, left)| untargeted.add_unplaced(name, left, *after));
+            untargeted.add_intent(intent, *after);
         }
         untargeted
     }

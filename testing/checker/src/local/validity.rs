@@ -85,11 +85,9 @@ impl Validity<'_> {
             Call::Search { search, limit, page: None, at } => {
                 let (mut terms, indexed) = (search.equals.len(), &self.setup.attributes.indexed);
                 for_each_word(&search.text, |_| terms += 1);
+                let is_indexed = |it: &(_, Value)| indexed.contains(&it.0) && value(it.1.as_ref());
                 (1..=limits::SEARCH_TERMS).contains(&terms)
-                    && search
-                        .equals
-                        .iter()
-                        .all(|it| indexed.contains(&it.0) && value(it.1.as_ref()))
+                    && search.equals.iter().all(is_indexed)
                     && page(*limit)
                     && self.is_past(*at)
             }
@@ -166,8 +164,8 @@ fn can_be_written(WriteIntent { target, remove, edits }: &WriteIntent) -> bool {
         })
 }
 
-fn id(idempotency_key: Option<&IdempotencyKey>) -> bool {
-    idempotency_key.is_none_or(|IdempotencyKey { id, settled_below, .. }| {
+fn id(key: Option<&IdempotencyKey>) -> bool {
+    key.is_none_or(|IdempotencyKey { id, settled_below, .. }| {
         (1..=limits::CLIENT_BYTES).contains(&id.client.len())
             && !id.client.starts_with('\0')
             && (*settled_below..u64::MAX).contains(&id.sequence)

@@ -38,9 +38,9 @@ pub(crate) struct FrameIndex {
 
 impl FrameIndex {
     pub(crate) fn of(record: &RecordedHistory) -> Self {
-        let mut frame_index = Self::default();
-        record.frames().for_each(|frame| frame_index.add(&frame));
-        frame_index
+        let mut index = Self::default();
+        record.frames().for_each(|frame| index.add(&frame));
+        index
     }
 
     fn add(&mut self, frame: &Frame<'_>) {
@@ -88,11 +88,8 @@ impl FrameIndex {
             }
         }
         for (index, (state, _)) in body.items::<(&str, StateRef<'_>)>().enumerate() {
-            self.closing.push(FinalRead {
-                frame: frame.offset,
-                asked: asked.get(index).copied(),
-                state,
-            });
+            let asked = asked.get(index).copied();
+            self.closing.push(FinalRead { frame: frame.offset, asked, state });
         }
     }
 }

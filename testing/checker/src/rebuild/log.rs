@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use meridian_model::{Changes, Field, Key, Position, Transaction, ValueRef, WriteTarget};
 
 use super::coverage::Coverage;
-use super::timeline::{PlacedWrite, Timeline, UnplacedWrites, WHOLE, WrittenValue};
+use super::timeline::{PlacedWrite, Timeline, UnplacedWrites, WHOLE};
 use crate::Setup;
 use crate::imported::ImportedEntities;
 use crate::record::{FrameOffset, RecordedHistory, WriteRef};
@@ -32,14 +32,6 @@ pub(crate) struct Timelines {
 }
 
 impl Timelines {
-    pub(crate) fn new(partition: Partition, anywhere: Timeline) -> Self {
-        Self { partition, entities: HashMap::default(), anywhere }
-    }
-
-    pub(crate) fn get(&self, key: &str) -> Option<&Timeline> {
-        self.entities.get(key)
-    }
-
     pub(crate) fn get_mut(&mut self, key: &str) -> &mut Timeline {
         self.entities.entry(key.into()).or_default()
     }
@@ -47,25 +39,19 @@ impl Timelines {
     /// Notes that `transaction` may have written, somewhere after `after`.
     pub(crate) fn add_unplaced_writes(&mut self, transaction: &Transaction, after: Position) {
         for intent in &transaction.writes {
-            let timeline = match &intent.target {
-                WriteTarget::Key(key) if self.partition.holds(key) => self.get_mut(key),
-                WriteTarget::Key(_) => continue,
-                WriteTarget::From(_) => &mut self.anywhere,
-            };
-            WrittenValue::by(intent)
-                .for_each(|(name, left)| timeline.add_unplaced(name, left, after));
+            match &intent.target {
+                WriteTarget::Key(key) if !self.partition.holds(key) => {}
+                WriteTarget::Key(key) => self.get_mut(key).add_intent(intent, after),
+                WriteTarget::From(_) => self.anywhere.add_intent(intent, after),
+            }
         }
     }
 }
 
 impl RebuiltLog<'_> {
     pub(crate) fn entity<'e>(&'e self, key: &'e str) -> EntityHistory<'e> {
-        EntityHistory {
-            log: self,
-            key,
-            timeline: self.timelines.get(key),
-            imported: OnceCell::new(),
-        }
+        let timeline = self.timelines.entities.get(key);
+        EntityHistory { log: self, key, timeline, imported: OnceCell::new() }
     }
 
     /// A field in `S(at)`. It is never sure of another partition's.

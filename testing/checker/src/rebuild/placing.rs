@@ -70,16 +70,13 @@ pub(crate) struct EntityObservations<'r> {
 }
 
 impl<'r> Placer<'r> {
-    pub(crate) fn by_entity(
-        &self,
-        frame_index: &FrameIndex,
-    ) -> HashMap<&'r str, EntityObservations<'r>> {
+    pub(crate) fn by_entity(&self, index: &FrameIndex) -> HashMap<&'r str, EntityObservations<'r>> {
         let mut by_entity = HashMap::<&str, EntityObservations<'_>>::default();
-        for send in &frame_index.writes {
+        for send in &index.writes {
             let (id, entity) = self.record.frame(*send).body.take();
             by_entity.entry(entity).or_default().sends.push((id, *send));
         }
-        for observed in &frame_index.observed_writes {
+        for observed in &index.observed_writes {
             let entity = self.record.read(observed.write);
             by_entity.entry(entity).or_default().observed_writes.push(*observed);
         }
@@ -159,10 +156,8 @@ impl<'r> Placer<'r> {
                 let plain = named(writes, id).map(|index| writes[index].request);
                 match plain.or_else(|| Some(self.transactions.named(self.record, id)?.request)) {
                     None if self.refer(shown, out.facts) => {
-                        believed.push((
-                            PlacedWrite { position, write: offset, by: offset },
-                            shown.written,
-                        ));
+                        let placed = PlacedWrite { position, write: offset, by: offset };
+                        believed.push((placed, shown.written));
                     }
                     request => self.report_stray(request, shown),
                 }
@@ -233,9 +228,7 @@ impl<'r> Placer<'r> {
         }
         // For each content: the open requests that have it, and the positions it was shown at.
         let mut alike = HashMap::<Vec<u8>, (Vec<usize>, usize)>::default();
-        for (index, it) in
-            writes.iter().enumerate().filter(|it| it.1.request.fate == RequestFate::Open)
-        {
+        for (index, it) in writes.iter().enumerate().filter(|it| it.1.request.is_open()) {
             alike.entry(it.written.content()).or_default().0.push(index);
         }
         let mut believed = Vec::new();
@@ -328,12 +321,12 @@ fn named(writes: &[ObservedPlainWrite<'_>], id: RequestIdRef<'_>) -> Option<usiz
 }
 
 fn place_by_id(writes: &mut [ObservedPlainWrite<'_>], shown: &[ShownWrite<'_>]) {
-    if writes.iter().all(|plain| plain.request.fate != RequestFate::Open) {
+    if !writes.iter().any(|plain| plain.request.is_open()) {
         return;
     }
     for ShownWrite { entry, .. } in shown {
         if let Some(index) = entry.id.and_then(|id| named(writes, id))
-            && writes[index].request.fate == RequestFate::Open
+            && writes[index].request.is_open()
         {
             writes[index].request.fate = RequestFate::At(entry.position);
         }

@@ -32,12 +32,8 @@ impl LogicalRequest {
         let live = same_request(sends.iter().filter(|send| may_have_run(send)), findings);
         let live = live.iter().copied();
         let Some(first) = live.clone().min_by_key(|send| send.head.sent) else {
-            return Self {
-                fate: RequestFate::Refused,
-                first: sends[0].offset,
-                answer: None,
-                region: None,
-            };
+            let (fate, first) = (RequestFate::Refused, sends[0].offset);
+            return Self { fate, first, answer: None, region: None };
         };
         let answers = live.clone().filter(|send| send.head.answer.is_ok());
         let placed = answers.clone().filter_map(|send| Some((send, send.position()?)));
@@ -55,6 +51,10 @@ impl LogicalRequest {
             answer: answers.min_by_key(|send| send.head.answered).map(|send| send.offset),
             region: live.clone().all(|send| send.head.region == region).then_some(region),
         }
+    }
+
+    pub(crate) fn is_open(&self) -> bool {
+        self.fate == RequestFate::Open
     }
 
     pub(crate) fn placed(&self) -> Option<Placed> {

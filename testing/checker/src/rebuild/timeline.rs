@@ -102,6 +102,10 @@ impl Timeline {
         }
     }
 
+    pub(crate) fn add_intent(&mut self, intent: &WriteIntent, after: Position) {
+        WrittenValue::by(intent).for_each(|(name, left)| self.add_unplaced(name, left, after));
+    }
+
     fn attribute(&self, name: &str) -> Option<&AttributeTimeline> {
         self.attributes.iter().find(|attribute| attribute.name == name)
     }
@@ -109,11 +113,8 @@ impl Timeline {
     fn attribute_mut(&mut self, name: &str) -> &mut AttributeTimeline {
         let known = self.attributes.iter().position(|attribute| attribute.name == name);
         let index = known.unwrap_or_else(|| {
-            self.attributes.push(AttributeTimeline {
-                name: name.into(),
-                versions: Vec::new(),
-                unplaced: None,
-            });
+            let (name, versions) = (name.into(), Vec::new());
+            self.attributes.push(AttributeTimeline { name, versions, unplaced: None });
             self.attributes.len() - 1
         });
         &mut self.attributes[index]
@@ -151,13 +152,12 @@ fn place<T>(sorted: &[T], position: Position, of: fn(&T) -> Position) -> Option<
 
 /// Whether the writes in doubt on these timelines could account for `written`, at `position`.
 pub(crate) fn could_explain(
-    unplaced_writes: [&Timeline; 2],
+    timelines: [&Timeline; 2],
     written: WriteRef<'_>,
     at: Position,
 ) -> bool {
     written.changes().chain(written.removed.then_some((WHOLE, None))).all(|(name, value)| {
-        let mut unplaced_writes =
-            unplaced_writes.iter().filter_map(|timeline| timeline.unplaced(name));
-        unplaced_writes.any(|unplaced| unplaced.after < at && unplaced.admits(value))
+        let mut unplaced = timelines.iter().filter_map(|timeline| timeline.unplaced(name));
+        unplaced.any(|unplaced| unplaced.after < at && unplaced.admits(value))
     })
 }

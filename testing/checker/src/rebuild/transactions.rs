@@ -43,10 +43,10 @@ pub(crate) fn transaction_of(send: &Frame<'_>) -> Transaction {
 impl RebuiltTransactions {
     pub(crate) fn of(
         record: &RecordedHistory,
-        frame_index: &FrameIndex,
+        index: &FrameIndex,
         findings: &BreachCollector,
     ) -> Self {
-        let sends = frame_index.transactions.iter().map(|send| (id_of(record, *send), *send));
+        let sends = index.transactions.iter().map(|send| (id_of(record, *send), *send));
         let mut sends: Vec<_> = sends.collect();
         sends.sort_unstable();
         let all = sends.chunk_by(|a, b| a.0.is_some() && a.0 == b.0).map(|group| {
@@ -54,7 +54,7 @@ impl RebuiltTransactions {
             TransactionAttempt::of(&sends, findings)
         });
         let mut this = Self { all: all.collect(), decided: Vec::new() };
-        this.settle_from_events(record, &frame_index.observed_writes);
+        this.settle_from_events(record, &index.observed_writes);
         let decided = |it: &TransactionAttempt| Some((it.request.placed()?.position, *it));
         this.decided = this.all.iter().filter_map(decided).collect();
         this.decided.sort_by_key(|(position, _)| *position);
@@ -62,11 +62,9 @@ impl RebuiltTransactions {
     }
 
     fn settle_from_events(&mut self, record: &RecordedHistory, observed_writes: &[ObservedWrite]) {
-        let open =
-            self.all.iter().enumerate().filter(|(_, it)| it.request.fate == RequestFate::Open);
-        let open: foldhash::HashMap<RequestIdRef<'_>, usize> = open
-            .filter_map(|(index, it)| Some((id_of(record, it.request.first)?, index)))
-            .collect();
+        let open = self.all.iter().enumerate().filter(|(_, it)| it.request.is_open());
+        let open = open.filter_map(|(index, it)| Some((id_of(record, it.request.first)?, index)));
+        let open: foldhash::HashMap<_, _> = open.collect();
         if open.is_empty() {
             return;
         }
@@ -105,7 +103,7 @@ impl RebuiltTransactions {
         findings: &BreachCollector,
     ) -> BTreeSet<Option<RequestId>> {
         let mut ids = BTreeSet::new();
-        for open in self.all.iter().filter(|it| it.request.fate == RequestFate::Open) {
+        for open in self.all.iter().filter(|it| it.request.is_open()) {
             let first = record.frame(open.request.first);
             let transaction = transaction_of(&first);
             timelines.add_unplaced_writes(&transaction, first.head.sent_after());
@@ -183,7 +181,7 @@ fn writes_of(
     let seen = shown[from..].iter().take_while(|(at, _)| *at == position);
     let is_explained = |write: &FrameOffset| {
         let (written, blank): (WriteRef<'_>, _) = (log.record.read(*write), Timeline::default());
-        let own = log.timelines.get(written.entity).unwrap_or(&blank);
+        let own = log.timelines.entities.get(written.entity).unwrap_or(&blank);
         could_explain([own, &log.timelines.anywhere], written, position)
     };
     seen.map(|(_, observed)| observed.write).filter(is_explained).collect()

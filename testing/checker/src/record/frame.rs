@@ -21,14 +21,14 @@ use std::fmt;
 
 use meridian_model::api::{Ack, At, Call, Code, IdempotencyKey, PageToken, Reply};
 use meridian_model::codec::encode_into as put;
-use meridian_model::query::{CellRef, KeyFilter};
+use meridian_model::query::{CellRef, Digest};
 use meridian_model::{
     BlockId, Bookmark, Condition, Entry, Instant, Position, Region, RequestId, Transaction,
     ValueRef, Write, limits,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Delivery, Exchange};
+use super::Exchange;
 use crate::EntitySample;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,7 +136,7 @@ impl<'a> StateRef<'a> {
 }
 
 /// Values whose encodings lie end to end.
-fn each<'a, T: Deserialize<'a>>(mut rest: &'a [u8]) -> impl Iterator<Item = T> {
+pub(crate) fn decode_each<'a, T: Deserialize<'a>>(mut rest: &'a [u8]) -> impl Iterator<Item = T> {
     std::iter::from_fn(move || {
         let value;
         (value, rest) = postcard::take_from_bytes(rest).ok()?;
@@ -167,7 +167,7 @@ impl<'a> WriteRef<'a> {
     }
 
     pub(crate) fn changes(self) -> impl Iterator<Item = (&'a str, Option<ValueRef<'a>>)> {
-        each(self.changes)
+        decode_each(self.changes)
     }
 
     /// Equal for writes that differ only in the order of their attributes.
@@ -248,26 +248,6 @@ pub(super) fn put_exchange(exchange: &Exchange<'_>, sample: EntitySample, block:
     }
 }
 
-pub(super) fn put_delivery(delivery: &Delivery<'_>, block: &mut Vec<u8>) {
-    let head = FrameHeader {
-        kind: FrameKind::Events,
-        clock: 0,
-        seen: Position::ZERO,
-        client: delivery.subscriber,
-        region: delivery.region,
-        sent: delivery.received,
-        answered: delivery.received,
-        snapshot: SnapshotChoice::Implied,
-        answer: Ok(Some(delivery.through)),
-        carried: None,
-        returned: None,
-        foreign: false,
-        closing: false,
-    };
-    let Delivery { filter, after, entries, .. } = *delivery;
-    put_frame(&head, block, |block| put_events(filter, Some(after), entries, block));
-}
-
 pub(crate) fn put_frame(head: &FrameHeader, block: &mut Vec<u8>, body: impl FnOnce(&mut Vec<u8>)) {
     let start = block.len();
     block.extend_from_slice(&[0; 4]);
@@ -281,14 +261,14 @@ fn put_body(call: &Call, reply: Option<&Reply>, block: &mut Vec<u8>) {
     match (call, reply) {
         (Call::Write { idempotency_key, entity, changes, .. }, _) => {
             let written = WriteRef { entity, removed: false, changes: changes.as_bytes() };
-            put(&(request_id(idempotency_key.as_ref()), written), block);
+            put(&(request_id(idempotency_key), written), block);
         }
         (Call::Transact { idempotency_key, transaction }, _) => {
             let outcome = if let Some(Reply::Transact(it)) = reply { Some(it) } else { None };
             // One that nests too deeply could not be read back. It is invalid, and must do nothing.
             let readable = nests_within(&transaction.conditions, limits::CONDITION_DEPTH);
             let transaction = if readable { transaction } else { &Transaction::default() };
-            put(&(request_id(idempotency_key.as_ref()), outcome, transaction), block);
+            put(&(request_id(idempotency_key), outcome, transaction), block);
         }
         (Call::Read { entities: asked, .. }, Some(Reply::Read { entities, .. })) => {
             put(asked, block);
@@ -301,37 +281,31 @@ fn put_body(call: &Call, reply: Option<&Reply>, block: &mut Vec<u8>) {
         (
             Call::Search { search, limit, page, .. },
             Some(Reply::Search { entities, next_page, .. }),
-        ) => put(&(paged(*limit, page.as_ref(), next_page.as_ref()), search, entities), block),
+        ) => put(&(paged(*limit, [page, next_page]), search, entities), block),
         (
             Call::History { entity, limit, page, .. },
             Some(Reply::History { changes, next_page, .. }),
         ) => {
-            put(&(paged(*limit, page.as_ref(), next_page.as_ref()), entity), block);
+            put(&(paged(*limit, [page, next_page]), entity), block);
             for (position, write) in changes {
                 let head = EntryHead { position: *position, origin: None, id: None, writes: 1 };
                 put::<(_, &Write)>(&(head, write), block);
             }
         }
         (Call::Events { filter, after, .. }, Some(Reply::Events { entries, .. })) => {
-            put_events(filter, *after, entries, block);
+            put(&(filter, after), block);
+            for Entry { position, origin, id, writes } in entries {
+                let id = id.as_ref().filter(|id| !id.client.starts_with(RequestId::GATEWAY_PREFIX));
+                let (origin, id) = (Some(*origin), id.map(borrowed));
+                put(&EntryHead { position: *position, origin, id, writes: writes.len() }, block);
+                writes.iter().for_each(|write| put(write, block));
+            }
         }
-        (Call::Verify { .. }, Some(Reply::Verifying { .. })) => {
-            put(&Vec::<meridian_model::query::Digest>::new(), block)
-        }
+        (Call::Verify { .. }, Some(Reply::Verifying { .. })) => put(&Vec::<Digest>::new(), block),
         (Call::Verify { .. }, Some(Reply::Verify { copies, .. })) => {
             put(&copies.iter().map(|copy| copy.digest).collect::<Vec<_>>(), block);
         }
         _ => {}
-    }
-}
-
-fn put_events(filter: &KeyFilter, after: Option<Position>, entries: &[Entry], block: &mut Vec<u8>) {
-    put(&(filter, after), block);
-    for Entry { position, origin, id, writes } in entries {
-        let id = id.as_ref().filter(|id| !id.client.starts_with(RequestId::GATEWAY_PREFIX));
-        let (origin, id) = (Some(*origin), id.map(borrowed));
-        put(&EntryHead { position: *position, origin, id, writes: writes.len() }, block);
-        writes.iter().for_each(|write| put(write, block));
     }
 }
 
@@ -348,16 +322,13 @@ fn borrowed(id: &RequestId) -> RequestIdRef<'_> {
     RequestIdRef { client: &id.client, sequence: id.sequence }
 }
 
-fn request_id(idempotency_key: Option<&IdempotencyKey>) -> Option<RequestIdRef<'_>> {
-    idempotency_key.map(|idempotency_key| borrowed(&idempotency_key.id))
+fn request_id(key: &Option<IdempotencyKey>) -> Option<RequestIdRef<'_>> {
+    key.as_ref().map(|key| borrowed(&key.id))
 }
 
-fn paged<'a>(
-    limit: u32,
-    token: Option<&'a PageToken>,
-    next: Option<&'a PageToken>,
-) -> RecordedPage<'a> {
-    RecordedPage { limit, token: token.map(|it| &*it.0), next: next.map(|it| &*it.0) }
+fn paged<'a>(limit: u32, tokens: [&'a Option<PageToken>; 2]) -> RecordedPage<'a> {
+    let [token, next] = tokens.map(|token| token.as_ref().map(|it| &*it.0));
+    RecordedPage { limit, token, next }
 }
 
 fn kind(call: &Call, reply: Option<&Reply>) -> FrameKind {

@@ -11,13 +11,12 @@ mod spool;
 use std::io;
 
 use meridian_model::api::{Call, CallResponse, Error};
-use meridian_model::query::KeyFilter;
-use meridian_model::{Bookmark, Entry, Instant, Position, Region};
+use meridian_model::{Bookmark, Instant, Region};
 
 pub(crate) use compressed::CompressedBlock;
 pub(crate) use frame::{
     EntryHead, FrameHeader, FrameKind, RecordedBookmark, RecordedError, RecordedPage, RequestIdRef,
-    SnapshotChoice, StateRef, WriteRef, put_frame,
+    SnapshotChoice, StateRef, WriteRef, decode_each, put_frame,
 };
 pub(crate) use reader::{Frame, FrameCursor, FrameOffset};
 pub(crate) use spool::SpoolReader;
@@ -47,20 +46,6 @@ pub struct Exchange<'a> {
     /// Marks a read or scan of the final state. All of these must be at one position, taken after
     /// the last write was answered and every backlog was merged.
     pub closing: bool,
-}
-
-/// What a subscriber was told: that `entries` are all that match after `after`, through
-/// `through`. A progress mark has no entries.
-#[derive(Clone, Copy, Debug)]
-pub struct Delivery<'a> {
-    pub subscriber: u32,
-    pub region: Region,
-    pub received: Instant,
-    pub filter: &'a KeyFilter,
-    /// Where the subscriber started, or else the `through` of its previous delivery.
-    pub after: Position,
-    pub entries: &'a [Entry],
-    pub through: Position,
 }
 
 /// Some frames in memory.

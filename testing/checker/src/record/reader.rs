@@ -110,13 +110,12 @@ impl RecordedHistory {
     pub(crate) fn frame_around(&self, offset: FrameOffset) -> Frame<'_> {
         let mut start = FrameOffset { offset: 0, ..offset };
         loop {
-            let length = self.bytes_from(start).first_chunk().expect("a spot lies in a frame");
-            let end =
-                FrameOffset { offset: start.offset + 4 + u32::from_le_bytes(*length), ..offset };
-            if offset < end {
+            let length = self.bytes_from(start).first_chunk().expect("an offset lies in a frame");
+            let end = start.offset + 4 + u32::from_le_bytes(*length);
+            if offset.offset < end {
                 return self.frame(start);
             }
-            start = end;
+            start.offset = end;
         }
     }
 
@@ -136,12 +135,9 @@ impl RecordedHistory {
     /// that was recorded.
     pub(crate) fn keep(&mut self, write: &Write) -> FrameOffset {
         let block = open_block(&mut self.kept);
-        let offset = block.len();
+        let offset = block.len() as u32;
         encode_into(write, block);
-        FrameOffset {
-            block: (self.blocks.len() + self.kept.len() - 1) as u32,
-            offset: offset as u32,
-        }
+        FrameOffset { block: (self.blocks.len() + self.kept.len() - 1) as u32, offset }
     }
 
     /// Describes the exchange that holds `offset`, for a person. A frame that has yet to be routed

@@ -15,7 +15,7 @@ use std::thread::{self, JoinHandle};
 
 use meridian_model::api::{Ack, Call, CallResponse, PlainWrite, Reply};
 
-use super::{BLOCK_BYTES, CompressedBlock, Delivery, Exchange, frame};
+use super::{BLOCK_BYTES, CompressedBlock, Exchange, frame};
 use crate::{EntitySample, lock};
 
 const MAGIC: &[u8; 8] = b"mrdnrec3";
@@ -45,14 +45,11 @@ impl Spool {
     /// position and the bookmarks.
     pub fn create(path: &Path, sample: EntitySample) -> io::Result<Self> {
         let file = File::create(path)?;
-        let (queue, blocks) = mpsc::sync_channel(QUEUED_BLOCKS);
+        let (sender, blocks) = mpsc::sync_channel(QUEUED_BLOCKS);
         let (used, spares) = mpsc::sync_channel(SPARE_BLOCKS);
         let writer = thread::Builder::new().name("spool".into());
         let writer = writer.spawn(move || write(file, &blocks, &used))?;
-        Ok(Self {
-            queue: Arc::new(SpoolQueue { sender: queue, spares: spares.into(), sample }),
-            writer,
-        })
+        Ok(Self { queue: Arc::new(SpoolQueue { sender, spares: spares.into(), sample }), writer })
     }
 
     /// Each holds a buffer of about 256 KiB, so make one for each thread, not for each client.
@@ -101,11 +98,6 @@ impl Recorder {
             let (call, result) = (&write.clone().into_call(ack), result.as_ref().map_err(|it| *it));
             self.exchange(&Exchange { call, result, ..*exchange });
         }
-    }
-
-    pub fn delivery(&mut self, delivery: &Delivery<'_>) {
-        frame::put_delivery(delivery, &mut self.block);
-        self.spill_past(BLOCK_BYTES);
     }
 
     fn spill_past(&mut self, bytes: usize) {

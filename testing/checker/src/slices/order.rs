@@ -31,15 +31,9 @@ pub(crate) struct Edges {
 }
 
 impl OrderCheck {
-    pub(super) fn place(
-        &mut self,
-        at: Position,
-        who: SendId,
-        region: Option<Region>,
-        repeat: bool,
-    ) {
-        self.placed.push((at, who, region, repeat));
-        if let Some(region) = region {
+    pub(super) fn place(&mut self, at: Position, who: SendId, from: Option<Region>, repeat: bool) {
+        self.placed.push((at, who, from, repeat));
+        if let Some(region) = from {
             let sent = (who.sent, at, who);
             let last = self.edges.last_sent.entry((who.clock, region)).or_insert(sent);
             *last = sent.max(*last);

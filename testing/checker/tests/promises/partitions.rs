@@ -62,7 +62,7 @@ fn any_two_writes_of_a_backlog_that_change_places_are_caught() {
             world.bookmarks[1] = crate::world::blank();
             world.write(1, n as u8, "held", Regional);
         }
-        world.system.backlog(Region(1)).swap(one, other);
+        world.system.backlogs[1].swap(one, other);
         world.merge();
         world.watch();
         let report = world.report_on(1, 4);
@@ -78,9 +78,8 @@ fn outside_the_sample_reads_are_not_counted_but_verdicts_are_checked() {
     let misread = |key: String| {
         let mut world = CheckerWorld::new();
         world.sample = sample;
-        let Reply::Read { entities, .. } = world.read(0, &key, At::Recent).reply() else {
-            panic!()
-        };
+        let reply = world.read(0, &key, At::Recent).reply();
+        let Reply::Read { entities, .. } = reply else { unreachable!() };
         entities[0].1.cells.clear();
         world.transact(0, 3, None);
         world.system.forced = Some(|position| Outcome::Committed { position });

@@ -33,13 +33,8 @@ struct RandomRun {
 
 pub(crate) fn run(seed: u64, observer: Observer) -> CheckerWorld {
     let rng = Pcg64Mcg::seed_from_u64(seed);
-    let mut run = RandomRun {
-        world: CheckerWorld::new(),
-        rng,
-        observer,
-        resendable: vec![],
-        delayed: vec![],
-    };
+    let (world, resendable, delayed) = (CheckerWorld::new(), Vec::new(), Vec::new());
+    let mut run = RandomRun { world, rng, observer, resendable, delayed };
     run.world.exclusive.clear();
     (0..250).for_each(|_| run.step());
     run.world.system.lag = 0;
@@ -62,12 +57,8 @@ impl RandomRun {
 
     fn key_scope(&mut self) -> KeyScope {
         let around = |prefix: &str| KeyScope::Prefixes([prefix.into()].into());
-        self.pick(&[
-            KeyScope::Unrestricted,
-            KeyScope::Unrestricted,
-            around("s"),
-            around("shipment/"),
-        ])
+        let all = KeyScope::Unrestricted;
+        self.pick(&[all.clone(), all, around("s"), around("shipment/")])
     }
 
     fn name(&mut self) -> Name {
@@ -111,12 +102,8 @@ impl RandomRun {
     fn condition(&mut self, depth: u8) -> Condition {
         let (value, bound) = (self.value(), Value::from(1));
         match self.rng.random_range(0..8) {
-            0 if depth > 0 => {
-                Condition::All(vec![self.condition(depth - 1), self.condition(depth - 1)])
-            }
-            1 if depth > 0 => {
-                Condition::Any(vec![self.condition(depth - 1), self.condition(depth - 1)])
-            }
+            0 if depth > 0 => Condition::All(self.pair(depth - 1)),
+            1 if depth > 0 => Condition::Any(self.pair(depth - 1)),
             _ => {
                 let ordering =
                     self.pick(&[Test::LessThan, Test::AtMost, Test::GreaterThan, Test::AtLeast]);
@@ -125,6 +112,10 @@ impl RandomRun {
                 Condition::Test(self.field(), self.pick(&tests))
             }
         }
+    }
+
+    fn pair(&mut self, depth: u8) -> Vec<Condition> {
+        vec![self.condition(depth), self.condition(depth)]
     }
 
     fn intent(&mut self) -> WriteIntent {
@@ -154,10 +145,8 @@ impl RandomRun {
         });
         let (conditions, writes) =
             (self.some(1, |run| run.condition(3)), self.some(3, Self::intent));
-        Call::Transact {
-            idempotency_key,
-            transaction: Transaction { reads, conditions, writes, key_scope: self.key_scope() },
-        }
+        let transaction = Transaction { reads, conditions, writes, key_scope: self.key_scope() };
+        Call::Transact { idempotency_key, transaction }
     }
 
     fn query(&mut self) -> Call {
@@ -177,12 +166,8 @@ impl RandomRun {
             4..8 => {
                 let equals = self.some(1, |run| ("status".into(), run.value()));
                 let text = self.pick(&["fish", "CAFÉ", "fish frozen"]).into();
-                Call::Search {
-                    search: Search { equals, text, key_scope: self.key_scope() },
-                    limit,
-                    page: None,
-                    at,
-                }
+                let search = Search { equals, text, key_scope: self.key_scope() };
+                Call::Search { search, limit, page: None, at }
             }
             _ => Call::Read { entities: self.some(3, |run| (run.key(), run.selection())), at },
         }
@@ -274,11 +259,8 @@ fn several_machines_check_as_much_as_one() {
         let unanswered = world.ops.iter().filter(|op| op.result.is_err()).count() as u64;
         let verdicts = split.unchecked.verdicts;
         assert!(verdicts <= unanswered, "seed {seed}");
-        assert_eq!(
-            split.unchecked,
-            CheckCounts { verdicts, ..CheckCounts::default() },
-            "seed {seed}"
-        );
+        let only_verdicts = CheckCounts { verdicts, ..CheckCounts::default() };
+        assert_eq!(split.unchecked, only_verdicts, "seed {seed}");
         let unplaced = whole.checked.verdicts - split.checked.verdicts - verdicts;
         assert!(unplaced <= split.unsettled - whole.unsettled, "seed {seed}");
         let all = CheckCounts { verdicts: whole.checked.verdicts, ..split.checked };

@@ -1,23 +1,26 @@
 //! Meridian as one thread that keeps a copy of the state at every position.
+//!
+//! The real certifier evaluates conditions and writes. The checker has rules of its own, so these
+//! tests compare the two.
 
 use std::collections::{BTreeMap, VecDeque};
 
+use meridian_certifier::{AbortReason, InputValues};
 use meridian_model::api::{Ack, At, Call, CallResponse, PageToken, Reply};
 use meridian_model::query::{Cell, EntityState, Search, words};
 use meridian_model::*;
 
 pub(crate) const CLUSTER: ClusterId = ClusterId(7);
 
-type ReferenceSnapshot = BTreeMap<Key, EntityState>;
-
+#[derive(Default)]
 pub(crate) struct Reference {
     /// By position.
-    states: Vec<ReferenceSnapshot>,
+    states: Vec<BTreeMap<Key, EntityState>>,
     log: Vec<Entry>,
     /// Regional acks that have no position yet, each in a block of its own.
-    backlogs: [VecDeque<(BlockNumber, Option<RequestId>, Write)>; 3],
+    pub backlogs: [VecDeque<(BlockNumber, Option<RequestId>, Write)>; 3],
     blocks: [BlockNumber; 3],
-    answers: BTreeMap<RequestId, (Reply, Option<BlockId>)>,
+    pub answers: BTreeMap<RequestId, (Reply, Option<BlockId>)>,
     /// How far behind `Recent` reads are.
     pub lag: u64,
     /// The next transaction gets this verdict, whatever it deserves.
@@ -26,21 +29,8 @@ pub(crate) struct Reference {
 
 impl Reference {
     pub(crate) fn new(imported: &[(Key, Changes)]) -> Self {
-        let write = |(entity, changes): &(Key, Changes)| Write {
-            entity: entity.clone(),
-            removed: false,
-            changes: changes.clone(),
-        };
-        let mut this = Self {
-            states: Vec::new(),
-            log: Vec::new(),
-            backlogs: Default::default(),
-            blocks: Default::default(),
-            answers: BTreeMap::new(),
-            lag: 0,
-            forced: None,
-        };
-        this.append(Region(0), None, imported.iter().map(write).collect());
+        let (mut this, writes) = (Self::default(), imported.iter().map(|it| plain(&it.0, &it.1)));
+        this.append(Region(0), None, writes.collect());
         this
     }
 
@@ -75,18 +65,6 @@ impl Reference {
         }
     }
 
-    /// Hands a region's backlog to a test that means to lose or reorder it.
-    pub(crate) fn backlog(
-        &mut self,
-        region: Region,
-    ) -> &mut VecDeque<(BlockNumber, Option<RequestId>, Write)> {
-        &mut self.backlogs[region.index()]
-    }
-
-    pub(crate) fn forget_ids(&mut self) {
-        self.answers.clear();
-    }
-
     pub(crate) fn call(&mut self, region: Region, call: &Call, carried: &Bookmark) -> CallResponse {
         let mut bookmark = carried.clone();
         // A regional write need not wait for its own region's blocks, since it queues behind them.
@@ -101,7 +79,7 @@ impl Reference {
         }
         let (reply, block) = match call {
             Call::Write { idempotency_key, .. } | Call::Transact { idempotency_key, .. } => {
-                let id = idempotency_key.as_ref().map(|idempotency_key| idempotency_key.id.clone());
+                let id = idempotency_key.as_ref().map(|key| key.id.clone());
                 let known = id.as_ref().and_then(|id| self.answers.get(id)).cloned();
                 let answer = known.unwrap_or_else(|| self.run(region, call, id.clone()));
                 self.answers.extend(id.map(|id| (id, answer.clone())));
@@ -123,11 +101,6 @@ impl Reference {
         call: &Call,
         id: Option<RequestId>,
     ) -> (Reply, Option<BlockId>) {
-        let plain = |entity: &Key, changes: &Changes| Write {
-            entity: entity.clone(),
-            removed: false,
-            changes: changes.clone(),
-        };
         if let Call::Write { entity, changes, ack: Ack::Regional, .. } = call {
             self.blocks[region.index()] += 1;
             let number = self.blocks[region.index()];
@@ -144,17 +117,15 @@ impl Reference {
             Call::Transact { transaction, .. } => {
                 let forced = self.forced.take().map(|verdict| verdict(position));
                 let outcome = forced.unwrap_or_else(|| self.evaluate(transaction, position));
-                let writes = self.effects(transaction).ok().filter(|_| outcome.is_committed());
+                // A forced commit writes whatever its conditions say.
+                let unconditional = Transaction { conditions: Vec::new(), ..transaction.clone() };
+                let writes = self.effects(&unconditional).ok().filter(|_| outcome.is_committed());
                 (Reply::Transact(outcome), writes.unwrap_or_default())
             }
             _ => unreachable!("only writes and transactions are run"),
         };
         self.append(region, id, writes);
         (reply, None)
-    }
-
-    fn value(&self, field: &Field) -> Option<Value> {
-        self.states.last()?.get(&field.entity)?.value(&field.attribute).cloned()
     }
 
     fn evaluate(&self, transaction: &Transaction, position: Position) -> Outcome {
@@ -183,96 +154,20 @@ impl Reference {
         if !conflicts.is_empty() {
             return Outcome::rejected(position, conflicts);
         }
-        for (index, condition) in (0..).zip(&transaction.conditions) {
-            let mut found = Vec::new();
-            condition.visit(&mut |field, _| found.push((field.clone(), self.value(field))));
-            let reason = match self.holds(condition) {
-                Ok(true) => continue,
-                Ok(false) => Decline::Condition { index, found },
-                Err(reason) => reason,
-            };
-            return Outcome::declined(position, reason);
-        }
         match self.effects(transaction) {
             Ok(_) => Outcome::Committed { position },
             Err(reason) => Outcome::declined(position, reason),
         }
     }
 
-    /// The tests use no floats.
-    fn number(&self, field: &Field) -> Result<Option<i64>, Decline> {
-        match self.value(field) {
-            None => Ok(None),
-            Some(Value::Integer(number)) => Ok(Some(number)),
-            Some(found) => Err(Decline::WrongType { field: field.clone(), found: Some(found) }),
-        }
-    }
-
-    fn holds(&self, condition: &Condition) -> Result<bool, Decline> {
-        let (field, test) = match condition {
-            Condition::Test(field, test) => (field, test),
-            Condition::All(parts) => {
-                return parts.iter().try_fold(true, |all, part| Ok(all && self.holds(part)?));
-            }
-            Condition::Any(parts) => {
-                return parts.iter().try_fold(false, |any, part| Ok(any || self.holds(part)?));
-            }
-        };
-        let is = |passes: &dyn Fn(i64) -> bool| Ok(self.number(field)?.is_some_and(passes));
-        match test {
-            Test::Absent => Ok(self.value(field).is_none()),
-            Test::Present => Ok(self.value(field).is_some()),
-            Test::Equals(value) => Ok(self.value(field).as_ref() == Some(value)),
-            Test::NotEquals(value) => Ok(self.value(field).as_ref() != Some(value)),
-            Test::LessThan(Value::Integer(bound)) => is(&|number| number < *bound),
-            Test::AtMost(Value::Integer(bound)) => is(&|number| number <= *bound),
-            Test::GreaterThan(Value::Integer(bound)) => is(&|number| number > *bound),
-            Test::AtLeast(Value::Integer(bound)) => is(&|number| number >= *bound),
-            _ => unreachable!("the tests compare only with integers"),
-        }
-    }
-
     fn effects(&self, transaction: &Transaction) -> Result<Vec<Write>, Decline> {
-        let mut writes = BTreeMap::<Key, Write>::new();
-        for WriteIntent { target, remove, edits } in &transaction.writes {
-            let entity = match target {
-                WriteTarget::Key(key) => key.clone(),
-                WriteTarget::From(field) => match self.value(field) {
-                    None => continue,
-                    Some(Value::String(key)) if transaction.key_scope.admits(&key) => key,
-                    Some(found) => {
-                        return Err(Decline::WrongType {
-                            field: field.clone(),
-                            found: Some(found),
-                        });
-                    }
-                },
-            };
-            let mut values = Vec::new();
-            for (name, edit) in edits {
-                let field = Field::new(entity.clone(), name.clone());
-                values.push(match edit {
-                    Edit::Set(value) => Some(value.clone()),
-                    Edit::Remove => None,
-                    Edit::Copy(source) => self.value(source),
-                    Edit::Add(Value::Integer(more)) => {
-                        let found = self.number(&field)?.unwrap_or(0);
-                        let overflow = Decline::Overflow { field, found: found.into() };
-                        Some(found.checked_add(*more).ok_or(overflow)?.into())
-                    }
-                    Edit::Add(_) => unreachable!("the tests add only integers"),
-                });
-            }
-            let earlier = writes.remove(&entity).filter(|_| !remove);
-            let kept = earlier.iter().flat_map(|write| write.changes.iter());
-            let kept = kept.filter(|(name, _)| edits.iter().all(|(edited, _)| edited != name));
-            let fresh = edits.iter().zip(&values);
-            let fresh = fresh.map(|(edit, it)| (edit.0.as_str(), it.as_ref().map(Value::as_ref)));
-            let removed = *remove || earlier.as_ref().is_some_and(|write| write.removed);
-            let changes = kept.chain(fresh).collect();
-            writes.insert(entity.clone(), Write { entity, removed, changes });
-        }
-        Ok(writes.into_values().collect())
+        let (state, fields) = (self.states.last().unwrap(), &transaction.inputs());
+        let values = fields.iter().map(|it| state.get(it.entity)?.value(it.attribute).cloned());
+        let inputs = InputValues { fields, values: values.collect() };
+        inputs.evaluate(transaction, u32::MAX).map_err(|reason| match reason {
+            AbortReason::Declined(reason) => reason,
+            _ => unreachable!("the tests' transactions are small"),
+        })
     }
 
     fn query(&self, call: &Call, covered: Position) -> Reply {
@@ -344,6 +239,10 @@ impl Reference {
     }
 }
 
+fn plain(entity: &Key, changes: &Changes) -> Write {
+    Write { entity: entity.clone(), removed: false, changes: changes.clone() }
+}
+
 fn page<T>(
     all: impl Iterator<Item = T>,
     position: Position,
@@ -362,7 +261,7 @@ fn finds(search: &Search, entity: &EntityState) -> bool {
         && words(&search.text).all(|wanted| words(text).any(|word| word == wanted))
 }
 
-pub(crate) fn position_of(reply: &Reply) -> Option<Position> {
+fn position_of(reply: &Reply) -> Option<Position> {
     match reply {
         Reply::Writes(_) => unreachable!("the reference takes writes one by one"),
         Reply::Write { position } => *position,

@@ -4,10 +4,8 @@ use std::fs;
 use std::net::TcpListener;
 use std::thread;
 
-use meridian_checker::{BreachKind, Delivery, EntitySample, Mesh, Spool};
+use meridian_checker::{BreachKind, EntitySample, Mesh, Spool};
 use meridian_model::api::{Ack, Call, PlainWrite, Reply};
-use meridian_model::query::KeyFilter;
-use meridian_model::{Instant, Position, Region};
 
 use crate::random::{Observer, run};
 use crate::world::{CheckerWorld, Op, spool};
@@ -40,23 +38,10 @@ fn a_machine_that_leaves_fails_the_others_at_once() {
 
 #[test]
 fn a_progress_mark_promises_that_nothing_was_skipped() {
-    let (folder, mut world) = (tempfile::tempdir().unwrap(), CheckerWorld::new());
+    let mut world = CheckerWorld::new();
     world.write(0, 0, "held", Ack::Global);
-    let path = folder.path().join("record");
-    let spool = Spool::create(&path, EntitySample::ALL).unwrap();
-    world.ops.iter().for_each(|op| spool.recorder().exchange(&op.exchange()));
-    spool.recorder().delivery(&Delivery {
-        subscriber: 0,
-        region: Region(0),
-        received: Instant::from_micros(99),
-        filter: &KeyFilter::default(),
-        after: Position(1),
-        entries: &[],
-        through: Position(2),
-    });
-    spool.finish().unwrap();
-    let report = world.check(&path, &Mesh::alone(), 3).unwrap();
-    assert_eq!(report.breach_counts, [(BreachKind::MissingEvent, 1)].into());
+    world.watch().clear();
+    assert_eq!(world.report_on(1, 3).breach_counts, [(BreachKind::MissingEvent, 1)].into());
 }
 
 #[test]
@@ -96,10 +81,7 @@ fn each_of_many_writes_in_one_call_is_held_to_its_own_position() {
         world.ops.push(joined);
         world.close();
         let report = world.report_on(1, 1);
-        assert_eq!(
-            (report.checked.writes, report.breaches.is_empty()),
-            (2, !is_swapped),
-            "{report}"
-        );
+        let found = (report.checked.writes, report.breaches.is_empty());
+        assert_eq!(found, (2, !is_swapped), "{report}");
     }
 }

@@ -7,9 +7,7 @@ use std::{io, thread};
 use meridian_checker::{
     BreachKind, CheckReport, CheckResources, EntitySample, Exchange, Mesh, Setup, Spool, check,
 };
-use meridian_model::api::{
-    Ack, At, Call, CallResponse, Code, Error, IdempotencyKey, PageToken, Reply,
-};
+use meridian_model::api::{Ack, At, Call, CallResponse, Code, Error, IdempotencyKey, Reply};
 use meridian_model::query::{KeyFilter, Search};
 use meridian_model::*;
 
@@ -43,9 +41,9 @@ impl Op {
     /// Every send of one id comes from one machine.
     fn machine(&self, machines: usize) -> usize {
         match &self.call {
-            Call::Write { idempotency_key: Some(idempotency_key), .. }
-            | Call::Transact { idempotency_key: Some(idempotency_key), .. } => {
-                idempotency_key.id.sequence as usize % machines
+            Call::Write { idempotency_key: Some(key), .. }
+            | Call::Transact { idempotency_key: Some(key), .. } => {
+                key.id.sequence as usize % machines
             }
             _ => usize::from(self.client) % machines,
         }
@@ -186,15 +184,13 @@ impl CheckerWorld {
     /// Follows the pages of a search or a history to the end, or for `pages`.
     pub(crate) fn follow(&mut self, client: u8, mut call: Call, pages: usize) -> &mut Op {
         for _ in 0..pages {
-            let next: Option<PageToken> = match self.send(client, call.clone()).reply() {
-                Reply::Search { next_page, .. } | Reply::History { next_page, .. } => {
-                    next_page.clone()
-                }
-                _ => None,
+            let next = match self.send(client, call.clone()).reply() {
+                Reply::Search { next_page, .. } | Reply::History { next_page, .. } => next_page,
+                _ => break,
             };
             match &mut call {
                 Call::Search { page, .. } | Call::History { page, .. } if next.is_some() => {
-                    *page = next;
+                    page.clone_from(next)
                 }
                 _ => break,
             }
@@ -203,11 +199,7 @@ impl CheckerWorld {
     }
 
     pub(crate) fn search(&mut self, status: &str, text: &str, limit: u32) -> &mut Op {
-        let search = Search {
-            equals: vec![("status".into(), status.into())],
-            text: text.into(),
-            ..Default::default()
-        };
+        let search = query(("status", status), text);
         self.follow(1, Call::Search { search, limit, page: None, at: At::Latest }, 99)
     }
 
@@ -232,28 +224,14 @@ impl CheckerWorld {
         self.merge();
         let (mut after, at) = (None, At::Exactly(self.system.head()));
         loop {
-            let op = self.send(
-                5,
-                Call::Scan {
-                    filter: KeyFilter::default(),
-                    after,
-                    after_attribute: None,
-                    limit: 5,
-                    at,
-                },
-            );
+            let op = self.send(5, scan(after, 5, at));
             op.closing = true;
             let Reply::Scan { entities, more: true, .. } = op.reply() else { return };
             after = entities.last().map(|(key, _)| key.clone());
         }
     }
 
-    pub(crate) fn check(
-        &self,
-        spool: &Path,
-        mesh: &Mesh,
-        partitions: u16,
-    ) -> io::Result<CheckReport> {
+    pub(crate) fn check(&self, spool: &Path, mesh: &Mesh, parts: u16) -> io::Result<CheckReport> {
         let Self { imported, exclusive, destroyed, sample, .. } = self;
         let setup = Setup {
             cluster: CLUSTER,
@@ -264,13 +242,8 @@ impl CheckerWorld {
             sample: *sample,
             entity_bytes: 1_000,
         };
-        let folder = spool.parent().unwrap();
-        let room = CheckResources {
-            folder,
-            threads: 2,
-            consumes_spool: true,
-            partitions: Some(partitions),
-        };
+        let (folder, partitions) = (spool.parent().unwrap(), Some(parts));
+        let room = CheckResources { folder, threads: 2, consumes_spool: true, partitions };
         check(spool, &setup, mesh, &room)
     }
 
@@ -332,6 +305,14 @@ pub(crate) fn spool<'a>(
     drop(recorders);
     spool.finish().unwrap();
     path
+}
+
+pub(crate) fn scan(after: Option<Key>, limit: u32, at: At) -> Call {
+    Call::Scan { filter: KeyFilter::default(), after, after_attribute: None, limit, at }
+}
+
+pub(crate) fn query((name, value): (&str, &str), text: &str) -> Search {
+    Search { equals: vec![(name.into(), value.into())], text: text.into(), ..Search::default() }
 }
 
 pub(crate) fn blank() -> Bookmark {

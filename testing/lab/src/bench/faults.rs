@@ -10,7 +10,7 @@ use meridian_model::{Cluster, Region};
 use tokio::time::sleep_until;
 
 use super::workload::{RunPlan, ScheduledFault};
-use crate::local::{FaultKind, FaultTarget, LocalCluster};
+use crate::local::{FaultKind, FaultTarget, LocalCluster, nodes_of};
 
 const REBUILD_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -86,16 +86,14 @@ async fn note(
         FaultTarget::One(Some(region), _) => (Vec::new(), vec![region]),
         _ => (Vec::new(), cluster.regions().collect()),
     };
-    let may_be_hit = |node: &usize| {
-        within.iter().any(|region| cluster.region_name(*region) == cluster.nodes()[*node].region)
-    };
+
     sleep_until((began + span.end).into()).await;
     Ok(FaultEpisode {
         kind: fault.kind,
         target: fault.target.clone(),
         undone: span.end,
         span,
-        nodes: (0..cluster.nodes().len()).filter(may_be_hit).collect(),
+        nodes: within.into_iter().flat_map(|region| nodes_of(cluster, region)).collect(),
         names: Vec::new(),
         regions: if fault.kind.only_slows() { Vec::new() } else { whole },
     })

@@ -70,13 +70,8 @@ async fn scan(
     let filter = KeyFilter { prefix: kind.prefix().into(), buckets, entity: None };
     let mut after = None;
     for caller in callers.iter().cycle() {
-        let call = Call::Scan {
-            filter: filter.clone(),
-            after,
-            after_attribute: None,
-            limit: limits::PAGE,
-            at,
-        };
+        let (filter, limit) = (filter.clone(), limits::PAGE);
+        let call = Call::Scan { filter, after, after_attribute: None, limit, at };
         match caller.read_back(call).await? {
             Reply::Scan { mut entities, more: true, partial: false, .. }
                 if !entities.is_empty() =>

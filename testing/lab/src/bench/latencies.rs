@@ -14,12 +14,14 @@ pub(crate) struct LatencyHistogram {
     infinite: u64,
 }
 
-impl LatencyHistogram {
+impl Default for LatencyHistogram {
     /// Accurate to 0.1%.
-    pub(crate) fn fine() -> Self {
+    fn default() -> Self {
         Self::with_digits(3)
     }
+}
 
+impl LatencyHistogram {
     /// Accurate to 1%, and small enough to keep for every second.
     pub(crate) fn coarse() -> Self {
         Self::with_digits(2)
@@ -91,7 +93,7 @@ impl From<EncodedLatencies> for LatencyHistogram {
 
 impl<'a> FromIterator<&'a LatencyHistogram> for LatencyHistogram {
     fn from_iter<I: IntoIterator<Item = &'a LatencyHistogram>>(parts: I) -> Self {
-        let mut sum = Self::fine();
+        let mut sum = Self::default();
         parts.into_iter().for_each(|part| sum.add(part));
         sum
     }
@@ -105,7 +107,7 @@ mod tests {
     fn latencies_from_several_machines_merge_without_loss() {
         use meridian_model::codec::{decode, encode};
         let (mut whole, mut parts) =
-            (LatencyHistogram::fine(), [LatencyHistogram::fine(), LatencyHistogram::fine()]);
+            (LatencyHistogram::default(), <[LatencyHistogram; 2]>::default());
         for step in 0..3_000 {
             let latency = (step % 500 > 0).then(|| Duration::from_micros(step * step));
             whole.record(latency);
@@ -120,7 +122,7 @@ mod tests {
 
     #[test]
     fn failures_count_as_the_highest_latencies() {
-        let mut latencies = LatencyHistogram::fine();
+        let mut latencies = LatencyHistogram::default();
         assert_eq!(latencies.quantile_ms(0.99), 0.0);
         (1..=99).for_each(|step| latencies.record(Some(Duration::from_micros(10 * step))));
         latencies.record(None);

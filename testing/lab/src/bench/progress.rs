@@ -42,15 +42,15 @@ impl RunStage {
     pub(crate) async fn wait_for(&self, cluster: &Arc<Cluster>, position: Position) -> Result<()> {
         let (mut furthest, mut advanced) = (0.0, Instant::now());
         loop {
-            let cluster_status = ClusterStatus::take(cluster).await;
-            let problems = shortfalls(&cluster_status, position);
+            let status = ClusterStatus::take(cluster).await;
+            let problems = shortfalls(&status, position);
             if problems.is_empty() {
                 return Ok(());
             }
-            let built = built(&cluster_status, position);
+            let built = built(&status, position);
             self.show(built);
             let progress =
-                built + cluster_status.roles().map(|(_, it)| it.position().0 as f64).sum::<f64>();
+                built + status.roles().map(|(_, it)| it.position().0 as f64).sum::<f64>();
             if progress > furthest {
                 (furthest, advanced) = (progress, Instant::now());
             } else if advanced.elapsed() > STUCK {
@@ -61,17 +61,17 @@ impl RunStage {
     }
 }
 
-fn shortfalls(cluster_status: &ClusterStatus, position: Position) -> Vec<String> {
-    let behind = cluster_status.roles().filter_map(|(peer, status)| match status {
+fn shortfalls(status: &ClusterStatus, position: Position) -> Vec<String> {
+    let behind = status.roles().filter_map(|(peer, role)| match role {
         Status::Hub(hub) if hub.backlog > 0 => Some(format!("{peer} has a backlog")),
-        _ if status.position() < position => Some(format!("{peer} is short of {position}")),
+        _ if role.position() < position => Some(format!("{peer} is short of {position}")),
         _ => None,
     });
-    cluster_status.problems().into_iter().chain(behind).collect()
+    status.problems().into_iter().chain(behind).collect()
 }
 
 /// The mean over the stores, from 0 to 1.
-fn built(cluster_status: &ClusterStatus, position: Position) -> f64 {
+fn built(status: &ClusterStatus, position: Position) -> f64 {
     let share = |(_, status): (_, &Status)| match status {
         Status::Store(store) => Some(match store.activity {
             StoreActivity::Importing { done, of } => done as f64 / of.max(1) as f64,
@@ -79,6 +79,6 @@ fn built(cluster_status: &ClusterStatus, position: Position) -> f64 {
         }),
         _ => None,
     };
-    let shares: Vec<f64> = cluster_status.roles().filter_map(share).collect();
+    let shares: Vec<f64> = status.roles().filter_map(share).collect();
     shares.iter().sum::<f64>() / shares.len().max(1) as f64
 }

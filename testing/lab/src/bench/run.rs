@@ -11,12 +11,12 @@ use meridian_model::{Attributes, Changes, Cluster, Key, Region, limits};
 
 use super::caller::PreferredGateway;
 use super::load::{ClientAssignment, SharedStats};
-use super::own_cluster;
 use super::progress::RunStage;
 use super::report::{BenchReport, Measured};
 use super::steps::BenchRun;
 use super::team::{Rendezvous, Team};
 use super::workload::RunPlan;
+use super::{cores, own_cluster};
 use crate::local::{FaultKind, LocalCluster};
 
 /// Open files that a run needs beside one for each client.
@@ -56,7 +56,7 @@ pub struct BenchOptions {
 /// Every machine of the run gets the same report. Dropping this future stops the nodes that it
 /// started, and deletes its folder.
 pub async fn run(plan: RunPlan, options: BenchOptions) -> Result<BenchReport> {
-    let BenchOptions { rendezvous, region, keep, start_at, .. } = options;
+    let BenchOptions { binary, nodes, secure, rendezvous, region, keep, start_at, .. } = options;
     ensure!(options.check_share > 0.0, "the share of entities to check must be above 0");
     let sample = EntitySample::of(options.check_share);
     meridian_server::raise_open_file_limit();
@@ -69,14 +69,7 @@ pub async fn run(plan: RunPlan, options: BenchOptions) -> Result<BenchReport> {
         Some(cluster) => (Arc::new(cluster), None),
         None => {
             RunStage::announce("starting a local cluster");
-            let local = own_cluster::start(
-                &plan,
-                &options.binary,
-                dir.path(),
-                options.nodes,
-                options.secure,
-            )
-            .await?;
+            let local = own_cluster::start(&plan, &binary, dir.path(), nodes, secure).await?;
             (Arc::clone(local.cluster()), Some(local))
         }
     };
@@ -84,8 +77,7 @@ pub async fn run(plan: RunPlan, options: BenchOptions) -> Result<BenchReport> {
     let near = |address| PreferredGateway::find(address, region.as_deref(), &cluster);
     let nearest = options.gateway.map(near).transpose()?;
     let team = Team::form(rendezvous, region.as_deref(), &plan, &cluster, sample).await?;
-    let most_workers =
-        if local.is_some() { crate::bench::cores().div_ceil(2) } else { crate::bench::cores() };
+    let most_workers = if local.is_some() { cores().div_ceil(2) } else { cores() };
     let assignment = ClientAssignment::new(&plan, &team, most_workers);
     check_open_files(assignment.own.len() as u64 + plan.subscribers)?;
 
@@ -145,7 +137,7 @@ fn check(
         // A container has four attributes, and a shipment may gain a truck.
         entity_bytes: (usize::from(data.attributes) + 4) * attribute_bytes,
     };
-    let threads = crate::bench::cores().min(MOST_CHECKERS);
+    let threads = cores().min(MOST_CHECKERS);
     let resources = CheckResources { folder, threads, consumes_spool: !keep, partitions: None };
     meridian_checker::check(&folder.join(RECORD), &setup, mesh, &resources)
         .context("checking failed")

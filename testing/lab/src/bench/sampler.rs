@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
 use super::team::Team;
+use crate::local::nodes_of;
 use crate::lock;
 
 /// The gaps are random, so that samples cannot fall in step with a store's own rhythm.
@@ -85,10 +86,10 @@ impl NodeSample {
 /// The samples that every machine completed, in order.
 pub(crate) fn join(machines: Vec<Vec<PartialSample>>, nodes: usize) -> Vec<ClusterSample> {
     let (count, mut samples) = (machines.len(), BTreeMap::new());
-    for (at, node_samples) in machines.into_iter().flatten() {
+    for (at, answers) in machines.into_iter().flatten() {
         let (parts, nodes) = samples.entry(at).or_insert_with(|| (0, vec![None; nodes]));
         *parts += 1;
-        node_samples.into_iter().for_each(|(node, node_sample)| nodes[node] = Some(node_sample));
+        answers.into_iter().for_each(|(node, sample)| nodes[node] = Some(sample));
     }
     let whole = samples.into_iter().filter(|(_, (parts, _))| *parts == count);
     whole.map(|(at, (_, nodes))| ClusterSample { at, nodes }).collect()
@@ -112,11 +113,10 @@ struct SamplerState {
 impl Sampler {
     pub(crate) fn start(cluster: &Arc<Cluster>, team: &Team, began: Instant) -> Self {
         let own = cluster.regions().flat_map(|region| {
-            let nodes = cluster.nodes().iter().enumerate();
-            let there = nodes.filter(move |(_, node)| node.region == cluster.region_name(region));
-            there.enumerate().filter(move |(nth, _)| team.has(region.index(), *nth))
+            let there = nodes_of(cluster, region).into_iter().enumerate();
+            there.filter(move |(nth, _)| team.has(region.index(), *nth))
         });
-        let nodes = own.map(|(_, (index, _))| (index, Mutex::default())).collect();
+        let nodes = own.map(|(_, index)| (index, Mutex::default())).collect();
         let samples = Mutex::default();
         let state = Arc::new(SamplerState { cluster: Arc::clone(cluster), nodes, began, samples });
         let mut task = JoinSet::new();
@@ -154,7 +154,7 @@ impl SamplerState {
             Some((node, NodeSample::new(&status.ok()?, self.began.elapsed())))
         };
         let asks: Vec<_> = self.nodes.iter().map(|(node, kept)| ask(*node, kept)).collect();
-        let node_samples = join_all(asks).await.into_iter().flatten().collect();
-        lock(&self.samples).push((at, node_samples));
+        let answers = join_all(asks).await.into_iter().flatten().collect();
+        lock(&self.samples).push((at, answers));
     }
 }

@@ -67,7 +67,7 @@ impl BenchRun<'_> {
         // A token with prefixes costs more to enforce than the operator's, and is the usual kind.
         let kinds = ["shipment/", "container/", "slot/"].map(Into::into);
         let confined = self.local.map(|local| local.confined_to(&kinds)).transpose()?;
-        let factory = || self.caller_factory_at(confined.as_ref().unwrap_or(self.cluster));
+        let factory = || self.callers(confined.as_ref().unwrap_or(self.cluster));
         let generator = LoadGenerator::connect(plan, assignment, stats, factory).await?;
         let mut subscribers = Some(self.subscribe(plan.subscribers, imported).await?);
 
@@ -79,10 +79,9 @@ impl BenchRun<'_> {
         let stage = format!("offering the load for {duration:?}, from Unix time {began_unix_s:.3}");
         let watching = async {
             if self.watched {
-                observers::watch(cluster, began, began + duration).await
-            } else {
-                Ok(())
+                observers::watch(cluster, began, began + duration).await?;
             }
+            Ok(())
         };
         let (generator_cores, episodes, ()) = tokio::try_join!(
             watch_load(RunStage::announce(stage), began, duration),
@@ -105,11 +104,7 @@ impl BenchRun<'_> {
         Ok(Measured { episodes, import_s, began_unix_s, machines, ..self.add_up(&part).await? })
     }
 
-    fn caller_factory(&self) -> CallerFactory {
-        self.caller_factory_at(self.cluster)
-    }
-
-    fn caller_factory_at(&self, cluster: &Arc<Cluster>) -> CallerFactory {
+    fn callers(&self, cluster: &Arc<Cluster>) -> CallerFactory {
         let wipes = self.plan.faults().filter(|fault| fault.kind == FaultKind::Wipe);
         let doomed = wipes.filter_map(|fault| match fault.fault_spec().aim(self.cluster) {
             Ok(FaultTarget::Region(region)) => Some(region),
@@ -120,7 +115,7 @@ impl BenchRun<'_> {
 
     /// A caller in each of this machine's regions, for the calls that are not part of the load.
     async fn inspectors(&self) -> Result<Vec<RecordingClient>> {
-        let factory = self.caller_factory();
+        let factory = self.callers(self.cluster);
         try_join_all(self.team.regions().map(|it| factory.connect("bench", u32::MAX, it))).await
     }
 
@@ -136,10 +131,8 @@ impl BenchRun<'_> {
     }
 
     async fn subscribe(&self, count: u64, after: Position) -> Result<Subscribers> {
-        Subscribers::start(count, after, self.plan, self.team, &self.stats, || {
-            self.caller_factory()
-        })
-        .await
+        let factory = || self.callers(self.cluster);
+        Subscribers::start(count, after, self.plan, self.team, &self.stats, factory).await
     }
 
     /// Lets the cluster catch up, and the unknown outcomes be settled. Here and in
@@ -177,9 +170,8 @@ impl BenchRun<'_> {
     ) -> Result<Result<()>> {
         RunStage::announce("reading back the final state, and comparing the stores");
         let end = self.team.once(async {
-            final_reads::position(&self.inspectors().await?[0])
-                .await
-                .context("finding the log's end")
+            let callers = self.inspectors().await?;
+            final_reads::position(&callers[0]).await.context("finding the log's end")
         });
         let read = match end.await? {
             Ok(end) => self.read_back(imported, end, subscribers).await,

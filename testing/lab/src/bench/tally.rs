@@ -94,9 +94,13 @@ pub(crate) struct Second {
 }
 
 impl Second {
+    fn latencies_mut(&mut self, group: (LatencyClass, usize)) -> &mut LatencyHistogram {
+        self.latencies.entry(group).or_insert_with(LatencyHistogram::coarse)
+    }
+
     fn add(&mut self, other: &Self) {
         for (group, latencies) in &other.latencies {
-            self.latencies.entry(*group).or_insert_with(LatencyHistogram::coarse).add(latencies);
+            self.latencies_mut(*group).add(latencies);
         }
         for (region, ms) in &other.longest_unrejected_ms {
             let longest = self.longest_unrejected_ms.entry(*region).or_default();
@@ -108,19 +112,12 @@ impl Second {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct LoadTally {
     totals: BTreeMap<(LatencyClass, usize), (LatencyHistogram, WorkCounts)>,
     pub seconds: Vec<Second>,
     pub lateness: LatencyHistogram,
     pub failures: BTreeMap<Cow<'static, str>, u64>,
-}
-
-impl Default for LoadTally {
-    fn default() -> Self {
-        let lateness = LatencyHistogram::fine();
-        Self { totals: BTreeMap::new(), seconds: Vec::new(), lateness, failures: BTreeMap::new() }
-    }
 }
 
 impl LoadTally {
@@ -136,11 +133,7 @@ impl LoadTally {
         }
 
         let second = self.second(due);
-        second
-            .latencies
-            .entry((class, region))
-            .or_insert_with(LatencyHistogram::coarse)
-            .record(latency);
+        second.latencies_mut((class, region)).record(latency);
         if class == LatencyClass::Cold && work.rejections == 0 {
             let longest = second.longest_unrejected_ms.entry(region).or_default();
             *longest = longest.max(latency.map_or(f64::INFINITY, |it| it.as_micros() as f64 / 1e3));
@@ -189,9 +182,7 @@ impl LoadTally {
     }
 
     fn total(&mut self, class: LatencyClass, region: usize) -> &mut (LatencyHistogram, WorkCounts) {
-        self.totals
-            .entry((class, region))
-            .or_insert_with(|| (LatencyHistogram::fine(), WorkCounts::default()))
+        self.totals.entry((class, region)).or_default()
     }
 
     fn second(&mut self, at: Duration) -> &mut Second {

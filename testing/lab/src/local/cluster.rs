@@ -152,14 +152,9 @@ impl LocalCluster {
     /// A sentence for each node that has ended though no fault killed it. That is always a bug.
     pub fn crashes(&self) -> Vec<String> {
         let nodes = self.cluster.nodes().iter().enumerate();
-        let crashes =
-            nodes.filter(|(index, _)| self.is_running(*index)).filter_map(|(index, node)| {
-                Some(format!(
-                    "{} stopped by itself:\n{}",
-                    node.name,
-                    self.process(index).log_tail()?
-                ))
-            });
+        let crashes = nodes.filter(|(at, _)| self.is_running(*at)).filter_map(|(at, node)| {
+            Some(format!("{} stopped by itself:\n{}", node.name, self.process(at).log_tail()?))
+        });
         // A node that is being restarted from an old disk is dead for a moment, on purpose.
         self.fault_lock.try_lock().map(|_guard| crashes.collect()).unwrap_or_default()
     }

@@ -19,7 +19,7 @@ use meridian_admin::http::{self, HttpEndpoint};
 use meridian_api::trust::{Keyring, Secrets};
 use meridian_model::{ClusterId, Credentials};
 use meridian_server::STATUS_PATH;
-use meridian_server::front::Authenticator;
+use meridian_server::front::{Authenticator, serve};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tokio::net::TcpListener;
@@ -60,12 +60,7 @@ impl DemoControl {
         let authenticator = authenticator(&local, &address)?;
         // The authenticator lets a monitor ask for a status, and keeps other paths for administrators.
         let routes = Router::new().route(PATH, post(handle)).route(STATUS_PATH, get(list));
-        tokio::spawn(meridian_server::front::serve(
-            listener,
-            routes.with_state(local),
-            authenticator,
-            CONNECTIONS,
-        ));
+        tokio::spawn(serve(listener, routes.with_state(local), authenticator, CONNECTIONS));
         Ok(())
     }
 
@@ -134,8 +129,8 @@ async fn handle(
     // In a task of its own, so that a caller who hangs up cannot leave a fault half made.
     let done = tokio::spawn(async move {
         ensure!(request.cluster == local.cluster().id(), "this is another cluster's demo");
-        if let Some(fault_spec) = request.fault {
-            return Ok(vec![local.inject(&fault_spec).await?]);
+        if let Some(spec) = request.fault {
+            return Ok(vec![local.inject(&spec).await?]);
         }
         let healed = local.heal().await?;
         local.restart_crashed().await?;

@@ -55,9 +55,9 @@ impl InjectedFault {
 
 impl LocalCluster {
     /// Starts a fault, which lasts until it is undone. Targets are those of a workload file.
-    pub async fn inject(&self, fault_spec: &FaultSpec) -> Result<InjectedFault> {
+    pub async fn inject(&self, spec: &FaultSpec) -> Result<InjectedFault> {
         let _guard = self.fault_lock.lock().await;
-        let fault = self.aim(fault_spec).await?;
+        let fault = self.aim(spec).await?;
         self.state().faults.push(fault.clone());
         match fault.kind {
             FaultKind::Cut
@@ -66,8 +66,7 @@ impl LocalCluster {
             | FaultKind::Deafen
             | FaultKind::BarOut
             | FaultKind::BarIn => {
-                self.routes(fault.kind, &fault.links)
-                    .for_each(|(route, direction)| route.cut(direction));
+                self.routes(fault.kind, &fault.links).for_each(|(route, way)| route.cut(way));
             }
             FaultKind::SlowLink | FaultKind::RoundTrip => self.set_delays(&fault),
             FaultKind::Kill | FaultKind::PowerLoss => self.kill(&fault.nodes).await?,
@@ -98,8 +97,7 @@ impl LocalCluster {
             return Ok(());
         }
         if fault.kind.cuts() {
-            self.routes(fault.kind, &fault.links)
-                .for_each(|(route, direction)| route.heal(direction));
+            self.routes(fault.kind, &fault.links).for_each(|(route, way)| route.heal(way));
         } else {
             self.set_delays(fault);
         }
@@ -142,9 +140,9 @@ impl LocalCluster {
         !self.state().faults.iter().any(|fault| fault.kills(node) || fault.pauses(node))
     }
 
-    async fn aim(&self, fault_spec: &FaultSpec) -> Result<InjectedFault> {
-        let (cluster, kind) = (self.cluster(), fault_spec.kind);
-        let target = fault_spec.aim(cluster)?;
+    async fn aim(&self, spec: &FaultSpec) -> Result<InjectedFault> {
+        let (cluster, kind) = (self.cluster(), spec.kind);
+        let target = spec.aim(cluster)?;
         let status =
             ClusterStatus::take_of(&self.as_operator()?, |node| self.is_running(node)).await;
         let resolve = |target: &FaultTarget| target.resolve(&status, &mut self.state().rng);
@@ -153,7 +151,7 @@ impl LocalCluster {
             FaultTarget::Link(ends) => {
                 let (these, those) = (resolve(&ends[0])?, resolve(&ends[1])?);
                 links = kind.parts(&these, &those);
-                ensure!(!links.is_empty(), "both ends of {} are the same node", fault_spec.target);
+                ensure!(!links.is_empty(), "both ends of {} are the same node", spec.target);
                 [these, those].concat()
             }
             _ if kind.is_on_links() => {
@@ -164,11 +162,7 @@ impl LocalCluster {
             }
             _ if kind == FaultKind::Lag => {
                 held = self.stores_of(&target, &resolve(&target)?);
-                ensure!(
-                    !held.is_empty(),
-                    "only a store can lag, and {} names none",
-                    fault_spec.target
-                );
+                ensure!(!held.is_empty(), "only a store can lag, and {} names none", spec.target);
                 held.iter().filter_map(|peer| cluster.host(*peer)).collect()
             }
             _ => resolve(&target)?,
@@ -187,7 +181,7 @@ impl LocalCluster {
             FaultTarget::Region(region) => vec![region],
             _ => Vec::new(),
         };
-        let (FaultSpec { target, ms, .. }, mut state) = (fault_spec.clone(), self.state());
+        let (FaultSpec { target, ms, .. }, mut state) = (spec.clone(), self.state());
         state.injected += 1;
         Ok(InjectedFault { id: state.injected, kind, target, ms, nodes, regions, links, held })
     }
@@ -201,10 +195,9 @@ impl LocalCluster {
                 let active = faults.iter().filter(move |it| it.kind == kind && it.acts_on(link));
                 active.map(InjectedFault::delay)
             };
-            for (route, direction) in self.routes(fault.kind, &[*link]) {
+            for (route, way) in self.routes(fault.kind, &[*link]) {
                 let trip = delays(FaultKind::RoundTrip).next_back().unwrap_or(route.round_trip);
-                route
-                    .set_delay(direction, trip / 2 + delays(FaultKind::SlowLink).sum::<Duration>());
+                route.set_delay(way, trip / 2 + delays(FaultKind::SlowLink).sum::<Duration>());
             }
         }
     }

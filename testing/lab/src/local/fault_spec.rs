@@ -124,10 +124,8 @@ impl FaultSpec {
                 bail!("{kind} needs a link, such as east-west or east-1:east-2")
             }
             (FaultKind::Lag, FaultTarget::One(_, part)) => {
-                ensure!(
-                    matches!(part, TargetRole::Any | TargetRole::Store(_)),
-                    "only a store can lag"
-                );
+                let may_lag = matches!(part, TargetRole::Any | TargetRole::Store(_));
+                ensure!(may_lag, "only a store can lag");
             }
             _ => {}
         }
@@ -152,9 +150,8 @@ mod tests {
         let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 1);
         let cluster = Cluster::new(file).unwrap();
         let fits = |kind: &str, target: &str, ms| {
-            FaultSpec { kind: kind.parse().unwrap(), target: target.into(), ms }
-                .aim(&cluster)
-                .is_ok()
+            let spec = FaultSpec { kind: kind.parse().unwrap(), target: target.into(), ms };
+            spec.aim(&cluster).is_ok()
         };
         assert!(fits("slow_link", "merger", Some(334)) && !fits("slow_link", "merger", None));
         assert!(fits("mute", "east-1:east-2", None) && !fits("mute", "east-1:east-2", Some(1)));

@@ -54,12 +54,9 @@ impl<'a> LocalLayout<'a> {
         };
         let plan = plan(new_cluster_id(), &input, &machines.collect::<Vec<_>>())?;
 
-        let busiest =
-            plan.assignments.iter().map(|assignment| assignment.demand.work).fold(0.0, f64::max);
-        let has_dedicated_hubs = plan
-            .assignments
-            .iter()
-            .any(|assignment| matches!(assignment.roles[..], [(_, RoleKind::Hub)]));
+        let busiest = plan.assignments.iter().map(|it| it.demand.work).fold(0.0, f64::max);
+        let mut roles = plan.assignments.iter().map(|it| &it.roles[..]);
+        let has_dedicated_hubs = roles.any(|roles| matches!(roles, [(_, RoleKind::Hub)]));
         let most = if has_dedicated_hubs { BUSIEST_CORE_OF_A_WORKER } else { BUSIEST_CORE };
         let cores = ((busiest / most).ceil() as u16).clamp(1, size.cores);
         let mut file = plan.with_attributes(Attributes::freight()).cluster.file().clone();
@@ -78,9 +75,8 @@ mod tests {
     fn a_node_plans_on_no_more_cores_than_its_load_needs_or_the_machine_has() {
         let cores = |nodes, scale, cores| {
             let load = ExpectedLoad::PEAK.scaled(scale);
-            LocalLayout { load, cores, ..LocalLayout::light(&REGIONS, nodes) }.plan().unwrap().nodes
-                [0]
-            .cores
+            let layout = LocalLayout { load, cores, ..LocalLayout::light(&REGIONS, nodes) };
+            layout.plan().unwrap().nodes[0].cores
         };
         assert_eq!(cores(3, 0.02, 32), Some(1));
         assert_eq!(cores(3, 0.1, 32), Some(3));

@@ -98,7 +98,7 @@ impl FaultTarget {
     }
 }
 
-fn nodes_of(cluster: &Cluster, region: Region) -> Vec<usize> {
+pub(crate) fn nodes_of(cluster: &Cluster, region: Region) -> Vec<usize> {
     let inside = |node: &usize| cluster.nodes()[*node].region == cluster.region_name(region);
     (0..cluster.nodes().len()).filter(inside).collect()
 }

@@ -4,10 +4,10 @@ use meridian_checker::BreachKind::{self, *};
 use meridian_checker::DESCRIBED;
 use meridian_model::api::Ack::{Global, Regional};
 use meridian_model::api::{At, Call, Code, CopyDigest, Reply};
-use meridian_model::query::{Digest, KeyFilter};
+use meridian_model::query::Digest;
 use meridian_model::*;
 
-use crate::world::{CheckerWorld, blank, strings};
+use crate::world::{CheckerWorld, blank, query, scan, strings};
 
 /// Binds part of a reply, so that a test can change it.
 macro_rules! part {
@@ -54,33 +54,24 @@ fn commit(position: Position) -> Outcome {
 
 #[test]
 fn a_regional_ack_is_lost() {
-    let lose = |world: &mut CheckerWorld| {
-        world.write(1, 2, "held", Regional);
-        world.system.backlog(Region(1)).clear();
+    let lose = |world: &mut CheckerWorld, shipment, status| {
+        world.write(1, shipment, status, Regional);
+        world.system.backlogs[1].clear();
         world.close();
     };
     // With no subscriber no position is known, and only the audit of acks can tell.
-    caught(LostAck, lose);
+    caught(LostAck, |world| lose(world, 2, "held"));
+    // This write made its entity.
+    caught(LostAck, |world| lose(world, 9, "held"));
     // The audit cannot miss a write that changed nothing, but a subscriber can.
     caught(LostAck, |world| {
-        world.write(1, 2, "new", Regional);
-        world.system.backlog(Region(1)).clear();
-        world.close();
+        lose(world, 2, "new");
         world.watch();
     });
     let mut world = busy();
     world.destroyed.push(Region(1));
-    lose(&mut world);
+    lose(&mut world, 2, "held");
     world.shows(&[]);
-}
-
-#[test]
-fn the_ack_that_made_an_entity_is_lost() {
-    caught(LostAck, |world| {
-        world.write(1, 9, "held", Regional);
-        world.system.backlog(Region(1)).clear();
-        world.close();
-    });
 }
 
 #[test]
@@ -88,7 +79,7 @@ fn a_backlog_is_merged_out_of_order() {
     let swap = |world: &mut CheckerWorld| {
         world.write(1, 2, "first", Regional);
         world.write(4, 2, "second", Regional);
-        world.system.backlog(Region(1)).swap(0, 1);
+        world.system.backlogs[1].swap(0, 1);
         world.merge();
     };
     planted(RealTime, swap, |world| _ = world.watch());
@@ -140,22 +131,17 @@ fn a_valid_request_is_called_invalid() {
         Call::Read { entities: vec![(key.into(), Selection::All)], at }
     }
     fn write(name: &str) -> Call {
-        Call::Write {
-            idempotency_key: None,
-            entity: "e".into(),
-            changes: strings(&[(name, "x")]),
-            ack: Global,
-        }
+        let (entity, changes) = ("e".into(), strings(&[(name, "x")]));
+        Call::Write { idempotency_key: None, entity, changes, ack: Global }
     }
     fn search(name: &str) -> Call {
-        let search = query::Search {
-            equals: vec![(name.into(), "x".into())],
-            text: String::new(),
-            ..Default::default()
-        };
-        Call::Search { search, limit: 1, page: None, at: At::Recent }
+        Call::Search { search: query((name, "x"), ""), limit: 1, page: None, at: At::Recent }
     }
-    let reassign = |seen| CheckerWorld::new().reassign(1, 4, Some(Position(seen)));
+    let reassign = |seen| {
+        let call = CheckerWorld::new().reassign(1, 4, Some(Position(seen)));
+        let Call::Transact { transaction, .. } = call else { unreachable!() };
+        Call::Transact { idempotency_key: None, transaction }
+    };
     let pairs = [
         (read("", At::Recent), read("e", At::Recent)),
         (read("e", At::Exactly(Position(6))), read("e", At::Exactly(Position(5)))),
@@ -163,12 +149,7 @@ fn a_valid_request_is_called_invalid() {
         (search("colour"), search("status")),
         (reassign(6), reassign(5)),
     ];
-    for (mut invalid, mut valid) in pairs {
-        for call in [&mut invalid, &mut valid] {
-            if let Call::Transact { idempotency_key, .. } = call {
-                *idempotency_key = None;
-            }
-        }
+    for (invalid, valid) in pairs {
         let refuse = |call| |world: &mut CheckerWorld| _ = world.fail(3, call, Code::Invalid);
         planted(NeedlessInvalid, refuse(invalid), refuse(valid));
     }
@@ -314,13 +295,13 @@ fn a_decline_is_wrong() {
 #[test]
 fn a_resend_runs_again() {
     caught(RepeatedRequest, |world| {
-        world.system.forget_ids();
+        world.system.answers.clear();
         let call = world.last().call.clone();
         world.send(0, call);
     });
     let twice = |world: &mut CheckerWorld| {
         let call = world.write(0, 2, "held", Regional).call.clone();
-        world.system.forget_ids();
+        world.system.answers.clear();
         world.send(0, call);
         world.merge();
     };
@@ -360,16 +341,11 @@ fn a_rejection_omits_values_that_are_small() {
     for (bytes, breaches) in [(2_000, &[][..]), (20, &[WrongConflict])] {
         let mut world = busy();
         world.write(0, 2, &"x".repeat(bytes), Global);
-        let reads = vec![Read {
-            entity: "shipment/2".into(),
-            attributes: Selection::All,
-            position: Position(5),
-        }];
-        let call = Call::Transact {
-            idempotency_key: world.idempotency_key(),
-            transaction: Transaction { reads, ..Default::default() },
-        };
-        let op = world.send(0, call);
+        let (entity, attributes) = ("shipment/2".into(), Selection::All);
+        let reads = vec![Read { entity, attributes, position: Position(5) }];
+        let transaction = Transaction { reads, ..Default::default() };
+        let idempotency_key = world.idempotency_key();
+        let op = world.send(0, Call::Transact { idempotency_key, transaction });
         let (conflicts, omitted) = part!(op,
             Reply::Transact(Outcome::Rejected { conflicts, values_omitted, .. }) => (conflicts, values_omitted));
         (conflicts[0].value, *omitted) = (None, true);

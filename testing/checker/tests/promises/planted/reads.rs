@@ -22,21 +22,18 @@ fn a_read_is_wrong() {
 #[test]
 fn a_scan_omits_an_entity() {
     caught(WrongScan, |world| {
-        let (filter, at) = (KeyFilter::default(), At::Latest);
-        let op =
-            world.send(0, Call::Scan { filter, after: None, after_attribute: None, limit: 99, at });
+        let op = world.send(0, scan(None, 99, At::Latest));
         part!(op, Reply::Scan { entities, .. } => _ = entities.remove(7));
     });
 }
 
 #[test]
 fn a_scan_is_short_though_it_is_only_a_tenth_full() {
-    let scan = |world: &mut CheckerWorld| {
+    let large = |world: &mut CheckerWorld| {
         world.write(0, 0, &"x".repeat(100_000), Global);
-        let (filter, at) = (KeyFilter::default(), At::Latest);
-        world.send(0, Call::Scan { filter, after: None, after_attribute: None, limit: 99, at });
+        world.send(0, scan(None, 99, At::Latest));
     };
-    planted(WrongPage, scan, |world| {
+    planted(WrongPage, large, |world| {
         part!(world.last(), Reply::Scan { entities, more, .. } => _ = (entities.pop(), *more = true));
     });
 }
@@ -104,10 +101,7 @@ fn a_page_is_short_although_it_has_room_for_one_more() {
     is_full_at(10, &changes, |world, limit| _ = world.history("diary", limit));
 
     let entities = Vec::from_iter((10..22).map(|nth| (format!("a/{nth}"), note.clone())));
-    is_full_at(10, &entities, |world, limit| {
-        let (filter, at) = (KeyFilter::default(), At::Latest);
-        world.send(0, Call::Scan { filter, after: None, after_attribute: None, limit, at });
-    });
+    is_full_at(10, &entities, |world, limit| _ = world.send(0, scan(None, limit, At::Latest)));
 
     // Each counts for 512 bytes.
     let lost = strings(&[("status", "lost"), ("description", "fish")]);

@@ -38,7 +38,7 @@ pub(super) struct WorkerContext {
     pub(super) stats: Arc<SharedStats>,
     shipments: Zipfian,
     hot_containers: Zipfian,
-    pending_stats: Mutex<PendingStats>,
+    pending: Mutex<PendingStats>,
 }
 
 /// Recording one sample stalls on cache misses. Recording a batch lets those misses overlap.
@@ -59,34 +59,32 @@ impl PendingStats {
 impl WorkerContext {
     pub(super) fn new(plan: &Arc<RunPlan>, stats: &Arc<SharedStats>) -> Self {
         let popularity = |count, zipf| Zipfian::new(count, zipf).expect("the plan was checked");
+        let shipments = plan.freight.count(EntityKind::Shipment);
         Self {
             plan: Arc::clone(plan),
             stats: Arc::clone(stats),
-            shipments: popularity(
-                plan.freight.count(EntityKind::Shipment),
-                plan.workload.updates.zipf,
-            ),
+            shipments: popularity(shipments, plan.workload.updates.zipf),
             hot_containers: popularity(plan.hot_containers, plan.workload.transactions.hot_zipf),
-            pending_stats: Mutex::default(),
+            pending: Mutex::default(),
         }
     }
 
     pub(super) fn touch(&self, shipment: u64) {
-        lock(&self.pending_stats).touched.push(shipment);
+        lock(&self.pending).touched.push(shipment);
     }
 
     fn record(&self, sample: OperationSample) {
-        let mut pending_stats = lock(&self.pending_stats);
-        pending_stats.samples.push(sample);
-        if pending_stats.samples.len() >= FLUSH_EVERY {
-            pending_stats.flush(&self.stats);
+        let mut pending = lock(&self.pending);
+        pending.samples.push(sample);
+        if pending.samples.len() >= FLUSH_EVERY {
+            pending.flush(&self.stats);
         }
     }
 
     pub(super) fn flush_tally(&self) {
-        let mut pending_stats = lock(&self.pending_stats);
-        pending_stats.flush(&self.stats);
-        self.stats.add(&pending_stats.tally);
+        let mut pending = lock(&self.pending);
+        pending.flush(&self.stats);
+        self.stats.add(&pending.tally);
     }
 }
 
@@ -219,18 +217,14 @@ impl RunningOperation {
     }
 
     fn follow_regional_ack(&self, request: &PreparedRequest, reply: &Reply) {
-        let idempotency_key = match (&request.request().call, reply) {
-            (Call::Write { idempotency_key, .. }, Reply::Write { position: None }) => {
-                idempotency_key
-            }
+        let key = match (&request.request().call, reply) {
+            (Call::Write { idempotency_key: key, .. }, Reply::Write { position: None }) => key,
             (Call::Writes { writes, .. }, Reply::Writes(results)) if results[0] == Ok(None) => {
                 &writes[0].idempotency_key
             }
             _ => &None,
         };
-        idempotency_key
-            .iter()
-            .for_each(|idempotency_key| self.context.stats.acked_regionally(&idempotency_key.id));
+        key.iter().for_each(|key| self.context.stats.acked_regionally(&key.id));
     }
 
     pub(super) fn outcome_is_unknown(&self) -> bool {
@@ -273,10 +267,8 @@ impl RunningOperation {
         let count = self.rng.random_range(least..=most).min(freight.plain_attributes(entity.kind));
         let changes = freight.update(entity.kind, count, &mut self.rng);
         self.work.attributes_offered += count as u64;
-        (
-            PlainWrite { idempotency_key: None, entity: entity.key(), changes },
-            (entity, count as u64),
-        )
+        let write = PlainWrite { idempotency_key: None, entity: entity.key(), changes };
+        (write, (entity, count as u64))
     }
 
     fn note_ack(&mut self, (entity, attributes): (FreightEntity, u64), position: Option<Position>) {

@@ -45,13 +45,8 @@ impl Move {
             update(self.container.clone()).set("slot", self.slot.clone()),
         ];
         let load = |shipment: &Key| update(shipment.clone()).set("truck", self.truck.clone());
-        let freed = old_slot.map(|slot| slot.unset("holder"));
-        freed
-            .into_iter()
-            .chain(moves)
-            .chain(self.shipments.iter().map(load))
-            .map(Into::into)
-            .collect()
+        let freed = old_slot.map(|slot| slot.unset("holder")).into_iter();
+        freed.chain(moves).chain(self.shipments.iter().map(load)).map(Into::into).collect()
     }
 
     fn as_seen_in(&self, view: &MoveInputs) -> Transaction {
@@ -121,14 +116,12 @@ impl RunningOperation {
         shipments.sort_unstable();
         shipments.dedup();
         shipments.iter().for_each(|shipment| self.context.touch(*shipment));
+        let keys = shipments.into_iter().map(|n| EntityKind::Shipment.numbered(n).key());
         Move {
             container: container.key(),
             is_busiest: self.is_busiest(container),
             slot: self.any(EntityKind::Slot).key(),
-            shipments: shipments
-                .into_iter()
-                .map(|n| EntityKind::Shipment.numbered(n).key())
-                .collect(),
+            shipments: keys.collect(),
             truck: format!("truck/{}", self.rng.random_range(0..TRUCKS)).into(),
         }
     }

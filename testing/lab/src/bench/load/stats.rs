@@ -13,6 +13,7 @@ use crate::lock;
 /// Regional acks are followed into the global log this far apart, to learn when they are visible.
 const FOLLOW_EVERY: Duration = Duration::from_millis(2);
 
+#[derive(Default)]
 pub(crate) struct SharedStats {
     began: OnceLock<Instant>,
     /// When to stop resending requests whose outcome is unknown.
@@ -37,16 +38,8 @@ struct AckLog {
 
 impl SharedStats {
     pub(crate) fn new(shipments: u64) -> Self {
-        Self {
-            began: OnceLock::new(),
-            give_up_at: OnceLock::new(),
-            unsettled: AtomicU64::new(0),
-            tally: Mutex::default(),
-            acks: Mutex::default(),
-            furthest: AtomicU64::new(0),
-            next_followed: AtomicU64::new(0),
-            touched: (0..shipments.div_ceil(64)).map(|_| AtomicU64::new(0)).collect(),
-        }
+        let touched = (0..shipments.div_ceil(64)).map(|_| AtomicU64::new(0)).collect();
+        Self { touched, ..Self::default() }
     }
 
     pub(crate) fn begin(&self, at: Instant) {

@@ -265,12 +265,10 @@ impl ReportBuilder<'_> {
     fn reads(&self) -> ReadFigures {
         let classes =
             [LatencyClass::Get, LatencyClass::OwnGet, LatencyClass::Search, LatencyClass::History];
-        let latencies = classes.map(|class| self.tally.latencies(class, None));
-        let answered =
-            latencies.iter().map(|latencies| latencies.count() - latencies.failed()).sum();
+        let all = classes.map(|class| self.tally.latencies(class, None));
+        let answered_per_s = self.per_s(all.iter().map(|it| it.count() - it.failed()).sum());
         let [get_p99_ms, own_write_get_p99_ms, search_p99_ms, history_p99_ms] =
-            latencies.map(|latencies| latencies.quantile_ms(0.99));
-        let answered_per_s = self.per_s(answered);
+            all.map(|it| it.quantile_ms(0.99));
         ReadFigures {
             answered_per_s,
             get_p99_ms,
@@ -360,7 +358,7 @@ fn ratio(part: u64, whole: u64) -> f64 {
 }
 
 fn p99_ms(lags: &[Duration]) -> f64 {
-    let mut latencies = LatencyHistogram::fine();
+    let mut latencies = LatencyHistogram::default();
     lags.iter().for_each(|lag| latencies.record(Some(*lag)));
     latencies.quantile_ms(0.99)
 }

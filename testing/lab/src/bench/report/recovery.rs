@@ -120,11 +120,7 @@ fn current_at(episode: &FaultEpisode, samples: &[ClusterSample]) -> Option<Durat
         let mut hit = episode.nodes.iter().map(|node| sample.nodes[*node].as_ref());
         hit.all(|node| node.is_some_and(|node| node.is_healthy && node.position() >= wanted))
     };
-    samples
-        .iter()
-        .filter(|sample| sample.at > episode.undone)
-        .find(is_current)
-        .map(|sample| sample.at)
+    samples.iter().filter(|it| it.at > episode.undone).find(is_current).map(|it| it.at)
 }
 
 /// The most that any node it hit had yet to merge, and to apply, as last seen before its end.

@@ -62,10 +62,8 @@ pub(super) fn burst_figures(plan: &RunPlan, tally: &LoadTally) -> Vec<BurstFigur
     let burst = |&Burst { at_s, for_s, .. }: &Burst| {
         let seconds = tally.seconds.iter().take((at_s + for_s).ceil() as usize).skip(at_s as usize);
         let cold = |region| -> LatencyHistogram {
-            seconds
-                .clone()
-                .filter_map(|second| second.latencies.get(&(LatencyClass::Cold, region)))
-                .collect()
+            let group = (LatencyClass::Cold, region);
+            seconds.clone().filter_map(|second| second.latencies.get(&group)).collect()
         };
         BurstFigures {
             at_s,
@@ -101,9 +99,7 @@ pub(super) fn second_figures(
         let second = tally.seconds.get(t_s).unwrap_or(&idle);
         let quantiles = |class, share| {
             let latencies = |region| second.latencies.get(&(class, region));
-            by_region(plan, |region| {
-                latencies(region).map_or(0.0, |latencies| latencies.quantile_ms(share))
-            })
+            by_region(plan, |region| latencies(region).map_or(0.0, |it| it.quantile_ms(share)))
         };
         let (from, to) = (before(t_s), before(t_s + 1));
         let longest = |lags: &[Duration]| ms(lags[from..to].iter().copied().max());
@@ -137,10 +133,7 @@ pub(super) fn second_figures(
     (0..plan.duration.as_secs_f64().ceil() as usize).map(moment).collect()
 }
 
-fn node_samples(
-    samples: &[ClusterSample],
-    node: usize,
-) -> impl Iterator<Item = &NodeSample> + Clone {
+fn node_samples(samples: &[ClusterSample], node: usize) -> impl Iterator<Item = &NodeSample> {
     samples.iter().filter_map(move |sample| sample.nodes[node].as_ref())
 }
 
@@ -148,9 +141,9 @@ fn node_samples(
 pub(super) fn cores(samples: &[ClusterSample], node: usize) -> f64 {
     // Samples overlap, so a node may answer them out of order.
     let mut seen: Vec<&NodeSample> = node_samples(samples, node).collect();
-    seen.sort_by_key(|node_sample| node_sample.at);
+    seen.sort_by_key(|it| it.at);
     let spent = seen.array_windows().map(|[earlier, later]| {
-        let [earlier, later] = [earlier, later].map(|node_sample| node_sample.usage.cpu_seconds);
+        let [earlier, later] = [earlier, later].map(|it| it.usage.cpu_seconds);
         // A count that has more than halved began again, with a new process.
         if later < earlier / 2.0 { later } else { later - earlier }
     });
@@ -161,8 +154,7 @@ pub(super) fn cores(samples: &[ClusterSample], node: usize) -> f64 {
 }
 
 fn peak_rss_mib(samples: &[ClusterSample], node: usize) -> f64 {
-    let bytes =
-        node_samples(samples, node).map(|node_sample| node_sample.usage.resident_bytes).max();
+    let bytes = node_samples(samples, node).map(|it| it.usage.resident_bytes).max();
     (bytes.unwrap_or(0) as f64 / MIB).round()
 }
 

@@ -84,9 +84,7 @@ impl BenchReport {
         regions.iter().try_for_each(|region| write!(f, "{region:>width$}"))?;
         for (title, figures) in rows {
             write!(f, "\n{title:14}")?;
-            regions
-                .iter()
-                .try_for_each(|region| write!(f, "{:>width$}", Figure(figures[region])))?;
+            regions.iter().try_for_each(|it| write!(f, "{:>width$}", Figure(figures[it])))?;
         }
         let reads = [
             ("get", reads.get_p99_ms),

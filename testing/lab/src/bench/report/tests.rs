@@ -17,6 +17,19 @@ fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
+/// A cold transaction. A latency of `None` is a failure.
+fn cold(region: usize, due_ms: u64, latency_ms: Option<u64>, late_ms: u64) -> OperationSample {
+    OperationSample {
+        class: LatencyClass::Cold,
+        region,
+        due: ms(due_ms),
+        late: ms(late_ms),
+        ended: ms(due_ms + latency_ms.unwrap_or(5_000)),
+        failure: latency_ms.is_none().then_some("refused"),
+        work: WorkCounts::default(),
+    }
+}
+
 /// A run in which position N is acked at N ms, and every node uses half a core.
 struct MadeUpRun {
     cluster: Cluster,
@@ -47,17 +60,8 @@ impl MadeUpRun {
         Self { cluster, measured }
     }
 
-    /// A wait of `None` is a failure.
     fn cold(&mut self, region: usize, due_ms: u64, latency_ms: Option<u64>, late_ms: u64) {
-        self.measured.tally.record(&OperationSample {
-            class: LatencyClass::Cold,
-            region,
-            due: ms(due_ms),
-            late: ms(late_ms),
-            ended: ms(due_ms + latency_ms.unwrap_or(5_000)),
-            failure: latency_ms.is_none().then_some("refused"),
-            work: WorkCounts::default(),
-        });
+        self.measured.tally.record(&cold(region, due_ms, latency_ms, late_ms));
     }
 
     fn cut_west(&mut self, from_ms: u64, to_ms: u64) {
@@ -76,13 +80,8 @@ impl MadeUpRun {
         let workload = Workload::parse(include_str!("../../../../workloads/peak.toml")).unwrap();
         let scale = Scale { load: 0.01, data: None, duration_s: Some(SECONDS as f64) };
         let plan = RunPlan::new(workload, scale).unwrap();
-        json!(BenchReport::new(
-            &plan,
-            &self.cluster,
-            self.measured,
-            Default::default(),
-            meridian_checker::EntitySample::ALL
-        ))
+        let sample = EntitySample::ALL;
+        json!(BenchReport::new(&plan, &self.cluster, self.measured, Default::default(), sample))
     }
 }
 
@@ -156,15 +155,8 @@ fn a_run_of_lost_races_is_told_apart_from_a_stall() {
     let mut scenario = MadeUpRun::new(|_, now| now);
     scenario.cut_west(10_000, 20_000);
     scenario.cold(0, 15_000, Some(300), 0);
-    scenario.measured.tally.record(&OperationSample {
-        class: LatencyClass::Cold,
-        region: 0,
-        due: ms(15_000),
-        late: ms(0),
-        ended: ms(19_000),
-        failure: None,
-        work: WorkCounts { rejections: 40, ..WorkCounts::default() },
-    });
+    let work = WorkCounts { rejections: 40, ..WorkCounts::default() };
+    scenario.measured.tally.record(&OperationSample { work, ..cold(0, 15_000, Some(4_000), 0) });
     let fault = &scenario.report()["faults"][0];
     assert_near(&fault["longest_stall_ms"], 4_000.0, 40.0);
     assert_near(&fault["longest_unrejected_ms"], 300.0, 0.0);

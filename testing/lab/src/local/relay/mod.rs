@@ -55,9 +55,7 @@ impl Direction {
 impl RelayRoute {
     pub(crate) fn new(round_trip: Duration) -> Arc<Self> {
         let route = Self { round_trip, ..Self::default() };
-        Direction::BOTH
-            .into_iter()
-            .for_each(|direction| route.set_delay(direction, round_trip / 2));
+        Direction::BOTH.into_iter().for_each(|way| route.set_delay(way, round_trip / 2));
         Arc::new(route)
     }
 

@@ -31,6 +31,7 @@ pub(super) struct Pipe {
     broken: [bool; 2],
 }
 
+#[derive(Default)]
 struct PipeEnd {
     /// The node is dialled only when the first bytes are due there, as it would hear of nothing sooner.
     socket: Option<TcpStream>,
@@ -47,15 +48,7 @@ struct PipeEnd {
 
 impl Pipe {
     pub(super) fn new(dialler: TcpStream) -> Self {
-        let ends = [Some(dialler), None].map(|socket| PipeEnd {
-            socket,
-            readable: false,
-            writable: false,
-            closing: false,
-            flight: VecDeque::new(),
-            flight_bytes: 0,
-            drained: false,
-        });
+        let ends = [Some(dialler), None].map(|socket| PipeEnd { socket, ..PipeEnd::default() });
         Self { ends, route: None, hello: Vec::new(), connected: Instant::now(), broken: [false; 2] }
     }
 
