@@ -293,22 +293,11 @@ mod tests {
         let headings = headings.filter_map(|line| line.strip_prefix("## "));
         let anchor = |it: &str| it.to_lowercase().replace(',', "").replace(' ', "-");
         let anchors: Vec<String> = headings.map(anchor).collect();
-        let severe =
-            [NotBootstrapped, Destroyed, Forked, OldCopies, CutOff, Silent, FullDisk, OverBudget];
-        let others = [
-            Superseded,
-            Restored,
-            Leaderless,
-            Stuck,
-            Backlog,
-            Held,
-            Recovering,
-            Lagging,
-            IdsFull,
-            Certificate,
-        ];
-        let undecided = [UndecidedTransactions, UndecidedWrites];
-        for cause in severe.into_iter().chain(others).chain(undecided) {
+        let severe = [NotBootstrapped, Destroyed, Forked, OldCopies, Superseded, Restored, CutOff];
+        let stalls =
+            [Silent, FullDisk, OverBudget, Leaderless, UndecidedTransactions, UndecidedWrites];
+        let mild = [Stuck, Backlog, Held, Recovering, Lagging, IdsFull, Certificate];
+        for cause in severe.into_iter().chain(stalls).chain(mild) {
             assert!(anchors.iter().any(|it| it == cause.remedy().anchor), "{cause:?}");
         }
     }

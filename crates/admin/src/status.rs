@@ -141,13 +141,11 @@ impl ClusterStatus {
 
     /// Whether this node answers, is healthy, and has every role at or past `position`.
     pub fn is_current(&self, node: usize, position: Position) -> bool {
-        self.nodes[node].as_ref().is_ok_and(|node| {
-            node.roles.iter().all(|role| {
-                (role.status.as_ref()).is_some_and(|status| {
-                    status.trouble().is_none() && status.position() >= position
-                })
-            })
-        })
+        let is_current = |it: &Status| it.trouble().is_none() && it.position() >= position;
+        let has_all = |node: &NodeStatus| {
+            node.roles.iter().all(|it| it.status.as_ref().is_some_and(is_current))
+        };
+        self.nodes[node].as_ref().is_ok_and(has_all)
     }
 
     /// The leader of the group that `view` picks out of a role's status. Only a replica's claim
@@ -281,11 +279,8 @@ impl ClusterStatus {
     }
 
     pub fn give_up_after(&self, started: Instant, timeout: Duration) -> Result<()> {
-        ensure!(
-            started.elapsed() < timeout,
-            "not ready after {timeout:?}: {}",
-            self.problems().join("; ")
-        );
+        let is_in_time = started.elapsed() < timeout;
+        ensure!(is_in_time, "not ready after {timeout:?}: {}", self.problems().join("; "));
         Ok(())
     }
 }
@@ -324,19 +319,12 @@ pub async fn send_command(cluster: &Cluster, to: Peer, order: AdminCommand) -> R
 /// Bootstraps every Raft group. Refuses unless every role answers and none has any history, since
 /// bootstrapping beside a replica that holds data could fork the log.
 pub async fn bootstrap(polled: &ClusterStatus) -> Result<()> {
-    let absent = polled.unreachable_nodes();
-    ensure!(
-        absent.is_empty(),
-        "every node must be up to bootstrap a cluster: {}",
-        absent.join("; ")
-    );
+    let absent = polled.unreachable_nodes().join("; ");
+    ensure!(absent.is_empty(), "every node must be up to bootstrap a cluster: {absent}");
     ensure!(!polled.has_history(), "this cluster is already bootstrapped; nothing was changed");
     let commands = polled.roles().filter_map(|(peer, status)| {
-        Some(send_command(
-            &polled.cluster,
-            peer,
-            AdminCommand::Bootstrap(status.groups().next()?.boot),
-        ))
+        let command = AdminCommand::Bootstrap(status.groups().next()?.boot);
+        Some(send_command(&polled.cluster, peer, command))
     });
     try_join_all(commands.collect::<Vec<_>>()).await.map(drop)
 }

@@ -123,14 +123,8 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
             disk_pressure,
         }),
         Peer::Store { .. } => {
-            let activity = StoreActivity::Following;
-            Status::Store(StoreStatus {
-                applied: mark,
-                saved: mark,
-                activity,
-                waiting,
-                seedings: 0,
-            })
+            let (applied, activity) = (mark, StoreActivity::Following);
+            Status::Store(StoreStatus { applied, saved: mark, activity, waiting, seedings: 0 })
         }
         Peer::Gateway { .. } => Status::Gateway(GatewayStatus {
             admitting: 0,
@@ -153,7 +147,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
         roles: vec![RoleStatus { peer, status: Some(status) }],
         tallies: Some(ConsoleCounters {
             calls: writes.into_iter().collect(),
-            ..ConsoleCounters::default()
+            ..Default::default()
         }),
     }
 }

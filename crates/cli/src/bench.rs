@@ -101,20 +101,19 @@ pub(crate) fn run(context: &GlobalArgs, args: BenchArgs) -> Result<Exit> {
     // Only an explicit --cluster is used, never a demo that happens to be in this folder.
     let cluster = context.cluster.is_some().then(|| context.load_cluster()).transpose()?;
     let start_at = args.start_at.map(|at| SystemTime::UNIX_EPOCH + Duration::from_secs(at.into()));
-    let (binary, secure, check_share) = (std::env::current_exe()?, args.secure, args.check_share);
-    let watched = args.watched;
+
     let options = BenchOptions {
         cluster,
-        binary,
+        binary: std::env::current_exe()?,
         nodes: args.nodes,
-        secure,
-        watched,
+        secure: args.secure,
+        watched: args.watched,
         dir,
         keep,
         rendezvous,
         region,
         gateway: args.gateway,
-        check_share,
+        check_share: args.check_share,
         start_at,
     };
     // Created now, so that a bad path does not cost a whole run.

@@ -18,10 +18,8 @@ pub(crate) struct RebuildArgs {
     timeout: u64,
 }
 
-pub(crate) async fn run(
-    context: &GlobalArgs,
-    RebuildArgs { region: name, timeout }: RebuildArgs,
-) -> Result<Exit> {
+pub(crate) async fn run(context: &GlobalArgs, args: RebuildArgs) -> Result<Exit> {
+    let RebuildArgs { region: name, timeout } = args;
     let cluster = Arc::new(context.load_cluster()?);
     let Some(region) = cluster.region_named(&name) else {
         return Ok(context.usage_error(&format!("the cluster has no region called {name:?}")));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use meridian_admin::console::ConsoleNode;
+use meridian_admin::console::{self, ConsoleNode};
 use meridian_admin::{ClusterStatus, bootstrap, new_cluster_id, wait_for};
 #[cfg(feature = "lab")]
 use meridian_lab::local::{control::DemoControl, follow_parent};
@@ -92,11 +92,7 @@ pub(crate) fn run(context: &GlobalArgs, args: StartArgs) -> Result<Exit> {
             #[cfg(not(feature = "lab"))]
             let demo = None;
             let console_node = ConsoleNode { cluster, node: node.index(), secrets, demo };
-            node.run(
-                meridian_admin::console::routes(console_node),
-                recipes(),
-                std::future::pending(),
-            )?;
+            node.run(console::routes(console_node), recipes(), std::future::pending())?;
         }
         _ => return Ok(context.usage_error("--cluster FILE and --node NAME go together")),
     }
@@ -154,7 +150,7 @@ fn run_single_node(
 
     let console_node =
         ConsoleNode { cluster: Arc::clone(&cluster), node: 0, secrets: None, demo: None };
-    node.run(meridian_admin::console::routes(console_node), recipes(), async {
+    node.run(console::routes(console_node), recipes(), async {
         let status = wait_for(&cluster, TIMEOUT, ClusterStatus::is_complete).await?;
         if !status.has_history() {
             bootstrap(&status).await.context("cannot bootstrap the cluster")?;

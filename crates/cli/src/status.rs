@@ -87,6 +87,7 @@ fn summarize(status: &ClusterStatus, region: Region) -> RegionSummary<'_> {
     let gateways = cluster.gateways(region).into_iter().filter_map(|peer| cluster.host(peer));
     let gateway = gateways.min_by_key(|host| status.nodes[*host].is_err());
     let lane = Lane(0);
+    let stripe_leader = |stripe| leader(Peer::Stripe { region, stripe, lane });
     RegionSummary {
         name: cluster.region_name(region),
         http: cluster.url(&cluster.nodes()[gateway.expect("every region has one")]),
@@ -94,10 +95,7 @@ fn summarize(status: &ClusterStatus, region: Region) -> RegionSummary<'_> {
         position: hubs().map(|hub| hub.certified.position).max(),
         backlog: hubs().map(|hub| hub.backlog).max(),
         sequencer_leader: leader(Peer::Hub { region, lane }),
-        stripe_leaders: cluster
-            .stripes()
-            .map(|stripe| leader(Peer::Stripe { region, stripe, lane }))
-            .collect(),
+        stripe_leaders: cluster.stripes().map(stripe_leader).collect(),
         lag: StoreKind::ALL.map(lag).into(),
     }
 }

@@ -1,10 +1,6 @@
 //! `meridian bench`, run as people run it.
 
-#![allow(
-    clippy::disallowed_methods,
-    clippy::disallowed_types,
-    reason = "these tests run processes"
-)]
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "these tests do IO")]
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
@@ -50,6 +46,14 @@ fn finish(dir: &Path, bench: Child) -> (Option<i32>, Value) {
     (output.status.code(), serde_json::from_slice(&report).unwrap_or_default())
 }
 
+/// The report of a run on a local cluster, which must succeed.
+fn pass(workload: &str, more: &[&str]) -> Value {
+    let dir = folder();
+    let (code, report) = finish(dir.path(), bench(dir.path(), workload, more));
+    assert_eq!(code, Some(0));
+    report
+}
+
 fn assert_fully_checked(report: &Value) {
     for (kind, count) in report["checker"]["checked"].as_object().unwrap() {
         assert!(count.as_u64() > Some(0), "no {kind} were checked");
@@ -66,28 +70,20 @@ fn regional_acks_in_other_regions_are_checked_even_with_no_subscribers() {
         ("subscribers = 3", "subscribers = 0"),
     ];
     let workload = changes.iter().fold(WORKLOAD.to_owned(), |text, (a, b)| text.replace(a, b));
-    let dir = folder();
-    let (code, report) = finish(dir.path(), bench(dir.path(), &workload, &[]));
-    assert_eq!(code, Some(0));
+    let report = pass(&workload, &[]);
     assert!(report["transactions"]["cold"]["p99_ms"]["eu-north"].is_number());
     assert_fully_checked(&report);
 }
 
 #[test]
 fn a_secured_and_watched_local_cluster_passes_every_check() {
-    let dir = folder();
-    let (code, report) =
-        finish(dir.path(), bench(dir.path(), WORKLOAD, &["--secure", "--watched"]));
-    assert_eq!(code, Some(0));
-    assert_fully_checked(&report);
+    assert_fully_checked(&pass(WORKLOAD, &["--secure", "--watched"]));
 }
 
 #[test]
 fn a_local_cluster_with_hubs_on_nodes_of_their_own_and_many_writes_a_call_passes_every_check() {
-    let dir = folder();
     let workload = WORKLOAD.replace("[updates]", "[updates]\nwrites_per_call = 5");
-    let (code, report) = finish(dir.path(), bench(dir.path(), &workload, &["--nodes", "6"]));
-    assert_eq!(code, Some(0));
+    let report = pass(&workload, &["--nodes", "6"]);
     assert!(report["checker"]["checked"]["writes"].as_u64() > Some(300), "{}", report["checker"]);
     assert_eq!(report["nodes"].as_array().unwrap().len(), 18);
 }
@@ -128,10 +124,9 @@ async fn machines_share_one_schedule_and_make_one_report() {
     let ends = share(&workload, &[&from("east"), &from("west"), &from("central"), &from("west")]);
 
     let (_, report) = &ends[0];
-    assert!(
-        ends.iter()
-            .all(|(code, theirs)| *code == Some(0) && theirs["updates"] == report["updates"])
-    );
+    for (code, theirs) in &ends {
+        assert_eq!((*code, &theirs["updates"]), (Some(0), &report["updates"]));
+    }
     assert_eq!(report["run"]["load_machines"], 4);
     let scale = Scale { load: 1.0, data: None, duration_s: Some(3.0) };
     let regions = ["west", "east", "central"].map(String::from);

@@ -41,10 +41,8 @@ impl Client {
     pub fn new(config: Config) -> Self {
         let mut name = config.label.to_string();
         Alphanumeric.append_string(&mut rand::rng(), &mut name, RANDOM_NAME_CHARS);
-        let (routes, ids) = (
-            RegionRoutes::new(config.regions, config.prefers_first, &config.access),
-            IdAllocator::new(name.into()),
-        );
+        let routes = RegionRoutes::new(config.regions, config.prefers_first, &config.access);
+        let ids = IdAllocator::new(name.into());
         let (hedger, bookmark) = Default::default();
         let shared = Arc::new(ClientShared { routes, hedger, ids, bookmark });
         Self { shared, timeout: config.timeout.min(limits::TIMEOUT), attempts: config.attempts }

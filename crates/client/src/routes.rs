@@ -58,14 +58,11 @@ struct RegionRoute {
 
 impl RegionRoutes {
     pub(crate) fn new(regions: Vec<Gateways>, prefers_first: bool, access: &Access) -> Self {
+        let prefers = |rank| prefers_first && rank == 0;
         let routes = regions.into_iter().enumerate().map(|(rank, gateways)| RegionRoute {
             home: rank == 0,
-            current: if prefers_first && rank == 0 {
-                0
-            } else {
-                rand::random_range(0..gateways.len())
-            },
-            prefers_first: prefers_first && rank == 0,
+            current: if prefers(rank) { 0 } else { rand::random_range(0..gateways.len()) },
+            prefers_first: prefers(rank),
             failback: None,
             failed_failbacks: 0,
             gateways,

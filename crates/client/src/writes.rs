@@ -67,9 +67,9 @@ pub(crate) async fn deliver(
     let mut pending =
         Vec::from_iter((0..writes.len()).filter(|at| is_retryable(&writes[*at], &results[*at])));
     let mut retry_after = longest_retry_after(results);
-    let bookmark_is_good = results.iter().any(Result::is_ok);
+    let any_ok = results.iter().any(Result::is_ok);
     for result in results.iter_mut().filter(|_| had_run) {
-        *result = allow_for_earlier_send(result.clone(), is_settling, bookmark_is_good);
+        *result = allow_for_earlier_send(result.clone(), is_settling, any_ok);
     }
     for round in 0.. {
         let pause =
@@ -94,15 +94,12 @@ pub(crate) async fn deliver(
             Err(error) => vec![Err(error); pending.len()],
         };
         (prepared.sends, retry_after) = (prepared.sends + rest.sends, longest_retry_after(&again));
-        let bookmark_is_good = again.iter().any(Result::is_ok);
+        let any_ok = again.iter().any(Result::is_ok);
         for (at, result) in std::mem::take(&mut pending).into_iter().zip(again) {
             pending.extend(is_retryable(&writes[at], &result).then_some(at));
             let had_run = rest.may_have_run || is_unknown(&results[at]);
-            results[at] = if had_run {
-                allow_for_earlier_send(result, is_settling, bookmark_is_good)
-            } else {
-                result
-            };
+            results[at] =
+                if had_run { allow_for_earlier_send(result, is_settling, any_ok) } else { result };
         }
     }
     Ok(response)
@@ -120,16 +117,12 @@ fn is_retryable(write: &PlainWrite, result: &WriteResult) -> bool {
 
 /// The result to report for a write that an earlier send may have run. `is_settling` means that the
 /// caller has already been told `Unknown`, and is asking again.
-fn allow_for_earlier_send(
-    result: WriteResult,
-    is_settling: bool,
-    bookmark_is_good: bool,
-) -> WriteResult {
+fn allow_for_earlier_send(result: WriteResult, is_settling: bool, any_ok: bool) -> WriteResult {
     result.map_err(|error| match error.code {
         Code::Unknown => error,
         Code::TooOld if is_settling => error,
-        // The bookmark was not at fault, so the write was invalid in every send.
-        Code::Invalid if bookmark_is_good => error,
+        // Others succeeded, so the bookmark was not at fault: the write was invalid in every send.
+        Code::Invalid if any_ok => error,
         _ => in_doubt(&error),
     })
 }

@@ -207,11 +207,7 @@ async fn pages_are_all_from_one_position() {
     for key in ["a", "b", "c", "b", "b"] {
         client.write(update(key).set("status", "loaded")).await.unwrap();
     }
-    let search = Search {
-        equals: vec![("status".into(), "loaded".into())],
-        text: String::new(),
-        ..Default::default()
-    };
+    let search = Search { equals: vec![("status".into(), "loaded".into())], ..Default::default() };
     let first = client.search(search.clone()).limit(1).next().await.unwrap().unwrap();
     client.write(update("c").unset("status")).await.unwrap();
     let rest = other.search(search).limit(1).resume(first.next.unwrap()).all().await.unwrap();

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use meridian_client::{Client, Config, Error, PreparedRequest, update};
-use meridian_harness::{EAST, GatewayBehaviour, TestCluster, region};
+use meridian_harness::{EAST, GatewayBehaviour, TestCluster, region, write};
 use meridian_model::api::{self, Ack, Call, CallRequest, Code, Reply};
 use meridian_model::{Position, Region, ValueRef};
 use tokio::task::JoinSet;
@@ -28,15 +28,9 @@ async fn current(cluster: &TestCluster, client: &Client) -> usize {
     gateway
 }
 
-fn write() -> Call {
-    let changes = [("n", Some(ValueRef::Integer(1)))].into_iter().collect();
-    Call::Write { idempotency_key: None, entity: "e".into(), changes, ack: Ack::Global }
-}
-
 fn refusing(code: Code, retry_after_ms: u64) -> GatewayBehaviour {
-    GatewayBehaviour::Refusing(
-        api::Error::new(code, "no").retry_after(Duration::from_millis(retry_after_ms)),
-    )
+    let wait = Duration::from_millis(retry_after_ms);
+    GatewayBehaviour::Refusing(api::Error::new(code, "no").retry_after(wait))
 }
 
 fn regions_called(cluster: &TestCluster) -> BTreeSet<Region> {

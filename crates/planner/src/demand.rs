@@ -74,29 +74,29 @@ impl Sum for Demand {
 
 impl PlanInput {
     /// The demand of one role, in the busiest region.
-    pub fn demand(&self, shape: RoleCounts, role_kind: RoleKind) -> Demand {
+    pub fn demand(&self, shape: RoleCounts, role: RoleKind) -> Demand {
         let Self { load, costs, .. } = self;
-        let rounds = match role_kind {
+        let rounds = match role {
             RoleKind::Hub => costs.hub_rounds,
             RoleKind::Stripe => costs.stripe_rounds,
             RoleKind::Express | RoleKind::Gateway => costs.gateway_rounds,
             RoleKind::Store(_) => costs.store_rounds,
         };
         let changes = load.writes() + load.transactions;
-        let (own_us, other_us) = self.work_us(shape, role_kind);
+        let (own_us, other_us) = self.work_us(shape, role);
         let work = (own_us + other_us) * MICROS;
         Demand {
             cores: work + rounds * changes / (changes + costs.half_busy_per_s),
             work,
             thread: own_us * MICROS,
-            disk: self.disk(shape, role_kind),
-            backlog: if role_kind == RoleKind::Stripe { self.backlog(shape) } else { 0.0 },
-            memory: self.memory(shape, role_kind),
+            disk: self.disk(shape, role),
+            backlog: if role == RoleKind::Stripe { self.backlog(shape) } else { 0.0 },
+            memory: self.memory(shape, role),
         }
     }
 
     /// Microseconds of CPU a second: on the role's own thread, and on its worker threads.
-    fn work_us(&self, shape: RoleCounts, role_kind: RoleKind) -> (f64, f64) {
+    fn work_us(&self, shape: RoleCounts, role: RoleKind) -> (f64, f64) {
         let Self { load, costs, .. } = self;
         // A region serves its share of the calls, and applies the writes of all regions.
         let share = load.busiest_share.max(1.0 / shape.regions as f64);
@@ -105,7 +105,7 @@ impl PlanInput {
         };
         let transacting = 2.0 * load.transactions;
         let others = load.writes() + load.gets + load.searches + load.histories;
-        let kind = match role_kind {
+        let kind = match role {
             RoleKind::Hub => return (load.transactions * costs.hub_transaction_us, 0.0),
             RoleKind::Stripe => {
                 return (load.writes() * costs.stripe_write_us / f64::from(shape.stripes), 0.0);
@@ -139,10 +139,10 @@ impl PlanInput {
         (own / shards, other / shards)
     }
 
-    fn disk(&self, shape: RoleCounts, role_kind: RoleKind) -> f64 {
+    fn disk(&self, shape: RoleCounts, role: RoleKind) -> f64 {
         let Self { load, costs, .. } = self;
-        let RoleKind::Store(kind) = role_kind else {
-            return if role_kind == RoleKind::Hub { HUB_DISK } else { 0.0 };
+        let RoleKind::Store(kind) = role else {
+            return if role == RoleKind::Hub { HUB_DISK } else { 0.0 };
         };
         let imported = load.entities * load.attributes_per_entity * load.value_bytes;
         let written = |time: Duration| {
@@ -173,9 +173,9 @@ impl PlanInput {
         kept * load.outage.as_secs_f64() / RETAINED_SHARE / f64::from(shape.stripes)
     }
 
-    fn memory(&self, shape: RoleCounts, role_kind: RoleKind) -> f64 {
+    fn memory(&self, shape: RoleCounts, role: RoleKind) -> f64 {
         let Self { load, costs, .. } = self;
-        let RoleKind::Store(StoreKind::Index) = role_kind else { return ROLE_MEMORY };
+        let RoleKind::Store(StoreKind::Index) = role else { return ROLE_MEMORY };
         let whole =
             load.entities * costs.index_memory_bytes + load.writes() * costs.index_recent_bytes;
         ROLE_MEMORY + whole / f64::from(shape.shards.index)

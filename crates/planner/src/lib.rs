@@ -169,12 +169,8 @@ fn fill_cluster_file(node: &NodeConfig, assignment: &Assignment) -> NodeConfig {
     roles.sort_unstable();
     let express = assignment.roles.iter().any(|(_, kind)| *kind == RoleKind::Express);
     let steps = (assignment.demand.work * HEAP_MIB_PER_CORE) as u32 / HEAP_STEP_MIB;
-    NodeConfig {
-        roles,
-        express,
-        prefault_mib: NonZeroU32::new(steps * HEAP_STEP_MIB),
-        ..node.clone()
-    }
+    let prefault_mib = NonZeroU32::new(steps * HEAP_STEP_MIB);
+    NodeConfig { roles, express, prefault_mib, ..node.clone() }
 }
 
 /// The assignments of all regions, in the order of their machines.
@@ -185,21 +181,14 @@ struct Placement {
 
 impl Placement {
     fn utilization(&self, resource: Resource) -> f64 {
-        self.assignments
-            .iter()
-            .map(|assignment| assignment.utilization(resource))
-            .fold(0.0, f64::max)
+        self.assignments.iter().map(|it| it.utilization(resource)).fold(0.0, f64::max)
     }
 }
 
 /// Ignores dedicated hubs, whose load no number of extra machines would lower.
 fn fits(assignments: &[Assignment]) -> bool {
-    let mut others = assignments
-        .iter()
-        .filter(|assignment| !matches!(assignment.roles[..], [(_, RoleKind::Hub)]));
-    others.all(|assignment| {
-        Resource::ALL.into_iter().all(|resource| assignment.utilization(resource) <= 1.0)
-    })
+    let mut others = assignments.iter().filter(|it| !matches!(it.roles[..], [(_, RoleKind::Hub)]));
+    others.all(|it| Resource::ALL.into_iter().all(|resource| it.utilization(resource) <= 1.0))
 }
 
 /// Beyond the smallest cluster, dedicated hubs are preferred, so that no other role's IO delays
@@ -210,14 +199,12 @@ fn smallest_that_fits(input: &PlanInput, regions: &[Vec<MachineSize>]) -> Option
     let mut rings =
         Vec::from_iter(counts.flat_map(|count| Ring::both(input, regions.len(), count)));
     rings[1..].sort_by_key(|ring| !ring.has_dedicated_hubs());
-    let placement = rings.into_iter().map(|ring| {
+    let mut placements = rings.into_iter().map(|ring| {
         let shape = ring.shape();
-        Placement {
-            shape,
-            assignments: regions.iter().flat_map(|sizes| ring.place(shape, sizes)).collect(),
-        }
+        let assignments = regions.iter().flat_map(|sizes| ring.place(shape, sizes)).collect();
+        Placement { shape, assignments }
     });
-    placement.into_iter().find(|placement| fits(&placement.assignments))
+    placements.find(|placement| fits(&placement.assignments))
 }
 
 /// Uses every machine. Hubs share machines with workers only if that relieves a shortage of cores,

@@ -74,8 +74,7 @@ impl<'a> Ring<'a> {
             express,
             ordinary: self.workers as u16 - express,
         };
-        let is_too_busy =
-            |shape, role_kind| self.input.demand(shape, role_kind).thread > BUSIEST_THREAD;
+        let is_too_busy = |shape, kind| self.input.demand(shape, kind).thread > BUSIEST_THREAD;
         let mut shape = with(self.input.fewest_stripes.max(1).next_multiple_of(step));
         while is_too_busy(shape, RoleKind::Stripe) && shape.stripes + step <= MOST_STRIPES {
             shape = with(shape.stripes + step);
@@ -97,18 +96,14 @@ impl<'a> Ring<'a> {
         let (hubs, workers) = self.choose(machines);
         let mut roles = vec![Vec::new(); machines.len()];
         hubs.iter().for_each(|machine| roles[*machine].push((RoleName::Hub, RoleKind::Hub)));
-        let mut give = |nth: usize, role, role_kind| {
-            roles[workers[nth % workers.len()]].push((role, role_kind))
-        };
+        let mut give =
+            |nth: usize, role, kind| roles[workers[nth % workers.len()]].push((role, kind));
 
         let (replicas, stride) = (usize::from(self.input.replicas), self.stride());
         for nth in 0..self.workers {
             let is_express = nth % stride == stride / 2 && nth / stride < shape.express.into();
-            give(
-                nth,
-                RoleName::Gateway,
-                if is_express { RoleKind::Express } else { RoleKind::Gateway },
-            );
+            let kind = if is_express { RoleKind::Express } else { RoleKind::Gateway };
+            give(nth, RoleName::Gateway, kind);
         }
         for stripe in 0..shape.stripes {
             let leftmost = usize::from(stripe) * stride + self.workers - replicas / 2;
@@ -129,8 +124,7 @@ impl<'a> Ring<'a> {
             }
         }
         let assignment = |(size, roles): (&MachineSize, Vec<(RoleName, RoleKind)>)| {
-            let demand =
-                roles.iter().map(|(_, role_kind)| self.input.demand(shape, *role_kind)).sum();
+            let demand = roles.iter().map(|(_, kind)| self.input.demand(shape, *kind)).sum();
             Assignment { size: *size, roles, demand }
         };
         machines.iter().zip(roles).map(assignment).collect()

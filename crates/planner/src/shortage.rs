@@ -100,21 +100,14 @@ impl Shortage {
     /// Worst first.
     pub(crate) fn all(load: &ExpectedLoad, assignments: &[(&str, &Assignment)]) -> Vec<Self> {
         let shortage = |resource: Resource| {
-            let past =
-                assignments.iter().filter(|(_, assignment)| assignment.utilization(resource) > 1.0);
-            let (name, assignment) = past
-                .clone()
-                .max_by(|a, b| a.1.utilization(resource).total_cmp(&b.1.utilization(resource)))?;
-            let kinds: BTreeSet<RoleKind> =
-                assignment.roles.iter().map(|(_, role_kind)| *role_kind).collect();
+            let used = |(_, it): &&(&str, &Assignment)| it.utilization(resource);
+            let past = assignments.iter().filter(|it| used(it) > 1.0);
+            let (name, assignment) = past.clone().max_by(|a, b| used(a).total_cmp(&used(b)))?;
+            let kinds: BTreeSet<RoleKind> = assignment.roles.iter().map(|it| it.1).collect();
             let kinds: Vec<String> = kinds.iter().map(RoleKind::to_string).collect();
             let worst = format!("{name} ({})", kinds.join(", "));
-            Some(Self {
-                resource,
-                machines: past.count(),
-                worst,
-                explanation: assignment.explanation(resource, load),
-            })
+            let explanation = assignment.explanation(resource, load);
+            Some(Self { resource, machines: past.count(), worst, explanation })
         };
         Resource::ALL.into_iter().filter_map(shortage).collect()
     }

@@ -57,9 +57,7 @@ fn large_machines(workers: usize, disk_gb: u32) -> Vec<MachineSize> {
 /// The first region's machines that are used: those that are only hubs, and the others.
 fn cores_used(plan: &ClusterPlan) -> [Vec<u16>; 2] {
     let assignments = plan.assignments[..plan.assignments.len() / REGIONS.len()].iter();
-    let with = |alone| {
-        assignments.clone().filter(move |assignment| (assignment.roles.len() == 1) == alone)
-    };
+    let with = |alone| assignments.clone().filter(move |it| (it.roles.len() == 1) == alone);
     [true, false].map(|alone| with(alone).map(|assignment| assignment.size.cores).collect())
 }
 
@@ -67,16 +65,12 @@ fn cores_used(plan: &ClusterPlan) -> [Vec<u16>; 2] {
 fn the_peak_on_eleven_machines_is_the_layout_that_was_made_by_hand() {
     let span = Duration::from_mins(5);
     for (entities, copies) in [(1e7, 2), (3e8, 1), (ExpectedLoad::PEAK.entities, 1)] {
-        let plan = plan_each(
-            ExpectedLoad { entities, span, ..ExpectedLoad::PEAK },
-            &large_machines(8, 24),
-        );
+        let load = ExpectedLoad { entities, span, ..ExpectedLoad::PEAK };
+        let plan = plan_each(load, &large_machines(8, 24));
         assert_eq!(cores_used(&plan), [vec![4; 3], vec![8; 8]]);
         let (shape, shards) = (plan.shape, Shards { kv: 16, ..Shards::each(8) });
-        assert_eq!(
-            (shape.stripes, shape.shards, shape.copies, shape.ordinary),
-            (8, shards, copies, 8)
-        );
+        assert_eq!((shape.stripes, shape.shards), (8, shards));
+        assert_eq!((shape.copies, shape.ordinary), (copies, 8));
         assert_eq!(short_of(&plan).contains(&Resource::Disk), entities > 4e8);
     }
 }
@@ -131,24 +125,19 @@ fn the_smallest_cluster_is_not_split_and_has_every_lane_on_one_machine() {
 #[test]
 fn each_thing_that_can_be_short_is_named() {
     let light = ExpectedLoad::PEAK.scaled(0.001);
+    let outage = Duration::from_hours(48);
     let three = sized(&[4, 4, 4]);
     let cases = [
         (ExpectedLoad { entities: 1e8, ..light }, Resource::Disk, "GiB of disk for its data"),
-        (
-            ExpectedLoad { outage: Duration::from_hours(48), ..light },
-            Resource::Backlog,
-            "minutes, not 2880",
-        ),
+        (ExpectedLoad { outage, ..light }, Resource::Backlog, "minutes, not 2880"),
         (ExpectedLoad { gets: 1e6, ..light }, Resource::Cores, "cannot keep up"),
         (ExpectedLoad { gets: 2e5, ..light }, Resource::Thread, "of its one thread"),
     ];
     assert_eq!(plan_each(light, &three).shortages, []);
     for (load, resource, words) in cases {
         let shortage = plan_each(load, &three).shortages.remove(0);
-        assert!(
-            shortage.resource == resource && shortage.to_string().contains(words),
-            "{shortage}"
-        );
+        assert_eq!(shortage.resource, resource);
+        assert!(shortage.to_string().contains(words), "{shortage}");
     }
     let error = plan_regions(&PlanInput::new(light), &[sized(&[4, 4])]).unwrap_err();
     assert_eq!(error, PlanError::TooFew("east".into(), 3));

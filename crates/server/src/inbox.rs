@@ -11,6 +11,8 @@ use meridian_protocol::{Input, Message};
 use meridian_storage::failure::RoleFailure;
 use tokio::sync::oneshot;
 
+use crate::lock;
+
 /// Beyond this many messages, further ones are dropped.
 const MESSAGES: usize = 32_768;
 
@@ -55,7 +57,7 @@ impl Inbox {
 
     /// False if the inbox is full.
     pub(crate) fn offer(&self, item: InboxItem, bytes: usize) -> bool {
-        let mut state = self.state();
+        let mut state = lock(&self.state);
         let is_small = bytes < cost::HEAVY;
         let has_room =
             state.bytes < self.max_bytes || (is_small && state.small_bytes < self.max_bytes / 4);
@@ -72,12 +74,12 @@ impl Inbox {
 
     /// Adds an item that must not be lost. Its sender bounds how many there are.
     pub(crate) fn put(&self, item: InboxItem) {
-        add(self.state(), item);
+        add(lock(&self.state), item);
     }
 
     /// Swaps the items with an empty list, so that neither side allocates.
     pub(crate) fn take(&self, empty: &mut Vec<InboxItem>) {
-        let mut state = self.state();
+        let mut state = lock(&self.state);
         (state.offered, state.bytes, state.small_bytes) = (0, 0, 0);
         std::mem::swap(&mut state.items, empty);
     }
@@ -85,7 +87,7 @@ impl Inbox {
     /// Waits until the inbox is not empty.
     pub(crate) async fn arrival(&self) {
         poll_fn(|context| {
-            let mut state = self.state();
+            let mut state = lock(&self.state);
             if !state.items.is_empty() {
                 return Poll::Ready(());
             }
@@ -96,15 +98,11 @@ impl Inbox {
     }
 
     pub(crate) fn depth(&self) -> usize {
-        self.state().items.len()
+        lock(&self.state).items.len()
     }
 
     pub(crate) fn dropped(&self) -> u64 {
-        self.state().dropped
-    }
-
-    fn state(&self) -> MutexGuard<'_, InboxState> {
-        self.state.lock().expect("a panic stops the process")
+        lock(&self.state).dropped
     }
 }
 

@@ -33,6 +33,8 @@ mod resources;
 mod status;
 mod transport;
 
+use std::sync::{Mutex, MutexGuard};
+
 pub use executors::coalescer::WakeCoalescer;
 pub use executors::lower_priority;
 pub use folder::files::{raise_open_file_limit, write_durably};
@@ -48,3 +50,7 @@ pub use status::{
 };
 pub use transport::frame::{Envelope, open as open_frame};
 pub use transport::hello::{Channel, Hello, HelloError};
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic stops the process")
+}

@@ -28,7 +28,7 @@ use crate::admin::{Admin, CachedPages, status_log};
 use crate::executors::{Executor, Executors, background_runtime, bulk_threads, handshakes};
 use crate::folder::files::{open_file_limit, raise_open_file_limit};
 use crate::folder::{NodeFolder, Provenance};
-use crate::front::{Authenticator, BulkThreads, FrontEnd, GatewayJob, Service};
+use crate::front::{self, Authenticator, BulkThreads, FrontEnd, GatewayJob, Service};
 use crate::host::{NodeClock, RoleHost, Throttle};
 use crate::inbox::{Inbox, InboxItem};
 use crate::metrics::{CallMetrics, Metrics};
@@ -91,13 +91,10 @@ impl Node {
         let node = &cluster.nodes()[index];
         let cores = node.cores.map_or(usize::MAX, usize::from).clamp(1, machine_cores());
         let runtime = Executor::MAIN.runtime()?;
-        let (peers, clients) = {
-            let _inside = runtime.enter();
-            (
-                listen(&node.peer, only_loopback, widen_window)?,
-                listen(&node.api, only_loopback, |_| Ok(()))?,
-            )
-        };
+        let inside = runtime.enter();
+        let peers = listen(&node.peer, only_loopback, widen_window)?;
+        let clients = listen(&node.api, only_loopback, |_| Ok(()))?;
+        drop(inside);
         let folder = NodeFolder::claim(dir, provenance, &cluster, index, archives.as_ref())?;
         Ok(Self { cluster, index, cores, keyring, folder, peers, clients, runtime })
     }
@@ -167,7 +164,7 @@ impl Node {
             tokio::spawn(Arc::clone(&admin.transport).listen(peers));
             admin.transport.dial_ahead();
             let front = front_end(&admin, queues, cores)?;
-            let api = front.clone().map(|front| crate::front::routes(front).merge(console));
+            let api = front.clone().map(|front| front::routes(front).merge(console));
             serve_clients(&admin, clients, admin.routes().merge(api.unwrap_or_default()), queues)?;
             companion(RunningNode { admin, front }).await
         });
@@ -280,23 +277,18 @@ fn serve_clients(
     routes: Router,
     queues: QueueLimits,
 ) -> Result<()> {
-    let listener = listener.into_std()?;
-    let acceptors = admin.transport.local.threads.acceptors();
+    let (listener, threads) = (listener.into_std()?, &admin.transport.local.threads);
+    let acceptors = threads.acceptors();
     let max_clients = queues.clients / acceptors.len();
     let authenticator = match admin.transport.local.keyring.clone() {
         Some(keyring) => Authenticator::secured(keyring, handshakes()?),
         None => Authenticator::plain(&admin.cluster.nodes()[admin.index].api),
     };
     for &executor in acceptors {
-        let runtime = admin.transport.local.threads.runtime(executor);
+        let runtime = threads.runtime(executor);
         let _inside = runtime.enter();
         let listener = TcpListener::from_std(listener.try_clone()?)?;
-        runtime.spawn(crate::front::serve(
-            listener,
-            routes.clone(),
-            authenticator.clone(),
-            max_clients,
-        ));
+        runtime.spawn(front::serve(listener, routes.clone(), authenticator.clone(), max_clients));
     }
     Ok(())
 }

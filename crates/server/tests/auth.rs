@@ -7,6 +7,7 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use axum::body::Body;
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, stream};
 use http_body_util::BodyExt;
@@ -24,7 +25,7 @@ use meridian_server::front::{Authenticator, GatewayJob};
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
@@ -42,10 +43,10 @@ struct Secured {
     _dir: TempDir,
 }
 
-struct TestConnection(BufReader<MaybeTlsStream>);
+struct Connection(BufReader<MaybeTlsStream>);
 
 /// An HTTP/2 connection, each of whose streams may show another token.
-struct Multiplexed(http2::SendRequest<axum::body::Body>);
+struct Multiplexed(http2::SendRequest<Body>);
 
 impl Secured {
     async fn start(connections: usize) -> Self {
@@ -65,10 +66,8 @@ impl Secured {
         let service = move |job| match job {
             GatewayJob::Call(request, caller) if matches!(request.call, Call::Read { .. }) => {
                 let reply = Reply::Read { position: Position(1), entities: Vec::new() };
-                caller.send(Ok(CallResponse {
-                    reply,
-                    bookmark: Bookmark::at(ClusterId(1), Position(1)),
-                }));
+                let bookmark = Bookmark::at(ClusterId(1), Position(1));
+                caller.send(Ok(CallResponse { reply, bookmark }));
             }
             job => drop(hold.send(job)),
         };
@@ -96,11 +95,9 @@ impl Secured {
         TcpStream::connect(&self.cluster.nodes()[0].api).await.unwrap()
     }
 
-    async fn connect(&self) -> TestConnection {
+    async fn connect(&self) -> Connection {
         let dialler = ClientTls::new(&self.secrets.credentials(None).unwrap().roots).unwrap();
-        TestConnection(BufReader::new(
-            dialler.secure("127.0.0.1", self.socket().await).await.unwrap(),
-        ))
+        Connection(BufReader::new(dialler.secure("127.0.0.1", self.socket().await).await.unwrap()))
     }
 
     async fn multiplex(&self) -> Multiplexed {
@@ -121,7 +118,7 @@ impl Multiplexed {
         &mut self,
         token: &Token,
         path: &str,
-        body: axum::body::Body,
+        body: Body,
     ) -> impl Future<Output = hyper::Result<hyper::Response<Incoming>>> + use<> {
         let request = hyper::Request::post(format!("https://127.0.0.1{path}"))
             .header("authorization", format!("Bearer {}", token.reveal()))
@@ -142,12 +139,12 @@ impl Multiplexed {
     }
 }
 
-fn unfinished(start: &'static [u8]) -> axum::body::Body {
+fn unfinished(start: &'static [u8]) -> Body {
     let start = stream::iter([std::io::Result::Ok(Bytes::from_static(start))]);
-    axum::body::Body::from_stream(start.chain(stream::pending()))
+    Body::from_stream(start.chain(stream::pending()))
 }
 
-impl TestConnection {
+impl Connection {
     async fn send(&mut self, headers: &str, call: &str, body: &str) {
         let length = body.len();
         let text =
@@ -198,7 +195,7 @@ async fn a_plain_gateway_refuses_cross_origin_requests() {
         ("host: evil.example:1\r\n", 403),
     ] {
         let socket = TcpStream::connect(cluster.address(0)).await.unwrap();
-        let mut connection = TestConnection(BufReader::new(socket.into()));
+        let mut connection = Connection(BufReader::new(socket.into()));
         connection.send(headers, "read", READ).await;
         assert_eq!(connection.status().await, status, "{headers}");
     }
@@ -238,11 +235,7 @@ async fn unauthenticated_connections_are_evicted_first_and_soon_closed() {
 
 #[tokio::test]
 async fn calls_do_not_wait_for_handshakes() {
-    let handshakes = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(1)
-        .enable_time()
-        .build()
-        .unwrap();
+    let handshakes = Builder::new_multi_thread().worker_threads(1).enable_time().build().unwrap();
     let gateway = Secured::with(10, BUDGET, handshakes.handle().clone()).await;
     let (mut regular, token) = (gateway.connect().await, gateway.token("a", Quota::default()));
     assert_eq!(regular.read(&token).await, 200);
@@ -365,9 +358,7 @@ async fn a_query_that_outwaits_its_token_is_not_answered() {
     let mut gateway = Secured::start(10).await;
     let (mut thief, token) = (gateway.connect().await, gateway.token("a", Quota::default()));
     thief.send(&bearer(&token), "search", r#"{"text": "later"}"#).await;
-    let Some(GatewayJob::Call(_, caller)) = gateway.held.recv().await else {
-        panic!("it is a call")
-    };
+    let Some(GatewayJob::Call(_, caller)) = gateway.held.recv().await else { panic!("a call") };
     gateway.revoke("a");
     let (position, entities) = (Position(2), vec!["later".into()]);
     let reply = Reply::Search { position, entities, next_page: None };

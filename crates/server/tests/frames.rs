@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 
 use meridian_api::frames::{self, Deframer, PING};
 use meridian_api::proto::SESSION_REQUESTS;
-use meridian_harness::{GatewayBehaviour, TestCluster, upgrade};
-use meridian_model::api::{Ack, Call, CallRequest, Code};
-use meridian_model::{ValueRef, limits};
+use meridian_harness::{GatewayBehaviour, TestCluster, upgrade, write};
+use meridian_model::api::{CallRequest, Code};
+use meridian_model::limits;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -34,9 +34,7 @@ async fn session(address: &str, frames: &[u8]) -> BTreeMap<u64, Vec<Option<Code>
 #[tokio::test]
 async fn a_session_has_bounded_calls_in_progress_and_answers_each_once() {
     const WRITES: u64 = 4_000;
-    let changes = [("n", Some(ValueRef::Integer(1)))].into_iter().collect();
-    let call = Call::Write { idempotency_key: None, entity: "a".into(), changes, ack: Ack::Global };
-    let write = CallRequest { call, bookmark: None, timeout: limits::TIMEOUT };
+    let write = CallRequest { call: write(), bookmark: None, timeout: limits::TIMEOUT };
     let mut sent = Vec::new();
     (1..=WRITES)
         .for_each(|tag| frames::put_request(tag, &write, write.timeout, &mut sent).unwrap());

@@ -84,8 +84,9 @@ async fn writes_reads_searches_and_histories_have_the_documented_shapes() {
         assert_eq!(post(cluster, "write", &loaded).await, (200, json!({"position": 1})));
     }
     assert_eq!(cluster.state().calls[0].1.timeout, Duration::from_millis(900));
+    let found = post(cluster, "history", json!({"entity": "shipment/1"})).await.1;
     assert_eq!(
-        post(cluster, "history", json!({"entity": "shipment/1"})).await.1,
+        found,
         json!({"position": 1, "changes": [{"position": 1, "set": {"status": "loaded"}}], "next_page": null})
     );
     let set = json!({"carrier": "x", "description": "Fish, frozen", "gone": null});
@@ -94,10 +95,8 @@ async fn writes_reads_searches_and_histories_have_the_documented_shapes() {
 
     let read = json!({"entities": ["shipment/1", "slot/7"], "attributes": ["status", "gone"]});
     let status = json!({"status": {"value": "loaded", "version": 1}});
-    assert_eq!(
-        post(cluster, "read", read).await.1,
-        json!({"position": 2, "entities": {"shipment/1": status, "slot/7": {}}})
-    );
+    let found = post(cluster, "read", read).await.1;
+    assert_eq!(found, json!({"position": 2, "entities": {"shipment/1": status, "slot/7": {}}}));
     let whole = post(cluster, "read", json!({"entities": ["shipment/1"], "latest": true})).await.1;
     assert_eq!(whole["entities"]["shipment/1"].as_object().unwrap().len(), 3);
     let earlier = post(cluster, "read", json!({"entities": ["shipment/1"], "at": 1})).await.1;
@@ -105,16 +104,12 @@ async fn writes_reads_searches_and_histories_have_the_documented_shapes() {
 
     let search = json!({"where": {"status": "loaded", "carrier": "x"}, "text": "frozen fish",
         "limit": 100, "page": null});
-    assert_eq!(
-        post(cluster, "search", search).await,
-        (200, json!({"position": 2, "entities": ["shipment/1"], "next_page": null}))
-    );
+    let found = post(cluster, "search", search).await;
+    assert_eq!(found, (200, json!({"position": 2, "entities": ["shipment/1"], "next_page": null})));
     let first = post(cluster, "history", json!({"entity": "shipment/1", "limit": 1})).await.1;
     let rest = json!({"entity": "shipment/1", "page": first["next_page"]});
-    assert_eq!(
-        post(cluster, "history", rest).await.1["changes"],
-        json!([{"position": 2, "set": set}])
-    );
+    let found = post(cluster, "history", rest).await.1;
+    assert_eq!(found["changes"], json!([{"position": 2, "set": set}]));
 }
 
 #[tokio::test]
@@ -258,10 +253,8 @@ async fn a_watch_shows_matching_entries_and_resumes_exactly() {
     assert_eq!(resumed.entry().await.0, "id: 4");
     assert_eq!(watch(cluster, "after=0&entity=slot/1", "").await.entry().await.0, "id: 2");
     let share = (0..64).find(|part| Buckets::part(*part, 64).holds("shipment/2")).unwrap();
-    assert_eq!(
-        watch(cluster, &format!("after=0&share={share}/64"), "").await.entry().await.0,
-        "id: 4"
-    );
+    let found = watch(cluster, &format!("after=0&share={share}/64"), "").await.entry().await.0;
+    assert_eq!(found, "id: 4");
 }
 
 #[tokio::test]
@@ -322,10 +315,8 @@ async fn many_writes_succeed_or_fail_one_by_one_and_are_resent_safely() {
     }
     assert_eq!(post(&cluster, "write", write(3, "n")).await, (200, json!({"position": 2})));
     let regional = json!({"writes": [write(4, "n")], "ack": "regional"});
-    assert_eq!(
-        post(&cluster, "writes", regional).await.1,
-        json!({"results": [{"position": null}]})
-    );
+    let found = post(&cluster, "writes", regional).await.1;
+    assert_eq!(found, json!({"results": [{"position": null}]}));
 
     let calls = cluster.state().calls.len();
     let large = json!({"entity": "e", "set": {"n": "x".repeat(700_000)}});

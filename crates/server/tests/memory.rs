@@ -15,6 +15,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use http_body_util::BodyExt;
+use hyper::Response;
 use hyper::body::Incoming;
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -40,6 +41,7 @@ const BUDGET: usize = 32 << 20;
 const ANSWER_BYTES: usize = 2 << 20;
 /// Together they ask for six times the budget.
 const CLIENTS: usize = 100;
+const SESSION: &str = "POST /meridian.v1.Meridian/Session";
 const READ: &str = r#"{"entities": ["a"]}"#;
 
 /// It gives a large answer to all but a write.
@@ -139,12 +141,13 @@ fn request(endpoint: &str, body: Body) -> hyper::Request<Body> {
     request.header("content-type", "application/grpc").body(body).unwrap()
 }
 
-async fn send(
-    sender: &mut SendRequest<Body>,
-    endpoint: &str,
-    body: Body,
-) -> hyper::Response<Incoming> {
+async fn send(sender: &mut SendRequest<Body>, endpoint: &str, body: Body) -> Response<Incoming> {
     timeout(LONG, sender.send_request(request(endpoint, body))).await.unwrap().unwrap()
+}
+
+async fn assert_writes(sender: &mut SendRequest<Body>) {
+    let write = r#"{"entity": "a", "set": {"n": 1}}"#.into();
+    assert_eq!(send(sender, "POST /v1/write", write).await.status(), 200);
 }
 
 fn framed(message: &impl Message) -> Bytes {
@@ -181,11 +184,7 @@ async fn leave_unread(endpoint: &str, body: Bytes) -> (StubGateway, impl Sized) 
 fn unread_answers_over_http_are_bounded_and_keep_out_no_write() {
     alone(async {
         let (gateway, _unread) = leave_unread("POST /v1/read", READ.into()).await;
-        let write = r#"{"entity": "a", "set": {"n": 1}}"#.into();
-        assert_eq!(
-            send(&mut gateway.connect(1).await, "POST /v1/write", write).await.status(),
-            200
-        );
+        assert_writes(&mut gateway.connect(1).await).await;
     });
 }
 
@@ -214,16 +213,12 @@ fn an_answer_of_a_million_attributes_is_encoded_in_little_more_than_its_size() {
 
 #[test]
 fn unread_answers_over_grpc_are_bounded() {
-    alone(async {
-        leave_unread("POST /meridian.v1.Meridian/Read", framed(&grpc_read())).await;
-    });
+    alone(leave_unread("POST /meridian.v1.Meridian/Read", framed(&grpc_read())));
 }
 
 #[test]
 fn unread_answers_in_grpc_sessions_are_bounded() {
-    alone(async {
-        leave_unread("POST /meridian.v1.Meridian/Session", read_in_a_session()).await;
-    });
+    alone(leave_unread(SESSION, read_in_a_session()));
 }
 
 #[test]
@@ -244,9 +239,8 @@ fn a_grpc_session_keeps_nothing_of_what_it_has_sent() {
         let gateway = StubGateway::start().await;
         let (mut sender, mut idle) = (gateway.connect(1 << 20).await, Vec::new());
         for _ in 0..CLIENTS {
-            let endpoint = "POST /meridian.v1.Meridian/Session";
             let (mut answer, mut read) =
-                (send(&mut sender, endpoint, endless(read_in_a_session())).await, 0);
+                (send(&mut sender, SESSION, endless(read_in_a_session())).await, 0);
             while read < ANSWER_BYTES {
                 read += answer.frame().await.unwrap().unwrap().into_data().unwrap().len();
             }
@@ -264,12 +258,10 @@ fn grpc_messages_that_never_end_are_bounded_and_keep_out_no_write() {
         let start = Bytes::from([&[0], &(MESSAGE_BYTES as u32).to_be_bytes()[..]].concat());
         let mut open = Vec::new();
         for _ in 0..CLIENTS {
-            let endpoint = "POST /meridian.v1.Meridian/Session";
-            open.push(send(&mut sender, endpoint, endless(start.clone())).await);
+            open.push(send(&mut sender, SESSION, endless(start.clone())).await);
         }
         // It comes after all of those on the connection.
-        let write = r#"{"entity": "a", "set": {"n": 1}}"#.into();
-        assert_eq!(send(&mut sender, "POST /v1/write", write).await.status(), 200);
+        assert_writes(&mut sender).await;
         gateway.assert_within_budget("half-sent messages");
     });
 }

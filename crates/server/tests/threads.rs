@@ -6,8 +6,8 @@ use std::collections::HashSet;
 use std::thread::{self, ThreadId};
 
 use meridian_api::frames::{self, Deframer};
-use meridian_harness::{serve_stub, upgrade};
-use meridian_model::api::{Ack, Call, CallRequest, Error};
+use meridian_harness::{serve_stub, upgrade, write};
+use meridian_model::api::{Call, CallRequest, Error};
 use meridian_model::limits;
 use meridian_server::front::{BulkThreads, GatewayJob, Responder, Service};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -96,15 +96,6 @@ async fn answers(session: &mut TcpStream, count: usize) -> Vec<u64> {
         deframer.feed(&piece[..length], usize::MAX, note).unwrap();
     }
     tags
-}
-
-fn write() -> Call {
-    Call::Write {
-        idempotency_key: None,
-        entity: "e".into(),
-        changes: Default::default(),
-        ack: Ack::Global,
-    }
 }
 
 fn transaction() -> Call {

@@ -15,9 +15,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use meridian_model::api::{At, Call, CallRequest, CallResponse, Code, Error, Reply};
+use meridian_model::api::{Ack, At, Call, CallRequest, CallResponse, Code, Error, Reply};
 use meridian_model::cluster::ClusterFile;
-use meridian_model::{Bookmark, Cluster, ClusterId, Entry, Position, Region, Selection};
+use meridian_model::{Bookmark, Cluster, ClusterId, Entry, Position, Region, Selection, ValueRef};
 use meridian_server::front::{self, Authenticator, ClientPing, GatewayJob, Responder};
 use meridian_stores::Recipes;
 use node::{TIMEOUT, TestNode};
@@ -268,6 +268,12 @@ fn bind(address: SocketAddr) -> TcpSocket {
 
 pub fn region(gateway: usize) -> Region {
     Region((gateway / EAST.len()) as u8)
+}
+
+/// A plain write that sets `e.n` to 1, with no idempotency key.
+pub fn write() -> Call {
+    let changes = [("n", Some(ValueRef::Integer(1)))].into_iter().collect();
+    Call::Write { idempotency_key: None, entity: "e".into(), changes, ack: Ack::Global }
 }
 
 pub fn request(call: Call) -> CallRequest {

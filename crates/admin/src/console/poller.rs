@@ -87,31 +87,29 @@ async fn poll_while_read(
 struct PollState {
     status: ClusterStatus,
     rates: RateTracker,
-    poll_groups: [PollGroup; 3],
+    groups: [PollGroup; 3],
 }
 
 impl PollState {
     fn new(cluster: &Arc<Cluster>) -> Self {
-        let mut poll_groups =
-            [usize::MAX, GATEWAYS_PER_ROUND, OTHERS_PER_ROUND].map(PollGroup::new);
+        let mut groups = [usize::MAX, GATEWAYS_PER_ROUND, OTHERS_PER_ROUND].map(PollGroup::new);
         for (index, node) in cluster.nodes().iter().enumerate() {
             let runs = [RoleName::Hub, RoleName::Gateway].map(|role| node.roles.contains(&role));
-            poll_groups[runs.into_iter().take_while(|runs| !runs).count()].nodes.push(index);
+            groups[runs.into_iter().take_while(|runs| !runs).count()].nodes.push(index);
         }
         let rates = RateTracker::new(cluster.nodes().len());
-        Self { status: ClusterStatus::unpolled(cluster), rates, poll_groups }
+        Self { status: ClusterStatus::unpolled(cluster), rates, groups }
     }
 
     async fn round(&mut self, console_node: &ConsoleNode, token: Option<Token>) -> Result<Bytes> {
         let credentials = console_node.credentials(token)?;
-        let asked: Vec<usize> =
-            self.poll_groups.iter_mut().flat_map(PollGroup::next_nodes).collect();
+        let asked: Vec<usize> = self.groups.iter_mut().flat_map(PollGroup::next_nodes).collect();
         let faults = async { console_node.demo.as_ref()?.faults(credentials.as_ref()).await.ok() };
         // Time the samples now: most nodes answer at once, but the round may wait for a dead one.
         let now = Instant::now();
         let (faults, ()) = tokio::join!(faults, self.status.refresh(&asked, credentials.as_ref()));
         self.rates.record(now, &mut self.status, &asked);
-        let sweep = self.poll_groups.iter().map(PollGroup::rounds).max().unwrap_or(1);
+        let sweep = self.groups.iter().map(PollGroup::rounds).max().unwrap_or(1);
         let overview = Overview::new(console_node, &self.status, &self.rates, faults, sweep);
         Ok(serde_json::to_vec(&overview)?.into())
     }

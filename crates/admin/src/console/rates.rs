@@ -43,10 +43,8 @@ struct LatencySummary {
 
 impl RateTracker {
     pub(crate) fn new(nodes: usize) -> Self {
-        Self {
-            head: SampleWindow::default(),
-            nodes: (0..nodes).map(|_| Default::default()).collect(),
-        }
+        let nodes = (0..nodes).map(|_| Default::default()).collect();
+        Self { head: SampleWindow::default(), nodes }
     }
 
     /// Takes the counters out of the answers of the nodes just polled.

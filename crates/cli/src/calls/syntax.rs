@@ -99,11 +99,8 @@ fn target(text: &str) -> Parsed<WriteTarget> {
 fn edit(text: &str, operand: impl FnOnce(&str) -> Parsed<Edit>) -> Parsed<WriteIntent> {
     let (written, rest) = sides(text, "ENTITY.ATTRIBUTE=...")?;
     let Field { entity, attribute } = field(written)?;
-    Ok(WriteIntent {
-        target: target(&entity)?,
-        remove: false,
-        edits: vec![(attribute, operand(rest)?)],
-    })
+    let (target, edits) = (target(&entity)?, vec![(attribute, operand(rest)?)]);
+    Ok(WriteIntent { target, remove: false, edits })
 }
 
 pub(super) fn set(text: &str) -> Parsed<WriteIntent> {

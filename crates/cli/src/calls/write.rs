@@ -32,12 +32,8 @@ impl WriteArgs {
         let ack = if self.ack == "regional" { Ack::Regional } else { Ack::Global };
         let changes =
             self.changes.iter().map(|(name, new)| (name, new.as_ref().map(Value::as_ref)));
-        Call::Write {
-            idempotency_key: self.id,
-            entity: self.entity,
-            changes: changes.collect(),
-            ack,
-        }
+        let changes = changes.collect();
+        Call::Write { idempotency_key: self.id, entity: self.entity, changes, ack }
     }
 }
 

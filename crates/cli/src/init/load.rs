@@ -64,10 +64,8 @@ impl LoadArgs {
             [self.outage, self.span].map(|it| Duration::from_mins(it.into()));
         let costs = self.costs.as_ref().map(|path| read(path, parse_costs)).transpose()?;
         let (costs, replicas, copies) = (costs.unwrap_or_default(), self.replicas, self.copies);
-        Ok((
-            PlanInput { costs, replicas, copies, spread: self.spread, ..PlanInput::new(load) },
-            regions,
-        ))
+        let spread = self.spread;
+        Ok((PlanInput { costs, replicas, copies, spread, ..PlanInput::new(load) }, regions))
     }
 
     /// The attributes that the load needs.
@@ -84,10 +82,8 @@ impl LoadArgs {
         if let Some(named) = self.workload.load()? {
             return Ok(named);
         }
-        let load = ExpectedLoad {
-            entities: UNSTATED_ENTITIES,
-            ..ExpectedLoad::PEAK.scaled(UNSTATED_LOAD)
-        };
+        let mut load = ExpectedLoad::PEAK.scaled(UNSTATED_LOAD);
+        load.entities = UNSTATED_ENTITIES;
         Ok((load, REGIONS.map(str::to_owned).into()))
     }
 }

@@ -49,10 +49,8 @@ impl MachineArgs {
             let (region, cores) = (region.clone(), cores.or(self.cores));
             let disk_gb = disk_gb.unwrap_or(self.disk_gb);
             let size = MachineSize { cores: cores.unwrap_or(UNSTATED_CORES), disk_gb };
-            nodes.push((
-                NodeConfig { name, region, peer, api, cores, ..NodeConfig::default() },
-                size,
-            ));
+            let node = NodeConfig { name, region, peer, api, cores, ..NodeConfig::default() };
+            nodes.push((node, size));
         }
         Ok(nodes)
     }

@@ -54,20 +54,14 @@ impl PlanSummary {
     /// The first region's machines, as one would order them.
     pub(super) fn machines_to_order(&self) -> String {
         let mut counts: BTreeMap<MachineSize, usize> = BTreeMap::new();
-        for group in self.first_region() {
+        for group in self.groups.iter().filter(|group| group.region == self.groups[0].region) {
             *counts.entry(group.size).or_default() += group.nodes.len();
         }
         let line = |(MachineSize { cores, disk_gb }, count): (&MachineSize, &usize)| {
-            format!(
-                "{count} of {cores} core{} and {disk_gb} GiB",
-                if *cores == 1 { "" } else { "s" }
-            )
+            let plural = if *cores == 1 { "" } else { "s" };
+            format!("{count} of {cores} core{plural} and {disk_gb} GiB")
         };
         counts.iter().rev().map(line).collect::<Vec<_>>().join(", ")
-    }
-
-    fn first_region(&self) -> impl Iterator<Item = &MachineGroup> {
-        self.groups.iter().filter(|group| group.region == self.groups[0].region)
     }
 }
 
@@ -92,12 +86,11 @@ impl fmt::Display for PlanSummary {
         let machines: usize = self.groups.iter().map(|group| group.nodes.len()).sum();
         let cores: usize =
             self.groups.iter().map(|it| it.nodes.len() * usize::from(it.size.cores)).sum();
-        let busy = self.busy_cores;
+        let (busy, first, order) =
+            (self.busy_cores, &self.groups[0].region, self.machines_to_order());
         writeln!(
             f,
-            "{machines} machines, {cores} cores, about {busy:.0} busy. In {}: {}.",
-            self.groups[0].region,
-            self.machines_to_order()
+            "{machines} machines, {cores} cores, about {busy:.0} busy. In {first}: {order}."
         )?;
         writeln!(
             f,

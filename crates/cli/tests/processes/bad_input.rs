@@ -26,6 +26,7 @@ async fn bad_requests_are_invalid_and_large_ones_within_the_limits_commit() {
     let [east, ..] = demo.gateways();
     let write = |value: String| json!({"entity": "victim", "set": {"note": value}});
     let many = |count| (0..count).map(|n| json!({"entity": format!("many/{n}"), "set": {"n": n}}));
+    let too_many = json!({"writes": many(limits::ENTITIES + 1).collect::<Vec<_>>()});
     let bad = [
         ("write", b"{\"entity\": ".to_vec()),
         ("write", vec![0xff; 100]),
@@ -34,10 +35,7 @@ async fn bad_requests_are_invalid_and_large_ones_within_the_limits_commit() {
         ("read", json!({"entities": ["victim"], "bookmark": "nonsense"}).to_string().into()),
         ("write", json!({"entity": "victim", "set": {"holder": "x"}}).to_string().into()),
         ("write", write("x".repeat(limits::VALUE_BYTES + 1)).to_string().into()),
-        (
-            "transact",
-            json!({"writes": many(limits::ENTITIES + 1).collect::<Vec<_>>()}).to_string().into(),
-        ),
+        ("transact", too_many.to_string().into()),
         ("transact", swap("victim", "note", &json!(1u64 << 40), "future").to_string().into()),
     ];
     for (call, body) in bad {
@@ -96,10 +94,8 @@ async fn idle_connections_cannot_take_the_files_that_a_node_needs_for_its_disk()
 
     let _idle: Vec<_> = (0..2 * FILES).map(|_| TcpStream::connect(&gateway.0).unwrap()).collect();
     // Every store saves an import at once, and so needs new files.
-    client
-        .import("freight:seed=1,shipments=100,containers=5,attributes=6,value_bytes=8-40")
-        .await
-        .unwrap();
+    let recipe = "freight:seed=1,shipments=100,containers=5,attributes=6,value_bytes=8-40";
+    client.import(recipe).await.unwrap();
     let is_saved = async || {
         assert_eq!(node.0.try_wait().unwrap(), None, "the node has stopped");
         let (_, metrics) = http::request(&gateway.0, "/metrics", None, SECOND).await.ok()?;

@@ -21,10 +21,8 @@ struct SingleNode {
 impl SingleNode {
     async fn start() -> Self {
         let _root = tempfile::tempdir().unwrap();
-        let (process, said) = RunningCommand::until_ready(
-            _root.path(),
-            &format!("start --listen 127.0.0.1:0 {FREIGHT}"),
-        );
+        let start = format!("start --listen 127.0.0.1:0 {FREIGHT}");
+        let (process, said) = RunningCommand::until_ready(_root.path(), &start);
         let gateway = HttpGateway::of(&said);
         gateway.commit_something().await;
         Self { started_with: peak_mib(&process), process, gateway, _root }

@@ -75,8 +75,8 @@ async fn saved(demo: &DemoProcess, region: &str) {
         is_here && matches!(status, Status::Store(store) if store.saved.position < written)
     };
     let all_saved = async || {
-        let cluster_status = ClusterStatus::take(&demo.cluster).await;
-        (cluster_status.is_complete() && !cluster_status.roles().any(is_unsaved)).then_some(())
+        let polled = ClusterStatus::take(&demo.cluster).await;
+        (polled.is_complete() && !polled.roles().any(is_unsaved)).then_some(())
     };
     eventually("those saves have finished", all_saved).await;
 }

@@ -82,9 +82,8 @@ async fn small_disks_in_the_west(demo: &DemoProcess) -> [SmallDisk; 3] {
 }
 
 async fn status_says(demo: &DemoProcess, words: &str) {
-    let says = |cluster_status: &ClusterStatus| {
-        cluster_status.problems().iter().any(|problem| problem.contains(words))
-    };
+    let says =
+        |polled: &ClusterStatus| polled.problems().iter().any(|problem| problem.contains(words));
     wait_for(&demo.cluster, TIMEOUT, says).await.unwrap();
 }
 

@@ -125,9 +125,8 @@ async fn a_cluster_from_init_serves_once_bootstrapped_and_after_its_leader_is_st
     let start = |name| format!("start --cluster cluster.toml --node {name} --dir {name}");
     let nodes = cluster.nodes().iter().map(|node| {
         let log = std::fs::File::create(root.join(format!("{}.log", node.name))).unwrap();
-        RunningCommand(
-            meridian(root, &start(&node.name)).arg("--json").stderr(log).spawn().unwrap(),
-        )
+        let child = meridian(root, &start(&node.name)).arg("--json").stderr(log).spawn();
+        RunningCommand(child.unwrap())
     });
     let mut nodes: Vec<RunningCommand> = nodes.collect();
 
@@ -152,15 +151,11 @@ async fn a_cluster_from_init_serves_once_bootstrapped_and_after_its_leader_is_st
     while get(&cluster.nodes()[host].api, "/readyz").await != (503, "stopping\n".into()) {}
     assert!(nodes[host].0.wait().unwrap().success());
     assert!(logged("transferred leadership")[0]["groups"].as_u64() > Some(0));
-    assert!(
-        ClusterStatus::take(&cluster).await.merger_leader().is_some(),
-        "nobody waits for an election"
-    );
+    let successor = ClusterStatus::take(&cluster).await.merger_leader();
+    assert!(successor.is_some(), "nobody waits for an election");
     let status = succeed(root, "status");
     assert!(status["problems"][0].as_str().unwrap().contains("does not answer"), "{status}");
-    assert_eq!(
-        status["findings"][0]["runbook"], "docs/operations/runbook.md#a-node-is-down",
-        "{status}"
-    );
+    let runbook = &status["findings"][0]["runbook"];
+    assert_eq!(runbook, "docs/operations/runbook.md#a-node-is-down", "{status}");
     HttpGateway::of(&status["regions"][0]).commit_something().await;
 }

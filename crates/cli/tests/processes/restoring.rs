@@ -16,15 +16,14 @@ async fn replica_states_alone(demo: &DemoProcess, node: &str, flag: &str) -> Vec
     let mut command = meridian(&demo.path(""), &arguments);
     let _running = RunningCommand(command.stderr(Stdio::null()).spawn().unwrap());
     let roles = demo.cluster.hosted_by(demo.cluster.node_named(node).unwrap()).count();
-    let replica_states = async || {
-        let cluster_status = ClusterStatus::take(&demo.cluster).await;
-        let groups = cluster_status.roles().flat_map(|(_, status)| status.groups());
-        let mut replica_states: Vec<ReplicaState> =
-            groups.map(|group| group.replica_state).collect();
-        replica_states.dedup();
-        (cluster_status.roles().count() == roles).then_some(replica_states)
+    let states = async || {
+        let polled = ClusterStatus::take(&demo.cluster).await;
+        let groups = polled.roles().flat_map(|(_, status)| status.groups());
+        let mut states: Vec<ReplicaState> = groups.map(|group| group.replica_state).collect();
+        states.dedup();
+        (polled.roles().count() == roles).then_some(states)
     };
-    eventually("the node answers", replica_states).await
+    eventually("the node answers", states).await
 }
 
 #[tokio::test]

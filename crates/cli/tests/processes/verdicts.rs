@@ -29,10 +29,8 @@ async fn race(gateways: &[HttpGateway; 3], slot: String) {
     for gateway in gateways {
         let read = gateway.ok("read", json!({"entities": [slot], "at": position})).await;
         assert_eq!(&read["position"], position);
-        assert_eq!(
-            read["entities"][&slot],
-            json!({"holder": {"value": holder, "version": position}})
-        );
+        let cell = json!({"value": holder, "version": position});
+        assert_eq!(read["entities"][&slot], json!({"holder": cell}));
     }
 }
 

@@ -133,19 +133,14 @@ impl ProgressHarness {
         let calls = self.call(served, bound + LASTING, bound + LASTING);
         let (outcomes, refused_in_time) = join(calls, refused_in_time).await;
         let refused_late = self.refusals(served).await - refused_in_time;
-        let longest = outcomes.iter().max_by_key(|outcome| outcome.latency).unwrap();
-        println!(
-            "\n{}: recovered in {:.2?}, of {bound:?} allowed",
-            faults.join(", "),
-            longest.latency
-        );
+        let longest = outcomes.iter().map(|outcome| outcome.latency).max().unwrap();
+        println!("\n{}: recovered in {longest:.2?}, of {bound:?} allowed", faults.join(", "));
 
         let is_breach =
             |outcome: &&CallOutcome| outcome.latency > bound || outcome.failure.is_some();
         let breaches: Vec<&CallOutcome> = outcomes.iter().filter(is_breach).collect();
-        for CallOutcome { what, sent, latency, failure } in
-            breaches.iter().step_by(breaches.len() / 20 + 1)
-        {
+        let sample = breaches.iter().step_by(breaches.len() / 20 + 1);
+        for CallOutcome { what, sent, latency, failure } in sample {
             println!("  {what} at {sent:.1?} waited {latency:.1?}: {failure:?}");
         }
         let status = self.local.status().await;

@@ -105,10 +105,8 @@ async fn every_endpoint_needs_a_valid_token_and_no_log_shows_one() {
             assert!(text.contains("unauthenticated"), "{text}");
             assert!(token.is_none_or(|token| !text.contains(token.reveal())));
         }
-        assert!(
-            ![401, 403].contains(&secured.http(route, good).await.status().as_u16()),
-            "{route}"
-        );
+        let status = secured.http(route, good).await.status();
+        assert!(status != 401 && status != 403, "{route}");
     }
     assert!(grpc_methods().len() > 10);
     for method in grpc_methods() {
@@ -171,11 +169,8 @@ async fn status_and_metrics_need_the_monitor_right_and_commands_an_administrator
         ("GET /unlisted", 403),
     ] {
         assert_eq!(secured.http(route, Some(&user.token)).await.status(), 403, "{route}");
-        assert_eq!(
-            secured.http(route, Some(&monitor.token)).await.status(),
-            for_monitor,
-            "{route}"
-        );
+        let status = secured.http(route, Some(&monitor.token)).await.status();
+        assert_eq!(status, for_monitor, "{route}");
     }
     assert_eq!(secured.http("GET /v1/watch", Some(&monitor.token)).await.status(), 403);
     for method in ["Verify", "Import", "Watch", "Scan", "Events", "Search"] {

@@ -18,9 +18,7 @@ async fn populated() -> (SecuredCluster, Credentials) {
         _ => json!({"entity": format!("theirs/{n}"),
                     "set": {"status": "loaded", "description": SECRET, "next": "ours/5"}}),
     };
-    secured
-        .commit(secured.operator(), json!({"writes": (0..55).map(write).collect::<Vec<_>>()}))
-        .await;
+    secured.commit(secured.operator(), json!({"writes": Vec::from_iter((0..55).map(write))})).await;
     let ours = secured.token("us --read ours/ --write ours/ --write inbox/");
     (secured, ours)
 }
@@ -94,9 +92,8 @@ async fn a_pointer_of_ours_cannot_aim_a_write_at_theirs() {
     let (secured, ours) = populated().await;
     let pointer = json!({"from": {"entity": "ours/5", "attribute": "next"}});
     for (target, code, left) in [("theirs/1", 409, json!(SECRET)), ("ours/16", 200, json!("x"))] {
-        secured
-            .commit(&ours, json!({"writes": [{"entity": "ours/5", "set": {"next": target}}]}))
-            .await;
+        let aim = json!({"writes": [{"entity": "ours/5", "set": {"next": target}}]});
+        secured.commit(&ours, aim).await;
         let body = json!({"writes": [{"entity": pointer, "set": {"description": "x"}}]});
         assert_eq!(secured.transact(&ours, body).await.0, code);
         assert_eq!(secured.value(target, "description").await, left);

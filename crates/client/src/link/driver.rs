@@ -33,6 +33,9 @@ const READ_BYTES: usize = 16 << 10;
 /// Why a link failed.
 type LinkFailure = Box<dyn std::error::Error + Send + Sync>;
 
+/// The phase in which a link closed, or why it failed.
+type LinkEnd = Result<LinkPhase, LinkFailure>;
+
 /// The gateway would not open a session.
 #[derive(Debug, thiserror::Error)]
 #[error(transparent)]
@@ -63,11 +66,7 @@ pub(super) fn spawn(shared: Arc<LinkShared>, access: Access, timing: LinkTiming)
     task.abort_handle()
 }
 
-async fn run(
-    shared: &LinkShared,
-    access: Access,
-    timing: LinkTiming,
-) -> Result<LinkPhase, LinkFailure> {
+async fn run(shared: &LinkShared, access: Access, timing: LinkTiming) -> LinkEnd {
     if !timing.delay.is_zero() {
         sleep(timing.delay).await;
     }
@@ -123,11 +122,7 @@ enum LinkWait {
 
 impl Driver<'_> {
     /// Reads before it looks at the clock, so that a pause of its own is not taken for silence.
-    fn poll(
-        &mut self,
-        context: &mut Context<'_>,
-        mut alarm: Pin<&mut Sleep>,
-    ) -> Poll<Result<LinkPhase, LinkFailure>> {
+    fn poll(&mut self, context: &mut Context<'_>, mut alarm: Pin<&mut Sleep>) -> Poll<LinkEnd> {
         loop {
             self.receive(context)?;
             let next_send = self.send(context)?;

@@ -82,12 +82,8 @@ impl TestSession {
 }
 
 fn write() -> Call {
-    Call::Write {
-        idempotency_key: None,
-        entity: "e".into(),
-        changes: Default::default(),
-        ack: Ack::Global,
-    }
+    let (entity, changes) = ("e".into(), Default::default());
+    Call::Write { idempotency_key: None, entity, changes, ack: Ack::Global }
 }
 
 fn other() -> Call {

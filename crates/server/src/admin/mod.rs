@@ -131,11 +131,8 @@ async fn readiness(admin: &Admin) -> (StatusCode, String) {
 async fn metrics(admin: State<Arc<Admin>>) -> impl IntoResponse {
     let page = admin.pages.metrics.get(async {
         let (region, status) = (&admin.cluster.nodes()[admin.index].region, admin.status().await);
-        let transport = &admin.transport;
-        admin
-            .metrics
-            .render(region, &status, &transport.local.inboxes, transport.queued_bytes())
-            .into()
+        let inboxes = &admin.transport.local.inboxes;
+        admin.metrics.render(region, &status, inboxes, admin.transport.queued_bytes()).into()
     });
     ([(CONTENT_TYPE, OPEN_METRICS)], page.await)
 }

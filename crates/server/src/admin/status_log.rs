@@ -28,11 +28,9 @@ pub(crate) async fn log_changes(admin: Arc<Admin>) {
             }
             *was_trouble = trouble;
             if status.status.is_some() {
-                was_led
-                    .difference(&led)
-                    .for_each(|(group, term)| info!(role, group, term, "no longer leading"));
-                led.difference(was_led)
-                    .for_each(|(group, term)| info!(role, group, term, "leading"));
+                let (lost, won) = (was_led.difference(&led), led.difference(was_led));
+                lost.for_each(|(group, term)| info!(role, group, term, "no longer leading"));
+                won.for_each(|(group, term)| info!(role, group, term, "leading"));
                 *was_led = led;
             }
         }

@@ -154,11 +154,8 @@ impl Executors {
             }
         }
         let locate = |(peer, executor)| Some((peer, (cluster.host(peer)?, executor)));
-        Ok(Self {
-            executors: executors.into_iter().filter_map(locate).collect(),
-            running,
-            acceptors,
-        })
+        let executors = executors.into_iter().filter_map(locate).collect();
+        Ok(Self { executors, running, acceptors })
     }
 
     /// The executor of any role in the cluster.
@@ -246,10 +243,7 @@ mod tests {
         let others = [Peer::Gateway { region, number: 0 }, store(StoreKind::Stream, 0)];
         let worker = [&kvs[..], &stripes, &others].concat();
         let threads = |roles, cores| {
-            Executor::assign(roles, cores)
-                .map(|(_, executor)| executor)
-                .collect::<BTreeSet<_>>()
-                .len()
+            BTreeSet::from_iter(Executor::assign(roles, cores).map(|(_, it)| it)).len()
         };
         assert_eq!([1, 2, 4, 8, usize::MAX].map(|cores| threads(&worker, cores)), [1, 2, 3, 5, 8]);
         assert_eq!([1, 2, 4, 8].map(|cores| threads(&kvs, cores)), [1, 2, 4, 4]);

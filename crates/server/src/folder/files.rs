@@ -40,14 +40,14 @@ mod tests {
 
     #[test]
     fn a_file_in_new_folders_outlives_a_power_loss_and_is_never_half_replaced() {
-        let (sim_volume, path) =
+        let (volume, path) =
             (SimVolume::new(VolumeState::default(), None), Path::new("/a/b/c/file"));
         for folder in ["/a", "/a/b", "/a/b/c"] {
-            sim_volume.create_folder(folder.as_ref()).unwrap();
+            volume.create_folder(folder.as_ref()).unwrap();
         }
-        write_durably_on(&sim_volume, path, b"old").unwrap();
-        let since = sim_volume.steps();
-        write_durably_on(&sim_volume, path, b"new").unwrap();
+        write_durably_on(&volume, path, b"old").unwrap();
+        let since = volume.steps();
+        write_durably_on(&volume, path, b"new").unwrap();
         let left = |state: &VolumeState, mut luck: u8| {
             let state = state.after_power_loss(|| {
                 luck = luck.rotate_right(1);
@@ -55,14 +55,11 @@ mod tests {
             });
             SimVolume::new(state, None).read_whole(path).unwrap()
         };
-        let states = sim_volume.states();
+        let states = volume.states();
         for luck in 0..=u8::MAX {
-            assert!(
-                states[since..]
-                    .iter()
-                    .all(|it| [b"old", b"new"].map(Vec::from).contains(&left(it, luck)))
-            );
-            assert_eq!(left(&states[sim_volume.steps()], luck), b"new");
+            let is_whole = |state| [b"old", b"new"].map(Vec::from).contains(&left(state, luck));
+            assert!(states[since..].iter().all(is_whole));
+            assert_eq!(left(&states[volume.steps()], luck), b"new");
         }
     }
 }

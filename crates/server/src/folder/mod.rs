@@ -72,11 +72,9 @@ impl NodeFolder {
         if let Err(DecodeError::Version(why)) = found {
             bail!("cannot use {dir}: {}", RoleFailure::Version(why));
         }
-        let found: FolderOwner = found.with_context(|| {
-            format!(
-                "cannot tell whose folder {dir} is; empty it, and the node's peers will refill it"
-            )
-        })?;
+        let advice = "empty it, and the node's peers will refill it";
+        let found: FolderOwner =
+            found.with_context(|| format!("cannot tell whose folder {dir} is; {advice}"))?;
         let FolderOwner { node, region, .. } = &found;
         ensure!(found.cluster == ours.cluster, "{dir} belongs to {node} of another cluster");
         ensure!(*node == ours.node, "{dir} belongs to the node {node}, not to {}", ours.node);
@@ -102,11 +100,8 @@ impl NodeFolder {
         let dir = path.display();
         // Its files hold every key's values, whatever a token may read.
         let mut private = fs::DirBuilder::new();
-        private
-            .recursive(true)
-            .mode(0o700)
-            .create(path)
-            .with_context(|| format!("cannot create the folder {dir}"))?;
+        let created = private.recursive(true).mode(0o700).create(path);
+        created.with_context(|| format!("cannot create the folder {dir}"))?;
         let lock = File::open(path)?;
         ensure!(lock.try_lock().is_ok(), "{dir} is in use by another running node");
         Self::check(path, cluster, node)?;

@@ -7,7 +7,7 @@
 
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, HOST, ORIGIN};
@@ -23,6 +23,7 @@ use tokio::time::timeout;
 use super::errors::HttpError;
 use super::memory::Disconnector;
 use super::token::{ConnectionTokens, HolderUsages};
+use crate::lock;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -83,13 +84,8 @@ impl Authenticator {
     pub(crate) fn for_connection(&self, socket: &TcpStream) -> Arc<ConnectionAuth> {
         let is_local = socket.local_addr().is_ok_and(|it| it.ip().to_canonical().is_loopback());
         let (disconnector, is_authenticated, tokens) = Default::default();
-        Arc::new(ConnectionAuth {
-            authenticator: self.clone(),
-            disconnector,
-            is_local,
-            is_authenticated,
-            tokens,
-        })
+        let authenticator = self.clone();
+        Arc::new(ConnectionAuth { authenticator, disconnector, is_local, is_authenticated, tokens })
     }
 }
 
@@ -114,7 +110,7 @@ impl ConnectionAuth {
 
     /// Disconnects if one of its tokens has been invalid for two reviews in a row.
     pub(crate) fn review(&self) {
-        if self.tokens().review() {
+        if lock(&self.tokens).review() {
             self.disconnector.hang_up();
         }
     }
@@ -138,7 +134,7 @@ impl ConnectionAuth {
                 if let RequiredAccess::Nothing = need {
                     return Ok(());
                 }
-                let token = self.tokens().show(keyring, usages, bearer(request)?)?;
+                let token = lock(&self.tokens).show(keyring, usages, bearer(request)?)?;
                 match need {
                     RequiredAccess::Nothing | RequiredAccess::Token => {}
                     RequiredAccess::Monitor => token.rights().require_monitor()?,
@@ -150,10 +146,6 @@ impl ConnectionAuth {
         request.extensions_mut().insert(self.disconnector.clone());
         self.is_authenticated.store(true, Ordering::Relaxed);
         Ok(())
-    }
-
-    fn tokens(&self) -> MutexGuard<'_, ConnectionTokens> {
-        self.tokens.lock().expect("nothing panics under this lock")
     }
 
     /// A browser names the calling page's site in `Origin`. With DNS rebinding a site points its

@@ -1,7 +1,7 @@
 //! The HTTP calls, and a watch as server-sent events.
 
 use std::convert::Infallible;
-use std::io;
+use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use futures_util::{StreamExt, stream};
 use meridian_api::frames;
 use meridian_api::json::{self, BODY_BYTES, Endpoint, SseEvent, WatchQuery};
 use meridian_model::Cluster;
-use meridian_model::api::{self, Code, Error};
+use meridian_model::api::{CallResponse, Code, Error};
 
 use super::errors::{HttpError, error_text, json_response};
 use super::memory::MemoryCharge;
@@ -56,11 +56,7 @@ async fn description() -> impl IntoResponse {
     ([(CONTENT_TYPE, "application/yaml")], include_str!("../../../../proto/openapi.yaml"))
 }
 
-fn write_body(
-    response: &api::CallResponse,
-    cluster: &Cluster,
-    to: &mut dyn io::Write,
-) -> io::Result<()> {
+fn write_body(response: &CallResponse, cluster: &Cluster, to: &mut dyn Write) -> io::Result<()> {
     serde_json::to_writer(&mut *to, &json::ResponseBody(response, cluster))?;
     to.write_all(b"\n")
 }
@@ -133,11 +129,7 @@ async fn subscribe(
     Ok((headers, Body::from_stream(text)).into_response())
 }
 
-fn write_events(
-    step: &api::CallResponse,
-    cluster: &Cluster,
-    to: &mut dyn io::Write,
-) -> io::Result<()> {
+fn write_events(step: &CallResponse, cluster: &Cluster, to: &mut dyn Write) -> io::Result<()> {
     json::events(step, cluster).iter().try_for_each(|SseEvent { name, id, data }| {
         name.iter().try_for_each(|name| writeln!(to, "event: {name}"))?;
         id.iter().try_for_each(|id| writeln!(to, "id: {id}"))?;

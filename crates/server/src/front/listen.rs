@@ -65,8 +65,7 @@ pub async fn serve(
     let builder = Arc::new(builder());
     // Builds each route's service now, and not again for every request.
     let router = router.with_state(());
-    let (mut connections, mut unauthenticated) =
-        (JoinSet::new(), UnauthenticatedConnections::default());
+    let (mut connections, mut unauthenticated) = (JoinSet::new(), Unauthenticated::default());
     let (mut auths, handshakes) =
         (BTreeMap::<Id, Weak<ConnectionAuth>>::new(), authenticator.handshakes());
     let mut reviews = interval(REVIEW_EVERY);
@@ -109,9 +108,9 @@ pub async fn serve(
 
 /// The connections that were unauthenticated when last checked, oldest first.
 #[derive(Default)]
-struct UnauthenticatedConnections(VecDeque<Weak<ConnectionAuth>>);
+struct Unauthenticated(VecDeque<Weak<ConnectionAuth>>);
 
-impl UnauthenticatedConnections {
+impl Unauthenticated {
     fn push(&mut self, auth: Weak<ConnectionAuth>, open: usize) {
         if self.0.len() > 2 * open {
             self.0.retain(is_unauthenticated);
@@ -125,12 +124,10 @@ impl UnauthenticatedConnections {
     }
 
     fn close_oldest(&mut self) {
-        if self.any() {
-            self.0
-                .pop_front()
-                .iter()
-                .filter_map(Weak::upgrade)
-                .for_each(|it| it.disconnector.hang_up());
+        if self.any()
+            && let Some(oldest) = self.0.pop_front().and_then(|it| it.upgrade())
+        {
+            oldest.disconnector.hang_up();
         }
     }
 }

@@ -6,13 +6,15 @@
 //! always leaves [headroom](cost::headroom) for smaller ones.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use meridian_model::{cost, limits};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::AbortHandle;
+
+use crate::lock;
 
 /// Under memory pressure, a client that has left an answer unread for this long is disconnected.
 const STALL: Duration = Duration::from_secs(3);
@@ -74,7 +76,7 @@ pub(crate) struct CallCharge {
 pub(crate) struct ResponseCharge {
     pub bytes: usize,
     _charges: [MemoryCharge; 2],
-    unsent_responses: Arc<Mutex<UnsentResponses>>,
+    unsent: Arc<Mutex<UnsentResponses>>,
     number: u64,
 }
 
@@ -99,16 +101,12 @@ impl MemoryBudget {
         Some(CallCharge { _calls: calls.transpose().ok()?, _bytes: self.charge(bytes)? })
     }
 
-    /// Raises `response_charge` to at least `bytes`.
-    pub(crate) fn top_up(
-        &self,
-        response_charge: ResponseCharge,
-        bytes: usize,
-    ) -> Option<ResponseCharge> {
-        if bytes <= response_charge.bytes {
-            return Some(response_charge);
+    /// Raises `charge` to at least `bytes`.
+    pub(crate) fn top_up(&self, charge: ResponseCharge, bytes: usize) -> Option<ResponseCharge> {
+        if bytes <= charge.bytes {
+            return Some(charge);
         }
-        drop(response_charge);
+        drop(charge);
         self.response_charge(bytes)
     }
 
@@ -129,7 +127,7 @@ impl MemoryBudget {
         Some(ResponseCharge {
             bytes,
             _charges: charges.into(),
-            unsent_responses: Arc::clone(&self.unsent),
+            unsent: Arc::clone(&self.unsent),
             number,
         })
     }
@@ -169,39 +167,31 @@ impl MemoryPools {
 
 impl Disconnector {
     pub(crate) fn attach(&self, connection: AbortHandle) {
-        *self.task() = Some(connection);
+        *lock(&self.0) = Some(connection);
     }
 
     pub(crate) fn hang_up(&self) {
-        self.task().take().iter().for_each(AbortHandle::abort);
+        lock(&self.0).take().iter().for_each(AbortHandle::abort);
     }
 
     pub(crate) fn is_attached(&self) -> bool {
-        self.task().is_some()
-    }
-
-    fn task(&self) -> MutexGuard<'_, Option<AbortHandle>> {
-        self.0.lock().expect("nothing panics under this lock")
+        lock(&self.0).is_some()
     }
 }
 
 impl Drop for ResponseCharge {
     fn drop(&mut self) {
-        lock(&self.unsent_responses).answers.remove(&self.number);
+        lock(&self.unsent).answers.remove(&self.number);
     }
 }
 
-/// Holds `response_charge` for as long as the server holds the bytes.
-pub(crate) fn with_charge(bytes: impl Into<Bytes>, response_charge: impl Send + 'static) -> Bytes {
+/// Holds `charge` for as long as the server holds the bytes.
+pub(crate) fn with_charge(bytes: impl Into<Bytes>, charge: impl Send + 'static) -> Bytes {
     struct Charged<P>(Bytes, P);
     impl<P> AsRef<[u8]> for Charged<P> {
         fn as_ref(&self) -> &[u8] {
             &self.0
         }
     }
-    Bytes::from_owner(Charged(bytes.into(), response_charge))
-}
-
-fn lock(unsent: &Mutex<UnsentResponses>) -> MutexGuard<'_, UnsentResponses> {
-    unsent.lock().expect("nothing panics under this lock")
+    Bytes::from_owner(Charged(bytes.into(), charge))
 }

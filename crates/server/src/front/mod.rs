@@ -28,6 +28,7 @@ use std::sync::Arc;
 pub use auth::Authenticator;
 use axum::Router;
 pub use bulk::BulkThreads;
+pub(crate) use errors::CallResult;
 pub use listen::{CONNECTION_BYTES, serve};
 use meridian_model::Cluster;
 pub use responder::Responder;

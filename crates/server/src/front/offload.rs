@@ -68,9 +68,8 @@ mod tests {
         let (offload, done) = (Offload::default(), Arc::new(AtomicUsize::new(0)));
         let call = |bytes| {
             let (offload, done) = (offload.clone(), Arc::clone(&done));
-            tokio::spawn(
-                async move { offload.run(bytes, move || done.fetch_add(1, Relaxed)).await },
-            )
+            let work = move || done.fetch_add(1, Relaxed);
+            tokio::spawn(async move { offload.run(bytes, work).await })
         };
         let flood = Vec::from_iter((0..2_000).map(|_| call(cost::HEAVY - 1)));
         let ahead = call(100).await.unwrap();

@@ -5,7 +5,7 @@
 //! are also charged to the gateway's memory budget, since there may be thousands of such clients.
 
 use std::collections::VecDeque;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::Mutex;
 use std::task::Waker;
 
 use meridian_model::api::{Code, Error, Reply};
@@ -14,6 +14,7 @@ use meridian_model::{Key, Outcome, Write, codec};
 
 use super::errors::{CallResult, overloaded};
 use super::memory::{MemoryBudget, ResponseCharge};
+use crate::lock;
 
 /// With this much unsent, further answers to queries become refusals.
 const UNSENT_BYTES: usize = 16 << 20;
@@ -30,7 +31,7 @@ pub(crate) struct SessionOutbox {
 pub(crate) struct QueuedResponse {
     pub tag: u64,
     pub weight: usize,
-    pub response_charge: Option<ResponseCharge>,
+    pub charge: Option<ResponseCharge>,
     pub answer: CallResult,
 }
 
@@ -57,17 +58,14 @@ impl SessionOutbox {
                 return;
             }
             let is_free = weight == 0 || state.weight + weight <= FREE_BYTES;
-            let response_charge = (!is_free && state.weight < UNSENT_BYTES)
-                .then(|| self.memory.response_charge(weight))
-                .flatten();
+            let may_charge = !is_free && state.weight < UNSENT_BYTES;
+            let charge = may_charge.then(|| self.memory.response_charge(weight)).flatten();
             let (weight, answer) = match answer {
-                Ok(response) if !is_free && response_charge.is_none() => {
-                    (0, Err(no_room(&response.reply)))
-                }
+                Ok(response) if !is_free && charge.is_none() => (0, Err(no_room(&response.reply))),
                 answer => (weight, answer),
             };
             state.weight += weight;
-            let response = QueuedResponse { tag, weight, response_charge, answer };
+            let response = QueuedResponse { tag, weight, charge, answer };
             match state.first {
                 None if state.later.is_empty() => state.first = Some(response),
                 _ => state.later.push_back(response),
@@ -76,11 +74,11 @@ impl SessionOutbox {
     }
 
     pub(crate) fn close(&self) {
-        *self.state() = OutboxState { is_closed: true, ..OutboxState::default() };
+        *lock(&self.state) = OutboxState { is_closed: true, ..OutboxState::default() };
     }
 
     pub(crate) fn is_closed(&self) -> bool {
-        self.state().is_closed
+        lock(&self.state).is_closed
     }
 
     pub(crate) fn pong(&self) {
@@ -89,7 +87,7 @@ impl SessionOutbox {
 
     /// If there is no answer, `sender` is woken at the next change.
     pub(crate) fn pop(&self, sender: &Waker) -> Option<QueuedResponse> {
-        let mut state = self.state();
+        let mut state = lock(&self.state);
         let next = state.first.take().or_else(|| state.later.pop_front());
         match (&next, &state.sender) {
             (Some(response), _) => state.weight -= response.weight,
@@ -100,21 +98,17 @@ impl SessionOutbox {
     }
 
     pub(crate) fn take_pong(&self) -> bool {
-        std::mem::take(&mut self.state().pong)
+        std::mem::take(&mut lock(&self.state).pong)
     }
 
     fn change(&self, change: impl FnOnce(&mut OutboxState)) {
-        let mut state = self.state();
+        let mut state = lock(&self.state);
         change(&mut state);
         let sender = state.sender.take();
         drop(state);
         if let Some(sender) = sender {
             sender.wake();
         }
-    }
-
-    fn state(&self) -> MutexGuard<'_, OutboxState> {
-        self.state.lock().expect("nothing panics while it holds the outbox")
     }
 }
 

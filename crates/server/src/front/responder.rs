@@ -126,9 +126,8 @@ fn charge_for(memory: &MemoryBudget, response: CallResponse) -> ChargedResult {
     if weight <= CALL_BYTES {
         return Ok((response, None));
     }
-    let response_charge = memory.response_charge(weight);
-    let response_charge = response_charge.ok_or_else(|| outbox::no_room(&response.reply))?;
-    Ok((response, Some(response_charge)))
+    let charge = memory.response_charge(weight).ok_or_else(|| outbox::no_room(&response.reply))?;
+    Ok((response, Some(charge)))
 }
 
 /// Gathers the answers to many writes that came in one call. Each unanswered write holds a
@@ -137,11 +136,11 @@ pub(crate) struct MultiWrite {
     responder: Option<Responder>,
     /// The request's bookmark. It is given back if no write succeeds.
     sent: Bookmark,
-    gathered: Mutex<MultiWriteResults>,
+    gathered: Mutex<Gathered>,
 }
 
 #[derive(Default)]
-struct MultiWriteResults {
+struct Gathered {
     results: Vec<Option<WriteResult>>,
     /// Covers the writes that succeeded.
     bookmark: Option<Bookmark>,
@@ -149,7 +148,7 @@ struct MultiWriteResults {
 
 impl MultiWrite {
     pub(crate) fn new(count: usize, sent: Bookmark, responder: Responder) -> Self {
-        let gathered = MultiWriteResults { results: vec![None; count], bookmark: None };
+        let gathered = Gathered { results: vec![None; count], bookmark: None };
         Self { responder: Some(responder), sent, gathered: gathered.into() }
     }
 
@@ -176,7 +175,7 @@ impl Drop for MultiWrite {
         else {
             return;
         };
-        let MultiWriteResults { results, bookmark } = std::mem::take(gathered);
+        let Gathered { results, bookmark } = std::mem::take(gathered);
         let lost = || Err(Error::new(Code::Unknown, "the gateway gave the wrong kind of reply"));
         let results = Vec::from_iter(results.into_iter().map(|it| it.unwrap_or_else(lost)));
         let is_refused = |it: &WriteResult| it.as_ref().is_err_and(|error| error.code.is_refusal());

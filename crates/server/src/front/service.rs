@@ -80,16 +80,10 @@ impl FrontEnd {
     pub(crate) fn for_caller(&self, request: &Extensions) -> Arc<Self> {
         let token = request.get::<Arc<VerifiedToken>>().cloned();
         let holder_budget = token.as_ref().and_then(|token| token.holder_budget(self.memory.bytes));
-        Arc::new(Self {
-            cluster: Arc::clone(&self.cluster),
-            service: Arc::clone(&self.service),
-            offload: self.offload.clone(),
-            memory: self
-                .memory
-                .of(holder_budget, request.get().cloned().unwrap_or_default())
-                .into(),
-            token,
-        })
+        let disconnector = request.get().cloned().unwrap_or_default();
+        let memory = self.memory.of(holder_budget, disconnector).into();
+        let (cluster, service) = (Arc::clone(&self.cluster), Arc::clone(&self.service));
+        Arc::new(Self { cluster, service, offload: self.offload.clone(), memory, token })
     }
 
     /// Waits until the caller's token is found to be expired or revoked. With no token, that is
@@ -109,20 +103,20 @@ impl FrontEnd {
     /// large answer is measured and charged for before its text is allocated.
     pub(crate) async fn render(
         self: &Arc<Self>,
-        (response, response_charge): (CallResponse, Option<ResponseCharge>),
+        (response, charge): (CallResponse, Option<ResponseCharge>),
         write: fn(&CallResponse, &Cluster, &mut dyn io::Write) -> io::Result<()>,
     ) -> Result<Bytes, Error> {
-        let (front, weight) = (Arc::clone(self), response_charge.as_ref().map_or(0, |it| it.bytes));
+        let (front, weight) = (Arc::clone(self), charge.as_ref().map_or(0, |it| it.bytes));
         let render = move || {
-            let (mut length, mut response_charge) = (ByteCounter(0), response_charge);
-            if let Some(charge) = response_charge.take() {
+            let (mut length, mut charge) = (ByteCounter(0), charge);
+            if let Some(held) = charge.take() {
                 write(&response, &front.cluster, &mut length).expect("counting cannot fail");
-                let charge = front.memory.top_up(charge, length.0);
-                response_charge = Some(charge.ok_or_else(|| outbox::no_room(&response.reply))?);
+                let raised = front.memory.top_up(held, length.0);
+                charge = Some(raised.ok_or_else(|| outbox::no_room(&response.reply))?);
             }
             let mut text = Vec::with_capacity(length.0.max(USUAL_TEXT_BYTES));
             write(&response, &front.cluster, &mut text).expect("writing to a Vec cannot fail");
-            Ok(with_charge(text, response_charge))
+            Ok(with_charge(text, charge))
         };
         self.offload.run(weight, render).await
     }
@@ -131,12 +125,8 @@ impl FrontEnd {
         Arc::new(SessionOutbox::new(MemoryBudget::clone(&self.memory)))
     }
 
-    pub(crate) fn submit(
-        &self,
-        mut request: CallRequest,
-        wire_bytes: usize,
-        caller: ResponseTarget,
-    ) {
+    /// `size` is what the request took on the wire.
+    pub(crate) fn submit(&self, mut request: CallRequest, size: usize, caller: ResponseTarget) {
         let (admitted, calls) = match &request.call {
             // Each write is admitted separately, once the whole call has been charged for.
             call @ Call::Writes { writes, .. } => {
@@ -144,7 +134,7 @@ impl FrontEnd {
             }
             _ => (self.admit(&mut request.call), 1),
         };
-        let bytes = calls * CALL_BYTES + wire_bytes.max(request.call.memory());
+        let bytes = calls * CALL_BYTES + size.max(request.call.memory());
         let charge = || self.memory.call_charge(calls, bytes).ok_or_else(too_many_calls);
         let charge = match admitted.and_then(|()| charge()) {
             Ok(charge) => charge,
@@ -195,9 +185,9 @@ impl FrontEnd {
         caller.answer(Err(refusal));
     }
 
-    pub(crate) async fn call(&self, request: CallRequest, wire_bytes: usize) -> ChargedResult {
+    pub(crate) async fn call(&self, request: CallRequest, size: usize) -> ChargedResult {
         let (sender, answer) = oneshot::channel();
-        self.submit(request, wire_bytes, ResponseTarget::Unary(sender, Arc::clone(&self.memory)));
+        self.submit(request, size, ResponseTarget::Unary(sender, Arc::clone(&self.memory)));
         answer.await.unwrap_or_else(|_| Err(Error::new(Code::Unknown, "the call was lost")))
     }
 }

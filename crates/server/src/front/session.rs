@@ -50,12 +50,7 @@ impl ServerSession {
         self.calls_since_transaction < RECENT_CALLS
     }
 
-    pub(crate) fn start(
-        &mut self,
-        tag: u64,
-        wire_bytes: usize,
-        request: Result<CallRequest, Error>,
-    ) {
+    pub(crate) fn start(&mut self, tag: u64, bytes: usize, request: Result<CallRequest, Error>) {
         self.unanswered += 1;
         match request {
             Ok(request) => {
@@ -65,7 +60,7 @@ impl ServerSession {
                 };
                 let thread = self.thread.clone().filter(|_| !self.runs_transactions());
                 let caller = ResponseTarget::Session { outbox: self.outbox.clone(), tag, thread };
-                self.front.submit(request, wire_bytes, caller);
+                self.front.submit(request, bytes, caller);
             }
             Err(error) => self.outbox.push(tag, Err(error)),
         }
@@ -84,18 +79,18 @@ impl ServerSession {
         sender: &Waker,
         mut send: impl FnMut(u64, CallResult),
     ) -> (bool, Vec<ResponseCharge>) {
-        let (mut taken, mut response_charge) = (0, Vec::new());
+        let (mut taken, mut charges) = (0, Vec::new());
         while taken < MESSAGE_BYTES
             && let Some(response) = self.outbox.pop(sender)
         {
             taken += response.weight;
             self.unanswered -= 1;
-            response_charge.extend(response.response_charge);
+            charges.extend(response.charge);
             send(response.tag, response.answer);
         }
         let pong = self.pinged && self.outbox.take_pong();
         self.pinged &= !pong;
-        (pong, response_charge)
+        (pong, charges)
     }
 }
 

@@ -92,8 +92,7 @@ impl ConnectionTokens {
         usages: &HolderUsages,
         token: &str,
     ) -> Result<Arc<VerifiedToken>, Error> {
-        let (verified, slot) = match self.0.iter().rposition(|(verified, _)| verified.is_for(token))
-        {
+        let (verified, slot) = match self.0.iter().rposition(|(it, _)| it.is_for(token)) {
             Some(at) => self.0[at].0.confirm().map(|()| self.0.remove(at))?,
             None => self.verify(keyring, usages, token.parse()?)?,
         };
@@ -176,10 +175,8 @@ impl VerifiedToken {
     pub(crate) fn release(&self, mut response: CallResponse) -> CallResult {
         // A query may have waited for minutes, and may hold data written after the token became
         // invalid.
-        if !matches!(
-            response.reply,
-            Reply::Write { .. } | Reply::Writes(_) | Reply::Transact(_) | Reply::Import { .. }
-        ) {
+        use Reply::{Import, Transact, Write, Writes};
+        if !matches!(response.reply, Write { .. } | Writes(_) | Transact(_) | Import { .. }) {
             self.confirm()?;
         }
         self.checked.claims.release(&mut response.reply).map(|()| response)

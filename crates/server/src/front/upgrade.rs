@@ -99,7 +99,7 @@ struct UpgradedConnection {
     /// One message's worth of answers, and how much of it the socket has taken.
     unsent: Vec<u8>,
     sent: usize,
-    response_charge: Vec<ResponseCharge>,
+    unsent_charges: Vec<ResponseCharge>,
 }
 
 impl UpgradedConnection {
@@ -115,7 +115,7 @@ impl UpgradedConnection {
             is_closed: false,
             unsent: Vec::new(),
             sent: 0,
-            response_charge: Vec::new(),
+            unsent_charges: Vec::new(),
         }
     }
 
@@ -144,10 +144,10 @@ impl UpgradedConnection {
                 self.sent += ready!(Pin::new(&mut self.socket).poll_write(context, rest))?;
             }
             ready!(Pin::new(&mut self.socket).poll_flush(context))?;
-            (self.unsent, self.sent, self.response_charge) = Default::default();
+            (self.unsent, self.sent, self.unsent_charges) = Default::default();
             self.receive(context)?;
             let pong;
-            (pong, self.response_charge) = self.session.take(context.waker(), |tag, answer| {
+            (pong, self.unsent_charges) = self.session.take(context.waker(), |tag, answer| {
                 self.unsent.reserve(ANSWER_BYTES);
                 frames::put_answer(tag, &answer, &self.cluster, &mut self.unsent);
             });

@@ -56,7 +56,7 @@ impl WatchStream {
                 sleep_until(self.next_call).await;
             }
             let asked = Instant::now();
-            let (mut response, response_charge) = self.fetch(wait).await?;
+            let (mut response, charge) = self.fetch(wait).await?;
             self.next_call = asked + self.cursor.advance(&response.reply)?;
             self.bookmark = Some(response.bookmark.clone());
             if let Reply::Events { entries, through, .. } = &mut response.reply {
@@ -66,7 +66,7 @@ impl WatchStream {
                 }
             }
             self.next_mark = asked + PROGRESS;
-            return Ok((response, response_charge));
+            return Ok((response, charge));
         }
     }
 

@@ -23,7 +23,7 @@ pub(super) struct HostedGateway {
     role: meridian_roles::gateway::Gateway,
     /// The front end bounds their number, and the role finishes each by its timeout.
     callers: UnorderedMap<u64, WaitingCaller>,
-    write_queue: WriteQueue<Responder>,
+    writes: WriteQueue<Responder>,
     calls: u64,
     check_at: Instant,
     clock: NodeClock,
@@ -41,10 +41,8 @@ impl HostedGateway {
     fn start(&mut self, now: Instant, arrived: Instant, request: CallRequest, caller: Responder) {
         self.calls += 1;
         let sender = CallerId { holder: caller.holder(), session: caller.session() };
-        self.callers.insert(
-            self.calls,
-            WaitingCaller { responder: caller, kind: CallKind::of(&request.call), arrived },
-        );
+        let kind = CallKind::of(&request.call);
+        self.callers.insert(self.calls, WaitingCaller { responder: caller, kind, arrived });
         self.role.call_as(now, CallId(self.calls), sender, request);
     }
 }
@@ -58,7 +56,7 @@ impl HostedRole for HostedGateway {
         Ok(Self {
             role,
             callers: UnorderedMap::default(),
-            write_queue: WriteQueue::new(),
+            writes: WriteQueue::new(),
             calls: 0,
             check_at: clock.now(),
             clock,
@@ -83,10 +81,8 @@ impl HostedRole for HostedGateway {
                     self.metrics.refused(&request.call, Code::Invalid);
                     return caller.send(Err(Error::invalid(why)));
                 }
-                let session = caller.session();
-                if let Some((request, caller)) =
-                    self.write_queue.offer(now, session, request, caller)
-                {
+                let at_once = self.writes.offer(now, caller.session(), request, caller);
+                if let Some((request, caller)) = at_once {
                     self.start(now, now, request, caller);
                 }
             }
@@ -94,12 +90,11 @@ impl HostedRole for HostedGateway {
     }
 
     fn catch_up(&mut self, now: Instant) -> bool {
-        for _ in 0..self.write_queue.end_iteration() {
-            let (arrived, request, caller) =
-                self.write_queue.pop(now).expect("so many are waiting");
+        for _ in 0..self.writes.end_iteration() {
+            let (arrived, request, caller) = self.writes.pop(now).expect("so many are waiting");
             self.start(now, arrived, request, caller);
         }
-        !self.write_queue.is_empty()
+        !self.writes.is_empty()
     }
 
     fn dispatch(&mut self) {

@@ -22,6 +22,7 @@ use meridian_storage::failure::{RoleFailure, catch, halt};
 use meridian_stores::StoreError;
 use tokio::runtime::Handle;
 use tokio::task::yield_now;
+use tracing::{error, warn};
 
 use self::role::HostedRole;
 pub(crate) use self::role::{NodeClock, RoleHost};
@@ -68,19 +69,15 @@ impl RoleHost {
                 Err(failure) => failure,
             };
             self.halt_if_fatal(&failure);
+            match failure {
+                RoleFailure::Damaged(_) => self.start_empty(&failure).await,
+                RoleFailure::Unreachable(_) => warn!("{}: {failure}; trying again", self.me),
+                RoleFailure::Import(_) => error!("{}: {failure}; trying again", self.me),
+                _ => {}
+            }
             if let RoleFailure::Damaged(_) = failure {
-                self.start_empty(&failure).await;
                 is_emptied = true;
             } else {
-                match failure {
-                    RoleFailure::Unreachable(_) => {
-                        tracing::warn!("{}: {failure}; trying again", self.me)
-                    }
-                    RoleFailure::Import(_) => {
-                        tracing::error!("{}: {failure}; trying again", self.me)
-                    }
-                    _ => {}
-                }
                 tokio::time::sleep(REOPEN_PAUSE).await;
             }
             // Sync notices and job results from the previous boot must not reach the next.
@@ -105,7 +102,7 @@ impl RoleHost {
                 Err(error) => halt(format!("{me}: {failure}, and then: {error}")),
             },
         };
-        tracing::error!("{me}: {failure}; it {outcome}, and {me} starts empty");
+        error!("{me}: {failure}; it {outcome}, and {me} starts empty");
         self.loop_metrics.damaged_disks.inc();
     }
 
@@ -117,7 +114,7 @@ impl RoleHost {
         loop {
             match blocking(&self.background, request.clone()).await {
                 Ok(answer) => return answer,
-                Err(error) => tracing::warn!("{}: {error}; trying again", self.me),
+                Err(error) => warn!("{}: {error}; trying again", self.me),
             }
             tokio::time::sleep(REOPEN_PAUSE).await;
         }

@@ -13,7 +13,8 @@ use meridian_model::{Instant, Peer, Position, StoreKind};
 use meridian_protocol::{BootId, Role};
 use meridian_storage::failure::RoleFailure;
 use meridian_storage::space::SpaceLevel;
-use meridian_stores::{JobClass, Medium, StoreError, StoreJob, StoreReplica, StoreSpec};
+use meridian_stores::JobClass::{Apply, Checkpoint, Costly, Digest, Disk, Query, Save, Urgent};
+use meridian_stores::{Medium, StoreError, StoreJob, StoreReplica, StoreSpec};
 use tokio::runtime::Handle;
 
 use super::role::{HostedRole, RoleHost};
@@ -106,22 +107,18 @@ impl HostedRole for HostedStore {
                 self.repaid_at = self.repaid_at.max(started) + cost;
                 continue;
             }
-            let is_foreground = match job.job_class() {
-                JobClass::Urgent
-                | JobClass::Disk
-                | JobClass::Query
-                | JobClass::Costly(QueryBudget::Medium) => true,
+            let class = job.job_class();
+            let is_foreground = match class {
+                Urgent | Disk | Query | Costly(QueryBudget::Medium) => true,
                 // Reads and searches wait for applies. If large applies ran at background priority,
                 // a store that fell behind on a busy machine would never catch up.
-                JobClass::Apply => is_past_import,
-                JobClass::Save | JobClass::Costly(_) | JobClass::Digest | JobClass::Checkpoint => {
-                    false
-                }
+                Apply => is_past_import,
+                Save | Costly(_) | Digest | Checkpoint => false,
             };
             let pool = if is_foreground { Handle::current() } else { host.background.clone() };
             let context = Arc::clone(&self.context);
-            match job.job_class() {
-                JobClass::Digest => pool.spawn_blocking(move || context.run_throttled(job)),
+            match class {
+                Digest => pool.spawn_blocking(move || context.run_throttled(job)),
                 _ => pool.spawn_blocking(move || context.run(job)),
             };
         }

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::Outcome;
-use meridian_model::api::{Call, CallResponse, Code, Error, Reply};
+use meridian_model::api::{Call, Code, Reply};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
 
+use crate::front::CallResult;
 use crate::histogram::{DurationHistogram, HistogramFamily, Labels};
 
 /// Declares the values of a label.
@@ -93,12 +94,7 @@ struct CallKindMetrics {
 impl CallMetrics {
     /// Refusals are left out of the latency: they are fast, and would make an overloaded gateway
     /// look healthy.
-    pub(crate) fn finished(
-        &self,
-        kind: CallKind,
-        answer: &Result<CallResponse, Error>,
-        time: Duration,
-    ) {
+    pub(crate) fn finished(&self, kind: CallKind, answer: &CallResult, time: Duration) {
         let outcome = OutcomeLabel::of(answer.as_ref().map(|it| &it.reply).map_err(|it| it.code));
         let of_kind = &self.0[kind as usize];
         of_kind.outcomes[outcome as usize].inc();

@@ -69,22 +69,16 @@ impl Gauges {
             Status::Stripe(stripe) => set("waiting", waiting, stripe.waiting),
             Status::Gateway(gateway) => {
                 set("waiting", waiting, gateway.waiting);
-                set(
-                    "heavy_queued",
-                    "Large writes and transactions queued at a gateway",
-                    gateway.queued,
-                );
+                let help = "Large writes and transactions queued at a gateway";
+                set("heavy_queued", help, gateway.queued);
                 set("admission_queued", "Calls queued by admission control", gateway.admitting);
                 let help = "The queueing delay that drives admission control";
                 self.set("queue_seconds", help, &role, gateway.queue.as_secs_f64());
             }
             Status::Store(store) => {
                 set("waiting", waiting, store.waiting);
-                set(
-                    "saved_position",
-                    "The durable position from which a store would resume",
-                    store.saved.position.0,
-                );
+                let help = "The durable position from which a store would resume";
+                set("saved_position", help, store.saved.position.0);
             }
         }
         // Export a zero, so that alerts can tell a healthy replica of the stripe from a missing
@@ -112,20 +106,13 @@ impl Gauges {
         }
     }
 
-    fn describe_dedup(
-        &mut self,
-        role: &Labels,
-        DedupStatus { clients, bytes, fullest }: &DedupStatus,
-    ) {
+    fn describe_dedup(&mut self, role: &Labels, ids: &DedupStatus) {
+        let DedupStatus { clients, bytes, fullest } = ids;
         self.set("dedup_clients", "Clients in the dedup table", role, *clients as f64);
         self.set("dedup_bytes", "Size of the dedup table", role, *bytes as f64);
         let labels = [role, &[("holder", fullest.holder.to_string())][..]].concat();
-        self.set(
-            "dedup_quota_used_ratio",
-            "Fraction used of the fullest dedup quota",
-            &labels,
-            fullest.ratio(),
-        );
+        let help = "Fraction used of the fullest dedup quota";
+        self.set("dedup_quota_used_ratio", help, &labels, fullest.ratio());
     }
 
     fn describe_hotspot(&mut self, role: &Labels, spot: &Hotspot) {
@@ -134,11 +121,8 @@ impl Gauges {
         let mut set = |name, help, value| self.set(name, help, &labels, value);
         set("hot_conflicts_per_second", "Rejections that name a field", spot.conflicts_per_s);
         set("hot_commits_per_second", "Commits by callers in the wait queue", spot.commits_per_s);
-        set(
-            "hot_refusals_per_second",
-            "Callers refused because the wait queue was full",
-            spot.refusals_per_s,
-        );
+        let help = "Callers refused because the wait queue was full";
+        set("hot_refusals_per_second", help, spot.refusals_per_s);
         set("hot_waiting", "Callers in a field's wait queue", spot.waiting as f64);
     }
 }

@@ -23,6 +23,7 @@ use crate::histogram::{DurationHistogram, HistogramFamily, Labels, SparseHistogr
 use crate::inbox::Inboxes;
 use crate::status::{ConsoleCounters, NodeStatus, RoleStatus};
 
+type Counters = Family<Labels, Counter>;
 type Durations = Family<Labels, Histogram, fn() -> Histogram>;
 
 pub(crate) struct Metrics {
@@ -34,8 +35,8 @@ pub(crate) struct Metrics {
     loop_seconds: Durations,
     sync_seconds: Durations,
     new_file_seconds: Durations,
-    written_bytes: Family<Labels, Counter>,
-    damaged_disks: Family<Labels, Counter>,
+    written_bytes: Counters,
+    damaged_disks: Counters,
 }
 
 #[derive(Clone, Default)]
@@ -105,10 +106,7 @@ impl Metrics {
             started_ms: self.started.as_millis() as u64,
             calls: self.calls.counts(false).map(|(name, count)| (name.into(), count)).collect(),
             refusals: self.calls.counts(true).map(|(_, count)| count).sum(),
-            hops: hops
-                .into_iter()
-                .filter(|(_, histogram)| *histogram != SparseHistogram::default())
-                .collect(),
+            hops: hops.into_iter().filter(|(_, it)| *it != SparseHistogram::default()).collect(),
         }
     }
 
@@ -148,66 +146,40 @@ impl Metrics {
     }
 
     fn register_roles(&self, registry: &mut Registry, status: &NodeStatus, inboxes: &Inboxes) {
-        let [dropped, seedings] = [(); 2].map(|()| Family::<Labels, Counter>::default());
+        let [dropped, seedings] = [(); 2].map(|()| Counters::default());
         for RoleStatus { peer, status } in &status.roles {
             dropped.get_or_create(&labels(*peer)).inc_by(inboxes[peer].dropped());
             if let Some(Status::Store(store)) = status {
                 seedings.get_or_create(&labels(*peer)).inc_by(store.seedings);
             }
         }
-        for (name, help, counters) in [
-            (
-                "inbox_dropped_messages",
-                "Messages dropped because a role's inbox was full",
-                &dropped,
-            ),
-            ("seedings", "Times that a store was reloaded from another copy", &seedings),
-            ("log_written_bytes", "Bytes written to a role's log", &self.written_bytes),
-            (
-                "damaged_disks",
-                "Times that a role restarted empty because its data was damaged",
-                &self.damaged_disks,
-            ),
-        ] {
-            registry.register(name, help, counters.clone());
-        }
-        for (name, help, durations) in [
-            (
-                "loop_seconds",
-                "Duration of one iteration of a role's event loop",
-                &self.loop_seconds,
-            ),
-            ("log_sync_seconds", "Time to write and sync one batch", &self.sync_seconds),
-            ("log_new_file_seconds", "Time to start a log file", &self.new_file_seconds),
-        ] {
-            registry.register(name, help, durations.clone());
-        }
+        let mut add = |name, help, all: &Counters| registry.register(name, help, all.clone());
+        add("inbox_dropped_messages", "Messages dropped because a role's inbox was full", &dropped);
+        add("seedings", "Times that a store was reloaded from another copy", &seedings);
+        add("log_written_bytes", "Bytes written to a role's log", &self.written_bytes);
+        let help = "Times that a role restarted empty because its data was damaged";
+        add("damaged_disks", help, &self.damaged_disks);
+        let mut add = |name, help, times: &Durations| registry.register(name, help, times.clone());
+        add("loop_seconds", "Duration of one iteration of a role's event loop", &self.loop_seconds);
+        add("log_sync_seconds", "Time to write and sync one batch", &self.sync_seconds);
+        add("log_new_file_seconds", "Time to start a log file", &self.new_file_seconds);
     }
 }
 
 impl TransportMetrics {
     fn register(&self, registry: &mut Registry) {
-        for (name, help, counter) in [
-            ("local_messages", "Messages between this node's roles", &self.local_messages),
-            ("sent_messages", "Messages to other nodes", &self.sent_messages),
-            ("sent_frames", "Frames to other nodes", &self.sent_frames),
-            ("sent_bytes", "Bytes to other nodes", &self.sent_bytes),
-            (
-                "dropped_messages",
-                "Messages dropped because a link was full or down",
-                &self.dropped_messages,
-            ),
-            ("received_messages", "Messages from other nodes", &self.received_messages),
-            ("received_bytes", "Bytes from other nodes", &self.received_bytes),
-            ("connections", "Connections made to other nodes", &self.connections),
-            (
-                "refused_connections",
-                "Peer connections closed for a failed handshake, a protocol error or a limit",
-                &self.refused_connections,
-            ),
-        ] {
-            registry.register(name, help, counter.clone());
-        }
+        let mut add = |name, help, count: &Counter| registry.register(name, help, count.clone());
+        add("local_messages", "Messages between this node's roles", &self.local_messages);
+        add("sent_messages", "Messages to other nodes", &self.sent_messages);
+        add("sent_frames", "Frames to other nodes", &self.sent_frames);
+        add("sent_bytes", "Bytes to other nodes", &self.sent_bytes);
+        let help = "Messages dropped because a link was full or down";
+        add("dropped_messages", help, &self.dropped_messages);
+        add("received_messages", "Messages from other nodes", &self.received_messages);
+        add("received_bytes", "Bytes from other nodes", &self.received_bytes);
+        add("connections", "Connections made to other nodes", &self.connections);
+        let help = "Peer connections closed for a failed handshake, a protocol error or a limit";
+        add("refused_connections", help, &self.refused_connections);
     }
 }
 

@@ -203,15 +203,8 @@ mod tests {
     fn with_every_role(stripes: u16, disk: u64) -> NodeResources {
         let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["a"], 1, stripes)).unwrap();
         let roles = cluster.hosted_by(0).collect();
-        NodeResources {
-            disk,
-            memory: 4 * GIB,
-            files: 1 << 20,
-            stripes: stripes.into(),
-            regions: 3,
-            connections: 32,
-            roles,
-        }
+        let (memory, files, stripes) = (4 * GIB, 1 << 20, stripes.into());
+        NodeResources { disk, memory, files, stripes, regions: 3, connections: 32, roles }
     }
 
     fn four_stores(tuning: &Tuning) -> u64 {
@@ -248,12 +241,8 @@ mod tests {
     fn any_role_fits_a_small_machine_that_a_thousand_others_dial() {
         let all = with_every_role(1, 8 * GIB);
         for role in &all.roles {
-            let node = NodeResources {
-                roles: vec![*role],
-                stripes: 64,
-                connections: 4_000,
-                ..all.clone()
-            };
+            let roles = vec![*role];
+            let node = NodeResources { roles, stripes: 64, connections: 4_000, ..all.clone() };
             assert!(node.most_memory() <= node.memory, "{role} does not");
             assert_eq!(node.for_stores(), if is_store(role) { 2 * GIB } else { 0 });
             assert!(!is_gateway(role) || node.queues().clients > 30_000);

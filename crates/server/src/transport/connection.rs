@@ -11,7 +11,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
@@ -26,6 +26,7 @@ use super::dial::{DIAL_INTERVAL, DialResult, Dialler};
 use super::frame::{self, Envelope, FrameBuilder};
 use super::local_node::{LinkKey, LocalNode};
 use super::read_buffer::ReadBuffer;
+use crate::lock;
 
 /// The longest that messages go unanswered.
 pub(super) const RECEIPT_INTERVAL: Duration = Duration::from_millis(400);
@@ -278,26 +279,22 @@ struct ReplyDeadline {
 }
 
 impl ReplyDeadline {
-    fn since(&self) -> MutexGuard<'_, Option<Instant>> {
-        self.since.lock().expect("a panic stops the process")
-    }
-
     fn start(&self) {
-        self.since().get_or_insert_with(Instant::now);
+        lock(&self.since).get_or_insert_with(Instant::now);
         self.started.notify_one();
     }
 
     fn clear(&self) {
-        *self.since() = None;
+        *lock(&self.since) = None;
     }
 
     fn is_overdue(&self, grace: Duration) -> bool {
-        self.since().is_some_and(|since| since.elapsed() >= grace)
+        lock(&self.since).is_some_and(|since| since.elapsed() >= grace)
     }
 
     async fn overdue(&self, grace: Duration) {
         while !self.is_overdue(grace) {
-            let since = *self.since();
+            let since = *lock(&self.since);
             match since {
                 Some(since) => sleep_until(since + grace).await,
                 None => self.started.notified().await,

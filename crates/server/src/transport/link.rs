@@ -14,7 +14,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use meridian_api::trust::MaybeTlsStream;
@@ -27,6 +27,7 @@ use super::connection::{CloseReason, ConnectionOwner, PeerConnection};
 use super::dial::{DIAL_INTERVAL, DialResult, Dialler};
 use super::frame::FrameBuilder;
 use super::local_node::{LinkKey, LocalNode};
+use crate::lock;
 use crate::metrics::TransportMetrics;
 
 /// With this much queued, further messages are dropped.
@@ -126,7 +127,7 @@ impl OutboundLink {
     }
 
     pub(super) fn push(&self, from: Peer, to: Peer, message: &Message) {
-        let mut queue = self.queue();
+        let mut queue = lock(&self.queue);
         let SendQueue { frames, bytes, .. } = &mut *queue;
         let before = *bytes;
         if !self.budget.has_room(before) {
@@ -139,11 +140,8 @@ impl OutboundLink {
         if frames.back().is_some_and(is_open) {
             *bytes -= frames[frames.len() - 1].frame.len();
         } else {
-            frames.push_back(QueuedFrame {
-                frame: FrameBuilder::new(),
-                messages: 0,
-                stranded: None,
-            });
+            let frame = FrameBuilder::new();
+            frames.push_back(QueuedFrame { frame, messages: 0, stranded: None });
         }
         let last = frames.back_mut().expect("there is an open frame");
         if last.frame.push(from, to, message) {
@@ -160,11 +158,7 @@ impl OutboundLink {
     }
 
     pub(super) fn queued_bytes(&self) -> usize {
-        self.queue().bytes
-    }
-
-    fn queue(&self) -> MutexGuard<'_, SendQueue> {
-        self.queue.lock().expect("a panic stops the process")
+        lock(&self.queue).bytes
     }
 
     /// Serves a connection that the other node has dialled.
@@ -190,19 +184,17 @@ impl OutboundLink {
 
     async fn run(self: Arc<Self>, node: Arc<LocalNode>) {
         loop {
-            let replacement = self.queue().replacement.take();
+            let replacement = lock(&self.queue).replacement.take();
             let (stream, process) = match replacement {
                 Some(reached) => reached,
                 None => self.dial(&node).await,
             };
             self.traffic.connections.inc();
             let opened = Instant::now();
-            let (connection, hang_up) =
-                (Arc::new(PeerConnection::to(process)), Arc::new(Notify::new()));
-            self.rewire(|queue| {
-                queue.dialled =
-                    Some(Dialled { connection: connection.clone(), hang_up: hang_up.clone() });
-            });
+            let connection = Arc::new(PeerConnection::to(process));
+            let hang_up = Arc::new(Notify::new());
+            let dialled = Dialled { connection: connection.clone(), hang_up: hang_up.clone() };
+            self.rewire(|queue| queue.dialled = Some(dialled));
             let reason = tokio::select! {
                 biased;
                 () = hang_up.notified() => CloseReason::lost("the shared connection ended"),
@@ -210,7 +202,7 @@ impl OutboundLink {
                 never = self.probe_while_spare(&connection), if self.defers => match never {},
             };
             reason.log(self.key.host, &node);
-            self.queue().dialled = None;
+            lock(&self.queue).dialled = None;
             self.drop_while(|_| true);
             // A peer that hangs up at once must not be dialled in a tight loop.
             tokio::time::sleep_until(opened + DIAL_INTERVAL).await;
@@ -220,7 +212,7 @@ impl OutboundLink {
     async fn probe_while_spare(&self, connection: &PeerConnection) -> Infallible {
         loop {
             sleep(PROBE_INTERVAL).await;
-            if !self.queue().is_carried_by(connection) {
+            if !lock(&self.queue).is_carried_by(connection) {
                 connection.probe();
             }
         }
@@ -228,7 +220,7 @@ impl OutboundLink {
 
     /// Changes the link's connections, and wakes whichever is then the carrier.
     fn rewire(&self, change: impl FnOnce(&mut SendQueue)) {
-        let mut queue = self.queue();
+        let mut queue = lock(&self.queue);
         change(&mut queue);
         queue.carrier().inspect(|connection| connection.filled.notify_one());
     }
@@ -253,14 +245,14 @@ impl OutboundLink {
 
     fn drop_stale(&self) {
         let now = Instant::now();
-        for queued in &mut self.queue().frames {
+        for queued in &mut lock(&self.queue).frames {
             queued.stranded.get_or_insert(now);
         }
         self.drop_while(|queued| queued.stranded.is_some_and(|since| now - since > STALE));
     }
 
     fn drop_while(&self, unwanted: impl Fn(&QueuedFrame) -> bool) {
-        let mut queue = self.queue();
+        let mut queue = lock(&self.queue);
         while let Some(queued) = queue.frames.pop_front_if(|queued| unwanted(queued)) {
             self.release(&mut queue, &queued);
             self.traffic.dropped_messages.inc_by(queued.messages);
@@ -279,7 +271,7 @@ impl ConnectionOwner for OutboundLink {
     }
 
     fn pop(&self, connection: &PeerConnection) -> Option<(FrameBuilder, u64)> {
-        let mut queue = self.queue();
+        let mut queue = lock(&self.queue);
         let is_carrier = queue.is_carried_by(connection);
         let queued = queue.frames.pop_front_if(|_| is_carrier)?;
         self.release(&mut queue, &queued);
@@ -287,7 +279,7 @@ impl ConnectionOwner for OutboundLink {
     }
 
     fn replace(&self, silent: &PeerConnection, fresh: DialResult) {
-        let mut queue = self.queue();
+        let mut queue = lock(&self.queue);
         let is_dialled =
             queue.dialled.as_ref().is_some_and(|it| std::ptr::eq(&*it.connection, silent));
         if is_dialled || queue.is_carried_by(silent) {
@@ -313,7 +305,7 @@ impl Drop for AcceptedConnection<'_> {
     /// same cause.
     fn drop(&mut self) {
         let Self(link, connection) = *self;
-        let mut queue = link.queue();
+        let mut queue = lock(&link.queue);
         if queue.is_carried_by(connection) {
             queue.dialled.take().inspect(|dialled| dialled.hang_up.notify_one());
         }

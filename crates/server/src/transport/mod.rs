@@ -75,17 +75,15 @@ impl Transport {
     }
 
     pub(crate) fn send(&self, from: Peer, to: Peer, message: Message) {
+        let threads = &self.local.threads;
         // The address may have come from the network, so an unknown one is not a bug.
-        let Some((host, executor)) = self.local.threads.locate(to) else { return };
+        let Some((host, executor)) = threads.locate(to) else { return };
         if host == self.local.me {
             self.local.traffic.local_messages.inc();
             self.local.inboxes[&to].deliver(from, message, 0);
         } else {
-            let channel = Channel {
-                from: self.local.threads.executor(from),
-                to: executor,
-                is_bulk: message.is_bulk(),
-            };
+            let channel =
+                Channel { from: threads.executor(from), to: executor, is_bulk: message.is_bulk() };
             self.link(LinkKey { host, channel }).push(from, to, &message);
         }
     }
@@ -93,19 +91,17 @@ impl Transport {
     /// Dials the other regions' replicas of each log that this node holds. Any of them may become a
     /// leader or a source, and its first records should not wait for a handshake.
     pub(crate) fn dial_ahead(&self) {
+        let LocalNode { cluster, threads, me, .. } = &*self.local;
         let log_of = |peer: Peer| match peer {
             Peer::Hub { .. } => Some(None),
             Peer::Stripe { stripe, .. } => Some(Some(stripe)),
             Peer::Store { .. } | Peer::Gateway { .. } => None,
         };
-        for mine in
-            self.local.cluster.hosted_by(self.local.me).filter(|peer| log_of(*peer).is_some())
-        {
-            let remote = self.local.cluster.peers().filter(|peer| peer.region() != mine.region());
+        for mine in cluster.hosted_by(*me).filter(|peer| log_of(*peer).is_some()) {
+            let remote = cluster.peers().filter(|peer| peer.region() != mine.region());
             let replicas = remote.filter(|peer| log_of(*peer) == log_of(mine));
-            for (host, to) in replicas.filter_map(|peer| self.local.threads.locate(peer)) {
-                let channel =
-                    Channel { from: self.local.threads.executor(mine), to, is_bulk: false };
+            for (host, to) in replicas.filter_map(|peer| threads.locate(peer)) {
+                let channel = Channel { from: threads.executor(mine), to, is_bulk: false };
                 self.link(LinkKey { host, channel });
                 if matches!(mine, Peer::Stripe { .. }) {
                     self.link(LinkKey { host, channel: Channel { is_bulk: true, ..channel } });
@@ -128,11 +124,8 @@ impl Transport {
         known.unwrap_or_else(|| {
             let mut links = self.links.write().expect("a panic stops the process");
             let _inside = self.local.threads.runtime(key.channel.from).enter();
-            Arc::clone(
-                links
-                    .entry(key)
-                    .or_insert_with(|| OutboundLink::open(key, &self.local, &self.sending)),
-            )
+            let open = || OutboundLink::open(key, &self.local, &self.sending);
+            Arc::clone(links.entry(key).or_insert_with(open))
         })
     }
 }

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_api::trust::{Authority, Secrets};
-use meridian_model::cluster::ClusterFile;
+use meridian_model::cluster::{ClusterFile, NodeConfig};
 use meridian_model::{ClusterId, Lane, Region};
 use meridian_protocol::{Input, SeedMessage};
 use proptest::prelude::*;
@@ -25,24 +25,27 @@ const POOL: usize = 48 << 20;
 
 /// The node of this index in a cluster where B's node is at `address`.
 fn node(index: usize, id: i64, address: &str) -> Arc<Transport> {
-    let mut file = ClusterFile::example(ClusterId(id), &["east"], 3, 1);
-    file.nodes[1].peer = address.to_owned();
     // With one core, everything that the node sends waits for the test's own thread, as it would
     // for a role's.
-    file.nodes[0].cores = Some(1);
-    host(&Arc::new(Cluster::new(file).unwrap()), index, None)
+    let cluster = cluster(|file| {
+        (file.id, file.nodes[0].cores, file.nodes[1].peer) =
+            (ClusterId(id), Some(1), address.into());
+    });
+    host(&cluster, index, None)
+}
+
+/// One region of three nodes, as `edit` leaves it.
+fn cluster(edit: impl FnOnce(&mut ClusterFile)) -> Arc<Cluster> {
+    let mut file = ClusterFile::example(ClusterId(1), &["east"], 3, 1);
+    edit(&mut file);
+    Arc::new(Cluster::new(file).unwrap())
 }
 
 fn host(cluster: &Arc<Cluster>, index: usize, keyring: Option<Arc<Keyring>>) -> Arc<Transport> {
     let threads = Executors::start(cluster, index, 1).unwrap();
-    let queues = QueueLimits {
-        inbox: 64 << 20,
-        sending: POOL,
-        receiving: POOL,
-        calls: 0,
-        clients: 0,
-        handshakes: 1_024,
-    };
+    let (inbox, handshakes) = (64 << 20, 1_024);
+    let queues =
+        QueueLimits { inbox, sending: POOL, receiving: POOL, calls: 0, clients: 0, handshakes };
     Transport::new(Arc::clone(cluster), index, keyring, threads, queues, &Metrics::default())
 }
 
@@ -85,6 +88,21 @@ async fn chatter(node: &Transport, from: Peer, to: Peer) {
         node.send(from, to, Message::Subscribe);
         sleep(connection::RECEIPT_INTERVAL / 10).await;
     }
+}
+
+impl Transport {
+    /// Its greeting to B's node.
+    fn hello(&self) -> Hello {
+        self.local.hello_to("east-2", Channel::default())
+    }
+}
+
+/// Connects, sends `opening`, and reads the hello that comes back.
+async fn greet(address: &str, opening: &[u8]) -> TcpStream {
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    stream.write_all(opening).await.unwrap();
+    Hello::read(&mut stream).await.expect("it is answered");
+    stream
 }
 
 /// A frame with one message.
@@ -225,19 +243,15 @@ async fn a_link_that_becomes_slow_loses_nothing() {
     assert!(receive(&b, sent.len()).await == sent);
 }
 
-/// A and B, each listening at its own address.
-async fn neighbours() -> [Arc<Transport>; 2] {
-    let mut file = ClusterFile::example(ClusterId(1), &["east"], 3, 1);
+/// A and B, and their listeners, which nothing serves yet.
+async fn neighbours() -> ([Arc<Transport>; 2], [TcpListener; 2]) {
     let listeners = [bind().await, bind().await];
-    for (node, (_, address)) in file.nodes.iter_mut().zip(&listeners) {
-        (node.peer, node.cores) = (address.clone(), Some(1));
-    }
-    let (cluster, mut indexes) = (Arc::new(Cluster::new(file).unwrap()), 0..);
-    listeners.map(|(listener, _)| {
-        let node = host(&cluster, indexes.next().unwrap(), None);
-        tokio::spawn(Arc::clone(&node).listen(listener));
-        node
-    })
+    let cluster = cluster(|file| {
+        for (node, (_, address)) in file.nodes.iter_mut().zip(&listeners) {
+            (node.peer, node.cores) = (address.clone(), Some(1));
+        }
+    });
+    ([0, 1].map(|index| host(&cluster, index, None)), listeners.map(|(listener, _)| listener))
 }
 
 async fn next_for(peer: Peer, node: &Transport) {
@@ -247,15 +261,13 @@ async fn next_for(peer: Peer, node: &Transport) {
 
 #[tokio::test]
 async fn a_node_shares_a_connection_only_with_the_process_that_it_dialled() {
-    let [a, b] = neighbours().await;
+    let ([a, b], [for_a, for_b]) = neighbours().await;
+    tokio::spawn(Arc::clone(&a).listen(for_a));
+    tokio::spawn(Arc::clone(&b).listen(for_b));
     let ask_as = async |process| {
-        let mut stream = TcpStream::connect(b.local.address(1)).await.unwrap();
-        let (hello, mut frame) =
-            (a.local.hello_to("east-2", Channel::default()), FrameBuilder::new());
-        frame.push(A, B, &Message::Subscribe);
-        let opening = [Hello { process, ..hello }.to_bytes(), frame.seal()].concat();
-        stream.write_all(&opening).await.unwrap();
-        Hello::read(&mut stream).await.unwrap();
+        let opening =
+            [Hello { process, ..a.hello() }.to_bytes(), frame_of(A, B, &Message::Subscribe)];
+        let stream = greet(b.local.address(1), &opening.concat()).await;
         next_for(B, &b).await;
         b.send(B, A, Message::Subscribe);
         stream
@@ -282,20 +294,14 @@ async fn a_node_shares_a_connection_only_with_the_process_that_it_dialled() {
 /// Otherwise a node that cannot dial would reach only some roles, and remain their leader.
 #[tokio::test]
 async fn a_node_that_answers_on_anothers_connection_still_needs_its_own() {
-    let ((for_a, a_address), (for_b, b_address)) = (bind().await, bind().await);
-    let mut file = ClusterFile::example(ClusterId(1), &["east"], 3, 1);
-    for (node, address) in file.nodes.iter_mut().zip([a_address, b_address]) {
-        (node.peer, node.cores) = (address, Some(1));
-    }
-    let cluster = Arc::new(Cluster::new(file).unwrap());
-    let [a, b] = [0, 1].map(|index| host(&cluster, index, None));
+    let ([a, b], [for_a, for_b]) = neighbours().await;
     tokio::spawn(Arc::clone(&b).listen(for_b));
     a.send(A, B, Message::Subscribe);
     next_for(B, &b).await;
 
     let greet_and_fall_silent = async {
         let (mut stream, _) = for_a.accept().await.unwrap();
-        stream.write_all(&a.local.hello_to("east-2", Channel::default()).to_bytes()).await.unwrap();
+        stream.write_all(&a.hello().to_bytes()).await.unwrap();
         next_for(A, &a).await;
         let _reset = stream.read_to_end(&mut Vec::new()).await;
     };
@@ -308,10 +314,8 @@ async fn a_node_that_answers_on_anothers_connection_still_needs_its_own() {
 #[tokio::test]
 async fn a_probe_is_answered_and_delivers_nothing() {
     let (b, address) = start_b().await;
-    let mut stream = TcpStream::connect(&address).await.unwrap();
-    let hello = node(0, 1, &address).local.hello_to("east-2", Channel::default());
-    stream.write_all(&[hello.to_bytes(), FrameBuilder::probe().seal()].concat()).await.unwrap();
-    Hello::read(&mut stream).await.unwrap();
+    let opening = [node(0, 1, &address).hello().to_bytes(), FrameBuilder::probe().seal()];
+    let mut stream = greet(&address, &opening.concat()).await;
     let mut received = vec![0; frame::RECEIPT_BYTES];
     timeout(LONG, stream.read_exact(&mut received)).await.unwrap().unwrap();
     assert_eq!((received, b.local.inboxes[&B].depth()), (FrameBuilder::new().seal(), 0));
@@ -322,10 +326,11 @@ async fn a_probe_is_answered_and_delivers_nothing() {
 async fn nodes_that_disagree_about_their_cores_still_talk() {
     for cores in [[None, None], [Some(1), Some(1)]] {
         let (b, address) = start_b().await;
-        let mut file = ClusterFile::example(ClusterId(1), &["east"], 3, 1);
-        file.nodes[1].peer = address;
-        [file.nodes[0].cores, file.nodes[1].cores] = cores;
-        host(&Arc::new(Cluster::new(file).unwrap()), 0, None).send(A, B, Message::Subscribe);
+        let cluster = cluster(|file| {
+            file.nodes[1].peer = address;
+            [file.nodes[0].cores, file.nodes[1].cores] = cores;
+        });
+        host(&cluster, 0, None).send(A, B, Message::Subscribe);
         next_for(B, &b).await;
     }
 }
@@ -334,13 +339,13 @@ async fn nodes_that_disagree_about_their_cores_still_talk() {
 async fn a_bad_handshake_or_frame_closes_only_its_own_connection() {
     let (b, address) = start_b().await;
     let a = node(0, 1, &address);
-    let hello = a.local.hello_to("east-2", Channel::default());
+    let hello = a.hello();
     let frame = |from, to| frame_of(from, to, &numbered(0, 100));
     let mut flipped = frame(A, B);
     flipped[50] ^= 1;
     let attacks = [
         [b"GET / HTTP/1.1\r\n\r\n".to_vec(), vec![]],
-        [node(0, 2, &address).local.hello_to("east-2", Channel::default()).to_bytes(), frame(A, B)],
+        [node(0, 2, &address).hello().to_bytes(), frame(A, B)],
         [a.local.hello_to("east-3", Channel::default()).to_bytes(), frame(A, B)],
         [Hello { from: "west-1".into(), ..hello.clone() }.to_bytes(), frame(A, B)],
         [hello.to_bytes(), frame(C, B)],
@@ -365,7 +370,7 @@ async fn a_peer_that_differs_in_any_format_is_told_our_versions_and_is_not_heard
     let a = node(0, 1, &address);
     let formats = [Format::Peer].into_iter().chain(Format::Peer.carries().iter().copied());
     for (at, format) in formats.enumerate() {
-        let mut hello = a.local.hello_to("east-2", Channel::default()).to_bytes();
+        let mut hello = a.hello().to_bytes();
         let (body, checksum) = hello[b"meridian".len() + 2..].split_last_chunk_mut().unwrap();
         body[at] += 1;
         *checksum = crc32c::crc32c(body).to_le_bytes();
@@ -373,9 +378,7 @@ async fn a_peer_that_differs_in_any_format_is_told_our_versions_and_is_not_heard
         let named = format!("version {} of the {} format", format.version() + 1, format.name());
         assert!(why.contains(&named), "{why}");
 
-        let mut stream = TcpStream::connect(&address).await.unwrap();
-        stream.write_all(&hello).await.unwrap();
-        Hello::read(&mut stream).await.expect("it is answered");
+        let mut stream = greet(&address, &hello).await;
         let _reset = stream.write_all(&frame_of(A, B, &numbered(0, 100))).await;
         assert!(timeout(LONG, stream.read_u8()).await.expect("it is closed").is_err());
     }
@@ -399,13 +402,10 @@ async fn all_links_together_are_bounded_and_each_still_takes_a_heartbeat() {
 #[tokio::test]
 async fn a_node_that_dials_too_often_loses_its_oldest_connections() {
     let (b, address) = start_b().await;
-    let hello = node(0, 1, &address).local.hello_to("east-2", Channel::default()).to_bytes();
+    let hello = node(0, 1, &address).hello().to_bytes();
     let mut streams = Vec::new();
     for _ in 0..=inbound::most_with_attempts(&b.local, 0) {
-        let mut stream = TcpStream::connect(&address).await.unwrap();
-        stream.write_all(&hello).await.unwrap();
-        Hello::read(&mut stream).await.unwrap();
-        streams.push(stream);
+        streams.push(greet(&address, &hello).await);
     }
     let _reset = timeout(LONG, streams[0].read_u8()).await.expect("the oldest is closed");
     streams[1].write_all(&frame_of(A, B, &Message::Subscribe)).await.unwrap();
@@ -445,11 +445,9 @@ proptest! {
 #[tokio::test]
 async fn in_a_secured_cluster_a_node_speaks_only_as_its_certificate_says() {
     let (listener, address) = bind().await;
-    let mut file = ClusterFile::example(ClusterId(1), &["east"], 3, 1);
-    file.nodes
-        .iter_mut()
-        .for_each(|node| (node.peer, node.api) = (address.clone(), address.clone()));
-    let (cluster, dir) = (Arc::new(Cluster::new(file).unwrap()), tempfile::tempdir().unwrap());
+    let place = |node: &mut NodeConfig| (node.peer, node.api) = (address.clone(), address.clone());
+    let cluster = cluster(|file| file.nodes.iter_mut().for_each(place));
+    let dir = tempfile::tempdir().unwrap();
     let secrets = Secrets::at(dir.path());
     Authority::create(&cluster, &secrets).unwrap();
     let keyring = |name| Keyring::open(secrets.clone(), cluster.id(), name).unwrap();
@@ -457,26 +455,12 @@ async fn in_a_secured_cluster_a_node_speaks_only_as_its_certificate_says() {
         (host(&cluster, 0, Some(keyring("east-1"))), host(&cluster, 1, Some(keyring("east-2"))));
     tokio::spawn(Arc::clone(&b).listen(listener));
 
-    let as_a = [
-        a.local.hello_to("east-2", Channel::default()).to_bytes(),
-        frame_of(A, B, &numbered(0, 100)),
-    ]
-    .concat();
+    let as_a = [a.hello().to_bytes(), frame_of(A, B, &numbered(0, 100))].concat();
     // C has a certificate, and poses as A from the start, or only once it is inside.
-    for (claim, certificate) in
-        [(0, None), (0, Some(keyring("east-3"))), (2, Some(keyring("east-3")))]
-    {
+    for (claim, has_certificate) in [(0, false), (0, true), (2, true)] {
         let mut socket = TcpStream::connect(&address).await.unwrap();
-        socket
-            .write_all(
-                &host(&cluster, claim, None)
-                    .local
-                    .hello_to("east-2", Channel::default())
-                    .to_bytes(),
-            )
-            .await
-            .unwrap();
-        let mut stream = match certificate {
+        socket.write_all(&host(&cluster, claim, None).hello().to_bytes()).await.unwrap();
+        let mut stream = match has_certificate.then(|| keyring("east-3")) {
             Some(keyring) => keyring.dial_node("east-2", socket).await.unwrap(),
             None => socket.into(),
         };
@@ -492,8 +476,8 @@ async fn in_a_secured_cluster_a_node_speaks_only_as_its_certificate_says() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn no_connection_uses_bbr() {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let (_listener, address) = bind().await;
+    let stream = TcpStream::connect(address).await.unwrap();
     // A kernel that refuses this would not have chosen it either.
     let _ = socket2::SockRef::from(&stream).set_tcp_congestion(b"bbr");
     socket::tune(&stream).unwrap();
