@@ -13,12 +13,12 @@ use meridian_client::{update, when};
 use meridian_model::api::{Ack, At, Call, CallRequest, IdempotencyKey, Reply};
 use meridian_model::query::{KeyFilter, Search};
 use meridian_model::{
-    Bookmark, Key, Outcome, Position, Read, RequestId, Selection, Transaction, Value, limits,
+    Bookmark, Key, Name, Outcome, Position, Read, RequestId, Selection, Transaction, Value, limits,
 };
 use tokio::time::{sleep, timeout};
 
-use crate::subjects::plain_write;
-use crate::wire::{ANSWERED, GatewayEndpoint, RawSession, ReadBehaviour, WireProtocol};
+use crate::subjects::changes;
+use crate::wire::{ANSWERED, GatewayEndpoint, Pace, RawSession, Wire};
 
 /// Promise 23.
 pub(crate) const MAX_LATENCY: Duration = Duration::from_secs(1);
@@ -74,7 +74,7 @@ pub(crate) struct Bystanders {
 }
 
 #[derive(Clone, Copy)]
-enum BystanderAction {
+enum Errand {
     Writes { note_bytes: usize },
     Transacts,
     Arrives,
@@ -87,17 +87,11 @@ impl Bystanders {
         generation: usize,
         note_bytes: usize,
     ) -> Result<Self> {
-        let actions = [
-            BystanderAction::Writes { note_bytes },
-            BystanderAction::Transacts,
-            BystanderAction::Arrives,
-        ];
+        let actions = [Errand::Writes { note_bytes }, Errand::Transacts, Errand::Arrives];
         let all: Vec<_> =
             gateways.iter().flat_map(|to| actions.map(|it| (to.clone(), it))).collect();
-        let record = Arc::new(BystanderRecord {
-            rounds: vec![None; all.len()].into(),
-            ..BystanderRecord::default()
-        });
+        let rounds = vec![None; all.len()].into();
+        let record = Arc::new(BystanderRecord { rounds, ..BystanderRecord::default() });
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let shared = Arc::clone(&record);
         let thread = std::thread::spawn(move || {
@@ -135,15 +129,13 @@ impl<'a> Bystander<'a> {
         Self { name, entity, to, record, session: None, bookmark: None, sequence: 0, sent_at }
     }
 
-    async fn work(mut self, number: usize, action: BystanderAction) -> Result<(), BystanderError> {
+    async fn work(mut self, number: usize, action: Errand) -> Result<(), BystanderError> {
         for round in (0..).take_while(|_| !self.record.is_stopping.load(Relaxed)) {
             let began = Instant::now();
             let done = match action {
-                BystanderAction::Writes { note_bytes } => {
-                    self.write_and_find(round, note_bytes).await
-                }
-                BystanderAction::Transacts => self.count(round).await,
-                BystanderAction::Arrives => self.arrive(round).await,
+                Errand::Writes { note_bytes } => self.write_and_find(round, note_bytes).await,
+                Errand::Transacts => self.count(round).await,
+                Errand::Arrives => self.arrive(round).await,
             };
             let who = || format!("a bystander at {}", self.to.name);
             done.with_context(who)
@@ -158,9 +150,9 @@ impl<'a> Bystander<'a> {
     async fn write_and_find(&mut self, round: i64, note_bytes: usize) -> Result<()> {
         let (entity, word) = (self.entity.clone(), format!("{}r{round}", self.name));
         let note = Value::from(word.repeat(note_bytes / word.len()));
-        let changes =
+        let values =
             [("description".into(), Some((&*word).into())), ("note".into(), Some(note.clone()))];
-        let position = self.write(plain_write(entity.clone(), &changes)).await?;
+        let position = self.write(&values).await?;
 
         let (_, found) = self.read("note").await?;
         ensure!(found == Some(note), "its read missed its write at {position}");
@@ -194,29 +186,19 @@ impl<'a> Bystander<'a> {
         ensure!(found == expected, "its counter was {found:?} after {round} increments");
         let (entity, next) = (self.entity.clone(), Value::Integer(round + 1));
         let overtaken_at = match round % 4 {
-            3 => Some(
-                self.write(plain_write(entity.clone(), &[("count".into(), Some(next.clone()))]))
-                    .await?,
-            ),
+            3 => Some(self.write(&[("count".into(), Some(next.clone()))]).await?),
             _ => None,
         };
+        let attributes = Selection::only(["count"]);
+        let unlocked = (round % 2 == 1).then(|| when(&*entity, "lock").is_absent());
         let transaction = Transaction {
-            reads: vec![Read {
-                entity: entity.clone(),
-                attributes: Selection::only(["count"]),
-                position,
-            }],
-            conditions: Vec::from_iter(
-                (round % 2 == 1).then(|| when(&*entity, "lock").is_absent()),
-            ),
+            reads: vec![Read { entity: entity.clone(), attributes, position }],
+            conditions: Vec::from_iter(unlocked),
             writes: vec![update(entity).set("count", next).into()],
             ..Transaction::default()
         };
-        let idempotency_key = self.idempotency_key();
-        match (
-            self.call("transaction", Call::Transact { idempotency_key, transaction }).await?,
-            overtaken_at,
-        ) {
+        let call = Call::Transact { idempotency_key: self.idempotency_key(), transaction };
+        match (self.call("transaction", call).await?, overtaken_at) {
             (Reply::Transact(Outcome::Committed { .. }), None) => Ok(()),
             (Reply::Transact(Outcome::Rejected { conflicts, .. }), Some(at))
                 if conflicts.iter().map(|conflict| conflict.overtaken_at).eq([at]) =>
@@ -232,33 +214,27 @@ impl<'a> Bystander<'a> {
         let (round, entity) = (round as usize, self.entity.clone());
         let id = RequestId { client: format!("{}r{round}", self.name).into(), sequence: 1 };
         let idempotency_key = (round % 3 != 0).then_some(IdempotencyKey::new(id, 0));
-        let call = if (round / WireProtocol::ALL.len()).is_multiple_of(2) {
-            Call::Write {
-                idempotency_key,
-                entity,
-                changes: [("a", None)].into_iter().collect(),
-                ack: Ack::Global,
-            }
+        let call = if (round / Wire::ALL.len()).is_multiple_of(2) {
+            let changes = changes(&[("a".into(), None)]);
+            Call::Write { idempotency_key, entity, changes, ack: Ack::Global }
         } else {
             let writes = vec![update(entity).set("a", 1).into()];
-            Call::Transact {
-                idempotency_key,
-                transaction: Transaction { writes, ..Transaction::default() },
-            }
+            let transaction = Transaction { writes, ..Transaction::default() };
+            Call::Transact { idempotency_key, transaction }
         };
-        let (protocol, to) = (WireProtocol::ALL[round % WireProtocol::ALL.len()], self.to.clone());
+        let (protocol, to) = (Wire::ALL[round % Wire::ALL.len()], self.to.clone());
         let encoded = protocol.encode(&[self.request(call)])?;
         let what = format!("first call, as {protocol:?},");
         self.sent_at = Instant::now();
-        let outcomes = self.record.timed(&what, encoded.send(&to, ReadBehaviour::Prompt)).await?;
+        let outcomes = self.record.timed(&what, encoded.send(&to, Pace::Prompt)).await?;
         ensure!(outcomes == [ANSWERED], "its {what} was {}", outcomes[0]);
         Ok(())
     }
 
-    async fn write(&mut self, mut call: Call) -> Result<Position> {
-        if let Call::Write { idempotency_key, .. } = &mut call {
-            *idempotency_key = self.idempotency_key();
-        }
+    async fn write(&mut self, values: &[(Name, Option<Value>)]) -> Result<Position> {
+        let (idempotency_key, entity) = (self.idempotency_key(), self.entity.clone());
+        let call =
+            Call::Write { idempotency_key, entity, changes: changes(values), ack: Ack::Global };
         match self.call("write", call).await? {
             Reply::Write { position: Some(position) } => Ok(position),
             reply => bail!("its write got {reply:?}"),

@@ -18,13 +18,10 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::bystander::BystanderRecord;
-use crate::kinds::{ClientBehaviour, RequestContext, RequestPlan};
+use crate::kinds::{Behaviour, Plan, RequestContext};
 use crate::monitor::ProcessMonitor;
-use crate::subjects::TargetEntity;
-use crate::wire::{
-    ANSWERED, EncodedRequests, GatewayEndpoint, HUNG_UP, ReadBehaviour, RequestOutcome,
-    WireProtocol,
-};
+use crate::subjects::Subject;
+use crate::wire::{ANSWERED, GatewayEndpoint, HUNG_UP, Pace, RequestOutcome, Wire, WireRequests};
 
 const DISK_BYTES_PER_S: f64 = 500e6;
 /// With more in progress than this, a connection carries several if its wire protocol can.
@@ -71,29 +68,28 @@ pub(crate) struct RequestSender {
 /// What the connections of one plan share.
 struct RequestFlood {
     sender: RequestSender,
-    plan: Arc<RequestPlan>,
+    plan: Arc<Plan>,
     /// How long it goes on. That is also its calls' timeout, so that none long outlasts it.
     lasts: Duration,
     most_disk_bytes: u64,
     /// Made once, if the plan's requests are alike.
-    alike: Option<EncodedRequests>,
+    alike: Option<WireRequests>,
     made: AtomicUsize,
 }
 
 impl RequestSender {
     /// A write that is `invalid` has met a limit on the size of an entity, which is no failure.
-    pub(crate) async fn grow(&self, subject: TargetEntity) -> Result<OutcomeCounts> {
+    pub(crate) async fn grow(&self, subject: Subject) -> Result<OutcomeCounts> {
         let timeout = limits::DEFAULT_TIMEOUT;
         let request = |nth| CallRequest { call: subject.write(nth), bookmark: None, timeout };
-        let (mut counts, session) = (OutcomeCounts::default(), WireProtocol::Session);
+        let (mut counts, session) = (OutcomeCounts::default(), Wire::Session);
         let writes = Vec::from_iter((0..subject.writes()).map(request));
         let bytes = session.encode(&[request(0)])?.bytes();
         for writes in writes.chunks((GROWTH_BYTES / bytes).clamp(1, session.depth())) {
             let mut left = writes.to_vec();
             for attempt in 1.. {
                 let encoded = session.encode(&left)?;
-                let outcomes =
-                    send(&encoded, &self.gateways[0], ReadBehaviour::Prompt, timeout).await?;
+                let outcomes = send(&encoded, &self.gateways[0], Pace::Prompt, timeout).await?;
                 let mut is_over = outcomes.iter().map(|it| [ANSWERED, "invalid"].contains(it));
                 left.retain(|_| is_over.next() == Some(false));
                 counts.extend(outcomes);
@@ -108,12 +104,12 @@ impl RequestSender {
     }
 
     /// A request by itself may be refused, but must not be left in doubt.
-    pub(crate) async fn send_one(&self, plan: &RequestPlan) -> Result<OutcomeCounts> {
-        let is_prompt = plan.behaviour == ClientBehaviour::Prompt;
+    pub(crate) async fn send_one(&self, plan: &Plan) -> Result<OutcomeCounts> {
+        let is_prompt = plan.behaviour == Behaviour::Prompt;
         let timeout = if is_prompt { limits::DEFAULT_TIMEOUT } else { LONE_DELAY };
         let (encoded, mut counts) = (self.encode(plan, 0..1, timeout)?, OutcomeCounts::default());
-        let read_behaviour = read_behaviour(plan, Instant::now() + timeout);
-        let outcomes = send(&encoded, self.gateway(plan, 0), read_behaviour, timeout).await?;
+        let pace = pace(plan, Instant::now() + timeout);
+        let outcomes = send(&encoded, self.gateway(plan, 0), pace, timeout).await?;
         if ["unknown", "forbidden", "unauthenticated", HUNG_UP].contains(&outcomes[0]) {
             bail!("the request was {}", outcomes[0]);
         }
@@ -124,10 +120,10 @@ impl RequestSender {
     /// All the plans at once.
     pub(crate) async fn send_many(
         &self,
-        plans: &[Arc<RequestPlan>],
+        plans: &[Arc<Plan>],
         seconds: f64,
     ) -> Result<OutcomeCounts> {
-        let connections = |plan: &RequestPlan| plan.in_flight / depth(plan);
+        let connections = |plan: &Plan| plan.in_flight / depth(plan);
         let start = Arc::new(Barrier::new(plans.iter().map(|plan| connections(plan)).sum()));
         let (mut callers, lasts) = (JoinSet::new(), Duration::from_secs_f64(seconds));
         let most_disk_bytes = self.monitor.disk_bytes() + (DISK_BYTES_PER_S * seconds) as u64;
@@ -153,17 +149,17 @@ impl RequestSender {
         Ok(counts)
     }
 
-    fn gateway(&self, plan: &RequestPlan, nth: usize) -> &GatewayEndpoint {
+    fn gateway(&self, plan: &Plan, nth: usize) -> &GatewayEndpoint {
         let all = if plan.is_for_admin { &self.as_admin } else { &self.gateways };
         &all[(plan.first_gateway + nth % plan.gateways) % all.len()]
     }
 
     fn encode(
         &self,
-        plan: &RequestPlan,
+        plan: &Plan,
         numbers: Range<usize>,
         timeout: Duration,
-    ) -> Result<EncodedRequests> {
+    ) -> Result<WireRequests> {
         if let Some(page) = plan.page {
             return Ok(plan.protocol.get(page, numbers.len()));
         }
@@ -181,10 +177,9 @@ impl RequestFlood {
         let first = self.next_requests();
         start.wait().await;
         let (mut requests, mut all, end) = (first?, Vec::new(), Instant::now() + self.lasts);
-        let (to, read_behaviour) =
-            (self.sender.gateway(&self.plan, nth), read_behaviour(&self.plan, end));
+        let (to, pace) = (self.sender.gateway(&self.plan, nth), pace(&self.plan, end));
         loop {
-            let outcomes = send(&requests, to, read_behaviour, self.lasts).await?;
+            let outcomes = send(&requests, to, pace, self.lasts).await?;
             let is_refused = outcomes.iter().all(|outcome| ["refused", HUNG_UP].contains(outcome));
             all.extend(outcomes);
             if Instant::now() >= end || self.sender.monitor.disk_bytes() > self.most_disk_bytes {
@@ -197,7 +192,7 @@ impl RequestFlood {
         }
     }
 
-    fn next_requests(&self) -> Result<EncodedRequests> {
+    fn next_requests(&self) -> Result<WireRequests> {
         let depth = depth(&self.plan);
         let first = self.made.fetch_add(depth, Relaxed);
         let make = || self.sender.encode(&self.plan, first..first + depth, self.lasts);
@@ -206,28 +201,26 @@ impl RequestFlood {
 }
 
 /// How many requests each connection has in progress.
-fn depth(plan: &RequestPlan) -> usize {
+fn depth(plan: &Plan) -> usize {
     plan.in_flight.div_ceil(CONNECTIONS).min(plan.protocol.depth())
 }
 
-fn read_behaviour(plan: &RequestPlan, until: Instant) -> ReadBehaviour {
+fn pace(plan: &Plan, until: Instant) -> Pace {
     match plan.behaviour {
-        ClientBehaviour::Prompt
-        | ClientBehaviour::WaitsAtStore
-        | ClientBehaviour::WaitsAtGateway => ReadBehaviour::Prompt,
-        ClientBehaviour::NeverReads => ReadBehaviour::NeverReads(until),
-        ClientBehaviour::NeverFinishes => ReadBehaviour::NeverFinishes(until),
+        Behaviour::NeverReads => Pace::NeverReads(until),
+        Behaviour::NeverFinishes => Pace::NeverFinishes(until),
+        _ => Pace::Prompt,
     }
 }
 
 /// A gateway may hang up on a caller, but may not leave one waiting long past its `timeout`.
 async fn send(
-    requests: &EncodedRequests,
+    requests: &WireRequests,
     to: &GatewayEndpoint,
-    read_behaviour: ReadBehaviour,
+    pace: Pace,
     limit: Duration,
 ) -> Result<Vec<RequestOutcome>> {
-    let Ok(outcomes) = timeout(limit + GRACE, requests.send(to, read_behaviour)).await else {
+    let Ok(outcomes) = timeout(limit + GRACE, requests.send(to, pace)).await else {
         bail!("{} had given no answer {GRACE:?} after a call's timeout", to.name);
     };
     Ok(outcomes.unwrap_or_else(|_| vec![HUNG_UP; requests.requests]))

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use meridian_model::api::{Ack, Call};
-use meridian_model::{Key, Name, Value, limits};
+use meridian_model::{Changes, Key, Name, Value, limits};
 
 use crate::rng::{Filling, key, name};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum TargetEntity {
+pub(crate) enum Subject {
     /// An entity with a long key and this many attributes.
     Wide(usize),
     /// One from which this many attributes, all different, have been removed.
@@ -28,23 +28,19 @@ pub(crate) enum TargetEntity {
 }
 
 /// A thousand of the first just fit one answer.
-pub(crate) const WIDE: [TargetEntity; 4] = [
-    TargetEntity::Wide(512),
-    TargetEntity::Wide(8_192),
-    TargetEntity::Wide(131_072),
-    TargetEntity::Emptied(131_072),
-];
+pub(crate) const WIDE: [Subject; 4] =
+    [Subject::Wide(512), Subject::Wide(8_192), Subject::Wide(131_072), Subject::Emptied(131_072)];
 pub(crate) const LARGE: usize = limits::ANSWER_BYTES / limits::VALUE_BYTES - 1;
 pub(crate) const SOURCE_BYTES: [usize; 4] = [1, 1_500, 60_000, 1_000_000];
-/// The attribute of [`TargetEntity::Many`] that holds a key.
+/// The attribute of [`Subject::Many`] that holds a key.
 pub(crate) const POINTER: &str = "next";
-/// In the description of each of [`TargetEntity::Many`], with as many more as a search may name.
+/// In the description of each of [`Subject::Many`], with as many more as a search may name.
 pub(crate) const COMMON_WORD: &str = "common";
 /// Longer than a key-value store keeps its old versions.
 pub(crate) const AGE: Duration = Duration::from_secs(330);
 const HOT_WRITES: usize = 1_500;
 
-impl TargetEntity {
+impl Subject {
     /// Of its `nth` entity, counting round if it has fewer.
     pub(crate) fn key(self, nth: usize) -> Key {
         match self {
@@ -97,7 +93,10 @@ pub(crate) fn common_words(count: usize) -> String {
     (0..count).map(|nth| format!("{COMMON_WORD}{nth} ")).collect()
 }
 
-pub(crate) fn plain_write(entity: Key, changes: &[(Name, Option<Value>)]) -> Call {
-    let changes = changes.iter().map(|(name, value)| (name, value.as_ref().map(Value::as_ref)));
-    Call::Write { idempotency_key: None, entity, changes: changes.collect(), ack: Ack::Global }
+pub(crate) fn changes(values: &[(Name, Option<Value>)]) -> Changes {
+    values.iter().map(|(name, value)| (name, value.as_ref().map(Value::as_ref))).collect()
+}
+
+pub(crate) fn plain_write(entity: Key, values: &[(Name, Option<Value>)]) -> Call {
+    Call::Write { idempotency_key: None, entity, changes: changes(values), ack: Ack::Global }
 }

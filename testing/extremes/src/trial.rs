@@ -29,9 +29,9 @@ use tokio::time::{sleep, timeout};
 use crate::Security;
 use crate::bystander::{self, Bystanders};
 use crate::flood::{OutcomeCounts, RequestSender};
-use crate::kinds::{self, RequestKind, RequestPlan};
+use crate::kinds::{self, Plan, RequestKind};
 use crate::monitor::ProcessMonitor;
-use crate::subjects::{AGE, TargetEntity};
+use crate::subjects::{AGE, Subject};
 use crate::wire::GatewayEndpoint;
 
 const GAIN_BYTES: u64 = 256 << 20;
@@ -110,9 +110,9 @@ impl Trial {
         let drawn = self.kinds.iter().map(|kind| {
             (kind.name, kind.plans(self.seed).into_iter().map(Arc::new).collect::<Vec<_>>())
         });
-        let drawn: Vec<(_, Vec<Arc<RequestPlan>>)> = drawn.collect();
+        let drawn: Vec<(_, Vec<Arc<Plan>>)> = drawn.collect();
         let local = self.start(dir).await?;
-        let monitored = MonitoredCluster::start(&local, dir, self, 0).await?;
+        let monitored = Monitored::start(&local, dir, self, 0).await?;
         let mut sender = RequestSender {
             cluster: local.cluster().id(),
             gateways: gateways(&local, token(&local, "extreme", kinds::prefixes())?),
@@ -126,26 +126,22 @@ impl Trial {
         for (kind, plans) in &drawn {
             let subjects = plans.iter().flat_map(|plan| &plan.subjects);
             for subject in subjects.filter(|subject| grown.insert(**subject)) {
-                *step = TrialStep {
-                    name: format!("growing {subject:?}"),
-                    kind: Some(kind),
-                    requests: Vec::new(),
-                };
+                *step = TrialStep::of(format!("growing {subject:?}"), kind, &[]);
                 monitored.step(step, None, sender.grow(*subject)).await?;
             }
         }
         sender.grown = sender.bystanders.head();
-        let rest = if grown.contains(&TargetEntity::Aged) { AGE } else { STALE_AFTER };
+        let rest = if grown.contains(&Subject::Aged) { AGE } else { STALE_AFTER };
         monitored.during(sleep(rest).map(Ok)).await?;
 
         for (kind, plans) in &drawn {
             for plan in plans {
-                *step = TrialStep::of(kind, "alone", std::slice::from_ref(plan));
+                *step = TrialStep::of(format!("{kind}, alone"), kind, std::slice::from_ref(plan));
                 monitored.step(step, Some(GAIN_BYTES), sender.send_one(plan)).await?;
             }
         }
         for (kind, plans) in &drawn {
-            *step = TrialStep::of(kind, "in a flood", plans);
+            *step = TrialStep::of(format!("{kind}, in a flood"), kind, plans);
             monitored.step(step, None, sender.send_many(plans, self.seconds)).await?;
         }
         *step = TrialStep { name: "the restart".into(), ..TrialStep::default() };
@@ -167,7 +163,7 @@ impl Trial {
         &self,
         local: &LocalCluster,
         dir: &Path,
-        monitored: MonitoredCluster<'_>,
+        monitored: Monitored<'_>,
     ) -> Result<()> {
         let (before, began) = (monitored.monitor.memory(), Instant::now());
         drop(monitored);
@@ -177,35 +173,31 @@ impl Trial {
         let recovery = timeout(RECOVERY, recover(local));
         let recovered = recovery.map(|it| it.context("it was not healthy and verified in time")?);
         guarded(|| check_nodes(local, &monitor, budget), recovered).await?;
-        let monitored = MonitoredCluster::start(local, dir, self, 1).await?;
+        let monitored = Monitored::start(local, dir, self, 1).await?;
         let (gain, node) = monitored.largest_gain(&before);
         let largest = monitored.monitor.peaks().into_iter().max().unwrap_or_default() >> 20;
         ensure!(gain <= GAIN_BYTES, "{node} came back {} MiB larger", gain >> 20);
-        println!(
-            "{:<34} healthy after {:.1?}; largest node {largest} MiB",
-            "the restart",
-            began.elapsed()
-        );
+        let (name, took) = ("the restart", began.elapsed());
+        println!("{name:<34} healthy after {took:.1?}; largest node {largest} MiB");
         Ok(())
     }
 }
 
 impl TrialStep {
-    fn of(kind: &'static str, how: &str, plans: &[Arc<RequestPlan>]) -> Self {
-        let requests = plans.iter().map(ToString::to_string).collect();
-        Self { name: format!("{kind}, {how}"), kind: Some(kind), requests }
+    fn of(name: String, kind: &'static str, plans: &[Arc<Plan>]) -> Self {
+        Self { name, kind: Some(kind), requests: plans.iter().map(ToString::to_string).collect() }
     }
 }
 
 /// A running cluster, with its bystanders.
-struct MonitoredCluster<'a> {
+struct Monitored<'a> {
     local: &'a LocalCluster,
     monitor: Arc<ProcessMonitor>,
     budget: u64,
     bystanders: Bystanders,
 }
 
-impl<'a> MonitoredCluster<'a> {
+impl<'a> Monitored<'a> {
     async fn start(
         local: &'a LocalCluster,
         dir: &Path,

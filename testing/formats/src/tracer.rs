@@ -15,6 +15,8 @@ use serde::de::{
     MapAccess, SeqAccess, VariantAccess, Visitor,
 };
 
+type Result<T, E = Error> = std::result::Result<T, E>;
+
 /// The named types that have been met so far.
 #[derive(Default)]
 pub(crate) struct TracedSchema {
@@ -86,7 +88,7 @@ impl fmt::Display for TracedSchema {
 }
 
 impl Tracer<'_> {
-    fn decode<S: DeserializeSeed<'static>>(&mut self, seed: S) -> Result<S::Value, Error> {
+    fn decode<S: DeserializeSeed<'static>>(&mut self, seed: S) -> Result<S::Value> {
         self.schema.paths.insert(type_name::<S::Value>());
         seed.deserialize(self)
     }
@@ -99,8 +101,8 @@ impl Tracer<'_> {
     /// Decodes a value, and gives the shapes of its parts.
     fn parts<T>(
         &mut self,
-        decode: impl FnOnce(&mut Self) -> Result<T, Error>,
-    ) -> Result<(T, Vec<String>), Error> {
+        decode: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<(T, Vec<String>)> {
         let start = self.shapes.len();
         Ok((decode(self)?, self.shapes.split_off(start)))
     }
@@ -109,8 +111,8 @@ impl Tracer<'_> {
     fn unnamed<T>(
         &mut self,
         (open, close): (&str, &str),
-        decode: impl FnOnce(&mut Self) -> Result<T, Error>,
-    ) -> Result<T, Error> {
+        decode: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
         let (value, parts) = self.parts(decode)?;
         self.shapes.push(format!("{open}{}{close}", parts.join(", ")));
         Ok(value)
@@ -120,8 +122,8 @@ impl Tracer<'_> {
     fn named<T>(
         &mut self,
         (name, line): (&'static str, u32),
-        decode: impl FnOnce(&mut Self) -> Result<T, Error>,
-    ) -> Result<T, Error> {
+        decode: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
         let (path, types) = (type_name::<T>(), &mut self.schema.types);
         let unique_name = match types.values().filter(|it| it.name == name).count() {
             0 => name.into(),
@@ -140,15 +142,11 @@ impl Tracer<'_> {
         Ok(value)
     }
 
-    fn tuple<V: Visitor<'static>>(&mut self, length: usize, visitor: V) -> Result<V::Value, Error> {
-        self.unnamed(("(", ")"), |walk| visitor.visit_seq(Elements(walk, length)))
+    fn tuple<V: Visitor<'static>>(&mut self, len: usize, visitor: V) -> Result<V::Value> {
+        self.unnamed(("(", ")"), |walk| visitor.visit_seq(Elements(walk, len)))
     }
 
-    fn fields<V: Visitor<'static>>(
-        &mut self,
-        names: &[&str],
-        visitor: V,
-    ) -> Result<V::Value, Error> {
+    fn fields<V: Visitor<'static>>(&mut self, names: &[&str], visitor: V) -> Result<V::Value> {
         let (value, parts) = self.parts(|walk| visitor.visit_seq(Elements(walk, names.len())))?;
         let fields = names.iter().zip(parts).map(|(name, shape)| format!("{name}: {shape}"));
         self.shapes.push(format!(" {{ {} }}", Vec::from_iter(fields).join(", ")));
@@ -179,7 +177,7 @@ impl Tracer<'_> {
 
 macro_rules! made_up {
     ($($method:ident $shape:literal => $visit:ident $value:expr;)*) => {$(
-        fn $method<V: Visitor<'static>>(self, visitor: V) -> Result<V::Value, Error> {
+        fn $method<V: Visitor<'static>>(self, visitor: V) -> Result<V::Value> {
             visitor.$visit($value(self.make_up($shape)))
         }
     )*};
@@ -213,11 +211,11 @@ impl Deserializer<'static> for &mut Tracer<'_> {
         deserialize_byte_buf "bytes" => visit_borrowed_bytes |_| &[];
     }
 
-    fn deserialize_unit<V: Visitor<'static>>(self, visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_unit<V: Visitor<'static>>(self, visitor: V) -> Result<V::Value> {
         self.unnamed(("(", ")"), |_| visitor.visit_unit())
     }
 
-    fn deserialize_option<V: Visitor<'static>>(self, visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_option<V: Visitor<'static>>(self, visitor: V) -> Result<V::Value> {
         self.unnamed(("Option<", ">"), |walk| match walk.is_recursing() {
             true => visitor.visit_none(),
             false => {
@@ -227,29 +225,25 @@ impl Deserializer<'static> for &mut Tracer<'_> {
         })
     }
 
-    fn deserialize_seq<V: Visitor<'static>>(self, visitor: V) -> Result<V::Value, Error> {
-        let length = usize::from(!self.is_recursing());
-        self.unnamed(("[", "]"), |walk| visitor.visit_seq(Elements(walk, length)))
+    fn deserialize_seq<V: Visitor<'static>>(self, visitor: V) -> Result<V::Value> {
+        let len = usize::from(!self.is_recursing());
+        self.unnamed(("[", "]"), |walk| visitor.visit_seq(Elements(walk, len)))
     }
 
-    fn deserialize_map<V: Visitor<'static>>(self, visitor: V) -> Result<V::Value, Error> {
-        let length = usize::from(!self.is_recursing());
-        self.unnamed(("[(", ")]"), |walk| visitor.visit_map(Elements(walk, length)))
+    fn deserialize_map<V: Visitor<'static>>(self, visitor: V) -> Result<V::Value> {
+        let len = usize::from(!self.is_recursing());
+        self.unnamed(("[(", ")]"), |walk| visitor.visit_map(Elements(walk, len)))
     }
 
-    fn deserialize_tuple<V: Visitor<'static>>(
-        self,
-        length: usize,
-        visitor: V,
-    ) -> Result<V::Value, Error> {
-        self.tuple(length, visitor)
+    fn deserialize_tuple<V: Visitor<'static>>(self, len: usize, visitor: V) -> Result<V::Value> {
+        self.tuple(len, visitor)
     }
 
     fn deserialize_unit_struct<V: Visitor<'static>>(
         self,
         name: &'static str,
         visitor: V,
-    ) -> Result<V::Value, Error> {
+    ) -> Result<V::Value> {
         self.named((name, 0), |_| visitor.visit_unit())
     }
 
@@ -257,17 +251,17 @@ impl Deserializer<'static> for &mut Tracer<'_> {
         self,
         name: &'static str,
         visitor: V,
-    ) -> Result<V::Value, Error> {
+    ) -> Result<V::Value> {
         self.named((name, 0), |walk| walk.tuple(1, visitor))
     }
 
     fn deserialize_tuple_struct<V: Visitor<'static>>(
         self,
         name: &'static str,
-        length: usize,
+        len: usize,
         visitor: V,
-    ) -> Result<V::Value, Error> {
-        self.named((name, 0), |walk| walk.tuple(length, visitor))
+    ) -> Result<V::Value> {
+        self.named((name, 0), |walk| walk.tuple(len, visitor))
     }
 
     fn deserialize_struct<V: Visitor<'static>>(
@@ -275,7 +269,7 @@ impl Deserializer<'static> for &mut Tracer<'_> {
         name: &'static str,
         fields: &'static [&'static str],
         visitor: V,
-    ) -> Result<V::Value, Error> {
+    ) -> Result<V::Value> {
         self.named((name, 0), |walk| walk.fields(fields, visitor))
     }
 
@@ -284,7 +278,7 @@ impl Deserializer<'static> for &mut Tracer<'_> {
         name: &'static str,
         variants: &'static [&'static str],
         visitor: V,
-    ) -> Result<V::Value, Error> {
+    ) -> Result<V::Value> {
         let choice = self.choose::<V::Value>(name, variants);
         self.named((name, choice), |walk| {
             walk.shapes.push(format!("::{}", variants[choice as usize]));
@@ -294,7 +288,7 @@ impl Deserializer<'static> for &mut Tracer<'_> {
         })
     }
 
-    fn deserialize_any<V: Visitor<'static>>(self, _: V) -> Result<V::Value, Error> {
+    fn deserialize_any<V: Visitor<'static>>(self, _: V) -> Result<V::Value> {
         Err(Error::custom("the encoding does not describe itself"))
     }
 
@@ -314,7 +308,7 @@ impl SeqAccess<'static> for Elements<'_, '_> {
     fn next_element_seed<S: DeserializeSeed<'static>>(
         &mut self,
         seed: S,
-    ) -> Result<Option<S::Value>, Error> {
+    ) -> Result<Option<S::Value>> {
         let Some(left) = self.1.checked_sub(1) else { return Ok(None) };
         self.1 = left;
         self.0.decode(seed).map(Some)
@@ -324,14 +318,11 @@ impl SeqAccess<'static> for Elements<'_, '_> {
 impl MapAccess<'static> for Elements<'_, '_> {
     type Error = Error;
 
-    fn next_key_seed<S: DeserializeSeed<'static>>(
-        &mut self,
-        seed: S,
-    ) -> Result<Option<S::Value>, Error> {
+    fn next_key_seed<S: DeserializeSeed<'static>>(&mut self, seed: S) -> Result<Option<S::Value>> {
         self.next_element_seed(seed)
     }
 
-    fn next_value_seed<S: DeserializeSeed<'static>>(&mut self, seed: S) -> Result<S::Value, Error> {
+    fn next_value_seed<S: DeserializeSeed<'static>>(&mut self, seed: S) -> Result<S::Value> {
         self.0.decode(seed)
     }
 }
@@ -342,7 +333,7 @@ impl EnumAccess<'static> for TracedVariant<'_, '_> {
     type Error = Error;
     type Variant = Self;
 
-    fn variant_seed<S: DeserializeSeed<'static>>(self, seed: S) -> Result<(S::Value, Self), Error> {
+    fn variant_seed<S: DeserializeSeed<'static>>(self, seed: S) -> Result<(S::Value, Self)> {
         Ok((seed.deserialize(self.1.into_deserializer())?, self))
     }
 }
@@ -350,27 +341,23 @@ impl EnumAccess<'static> for TracedVariant<'_, '_> {
 impl VariantAccess<'static> for TracedVariant<'_, '_> {
     type Error = Error;
 
-    fn unit_variant(self) -> Result<(), Error> {
+    fn unit_variant(self) -> Result<()> {
         Ok(())
     }
 
-    fn newtype_variant_seed<S: DeserializeSeed<'static>>(self, seed: S) -> Result<S::Value, Error> {
+    fn newtype_variant_seed<S: DeserializeSeed<'static>>(self, seed: S) -> Result<S::Value> {
         self.0.unnamed(("(", ")"), |walk| walk.decode(seed))
     }
 
-    fn tuple_variant<V: Visitor<'static>>(
-        self,
-        length: usize,
-        visitor: V,
-    ) -> Result<V::Value, Error> {
-        self.0.tuple(length, visitor)
+    fn tuple_variant<V: Visitor<'static>>(self, len: usize, visitor: V) -> Result<V::Value> {
+        self.0.tuple(len, visitor)
     }
 
     fn struct_variant<V: Visitor<'static>>(
         self,
         fields: &'static [&'static str],
         visitor: V,
-    ) -> Result<V::Value, Error> {
+    ) -> Result<V::Value> {
         self.0.fields(fields, visitor)
     }
 }

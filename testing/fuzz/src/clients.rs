@@ -7,7 +7,7 @@ use meridian_model::api::{Call, CallRequest, CallResponse, PageToken, Reply};
 use meridian_model::{Bookmark, Format, codec};
 use prost::Message;
 
-use crate::recording::{CALLS, GATEWAY, RecordedEvent, recording};
+use crate::recording::{CALLS, GATEWAY, Stimulus, recording};
 use crate::{FuzzTarget, seal};
 
 pub(crate) const JSON: FuzzTarget = FuzzTarget {
@@ -86,7 +86,7 @@ pub(crate) const TOKEN: FuzzTarget = FuzzTarget {
             if let Call::Search { page, .. } | Call::History { page, .. } = &mut request.call {
                 *page = bookmark.is_none().then(|| PageToken(text(Format::PageToken)));
             }
-            RecordedEvent::Call(CallRequest { bookmark: bookmark.clone(), ..request })
+            Stimulus::Call(CallRequest { bookmark: bookmark.clone(), ..request })
         };
         replay(recording().requests.iter().cloned().map(forge).collect());
         bookmark.is_some()
@@ -101,13 +101,13 @@ fn encode_response(response: CallResponse) -> Vec<u8> {
 }
 
 fn call(request: CallRequest) {
-    replay(vec![RecordedEvent::Call(request)]);
+    replay(vec![Stimulus::Call(request)]);
 }
 
 /// The calls take the place of the first that was recorded, and so are given its answers.
-fn replay(calls: Vec<RecordedEvent>) {
+fn replay(calls: Vec<Stimulus>) {
     let recording = recording();
-    let is_call = |(_, event): &(_, RecordedEvent)| matches!(event, RecordedEvent::Call(_));
+    let is_call = |(_, event): &(_, Stimulus)| matches!(event, Stimulus::Call(_));
     let first = recording.histories[&GATEWAY].iter().position(is_call).expect("calls were made");
     for response in recording.replay(GATEWAY, first, calls).responses {
         json::response(&response, &recording.cluster);

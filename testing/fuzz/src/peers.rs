@@ -15,7 +15,7 @@ use meridian_protocol::{Message, SeedMessage, TapeMessage};
 use protobuf::Message as _;
 
 use crate::FuzzTarget;
-use crate::recording::{RecordedEvent, recording};
+use crate::recording::{Stimulus, recording};
 
 /// The receiver and the sender by their places in the cluster, a moment, and the message.
 type PeerCase = (u8, u8, u16, Message);
@@ -29,9 +29,8 @@ fn seeds() -> Vec<Vec<u8>> {
         let to = recording.histories.keys().position(|peer| *peer == to).expect("it has one");
         let sender = recording.cluster.peers().position(|peer| peer == from).expect("it is one");
         for message in [message.clone()].into_iter().chain(rare_variants(message)) {
-            seeds.push(
-                codec::encode::<PeerCase>(&(to as u8, sender as u8, at as u16, message)).into(),
-            );
+            let case: PeerCase = (to as u8, sender as u8, at as u16, message);
+            seeds.push(codec::encode(&case).into());
         }
     }
     seeds
@@ -70,7 +69,7 @@ fn survives(to: Peer, at: usize, from: Peer, message: Message) -> bool {
         panic::set_hook(Box::new(move |info| _ = (!MAY_STOP.get()).then(|| usual(info))));
     });
     MAY_STOP.set(is_trusted_record(from, to, &message));
-    let events = vec![RecordedEvent::Message(from, message)];
+    let events = vec![Stimulus::Message(from, message)];
     let result = panic::catch_unwind(AssertUnwindSafe(|| recording().replay(to, at, events)));
     let may_stop = MAY_STOP.take();
     let Err(panic) = result else { return true };

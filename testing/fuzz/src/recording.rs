@@ -55,7 +55,7 @@ const FIRST_CALL: Duration = Duration::from_millis(1_500);
 const EVENTS_AFTERWARDS: usize = 200;
 
 #[derive(Clone)]
-pub(crate) enum RecordedEvent {
+pub(crate) enum Stimulus {
     Message(Peer, Message),
     Admin(AdminCommand),
     Call(CallRequest),
@@ -65,7 +65,7 @@ pub(crate) enum RecordedEvent {
 pub(crate) struct Recording {
     pub(crate) cluster: Arc<Cluster>,
     /// Only of the first region, whose roles are like any other's.
-    pub(crate) histories: BTreeMap<Peer, Vec<(Instant, RecordedEvent)>>,
+    pub(crate) histories: BTreeMap<Peer, Vec<(Instant, Stimulus)>>,
     pub(crate) records: BTreeSet<(TapeId, Bytes)>,
     pub(crate) requests: Vec<CallRequest>,
     pub(crate) responses: Vec<CallResponse>,
@@ -94,17 +94,15 @@ impl Recording {
         let mut roles: Vec<ReplayedRole> =
             peers.iter().map(|me| ReplayedRole::new(&self.cluster, *me)).collect();
         let bootstrap =
-            |peer: &Peer| (*peer, vec![RecordedEvent::Admin(AdminCommand::Bootstrap(boot(*peer)))]);
-        let mut inboxes: BTreeMap<Peer, Vec<RecordedEvent>> = peers.iter().map(bootstrap).collect();
+            |peer: &Peer| (*peer, vec![Stimulus::Admin(AdminCommand::Bootstrap(boot(*peer)))]);
+        let mut inboxes: BTreeMap<Peer, Vec<Stimulus>> = peers.iter().map(bootstrap).collect();
         let gateway = peers.iter().position(|peer| *peer == GATEWAY).expect("there is one");
         let (mut now, mut calls) = (Instant::ZERO, 0);
         while roles[gateway].finished < self.requests.len() {
             now = now + HOP;
             if now - Instant::ZERO >= FIRST_CALL && roles[gateway].finished == calls {
-                inboxes
-                    .entry(GATEWAY)
-                    .or_default()
-                    .push(RecordedEvent::Call(self.requests[calls].clone()));
+                let call = Stimulus::Call(self.requests[calls].clone());
+                inboxes.entry(GATEWAY).or_default().push(call);
                 calls += 1;
             }
             let mut arrived = std::mem::take(&mut inboxes);
@@ -113,17 +111,14 @@ impl Recording {
                 if events.is_empty() && role.role().wake_at() > now {
                     continue;
                 }
-                for event in events.into_iter().chain([RecordedEvent::Tick]) {
+                for event in events.into_iter().chain([Stimulus::Tick]) {
                     if me.region() == GATEWAY.region() {
                         self.histories.entry(*me).or_default().push((now, event.clone()));
                     }
                     for effect in role.take(now, event) {
                         self.note_records(&effect);
                         if let Effect::Send { to, message } = effect {
-                            inboxes
-                                .entry(to)
-                                .or_default()
-                                .push(RecordedEvent::Message(*me, message));
+                            inboxes.entry(to).or_default().push(Stimulus::Message(*me, message));
                         }
                     }
                 }
@@ -158,7 +153,7 @@ impl Recording {
         let mut samples = BTreeMap::new();
         for (me, history) in &self.histories {
             for (at, (_, event)) in history.iter().enumerate() {
-                if let RecordedEvent::Message(from, message) = event {
+                if let Stimulus::Message(from, message) = event {
                     let bytes = codec::encode(message);
                     let tape = matches!(message, Message::Raft(..) | Message::Tape(..));
                     let kind = (*me, bytes.slice(..1 + usize::from(tape)), bytes.len() / 8);
@@ -170,7 +165,7 @@ impl Recording {
     }
 
     /// Puts `events` into a role's history, and lets it go on until its next maintenance.
-    pub(crate) fn replay(&self, me: Peer, at: usize, events: Vec<RecordedEvent>) -> ReplayedRole {
+    pub(crate) fn replay(&self, me: Peer, at: usize, events: Vec<Stimulus>) -> ReplayedRole {
         let (before, after) = self.histories[&me].split_at(at);
         let (mut role, mut now) = (ReplayedRole::new(&self.cluster, me), after[0].0);
         let inserted = events.into_iter().map(|event| (after[0].0, event));
@@ -180,7 +175,7 @@ impl Recording {
             role.take(now, event);
         }
         for wait in [0, 200, 1_000, 10_000, 120_000] {
-            role.take(now + Duration::from_millis(wait), RecordedEvent::Tick);
+            role.take(now + Duration::from_millis(wait), Stimulus::Tick);
         }
         role.role().status(now);
         role
@@ -189,14 +184,14 @@ impl Recording {
 
 /// A role whose syncs and jobs are done by its next event.
 pub(crate) struct ReplayedRole {
-    hosted: RecordedRole,
+    hosted: Replayable,
     synced: Vec<Input>,
     calls: u64,
     finished: usize,
     pub(crate) responses: Vec<CallResponse>,
 }
 
-enum RecordedRole {
+enum Replayable {
     Log(Box<dyn Role>),
     Store(Box<StoreReplica>, Arc<dyn Store>),
     Gateway(Box<Gateway>),
@@ -213,13 +208,13 @@ impl ReplayedRole {
         let budget = RoleBudget::default();
         let hosted = match me {
             Peer::Hub { .. } => {
-                RecordedRole::Log(Box::new(Hub::new(cluster, me, boot, disk, budget, now)))
+                Replayable::Log(Box::new(Hub::new(cluster, me, boot, disk, budget, now)))
             }
-            Peer::Stripe { .. } => RecordedRole::Log(Box::new(StripeReplica::new(
-                cluster, me, boot, disk, budget, now,
-            ))),
+            Peer::Stripe { .. } => {
+                Replayable::Log(Box::new(StripeReplica::new(cluster, me, boot, disk, budget, now)))
+            }
             Peer::Gateway { .. } => {
-                RecordedRole::Gateway(Box::new(Gateway::new(cluster, me, boot, now)))
+                Replayable::Gateway(Box::new(Gateway::new(cluster, me, boot, now)))
             }
             Peer::Store { kind, shard, .. } => {
                 let spec = StoreSpec::new(&cluster, kind, shard, Tuning::tiny());
@@ -228,7 +223,7 @@ impl ReplayedRole {
                 // A mutated recipe is imported too, so that what follows it is reached.
                 let recipes = Recipes::new(|_| Ok::<_, String>(BTreeMap::new()));
                 let replica = StoreReplica::new(&cluster, me, boot, &*store, recipes, now);
-                RecordedRole::Store(Box::new(replica), store)
+                Replayable::Store(Box::new(replica), store)
             }
         };
         Self { hosted, synced: Vec::new(), calls: 0, finished: 0, responses: Vec::new() }
@@ -236,25 +231,23 @@ impl ReplayedRole {
 
     fn role(&mut self) -> &mut dyn Role {
         match &mut self.hosted {
-            RecordedRole::Log(role) => &mut **role,
-            RecordedRole::Store(replica, _) => &mut **replica,
-            RecordedRole::Gateway(gateway) => &mut **gateway,
+            Replayable::Log(role) => &mut **role,
+            Replayable::Store(replica, _) => &mut **replica,
+            Replayable::Gateway(gateway) => &mut **gateway,
         }
     }
 
-    fn take(&mut self, now: Instant, event: RecordedEvent) -> Vec<Effect> {
+    fn take(&mut self, now: Instant, event: Stimulus) -> Vec<Effect> {
         let (mut inputs, mut effects) = (std::mem::take(&mut self.synced), Vec::new());
         match (event, &mut self.hosted) {
-            (RecordedEvent::Message(from, message), _) => {
-                inputs.push(Input::Message { from, message })
-            }
-            (RecordedEvent::Admin(command), _) => inputs.push(Input::Admin(command)),
-            (RecordedEvent::Tick, _) => inputs.push(Input::Tick),
-            (RecordedEvent::Call(request), RecordedRole::Gateway(gateway)) => {
+            (Stimulus::Message(from, message), _) => inputs.push(Input::Message { from, message }),
+            (Stimulus::Admin(command), _) => inputs.push(Input::Admin(command)),
+            (Stimulus::Tick, _) => inputs.push(Input::Tick),
+            (Stimulus::Call(request), Replayable::Gateway(gateway)) => {
                 self.calls += 1;
                 gateway.call(now, CallId(self.calls), request);
             }
-            (RecordedEvent::Call(_), _) => unreachable!("only a gateway is called"),
+            (Stimulus::Call(_), _) => unreachable!("only a gateway is called"),
         }
         inputs.into_iter().for_each(|input| self.role().step(now, input, &mut effects));
         for effect in &effects {
@@ -263,13 +256,13 @@ impl ReplayedRole {
             }
         }
         match &mut self.hosted {
-            RecordedRole::Log(_) => {}
-            RecordedRole::Store(replica, store) => {
+            Replayable::Log(_) => {}
+            Replayable::Store(replica, store) => {
                 for job in replica.jobs().collect::<Vec<_>>() {
                     replica.done(now, job.run(&**store).expect("no message can damage a store"));
                 }
             }
-            RecordedRole::Gateway(gateway) => {
+            Replayable::Gateway(gateway) => {
                 for (_, answer) in gateway.finished() {
                     self.finished += 1;
                     self.responses.extend(answer);

@@ -15,7 +15,7 @@ use meridian_stores::{
     AnswerError, Chunk, Medium, MemoryDisk, Store, StoreError, StoreSpec, Tuning,
 };
 
-use crate::recording::{RecordedEvent, recording};
+use crate::recording::{Stimulus, recording};
 use crate::{FuzzTarget, seal, unseal};
 
 /// The input takes the place of the first record with entries, in each kind of store's feed.
@@ -38,7 +38,7 @@ pub(crate) const FEED: FuzzTarget = FuzzTarget {
         for (me, history) in stores {
             let mut messages = history.iter().enumerate();
             let (at, from) = (messages.find_map(|(at, (_, event))| match event {
-                RecordedEvent::Message(from, Message::Tape(_, TapeMessage::Records { .. })) => {
+                Stimulus::Message(from, Message::Tape(_, TapeMessage::Records { .. })) => {
                     Some((at, *from))
                 }
                 _ => None,
@@ -47,7 +47,7 @@ pub(crate) const FEED: FuzzTarget = FuzzTarget {
             let records =
                 TapeMessage::Records { first: Index(1), records: vec![input.to_vec().into()] };
             let message = Message::Tape(TapeId::Feed, records);
-            recording.replay(*me, at, vec![RecordedEvent::Message(from, message)]);
+            recording.replay(*me, at, vec![Stimulus::Message(from, message)]);
         }
         codec::decode::<FeedBatch>(input).is_ok()
     },
@@ -156,10 +156,8 @@ fn read_files(root: &Path, dir: &Path, files: &mut Vec<(PathBuf, Vec<u8>)>) -> s
 }
 
 fn open(kind: StoreKind, medium: Medium<'_>) -> Result<Arc<dyn Store>, StoreError> {
-    meridian_stores::open(
-        &StoreSpec::new(&recording().cluster, kind, Shard(0), Tuning::tiny()),
-        medium,
-    )
+    let spec = StoreSpec::new(&recording().cluster, kind, Shard(0), Tuning::tiny());
+    meridian_stores::open(&spec, medium)
 }
 
 /// The batches that had entries.
@@ -174,11 +172,8 @@ fn feed() -> Vec<FeedBatch> {
 
 fn answers(store: &dyn Store) -> Vec<Result<QueryAnswer, AnswerError>> {
     let (filter, limit) = (KeyFilter::default, 10);
-    let search = Search {
-        equals: vec![("status".into(), "new".into())],
-        text: "tin".into(),
-        ..Default::default()
-    };
+    let equals = vec![("status".into(), "new".into())];
+    let search = Search { equals, text: "tin".into(), ..Default::default() };
     let queries = [
         Query::Get(vec![("a".into(), Selection::All), ("b".into(), Selection::only(["n"]))]),
         Query::Scan { filter: filter(), after: None, after_attribute: None, limit },
@@ -195,13 +190,10 @@ fn answers(store: &dyn Store) -> Vec<Result<QueryAnswer, AnswerError>> {
 fn exercise(store: &dyn Store) -> Result<(), StoreError> {
     answers(store);
     for mut batch in feed() {
-        let applied = store.applied();
-        batch
-            .entries
-            .iter_mut()
-            .for_each(|it| it.position = applied.position + (it.position - batch.after));
-        (batch.after, batch.through) =
-            (applied.position, applied.position + (batch.through - batch.after));
+        let (applied, after) = (store.applied(), batch.after);
+        let shifted = |position: Position| applied.position + (position - after);
+        batch.entries.iter_mut().for_each(|it| it.position = shifted(it.position));
+        (batch.after, batch.through) = (applied.position, shifted(batch.through));
         store.apply(applied.fold.next(), &[batch])?;
     }
     store.save()?;

@@ -11,14 +11,13 @@ use meridian_model::api::{
     Ack, At, Call, CallRequest, CallResponse, Code, Error, IdempotencyKey, Reply,
 };
 use meridian_model::{
-    Bookmark, Key, Outcome, Peer, Position, Read, Region, RequestId, Selection, Transaction, Value,
-    WriteTarget,
+    Bookmark, Key, Outcome, Peer, Position, Read, Region, RequestId, Selection, WriteTarget,
 };
 
-use crate::clients::set;
-use crate::faults::{FaultScope, Nemesis, SimFault};
-use crate::load::serial_write;
-use crate::oracle::{CallContext, SERIAL};
+use crate::clients::{set, transact};
+use crate::faults::{Fault, Nemesis, Scope};
+use crate::load::{serial_write, set_serial};
+use crate::oracle::CallContext;
 use crate::rng::SimRng;
 use crate::scenario::CONVERGENCE;
 use crate::tasks::Sim;
@@ -90,7 +89,7 @@ impl ContentionResult {
 struct Dispatcher {
     sim: Sim,
     rng: SimRng,
-    retry_policy: RetryPolicy,
+    retries: RetryPolicy,
     region: Region,
     /// Its index among its region's clients.
     client: usize,
@@ -118,7 +117,7 @@ pub(crate) async fn run(sim: &Sim, load: Contention) -> ContentionResult {
         let mut dispatcher = Dispatcher {
             sim: sim.clone(),
             rng: rng.fork(),
-            retry_policy: load.retry_policy,
+            retries: load.retry_policy,
             region: Region(rng.below(3) as u8),
             client: rng.below(CLIENTS_PER_REGION),
             container: format!("container/{}", moves * load.containers + rank).into(),
@@ -139,8 +138,8 @@ async fn inject_fault(sim: Sim, kind: ContentionFault, load: Contention) {
     sim.sleep(load.length / 3).await;
     let cluster = &sim.plan.cluster;
     let (fault, region) = match kind {
-        ContentionFault::LeaderCrashes => (SimFault::Crash(FaultScope::Node), Region(0)),
-        ContentionFault::Cut => (SimFault::Isolate(FaultScope::Region), Region(2)),
+        ContentionFault::LeaderCrashes => (Fault::Crash(Scope::Node), Region(0)),
+        ContentionFault::Cut => (Fault::Isolate(Scope::Region), Region(2)),
     };
     let hub = Peer::Hub { region, lane: meridian_model::Lane(0) };
     let leader = sim.world().status(hub).and_then(|status| status.groups().next()?.leader);
@@ -168,7 +167,7 @@ impl Dispatcher {
             // Lets the other callers that are due at this instant go first.
             self.sim.sleep(Duration::ZERO).await;
             let response = self.attempt(position).await?.ok();
-            let may_retry = self.retry_policy == RetryPolicy::Library
+            let may_retry = self.retries == RetryPolicy::Library
                 && response.as_ref().is_some_and(|it| !it.says_read_again());
             position = match response.map(|it| it.reply) {
                 Some(Reply::Transact(Outcome::Committed { .. })) => return Some(()),
@@ -196,20 +195,18 @@ impl Dispatcher {
         let slot = Key::from(format!("slot/{sequence}"));
         let writes = vec![
             set(WriteTarget::Key(self.container.clone()), "slot", Some(slot.clone().into())),
-            set(WriteTarget::Key(slot), SERIAL, Some(Value::Integer(sequence as i64))),
+            set_serial(slot, sequence as i64),
         ];
-        let transaction = Transaction { reads, writes, ..Default::default() };
         let client = format!("r{}-desk-{}", self.region, self.client).into();
-        let idempotency_key = IdempotencyKey::new(RequestId { client, sequence }, 0);
-        let idempotency_key = (self.retry_policy != RetryPolicy::Plain).then_some(idempotency_key);
-        let call = Call::Transact { idempotency_key, transaction };
+        let id = IdempotencyKey::new(RequestId { client, sequence }, 0);
+        let call = transact((self.retries != RetryPolicy::Plain).then_some(id), reads, writes);
         for refusals in 0.. {
             let answer = self.call(call.clone()).await?;
             let refusal = answer.as_ref().err().filter(|error| error.code.is_refusal());
             self.result.borrow_mut().attempts += u64::from(refusal.is_none());
             self.result.borrow_mut().refusals += u64::from(refusal.is_some());
             let hint = refusal.and_then(|refusal| refusal.retry_after).unwrap_or(FIRST_BACKOFF);
-            match (self.retry_policy, answer) {
+            match (self.retries, answer) {
                 (RetryPolicy::Plain, Err(error)) if error.code == Code::Unknown => return None,
                 (RetryPolicy::Plain, answer) | (_, answer @ Ok(_)) => return Some(answer),
                 _ => {
@@ -231,7 +228,7 @@ impl Dispatcher {
             CallRequest { call, bookmark: self.bookmark.clone(), timeout: left - left / 10 };
         let gateway = self.gateway();
         let (_, answer) = self.sim.call(gateway, request, CallContext::default()).await;
-        if let (Ok(response), false) = (&answer, self.retry_policy == RetryPolicy::Plain) {
+        if let (Ok(response), false) = (&answer, self.retries == RetryPolicy::Plain) {
             self.bookmark = Some(response.bookmark.clone());
         }
         Some(answer)
@@ -245,11 +242,8 @@ impl Dispatcher {
 
     fn gateway(&mut self) -> Peer {
         let gateways = self.sim.plan.cluster.gateways(self.region);
-        let number = if self.retry_policy == RetryPolicy::Plain {
-            self.rng.any() as usize
-        } else {
-            self.client
-        };
+        let is_plain = self.retries == RetryPolicy::Plain;
+        let number = if is_plain { self.rng.any() as usize } else { self.client };
         gateways[number % gateways.len()]
     }
 

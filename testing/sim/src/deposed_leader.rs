@@ -12,7 +12,7 @@ use meridian_model::{Peer, Region};
 use meridian_protocol::status::Status;
 
 use crate::clients::SimClient;
-use crate::faults::{FaultScope, Nemesis, SimFault};
+use crate::faults::{Fault, Nemesis, Scope};
 use crate::tasks::Sim;
 use crate::world::World;
 
@@ -23,7 +23,7 @@ pub(crate) async fn run(sim: &Sim, nemesis: &Nemesis) {
     let (cluster, mut rng) = (&sim.plan.cluster, sim.rng());
     let Some((term, deposed)) = leader(sim, &sim.world()) else { return };
     let (Some(node), home) = (cluster.host(deposed), deposed.region()) else { return };
-    let links = nemesis.links(SimFault::Isolate(FaultScope::Region), node, &mut rng);
+    let links = nemesis.links(Fault::Isolate(Scope::Region), node, &mut rng);
     let client = |region: Region| (region, SimClient::new(sim, region, "partisan"));
     let mut clients: Vec<_> = cluster.regions().map(client).collect();
     let writes_from = sim.now() + rng.millis(0..=200);

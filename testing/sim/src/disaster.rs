@@ -16,11 +16,11 @@ use meridian_protocol::rebuild::{Rebuild, RebuildStep, RebuildWait, StatusSnapsh
 use meridian_protocol::status::Status;
 
 use crate::clients::{self, probe};
-use crate::faults::{FaultScope, Nemesis, SimFault};
+use crate::faults::{Fault, Nemesis, Scope};
 use crate::rng::SimRng;
 use crate::scenario::CONVERGENCE;
 use crate::tasks::{Sim, TaskHandle};
-use crate::world::{Backup, NodeIndex, World, regions_of_nodes};
+use crate::world::{Backup, NodeIndex, World, both_ways, regions_of_nodes};
 
 /// How long the clients work for each disaster, which is longer than most take.
 pub(crate) const LOAD: Duration = Duration::from_secs(9);
@@ -34,15 +34,17 @@ const RESTORING: Duration = Duration::from_secs(3);
 /// How long a latecomer's commands wait for the new region to give an ack that they could lose.
 const FAULT_DELAY: Duration = Duration::from_secs(2);
 
+/// A node of another region that is being kept down.
+type Absent = Rc<Cell<Option<NodeIndex>>>;
+
 struct Disaster {
     sim: Sim,
     nemesis: Nemesis,
     rng: SimRng,
-    /// A node of another region that is being kept down.
-    absent: Rc<Cell<Option<NodeIndex>>>,
+    absent: Absent,
 }
 
-pub(crate) async fn run(sim: &Sim, faults: &[SimFault]) -> Vec<TaskHandle> {
+pub(crate) async fn run(sim: &Sim, faults: &[Fault]) -> Vec<TaskHandle> {
     let (nemesis, mut rng, cluster) = (Nemesis::new(sim), sim.rng(), &sim.plan.cluster);
     let homes = regions_of_nodes(cluster);
     let (first, tail_holder) = (nemesis.choose_victim(), nemesis.choose_victim());
@@ -51,11 +53,8 @@ pub(crate) async fn run(sim: &Sim, faults: &[SimFault]) -> Vec<TaskHandle> {
     let mut victims = vec![first];
     if rng.chance(0.3) {
         let other = nemesis.choose_victim();
-        victims.push(if tail_holder.is_some_and(|at| homes[at] == homes[other]) {
-            first
-        } else {
-            other
-        });
+        let holds_the_tail = tail_holder.is_some_and(|at| homes[at] == homes[other]);
+        victims.push(if holds_the_tail { first } else { other });
     }
     let end = sim.now() + LOAD * victims.len() as u32;
     let mut tasks = clients::start(sim, end);
@@ -131,7 +130,7 @@ pub(crate) async fn restoration(sim: &Sim) -> Vec<TaskHandle> {
     let tasks = clients::start(sim, sim.now() + LOAD);
     sim.world().await_within("a region to be rebuilt", LOAD * 2 + CONVERGENCE);
     let victim = nemesis.choose_victim();
-    let peers = nemesis.peers(FaultScope::Region, victim);
+    let peers = nemesis.peers(Scope::Region, victim);
     let replicas: Vec<Peer> = peers.iter().copied().filter(|peer| peer.lane().is_some()).collect();
     sim.sleep(rng.millis(300..=2_000)).await;
     let backups: Vec<_> = peers.iter().map(|peer| (*peer, sim.world().back_up(*peer))).collect();
@@ -171,12 +170,7 @@ pub(crate) async fn start_over(sim: &Sim, victim: NodeIndex) {
 
 /// Nothing is promised to a group with one member down and another restarted, so when the other
 /// faults end, so does any absence.
-async fn storm(
-    sim: Sim,
-    faults: Vec<SimFault>,
-    end: Duration,
-    absent: Rc<Cell<Option<NodeIndex>>>,
-) {
+async fn storm(sim: Sim, faults: Vec<Fault>, end: Duration, absent: Absent) {
     let (nemesis, mut rng, mut injected) = (Nemesis::new(&sim), sim.rng(), Vec::new());
     while sim.now() < end {
         let span = rng.up_to(Duration::from_secs(2));
@@ -214,14 +208,11 @@ impl Disaster {
 
     /// Cuts the region off, so that its log runs ahead of the folds. Only `tail_holder` still copies it.
     async fn grow_a_tail(&mut self, victim: NodeIndex, tail_holder: Option<NodeIndex>) {
-        let mut inside = self.nemesis.nodes(FaultScope::Region, victim);
+        let mut inside = self.nemesis.nodes(Scope::Region, victim);
         inside.extend(tail_holder);
-        let mut links = Vec::new();
-        for far in self.nemesis.nodes(FaultScope::Everything, victim) {
-            let across = inside.iter().filter(|_| !inside.contains(&far));
-            links.extend(across.flat_map(|near| [(*near, far), (far, *near)]));
-        }
-        self.nemesis.cut(&links, self.rng.millis(200..=1_500)).await;
+        let mut outside = self.nemesis.nodes(Scope::Everything, victim);
+        outside.retain(|node| !inside.contains(node));
+        self.nemesis.cut(&both_ways(&inside, &outside), self.rng.millis(200..=1_500)).await;
         if let Some(tail_holder) = tail_holder {
             let mut world = self.sim.world();
             world.coverage.note("rebuild: a node elsewhere was down with a longer tail");
@@ -232,7 +223,7 @@ impl Disaster {
 
     async fn destroy(&mut self, victim: NodeIndex, region: Region) {
         self.sim.world().narrate(format_args!("DESTROYED r{region}"));
-        let mut peers = self.nemesis.peers(FaultScope::Region, victim);
+        let mut peers = self.nemesis.peers(Scope::Region, victim);
         if self.rng.chance(0.3) {
             self.sim.world().coverage.note("rebuild: gateways lived through it");
             peers.retain(|peer| !matches!(peer, Peer::Gateway { .. }));

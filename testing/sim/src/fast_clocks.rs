@@ -8,15 +8,13 @@
 use std::time::Duration;
 
 use meridian_model::api::{Ack, Call, IdempotencyKey};
-use meridian_model::{
-    Lane, Peer, Region, RequestId, Transaction, Value, ValueRef, WriteTarget, limits,
-};
+use meridian_model::{Lane, Peer, Region, RequestId, ValueRef, limits};
 use meridian_protocol::AdminCommand;
 use meridian_protocol::status::Status;
 
-use crate::clients::set;
-use crate::faults::{FaultScope, Nemesis, SimFault};
-use crate::load::{TIMEOUT, serial_write, shipment};
+use crate::clients::transact;
+use crate::faults::{Fault, Nemesis, Scope};
+use crate::load::{TIMEOUT, serial_write, set_serial, shipment};
 use crate::oracle::SERIAL;
 use crate::scenario::CONVERGENCE;
 use crate::tasks::Sim;
@@ -37,13 +35,11 @@ pub(crate) async fn run(sim: &Sim, is_scattered: bool) {
     let leaders_node = merger_leader(sim).and_then(|leader| cluster.host(leader));
     let victim = leaders_node.filter(|_| is_alone).unwrap_or_else(|| nemesis.choose_victim());
     let region = regions_of_nodes(cluster)[victim];
-    let mut peers =
-        nemesis.peers(if is_alone { FaultScope::Node } else { FaultScope::Region }, victim);
+    let mut peers = nemesis.peers(if is_alone { Scope::Node } else { Scope::Region }, victim);
     send_all(sim, region).await;
 
     let is_cut_off = !is_alone && rng.chance(0.3);
-    let cut =
-        is_cut_off.then(|| nemesis.inject(SimFault::Isolate(FaultScope::Region), victim, span));
+    let cut = is_cut_off.then(|| nemesis.inject(Fault::Isolate(Scope::Region), victim, span));
     if is_scattered {
         let lane = Some(Lane(rng.below(cluster.lanes().len()) as u8));
         peers.retain(|peer| peer.lane().is_some());
@@ -81,9 +77,7 @@ async fn send_all(sim: &Sim, region: Region) {
         let id = RequestId { client: format!("silent-{client}").into(), sequence: 1 };
         let (idempotency_key, entity) = (Some(IdempotencyKey::new(id, 0)), shipment(client));
         let call = if client % 2 == 0 {
-            let writes = vec![set(WriteTarget::Key(entity), SERIAL, Some(Value::Integer(client)))];
-            let transaction = Transaction { writes, ..Transaction::default() };
-            Call::Transact { idempotency_key, transaction }
+            transact(idempotency_key, Vec::new(), vec![set_serial(entity, client)])
         } else {
             let changes = [(SERIAL, Some(ValueRef::Integer(client)))].into_iter().collect();
             Call::Write { idempotency_key, entity, changes, ack: Ack::Regional }

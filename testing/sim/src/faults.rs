@@ -17,20 +17,20 @@ use crate::grey::GreyPattern;
 use crate::lagging_copies::{self, LaggingCopies};
 use crate::rng::SimRng;
 use crate::tasks::{Sim, TaskHandle};
-use crate::world::{Backup, NodeIndex, World, regions_of_nodes};
+use crate::world::{Backup, Link, NodeIndex, World, between, regions_of_nodes};
 use crate::{deposed_leader, replacement};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum SimFault {
-    Crash(FaultScope),
-    Pause(FaultScope),
-    SlowDisk(FaultScope),
+pub(crate) enum Fault {
+    Crash(Scope),
+    Pause(Scope),
+    SlowDisk(Scope),
     /// The roles are told that it is nearly full, and their writes wait.
-    FullDisk(FaultScope),
+    FullDisk(Scope),
     /// Nothing gets in or out.
-    Isolate(FaultScope),
+    Isolate(Scope),
     /// It receives and cannot send, or the reverse.
-    OneWay(FaultScope),
+    OneWay(Scope),
     /// Two regions cannot talk, though each can to the third. Some links fail only one way.
     RegionLink,
     /// Two nodes of one region cannot talk.
@@ -63,29 +63,29 @@ pub(crate) enum SimFault {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum FaultScope {
+pub(crate) enum Scope {
     Node,
     Region,
     Everything,
 }
 
-impl SimFault {
+impl Fault {
     pub(crate) const ALL: [Self; 33] = [
-        Self::Crash(FaultScope::Node),
-        Self::Crash(FaultScope::Node),
-        Self::Crash(FaultScope::Region),
-        Self::Crash(FaultScope::Everything),
-        Self::Pause(FaultScope::Node),
-        Self::Pause(FaultScope::Region),
-        Self::SlowDisk(FaultScope::Node),
-        Self::SlowDisk(FaultScope::Region),
-        Self::SlowDisk(FaultScope::Everything),
-        Self::FullDisk(FaultScope::Node),
-        Self::FullDisk(FaultScope::Region),
-        Self::Isolate(FaultScope::Node),
-        Self::Isolate(FaultScope::Region),
-        Self::OneWay(FaultScope::Node),
-        Self::OneWay(FaultScope::Region),
+        Self::Crash(Scope::Node),
+        Self::Crash(Scope::Node),
+        Self::Crash(Scope::Region),
+        Self::Crash(Scope::Everything),
+        Self::Pause(Scope::Node),
+        Self::Pause(Scope::Region),
+        Self::SlowDisk(Scope::Node),
+        Self::SlowDisk(Scope::Region),
+        Self::SlowDisk(Scope::Everything),
+        Self::FullDisk(Scope::Node),
+        Self::FullDisk(Scope::Region),
+        Self::Isolate(Scope::Node),
+        Self::Isolate(Scope::Region),
+        Self::OneWay(Scope::Node),
+        Self::OneWay(Scope::Region),
         Self::RegionLink,
         Self::NodeLink,
         Self::CutRoles,
@@ -118,12 +118,12 @@ impl SimFault {
         let kinds = [Self::Crash, Self::Pause, Self::Isolate, Self::OneWay];
         let mut faults = vec![Self::HoldStore];
         if cluster.lanes().len() > 1 {
-            faults.extend(kinds.map(|kind| kind(FaultScope::Node)));
+            faults.extend(kinds.map(|kind| kind(Scope::Node)));
             faults.extend([Self::EmptyDisk, Self::OldDisk, Self::NodeLink, Self::CutRoles]);
         }
         if cluster.regions().len() > 1 {
-            faults.extend(kinds.map(|kind| kind(FaultScope::Region)));
-            faults.extend([Self::Isolate(FaultScope::Region), Self::RegionLink]);
+            faults.extend(kinds.map(|kind| kind(Scope::Region)));
+            faults.extend([Self::Isolate(Scope::Region), Self::RegionLink]);
         }
         faults
     }
@@ -165,45 +165,45 @@ impl Nemesis {
     }
 
     /// The task ends when the fault is healed, and any bad disk has caught up.
-    pub(crate) fn inject(&self, fault: SimFault, victim: NodeIndex, span: Duration) -> TaskHandle {
+    pub(crate) fn inject(&self, fault: Fault, victim: NodeIndex, span: Duration) -> TaskHandle {
         self.sim.spawn(self.clone().run_fault(fault, victim, span))
     }
 
-    async fn run_fault(self, fault: SimFault, victim: NodeIndex, span: Duration) {
+    async fn run_fault(self, fault: Fault, victim: NodeIndex, span: Duration) {
         let mut rng = self.sim.rng();
         self.sim.world().narrate(format_args!("FAULT {fault:?} at node {victim}, for {span:.2?}"));
-        let own = self.peers(FaultScope::Node, victim);
+        let own = self.peers(Scope::Node, victim);
         match fault {
-            SimFault::Crash(scope) => {
+            Fault::Crash(scope) => {
                 self.hold(&self.peers(scope, victim), span, World::crash, World::restart).await;
             }
-            SimFault::Pause(scope) => {
+            Fault::Pause(scope) => {
                 self.hold(&self.peers(scope, victim), span, World::pause, World::resume).await;
             }
-            SimFault::SlowDisk(scope) => {
+            Fault::SlowDisk(scope) => {
                 let peers = self.peers(scope, victim);
                 self.hold(&peers, span, World::slow_disk, World::restore_disk_speed).await;
             }
-            SimFault::FullDisk(scope) => {
+            Fault::FullDisk(scope) => {
                 self.hold(&self.peers(scope, victim), span, World::fill_disk, World::free_disk)
                     .await;
             }
-            SimFault::Isolate(_)
-            | SimFault::OneWay(_)
-            | SimFault::RegionLink
-            | SimFault::NodeLink
-            | SimFault::CutRoles
-            | SimFault::Split => {
+            Fault::Isolate(_)
+            | Fault::OneWay(_)
+            | Fault::RegionLink
+            | Fault::NodeLink
+            | Fault::CutRoles
+            | Fault::Split => {
                 self.cut(&self.links(fault, victim, &mut rng), span).await;
             }
-            SimFault::DeposeLeader => deposed_leader::run(&self.sim, &self).await,
-            SimFault::Grey => GreyPattern::draw(&self.sim).hold(&self.sim, span).await,
-            SimFault::ClockLeap => {
+            Fault::DeposeLeader => deposed_leader::run(&self.sim, &self).await,
+            Fault::Grey => GreyPattern::draw(&self.sim).hold(&self.sim, span).await,
+            Fault::ClockLeap => {
                 let leap = rng.up_to(Duration::from_secs(60));
                 own.iter().for_each(|peer| self.sim.world().leap_clock(*peer, leap));
             }
-            SimFault::EmptyDisk => self.damage_disk(self.copy_disks(victim, false), span).await,
-            SimFault::OldDisk => {
+            Fault::EmptyDisk => self.damage_disk(self.copy_disks(victim, false), span).await,
+            Fault::OldDisk => {
                 let mut backups = self.copy_disks(victim, true);
                 if rng.chance(0.5) {
                     let declare = |(peer, disk): (_, Backup)| (peer, disk.declared(&mut rng));
@@ -212,25 +212,27 @@ impl Nemesis {
                 self.sim.sleep(span / 2).await;
                 self.damage_disk(backups, rng.up_to(span / 2)).await;
             }
-            SimFault::Amnesia => self.amnesia(victim, &mut rng).await,
-            SimFault::StaleLeader => self.stale_leader(victim, &mut rng).await,
-            SimFault::Replacement => replacement::run(&self.sim, &self, victim, span).await,
-            SimFault::Flap => {
+            Fault::Amnesia => self.amnesia(victim, &mut rng).await,
+            Fault::StaleLeader => self.stale_leader(victim, &mut rng).await,
+            Fault::Replacement => replacement::run(&self.sim, &self, victim, span).await,
+            Fault::Flap => {
                 for _ in 0..rng.within(2..=8) {
-                    let peers = self.peers(FaultScope::Node, self.choose_victim());
+                    let peers = self.peers(Scope::Node, self.choose_victim());
                     self.hold(&peers, rng.up_to(span / 16), World::crash, World::restart).await;
                     self.sim.sleep(rng.up_to(span / 8)).await;
                 }
             }
-            SimFault::HoldStore => {
-                let hold =
-                    |world: &mut World, peer| world.send_admin(peer, AdminCommand::Hold(true));
-                let free =
-                    |world: &mut World, peer| world.send_admin(peer, AdminCommand::Hold(false));
-                self.hold(&[rng.pick(&self.stores())], span, hold, free).await;
+            Fault::HoldStore => {
+                self.hold(
+                    &[rng.pick(&self.stores())],
+                    span,
+                    World::hold_store,
+                    World::release_store,
+                )
+                .await;
             }
-            SimFault::Lag(who) => lagging_copies::run(&self.sim, &self, who, span).await,
-            SimFault::TornSave => {
+            Fault::Lag(who) => lagging_copies::run(&self.sim, &self, who, span).await,
+            Fault::TornSave => {
                 let fail = |world: &mut World, peer| {
                     let steps = world.rng.within(0..=16);
                     world.fail_store_after(peer, Some(steps));
@@ -238,7 +240,7 @@ impl Nemesis {
                 let heal = |world: &mut World, peer| world.fail_store_after(peer, None);
                 self.hold(&rng.some(&self.stores(), 0.3), span, fail, heal).await;
             }
-            SimFault::Resign => own
+            Fault::Resign => own
                 .iter()
                 .for_each(|peer| self.sim.world().send_admin(*peer, AdminCommand::StepDown)),
         }
@@ -248,11 +250,11 @@ impl Nemesis {
     async fn amnesia(&self, holder: NodeIndex, rng: &mut SimRng) {
         let [forgetful, absent] = self.group_members(holder)[..] else { return };
         let backups = self.copy_disks(forgetful, rng.chance(0.7));
-        let alone = SimFault::Isolate(FaultScope::Node);
+        let alone = Fault::Isolate(Scope::Node);
         let mut links = self.links(alone, absent, rng);
         // Otherwise a copy in another region would usually reveal the loss.
         if rng.chance(0.6) {
-            links.extend(self.links(SimFault::Isolate(FaultScope::Region), holder, rng));
+            links.extend(self.links(Fault::Isolate(Scope::Region), holder, rng));
             links.sort_unstable();
             links.dedup();
         }
@@ -266,12 +268,12 @@ impl Nemesis {
         let [forgetful, successor] = self.group_members(sleeper)[..] else { return };
         let (backups, nap) = (self.copy_disks(forgetful, true), rng.millis(1_000..=2_000));
         // It sleeps through the election, and what it is sent meanwhile is lost.
-        let links = self.links(SimFault::Isolate(FaultScope::Node), sleeper, rng);
+        let links = self.links(Fault::Isolate(Scope::Node), sleeper, rng);
         self.sim.world().network.cut(&links);
-        self.hold(&self.peers(FaultScope::Node, sleeper), nap, World::pause, World::resume).await;
+        self.hold(&self.peers(Scope::Node, sleeper), nap, World::pause, World::resume).await;
         self.sim.world().network.heal(&links);
         let isolation =
-            self.inject(SimFault::Isolate(FaultScope::Node), successor, rng.millis(500..=1_500));
+            self.inject(Fault::Isolate(Scope::Node), successor, rng.millis(500..=1_500));
         self.damage_disk(backups, Duration::ZERO).await;
         self.sim.join(&[isolation]).await;
     }
@@ -289,7 +291,7 @@ impl Nemesis {
     }
 
     /// What is sent meanwhile is either lost, or all delivered at the end.
-    pub(crate) async fn cut(&self, links: &[(NodeIndex, NodeIndex)], span: Duration) {
+    pub(crate) async fn cut(&self, links: &[Link], span: Duration) {
         if self.sim.rng().chance(0.25) {
             let end = self.sim.now() + span;
             self.sim.world().narrate(format_args!("that cut holds its messages back"));
@@ -302,43 +304,34 @@ impl Nemesis {
     }
 
     /// The links that a fault in the network takes down, each from one node to another.
-    pub(crate) fn links(
-        &self,
-        fault: SimFault,
-        victim: NodeIndex,
-        rng: &mut SimRng,
-    ) -> Vec<(NodeIndex, NodeIndex)> {
-        let all = self.nodes(FaultScope::Everything, victim);
+    pub(crate) fn links(&self, fault: Fault, victim: NodeIndex, rng: &mut SimRng) -> Vec<Link> {
+        let all = self.nodes(Scope::Everything, victim);
         let rest = |side: &[NodeIndex]| all.iter().copied().filter(|n| !side.contains(n)).collect();
         let (near, far): (Vec<NodeIndex>, Vec<NodeIndex>) = match fault {
-            SimFault::Isolate(scope) | SimFault::OneWay(scope) => {
+            Fault::Isolate(scope) | Fault::OneWay(scope) => {
                 (self.nodes(scope, victim), rest(&self.nodes(scope, victim)))
             }
-            SimFault::RegionLink => {
-                let home = self.nodes(FaultScope::Region, victim);
+            Fault::RegionLink => {
+                let home = self.nodes(Scope::Region, victim);
                 let remote: Vec<NodeIndex> = rest(&home);
                 let other = (!remote.is_empty()).then(|| rng.pick(&remote));
-                (home, other.map_or_else(Vec::new, |other| self.nodes(FaultScope::Region, other)))
+                (home, other.map_or_else(Vec::new, |other| self.nodes(Scope::Region, other)))
             }
-            SimFault::NodeLink => {
-                (vec![victim], vec![rng.pick(&self.nodes(FaultScope::Region, victim))])
-            }
-            SimFault::CutRoles => (vec![victim], self.group_members(victim)),
+            Fault::NodeLink => (vec![victim], vec![rng.pick(&self.nodes(Scope::Region, victim))]),
+            Fault::CutRoles => (vec![victim], self.group_members(victim)),
             _ => {
                 let side = rng.some(&all, 0.4);
                 (rest(&side), side)
             }
         };
         let directions = match fault {
-            SimFault::OneWay(_) => vec![rng.chance(0.5)],
-            SimFault::RegionLink | SimFault::NodeLink | SimFault::CutRoles if rng.chance(0.3) => {
+            Fault::OneWay(_) => vec![rng.chance(0.5)],
+            Fault::RegionLink | Fault::NodeLink | Fault::CutRoles if rng.chance(0.3) => {
                 vec![rng.chance(0.5)]
             }
             _ => vec![true, false],
         };
-        let between = |from: &[NodeIndex], to: &[NodeIndex]| -> Vec<(NodeIndex, NodeIndex)> {
-            from.iter().flat_map(|from| to.iter().map(|to| (*from, *to))).collect()
-        };
+
         let one_way = |outward| if outward { between(&near, &far) } else { between(&far, &near) };
         let arrow = |outward: &bool| if *outward { '>' } else { '<' };
         let arrows: String = directions.iter().map(arrow).collect();
@@ -427,17 +420,17 @@ impl Nemesis {
         cluster.peers().filter(is_member).filter_map(|peer| cluster.host(peer)).collect()
     }
 
-    pub(crate) fn nodes(&self, scope: FaultScope, victim: NodeIndex) -> Vec<NodeIndex> {
+    pub(crate) fn nodes(&self, scope: Scope, victim: NodeIndex) -> Vec<NodeIndex> {
         let regions = regions_of_nodes(self.cluster());
         let within = |node: &NodeIndex| match scope {
-            FaultScope::Node => *node == victim,
-            FaultScope::Region => regions[*node] == regions[victim],
-            FaultScope::Everything => true,
+            Scope::Node => *node == victim,
+            Scope::Region => regions[*node] == regions[victim],
+            Scope::Everything => true,
         };
         (0..regions.len()).filter(within).collect()
     }
 
-    pub(crate) fn peers(&self, scope: FaultScope, victim: NodeIndex) -> Vec<Peer> {
+    pub(crate) fn peers(&self, scope: Scope, victim: NodeIndex) -> Vec<Peer> {
         let nodes = self.nodes(scope, victim).into_iter();
         nodes.flat_map(|node| self.cluster().hosted_by(node)).collect()
     }

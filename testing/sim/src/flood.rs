@@ -6,14 +6,13 @@
 use std::time::Duration;
 
 use meridian_model::api::{Ack, Call};
-use meridian_model::{Peer, Region, Transaction, Value, WriteTarget};
+use meridian_model::{Peer, Region, Value, WriteTarget};
 use meridian_protocol::DiskPressure;
 use meridian_protocol::status::Status;
 use meridian_roles::{RoleBudget, WindowSize};
 
-use crate::clients::set;
-use crate::load::{TIMEOUT, serial_write, shipment};
-use crate::oracle::SERIAL;
+use crate::clients::{set, transact};
+use crate::load::{TIMEOUT, serial_write, set_serial, shipment};
 use crate::scenario::CONVERGENCE;
 use crate::tasks::Sim;
 
@@ -39,11 +38,8 @@ impl Flood {
             Self::HeavyWrites => (7, WindowSize { weight: 2 * BYTES_PER_S, ..usual }),
         };
         // A tape measures itself in quarters of its tail, which must be as small as the disk is.
-        RoleBudget {
-            window_size,
-            tail_bytes: 128 << 10,
-            ..RoleBudget::within(seconds * BYTES_PER_S / 11 * 20)
-        }
+        let budget = RoleBudget::within(seconds * BYTES_PER_S / 11 * 20);
+        RoleBudget { window_size, tail_bytes: 128 << 10, ..budget }
     }
 
     fn call(self, serial: i64, value: Vec<u8>) -> Call {
@@ -51,10 +47,9 @@ impl Flood {
         if self != Self::Transactions {
             return serial_write(entity, serial, Some(&value), Ack::Global);
         }
-        let values = [("photo", Value::Bytes(value.into())), (SERIAL, Value::Integer(serial))];
-        let write = |(name, value)| set(WriteTarget::Key(entity.clone()), name, Some(value));
-        let transaction = Transaction { writes: values.map(write).into(), ..Default::default() };
-        Call::Transact { idempotency_key: None, transaction }
+        let photo =
+            set(WriteTarget::Key(entity.clone()), "photo", Some(Value::Bytes(value.into())));
+        transact(None, Vec::new(), vec![photo, set_serial(entity, serial)])
     }
 }
 

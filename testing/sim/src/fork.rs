@@ -11,7 +11,7 @@ use meridian_protocol::status::Status;
 
 use crate::clients::{self, SimClient, probe};
 use crate::disaster::{self, LOAD};
-use crate::faults::{FaultScope, Nemesis, SimFault};
+use crate::faults::{Fault, Nemesis, Scope};
 use crate::scenario::CONVERGENCE;
 use crate::tasks::{Sim, TaskHandle};
 use crate::world::regions_of_nodes;
@@ -37,8 +37,7 @@ pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
     let mut tasks = clients::start(sim, end);
     sim.world().await_within("a region to be rebuilt", LOAD * 2 + CONVERGENCE);
     let victim = nemesis.choose_victim();
-    let (region, peers) =
-        (regions_of_nodes(cluster)[victim], nemesis.peers(FaultScope::Region, victim));
+    let (region, peers) = (regions_of_nodes(cluster)[victim], nemesis.peers(Scope::Region, victim));
     let spared = cluster.regions().filter(|other| *other != region);
     tasks.extend(spared.map(|at| sim.spawn(probe::final_answers(sim.clone(), at, end, true))));
     let old = rng.pick(&[
@@ -59,7 +58,7 @@ pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
     early.iter().for_each(|peer| sim.world().crash(*peer));
     keep_writing(sim, region, rng.millis(300..=1_500)).await;
     late.iter().for_each(|peer| sim.world().crash(*peer));
-    let links = nemesis.links(SimFault::Isolate(FaultScope::Region), victim, &mut rng);
+    let links = nemesis.links(Fault::Isolate(Scope::Region), victim, &mut rng);
     sim.world().network.cut(&links);
     sim.sleep(RESTORING).await;
 

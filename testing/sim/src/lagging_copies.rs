@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use meridian_model::{Peer, Region, Stripe};
+use meridian_protocol::Message;
 use meridian_protocol::disk::TapeId;
-use meridian_protocol::{AdminCommand, Message};
 
 use crate::faults::Nemesis;
 use crate::tasks::Sim;
@@ -46,9 +46,9 @@ pub(crate) async fn run(sim: &Sim, nemesis: &Nemesis, lagging: LaggingCopies, sp
             let held = Some(rng.pick(&cluster.peers().filter_map(shard).collect::<Vec<_>>()));
             let copies =
                 cluster.peers().filter(|peer| shard(*peer) == held && peer.region() != home);
-            let hold = |world: &mut World, peer| world.send_admin(peer, AdminCommand::Hold(true));
-            let free = |world: &mut World, peer| world.send_admin(peer, AdminCommand::Hold(false));
-            nemesis.hold(&copies.collect::<Vec<_>>(), span, hold, free).await;
+            nemesis
+                .hold(&Vec::from_iter(copies), span, World::hold_store, World::release_store)
+                .await;
         }
         LaggingCopies::Mirrors => {
             let mut remote: Vec<Peer> = replicas.filter(|peer| peer.region() != home).collect();

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use meridian_model::api::{Ack, At, Call, Reply};
 use meridian_model::{
-    Key, Outcome, Peer, Read, Region, Selection, Transaction, Value, ValueRef, WriteTarget,
+    Key, Outcome, Peer, Read, Region, Selection, ValueRef, WriteIntent, WriteTarget,
 };
 
-use crate::clients::set;
+use crate::clients::{set, transact};
 use crate::oracle::SERIAL;
 use crate::tasks::Sim;
 
@@ -28,6 +28,10 @@ pub(crate) fn serial_write(entity: Key, serial: i64, filler: Option<&[u8]>, ack:
     let filler = filler.map(|bytes| ("photo", Some(ValueRef::Bytes(bytes))));
     let changes = filler.into_iter().chain([(SERIAL, Some(ValueRef::Integer(serial)))]).collect();
     Call::Write { idempotency_key: None, entity, changes, ack }
+}
+
+pub(crate) fn set_serial(entity: Key, serial: i64) -> WriteIntent {
+    set(WriteTarget::Key(entity), SERIAL, Some(serial.into()))
 }
 
 /// Transactions and writes, offered open loop for as long as `is_on`.
@@ -107,13 +111,9 @@ impl SteadyLoad {
         let look = self.call(region, Call::Read { entities, at: At::Recent }).await?;
         self.reads.borrow_mut().push(self.sim.now() - began);
         let Reply::Read { position, .. } = look else { unreachable!("it was a read") };
-        let transaction = Transaction {
-            reads: vec![Read { entity: entity.clone(), attributes, position }],
-            writes: vec![set(WriteTarget::Key(entity), SERIAL, Some(Value::Integer(serial)))],
-            ..Transaction::default()
-        };
+        let reads = vec![Read { entity: entity.clone(), attributes, position }];
         let verdict =
-            self.call(region, Call::Transact { idempotency_key: None, transaction }).await?;
+            self.call(region, transact(None, reads, vec![set_serial(entity, serial)])).await?;
         matches!(verdict, Reply::Transact(Outcome::Committed { .. })).then_some(())
     }
 

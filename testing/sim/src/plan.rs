@@ -14,8 +14,8 @@ use meridian_planner::{ExpectedLoad, MachineSize, PlanInput};
 use meridian_roles::RoleBudget;
 use meridian_stores::Tuning;
 
-use crate::clients::ClientAction;
-use crate::faults::{FaultScope, SimFault};
+use crate::clients::Action;
+use crate::faults::{Fault, Scope};
 use crate::flood::Flood;
 use crate::grey::Incident;
 use crate::lagging_copies::LaggingCopies;
@@ -33,7 +33,7 @@ pub(crate) struct SimPlan {
     pub(crate) tiny: bool,
     /// Disks fill up within seconds, if a fault keeps the log from being trimmed.
     small_disks: bool,
-    pub(crate) network_conditions: NetworkConditions,
+    pub(crate) conditions: NetworkConditions,
     /// The most that a sync takes on a healthy disk.
     pub(crate) sync: Duration,
     /// The most that a clock gains or loses, in parts per thousand.
@@ -42,7 +42,7 @@ pub(crate) struct SimPlan {
     /// Most clients hold tokens with prefixes.
     pub(crate) tokens: bool,
     /// Clients draw evenly from these, so a repeat is a weight.
-    pub(crate) actions: Vec<ClientAction>,
+    pub(crate) actions: Vec<Action>,
     pub(crate) clients_per_region: usize,
     /// The longest that a client thinks between calls.
     pub(crate) interval: Duration,
@@ -65,15 +65,15 @@ pub(crate) enum Scenario {
     /// Nothing breaks, so nothing may stall.
     Calm,
     /// One thing breaks for a long time, and the regions that it spares may not stall.
-    Single(SimFault),
+    Single(Fault),
     /// Faults of these kinds overlap, about `gap` apart. Only safety is promised until they end.
-    Storm { faults: Vec<SimFault>, gap: Duration, length: Duration },
+    Storm { faults: Vec<Fault>, gap: Duration, length: Duration },
     /// The caller of [`crate::measure`] supplies the script.
     Measurement,
     /// Large values go to small disks, which must not fill.
     Flood(Flood),
     /// A region is destroyed and rebuilt. With no other faults, the other regions may not stall.
-    Disaster { faults: Vec<SimFault> },
+    Disaster { faults: Vec<Fault> },
     /// The same, just after the only other copies of its log have been wiped in turn.
     Erosion,
     /// The same, after all its disks were restored from backups, which no promise covers.
@@ -93,9 +93,9 @@ impl SimPlan {
         let cluster = Arc::new(draw_cluster(rng));
         let scenario = match rng.below(16) {
             0 => Scenario::Calm,
-            1..=3 => Scenario::Single(rng.pick(&SimFault::survivable(&cluster))),
+            1..=3 => Scenario::Single(rng.pick(&Fault::survivable(&cluster))),
             _ => Scenario::Storm {
-                faults: rng.some(&SimFault::ALL, 0.3),
+                faults: rng.some(&Fault::ALL, 0.3),
                 gap: rng.millis(200..=1_200),
                 length: rng.millis(2_000..=7_000),
             },
@@ -108,12 +108,12 @@ impl SimPlan {
             round_trips: (rng.micros(100..=3_000), far),
             tiny: rng.chance(0.75),
             small_disks: stormy && rng.chance(0.15),
-            network_conditions: draw_network_conditions(rng, stormy),
+            conditions: draw_conditions(rng, stormy),
             sync: rng.micros(200..=8_000),
             drift: rng.pick(&[0, 1, 10, 100]),
             import: rng.chance(0.25),
             tokens: rng.chance(0.25),
-            actions: ClientAction::draw_mix(rng),
+            actions: Action::draw_mix(rng),
             clients_per_region: rng.within(2..=5) as usize,
             interval: if rng.chance(0.15) { rng.millis(5..=100) } else { rng.millis(100..=800) },
             scenario,
@@ -130,25 +130,22 @@ impl SimPlan {
     }
 
     /// Busy clients whose transactions need the screens, and faults that leave a leader proposing.
-    /// In half of them the only plain writes are those that a [`SimFault::DeposeLeader`] sends.
+    /// In half of them the only plain writes are those that a [`Fault::DeposeLeader`] sends.
     pub(crate) fn draw_deposed_leader(rng: &mut SimRng) -> Self {
         let (gap, length) = (rng.millis(1_000..=2_000), Duration::from_secs(7));
         if rng.chance(0.5) {
             return Self {
-                scenario: Scenario::Storm { faults: vec![SimFault::DeposeLeader], gap, length },
-                actions: vec![ClientAction::ReadThenCommit, ClientAction::Conditional],
+                scenario: Scenario::Storm { faults: vec![Fault::DeposeLeader], gap, length },
+                actions: vec![Action::ReadThenCommit, Action::Conditional],
                 ..Self::draw_full(rng)
             };
         }
-        let faults = vec![
-            SimFault::Isolate(FaultScope::Region),
-            SimFault::OneWay(FaultScope::Region),
-            SimFault::CutRoles,
-        ];
-        let writes = [Ack::Regional, Ack::Global].map(ClientAction::Write);
+        let faults =
+            vec![Fault::Isolate(Scope::Region), Fault::OneWay(Scope::Region), Fault::CutRoles];
+        let writes = [Ack::Regional, Ack::Global].map(Action::Write);
         Self {
             scenario: Scenario::Storm { faults, gap, length },
-            actions: [writes, [ClientAction::ReadThenCommit, ClientAction::Conditional]].concat(),
+            actions: [writes, [Action::ReadThenCommit, Action::Conditional]].concat(),
             clients_per_region: 8,
             interval: rng.millis(5..=50),
             ..Self::draw_full(rng)
@@ -164,10 +161,10 @@ impl SimPlan {
             LaggingCopies::CommitBatches,
         ]);
         let (gap, length) = (Duration::from_secs(1), Duration::from_secs(4));
-        let mut actions = vec![ClientAction::Write(Ack::Regional)];
-        actions.extend((lagging == LaggingCopies::Screens).then_some(ClientAction::ReadThenCommit));
+        let mut actions = vec![Action::Write(Ack::Regional)];
+        actions.extend((lagging == LaggingCopies::Screens).then_some(Action::ReadThenCommit));
         Self {
-            scenario: Scenario::Storm { faults: vec![SimFault::Lag(lagging)], gap, length },
+            scenario: Scenario::Storm { faults: vec![Fault::Lag(lagging)], gap, length },
             actions,
             clients_per_region: 2,
             interval: rng.millis(20..=60),
@@ -178,8 +175,8 @@ impl SimPlan {
 
     /// Replacements, while other machines restart or come back with old disks.
     pub(crate) fn draw_replacements(rng: &mut SimRng) -> Self {
-        let mut faults = rng.some(&[SimFault::Crash(FaultScope::Node), SimFault::OldDisk], 0.4);
-        faults.extend([SimFault::Replacement, SimFault::Replacement, SimFault::StaleLeader]);
+        let mut faults = rng.some(&[Fault::Crash(Scope::Node), Fault::OldDisk], 0.4);
+        faults.extend([Fault::Replacement, Fault::Replacement, Fault::StaleLeader]);
         let (gap, length) = (rng.millis(500..=1_500), Duration::from_secs(7));
         Self { scenario: Scenario::Storm { faults, gap, length }, ..Self::draw_full(rng) }
     }
@@ -228,7 +225,7 @@ impl SimPlan {
         if let Scenario::Storm { faults, .. } = &mut plan.scenario
             && rng.chance(0.2)
         {
-            faults.extend(vec![SimFault::Grey; faults.len().div_ceil(2)]);
+            faults.extend(vec![Fault::Grey; faults.len().div_ceil(2)]);
             return Self { small_disks: false, ..plan };
         }
         let plan = plan.with_mild_conditions(rng).with_scenario(Scenario::Grey(None));
@@ -262,11 +259,7 @@ impl SimPlan {
         if faults.is_empty() {
             plan = plan.with_mild_conditions(rng);
         }
-        plan.actions.extend([
-            ClientAction::Write(Ack::Regional),
-            ClientAction::Resend,
-            ClientAction::Read,
-        ]);
+        plan.actions.extend([Action::Write(Ack::Regional), Action::Resend, Action::Read]);
         let is_plain = faults.is_empty() && plan.cluster.lanes().len() > 1;
         let scenario = match rng.below(10) {
             0..=2 if is_plain => Scenario::Erosion,
@@ -280,8 +273,8 @@ impl SimPlan {
     /// Any plan, with enough clients on the containers that they must take turns.
     pub(crate) fn draw_crowd(rng: &mut SimRng) -> Self {
         let mut plan = Self::draw(rng);
-        let crowd = vec![ClientAction::Reassign; 2 * plan.actions.len()];
-        plan.actions.extend(crowd.into_iter().chain([ClientAction::Resend]));
+        let crowd = vec![Action::Reassign; 2 * plan.actions.len()];
+        plan.actions.extend(crowd.into_iter().chain([Action::Resend]));
         Self {
             clients_per_region: rng.within(6..=16) as usize,
             interval: rng.millis(5..=100),
@@ -310,7 +303,7 @@ impl SimPlan {
             round_trips: (Duration::from_millis(1), DEMO_ROUND_TRIPS_MS.map(Duration::from_millis)),
             tiny: false,
             small_disks: false,
-            network_conditions: NetworkConditions { jitter, ..NetworkConditions::default() },
+            conditions: NetworkConditions { jitter, ..NetworkConditions::default() },
             sync: Duration::from_millis(3),
             drift: 1,
             import: false,
@@ -362,7 +355,7 @@ impl SimPlan {
 
     /// For a scenario that requires progress: few messages are lost, and no disk fills.
     fn with_mild_conditions(self, rng: &mut SimRng) -> Self {
-        Self { network_conditions: draw_network_conditions(rng, false), small_disks: false, ..self }
+        Self { conditions: draw_conditions(rng, false), small_disks: false, ..self }
     }
 
     pub(crate) fn round_trip(&self, from: Region, to: Region) -> Duration {
@@ -414,7 +407,7 @@ pub(crate) fn complete(file: ClusterFile) -> Cluster {
     Cluster::new(file).expect("the layout places every role")
 }
 
-fn draw_network_conditions(rng: &mut SimRng, stormy: bool) -> NetworkConditions {
+fn draw_conditions(rng: &mut SimRng, stormy: bool) -> NetworkConditions {
     let rates: &[f64] = if stormy { &[0.0, 0.0, 0.002, 0.01, 0.05] } else { &[0.0, 0.0, 0.002] };
     NetworkConditions {
         jitter: rng.micros(0..=if stormy { 20_000 } else { 3_000 }),
@@ -485,15 +478,14 @@ fn nodes(region: &str, hosted: Vec<Vec<RoleName>>) -> Vec<NodeConfig> {
 
 impl fmt::Display for SimPlan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { cluster, round_trips, network_conditions, sync, drift, import, tokens, .. } =
-            self;
+        let Self { cluster, round_trips, conditions, sync, drift, import, tokens, .. } = self;
         for (node, host) in cluster.nodes().iter().zip(0..) {
             let peers: Vec<String> = cluster.hosted_by(host).map(|p| p.to_string()).collect();
             writeln!(f, "node {host} ({}): {}", node.name, peers.join(" "))?;
         }
         let Self { clients_per_region, interval, actions, scenario, .. } = self;
         let budget = self.budget();
-        writeln!(f, "round trips {round_trips:?}, {network_conditions:?}")?;
+        writeln!(f, "round trips {round_trips:?}, {conditions:?}")?;
         writeln!(f, "{budget:?}, sync {sync:?}, drift {drift}, import {import}, tokens {tokens}")?;
         write!(
             f,

@@ -13,7 +13,7 @@ use meridian_protocol::status::Status;
 
 use crate::load::{SteadyLoad, TIMEOUT, TRANSACTIONS_PER_S, WRITES_PER_S};
 use crate::tasks::{Sim, TaskHandle};
-use crate::world::{World, regions_of_nodes};
+use crate::world::{World, both_ways, regions_of_nodes};
 
 const EAST: Region = Region(0);
 const CENTRAL: Region = Region(1);
@@ -84,9 +84,8 @@ pub(crate) async fn run(sim: &Sim, bottleneck: Bottleneck) -> RejoinResult {
 
 async fn cut_off_west(sim: &Sim) {
     let regions = regions_of_nodes(&sim.plan.cluster);
-    let pairs = (0..regions.len()).flat_map(|from| (0..regions.len()).map(move |to| (from, to)));
-    let links: Vec<_> =
-        pairs.filter(|(from, to)| (regions[*from] == WEST) != (regions[*to] == WEST)).collect();
+    let (west, rest): (Vec<_>, Vec<_>) = (0..regions.len()).partition(|it| regions[*it] == WEST);
+    let links = both_ways(&west, &rest);
     sim.world().network.cut(&links);
     sim.sleep(CUT).await;
     sim.world().network.heal(&links);

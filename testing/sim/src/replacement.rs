@@ -9,10 +9,10 @@ use meridian_model::Peer;
 use meridian_protocol::ReplicaState;
 use meridian_protocol::status::Status;
 
-use crate::faults::{FaultScope, Nemesis};
+use crate::faults::{Nemesis, Scope};
 use crate::rng::SimRng;
 use crate::tasks::Sim;
-use crate::world::{Backup, NodeIndex, World};
+use crate::world::{Backup, NodeIndex, World, both_ways};
 
 /// Time for the successor to hear from a leader, or to miss one.
 const SETTLING: Duration = Duration::from_secs(2);
@@ -30,7 +30,7 @@ pub(crate) async fn run(sim: &Sim, nemesis: &Nemesis, victim: NodeIndex, span: D
     let had_caught_up = sim.world().status(peer).is_some_and(is_registered);
     let disk = if rng.chance(0.5) { sim.world().back_up(peer) } else { Backup::default() };
     sim.world().replace(peer, disk);
-    let all = nemesis.nodes(FaultScope::Everything, victim);
+    let all = nemesis.nodes(Scope::Everything, victim);
     let end = sim.now() + span;
     // In some runs the old machine is heard before its successor has been registered.
     if rng.chance(0.3) {
@@ -41,11 +41,9 @@ pub(crate) async fn run(sim: &Sim, nemesis: &Nemesis, victim: NodeIndex, span: D
     sim.sleep(rng.millis(0..=600)).await;
     while sim.now() < end {
         let old_side = old_side(nemesis, victim, &mut rng);
-        let new_side = all.iter().filter(|node| **node != victim && !old_side.contains(node));
-        let across = |near: &NodeIndex| {
-            old_side.iter().flat_map(|far| [(*near, *far), (*far, *near)]).collect::<Vec<_>>()
-        };
-        let links = if rng.chance(0.7) { new_side.flat_map(across).collect() } else { Vec::new() };
+        let mut new_side = all.clone();
+        new_side.retain(|node| *node != victim && !old_side.contains(node));
+        let links = if rng.chance(0.7) { both_ways(&new_side, &old_side) } else { Vec::new() };
         sim.world().route_to_old_machine(peer, old_side);
         nemesis.cut(&links, rng.millis(500..=2_500)).await;
     }
@@ -61,15 +59,14 @@ async fn await_successor(sim: &Sim, peer: Peer, old: &Status, had_caught_up: boo
         (Peer::Hub { .. }, Peer::Hub { .. }) => true,
         _ => other.lane().is_some_and(|lane| peer.in_lane(lane) == *other),
     };
-    let members_of_group: Vec<Peer> =
+    let members: Vec<Peer> =
         sim.plan.cluster.peers().filter(|other| *other != peer && is_member(other)).collect();
     let is_superseded = |world: &World| {
         let mut groups = world.status(peer).into_iter().flat_map(Status::groups);
         !had_caught_up && groups.any(|group| group.replica_state == ReplicaState::Superseded)
     };
     sim.sleep(SETTLING).await;
-    sim.until(|world| is_caught_up(world, peer, old, &members_of_group) || is_superseded(world))
-        .await;
+    sim.until(|world| is_caught_up(world, peer, old, &members) || is_superseded(world)).await;
     let mut world = sim.world();
     if is_superseded(&world) {
         world.crash(peer);
@@ -78,12 +75,11 @@ async fn await_successor(sim: &Sim, peer: Peer, old: &Status, had_caught_up: boo
 }
 
 /// Whether the successor has committed all that the old machine had, or else all that its group has.
-fn is_caught_up(world: &World, successor: Peer, old: &Status, members_of_group: &[Peer]) -> bool {
+fn is_caught_up(world: &World, successor: Peer, old: &Status, members: &[Peer]) -> bool {
     let Some(new) = world.status(successor) else { return false };
     new.groups().zip(old.groups()).enumerate().all(|(nth, (new, old))| {
         // A hub's first group is its own region's, and its second is the merger.
-        let members =
-            members_of_group.iter().filter(|it| nth > 0 || it.region() == successor.region());
+        let members = members.iter().filter(|it| nth > 0 || it.region() == successor.region());
         let last = |it: &Peer| Some(world.status(*it)?.groups().nth(nth)?.last);
         let furthest = members.map(|it| last(it).unwrap_or(old.last)).max().unwrap_or(old.last);
         let has_all = new.committed >= old.last.min(furthest);
@@ -93,11 +89,11 @@ fn is_caught_up(world: &World, successor: Peer, old: &Status, members_of_group: 
 
 /// Another member of the victim's group, and perhaps a second region, which the merger would need as well.
 fn old_side(nemesis: &Nemesis, victim: NodeIndex, rng: &mut SimRng) -> Vec<NodeIndex> {
-    let home = nemesis.nodes(FaultScope::Region, victim);
-    let other = rng.pick(&nemesis.nodes(FaultScope::Everything, victim));
+    let home = nemesis.nodes(Scope::Region, victim);
+    let other = rng.pick(&nemesis.nodes(Scope::Everything, victim));
     let mut side = vec![rng.pick(&nemesis.group_members(victim))];
     if !home.contains(&other) {
-        side.extend(nemesis.nodes(FaultScope::Region, other));
+        side.extend(nemesis.nodes(Scope::Region, other));
     }
     side
 }

@@ -11,7 +11,7 @@ use meridian_protocol::Trouble;
 use meridian_protocol::status::Status;
 
 use crate::disaster::{self, LOAD};
-use crate::faults::{FaultScope, Nemesis, SimFault};
+use crate::faults::{Fault, Nemesis, Scope};
 use crate::fork::keep_writing;
 use crate::scenario::CONVERGENCE;
 use crate::tasks::Sim;
@@ -31,10 +31,10 @@ pub(crate) async fn run(sim: &Sim) {
     let [partner, absent] = [1, 2].map(|step| Region((restored.0 + step) % 3));
     let mut isolate = |region: Region| {
         let node = homes.iter().position(|home| *home == region).expect("a region has nodes");
-        nemesis.links(SimFault::Isolate(FaultScope::Region), node, &mut rng)
+        nemesis.links(Fault::Isolate(Scope::Region), node, &mut rng)
     };
     let (partners_links, absent_links) = (isolate(partner), isolate(absent));
-    let peers = nemesis.peers(FaultScope::Region, victim);
+    let peers = nemesis.peers(Scope::Region, victim);
 
     sim.sleep(RESTORING).await;
     sim.world().network.cut(&absent_links);

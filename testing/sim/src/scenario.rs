@@ -8,7 +8,7 @@ use meridian_protocol::status::Status;
 use meridian_protocol::{AdminCommand, RegionHealth};
 
 use crate::clients::{self, probe};
-use crate::faults::{FaultScope, Nemesis, SimFault};
+use crate::faults::{Fault, Nemesis, Scope};
 use crate::plan::{NetworkConditions, Scenario};
 use crate::tasks::{Sim, TaskHandle};
 use crate::world::{World, regions_of_nodes};
@@ -43,7 +43,7 @@ pub(crate) async fn run(sim: &Sim) {
 
 /// With every fault healed, all roles must reach the end of the log and return the right state.
 pub(crate) async fn converge(sim: &Sim) {
-    sim.world().network.network_conditions = NetworkConditions::default();
+    sim.world().network.conditions = NetworkConditions::default();
     sim.world().await_within("every role to reach the end of the log", CONVERGENCE);
     sim.until(|world| has_converged(sim, world)).await;
     sim.world().await_within("every region to return its final state", CONVERGENCE);
@@ -92,7 +92,7 @@ fn calm(sim: &Sim) -> Vec<TaskHandle> {
     })]
 }
 
-async fn single(sim: &Sim, fault: SimFault) -> Vec<TaskHandle> {
+async fn single(sim: &Sim, fault: Fault) -> Vec<TaskHandle> {
     let (cluster, nemesis) = (&sim.plan.cluster, Nemesis::new(sim));
     let (warm_up, end) = (sim.rng().millis(200..=1_000), LONG_FAULT + RETURN);
     let mut tasks = clients::start(sim, sim.now() + warm_up + end);
@@ -101,22 +101,22 @@ async fn single(sim: &Sim, fault: SimFault) -> Vec<TaskHandle> {
     let victim = nemesis.choose_victim();
     let home = regions_of_nodes(cluster)[victim];
     tasks.push(nemesis.inject(fault, victim, LONG_FAULT));
-    let regional = [SimFault::Crash, SimFault::Pause, SimFault::Isolate, SimFault::OneWay]
-        .map(|kind| kind(FaultScope::Region))
+    let regional = [Fault::Crash, Fault::Pause, Fault::Isolate, Fault::OneWay]
+        .map(|kind| kind(Scope::Region))
         .contains(&fault);
     let spare_store = cluster.regions().len() > 1
-        || cluster.copies(home, StoreKind::Kv, Shard(0)).len() > 1 && fault != SimFault::NodeLink;
+        || cluster.copies(home, StoreKind::Kv, Shard(0)).len() > 1 && fault != Fault::NodeLink;
     for region in cluster.regions().filter(|region| !regional || *region != home) {
         let probe = probe::final_answers(sim.clone(), region, sim.now() + end, spare_store);
         tasks.push(sim.spawn(probe));
     }
-    if fault == SimFault::Isolate(FaultScope::Region) {
+    if fault == Fault::Isolate(Scope::Region) {
         tasks.push(sim.spawn(probe::while_cut_off(sim.clone(), home, sim.now() + LONG_FAULT)));
     }
     tasks
 }
 
-async fn storm(sim: &Sim, faults: &[SimFault], gap: Duration, length: Duration) -> Vec<TaskHandle> {
+async fn storm(sim: &Sim, faults: &[Fault], gap: Duration, length: Duration) -> Vec<TaskHandle> {
     let (nemesis, mut rng, end) = (Nemesis::new(sim), sim.rng(), sim.now() + length);
     sim.world()
         .await_within("the clients to finish, and bad disks to catch up", length + CONVERGENCE);

@@ -1,7 +1,7 @@
 //! The kinds of extreme request. Each draws its shape from the limits, and says how it is sent.
 //!
 //! A shape has one count that is left open, such as how many reads a transaction has.
-//! [`RequestPlan::fit`] lowers it until the gateway's own decoder and checks accept the request. So
+//! [`Plan::fit`] lowers it until the gateway's own decoder and checks accept the request. So
 //! every request is valid, and near a limit, whatever the limits become.
 
 mod connections;
@@ -20,8 +20,8 @@ use meridian_model::{
 };
 
 use crate::rng::{EdgeRng, PREFIX, name};
-use crate::subjects::TargetEntity;
-use crate::wire::WireProtocol;
+use crate::subjects::Subject;
+use crate::wire::Wire;
 
 /// How many are in progress at once in a flood: of requests that cost much, and that cost little.
 const HEAVY: usize = 64;
@@ -31,14 +31,14 @@ const MIXED: usize = 4;
 
 pub(crate) struct RequestKind {
     pub name: &'static str,
-    draw: fn(&mut EdgeRng) -> RequestPlan,
+    draw: fn(&mut EdgeRng) -> Plan,
     /// How many are drawn, to be sent together.
     shapes: usize,
     /// It takes minutes, and is run only when it is named.
     pub is_slow: bool,
 }
 
-const fn kind(name: &'static str, draw: fn(&mut EdgeRng) -> RequestPlan) -> RequestKind {
+const fn kind(name: &'static str, draw: fn(&mut EdgeRng) -> Plan) -> RequestKind {
     RequestKind { name, draw, shapes: 1, is_slow: false }
 }
 
@@ -80,7 +80,7 @@ pub(crate) const KINDS: &[RequestKind] = &[
 ];
 
 impl RequestKind {
-    pub(crate) fn plans(&self, seed: u64) -> Vec<RequestPlan> {
+    pub(crate) fn plans(&self, seed: u64) -> Vec<Plan> {
         let mut rng = EdgeRng::new(seed, self.name);
         let draw = |_| {
             let mut plan = (self.draw)(&mut rng);
@@ -94,20 +94,20 @@ impl RequestKind {
     }
 }
 
-fn mixture(rng: &mut EdgeRng) -> RequestPlan {
+fn mixture(rng: &mut EdgeRng) -> Plan {
     let simple = KINDS.iter().filter(|kind| kind.shapes == 1);
     (rng.pick(&Vec::from_iter(simple)).draw)(rng)
 }
 
 /// Far smaller requests, and as many more of them. Wherever a cluster draws the line between large
 /// and small, some of these are just under it.
-fn medium(rng: &mut EdgeRng, kinds: &[fn(&mut EdgeRng) -> RequestPlan]) -> RequestPlan {
+fn medium(rng: &mut EdgeRng, kinds: &[fn(&mut EdgeRng) -> Plan]) -> Plan {
     let (plan, divisor) = (rng.pick(kinds)(rng), 4 << rng.below(7));
-    RequestPlan { divisor, in_flight: (plan.in_flight * divisor).min(LIGHT), ..plan }
+    Plan { divisor, in_flight: (plan.in_flight * divisor).min(LIGHT), ..plan }
 }
 
 /// The costliest that do not count as heavy, and so are not paced.
-fn barely_light(rng: &mut EdgeRng, kinds: &[fn(&mut EdgeRng) -> RequestPlan]) -> RequestPlan {
+fn barely_light(rng: &mut EdgeRng, kinds: &[fn(&mut EdgeRng) -> Plan]) -> Plan {
     loop {
         let mut plan = rng.pick(kinds)(rng);
         let is_light = |count| match (plan.shape)(count, RequestContext::LAST) {
@@ -120,7 +120,7 @@ fn barely_light(rng: &mut EdgeRng, kinds: &[fn(&mut EdgeRng) -> RequestPlan]) ->
         let counts = Vec::from_iter(1..=plan.count.min(cost::HEAVY_CHANGE));
         plan.count = counts.partition_point(|count| is_light(*count));
         if plan.count > 0 {
-            return RequestPlan { in_flight: LIGHT, ..plan };
+            return Plan { in_flight: LIGHT, ..plan };
         }
     }
 }
@@ -128,7 +128,7 @@ fn barely_light(rng: &mut EdgeRng, kinds: &[fn(&mut EdgeRng) -> RequestPlan]) ->
 /// What a request may depend on, besides the seed.
 #[derive(Clone, Copy)]
 pub(crate) struct RequestContext {
-    /// How many were made before it. It is 0 for all, if they are to be [`RequestPlan::alike`].
+    /// How many were made before it. It is 0 for all, if they are to be [`Plan::alike`].
     pub nth: usize,
     /// The latest position that is known.
     pub head: Position,
@@ -148,7 +148,7 @@ impl RequestContext {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum ClientBehaviour {
+pub(crate) enum Behaviour {
     Prompt,
     NeverReads,
     NeverFinishes,
@@ -160,20 +160,20 @@ pub(crate) enum ClientBehaviour {
 
 type RequestShape = dyn Fn(usize, RequestContext) -> Call + Send + Sync;
 
-pub(crate) struct RequestPlan {
+pub(crate) struct Plan {
     /// What was drawn, for a report.
     about: String,
     shape: Box<RequestShape>,
     count: usize,
     /// What the count is divided by, once it fits.
     divisor: usize,
-    pub subjects: Vec<TargetEntity>,
+    pub subjects: Vec<Subject>,
     /// Those that it may have, and the one that it has.
-    protocols: &'static [WireProtocol],
-    pub protocol: WireProtocol,
+    protocols: &'static [Wire],
+    pub protocol: Wire,
     /// It is fetched, in place of any call.
     pub page: Option<&'static str>,
-    pub behaviour: ClientBehaviour,
+    pub behaviour: Behaviour,
     /// One request is made, and sent again and again.
     pub is_alike: bool,
     pub is_for_admin: bool,
@@ -183,7 +183,7 @@ pub(crate) struct RequestPlan {
     pub first_gateway: usize,
 }
 
-impl RequestPlan {
+impl Plan {
     /// `shape` is given a count, of at most `most`.
     fn new(
         about: String,
@@ -196,10 +196,10 @@ impl RequestPlan {
             count: most,
             divisor: 1,
             subjects: Vec::new(),
-            protocols: &WireProtocol::ALL,
-            protocol: WireProtocol::Session,
+            protocols: &Wire::ALL,
+            protocol: Wire::Session,
             page: None,
-            behaviour: ClientBehaviour::Prompt,
+            behaviour: Behaviour::Prompt,
             is_alike: false,
             is_for_admin: false,
             in_flight: HEAVY,
@@ -208,7 +208,7 @@ impl RequestPlan {
         }
     }
 
-    fn on(mut self, subject: TargetEntity) -> Self {
+    fn on(mut self, subject: Subject) -> Self {
         self.subjects.push(subject);
         self
     }
@@ -224,25 +224,18 @@ impl RequestPlan {
         };
         let start = Bookmark::at(context.cluster, Position::ZERO);
         let bookmark = match self.behaviour {
-            ClientBehaviour::WaitsAtStore => {
-                Some(Bookmark { position: Position(u64::MAX / 2), ..start })
-            }
-            ClientBehaviour::WaitsAtGateway => {
+            Behaviour::WaitsAtStore => Some(Bookmark { position: Position(u64::MAX / 2), ..start }),
+            Behaviour::WaitsAtGateway => {
                 Some(Bookmark { unmerged: vec![never(0), never(1)], ..start })
             }
-            ClientBehaviour::Prompt
-            | ClientBehaviour::NeverReads
-            | ClientBehaviour::NeverFinishes => None,
+            _ => None,
         };
         CallRequest { call: (self.shape)(self.count, context), bookmark, timeout }
     }
 
     fn fit(mut self) -> Self {
-        let context = if self.is_alike {
-            RequestContext { nth: 0, ..RequestContext::LAST }
-        } else {
-            RequestContext::LAST
-        };
+        let nth = if self.is_alike { 0 } else { RequestContext::LAST.nth };
+        let context = RequestContext { nth, ..RequestContext::LAST };
         while let Err(error) = check(self.protocol, &self.request(context, limits::DEFAULT_TIMEOUT))
         {
             assert!(self.count > 1, "no request is valid with {}: {error}", self.about);
@@ -252,7 +245,7 @@ impl RequestPlan {
     }
 }
 
-impl std::fmt::Display for RequestPlan {
+impl std::fmt::Display for Plan {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let about = self.about.replace("{}", &self.count.to_string());
         let Self { protocol, in_flight, gateways, .. } = self;
@@ -270,7 +263,7 @@ pub(crate) fn prefixes() -> Vec<Key> {
 }
 
 /// Whether a gateway would take the request, even with its token's prefixes added.
-fn check(protocol: WireProtocol, request: &CallRequest) -> anyhow::Result<()> {
+fn check(protocol: Wire, request: &CallRequest) -> anyhow::Result<()> {
     let validate = |mut call: Call| {
         match &mut call {
             Call::Transact { transaction, .. } => {
@@ -309,11 +302,8 @@ impl IdPattern {
     ];
 
     /// `family` keeps one plan's ids apart from another's.
-    fn idempotency_key(
-        self,
-        family: usize,
-        RequestContext { nth, head, .. }: RequestContext,
-    ) -> Option<IdempotencyKey> {
+    fn id(self, family: usize, context: RequestContext) -> Option<IdempotencyKey> {
+        let RequestContext { nth, head, .. } = context;
         let (client, sequence, settled_below) = match self {
             Self::None => return None,
             Self::NewClients => (nth, 1, 0),

@@ -10,9 +10,7 @@ fn every_kind_arrives_valid_and_as_it_was_drawn() {
             let mut request = plan.request(TURN, limits::DEFAULT_TIMEOUT);
             let arrived = plan.protocol.round_trip(&request).unwrap();
             // A read in JSON has each entity once, however often it is named.
-            if let (Call::Read { entities, .. }, WireProtocol::Json) =
-                (&mut request.call, plan.protocol)
-            {
+            if let (Call::Read { entities, .. }, Wire::Json) = (&mut request.call, plan.protocol) {
                 let mut seen = std::collections::BTreeSet::new();
                 entities.retain(|(key, _)| seen.insert(key.clone()));
             }
@@ -28,6 +26,6 @@ fn a_count_is_lowered_only_to_near_its_limit() {
         entities: vec![("x".into(), meridian_model::Selection::All); count],
         at: Default::default(),
     };
-    let plan = RequestPlan::new(String::new(), 100 * limits::ENTITIES, entities).fit();
+    let plan = Plan::new(String::new(), 100 * limits::ENTITIES, entities).fit();
     assert!((limits::ENTITIES * 4 / 5..=limits::ENTITIES).contains(&plan.count));
 }

@@ -2,20 +2,20 @@
 
 use meridian_model::api::Call;
 use meridian_model::{
-    Condition, Edit, Field, Position, Read, Selection, Test, Transaction, Value, WriteIntent,
+    Condition, Edit, Field, Name, Position, Read, Selection, Test, Transaction, Value, WriteIntent,
     WriteTarget, limits,
 };
 
-use super::{IdPattern, RequestContext, RequestPlan};
+use super::{IdPattern, Plan, RequestContext};
 use crate::rng::{EdgeRng, key, name};
-use crate::subjects::{POINTER, SOURCE_BYTES, TargetEntity, WIDE};
+use crate::subjects::{POINTER, SOURCE_BYTES, Subject, WIDE};
 
 /// Adds one list to a transaction. It is given a count of at most [`limits::ENTITIES`].
 type ListFiller = Box<dyn Fn(usize, RequestContext, &mut Transaction) + Send + Sync>;
 
-struct TransactionPart {
+struct Part {
     about: String,
-    subjects: Vec<TargetEntity>,
+    subjects: Vec<Subject>,
     /// Whether its requests differ, apart from their ids.
     varies: bool,
     fill: ListFiller,
@@ -23,42 +23,39 @@ struct TransactionPart {
 
 fn part(
     about: String,
-    subjects: &[TargetEntity],
+    subjects: &[Subject],
     fill: impl Fn(usize, RequestContext, &mut Transaction) + Send + Sync + 'static,
-) -> TransactionPart {
-    TransactionPart { about, subjects: subjects.into(), varies: false, fill: Box::new(fill) }
+) -> Part {
+    Part { about, subjects: subjects.into(), varies: false, fill: Box::new(fill) }
 }
 
-fn plan(rng: &mut EdgeRng, parts: Vec<TransactionPart>) -> RequestPlan {
+fn plan(parts: Vec<Part>, rng: &mut EdgeRng) -> Plan {
     let (ids, family) = (rng.pick(&IdPattern::ALL), rng.below(1 << 32));
     let is_alike = matches!(ids, IdPattern::Resent)
         || matches!(ids, IdPattern::None) && parts.iter().all(|part| !part.varies);
     let abouts: Vec<&str> = parts.iter().map(|part| &*part.about).collect();
     let about = format!("{}; ids: {ids:?}", abouts.join(", and "));
     let subjects = parts.iter().flat_map(|part| part.subjects.clone()).collect();
-    let plan = RequestPlan::new(about, limits::ENTITIES, move |count, context| {
+    let plan = Plan::new(about, limits::ENTITIES, move |count, context| {
         let mut transaction = Transaction::default();
         parts.iter().for_each(|part| (part.fill)(count, context, &mut transaction));
-        Call::Transact { idempotency_key: ids.idempotency_key(family, context), transaction }
+        Call::Transact { idempotency_key: ids.id(family, context), transaction }
     });
-    RequestPlan { subjects, is_alike, ..plan }
+    Plan { subjects, is_alike, ..plan }
 }
 
-fn intent(
-    target: WriteTarget,
-    edits: impl Iterator<Item = (meridian_model::Name, Edit)>,
-) -> WriteIntent {
+fn intent(target: WriteTarget, edits: impl Iterator<Item = (Name, Edit)>) -> WriteIntent {
     WriteIntent { target, remove: false, edits: edits.collect() }
 }
 
-fn any_subject(rng: &mut EdgeRng) -> TargetEntity {
-    let others = [TargetEntity::Hot, TargetEntity::Huge, TargetEntity::Large, TargetEntity::Many];
+fn any_subject(rng: &mut EdgeRng) -> Subject {
+    let others = [Subject::Hot, Subject::Huge, Subject::Large, Subject::Many];
     rng.pick(&[WIDE, others].concat())
 }
 
 /// Reads from the start of the log, which the gateway checks; or from a moment ago, which the
 /// screens and the certifier do.
-fn reads(rng: &mut EdgeRng, subject: TargetEntity, is_fresh: bool) -> TransactionPart {
+fn reads(rng: &mut EdgeRng, subject: Subject, is_fresh: bool) -> Part {
     let (names, distinct) = (rng.up_to(limits::ATTRIBUTES), rng.pick(&[1, usize::MAX]));
     let (selection, what) = match rng.flip() {
         true => (Selection::All, "whole".into()),
@@ -74,11 +71,11 @@ fn reads(rng: &mut EdgeRng, subject: TargetEntity, is_fresh: bool) -> Transactio
         let read = |nth| Read { entity: subject.key(nth), attributes: selection.clone(), position };
         transaction.reads.extend((0..count).map(read));
     });
-    TransactionPart { varies: is_fresh, ..part }
+    Part { varies: is_fresh, ..part }
 }
 
 /// Writes the attributes that reads name, so that those in progress overtake each other.
-fn overwrite(rng: &mut EdgeRng, subject: TargetEntity) -> TransactionPart {
+fn overwrite(rng: &mut EdgeRng, subject: Subject) -> Part {
     let names = rng.up_to(limits::ATTRIBUTES);
     part(format!("a write of {names} of its attributes"), &[subject], move |_, _, transaction| {
         let edits = (0..names).map(|nth| (name(nth, 1), Edit::Set(true.into())));
@@ -87,7 +84,7 @@ fn overwrite(rng: &mut EdgeRng, subject: TargetEntity) -> TransactionPart {
 }
 
 /// Every `add` reads its attribute, and is a question to a store and to a screen.
-fn additions(rng: &mut EdgeRng) -> TransactionPart {
+fn additions(rng: &mut EdgeRng) -> Part {
     let (each, key_bytes) = (rng.up_to(limits::ATTRIBUTES), rng.key_bytes());
     // Nothing is added to a subject's own attributes, which are not numbers.
     let subject = rng.flip().then(|| rng.pick(&WIDE));
@@ -106,7 +103,7 @@ fn additions(rng: &mut EdgeRng) -> TransactionPart {
 }
 
 /// As many copies of one value as a transaction may write, into text or not.
-fn copying(rng: &mut EdgeRng) -> TransactionPart {
+fn copying(rng: &mut EdgeRng) -> Part {
     let (source, is_text) = (rng.below(SOURCE_BYTES.len()), rng.flip());
     let (bytes, are_new) = (SOURCE_BYTES[source], rng.flip());
     let each = if bytes == 1 && !is_text { rng.up_to(limits::ATTRIBUTES) } else { 1 };
@@ -115,8 +112,8 @@ fn copying(rng: &mut EdgeRng) -> TransactionPart {
         "up to {} writes of {each} copies of {bytes} bytes, as text: {is_text}, to new entities: {are_new}",
         if most < limits::ENTITIES { most.to_string() } else { "{}".into() }
     );
-    let part = part(about, &[TargetEntity::Source], move |count, context, transaction| {
-        let from = Field::new(TargetEntity::Source.key(0), name(source, 1));
+    let part = part(about, &[Subject::Source], move |count, context, transaction| {
+        let from = Field::new(Subject::Source.key(0), name(source, 1));
         let attribute = |at| if is_text { "description".into() } else { name(at, 1) };
         let first = if are_new { context.nth * count } else { 0 };
         transaction.writes.extend((first..first + count.min(most)).map(|nth| {
@@ -124,23 +121,23 @@ fn copying(rng: &mut EdgeRng) -> TransactionPart {
             intent(WriteTarget::Key(key('c', nth, 1)), edits)
         }));
     });
-    TransactionPart { varies: are_new, ..part }
+    Part { varies: are_new, ..part }
 }
 
 /// Writes whose keys are found in other entities. They leave the pointers as they are.
-fn pointing(rng: &mut EdgeRng) -> TransactionPart {
+fn pointing(rng: &mut EdgeRng) -> Part {
     let (each, pointers) = (rng.up_to(limits::ATTRIBUTES), rng.up_to(limits::ENTITIES));
     let about = format!("{{}} writes of {each} attributes through {pointers} pointers");
-    part(about, &[TargetEntity::Many], move |count, _, transaction| {
+    part(about, &[Subject::Many], move |count, _, transaction| {
         transaction.writes.extend((0..count).map(|nth| {
-            let pointer = Field::new(TargetEntity::Many.key(nth % pointers), POINTER);
+            let pointer = Field::new(Subject::Many.key(nth % pointers), POINTER);
             intent(WriteTarget::From(pointer), (0..each).map(|at| (name(at, 1), Edit::Remove)))
         }));
     })
 }
 
 /// Entities made and removed again, which leave only their removals behind.
-fn removals(rng: &mut EdgeRng) -> TransactionPart {
+fn removals(rng: &mut EdgeRng) -> Part {
     let key_bytes = rng.key_bytes();
     let about = format!("{{}} removals of new keys of {key_bytes}+ bytes");
     let part = part(about, &[], move |count, context, transaction| {
@@ -149,20 +146,14 @@ fn removals(rng: &mut EdgeRng) -> TransactionPart {
             WriteIntent { target, remove: true, edits: Vec::new() }
         }));
     });
-    TransactionPart { varies: true, ..part }
+    Part { varies: true, ..part }
 }
 
 /// One deeply nested condition. If it is false, the outcome has every value that it names.
-fn tests(rng: &mut EdgeRng) -> TransactionPart {
-    let subject = rng.pick(&[
-        TargetEntity::Source,
-        TargetEntity::Source,
-        TargetEntity::Many,
-        WIDE[2],
-        WIDE[3],
-    ]);
+fn tests(rng: &mut EdgeRng) -> Part {
+    let subject = rng.pick(&[Subject::Source, Subject::Source, Subject::Many, WIDE[2], WIDE[3]]);
     let (depth, holds) = (rng.up_to(limits::CONDITION_DEPTH), rng.below(4) == 0);
-    let most = if subject == TargetEntity::Source {
+    let most = if subject == Subject::Source {
         rng.pick(&[4, limits::ENTITIES])
     } else {
         limits::ENTITIES
@@ -173,8 +164,7 @@ fn tests(rng: &mut EdgeRng) -> TransactionPart {
     );
     part(about, &[subject], move |count, _, transaction| {
         let test = |nth| {
-            let attribute =
-                if subject == TargetEntity::Many { POINTER.into() } else { name(nth, 1) };
+            let attribute = if subject == Subject::Many { POINTER.into() } else { name(nth, 1) };
             let (field, other) = (Field::new(subject.key(nth), attribute), Value::Integer(-1));
             Condition::Test(field, if holds { Test::NotEquals(other) } else { Test::Equals(other) })
         };
@@ -183,44 +173,38 @@ fn tests(rng: &mut EdgeRng) -> TransactionPart {
     })
 }
 
-pub(super) fn stale_reads(rng: &mut EdgeRng) -> RequestPlan {
+pub(super) fn stale_reads(rng: &mut EdgeRng) -> Plan {
     let subject = if rng.flip() { WIDE[0] } else { any_subject(rng) };
-    let parts = vec![reads(rng, subject, false)];
-    plan(rng, parts)
+    plan(vec![reads(rng, subject, false)], rng)
 }
 
-pub(super) fn fresh_reads(rng: &mut EdgeRng) -> RequestPlan {
-    let subject = rng.pick(&[TargetEntity::Hot, WIDE[0]]);
-    let parts = vec![reads(rng, subject, true), overwrite(rng, subject)];
-    plan(rng, parts)
+pub(super) fn fresh_reads(rng: &mut EdgeRng) -> Plan {
+    let subject = rng.pick(&[Subject::Hot, WIDE[0]]);
+    plan(vec![reads(rng, subject, true), overwrite(rng, subject)], rng)
 }
 
-pub(super) fn adds(rng: &mut EdgeRng) -> RequestPlan {
-    let parts = vec![additions(rng)];
-    plan(rng, parts)
+pub(super) fn adds(rng: &mut EdgeRng) -> Plan {
+    plan(vec![additions(rng)], rng)
 }
 
-pub(super) fn copies(rng: &mut EdgeRng) -> RequestPlan {
-    let parts = vec![copying(rng)];
-    plan(rng, parts)
+pub(super) fn copies(rng: &mut EdgeRng) -> Plan {
+    plan(vec![copying(rng)], rng)
 }
 
-pub(super) fn pointers(rng: &mut EdgeRng) -> RequestPlan {
-    let parts = vec![pointing(rng)];
-    plan(rng, parts)
+pub(super) fn pointers(rng: &mut EdgeRng) -> Plan {
+    plan(vec![pointing(rng)], rng)
 }
 
-pub(super) fn conditions(rng: &mut EdgeRng) -> RequestPlan {
-    let parts = vec![tests(rng)];
-    plan(rng, parts)
+pub(super) fn conditions(rng: &mut EdgeRng) -> Plan {
+    plan(vec![tests(rng)], rng)
 }
 
 /// Small transactions that fight over the fields of one entity until all are hot, and among them
 /// large ones that read all of those fields and write none.
-pub(super) fn contention(rng: &mut EdgeRng) -> RequestPlan {
+pub(super) fn contention(rng: &mut EdgeRng) -> Plan {
     let (fields, one_in) = (rng.up_to(512), rng.pick(&[64, 512]));
     let about = format!("a fight over {fields} fields; one in {one_in} has {{}} reads and writes");
-    let plan = RequestPlan::new(about, limits::ENTITIES, move |count, context| {
+    let plan = Plan::new(about, limits::ENTITIES, move |count, context| {
         let (entity, position) = (key('f', 0, 1), context.head);
         let (count, attributes, written) = match context.nth % one_in {
             0 => (count, Selection::All, fields..fields + 32),
@@ -232,15 +216,13 @@ pub(super) fn contention(rng: &mut EdgeRng) -> RequestPlan {
         let edits = written.map(|at| (name(at, 1), Edit::Set(true.into())));
         let writes = vec![intent(WriteTarget::Key(entity.clone()), edits); count];
         let reads = vec![Read { entity, attributes, position }; count];
-        Call::Transact {
-            idempotency_key: None,
-            transaction: Transaction { reads, writes, ..Default::default() },
-        }
+        let transaction = Transaction { reads, writes, ..Default::default() };
+        Call::Transact { idempotency_key: None, transaction }
     });
-    RequestPlan { in_flight: 1_024, ..plan }
+    Plan { in_flight: 1_024, ..plan }
 }
 
-pub(super) fn any(rng: &mut EdgeRng) -> RequestPlan {
+pub(super) fn any(rng: &mut EdgeRng) -> Plan {
     let writes = rng.pick(&[additions, copying, pointing, removals]);
     let mut parts = vec![writes(rng)];
     if rng.flip() {
@@ -250,5 +232,5 @@ pub(super) fn any(rng: &mut EdgeRng) -> RequestPlan {
     if rng.flip() {
         parts.push(tests(rng));
     }
-    plan(rng, parts)
+    plan(parts, rng)
 }

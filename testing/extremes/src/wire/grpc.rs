@@ -13,8 +13,8 @@ use meridian_model::api::CallRequest;
 use prost::Message;
 
 use super::{
-    ANSWERED, EncodedRequests, GatewayEndpoint, HUNG_UP, ReadBehaviour, RequestOutcome,
-    WireProtocol, drain, over,
+    ANSWERED, GatewayEndpoint, HUNG_UP, Pace, RequestOutcome, Wire, WireRequests, drain, outcome,
+    over,
 };
 
 fn call(request: &CallRequest) -> Call {
@@ -84,8 +84,8 @@ pub(super) fn round_trip(request: &CallRequest) -> Result<CallRequest> {
 
 pub(super) async fn exchange(
     to: &GatewayEndpoint,
-    encoded: &EncodedRequests,
-    read_behaviour: ReadBehaviour,
+    encoded: &WireRequests,
+    pace: Pace,
 ) -> Result<Vec<RequestOutcome>> {
     let stream = TokioIo::new(to.connect().await?);
     let (sender, connection) =
@@ -93,11 +93,10 @@ pub(super) async fn exchange(
     let calls = encoded.messages.iter().map(async |(path, body)| {
         let request = to.request(encoded.method, &format!("http://{}{path}", to.address));
         let request = request.header("content-type", "application/grpc").header("te", "trailers");
-        let response =
-            sender.clone().send_request(request.body(read_behaviour.body(body))?).await?;
-        read_behaviour.before_reading().await;
+        let response = sender.clone().send_request(request.body(pace.body(body))?).await?;
+        pace.before_reading().await;
         let (mut failure, mut answers) = (failure_in(response.headers()), BytesMut::new());
-        let is_session = encoded.protocol == WireProtocol::GrpcSession;
+        let is_session = encoded.protocol == Wire::GrpcSession;
         let mut outcomes = Vec::new();
         drain(response.into_body(), encoded.is_watch, |frame| match frame.data_ref() {
             Some(data) if is_session => {
@@ -131,12 +130,11 @@ fn take_answers(bytes: &mut BytesMut, outcomes: &mut Vec<RequestOutcome>) {
         bytes.advance(5);
         let message = v1::SessionResponse::decode(bytes.split_to(length).freeze());
         let responses = message.into_iter().flat_map(|it| it.responses);
-        outcomes.extend(responses.map(|response| {
-            match response.reply {
-                Some(Reply::Error(_)) | None => proto::decode_response(&response.encode_to_vec())
-                    .map_or_else(|error| error.code.name(), |_| ANSWERED),
-                Some(_) => ANSWERED,
+        outcomes.extend(responses.map(|response| match response.reply {
+            Some(Reply::Error(_)) | None => {
+                outcome(proto::decode_response(&response.encode_to_vec()))
             }
+            Some(_) => ANSWERED,
         }));
     }
 }

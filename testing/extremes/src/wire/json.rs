@@ -14,9 +14,7 @@ use meridian_model::{
 };
 use serde_json::{Value as Json, json};
 
-use super::{
-    ANSWERED, EncodedRequests, GatewayEndpoint, ReadBehaviour, RequestOutcome, drain, over,
-};
+use super::{ANSWERED, GatewayEndpoint, Pace, RequestOutcome, WireRequests, drain, over};
 
 /// A scan, or a call for events, is sent as the watch that begins with it.
 pub(super) fn encode(request: &CallRequest) -> (String, Bytes) {
@@ -101,13 +99,10 @@ fn read(Read { entity, attributes, position }: &Read) -> Json {
 }
 
 fn condition(tested: &Condition) -> Json {
+    let each = |parts: &[Condition]| Json::from_iter(parts.iter().map(condition));
     let (tested, test) = match tested {
-        Condition::All(parts) => {
-            return json!({"all": Json::from_iter(parts.iter().map(condition))});
-        }
-        Condition::Any(parts) => {
-            return json!({"any": Json::from_iter(parts.iter().map(condition))});
-        }
+        Condition::All(parts) => return json!({"all": each(parts)}),
+        Condition::Any(parts) => return json!({"any": each(parts)}),
         Condition::Test(tested, test) => (tested, test),
     };
     let (word, operand) = match test {
@@ -154,8 +149,8 @@ pub(super) fn round_trip(request: &CallRequest) -> Result<CallRequest> {
 
 pub(super) async fn exchange(
     to: &GatewayEndpoint,
-    encoded: &EncodedRequests,
-    read_behaviour: ReadBehaviour,
+    encoded: &WireRequests,
+    pace: Pace,
 ) -> Result<Vec<RequestOutcome>> {
     let stream = TokioIo::new(to.connect().await?);
     let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
@@ -163,8 +158,8 @@ pub(super) async fn exchange(
     let request = to.request(encoded.method, path);
     let request = request.header("host", &to.address).header("content-length", body.len());
     let call = async {
-        let response = sender.send_request(request.body(read_behaviour.body(body))?).await?;
-        read_behaviour.before_reading().await;
+        let response = sender.send_request(request.body(pace.body(body))?).await?;
+        pace.before_reading().await;
         let status = response.status().as_u16();
         drain(response.into_body(), encoded.is_watch, drop).await.context("the gateway hung up")?;
         Ok(vec![match status {

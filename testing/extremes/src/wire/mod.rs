@@ -17,7 +17,7 @@ use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Frame, Incoming};
 use meridian_api::trust::{ClientTls, MaybeTlsStream};
 use meridian_model::Credentials;
-use meridian_model::api::{Call, CallRequest};
+use meridian_model::api::{Call, CallRequest, Error};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -35,7 +35,7 @@ pub(crate) struct GatewayEndpoint {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum WireProtocol {
+pub(crate) enum Wire {
     Json,
     /// A stream for each call.
     Grpc,
@@ -45,8 +45,9 @@ pub(crate) enum WireProtocol {
     Session,
 }
 
+/// How promptly a caller sends its requests and reads its answers.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum ReadBehaviour {
+pub(crate) enum Pace {
     Prompt,
     /// It leaves the answers unread until then, and hangs up.
     NeverReads(Instant),
@@ -56,8 +57,8 @@ pub(crate) enum ReadBehaviour {
 
 /// Some requests as they cross one connection: each message, with its path.
 #[derive(Clone)]
-pub(crate) struct EncodedRequests {
-    protocol: WireProtocol,
+pub(crate) struct WireRequests {
+    protocol: Wire,
     method: &'static str,
     messages: Vec<(String, Bytes)>,
     pub requests: usize,
@@ -70,7 +71,11 @@ pub(crate) const ANSWERED: RequestOutcome = "answered";
 const ABANDONED: RequestOutcome = "abandoned";
 pub(crate) const HUNG_UP: RequestOutcome = "hung up on";
 
-impl WireProtocol {
+fn outcome<T>(answer: Result<T, Error>) -> RequestOutcome {
+    answer.map_or_else(|error| error.code.name(), |_| ANSWERED)
+}
+
+impl Wire {
     pub(crate) const ALL: [Self; 4] = [Self::Json, Self::Grpc, Self::GrpcSession, Self::Session];
 
     /// The most requests that one connection can have in progress.
@@ -91,7 +96,7 @@ impl WireProtocol {
         }
     }
 
-    pub(crate) fn encode(self, requests: &[CallRequest]) -> Result<EncodedRequests> {
+    pub(crate) fn encode(self, requests: &[CallRequest]) -> Result<WireRequests> {
         let messages = match self {
             Self::Json => requests.iter().map(json::encode).collect(),
             Self::Grpc => requests.iter().map(grpc::encode).collect(),
@@ -101,17 +106,17 @@ impl WireProtocol {
         let is_watch = matches!(self, Self::Json | Self::Grpc)
             && matches!(requests[0].call, Call::Events { .. } | Call::Scan { .. });
         let method = if is_watch && self == Self::Json { "GET" } else { "POST" };
-        Ok(EncodedRequests { protocol: self, method, messages, requests: requests.len(), is_watch })
+        Ok(WireRequests { protocol: self, method, messages, requests: requests.len(), is_watch })
     }
 
     /// Requests for a page that is no call. Only [`Self::Json`] and [`Self::Grpc`] can make them.
-    pub(crate) fn get(self, path: &str, requests: usize) -> EncodedRequests {
+    pub(crate) fn get(self, path: &str, requests: usize) -> WireRequests {
         let messages = vec![(path.into(), Bytes::new()); requests];
-        EncodedRequests { protocol: self, method: "GET", messages, requests, is_watch: false }
+        WireRequests { protocol: self, method: "GET", messages, requests, is_watch: false }
     }
 }
 
-impl EncodedRequests {
+impl WireRequests {
     pub(crate) fn bytes(&self) -> usize {
         self.messages.iter().map(|(_, body)| body.len()).sum()
     }
@@ -121,22 +126,18 @@ impl EncodedRequests {
     pub(crate) async fn send(
         &self,
         to: &GatewayEndpoint,
-        read_behaviour: ReadBehaviour,
+        pace: Pace,
     ) -> Result<Vec<RequestOutcome>> {
         let exchange = async {
             match self.protocol {
-                WireProtocol::Json => json::exchange(to, self, read_behaviour).await,
-                WireProtocol::Grpc | WireProtocol::GrpcSession => {
-                    grpc::exchange(to, self, read_behaviour).await
-                }
-                WireProtocol::Session => {
-                    RawSession::open(to).await?.exchange(self, read_behaviour).await
-                }
+                Wire::Json => json::exchange(to, self, pace).await,
+                Wire::Grpc | Wire::GrpcSession => grpc::exchange(to, self, pace).await,
+                Wire::Session => RawSession::open(to).await?.exchange(self, pace).await,
             }
         };
-        match read_behaviour {
-            ReadBehaviour::Prompt => exchange.await,
-            ReadBehaviour::NeverReads(until) | ReadBehaviour::NeverFinishes(until) => {
+        match pace {
+            Pace::Prompt => exchange.await,
+            Pace::NeverReads(until) | Pace::NeverFinishes(until) => {
                 timeout_at(until, exchange).await.unwrap_or(Ok(vec![ABANDONED; self.requests]))
             }
         }
@@ -165,7 +166,7 @@ impl GatewayEndpoint {
     }
 }
 
-impl ReadBehaviour {
+impl Pace {
     /// What is sent of a message, and whether anything is held back.
     fn split(self, message: &Bytes) -> (Bytes, bool) {
         let holds_back = matches!(self, Self::NeverFinishes(_)) && !message.is_empty();

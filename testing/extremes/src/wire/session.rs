@@ -9,7 +9,7 @@ use meridian_api::trust::MaybeTlsStream;
 use meridian_model::api::{CallRequest, CallResponse, Error};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 
-use super::{ANSWERED, EncodedRequests, GatewayEndpoint, ReadBehaviour, RequestOutcome};
+use super::{GatewayEndpoint, Pace, RequestOutcome, WireRequests, outcome};
 
 /// A frame's length, and its tag.
 const HEADER_BYTES: usize = 12;
@@ -46,20 +46,20 @@ impl RawSession {
 
     pub(super) async fn exchange(
         self,
-        encoded: &EncodedRequests,
-        read_behaviour: ReadBehaviour,
+        encoded: &WireRequests,
+        pace: Pace,
     ) -> Result<Vec<RequestOutcome>> {
         let (mut reader, mut writer) = tokio::io::split(self.0);
         let send = async {
-            writer.write_all(&read_behaviour.split(&encoded.messages[0].1).0).await?;
+            writer.write_all(&pace.split(&encoded.messages[0].1).0).await?;
             anyhow::Ok(writer.flush().await?)
         };
         let receive = async {
-            read_behaviour.before_reading().await;
+            pace.before_reading().await;
             let mut outcomes = BTreeMap::new();
             while outcomes.len() < encoded.requests {
                 let (tag, answer) = next_answer(&mut reader).await?;
-                outcomes.insert(tag, answer.map_or_else(|error| error.code.name(), |_| ANSWERED));
+                outcomes.insert(tag, outcome(answer));
             }
             Ok(outcomes.into_values().collect())
         };

@@ -12,7 +12,7 @@ use meridian_roles::gateway::CallId;
 use meridian_stores::StoreJob;
 
 use super::count::{Census, RoleCounters, Topic, p99};
-use super::traffic::{CensusOperation, CensusTraffic, POLL};
+use super::traffic::{CensusTraffic, POLL, Purpose};
 use crate::plan::SimPlan;
 use crate::rng::SimRng;
 use crate::world::{EventQueue, SimDisk, SimProcess, SimRole};
@@ -35,8 +35,8 @@ const BOOTSTRAPPING: Duration = Duration::from_secs(30);
 
 type RoleIndex = usize;
 
-enum CensusEvent {
-    Arrive(RoleIndex, CensusInput),
+enum Due {
+    Arrive(RoleIndex, Arrival),
     Run(RoleIndex),
     Alarm(RoleIndex),
     /// The next call is due.
@@ -44,7 +44,7 @@ enum CensusEvent {
     Pause,
 }
 
-enum CensusInput {
+enum Arrival {
     Input(Input),
     /// From another machine, with what its bytes cost. It has no topic if it came with another.
     Message(Peer, Message, Option<Topic>, f64),
@@ -54,7 +54,7 @@ enum CensusInput {
 
 #[derive(Clone, Copy)]
 struct PendingCall {
-    operation: CensusOperation,
+    operation: Purpose,
     started: Duration,
 }
 
@@ -64,7 +64,7 @@ struct CensusRole {
     hosted: SimRole,
     disk: SimDisk,
     syncing: Option<SyncId>,
-    inbox: Vec<CensusInput>,
+    inbox: Vec<Arrival>,
     is_scheduled: bool,
     last_run: Duration,
     alarm: Duration,
@@ -82,7 +82,7 @@ struct CensusMachine {
 
 pub(super) struct CensusHost {
     plan: SimPlan,
-    event_queue: EventQueue<CensusEvent>,
+    queue: EventQueue<Due>,
     roles: Vec<CensusRole>,
     pids: UnorderedMap<Peer, RoleIndex>,
     machines: Vec<CensusMachine>,
@@ -131,41 +131,30 @@ impl CensusHost {
         let roles = plan.cluster.peers().map(role).collect();
         let mut pids = UnorderedMap::default();
         plan.cluster.peers().zip(0..).for_each(|(peer, pid)| _ = pids.insert(peer, pid));
-        let (event_queue, traffic) = (EventQueue::new(), CensusTraffic::new(&plan.cluster, load));
+        let (queue, traffic) = (EventQueue::new(), CensusTraffic::new(&plan.cluster, load));
         let (next_call_s, callers, calls, latencies) = Default::default();
-        Self {
-            plan,
-            event_queue,
-            roles,
-            pids,
-            machines,
-            traffic,
-            next_call_s,
-            callers,
-            calls,
-            latencies,
-        }
+        Self { plan, queue, roles, pids, machines, traffic, next_call_s, callers, calls, latencies }
     }
 
     pub(super) fn bootstrap(&mut self) {
         for pid in 0..self.roles.len() {
             let boot = self.status(pid).groups().next().map_or(BootId(0), |group| group.boot);
-            self.arrive(pid, CensusInput::Input(Input::Admin(AdminCommand::Bootstrap(boot))));
+            self.arrive(pid, Arrival::Input(Input::Admin(AdminCommand::Bootstrap(boot))));
         }
         self.run_for(SETTLING);
         while (0..self.roles.len()).any(|pid| self.status(pid).trouble().is_some()) {
-            assert!(self.event_queue.now() < BOOTSTRAPPING, "the cluster was not bootstrapped");
+            assert!(self.queue.now() < BOOTSTRAPPING, "the cluster was not bootstrapped");
             self.run_for(SETTLING / 8);
         }
     }
 
     pub(super) fn start_load(&mut self) {
-        let started = self.event_queue.now();
+        let started = self.queue.now();
         for (gateway, operation, call) in self.traffic.subscribers() {
             self.call(gateway, PendingCall { operation, started }, call, Duration::ZERO);
         }
         self.next_call_s = started.as_secs_f64();
-        self.event_queue.after(Duration::ZERO, CensusEvent::Draw);
+        self.queue.after(Duration::ZERO, Due::Draw);
     }
 
     pub(super) fn start_counting(&mut self) {
@@ -174,25 +163,25 @@ impl CensusHost {
     }
 
     pub(super) fn run_for(&mut self, span: Duration) {
-        self.event_queue.after(span, CensusEvent::Pause);
+        self.queue.after(span, Due::Pause);
         loop {
-            match self.event_queue.advance().expect("there is a pause to come") {
-                CensusEvent::Arrive(pid, input) => self.arrive(pid, input),
-                CensusEvent::Run(pid) => self.run_once(pid),
-                CensusEvent::Alarm(pid) if self.roles[pid].alarm == self.event_queue.now() => {
+            match self.queue.advance().expect("there is a pause to come") {
+                Due::Arrive(pid, input) => self.arrive(pid, input),
+                Due::Run(pid) => self.run_once(pid),
+                Due::Alarm(pid) if self.roles[pid].alarm == self.queue.now() => {
                     self.roles[pid].alarm = Duration::MAX;
                     self.wake(pid);
                 }
-                CensusEvent::Alarm(_) => {}
-                CensusEvent::Draw => self.draw(),
-                CensusEvent::Pause => return,
+                Due::Alarm(_) => {}
+                Due::Draw => self.draw(),
+                Due::Pause => return,
             }
         }
     }
 
     pub(super) fn finish(self, allocated: impl Fn() -> usize) -> Census {
-        let Self { plan, roles, latencies, event_queue, .. } = self;
-        drop(event_queue);
+        let Self { plan, roles, latencies, queue, .. } = self;
+        drop(queue);
         let mut census = Census {
             transactions_p99: latencies.transactions.map(p99),
             writes_p99: latencies.writes.map(p99),
@@ -214,25 +203,23 @@ impl CensusHost {
     }
 
     fn clock(&self, pid: RoleIndex) -> Instant {
-        Instant::ZERO + self.event_queue.now() + self.machines[self.roles[pid].node].skew
+        Instant::ZERO + self.queue.now() + self.machines[self.roles[pid].node].skew
     }
 
     fn draw(&mut self) {
-        let (now, (gap, (gateway, operation, call))) =
-            (self.event_queue.now(), self.traffic.draw());
+        let (now, (gap, (gateway, operation, call))) = (self.queue.now(), self.traffic.draw());
         self.next_call_s += gap;
         let due = Duration::from_secs_f64(self.next_call_s);
-        self.event_queue.after(due.saturating_sub(now), CensusEvent::Draw);
+        self.queue.after(due.saturating_sub(now), Due::Draw);
         self.call(gateway, PendingCall { operation, started: now }, call, Duration::ZERO);
     }
 
     fn call(&mut self, gateway: Peer, caller: PendingCall, call: Call, after: Duration) {
-        let (pid, input) = (self.pid(gateway), CensusInput::Call(Box::new((caller, call))));
-        self.event_queue
-            .after(after + self.transit_time(gateway, gateway), CensusEvent::Arrive(pid, input));
+        let (pid, input) = (self.pid(gateway), Arrival::Call(Box::new((caller, call))));
+        self.queue.after(after + self.transit(gateway, gateway), Due::Arrive(pid, input));
     }
 
-    fn arrive(&mut self, pid: RoleIndex, input: CensusInput) {
+    fn arrive(&mut self, pid: RoleIndex, input: Arrival) {
         self.roles[pid].inbox.push(input);
         self.wake(pid);
     }
@@ -243,13 +230,12 @@ impl CensusHost {
         if !std::mem::replace(&mut role.is_scheduled, true) {
             let rested = role.last_run + LOOP_INTERVAL;
             let at = rested.max(self.machines[role.node].busy_until);
-            self.event_queue
-                .after(at.saturating_sub(self.event_queue.now()), CensusEvent::Run(pid));
+            self.queue.after(at.saturating_sub(self.queue.now()), Due::Run(pid));
         }
     }
 
     fn run_once(&mut self, pid: RoleIndex) {
-        let (time, now, mut effects) = (self.event_queue.now(), self.clock(pid), Vec::new());
+        let (time, now, mut effects) = (self.queue.now(), self.clock(pid), Vec::new());
         (self.roles[pid].is_scheduled, self.roles[pid].last_run) = (false, time);
         for input in std::mem::take(&mut self.roles[pid].inbox) {
             self.take(pid, now, input, &mut effects);
@@ -271,41 +257,35 @@ impl CensusHost {
         let sleep = role.hosted.role().wake_at() - now;
         if time + sleep < role.alarm {
             role.alarm = time + sleep;
-            self.event_queue.after(sleep, CensusEvent::Alarm(pid));
+            self.queue.after(sleep, Due::Alarm(pid));
         }
     }
 
-    fn take(
-        &mut self,
-        pid: RoleIndex,
-        now: Instant,
-        input: CensusInput,
-        effects: &mut Vec<Effect>,
-    ) {
+    fn take(&mut self, pid: RoleIndex, now: Instant, input: Arrival, effects: &mut Vec<Effect>) {
         match input {
-            CensusInput::Message(_, _, topic, carrying) => {
+            Arrival::Message(_, _, topic, carrying) => {
                 self.charge(pid, carrying);
                 topic.into_iter().for_each(|topic| _ = self.charge_for_message(pid, topic));
             }
-            CensusInput::Call(_) => _ = self.charge_for_message(pid, Topic::Clients),
+            Arrival::Call(_) => _ = self.charge_for_message(pid, Topic::Clients),
             _ => {}
         }
         let role = &mut self.roles[pid];
         match (input, &mut role.hosted) {
-            (CensusInput::Input(input), hosted) => {
+            (Arrival::Input(input), hosted) => {
                 if let Input::Synced(sync) = input {
                     role.syncing = None;
                     role.disk.sync(sync);
                 }
                 hosted.role().step(now, input, effects);
             }
-            (CensusInput::Message(from, message, ..), hosted) => {
+            (Arrival::Message(from, message, ..), hosted) => {
                 hosted.role().step(now, Input::Message { from, message }, effects);
             }
-            (CensusInput::Job(job), SimRole::Store(replica, store)) => {
+            (Arrival::Job(job), SimRole::Store(replica, store)) => {
                 replica.done(now, job.run(&**store).expect("its disk is sound"));
             }
-            (CensusInput::Call(call), SimRole::Gateway(gateway)) => {
+            (Arrival::Call(call), SimRole::Gateway(gateway)) => {
                 let ((caller, call), timeout) = (*call, limits::DEFAULT_TIMEOUT);
                 self.calls += 1;
                 self.callers.insert(self.calls, caller);
@@ -324,24 +304,23 @@ impl CensusHost {
         let bytes = codec::encode(&message);
         let message: Message = codec::decode(&bytes).expect("whatever a role sends can be decoded");
         if here == there {
-            let input = CensusInput::Input(Input::Message { from, message });
-            return self.event_queue.after(Duration::ZERO, CensusEvent::Arrive(receiver, input));
+            let input = Arrival::Input(Input::Message { from, message });
+            return self.queue.after(Duration::ZERO, Due::Arrive(receiver, input));
         }
         for (pid, other) in [(pid, there), (receiver, here)] {
             self.roles[pid].count.machines.insert(other);
         }
         let carrying = bytes.len() as f64 / 1e3 * KILOBYTE_US;
         self.charge(pid, carrying);
-        let (now, link) = (self.event_queue.now(), (there, message.is_bulk()));
+        let (now, link) = (self.queue.now(), (there, message.is_bulk()));
         let is_first = self.machines[here].sent.insert(link, now) != Some(now);
         let topic = is_first.then(|| Topic::of(&message));
         let queued = match topic {
             Some(topic) => self.charge_for_message(pid, topic),
             None => self.charge(pid, 0.0),
         };
-        let input = CensusInput::Message(from, message, topic, carrying);
-        self.event_queue
-            .after(queued + self.transit_time(from, to), CensusEvent::Arrive(receiver, input));
+        let input = Arrival::Message(from, message, topic, carrying);
+        self.queue.after(queued + self.transit(from, to), Due::Arrive(receiver, input));
     }
 
     /// Starts a sync, or a store's jobs, or sends a gateway's answers.
@@ -352,15 +331,14 @@ impl CensusHost {
                 if let Some(sync) = role.disk.wanted().filter(|_| role.syncing.is_none()) {
                     role.syncing = Some(sync);
                     let (input, queued) =
-                        (CensusInput::Input(Input::Synced(sync)), self.charge(pid, 0.0));
+                        (Arrival::Input(Input::Synced(sync)), self.charge(pid, 0.0));
                     self.charge(pid, SYNC_US);
-                    self.event_queue.after(queued + SYNC, CensusEvent::Arrive(pid, input));
+                    self.queue.after(queued + SYNC, Due::Arrive(pid, input));
                 }
             }
             SimRole::Store(replica, _) => {
                 for job in replica.jobs() {
-                    self.event_queue
-                        .after(JOB, CensusEvent::Arrive(pid, CensusInput::Job(Box::new(job))));
+                    self.queue.after(JOB, Due::Arrive(pid, Arrival::Job(Box::new(job))));
                 }
             }
             SimRole::Gateway(gateway) => {
@@ -374,15 +352,14 @@ impl CensusHost {
 
     fn answer(&mut self, pid: RoleIndex, caller: PendingCall, answer: Result<CallResponse, Error>) {
         let (gateway, PendingCall { operation, started }) = (self.roles[pid].peer, caller);
-        let delay =
-            self.charge_for_message(pid, Topic::Clients) + self.transit_time(gateway, gateway);
-        let (now, region) = (self.event_queue.now(), gateway.region().index());
+        let delay = self.charge_for_message(pid, Topic::Clients) + self.transit(gateway, gateway);
+        let (now, region) = (self.queue.now(), gateway.region().index());
         let reply = answer.unwrap_or_else(|error| panic!("{operation:?} failed: {error}")).reply;
         let waited = now + delay - started;
         match (operation, self.traffic.follow(operation, reply)) {
-            (CensusOperation::Write, _) => self.latencies.writes[region].push(waited),
-            (CensusOperation::Commit, _) => self.latencies.transactions[region].push(waited),
-            (CensusOperation::Watch(_), Some((operation, call))) => {
+            (Purpose::Write, _) => self.latencies.writes[region].push(waited),
+            (Purpose::Commit, _) => self.latencies.transactions[region].push(waited),
+            (Purpose::Watch(_), Some((operation, call))) => {
                 let after = delay + POLL.saturating_sub(waited);
                 self.call(gateway, PendingCall { operation, started: now + after }, call, after);
             }
@@ -400,13 +377,13 @@ impl CensusHost {
 
     /// Gives the role's machine some work, and returns how long it is until that is done.
     fn charge(&mut self, pid: RoleIndex, micros: f64) -> Duration {
-        let (now, machine) = (self.event_queue.now(), &mut self.machines[self.roles[pid].node]);
+        let (now, machine) = (self.queue.now(), &mut self.machines[self.roles[pid].node]);
         let work = Duration::from_secs_f64(micros / 1e6 / machine.cores);
         machine.busy_until = machine.busy_until.max(now) + work;
         machine.busy_until - now
     }
 
-    fn transit_time(&self, from: Peer, to: Peer) -> Duration {
+    fn transit(&self, from: Peer, to: Peer) -> Duration {
         self.plan.round_trip(from.region(), to.region()) / 2
     }
 

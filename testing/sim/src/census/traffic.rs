@@ -6,12 +6,13 @@ use meridian_freight::{EntityKind, Freight, Recipe};
 use meridian_model::api::{Ack, At, Call, IdempotencyKey, Reply};
 use meridian_model::query::KeyFilter;
 use meridian_model::{
-    Buckets, Cluster, Edit, Key, Peer, Position, Read, RequestId, Selection, Transaction, Value,
-    WriteIntent, WriteTarget,
+    Buckets, Cluster, Key, Peer, Position, Read, RequestId, Selection, WriteTarget,
 };
 use meridian_planner::ExpectedLoad;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
+
+use crate::clients::{set, transact};
 
 const PAGE: u32 = 100;
 const EVENTS_PAGE: u32 = 1_000;
@@ -20,7 +21,7 @@ pub(super) const POLL: Duration = Duration::from_millis(20);
 
 /// What a client is doing, and so what it does with its answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum CensusOperation {
+pub(super) enum Purpose {
     Write,
     Get,
     Search,
@@ -53,17 +54,17 @@ impl CensusTraffic {
         }
     }
 
-    pub(super) fn subscribers(&mut self) -> Vec<(Peer, CensusOperation, Call)> {
+    pub(super) fn subscribers(&mut self) -> Vec<(Peer, Purpose, Call)> {
         let count = self.load.subscribers.ceil() as u16;
         let subscriber = |nth| {
             let buckets = Buckets::part(nth, count);
-            (self.gateway(false), CensusOperation::Watch(buckets), events(buckets, None))
+            (self.gateway(false), Purpose::Watch(buckets), events(buckets, None))
         };
         (0..count).map(subscriber).collect()
     }
 
     /// The next call, and the seconds from the last one until it.
-    pub(super) fn draw(&mut self) -> (f64, (Peer, CensusOperation, Call)) {
+    pub(super) fn draw(&mut self) -> (f64, (Peer, Purpose, Call)) {
         let ExpectedLoad { transactions, gets, searches, histories, .. } = self.load;
         let rates = [self.load.writes(), transactions, gets, searches, histories];
         let total: f64 = rates.iter().sum();
@@ -74,33 +75,27 @@ impl CensusTraffic {
         });
         let (entity, at) = (self.key(EntityKind::Shipment), At::Recent);
         let (operation, call) = match drawn {
-            Some(0) => (CensusOperation::Write, self.write(entity)),
-            Some(1) => (CensusOperation::Look, self.look()),
-            Some(2) => {
-                (CensusOperation::Get, Call::Read { entities: vec![(entity, Selection::All)], at })
-            }
+            Some(0) => (Purpose::Write, self.write(entity)),
+            Some(1) => (Purpose::Look, self.look()),
+            Some(2) => (Purpose::Get, Call::Read { entities: vec![(entity, Selection::All)], at }),
             Some(3) => {
                 let search = self.freight.search_for(0, &mut self.random);
-                (CensusOperation::Search, Call::Search { search, limit: PAGE, page: None, at })
+                (Purpose::Search, Call::Search { search, limit: PAGE, page: None, at })
             }
-            _ => (CensusOperation::History, Call::History { entity, limit: PAGE, page: None, at }),
+            _ => (Purpose::History, Call::History { entity, limit: PAGE, page: None, at }),
         };
         let gap = -(1.0 - self.random.random::<f64>()).ln() / total;
-        (gap, (self.gateway(operation == CensusOperation::Look), operation, call))
+        (gap, (self.gateway(operation == Purpose::Look), operation, call))
     }
 
     /// What the same client does next.
-    pub(super) fn follow(
-        &mut self,
-        operation: CensusOperation,
-        reply: Reply,
-    ) -> Option<(CensusOperation, Call)> {
+    pub(super) fn follow(&mut self, operation: Purpose, reply: Reply) -> Option<(Purpose, Call)> {
         match (operation, reply) {
-            (CensusOperation::Look, Reply::Read { position, entities }) => {
+            (Purpose::Look, Reply::Read { position, entities }) => {
                 let keys: Vec<Key> = entities.into_iter().map(|(key, _)| key).collect();
-                Some((CensusOperation::Commit, self.commit(position, keys)))
+                Some((Purpose::Commit, self.commit(position, keys)))
             }
-            (CensusOperation::Watch(buckets), Reply::Events { through, .. }) => {
+            (Purpose::Watch(buckets), Reply::Events { through, .. }) => {
                 Some((operation, events(buckets, Some(through))))
             }
             _ => None,
@@ -110,12 +105,8 @@ impl CensusTraffic {
     fn write(&mut self, entity: Key) -> Call {
         let count = self.load.attributes_per_write as usize;
         let changes = self.freight.update(EntityKind::Shipment, count, &mut self.random);
-        Call::Write {
-            idempotency_key: self.idempotency_key(self.load.other_clients),
-            entity,
-            changes,
-            ack: Ack::Global,
-        }
+        let idempotency_key = self.idempotency_key(self.load.other_clients);
+        Call::Write { idempotency_key, entity, changes, ack: Ack::Global }
     }
 
     fn look(&mut self) -> Call {
@@ -133,20 +124,14 @@ impl CensusTraffic {
             Read { entity: entity.clone(), attributes, position }
         };
         let write = |(nth, entity): (usize, Key)| {
-            let edits = vec![(fields(nth).1.into(), Edit::Set(Value::from(keys[0].as_str())))];
-            WriteIntent { target: WriteTarget::Key(entity), remove: false, edits }
+            set(WriteTarget::Key(entity), fields(nth).1, Some(keys[0].as_str().into()))
         };
         let written = keys.iter().cloned().enumerate().chain([(1, self.key(EntityKind::Slot))]);
-        let transaction = Transaction {
-            reads: keys.iter().enumerate().map(read).collect(),
-            conditions: Vec::new(),
-            writes: written.map(write).collect(),
-            ..Default::default()
-        };
-        Call::Transact {
-            idempotency_key: self.idempotency_key(self.load.transacting_clients),
-            transaction,
-        }
+        let (reads, id) = (
+            keys.iter().enumerate().map(read),
+            self.idempotency_key(self.load.transacting_clients),
+        );
+        transact(id, reads.collect(), written.map(write).collect())
     }
 
     fn idempotency_key(&mut self, clients: f64) -> Option<IdempotencyKey> {
@@ -172,9 +157,6 @@ fn fields(nth: usize) -> (&'static str, &'static str) {
 }
 
 fn events(buckets: Buckets, after: Option<Position>) -> Call {
-    Call::Events {
-        filter: KeyFilter { buckets, ..KeyFilter::default() },
-        after,
-        limit: EVENTS_PAGE,
-    }
+    let filter = KeyFilter { buckets, ..KeyFilter::default() };
+    Call::Events { filter, after, limit: EVENTS_PAGE }
 }

@@ -17,7 +17,7 @@ use crate::rng::SimRng;
 const PAGES: usize = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum ClientAction {
+pub(crate) enum Action {
     Write(Ack),
     /// Many writes at once, with nobody waiting: enough to push the log past its windows.
     Burst,
@@ -45,9 +45,9 @@ pub(crate) enum ClientAction {
     InvalidCall,
 }
 
-impl ClientAction {
+impl Action {
     pub(crate) fn draw_mix(rng: &mut SimRng) -> Vec<Self> {
-        use ClientAction::*;
+        use Action::*;
         let writes = [Write(Ack::Global), Write(Ack::Regional), Burst];
         let transactions = [Reassign, ReassignIfFree, ReadThenCommit, SlowReader, Conditional];
         let reads = [Read, Search, History, Scan, Watch];
@@ -63,64 +63,59 @@ impl ClientAction {
 }
 
 impl SimClient {
-    pub(super) async fn act(&mut self, action: ClientAction) {
+    pub(super) async fn act(&mut self, action: Action) {
         match action {
-            ClientAction::Write(ack) => {
+            Action::Write(ack) => {
                 let write = self.write(ack);
                 self.submit(write).await;
             }
-            ClientAction::Burst => self.burst(),
-            ClientAction::Reassign => drop(self.reassign().await),
-            ClientAction::ReassignIfFree => self.reassign_if_free().await,
-            ClientAction::ReadThenCommit => {
-                drop(self.read_then_commit(Duration::from_millis(50)).await)
-            }
-            ClientAction::SlowReader => drop(self.read_then_commit(Duration::from_secs(8)).await),
-            ClientAction::Conditional => {
+            Action::Burst => self.burst(),
+            Action::Reassign => drop(self.reassign().await),
+            Action::ReassignIfFree => self.reassign_if_free().await,
+            Action::ReadThenCommit => drop(self.read_then_commit(Duration::from_millis(50)).await),
+            Action::SlowReader => drop(self.read_then_commit(Duration::from_secs(8)).await),
+            Action::Conditional => {
                 let transaction = self.any_transaction(Vec::new(), true);
                 self.transact(transaction).await;
             }
-            ClientAction::Read => {
+            Action::Read => {
                 let (entities, at) = (self.any_entities(), self.any_snapshot());
                 self.ask(Call::Read { entities, at }, None).await;
             }
-            ClientAction::Search => {
+            Action::Search => {
                 let (search, at) = (data::search(&mut self.rng), self.any_snapshot());
                 let limit = self.rng.pick(&[1, 1, 2, 100]);
                 self.page_through(Call::Search { search, limit, page: None, at }, PAGES).await;
             }
-            ClientAction::History => {
+            Action::History => {
                 let (entity, at) = (data::entity(&mut self.rng), self.any_snapshot());
                 let limit = self.rng.pick(&[1, 3, 10, 1_000]);
                 self.page_through(Call::History { entity, limit, page: None, at }, PAGES).await;
             }
-            ClientAction::Scan => {
+            Action::Scan => {
                 let (filter, at) = (data::filter(&mut self.rng), self.any_snapshot());
                 let limit = self.rng.pick(&[1, 3, 100]);
-                self.page_through(
-                    Call::Scan { filter, after: None, after_attribute: None, limit, at },
-                    PAGES,
-                )
-                .await;
+                let scan = Call::Scan { filter, after: None, after_attribute: None, limit, at };
+                self.page_through(scan, PAGES).await;
             }
-            ClientAction::Watch => self.watch().await,
-            ClientAction::Verify => drop(self.page_through(Call::Verify { resume: None }, 8).await),
-            ClientAction::Resend | ClientAction::Reuse if self.finished.is_empty() => {}
-            ClientAction::Resend => {
+            Action::Watch => self.watch().await,
+            Action::Verify => drop(self.page_through(Call::Verify { resume: None }, 8).await),
+            Action::Resend | Action::Reuse if self.finished.is_empty() => {}
+            Action::Resend => {
                 let operation = self.rng.pick(&self.finished);
                 let operation = self.reordered(operation);
                 let region = self.resend_region(&operation);
                 self.duplicate(&operation, region, Duration::ZERO);
             }
-            ClientAction::Reuse => {
+            Action::Reuse => {
                 let operation = self.rng.pick(&self.finished);
                 self.reuse_id(&operation, Duration::ZERO);
             }
-            ClientAction::SwapBookmark => {
+            Action::SwapBookmark => {
                 self.session = self.shared_bookmarks.replace(self.session.clone())
             }
-            ClientAction::ChangeRegion => self.region = self.any_region(),
-            ClientAction::InvalidCall => self.invalid_call().await,
+            Action::ChangeRegion => self.region = self.any_region(),
+            Action::InvalidCall => self.invalid_call().await,
         }
     }
 
@@ -163,9 +158,7 @@ impl SimClient {
         let Some(known) = self.sim.world().status(gateway).map(Status::position) else { return };
         let ((name, value), entities) = (self.serial(), self.any_entities());
         let writes = vec![data::set(WriteTarget::Key("coup".into()), &name, Some(value))];
-        let transaction =
-            Transaction { reads: reads_at(&entities, known), writes, ..Default::default() };
-        self.fire(Call::Transact { idempotency_key: None, transaction }, Duration::ZERO);
+        self.fire(data::transact(None, reads_at(&entities, known), writes), Duration::ZERO);
     }
 
     fn fire(&mut self, call: Call, delay: Duration) {

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use meridian_model::api::{Call, IdempotencyKey};
 use meridian_model::query::{KeyFilter, Search};
 use meridian_model::{
-    Buckets, Changes, Condition, Edit, Field, Key, Name, Selection, Test, Value, WriteIntent,
-    WriteTarget,
+    Buckets, Changes, Condition, Edit, Field, Key, Name, Read, Selection, Test, Transaction, Value,
+    WriteIntent, WriteTarget,
 };
 
 use crate::rng::SimRng;
@@ -144,6 +145,15 @@ pub(super) fn intent(rng: &mut SimRng, inputs: bool) -> WriteIntent {
 pub(crate) fn set(target: WriteTarget, attribute: &str, value: Option<Value>) -> WriteIntent {
     let edits = vec![(attribute.into(), value.map_or(Edit::Remove, Edit::Set))];
     WriteIntent { target, remove: false, edits }
+}
+
+pub(crate) fn transact(
+    id: Option<IdempotencyKey>,
+    reads: Vec<Read>,
+    writes: Vec<WriteIntent>,
+) -> Call {
+    let transaction = Transaction { reads, writes, ..Transaction::default() };
+    Call::Transact { idempotency_key: id, transaction }
 }
 
 pub(super) fn search(rng: &mut SimRng) -> Search {

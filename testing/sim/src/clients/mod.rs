@@ -14,8 +14,8 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-pub(crate) use actions::ClientAction;
-pub(crate) use data::{imported, set};
+pub(crate) use actions::Action;
+pub(crate) use data::{imported, set, transact};
 use meridian_model::api::{Call, CallRequest, CallResponse, Code, Error, IdempotencyKey, Reply};
 use meridian_model::{Bookmark, Peer, Position, Region, RequestId};
 use meridian_roles::gateway::CallId;
@@ -105,11 +105,10 @@ impl SimClient {
     pub(crate) fn new(sim: &Sim, region: Region, name: &str) -> Self {
         let mut rng = sim.rng();
         let (name, settles) = (format!("r{region}-{name}"), rng.chance(0.6));
+        let identity =
+            ClientIdentity { name, last: 0, unsettled: BTreeSet::new(), settles, token: None };
         Self {
-            identity: Rc::new(
-                ClientIdentity { name, last: 0, unsettled: BTreeSet::new(), settles, token: None }
-                    .into(),
-            ),
+            identity: Rc::new(identity.into()),
             sim: sim.clone(),
             rng,
             region,
@@ -158,13 +157,8 @@ impl SimClient {
     }
 
     fn operation(&self, call: Call) -> Option<ClientOperation> {
-        let call = self.admit(call)?;
-        Some(ClientOperation {
-            call,
-            session: self.session.clone(),
-            home: self.region,
-            in_doubt: false,
-        })
+        let (call, session) = (self.admit(call)?, self.session.clone());
+        Some(ClientOperation { call, session, home: self.region, in_doubt: false })
     }
 
     /// Sends a write or a transaction, and resends it a few times if that is safe.
@@ -182,7 +176,7 @@ impl SimClient {
             let region = self.resend_region(&operation);
             self.duplicate(&operation, region, Duration::from_secs(4));
         }
-        if self.sim.plan.actions.contains(&ClientAction::Reuse) && self.rng.chance(ID_REUSES) {
+        if self.sim.plan.actions.contains(&Action::Reuse) && self.rng.chance(ID_REUSES) {
             self.reuse_id(&operation, Duration::from_millis(10));
         }
         let mut reply = None;

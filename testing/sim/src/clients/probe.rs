@@ -5,8 +5,8 @@ use std::time::Duration;
 use meridian_model::api::{Ack, At, Call, CallResponse, Code, Reply};
 use meridian_model::query::{KeyFilter, Search};
 use meridian_model::{
-    Edit, Key, Outcome, Peer, Position, Read, Region, Selection, StoreKind, Transaction, Value,
-    WriteIntent, WriteTarget,
+    Edit, Key, Outcome, Peer, Position, Read, Region, Selection, StoreKind, Value, WriteIntent,
+    WriteTarget,
 };
 
 use super::{SimClient, TrackedBookmark, data};
@@ -69,22 +69,13 @@ pub(crate) async fn held_to(
     let (mut keys_in_order, mut session) = (keys.iter().cycle(), TrackedBookmark::default());
     while sim.now() < end {
         let due = sim.now() + stall;
-        let call = |client: &mut SimClient, entity| match service {
-            RequiredService::Writes(ack) => {
-                let changes = data::changes(&mut client.rng, None);
-                Call::Write {
-                    idempotency_key: Some(client.idempotency_key()),
-                    entity,
-                    changes,
-                    ack,
-                }
-            }
-            RequiredService::Transactions => client.transaction(false),
-            RequiredService::ReadThenCommit => client.transaction(true),
-        };
         let entity = keys_in_order.next().expect("it is endless");
         loop {
-            let call = call(&mut client, entity.clone());
+            let call = match service {
+                RequiredService::Writes(ack) => client.write_to(entity.clone(), ack),
+                RequiredService::Transactions => client.transaction(false),
+                RequiredService::ReadThenCommit => client.transaction(true),
+            };
             let response = client.demand(gateway, call, &TrackedBookmark::default(), due).await;
             session.bookmark = Some(response.bookmark);
             if !matches!(response.reply, Reply::Transact(Outcome::Expired { .. })) {
@@ -127,8 +118,7 @@ pub(crate) async fn slow_reader(sim: Sim) {
     let (entity, attributes) = (data::entity(&mut client.rng), Selection::only(["unwritten"]));
     let reads = vec![Read { entity, attributes, position: sim.world().oracle.head() }];
     sim.sleep(LONG_THINK_TIME).await;
-    let transaction = Transaction { reads, ..Transaction::default() };
-    let call = Call::Transact { idempotency_key: Some(client.idempotency_key()), transaction };
+    let call = data::transact(Some(client.idempotency_key()), reads, Vec::new());
     // Only the entity's removal can conflict with it, and the oracle knows whether there was one.
     let reply = client.retry_until_answered(call, sim.now()).await;
     if matches!(reply, Reply::Transact(outcome) if outcome.is_committed()) {
@@ -158,7 +148,12 @@ pub(crate) async fn read_final_state(sim: Sim, region: Region) {
 
 impl SimClient {
     fn plain_write(&mut self, ack: Ack) -> Call {
-        let (entity, changes) = (data::entity(&mut self.rng), data::changes(&mut self.rng, None));
+        let entity = data::entity(&mut self.rng);
+        self.write_to(entity, ack)
+    }
+
+    fn write_to(&mut self, entity: Key, ack: Ack) -> Call {
+        let changes = data::changes(&mut self.rng, None);
         Call::Write { idempotency_key: Some(self.idempotency_key()), entity, changes, ack }
     }
 
@@ -168,8 +163,7 @@ impl SimClient {
         let target = WriteTarget::Key(Key::from(format!("probe/{}", self.rng.below(8))));
         let edits = vec![("weight".into(), edit(Value::Integer(1)))];
         let writes = vec![WriteIntent { target, remove: false, edits }];
-        let transaction = Transaction { writes, ..Transaction::default() };
-        Call::Transact { idempotency_key: Some(self.idempotency_key()), transaction }
+        data::transact(Some(self.idempotency_key()), Vec::new(), writes)
     }
 
     /// Tries the region's gateways in turn until one answers, which must be soon after `start`.

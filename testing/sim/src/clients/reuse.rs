@@ -21,10 +21,7 @@ impl SimClient {
             Call::Transact { idempotency_key, transaction: Transaction { reads, .. } } => {
                 let target = WriteTarget::Key(data::entity(&mut self.rng));
                 let writes = vec![data::set(target, &name, Some(value))];
-                Call::Transact {
-                    idempotency_key,
-                    transaction: Transaction { reads, writes, ..Default::default() },
-                }
+                data::transact(idempotency_key, reads, writes)
             }
             other => unreachable!("{other:?} has no id"),
         };

@@ -36,7 +36,7 @@ const FURTHEST_LOCAL: Duration = Duration::from_secs(1);
 
 /// A gateway must give this service, and never take longer than `stall`.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct LivenessRequirement {
+pub(super) struct Requirement {
     pub gateway: Peer,
     pub service: RequiredService,
     pub stall: Duration,
@@ -69,13 +69,13 @@ struct Connectivity<'a> {
 }
 
 /// Each with the shortest stall that it could be held to.
-pub(super) fn requirements(plan: &SimPlan, pattern: &GreyPattern) -> Vec<LivenessRequirement> {
+pub(super) fn requirements(plan: &SimPlan, pattern: &GreyPattern) -> Vec<Requirement> {
     let regions = &regions_of_nodes(&plan.cluster);
-    let mut requirements: Vec<LivenessRequirement> = Vec::new();
+    let mut requirements: Vec<Requirement> = Vec::new();
     for limits in healthy_limits(plan, pattern, regions) {
         for (gateway, service) in (Connectivity { plan, pattern, regions, limits }).services() {
             if !requirements.iter().any(|it| (it.gateway, it.service) == (gateway, service)) {
-                requirements.push(LivenessRequirement { gateway, service, stall: limits.stall() });
+                requirements.push(Requirement { gateway, service, stall: limits.stall() });
             }
         }
     }
@@ -87,7 +87,7 @@ fn healthy_limits(plan: &SimPlan, pattern: &GreyPattern, regions: &[Region]) -> 
     let usual = pattern.longest_round_trip(plan);
     let (mut remote, mut local) = (BTreeSet::from([usual]), BTreeSet::from([Duration::ZERO]));
     for &(one, other) in pattern.slowed.keys() {
-        let round_trip = pattern.round_trip(plan, regions, one, other);
+        let round_trip = pattern.round_trip(plan, regions, (one, other));
         if regions[one] == regions[other] {
             local.extend((round_trip <= FURTHEST_LOCAL).then_some(round_trip));
         } else {
@@ -201,7 +201,7 @@ impl Connectivity<'_> {
         let runs = |node| {
             !matches!(pattern.node_faults.get(node), Some(NodeFault::Paused | NodeFault::Down))
         };
-        pattern.round_trip(plan, regions, one, other) <= most
+        pattern.round_trip(plan, regions, (one, other)) <= most
             && [(one, other), (other, one)].iter().all(|link| !pattern.broken.contains(link))
             && [one, other].iter().all(runs)
     }

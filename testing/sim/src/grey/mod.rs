@@ -12,6 +12,7 @@ mod pattern;
 use std::time::Duration;
 
 pub use self::incidents::Incident;
+use self::liveness::Requirement;
 pub(crate) use self::pattern::GreyPattern;
 use crate::clients::{self, probe::RequiredService};
 use crate::scenario::CONVERGENCE;
@@ -28,7 +29,7 @@ pub(crate) async fn run(sim: &Sim, incident: Option<Incident>) -> Vec<TaskHandle
         None => GreyPattern::draw(sim),
     };
     let requirements = liveness::requirements(&sim.plan, &pattern);
-    let is_final = |it: &liveness::LivenessRequirement| it.service == RequiredService::Transactions;
+    let is_final = |it: &Requirement| it.service == RequiredService::Transactions;
     assert!(
         incident.is_none() || requirements.iter().any(is_final),
         "the incident requires no progress"
@@ -38,7 +39,7 @@ pub(crate) async fn run(sim: &Sim, incident: Option<Incident>) -> Vec<TaskHandle
     sim.world().await_within("the clients to finish", 4 * longest + CONVERGENCE);
 
     let mut tasks = clients::start(sim, healed);
-    for liveness::LivenessRequirement { gateway, service, stall } in requirements {
+    for Requirement { gateway, service, stall } in requirements {
         sim.world().narrate(format_args!("{gateway} must serve {service:?} within {stall:.2?}"));
         sim.world().coverage.note("grey: progress required of a gateway");
         tasks.push(sim.spawn(clients::probe::held_to(sim.clone(), gateway, service, stall, end)));

@@ -9,7 +9,7 @@ use meridian_protocol::status::Status;
 use crate::plan::SimPlan;
 use crate::rng::SimRng;
 use crate::tasks::Sim;
-use crate::world::{NodeIndex, World, regions_of_nodes};
+use crate::world::{Link, NodeIndex, World, between, regions_of_nodes};
 
 /// The longest round trip between regions that promise 19 covers.
 pub(super) const FURTHEST: Duration = Duration::from_secs(2);
@@ -28,9 +28,9 @@ pub(super) enum NodeFault {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct GreyPattern {
     pub(super) node_faults: BTreeMap<NodeIndex, NodeFault>,
-    pub(super) broken: BTreeSet<(NodeIndex, NodeIndex)>,
+    pub(super) broken: BTreeSet<Link>,
     /// Added to a link's usual delay.
-    pub(super) slowed: BTreeMap<(NodeIndex, NodeIndex), Duration>,
+    pub(super) slowed: BTreeMap<Link, Duration>,
     /// All the links between two regions have this round trip, if that is longer than their usual one.
     pub(super) rerouted: BTreeMap<BTreeSet<Region>, Duration>,
 }
@@ -120,20 +120,14 @@ impl GreyPattern {
     }
 
     /// Inside a region, only what has been added to it.
-    pub(super) fn round_trip(
-        &self,
-        plan: &SimPlan,
-        regions: &[Region],
-        a: NodeIndex,
-        b: NodeIndex,
-    ) -> Duration {
+    pub(super) fn round_trip(&self, plan: &SimPlan, regions: &[Region], (a, b): Link) -> Duration {
         let added = self.delay(plan, regions, (a, b)) + self.delay(plan, regions, (b, a));
         let is_remote = regions[a] != regions[b];
         if is_remote { added + plan.round_trip(regions[a], regions[b]) } else { added }
     }
 
     /// All that is added to the usual delay of a link.
-    fn delay(&self, plan: &SimPlan, regions: &[Region], link: (NodeIndex, NodeIndex)) -> Duration {
+    fn delay(&self, plan: &SimPlan, regions: &[Region], link: Link) -> Duration {
         let (from, to) = (regions[link.0], regions[link.1]);
         let detour = self.rerouted.get(&[from, to].into());
         let detour = detour.map(|trip| trip.saturating_sub(plan.round_trip(from, to)) / 2);
@@ -181,8 +175,8 @@ impl GreyPattern {
     }
 }
 
-fn links(from: &[NodeIndex], to: &[NodeIndex]) -> impl Iterator<Item = (NodeIndex, NodeIndex)> {
-    from.iter().flat_map(|from| to.iter().map(|to| (*from, *to))).filter(|(from, to)| from != to)
+fn links(from: &[NodeIndex], to: &[NodeIndex]) -> impl Iterator<Item = Link> {
+    between(from, to).into_iter().filter(|(from, to)| from != to)
 }
 
 /// The nodes that faults are aimed at.

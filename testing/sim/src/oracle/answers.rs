@@ -15,27 +15,23 @@ use crate::clients::{is_about_quota, is_about_reuse};
 
 impl Oracle {
     pub(crate) fn answered(&mut self, id: CallId, answer: &Result<CallResponse, Error>) {
-        let open_call = self.open_calls.remove(&id.0).expect("a call is answered once");
-        let (call, is_operation) =
-            (&open_call.call, OperationId::of_call(&open_call.call).is_some());
-        assert!(answer.is_err() || !open_call.context.invalid, "bad input was accepted: {call:?}");
+        let open = self.open_calls.remove(&id.0).expect("a call is answered once");
+        let (call, is_operation) = (&open.call, OperationId::of_call(&open.call).is_some());
+        assert!(answer.is_err() || !open.context.invalid, "bad input was accepted: {call:?}");
         let is_lost = self.covers_a_loss(answer.as_ref().ok().map(|response| &response.bookmark));
         let answer = answer.clone().map(|response| response.reply);
         match (call, &answer) {
             (Call::Write { ack: Ack::Regional, .. }, Ok(Reply::Write { position: None })) => {
                 // Unless its log is doomed, or it was on its way while that was being closed.
-                if self
-                    .forks
-                    .logs
-                    .contains(&Origin { region: open_call.region, epoch: open_call.epoch })
-                {
+                let log = Origin { region: open.region, epoch: open.epoch };
+                if self.forks.logs.contains(&log) {
                     self.forks.doomed.extend(OperationId::of_call(call));
-                } else if !is_lost || open_call.epoch == self.log.origin(open_call.region).epoch {
-                    self.check_regional_ack(&open_call);
+                } else if !is_lost || open.epoch == self.log.origin(open.region).epoch {
+                    self.check_regional_ack(&open);
                 }
                 return;
             }
-            (_, Err(error)) if is_operation => return self.check_error(&open_call, error),
+            (_, Err(error)) if is_operation => return self.check_error(&open, error),
             (_, Err(_)) => {}
             (_, Ok(reply)) => {
                 // The log has already checked that whatever has a position is synced in two regions.
@@ -46,7 +42,7 @@ impl Oracle {
                 }
             }
         }
-        self.held.push_back((id, open_call, answer));
+        self.held.push_back((id, open, answer));
     }
 
     pub(super) fn check_held_answers(&mut self) {
@@ -54,31 +50,31 @@ impl Oracle {
         let is_due = |(.., answer): &mut (_, _, Result<Reply, Error>)| {
             !answer.as_ref().is_ok_and(|reply| position_in(reply) > scanned)
         };
-        while let Some((id, open_call, answer)) = self.held.pop_front_if(is_due) {
+        while let Some((id, open, answer)) = self.held.pop_front_if(is_due) {
             match answer {
-                Ok(reply) => self.check_reply(id, &open_call, &reply),
-                Err(error) => self.check_error(&open_call, &error),
+                Ok(reply) => self.check_reply(id, &open, &reply),
+                Err(error) => self.check_error(&open, &error),
             }
         }
     }
 
-    fn check_reply(&mut self, id: CallId, open_call: &OpenCall, reply: &Reply) {
-        match (&open_call.call, reply) {
+    fn check_reply(&mut self, id: CallId, open: &OpenCall, reply: &Reply) {
+        match (&open.call, reply) {
             (Call::Write { .. }, &Reply::Write { position: Some(position) }) => {
-                self.check_global_ack(open_call, &Outcome::Committed { position });
+                self.check_global_ack(open, &Outcome::Committed { position });
             }
             (Call::Transact { .. }, Reply::Transact(outcome)) => {
-                self.check_global_ack(open_call, outcome);
+                self.check_global_ack(open, outcome);
             }
             (Call::Read { entities: wanted, at }, Reply::Read { position, entities }) => {
-                self.check_snapshot(open_call, *at, *position);
+                self.check_snapshot(open, *at, *position);
                 self.check_read(wanted, *position, entities);
             }
             (
                 Call::Search { search, limit, at, .. },
                 Reply::Search { position, entities, next_page },
             ) => {
-                let mut pages = self.earlier_pages(open_call, *at, *position);
+                let mut pages = self.earlier_pages(open, *at, *position);
                 check_page(entities.len(), *limit, next_page.is_some());
                 pages.hits.extend_from_slice(entities);
                 self.check_hits(search, &pages, next_page.is_none());
@@ -88,7 +84,7 @@ impl Oracle {
                 Call::History { entity, limit, at, .. },
                 Reply::History { position, changes, next_page },
             ) => {
-                let mut pages = self.earlier_pages(open_call, *at, *position);
+                let mut pages = self.earlier_pages(open, *at, *position);
                 check_page(changes.len(), *limit, next_page.is_some());
                 self.check_history(entity, &pages, changes, next_page.is_none());
                 pages.changes += changes.len();
@@ -99,7 +95,7 @@ impl Oracle {
                 Call::Scan { filter, after, limit, at, .. },
                 Reply::Scan { position, entities, more, partial: false },
             ) => {
-                self.check_snapshot(open_call, *at, *position);
+                self.check_snapshot(open, *at, *position);
                 check_page(entities.len(), *limit, *more);
                 self.check_scan((filter, after.as_ref()), *position, entities, *more);
             }
@@ -117,69 +113,70 @@ impl Oracle {
     }
 
     /// [`super::records`] has already shown that whatever is final is synced on a majority.
-    fn check_regional_ack(&mut self, open_call: &OpenCall) {
-        let (operation_id, operation) = self.operation(OperationId::of_call(&open_call.call));
+    fn check_regional_ack(&mut self, open: &OpenCall) {
+        let (op, operation) = self.operation(OperationId::of_call(&open.call));
         let sealed = operation.batch.is_some_and(|(region, stripe, batch)| {
             self.sealed.get(&(region, stripe)).is_some_and(|sealed| batch <= *sealed)
         });
-        assert!(sealed, "not durable: {operation_id:?} was acked before a final block covered it");
-        self.regional_acks[open_call.region.index()].push(Some(operation_id));
+        assert!(sealed, "not durable: {op:?} was acked before a final block covered it");
+        self.regional_acks[open.region.index()].push(Some(op));
     }
 
-    fn check_global_ack(&mut self, open_call: &OpenCall, told: &Outcome) {
-        let (operation_id, operation) = self.operation(OperationId::of_call(&open_call.call));
+    fn check_global_ack(&mut self, open: &OpenCall, told: &Outcome) {
+        let (op, operation) = self.operation(OperationId::of_call(&open.call));
         // Even a first send may be answered for a copy of it.
         let first = operation.outcome.as_ref();
         let logged = if told.omits_values() { first.map(as_remembered) } else { first.cloned() };
-        assert_eq!(Some(told), logged.as_ref(), "the answer to {operation_id:?} is not in the log");
+        assert_eq!(Some(told), logged.as_ref(), "the answer to {op:?} is not in the log");
     }
 
-    fn check_error(&mut self, open_call: &OpenCall, error: &Error) {
-        let operation_id = OperationId::of_call(&open_call.call);
-        let fitting = match (error.code, &operation_id) {
-            (Code::Invalid, Some(operation_id)) if is_about_reuse(error) => {
-                let log = Origin { region: open_call.region, epoch: open_call.epoch };
+    fn check_error(&mut self, open: &OpenCall, error: &Error) {
+        let op = OperationId::of_call(&open.call);
+        let fitting = match (error.code, &op) {
+            (Code::Invalid, Some(op)) if is_about_reuse(error) => {
+                let log = Origin { region: open.region, epoch: open.epoch };
                 // What a doomed log holds is not followed.
-                let is_exact = matches!(open_call.call, Call::Write { .. })
+                let is_exact = matches!(open.call, Call::Write { .. })
                     && !self.forks.logs.contains(&log)
                     && self.is_open(log);
                 if is_exact {
-                    self.stripe_saw_reuse(operation_id, open_call.region)
-                        || self.stripe_lost_a_reuse(operation_id, open_call.region)
+                    self.stripe_saw_reuse(op, open.region)
+                        || self.stripe_lost_a_reuse(op, open.region)
                 } else {
-                    self.may_be_reused(operation_id)
+                    self.may_be_reused(op)
                 }
             }
-            (Code::Overloaded, Some(operation_id)) if is_about_quota(error) => {
-                self.operations[operation_id].may_pass_its_quota()
+            (Code::Overloaded, Some(op)) if is_about_quota(error) => {
+                self.operations[op].may_pass_its_quota()
             }
             (Code::Invalid, _) => {
-                open_call.context.invalid
-                    || self.covers_a_loss(open_call.bookmark.as_ref())
-                    || self.named_position(open_call) > Some(open_call.head)
+                open.context.invalid
+                    || self.covers_a_loss(open.bookmark.as_ref())
+                    || self.named_position(open) > Some(open.head)
             }
             (Code::Unauthenticated | Code::Forbidden, _) => false,
-            (Code::TooOld, Some(operation_id)) => idempotency_key_of(&open_call.call)
-                .is_some_and(|it| self.may_be_forgotten(operation_id, &it.id)),
+            (Code::TooOld, Some(op)) => {
+                idempotency_key_of(&open.call).is_some_and(|it| self.may_be_forgotten(op, &it.id))
+            }
             (Code::TooOld, None) => error.kept.is_some_and(|(oldest, _)| {
-                self.named_position(open_call).is_none_or(|position| position < oldest)
+                self.named_position(open).is_none_or(|position| position < oldest)
             }),
             (Code::Overloaded | Code::Unavailable | Code::Unknown, _) => true,
         };
-        assert!(fitting, "{error:?} does not fit {:?}", open_call.call);
+        assert!(fitting, "{error:?} does not fit {:?}", open.call);
         // A gateway's own resend may meet a forgotten id, so `too_old` is not a refusal.
-        if operation_id.is_some() && !matches!(error.code, Code::Unknown | Code::TooOld) {
-            let (operation_id, operation) = self.operation(operation_id);
-            operation.sends[open_call.send].refused = true;
+        if op.is_some() && !matches!(error.code, Code::Unknown | Code::TooOld) {
+            let (op, operation) = self.operation(op);
+            operation.sends[open.send].refused = true;
             if let Some(region) = operation.batch.map(|(region, ..)| region).or(operation.origin) {
-                operation.cause(&operation_id, region);
+                operation.cause(&op, region);
             }
         }
     }
 
     /// The position that the call names, if any.
-    fn named_position(&self, open_call: &OpenCall) -> Option<Position> {
-        match (&open_call.call, open_call.context.continues) {
+    fn named_position(&self, open: &OpenCall) -> Option<Position> {
+        match (&open.call, open.context.continues) {
             (_, Some(earlier)) => Some(self.pages[&earlier.0].position),
             (Call::Events { after, .. }, _) => *after,
             (
@@ -197,32 +194,31 @@ impl Oracle {
     }
 
     /// Whether `position` is a valid snapshot to answer from.
-    fn check_snapshot(&self, open_call: &OpenCall, at: At, position: Position) {
-        let OpenCall { call, context, .. } = open_call;
+    fn check_snapshot(&self, open: &OpenCall, at: At, position: Position) {
+        let OpenCall { call, context, .. } = open;
         let floor = match at {
             At::Exactly(wanted) => return assert_eq!(position, wanted, "the position of {call:?}"),
             At::Recent => Position::ZERO,
             At::AtLeast(floor) => floor,
-            At::Latest => open_call.acked,
+            At::Latest => open.acked,
         };
         assert!(position >= floor, "a stale snapshot: {call:?} got {position}, before {floor}");
         let seen = context.cover.position;
         assert!(position >= seen, "a client went back from {seen} to {position} in {call:?}");
-        for operation_id in &context.cover.writes {
-            let included =
-                self.position_of(operation_id).is_some_and(|written| written <= position);
-            assert!(included, "read your writes: {call:?} at {position} lacks {operation_id:?}");
+        for op in &context.cover.writes {
+            let included = self.position_of(op).is_some_and(|written| written <= position);
+            assert!(included, "read your writes: {call:?} at {position} lacks {op:?}");
         }
     }
 
     /// The pages before this one.
-    fn earlier_pages(&self, open_call: &OpenCall, at: At, position: Position) -> PagedQuery {
-        let Some(earlier) = open_call.context.continues else {
-            self.check_snapshot(open_call, at, position);
+    fn earlier_pages(&self, open: &OpenCall, at: At, position: Position) -> PagedQuery {
+        let Some(earlier) = open.context.continues else {
+            self.check_snapshot(open, at, position);
             return PagedQuery { position, ..PagedQuery::default() };
         };
         let pages = self.pages[&earlier.0].clone();
-        assert_eq!(position, pages.position, "a later page moved: {:?}", open_call.call);
+        assert_eq!(position, pages.position, "a later page moved: {:?}", open.call);
         pages
     }
 

@@ -21,63 +21,56 @@ pub(super) struct UsedIds {
 }
 
 impl UsedIds {
-    pub(super) fn note(&mut self, idempotency_key: &IdempotencyKey, operation_id: &OperationId) {
+    pub(super) fn note(&mut self, idempotency_key: &IdempotencyKey, op: &OperationId) {
         let RequestId { client, sequence } = &idempotency_key.id;
         let settled = self.settled.entry(client.clone()).or_default();
         *settled = idempotency_key.settled_below.max(*settled);
         let sequences = self.requests.entry(client.clone()).or_default();
-        sequences.entry(*sequence).or_default().insert(operation_id.clone());
+        sequences.entry(*sequence).or_default().insert(op.clone());
     }
 }
 
 impl Oracle {
     /// Whether its client has moved on from this id, so that a resend may get `too_old`. Only a small
     /// quota is ever short enough of room to forget what has not been settled.
-    pub(super) fn may_be_forgotten(&self, operation_id: &OperationId, id: &RequestId) -> bool {
+    pub(super) fn may_be_forgotten(&self, op: &OperationId, id: &RequestId) -> bool {
         let mut later = self.ids.requests[&id.client].range(id.sequence + 1..);
         id.sequence < self.ids.settled[&id.client]
-            || (self.operations[operation_id].may_pass_its_quota()
-                && later.nth(LATER_REQUESTS - 1).is_some())
+            || (self.operations[op].may_pass_its_quota() && later.nth(LATER_REQUESTS - 1).is_some())
     }
 
     /// The other requests that have been sent under this one's id.
-    fn id_reuses<'a>(
-        &'a self,
-        operation_id: &'a OperationId,
-    ) -> impl Iterator<Item = &'a OperationId> {
-        let id = idempotency_key_of(&self.operations[operation_id].call)
-            .map(|idempotency_key| &idempotency_key.id);
+    fn id_reuses<'a>(&'a self, op: &'a OperationId) -> impl Iterator<Item = &'a OperationId> {
+        let id = idempotency_key_of(&self.operations[op].call).map(|key| &key.id);
         let all = id.into_iter().flat_map(|id| &self.ids.requests[&id.client][&id.sequence]);
-        all.filter(move |other| *other != operation_id)
+        all.filter(move |other| *other != op)
     }
 
     /// Whether another transaction has been given a verdict under this one's id.
-    pub(super) fn certifiers_saw_reuse(&self, operation_id: &OperationId) -> bool {
-        let mut others = self.id_reuses(operation_id).map(|other| &self.operations[other]);
+    pub(super) fn certifiers_saw_reuse(&self, op: &OperationId) -> bool {
+        let mut others = self.id_reuses(op).map(|other| &self.operations[other]);
         others.any(|it| matches!(it.call, Call::Transact { .. }) && it.outcome.is_some())
     }
 
     /// Whether another write under this one's id is final, where this one would go in `region`.
-    pub(super) fn stripe_saw_reuse(&self, operation_id: &OperationId, region: Region) -> bool {
-        let Call::Write { entity, .. } = &self.operations[operation_id].call else { return false };
-        let mut batches =
-            self.id_reuses(operation_id).filter_map(|other| self.operations[other].batch);
+    pub(super) fn stripe_saw_reuse(&self, op: &OperationId, region: Region) -> bool {
+        let Call::Write { entity, .. } = &self.operations[op].call else { return false };
+        let mut batches = self.id_reuses(op).filter_map(|other| self.operations[other].batch);
         batches
             .any(|(home, stripe, _)| (home, stripe) == (region, self.cluster().stripe_of(entity)))
     }
 
     /// The same, for one that was committed there after the region's log had been closed.
-    pub(super) fn stripe_lost_a_reuse(&self, operation_id: &OperationId, region: Region) -> bool {
-        let Call::Write { entity, .. } = &self.operations[operation_id].call else { return false };
+    pub(super) fn stripe_lost_a_reuse(&self, op: &OperationId, region: Region) -> bool {
+        let Call::Write { entity, .. } = &self.operations[op].call else { return false };
         let stripe = self.cluster().stripe_of(entity);
-        self.id_reuses(operation_id)
-            .any(|other| self.lost_writes.contains(&(region, stripe, other.clone())))
+        self.id_reuses(op).any(|other| self.lost_writes.contains(&(region, stripe, other.clone())))
     }
 
     /// Whether a transaction may be told that its id is another's. The scan checks the verdict
     /// itself, but may not have reached it.
-    pub(super) fn may_be_reused(&self, operation_id: &OperationId) -> bool {
-        self.id_reuses(operation_id).next().is_some()
+    pub(super) fn may_be_reused(&self, op: &OperationId) -> bool {
+        self.id_reuses(op).next().is_some()
     }
 }
 

@@ -63,14 +63,9 @@ impl Oracle {
             });
         }
         for ack in &mut self.regional_acks[region.index()] {
-            if let Some(operation_id) =
-                ack.take_if(|operation_id| self.operations[operation_id].batch.is_none())
-            {
+            if let Some(op) = ack.take_if(|op| self.operations[op].batch.is_none()) {
                 let excused = self.destroyed.contains(&last.origin);
-                assert!(
-                    excused,
-                    "not durable: closing {last:?} lost {operation_id:?} for no good reason"
-                );
+                assert!(excused, "not durable: closing {last:?} lost {op:?} for no good reason");
             }
         }
     }

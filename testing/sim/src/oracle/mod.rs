@@ -143,30 +143,24 @@ impl Oracle {
 
     /// Whether this is a plain write that is already in its region's log.
     pub(crate) fn has_logged(&self, call: &Call) -> bool {
-        OperationId::of_call(call)
-            .and_then(|operation_id| self.operations.get(&operation_id)?.batch)
-            .is_some()
+        OperationId::of_call(call).and_then(|op| self.operations.get(&op)?.batch).is_some()
     }
 
     /// A write that has had a regional ack, and has no position yet.
     pub(crate) fn unmerged(&self) -> Option<&OperationId> {
-        self.regional_acks
-            .iter()
-            .flatten()
-            .flatten()
-            .find(|operation_id| self.position_of(operation_id).is_none())
+        self.regional_acks.iter().flatten().flatten().find(|op| self.position_of(op).is_none())
     }
 
     /// Whether the last write that the region gave a regional ack has no position yet.
     pub(crate) fn is_merging(&self, region: Region) -> bool {
         let last = self.regional_acks[region.index()].last().and_then(Option::as_ref);
-        last.is_some_and(|operation_id| self.position_of(operation_id).is_none())
+        last.is_some_and(|op| self.position_of(op).is_none())
     }
 
     /// How many of the region's latest regional acks have no position yet.
     pub(crate) fn unfolded(&self, region: Region) -> usize {
         let acks = self.regional_acks[region.index()].iter().rev().flatten();
-        acks.take_while(|operation_id| self.position_of(operation_id).is_none()).count()
+        acks.take_while(|op| self.position_of(op).is_none()).count()
     }
 
     /// `holder` has written this to its disk.
@@ -209,13 +203,8 @@ impl Oracle {
         match tape_id {
             (TapeId::Batches(log), Some(stripe)) if self.records.is_lost(tape_id, index) => {
                 let batch: Batch = self.records.get(tape_id, index).expect("it was just decided");
-                let operation_ids = batch
-                    .updates
-                    .iter()
-                    .map(|it| OperationId::of_write(Some(&it.idempotency_key), &it.changes));
-                self.lost_writes.extend(
-                    operation_ids.flatten().map(|operation_id| (log.region, stripe, operation_id)),
-                );
+                let writes = batch.updates.iter().filter_map(OperationId::of_update);
+                self.lost_writes.extend(writes.map(|op| (log.region, stripe, op)));
             }
             _ if self.records.is_lost(tape_id, index) => {}
             (TapeId::Batches(origin), Some(stripe)) => self.batch_is_final(origin, stripe, index),
@@ -244,20 +233,17 @@ impl Oracle {
         let call = self.as_allowed(request.call.clone(), context.token.as_ref());
         let acked = self.acked;
         let mut send = 0;
-        if let Some(operation_id) = OperationId::of_call(&call) {
-            idempotency_key_of(&call)
-                .into_iter()
-                .for_each(|idempotency_key| self.ids.note(idempotency_key, &operation_id));
-            let operation =
-                self.operations.entry(operation_id).or_insert_with(|| TrackedOperation {
-                    call: call.clone(),
-                    cover: context.cover.clone(),
-                    token: context.token.clone(),
-                    sends: Vec::new(),
-                    batch: None,
-                    outcome: None,
-                    origin: None,
-                });
+        if let Some(op) = OperationId::of_call(&call) {
+            idempotency_key_of(&call).into_iter().for_each(|key| self.ids.note(key, &op));
+            let operation = self.operations.entry(op).or_insert_with(|| TrackedOperation {
+                call: call.clone(),
+                cover: context.cover.clone(),
+                token: context.token.clone(),
+                sends: Vec::new(),
+                batch: None,
+                outcome: None,
+                origin: None,
+            });
             // A client whose bookmark was refused resends without it.
             operation.cover.writes.retain(|write| context.cover.writes.contains(write));
             send = operation.sends.len();
@@ -274,39 +260,28 @@ impl Oracle {
         let tape_id = (TapeId::Batches(origin), Some(stripe));
         let batch: Batch = self.records.get(tape_id, index).expect("it was just decided");
         for update in batch.updates {
-            let (operation_id, operation) = self
-                .operation(OperationId::of_write(Some(&update.idempotency_key), &update.changes));
+            let (op, operation) = self.operation(OperationId::of_update(&update));
             let unchanged = matches!(&operation.call, Call::Write { entity, changes, .. }
                 if *entity == update.entity && by_name(changes) == by_name(&update.changes));
             assert!(unchanged, "{update:?} was logged for {:?}", operation.call);
-            operation.cause(&operation_id, origin.region);
+            operation.cause(&op, origin.region);
             let earlier = operation.batch.replace((origin.region, stripe, index.into()));
-            assert!(
-                earlier.is_none(),
-                "a resend took effect: {operation_id:?} was already in {earlier:?}"
-            );
-            assert!(
-                !self.stripe_saw_reuse(&operation_id, origin.region),
-                "{operation_id:?} ran under a used id"
-            );
+            assert!(earlier.is_none(), "a resend took effect: {op:?} was already in {earlier:?}");
+            assert!(!self.stripe_saw_reuse(&op, origin.region), "{op:?} ran under a used id");
         }
     }
 
     /// The request behind something that was found in a log.
-    fn operation(
-        &mut self,
-        operation_id: Option<OperationId>,
-    ) -> (OperationId, &mut TrackedOperation) {
-        let operation =
-            operation_id.as_ref().and_then(|operation_id| self.operations.get_mut(operation_id));
-        match (operation_id, operation) {
-            (Some(operation_id), Some(operation)) => (operation_id, operation),
-            (operation_id, _) => panic!("the log holds {operation_id:?}, which no client sent"),
+    fn operation(&mut self, op: Option<OperationId>) -> (OperationId, &mut TrackedOperation) {
+        let operation = op.as_ref().and_then(|op| self.operations.get_mut(op));
+        match (op, operation) {
+            (Some(op), Some(operation)) => (op, operation),
+            (op, _) => panic!("the log holds {op:?}, which no client sent"),
         }
     }
 
-    fn position_of(&self, operation_id: &OperationId) -> Option<Position> {
-        self.operations[operation_id].outcome.as_ref().map(|outcome| outcome.position())
+    fn position_of(&self, op: &OperationId) -> Option<Position> {
+        self.operations[op].outcome.as_ref().map(|outcome| outcome.position())
     }
 
     fn cluster(&self) -> &Cluster {

@@ -5,6 +5,7 @@ use meridian_model::{
     BatchNumber, Changes, Edit, Outcome, Position, Region, RequestId, Stripe, Transaction, Value,
     ValueRef,
 };
+use meridian_protocol::records::BatchedWrite;
 
 use crate::clients::SimToken;
 
@@ -32,29 +33,30 @@ impl OperationId {
         }
     }
 
-    pub(super) fn of_write(
-        idempotency_key: Option<&IdempotencyKey>,
-        changes: &Changes,
-    ) -> Option<Self> {
+    pub(super) fn of_update(write: &BatchedWrite) -> Option<Self> {
+        Self::of_write(Some(&write.idempotency_key), &write.changes)
+    }
+
+    fn of_write(key: Option<&IdempotencyKey>, changes: &Changes) -> Option<Self> {
         match changes.get(SERIAL).flatten() {
             Some(ValueRef::Integer(serial)) => Some(Self::Serial(serial)),
-            _ => Self::of_idempotency_key(idempotency_key),
+            _ => Self::of_key(key),
         }
     }
 
     pub(super) fn of_transaction(
-        idempotency_key: Option<&IdempotencyKey>,
+        key: Option<&IdempotencyKey>,
         transaction: &Transaction,
     ) -> Option<Self> {
         let mut edits = transaction.writes.iter().flat_map(|intent| &intent.edits);
         match edits.find(|(name, _)| name == SERIAL) {
             Some((_, Edit::Set(Value::Integer(serial)))) => Some(Self::Serial(*serial)),
-            _ => Self::of_idempotency_key(idempotency_key),
+            _ => Self::of_key(key),
         }
     }
 
-    fn of_idempotency_key(idempotency_key: Option<&IdempotencyKey>) -> Option<Self> {
-        idempotency_key?.id.public().map(Self::Id)
+    fn of_key(key: Option<&IdempotencyKey>) -> Option<Self> {
+        key?.id.public().map(Self::Id)
     }
 }
 
@@ -107,10 +109,8 @@ impl TrackedOperation {
     }
 
     /// The earliest send that can account for its being in this region's log.
-    pub(super) fn cause(&self, operation_id: &OperationId, region: Region) -> &SendAttempt {
+    pub(super) fn cause(&self, op: &OperationId, region: Region) -> &SendAttempt {
         let cause = self.sends.iter().find(|send| send.region == region && !send.refused);
-        cause.unwrap_or_else(|| {
-            panic!("a refusal had an effect: {operation_id:?} is in r{region}'s log")
-        })
+        cause.unwrap_or_else(|| panic!("a refusal had an effect: {op:?} is in r{region}'s log"))
     }
 }

@@ -75,9 +75,8 @@ impl FinalRecords {
             && !matches!(tape, TapeId::VerdictBatches | TapeId::CommitBatches)
         {
             for (index, record) in (first.0..).map(Index).zip(records) {
-                self.slot(global_tape_id(holder, *tape), index)
-                    .synced
-                    .push((holder, record.data.clone()));
+                let slot = self.slot(global_tape_id(holder, *tape), index);
+                slot.synced.push((holder, record.data.clone()));
             }
         }
     }
@@ -88,12 +87,8 @@ impl FinalRecords {
         tape_id: GlobalTapeId,
         index: Index,
     ) -> Option<T> {
-        let data = self
-            .tapes
-            .get(&self.first_in(tape_id, index))?
-            .get(index.0 as usize)?
-            .decided
-            .as_ref()?;
+        let slots = self.tapes.get(&self.first_in(tape_id, index))?;
+        let data = slots.get(index.0 as usize)?.decided.as_ref()?;
         Some(match tape_id {
             (TapeId::Batches(_), _) => records::read(&Batch::unpack(data)),
             _ => records::read(data),

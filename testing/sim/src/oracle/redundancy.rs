@@ -31,11 +31,8 @@ impl Oracle {
     }
 
     pub(super) fn note_saved(&mut self, holder: Peer, change: &DiskChange) {
-        if let DiskChange::Append {
-            tape: TapeId::VerdictBatches | TapeId::CommitBatches,
-            first,
-            records,
-        } = change
+        if let DiskChange::Append { tape, first, records } = change
+            && matches!(tape, TapeId::VerdictBatches | TapeId::CommitBatches)
         {
             self.saved(holder, (*first + records.len() as u64).previous().into());
         }
@@ -53,10 +50,7 @@ impl Oracle {
                 (_, DiskChange::Append { tape: TapeId::VerdictBatches, records, .. }) => {
                     let last =
                         records.last().map(|record| records::read::<VerdictBatch>(&record.data));
-                    self.check_verdict_batch_is_in_reach(
-                        holder,
-                        last.unwrap_or_default().horizon.fold,
-                    );
+                    self.check_in_reach(holder, last.unwrap_or_default().horizon.fold);
                 }
                 (_, DiskChange::Trim { tape: TapeId::VerdictBatches, through }) => {
                     self.check_passed_on(holder, *through);
@@ -74,7 +68,7 @@ impl Oracle {
 
     /// Screens forget what lies two windows back. Were every certifier to come back from a power
     /// loss further back than that, none could ever certify again.
-    fn check_verdict_batch_is_in_reach(&self, certifier: Peer, horizon: FoldNumber) {
+    fn check_in_reach(&self, certifier: Peer, horizon: FoldNumber) {
         let mut hubs = self.cluster().peers().filter(|peer| matches!(peer, Peer::Hub { .. }));
         assert!(
             hubs.any(|hub| self.saved.of(hub) >= horizon),
@@ -84,14 +78,12 @@ impl Oracle {
 
     /// A verdict batch cannot be made again once the screens have moved on, nor a commit batch without it.
     fn check_passed_on(&self, hub: Peer, through: Index) {
-        let has_it = |peer: &Peer| self.saved.of(*peer) >= through.into();
+        let has_it = |peer| self.saved.of(peer) >= through.into();
         for stripe in self.cluster().stripes() {
-            let mut replicas = self
-                .cluster()
-                .peers()
-                .filter(|peer| matches!(peer, Peer::Stripe { stripe: of, .. } if *of == stripe));
+            let is_replica =
+                |peer: &Peer| matches!(peer, Peer::Stripe { stripe: of, .. } if *of == stripe);
             assert!(
-                replicas.any(|replica| has_it(&replica)),
+                self.cluster().peers().filter(is_replica).any(has_it),
                 "{hub} trims its verdict batches through {through}, before stripe {stripe} has its commit batches"
             );
         }

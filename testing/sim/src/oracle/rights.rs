@@ -10,14 +10,9 @@ impl Oracle {
     /// The call as the model is to run it. Its key scope comes from the token, and not from the call.
     pub(super) fn as_allowed(&mut self, mut call: Call, token: Option<&SimToken>) -> Call {
         let holder = token.map(|token| token.holder().clone());
-        if let Some(idempotency_key) = idempotency_key_of(&call) {
-            let owner =
-                self.owners.entry(idempotency_key.id.client.clone()).or_insert(holder.clone());
-            assert_eq!(
-                *owner, holder,
-                "two holders share the ids of {}",
-                idempotency_key.id.client
-            );
+        if let Some(client) = idempotency_key_of(&call).map(|key| &key.id.client) {
+            let owner = self.owners.entry(client.clone()).or_insert(holder.clone());
+            assert_eq!(*owner, holder, "two holders share the ids of {client}");
         }
         match (&mut call, token.map(SimToken::rights)) {
             (Call::Transact { transaction, .. }, Some(rights)) => {
@@ -31,13 +26,12 @@ impl Oracle {
         call
     }
 
-    pub(super) fn check_right_to(&self, operation_id: &OperationId, writes: &[Write]) {
-        let Some(rights) = self.operations[operation_id].token.as_ref().map(SimToken::rights)
-        else {
+    pub(super) fn check_right_to(&self, op: &OperationId, writes: &[Write]) {
+        let Some(rights) = self.operations[op].token.as_ref().map(SimToken::rights) else {
             return;
         };
         let stray = writes.iter().find(|write| !is_under(&rights.write, &write.entity));
-        assert_eq!(stray, None, "{operation_id:?} wrote outside {rights:?}");
+        assert_eq!(stray, None, "{op:?} wrote outside {rights:?}");
     }
 }
 

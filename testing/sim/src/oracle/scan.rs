@@ -35,7 +35,7 @@ impl SerialScan {
 }
 
 /// A proposal, with all that bears on its verdict apart from the state.
-struct ScannedProposal<'a> {
+struct Scanned<'a> {
     origin: Region,
     proposal: &'a Proposal,
     time: LogTime,
@@ -46,56 +46,46 @@ struct ScannedProposal<'a> {
 impl Oracle {
     /// Scans every fold that has been certified since the last call.
     pub(crate) fn scan(&mut self, coverage: &mut PathCoverage) {
-        while let Some(verdict_batch) =
+        while let Some(batch) =
             self.records.get((TapeId::VerdictBatches, None), self.scan.fold.next())
         {
             self.scan.fold += 1;
             let span = self.log.uncertified.pop_front().expect("only final folds are certified");
-            self.scan_fold(span, &verdict_batch);
-            verdict_batch.verdicts.iter().for_each(|verdict| coverage.verdict(verdict));
+            self.scan_fold(span, &batch);
+            batch.verdicts.iter().for_each(|verdict| coverage.verdict(verdict));
         }
         self.check_held_answers();
     }
 
-    fn scan_fold(&mut self, FoldSpan { time, items }: FoldSpan, verdict_batch: &VerdictBatch) {
-        let (fold, after, horizon) =
-            (self.scan.fold, self.scan.head, verdict_batch.horizon.position);
-        let mut verdicts = verdict_batch.verdicts.iter();
+    fn scan_fold(&mut self, FoldSpan { time, items }: FoldSpan, batch: &VerdictBatch) {
+        let (fold, after, horizon) = (self.scan.fold, self.scan.head, batch.horizon.position);
+        let mut verdicts = batch.verdicts.iter();
         for (origin, item) in items {
             self.scan.head += 1;
             match item {
                 LogPosition::Write(update) => self.scan_write(origin, update),
                 LogPosition::Proposal(ref proposal) => {
                     let verdict = verdicts.next().expect("every proposal has a verdict");
-                    self.scan_proposal(&ScannedProposal {
-                        origin,
-                        proposal,
-                        time,
-                        horizon,
-                        verdict,
-                    });
+                    let scanned = Scanned { origin, proposal, time, horizon, verdict };
+                    self.scan_proposal(&scanned);
                 }
             }
         }
         assert_eq!(verdicts.next(), None, "a verdict on nothing in fold {fold}");
-        let (layout, head) = (&verdict_batch.layout, self.scan.head);
+        let (layout, head) = (&batch.layout, self.scan.head);
         assert_eq!((layout.after, layout.through, layout.time), (after, head, time), "fold {fold}");
-        self.check_horizon(verdict_batch);
+        self.check_horizon(batch);
     }
 
-    fn scan_write(
-        &mut self,
-        origin: Region,
-        BatchedWrite { idempotency_key, entity, changes }: BatchedWrite,
-    ) {
-        let (operation_id, _) =
-            self.operation(OperationId::of_write(Some(&idempotency_key), &changes));
+    fn scan_write(&mut self, origin: Region, write: BatchedWrite) {
+        let (op, _) = self.operation(OperationId::of_update(&write));
+        let BatchedWrite { entity, changes, .. } = write;
         let outcome = Outcome::Committed { position: self.scan.head };
-        self.place(operation_id, origin, outcome, vec![Write { entity, removed: false, changes }]);
+        self.place(op, origin, outcome, vec![Write { entity, removed: false, changes }]);
     }
 
-    fn scan_proposal(&mut self, scanned: &ScannedProposal<'_>) {
-        let (ScannedProposal { proposal, verdict, .. }, position) = (scanned, self.scan.head);
+    fn scan_proposal(&mut self, scanned: &Scanned<'_>) {
+        let (Scanned { proposal, verdict, .. }, position) = (scanned, self.scan.head);
         assert_eq!(
             (verdict.position, &verdict.idempotency_key),
             (position, &proposal.idempotency_key)
@@ -128,12 +118,12 @@ impl Oracle {
 
     fn check_verdict(
         &mut self,
-        scanned: &ScannedProposal<'_>,
+        scanned: &Scanned<'_>,
         logged: &Transaction,
         pre_read: Option<&PreRead>,
     ) -> (Result<Outcome, DenialReason>, Vec<Write>) {
         let (position, idempotency_key) = (self.scan.head, &scanned.proposal.idempotency_key);
-        let (operation_id, operation) =
+        let (op, operation) =
             self.operation(OperationId::of_transaction(Some(idempotency_key), logged));
         let Call::Transact { transaction, .. } = operation.call.clone() else {
             panic!("{logged:?} was logged for {:?}", operation.call);
@@ -141,14 +131,14 @@ impl Oracle {
         let (first, may_pass_its_quota) =
             (operation.outcome.clone(), operation.may_pass_its_quota());
         // A gateway is the client of the ids that it makes up.
-        self.ids.note(idempotency_key, &operation_id);
+        self.ids.note(idempotency_key, &op);
         if scanned.verdict.result == Err(DenialReason::TooOld)
-            && self.may_be_forgotten(&operation_id, &idempotency_key.id)
+            && self.may_be_forgotten(&op, &idempotency_key.id)
         {
             return (Err(DenialReason::TooOld), Vec::new());
         } else if let Some(first) = first {
             return (Ok(as_remembered(&first)), Vec::new());
-        } else if self.certifiers_saw_reuse(&operation_id) {
+        } else if self.certifiers_saw_reuse(&op) {
             return (Err(DenialReason::IdReused), Vec::new());
         } else if scanned.verdict.result == Err(DenialReason::OverQuota) && may_pass_its_quota {
             return (Err(DenialReason::OverQuota), Vec::new());
@@ -173,16 +163,11 @@ impl Oracle {
         } else {
             serial::run(&self.state, &transaction, position)
         };
-        self.place(operation_id, scanned.origin, outcome.clone(), writes.clone());
+        self.place(op, scanned.origin, outcome.clone(), writes.clone());
         (Ok(outcome), writes)
     }
 
-    fn check_expiry(
-        &self,
-        scanned: &ScannedProposal<'_>,
-        reads: &[Read],
-        pre_read: Option<&PreRead>,
-    ) {
+    fn check_expiry(&self, scanned: &Scanned<'_>, reads: &[Read], pre_read: Option<&PreRead>) {
         let rechecked = pre_read.filter(|pre_read| pre_read.overtaken.is_some());
         let floor = rechecked.map_or(Position::ZERO, |pre_read| pre_read.position);
         let bases = reads.iter().map(|read| read.position.max(floor));
@@ -194,7 +179,7 @@ impl Oracle {
         // the tiny budget forgets too soon for that.
         let calm = self.plan.scenario == Scenario::Calm;
         // Even then the network may keep the only copy of a proposal for seconds.
-        let may_be_late = !calm || self.plan.network_conditions.stragglers > 0.0;
+        let may_be_late = !calm || self.plan.conditions.stragglers > 0.0;
         let justified =
             before_import || (late && may_be_late) || (stale && (!calm || self.plan.tiny));
         assert!(justified, "needless expiry at {}: {:?}", self.scan.head, scanned.proposal);
@@ -211,33 +196,23 @@ impl Oracle {
     }
 
     /// Gives a request its first position, which must come after all that preceded it.
-    fn place(
-        &mut self,
-        operation_id: OperationId,
-        origin: Region,
-        outcome: Outcome,
-        writes: Vec<Write>,
-    ) {
-        self.check_right_to(&operation_id, &writes);
-        let (operation, position) = (&self.operations[&operation_id], outcome.position());
-        let send = operation.cause(&operation_id, origin);
+    fn place(&mut self, op: OperationId, origin: Region, outcome: Outcome, writes: Vec<Write>) {
+        self.check_right_to(&op, &writes);
+        let (operation, position) = (&self.operations[&op], outcome.position());
+        let send = operation.cause(&op, origin);
         let floor = send.acked.max(operation.cover.position);
-        assert!(
-            position > floor,
-            "real time: {operation_id:?} is at {position}, not after {floor}"
-        );
+        assert!(position > floor, "real time: {op:?} is at {position}, not after {floor}");
         let merged = self.scan.merged_acks[origin.index()];
         let acked_before = self.regional_acks[origin.index()].iter().take(send.regional_acks);
         for earlier in acked_before.skip(merged).flatten().chain(&operation.cover.writes) {
             let placed = self.position_of(earlier).is_some();
-            assert!(placed, "real time: {operation_id:?} is at {position}, ahead of {earlier:?}");
+            assert!(placed, "real time: {op:?} is at {position}, ahead of {earlier:?}");
         }
         self.scan.merged_acks[origin.index()] = merged.max(send.regional_acks);
-        let (_, operation) = self.operation(Some(operation_id));
+        let (_, operation) = self.operation(Some(op));
         (operation.outcome, operation.origin) = (Some(outcome), Some(origin));
         if !writes.is_empty() {
-            let id = idempotency_key_of(&operation.call)
-                .map(|idempotency_key| idempotency_key.id.clone());
+            let id = idempotency_key_of(&operation.call).map(|key| key.id.clone());
             self.state.commit(Entry { position, origin, id, writes });
         }
     }

@@ -24,7 +24,7 @@ macro_rules! forward {
 impl Store for CostlyStore<'_> {
     fn answer_under(
         &self,
-        query_meter: &QueryMeter,
+        meter: &QueryMeter,
         at: Position,
         query: &Query,
     ) -> Result<QueryAnswer, AnswerError> {
@@ -34,8 +34,8 @@ impl Store for CostlyStore<'_> {
             6 => Some(QueryBudget::Heavy),
             _ => None,
         };
-        query_meter.spend(too_small.map_or(0, |budget| budget.work() as usize + 1))?;
-        self.0.answer_under(query_meter, at, query)
+        meter.spend(too_small.map_or(0, |budget| budget.work() as usize + 1))?;
+        self.0.answer_under(meter, at, query)
     }
 
     forward! {

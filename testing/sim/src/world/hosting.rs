@@ -5,15 +5,15 @@ use std::time::Duration;
 use meridian_model::api::Code;
 use meridian_model::{Index, Origin, Peer, codec};
 use meridian_protocol::disk::{DiskChange, SyncId, TapeId};
-use meridian_protocol::status::{GroupStatus, Status};
+use meridian_protocol::status::{GroupStatus, HubStatus, Status, StripeStatus};
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{BootId, Effect, Input, Message, TapeMessage};
+use meridian_protocol::{BootId, Effect, Input, Message};
 use meridian_roles::gateway::CallId;
 use meridian_stores::{JobClass, StoreJob};
 
 use super::clock::SimClock;
 use super::costly::CostlyStore;
-use super::process::{ProcessInput, SimRole, VolatileState};
+use super::process::{ProcessInput, SimRole, Volatile};
 use super::{Pid, SimEvent, World};
 use crate::Detail;
 use crate::trace::headline;
@@ -50,12 +50,10 @@ impl World {
     }
 
     pub(super) fn make_runnable(&mut self, pid: Pid) {
-        if let Some(volatile) =
-            self.processes[pid].volatile.as_mut().filter(|volatile| !volatile.runnable)
-        {
+        if let Some(volatile) = self.processes[pid].volatile.as_mut().filter(|it| !it.runnable) {
             volatile.runnable = true;
             let delay = Duration::from_micros(10) + self.rng.up_to(SCHEDULING);
-            self.event_queue.after(delay, SimEvent::Run(pid));
+            self.queue.after(delay, SimEvent::Run(pid));
         }
     }
 
@@ -77,7 +75,7 @@ impl World {
         let delay = volatile.clock.until(now, volatile.wake_at);
         if volatile.alarm.is_none_or(|alarm| now + delay < alarm) {
             volatile.alarm = Some(now + delay);
-            self.event_queue.after(delay, SimEvent::Alarm(pid));
+            self.queue.after(delay, SimEvent::Alarm(pid));
         }
     }
 
@@ -88,7 +86,7 @@ impl World {
         if process.paused > 0 {
             return;
         }
-        self.trace.absorb(self.event_queue.now(), &pid.to_le_bytes());
+        self.trace.absorb(self.queue.now(), &pid.to_le_bytes());
         let effects = self.step(pid);
         for effect in effects {
             match effect {
@@ -105,7 +103,7 @@ impl World {
     }
 
     fn step(&mut self, pid: Pid) -> Vec<Effect> {
-        let (time, process) = (self.event_queue.now(), &mut self.processes[pid]);
+        let (time, process) = (self.queue.now(), &mut self.processes[pid]);
         let (me, volatile) = (process.peer, process.volatile.as_mut().expect("it is running"));
         let (now, mut effects) = (volatile.clock.read(time), Vec::new());
         for arrival in volatile.inbox.drain(..) {
@@ -137,15 +135,7 @@ impl World {
 
     fn send(&mut self, pid: Pid, to: Peer, mut message: Message) {
         let (now, Some(receiver)) = (self.now(), self.route(pid, to)) else { return };
-        if let Message::Tape(
-            TapeId::Batches(log) | TapeId::Blocks(log),
-            TapeMessage::Records { .. },
-        ) = &message
-            && self.processes[receiver].starved_of == Some(log.region)
-        {
-            return;
-        }
-        if (self.processes[receiver].drops)(&message) {
+        if self.processes[receiver].misses(&message) {
             return;
         }
         if matches!(message, Message::FetchDedupSnapshot(log) if self.oracle.is_open(log)) {
@@ -164,17 +154,13 @@ impl World {
         for message in std::iter::repeat_n(message, self.network.copies(here, there)) {
             let arrival = ProcessInput::Input(Input::Message { from, message });
             let delay = self.network.delay(now, here, there);
-            self.event_queue.after(delay, SimEvent::Arrive(receiver, arrival));
+            self.queue.after(delay, SimEvent::Arrive(receiver, arrival));
         }
     }
 
     fn write(&mut self, pid: Pid, changes: Vec<DiskChange>, sync: Option<SyncId>) {
-        let me = self.processes[pid].peer;
-        self.trace.print(
-            Detail::Wire,
-            self.now(),
-            format_args!("{me} writes {changes:?} {sync:?}"),
-        );
+        let (me, now) = (self.processes[pid].peer, self.now());
+        self.trace.print(Detail::Wire, now, format_args!("{me} writes {changes:?} {sync:?}"));
         let volatile = self.processes[pid].volatile.as_ref().expect("it is running");
         self.oracle.check_redundancy(me, &volatile.status, &changes);
         for change in &changes {
@@ -187,8 +173,8 @@ impl World {
             // A hub may commit the end of an epoch and act on it in the same way.
             if let DiskChange::Append { tape: TapeId::Blocks(origin), .. } = change
                 && self.oracle.is_yet_to_open(*origin)
-                && let (time, volatile) = (self.now(), self.volatile(pid))
-                && let Status::Hub(hub) = volatile.hosted.role().status(volatile.clock.read(time))
+                && let volatile = self.volatile(pid)
+                && let Status::Hub(hub) = volatile.hosted.role().status(volatile.clock.read(now))
             {
                 self.show_committed(pid, TapeId::Folds, hub.merger.committed);
             }
@@ -207,7 +193,7 @@ impl World {
             let (delay, boot) = (self.disk_delay(pid), self.volatile(pid).boot);
             let process = &self.processes[pid];
             let work_time = process.work_time(process.tapes.unsynced_bytes());
-            self.event_queue.after(delay + work_time, SimEvent::Synced(pid, boot, sync));
+            self.queue.after(delay + work_time, SimEvent::Synced(pid, boot, sync));
         }
     }
 
@@ -234,20 +220,12 @@ impl World {
         let status = volatile.hosted.role().status(now);
         let origin = |group: &GroupStatus| Origin { region: me.region(), epoch: group.epoch };
         match &status {
-            Status::Hub(hub) => {
-                self.show_committed(
-                    pid,
-                    TapeId::Blocks(origin(&hub.sequencer)),
-                    hub.sequencer.committed,
-                );
-                self.show_committed(pid, TapeId::Folds, hub.merger.committed);
+            Status::Hub(HubStatus { sequencer, merger, .. }) => {
+                self.show_committed(pid, TapeId::Blocks(origin(sequencer)), sequencer.committed);
+                self.show_committed(pid, TapeId::Folds, merger.committed);
             }
-            Status::Stripe(stripe) => {
-                self.show_committed(
-                    pid,
-                    TapeId::Batches(origin(&stripe.group)),
-                    stripe.group.committed,
-                );
+            Status::Stripe(StripeStatus { group, .. }) => {
+                self.show_committed(pid, TapeId::Batches(origin(group)), group.committed);
             }
             Status::Store(store) => self.oracle.saved(me, store.saved.fold),
             Status::Gateway(_) => {}
@@ -272,8 +250,7 @@ impl World {
     }
 
     fn hand_out_jobs(&mut self, pid: Pid) {
-        let VolatileState { hosted: SimRole::Store(replica, _), boot, .. } = self.volatile(pid)
-        else {
+        let Volatile { hosted: SimRole::Store(replica, _), boot, .. } = self.volatile(pid) else {
             return;
         };
         let (jobs, boot): (Vec<StoreJob>, _) = (replica.jobs().collect(), *boot);
@@ -284,13 +261,13 @@ impl World {
                 JobClass::Digest if self.rng.chance(0.05) => self.rng.up_to(Duration::from_secs(2)),
                 _ => self.disk_delay(pid),
             };
-            self.event_queue.after(delay, SimEvent::Work(pid, boot, Box::new(job)));
+            self.queue.after(delay, SimEvent::Work(pid, boot, Box::new(job)));
         }
     }
 
     /// A store's thread does a job. If the disk fails under it, the process dies and starts again.
     pub(super) fn work(&mut self, pid: Pid, boot: BootId, job: StoreJob) {
-        let Some(VolatileState { hosted: SimRole::Store(_, store), .. }) =
+        let Some(Volatile { hosted: SimRole::Store(_, store), .. }) =
             self.processes[pid].volatile_of(boot)
         else {
             return;
@@ -301,15 +278,15 @@ impl World {
                 let applied = if is_apply { store.applied().position - before } else { 0 };
                 let delay = self.rng.up_to(SCHEDULING) + self.processes[pid].work_time(applied);
                 let done = ProcessInput::Done(boot, Box::new(done));
-                self.event_queue.after(delay, SimEvent::Arrive(pid, done));
+                self.queue.after(delay, SimEvent::Arrive(pid, done));
             }
             Err(error) => self.store_failed(pid, &error),
         }
     }
 
     fn finish_calls(&mut self, pid: Pid) {
-        let (time, process) = (self.event_queue.now(), &mut self.processes[pid]);
-        let Some(VolatileState { hosted: SimRole::Gateway(gateway), calls, clock, .. }) =
+        let (time, process) = (self.queue.now(), &mut self.processes[pid]);
+        let Some(Volatile { hosted: SimRole::Gateway(gateway), calls, clock, .. }) =
             &mut process.volatile
         else {
             return;
@@ -330,7 +307,7 @@ impl World {
         }
     }
 
-    fn volatile(&mut self, pid: Pid) -> &mut VolatileState {
+    fn volatile(&mut self, pid: Pid) -> &mut Volatile {
         self.processes[pid].volatile.as_mut().expect("it is running")
     }
 }

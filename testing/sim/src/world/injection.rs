@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meridian_model::api::Code;
 use meridian_model::{Peer, Region};
-use meridian_protocol::{Input, Message};
+use meridian_protocol::{AdminCommand, Input, Message};
 use meridian_roles::gateway::CallId;
 use meridian_stores::{MemoryDisk, StoreError};
 
@@ -57,6 +57,14 @@ impl World {
         self.process(peer).slowed -= 1;
     }
 
+    pub(crate) fn hold_store(&mut self, peer: Peer) {
+        self.send_admin(peer, AdminCommand::Hold(true));
+    }
+
+    pub(crate) fn release_store(&mut self, peer: Peer) {
+        self.send_admin(peer, AdminCommand::Hold(false));
+    }
+
     /// See [`SimProcess::speed`].
     pub(crate) fn limit_speed(&mut self, peer: Peer, speed: Option<u32>) {
         self.process(peer).speed = speed;
@@ -100,10 +108,7 @@ impl World {
     pub(crate) fn race_clock(&mut self, peer: Peer, times: u32) {
         self.narrate(format_args!("{peer}'s clock runs at {times} times its rate"));
         let (pid, now) = (self.pid(peer), self.now());
-        self.processes[pid]
-            .volatile
-            .iter_mut()
-            .for_each(|volatile| volatile.clock.race(now, times));
+        self.processes[pid].volatile.iter_mut().for_each(|it| it.clock.race(now, times));
         self.make_runnable(pid);
     }
 
@@ -133,7 +138,7 @@ impl World {
         // Sometimes it dies again, while it is recovering.
         let again = self.rng.chance(0.3).then(|| self.rng.within(0..=3));
         self.fail_store_after(peer, again);
-        self.event_queue.after(self.rng.up_to(Duration::from_millis(500)), SimEvent::Boot(pid));
+        self.queue.after(self.rng.up_to(Duration::from_millis(500)), SimEvent::Boot(pid));
     }
 
     fn process(&mut self, peer: Peer) -> &mut SimProcess {

@@ -30,7 +30,7 @@ use meridian_protocol::{AdminCommand, BootId, Input};
 use meridian_roles::gateway::CallId;
 use meridian_stores::StoreJob;
 use network::SimNetwork;
-pub(crate) use network::{NodeIndex, regions_of_nodes};
+pub(crate) use network::{Link, NodeIndex, between, both_ways, regions_of_nodes};
 use process::ProcessInput;
 pub(crate) use process::{SimProcess, SimRole};
 use replacing::OldMachine;
@@ -69,7 +69,7 @@ struct CallSlot {
 
 pub(crate) struct World {
     plan: Arc<SimPlan>,
-    event_queue: EventQueue<SimEvent>,
+    queue: EventQueue<SimEvent>,
     /// In the order of their peers, and then the successors of replaced machines.
     processes: Vec<SimProcess>,
     pids: meridian_model::UnorderedMap<Peer, Pid>,
@@ -89,7 +89,7 @@ impl World {
     /// Every role is started, from an empty disk.
     pub(crate) fn new(plan: Arc<SimPlan>, mut rng: SimRng, detail: Detail) -> Self {
         let mut world = Self {
-            event_queue: EventQueue::new(),
+            queue: EventQueue::new(),
             processes: plan.cluster.peers().map(|peer| SimProcess::new(&plan, peer)).collect(),
             pids: meridian_model::UnorderedMap::default(),
             old_machines: BTreeMap::new(),
@@ -112,16 +112,16 @@ impl World {
     }
 
     pub(crate) fn now(&self) -> Duration {
-        self.event_queue.now()
+        self.queue.now()
     }
 
     pub(crate) fn events(&self) -> u32 {
-        self.event_queue.scheduled()
+        self.queue.scheduled()
     }
 
     /// Adds a line to the run's trace.
-    pub(crate) fn narrate(&self, slot: fmt::Arguments<'_>) {
-        self.trace.print(Detail::Scenario, self.now(), slot);
+    pub(crate) fn narrate(&self, line: fmt::Arguments<'_>) {
+        self.trace.print(Detail::Scenario, self.now(), line);
     }
 
     /// Fails the run unless this is called again within `limit`.
@@ -143,7 +143,7 @@ impl World {
     pub(crate) fn send_admin_after(&mut self, lag: Duration, peer: Peer, admin: AdminCommand) {
         self.narrate(format_args!("{peer} is told {admin:?}, after {lag:?}"));
         let admin = ProcessInput::Input(Input::Admin(admin));
-        self.event_queue.after(lag, SimEvent::Arrive(self.pid(peer), admin));
+        self.queue.after(lag, SimEvent::Arrive(self.pid(peer), admin));
     }
 
     /// Gives a request to a gateway, and ends `wait` when there is an answer to collect.
@@ -159,7 +159,7 @@ impl World {
         self.call_slots.extend(wait.map(|wait| (id.0, CallSlot { wait, answer: None })));
         let call = ProcessInput::Call(id, Box::new((request, context)));
         let delay = self.rng.micros(50..=1_000);
-        self.event_queue.after(delay, SimEvent::Arrive(self.pid(gateway), call));
+        self.queue.after(delay, SimEvent::Arrive(self.pid(gateway), call));
         id
     }
 
@@ -168,13 +168,13 @@ impl World {
     }
 
     pub(crate) fn resume_after(&mut self, delay: Duration, wait: WaitId) {
-        self.event_queue.after(delay, SimEvent::Resume(wait));
+        self.queue.after(delay, SimEvent::Resume(wait));
     }
 
     /// Runs the roles until some task is due.
     pub(crate) fn run_until_resume(&mut self) -> WaitId {
         loop {
-            let event = self.event_queue.advance().expect("a live role always has an alarm set");
+            let event = self.queue.advance().expect("a live role always has an alarm set");
             assert!(self.events() < MAX_EVENTS, "no progress: some role is spinning");
             let (awaited, deadline) = self.deadline;
             assert!(self.now() <= deadline, "no progress: still waiting for {awaited}");
@@ -193,10 +193,7 @@ impl World {
     /// Prints what every role says of itself.
     pub(crate) fn print_statuses(&self) {
         for SimProcess { peer, volatile, .. } in &self.processes {
-            self.narrate(format_args!(
-                "{peer}: {:?}",
-                volatile.as_ref().map(|volatile| &volatile.status)
-            ));
+            self.narrate(format_args!("{peer}: {:?}", volatile.as_ref().map(|it| &it.status)));
         }
     }
 
@@ -207,7 +204,7 @@ impl World {
     fn answer(&mut self, id: CallId, answer: Result<CallResponse, Error>) {
         if let Some(slot) = self.call_slots.get_mut(&id.0) {
             slot.answer = Some(answer);
-            self.event_queue.after(self.rng.micros(50..=1_000), SimEvent::Resume(slot.wait));
+            self.queue.after(self.rng.micros(50..=1_000), SimEvent::Resume(slot.wait));
         }
     }
 

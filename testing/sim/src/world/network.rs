@@ -10,6 +10,9 @@ use crate::rng::SimRng;
 /// A node, by its place in the cluster file.
 pub(crate) type NodeIndex = usize;
 
+/// From one node to another.
+pub(crate) type Link = (NodeIndex, NodeIndex);
+
 /// The longest that a message can be delayed. Its sender may have died and come back meanwhile.
 const STRAGGLE: Duration = Duration::from_secs(4);
 
@@ -26,7 +29,7 @@ struct SimLink {
 pub(crate) struct SimNetwork {
     /// By sender, then by receiver.
     links: Vec<Vec<SimLink>>,
-    pub(crate) network_conditions: NetworkConditions,
+    pub(crate) conditions: NetworkConditions,
     rng: SimRng,
 }
 
@@ -36,15 +39,15 @@ impl SimNetwork {
         let link =
             |from, to| SimLink { latency: plan.round_trip(from, to) / 2, ..SimLink::default() };
         let links = regions.iter().map(|from| regions.iter().map(|to| link(*from, *to)).collect());
-        Self { links: links.collect(), network_conditions: plan.network_conditions, rng }
+        Self { links: links.collect(), conditions: plan.conditions, rng }
     }
 
     /// Drops what is sent on these links, until a matching [`SimNetwork::heal`].
-    pub(crate) fn cut(&mut self, links: &[(NodeIndex, NodeIndex)]) {
+    pub(crate) fn cut(&mut self, links: &[Link]) {
         links.iter().for_each(|(from, to)| self.links[*from][*to].cuts += 1);
     }
 
-    pub(crate) fn heal(&mut self, links: &[(NodeIndex, NodeIndex)]) {
+    pub(crate) fn heal(&mut self, links: &[Link]) {
         links.iter().for_each(|(from, to)| self.links[*from][*to].cuts -= 1);
     }
 
@@ -67,10 +70,10 @@ impl SimNetwork {
     pub(super) fn copies(&mut self, from: NodeIndex, to: NodeIndex) -> usize {
         if from == to {
             1
-        } else if self.links[from][to].cuts > 0 || self.rng.chance(self.network_conditions.loss) {
+        } else if self.links[from][to].cuts > 0 || self.rng.chance(self.conditions.loss) {
             0
         } else {
-            1 + usize::from(self.rng.chance(self.network_conditions.duplication))
+            1 + usize::from(self.rng.chance(self.conditions.duplication))
         }
     }
 
@@ -80,16 +83,24 @@ impl SimNetwork {
         }
         let link = &mut self.links[from][to];
         let jam = link.jammed_until.saturating_sub(now);
-        let delay = jam + link.latency + self.rng.up_to(self.network_conditions.jitter);
-        if self.rng.chance(self.network_conditions.stragglers) {
+        let delay = jam + link.latency + self.rng.up_to(self.conditions.jitter);
+        if self.rng.chance(self.conditions.stragglers) {
             return delay + self.rng.up_to(STRAGGLE);
         }
-        if !self.network_conditions.reorders {
+        if !self.conditions.reorders {
             link.last_arrival = link.last_arrival.max(now + delay);
             return link.last_arrival - now;
         }
         delay
     }
+}
+
+pub(crate) fn between(from: &[NodeIndex], to: &[NodeIndex]) -> Vec<Link> {
+    from.iter().flat_map(|from| to.iter().map(|to| (*from, *to))).collect()
+}
+
+pub(crate) fn both_ways(near: &[NodeIndex], far: &[NodeIndex]) -> Vec<Link> {
+    [between(near, far), between(far, near)].concat()
 }
 
 pub(crate) fn regions_of_nodes(cluster: &Cluster) -> Vec<Region> {

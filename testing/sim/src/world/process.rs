@@ -8,7 +8,7 @@ use meridian_model::api::CallRequest;
 use meridian_model::{Index, Instant, Peer, Region};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::status::Status;
-use meridian_protocol::{BootId, Input, Message, Role};
+use meridian_protocol::{BootId, Input, Message, Role, TapeMessage};
 use meridian_roles::gateway::{CallId, Gateway};
 use meridian_roles::{Hub, StripeReplica};
 use meridian_stores::{
@@ -59,11 +59,11 @@ pub(crate) struct SimProcess {
     pub(super) drops: fn(&Message) -> bool,
     /// The most that it can do in a second: positions for a store, and bytes for a tape's disk.
     pub(super) speed: Option<u32>,
-    pub(super) volatile: Option<VolatileState>,
+    pub(super) volatile: Option<Volatile>,
 }
 
 /// All that a crash loses.
-pub(super) struct VolatileState {
+pub(super) struct Volatile {
     pub(super) hosted: SimRole,
     pub(super) boot: BootId,
     pub(super) clock: SimClock,
@@ -109,7 +109,7 @@ impl SimProcess {
     ) -> Result<(), StoreError> {
         let now = clock.read(now);
         let mut hosted = self.open(plan, boot, now)?;
-        self.volatile = Some(VolatileState {
+        self.volatile = Some(Volatile {
             status: hosted.role().status(now),
             hosted,
             boot,
@@ -125,13 +125,21 @@ impl SimProcess {
         Ok(())
     }
 
+    /// Whether a fault keeps this message from it.
+    pub(super) fn misses(&self, message: &Message) -> bool {
+        let is_starved = matches!(message,
+            Message::Tape(TapeId::Batches(log) | TapeId::Blocks(log), TapeMessage::Records { .. })
+                if self.starved_of == Some(log.region));
+        is_starved || (self.drops)(message)
+    }
+
     /// What this much work takes, on top of the usual delays.
     pub(super) fn work_time(&self, work: u64) -> Duration {
         self.speed.map_or(Duration::ZERO, |speed| Duration::from_secs(work) / speed)
     }
 
     /// Its volatile state, unless it has crashed since `boot`.
-    pub(super) fn volatile_of(&mut self, boot: BootId) -> Option<&mut VolatileState> {
+    pub(super) fn volatile_of(&mut self, boot: BootId) -> Option<&mut Volatile> {
         self.volatile.as_mut().filter(|volatile| volatile.boot == boot)
     }
 
@@ -159,14 +167,8 @@ impl SimProcess {
                     self.rows.stop_caching();
                 }
                 let store = meridian_stores::open(&spec, Medium::Memory(&self.rows))?;
-                let replica = StoreReplica::new(
-                    &cluster,
-                    me,
-                    boot,
-                    &*store,
-                    Recipes::new(|it| imported(it).ok_or("it is not a seed")),
-                    now,
-                );
+                let recipes = Recipes::new(|it| imported(it).ok_or("it is not a seed"));
+                let replica = StoreReplica::new(&cluster, me, boot, &*store, recipes, now);
                 SimRole::Store(Box::new(replica), store)
             }
         })
