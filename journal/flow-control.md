@@ -123,9 +123,15 @@ about 20 ms. It does not see the hubs' disks, or nodes that share cores with the
 Part of that p99 may be no queue at all. A backlog's writes overtake reads, and once one transaction in a hundred needs a second try, p99 is twice the floor. With a cut of 25 s and a tenth
 or less of the data, one run had p99 at 100 ms before the cut, 55 during it and 114 in the merge. Its window was 5 ms, and it merged 2.1 million in 12 s; the run with 10 ms took 13, on a starved host.
 
+**Noise is not a queue.** On 24 machines, half idle, a backlog hardly moved until the load stopped. We suspected the longer beat of five stripes, but the simulator
+merged a cut of 30 s in 5.2 s with it. With a tenth of the key-value stores stopped at any moment, for 20 to 40 ms each, it took 111 s: the longest queue was nearly always over
+the window, so credit sat at its floor. Folding now counts only what exceeds that queue's 90th percentile while nothing was being merged, up to 50 ms, and it still yields whenever
+plain writes do. The same run then took 15 s (16 with another seed), and the others' p99 went from 90 ms to 97. This has not been run on those machines, and slow syncs can still hold the crossing at its floor.
+
 **A store that is behind.** An archive took 600,000 positions a second, and each second's cold p99 went from 54 ms to 72 and 81. No queue that credit watches passed its window, so credit
 would not have slowed it. At 320,000 to 400,000 a second it was no better. So a store that no transaction reads is [fed at its usual pace](../crates/replication/src/publisher.rs), or eight
 times as fast as its feed grows if that is more, as it is in a region that rejoins. Twenty minutes then take three to make up, while reads go round it. Once the log is short of room, the pace is ten times as quick.
+So it is while the feed is idle, when an archive used to crawl at 2.5 MB a second with no traffic to spare.
 
 **The disk stalls.** A block trace of 25 s of the shorter merge had no request over 23 ms. A probe that syncs a block every millisecond, with a longest wait of 7 to 14 ms on a busy machine, had this beside each suspect, in three runs:
 

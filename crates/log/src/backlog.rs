@@ -6,8 +6,8 @@
 //! - **Its log is folded only as far as a quorum in each other region is ready,** so that no fold
 //!   waits at a gate. The last round trip's worth is exempt, or the region would stay that far
 //!   behind for ever.
-//! - **It is folded on [credit],** set by the longest queue in any
-//!   voter's lane.
+//! - **It is folded on [credit],** set by the longest queue in any voter's lane, less what that
+//!   queue usually is. Noisy machines have one with no backlog at all.
 //!
 //! A voter that goes silent or falls behind meanwhile counts as a full queue, since it could never
 //! catch up with a log that runs at its peers' full speed. One straggler is ignored after a
@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meridian_model::{BlockNumber, Instant, Peer, Region};
-use meridian_protocol::timing::FAILURE_TIMEOUT;
+use meridian_protocol::timing::{FAILURE_TIMEOUT, HEARTBEAT};
 use meridian_protocol::{Readiness, RegionHealth, credit};
 use meridian_replication::{CatchUpCredit, CommittedTape};
 
@@ -26,6 +26,11 @@ use crate::BlockHeader;
 /// How long a straggler is waited for. A region that was caught up within this time has had only a
 /// brief outage, and does not wait for stragglers.
 const TIMEOUT: Duration = Duration::from_secs(10);
+/// The usual queue rises by this on a heartbeat that finds a longer one, and falls by a ninth of it
+/// on any other. So it settles at the 90th percentile.
+const USUAL_STEP: Duration = Duration::from_micros(900);
+/// A queue beyond this always counts against a backlog.
+const MAX_USUAL: Duration = Duration::from_millis(50);
 
 #[derive(Debug)]
 pub struct BacklogLimiter {
@@ -36,6 +41,9 @@ pub struct BacklogLimiter {
     voters: BTreeMap<Peer, VoterReadiness>,
     /// For each region.
     backlogs: Vec<Option<RegionBacklog>>,
+    /// How long the longest queue gets while no backlog is being folded.
+    usual_queue: Duration,
+    next_sample: Instant,
 }
 
 #[derive(Debug)]
@@ -86,6 +94,8 @@ impl BacklogLimiter {
             quorum: voters / regions / 2 + 1,
             voters: BTreeMap::new(),
             backlogs: (0..regions).map(|_| None).collect(),
+            usual_queue: Duration::ZERO,
+            next_sample: Instant::ZERO,
         }
     }
 
@@ -94,12 +104,16 @@ impl BacklogLimiter {
         let last = self.voters.get(&from);
         let caught_up_at = (report.health == RegionHealth::Open).then_some(now);
         let caught_up_at = caught_up_at.or(last.and_then(|voter| voter.caught_up_at));
-        let full = last.filter(|_| report.queue > credit::BACKLOG);
+        let full = last.filter(|_| report.queue > credit::BACKLOG + self.usual_queue);
         let had_room = full.map_or(now, |voter| voter.had_room);
         self.voters
             .insert(from, VoterReadiness { report, reported_at: now, caught_up_at, had_room });
         for region in (0..self.backlogs.len() as u8).map(Region) {
             self.review(now, region);
+        }
+        if now >= self.next_sample {
+            self.next_sample = now.next_beat(HEARTBEAT);
+            self.sample_usual_queue(now);
         }
     }
 
@@ -140,6 +154,22 @@ impl BacklogLimiter {
         self.backlogs.iter().flatten().filter_map(|it| it.wake_at).min().unwrap_or(Instant::NEVER)
     }
 
+    /// Learns nothing while a region with a backlog is in touch, since the queue may be its doing.
+    fn sample_usual_queue(&mut self, now: Instant) {
+        let is_merging =
+            |peer: &Peer| self.has_backlog(peer.region()) && self.readiness(now, *peer).is_some();
+        if self.voters.keys().any(is_merging) {
+            return;
+        }
+        let caught_up = self.voters.values().filter(|voter| voter.is_caught_up(now));
+        self.usual_queue = match caught_up.map(|voter| voter.report.queue).max() {
+            Some(longest) if longest > self.usual_queue => {
+                (self.usual_queue + USUAL_STEP).min(longest).min(MAX_USUAL)
+            }
+            _ => self.usual_queue.saturating_sub(USUAL_STEP / 9),
+        };
+    }
+
     fn review(&mut self, now: Instant, region: Region) {
         let voters_of = |region| {
             self.voters.iter().filter(move |(peer, _)| peer.region() == region).map(|(_, it)| it)
@@ -161,7 +191,12 @@ impl BacklogLimiter {
         let mut awaited: Vec<&VoterReadiness> = self.voters.values().filter(is_awaited).collect();
         awaited.sort_unstable_by_key(|voter| voter.queue(now));
         awaited.pop_if(|worst| is_recent(now, caught_up_at) || now - worst.had_room >= TIMEOUT);
-        let queue = awaited.last().map_or(Duration::ZERO, |worst| worst.queue(now));
+        let queue_of = |rank: usize| awaited.get(rank).map_or(Duration::ZERO, |it| it.queue(now));
+        let last = awaited.len().saturating_sub(1);
+        // However usual the queue, a backlog yields no later than plain writes, which go by the
+        // median.
+        let median = queue_of(last / 2).saturating_sub(credit::WRITES - credit::BACKLOG);
+        let queue = queue_of(last).saturating_sub(self.usual_queue).max(median);
 
         let end = voters_of(region).filter_map(ready_of).max().unwrap_or_default();
         let backlog = self.backlogs[region.index()].get_or_insert_default();

@@ -151,3 +151,20 @@ fn the_limit_goes_once_the_region_is_caught_up() {
     let (folded, blocks) = (Some(leader.folded[2]), leader.blocks.committed());
     assert_eq!(leader.backlogs.limit(leader.now, Region(2), folded, blocks), None);
 }
+
+#[test]
+fn a_queue_that_was_there_before_does_not_slow_it_unless_it_slows_plain_writes() {
+    for (noisy, is_slowed) in [(2, false), (6, true)] {
+        let mut leader = MergerHarness::after_partition(60, 0);
+        let west = leader.reports[WEST.start].clone();
+        leader.reports[WEST].fill(None);
+        leader.set_reports(0..noisy, |report| report.queue = Duration::from_millis(45));
+        leader.run(10);
+        leader.set_reports(0..WEST.start, |report| report.ready.fill(BlockNumber(BLOCKS)));
+        leader.reports[WEST].fill(west);
+        let speed = leader.speed_after(4);
+        assert!(if is_slowed { speed == 1.25 } else { speed > 4.0 }, "{noisy} noisy: {speed}");
+        leader.set_reports(0..noisy, |report| report.queue = Duration::from_millis(200));
+        assert_eq!(leader.speed_after(20), 1.25, "a queue that it may have caused is not usual");
+    }
+}

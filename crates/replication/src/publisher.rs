@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_model::{Index, Instant, Peer, Region};
 use meridian_protocol::disk::TapeId;
-use meridian_protocol::timing::HEARTBEAT;
+use meridian_protocol::timing::{BEAT, HEARTBEAT};
 use meridian_protocol::{Effect, Message, SendTo, TapeMessage};
 
 use crate::{BACKLOG_RECORDS, CatchUpCredit};
@@ -24,6 +24,9 @@ const BACKLOG_INTERVAL: Duration = Duration::from_millis(5);
 /// A follower that is behind still waits its interval between messages, to spare the source's
 /// thread and its own disk. But it may always go this many times as fast as the tape grows.
 const CATCH_UP_SPEED: u64 = 8;
+/// A tape that has not grown for this long is idle. There is then no live traffic to spare, so a
+/// follower that is behind waits a beat at most.
+const IDLE_AFTER: Duration = Duration::from_millis(50);
 /// A follower not heard from for this long is forgotten.
 const LEASE: Duration = Duration::from_secs(1);
 
@@ -64,6 +67,8 @@ struct FollowerCursor {
     paused_until: Instant,
     /// The pause ends early when the tape has grown this far.
     wakes_at: Option<Index>,
+    /// The tape's head, and when it was first seen there.
+    grew: (Index, Instant),
 }
 
 impl FollowerCursor {
@@ -95,6 +100,9 @@ impl FollowerCursor {
     ) -> Option<TapeMessage> {
         let (base, head) = source.extent();
         let first = self.sent.next();
+        if head != self.grew.0 {
+            self.grew = (head, now);
+        }
         if self.sent < base {
             let due = self.rebased.is_none_or(|at| now - at >= LEASE);
             return due.then(|| {
@@ -115,6 +123,9 @@ impl FollowerCursor {
                 self.paused_until = now + BACKLOG_INTERVAL;
             } else {
                 self.wakes_at = Some(head + records.len() as u64 / CATCH_UP_SPEED);
+                if now - self.grew.1 >= IDLE_AFTER {
+                    self.paused_until = self.paused_until.min(now + BEAT);
+                }
             }
             self.in_flight.push_back((self.sent, bytes, now));
             self.in_flight_bytes += bytes;
@@ -254,5 +265,15 @@ mod tests {
         };
         let ticks = [(0, 1_000), (99, 1_009), (100, 1_009), (101, 1_018), (102, 1_019)];
         assert_eq!(ticks.map(&mut is_sent), [true, false, true, false, true]);
+    }
+
+    #[test]
+    fn a_follower_that_is_behind_an_idle_tape_is_sent_a_message_on_every_beat() {
+        let (reader, mut cursor) =
+            (Peer::Hub { region: Region(0), lane: Lane(0) }, FollowerCursor::default());
+        let is_sent = |ms: u64| {
+            cursor.advance(Instant::from_micros(ms * 1_000), reader, &mut Paced(1_000)).is_some()
+        };
+        assert_eq!([0, 100, 109, 110, 120].map(is_sent), [true, true, false, true, true]);
     }
 }
