@@ -92,3 +92,6 @@ connection, and three at a search. None failed in any other way. [The first caus
 A third is mended for sessions. When calls are late, [admission](../crates/roles/src/gateway/admission.rs) lets fewer run, and whoever had the most in
 progress kept the places: a client with one call was refused beside a session with 1,024 small writes. A session's writes past its first four now
 have places of their own. A caller that opens a connection for each write still looks like that many clients.
+
+**The last sweep,** of seeds 0 to 8 on 4b32053, each on 16 threads of a machine that other runs shared: eight passed. In seed 3, a new client's first call waited 1.02 s, while a
+gateway's thread was 84% busy with a flood of transactions that each had 1,024 adds. It was not run again.

@@ -147,3 +147,20 @@ so we take those for somebody else's write-back. That is not proven. With the di
 for 59 ms at most. The 18 worst came within four seconds, amid the usual mix of requests, and we do not know why.
 
 What a merge does cause is a steady load: the nine nodes read and wrote about 400 MB a second on their one disk. A third of that was stripe replicas reading old batches back.
+
+## The aims, measured
+
+4b32053 on a quiet 32-core machine, one run each, with no breach. Capacity is the highest scale held for 60 s with no update refused and cold p99 within the floor + 100 ms. It was 0.064 for
+three nodes a region on 8 cores, and 0.098 for eleven on 16. Both are probably low: the host was starved during the first search, and with so little data, retries reach the p99.
+
+| aim | result | |
+|---|---|---|
+| a step to 80%, and pauses of 1 s, refuse nothing | no update or cold transaction was refused, on 3 nodes or 11; normal within 2 s | met |
+| updates burst to 200% | all acked, a third in each region. Cold p99 61 / 61 / 103 on 3 nodes, and 118 / 114 / 188 on 11; from a base of 0.11, 210 / 180 / 219. One cold transaction went unanswered in each of the first two | 8 ms over on 11 nodes; nothing was refused, so fair shares were not tested |
+| every rate triples | commits rose from 1,650 a second to 4,900, and from 2,500 to 7,200; updates were shed evenly | met |
+| `cut.toml`: transactions within 30 s | 14 s | met |
+| 50 million merge within 150 s | 142 s, with 57 million answers checked | met |
+| and the others' p99 stays within 1.5 times | 54 ms before, 157 during | **missed** |
+| an archive catches up within 1.2 times | 1.03 times, after a lag of 600 s and not 1,200. East and central had a fifth of their seconds at 63 to 96 ms, from about 58 | met, by west's tail |
+| a subscriber never falls out | 170 times during that merge, at 400,000 entries a second; never in the other runs | **missed** |
+| fewer lines and constants | 726 and 25, against 737 and 26, before a bound on running transactions and the discount of the usual queue were added | about the same |

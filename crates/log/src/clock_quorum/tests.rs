@@ -87,6 +87,22 @@ fn elections_and_restarts_add_no_time() {
     assert!((200..=300).contains(&gained), "{gained} s in five minutes");
 }
 
+#[test]
+fn two_fast_machines_do_not_age_ids() {
+    let mut quorum = ClockQuorum::among((0..9).map(hub), hub(0));
+    let mut check = TimeCheck { term: 1, time: LogTime::ZERO };
+    quorum.start(1);
+    for step in 1..=2_400 {
+        for nth in 3..9 {
+            let rate = if nth == 8 { 10 } else { 1 };
+            quorum.on_clock(hub(nth), check, BootId(0), Instant::ZERO + STEP * step * rate);
+        }
+        check.time = quorum.advance(check.time, STEP * 10);
+    }
+    let aged = check.time - LogTime::ZERO;
+    assert!(aged < meridian_model::limits::RESEND_HORIZON, "ids aged {aged:?} in four minutes");
+}
+
 /// The seconds that the time gains in a minute, with the leader's clock first. A rate of `None` is
 /// a peer that does not answer.
 fn gain(rates: [Option<u32>; 9]) -> u64 {
