@@ -19,7 +19,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 5. **[Contended callers take turns](hot-entities.md),** in a queue that is derived from the log. Attempts for each commit fell from 6.1 to 1.3, and the
    far region's share of the busiest entities rose from 3% to 31%.
 6. **[One rule moves every leader](leadership.md),** by whether it can get work done. With the five rules before it, 118 of 400 random patterns of broken links stalled.
-7. **[One flow control](flow-control.md),** by queueing delay, in place of four that guessed from lateness. A region rejoins after a ten-minute cut in under 30 s, where it took 250.
+7. **[One flow control](flow-control.md),** by queueing delay, in place of four that guessed from lateness. On one machine a region rejoins after a ten-minute cut in 14 s, where it took 250; on loaded VMs it is still slow.
 8. **[Stores have no log of their own](store-trait.md).** Each saves its data and its position atomically, and replays the feed. On [our own LSM tree](own-tables.md) a write takes about 3 µs, where
    a library's took 10.
 9. **[Watch the transport](congestion-control.md).** BBR stalled every long link once in ten seconds, and [a cold receive window](receive-window.md) held a sudden load for over a second. One

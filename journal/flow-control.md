@@ -164,3 +164,16 @@ three nodes a region on 8 cores, and 0.098 for eleven on 16. Both are probably l
 | an archive catches up within 1.2 times | 1.03 times, after a lag of 600 s and not 1,200. East and central had a fifth of their seconds at 63 to 96 ms, from about 58 | met, by west's tail |
 | a subscriber never falls out | 170 times during that merge, at 400,000 entries a second; never in the other runs | **missed** |
 | fewer lines and constants | 726 and 25, against 737 and 26, before a bound on running transactions and the discount of the usual queue were added | about the same |
+
+## On separate machines, a rejoin is still slow
+
+`cut.toml --scale 0.25` on 24 VMs, with three hubs and five 4-core workers in each region. West was cut off for ten minutes, and the load went on for about 145 s after the heal.
+Both runs were stopped before their answers were checked, so **neither has a report.** The aim was that west takes transactions within 120 s.
+
+| | |
+|---|---|
+| 4b32053 | By one worker's counters, next to none of the backlog was applied under load, and all of it in the 50 s after. |
+| 10b0cbe, which discounts the usual queue | West was open again after about **195 s**, 50 of them with no load. Its backlog *grew* for the first 100 s, from 12.7 to 14.6 million, while its hubs copied the others' 29 million positions. |
+
+In the second, west's stores gained nothing while the load lasted. Its key-value store was current 230 s after the heal, and the other three were still 17 to 27 million positions behind at 250 s.
+So the discount is not shown to help here. Next: find why the backlog waits for its own region's catch-up, and stop pacing a rejoined region's stores, which serve no fresh reads anyway.

@@ -52,6 +52,11 @@ transaction that was not rejected was **1,207 ms** when the merger's leader lost
 
 **Three 4-core machines** took all of `small.toml --scale 3 --data-scale 1` for 30 s, on 7.3 cores. Cold p99 was 321 / 451 / 317 ms, but that of updates was 1,064 / 3,830 / 1,154, against an aim of 1,000.
 
+**On one 32-thread machine** (4b32053), scale 0.3 gave 60 / 60 / 100 and 65 / 64 / 106, at 26,400 updates a core. Scale 0.35 gave 266 / 247 / 344 in one run, with the generator 87 ms late, at 29,000
+against an aim of 35,000. At 0.1, eleven nodes a region took 15.7 and 14.0 cores, and three took 8.9 and 8.3: 1.7 times, against 1.5. The idle demo takes 0.23 of a core, against 0.05.
+
+**A ten-minute cut** at a quarter of the peak [missed its two minutes](flow-control.md#on-separate-machines-a-rejoin-is-still-slow). At the whole peak these disks cannot keep its log.
+
 ## Next
 
 - Flush the index apart from its applies.
