@@ -3,6 +3,9 @@
 import asyncio
 import itertools
 import json
+import multiprocessing
+import os
+import pickle
 import random
 import ssl
 import time
@@ -14,8 +17,10 @@ from meridian import (
     Contended,
     Denied,
     Entry,
+    Expired,
     Invalid,
     Refused,
+    TooOld,
     Unknown,
     update,
 )
@@ -60,7 +65,10 @@ def test_a_write_whose_answer_is_lost_stays_unknown_and_at_home_until_it_is_sett
     assert writes(demo.client("west"), own) == [{"n": 1}, {"n": 2}, {"n": 3}]
 
 
-@pytest.mark.parametrize("lost", [None, (502, [], b"Bad Gateway"), error(504, "unknown")])
+FOREIGN = [error(504, 504), error(504, "GatewayTimeout"), error(502, "invalid"), error(409, "new")]
+
+
+@pytest.mark.parametrize("lost", [None, (502, [], b"Bad Gateway"), error(504, "unknown"), *FOREIGN])
 def test_a_transaction_whose_answer_is_lost_is_settled_in_another_region(demo, own, lost):
     with Proxy(demo.url("east-1"), lambda _, forward: forward() and lost) as proxy:
         client = Client(proxy.address, other_regions=[demo.gateways("central")], timeout=30)
@@ -200,27 +208,110 @@ def test_a_rejection_that_is_resent_without_its_values_is_not_taken_for_a_snapsh
     assert rival.read(own, latest=True)[own]["length"] == 4000
 
 
+def results(*each):
+    each = [
+        {"error": {"code": it, "message": ""}} if isinstance(it, str) else {"position": it}
+        for it in each
+    ]
+    return Answer(200, json.dumps({"results": each, "bookmark": "b"}).encode())
+
+
+def scripted(prepared, *answers):
+    """Settles many writes with these answers. Gives how many each send had, and how it ended."""
+    steps, left, sent, reply = prepared._deliver(30), list(answers), [], None
+    try:
+        while True:
+            step, reply = steps.send(reply), None
+            if isinstance(step, Send):
+                sent.append(len(json.loads(step.write())["writes"]) if step.write else 0)
+                reply = left.pop(0) if step.write else Answer(200, b"")
+    except (StopIteration, Unknown) as ending:
+        return [count for count in sent if count], ending
+
+
+def many(*keys):
+    return Client("unused:1").prepare_write_many(update(key).set(a=1) for key in keys)
+
+
 def test_one_of_many_writes_that_is_denied_after_a_lost_send_can_still_be_settled():
-    client = Client("unused:1")
-    prepared = client.prepare_write_many(update(key).set(a=1) for key in ["ok", "bad", "denied"])
-
-    def answer(*results):
-        return Answer(200, json.dumps({"results": results, "bookmark": "b"}).encode())
-
-    def settle(*answers):
-        """Gives how many writes each send had, and how it ended."""
-        steps, left, sent, reply = prepared._deliver(30), list(answers), [], None
-        try:
-            while True:
-                step, reply = steps.send(reply), None
-                if isinstance(step, Send):
-                    sent.append(len(json.loads(step.write())["writes"]) if step.write else 0)
-                    reply = left.pop(0) if step.write else Answer(200, b"")
-        except (StopIteration, Unknown) as ending:
-            return [count for count in sent if count], ending
-
-    errors = [{"error": {"code": code, "message": ""}} for code in ["invalid", "forbidden"]]
-    sent, ending = settle(Broken("reset", True), answer({"position": 1}, *errors))
+    prepared = many("ok", "bad", "denied")
+    sent, ending = scripted(prepared, Broken("reset", True), results(1, "invalid", "forbidden"))
     assert sent == [3, 3] and isinstance(ending, Unknown)
-    sent, ending = settle(answer({"position": 2}))
+    sent, ending = scripted(prepared, results(2))
     assert sent == [1] and ending.value[::2] == [1, 2] and isinstance(ending.value[1], Invalid)
+
+
+@pytest.mark.parametrize("doubt", [Broken("reset", True), results("unknown", "new")])
+def test_many_writes_that_are_forgotten_after_a_send_in_doubt_are_unknown(doubt):
+    prepared = many("a", "b")
+    assert isinstance(scripted(prepared, doubt, results(1, "too_old"))[1], Unknown)
+    first, second = scripted(prepared, results("too_old"))[1].value
+    assert first == 1 and isinstance(second, TooOld)
+
+
+@pytest.mark.parametrize("clock", ["monotonic", "time"])
+@pytest.mark.parametrize("call", ["write", "write_many"])
+def test_a_request_is_not_sent_again_once_its_id_may_be_forgotten(
+    demo, own, monkeypatch, clock, call
+):
+    change, answer = update(own).set(n=1), None
+    with Proxy(demo.url(), lambda _, forward: answer or forward()) as proxy:
+        client = Client(proxy.address, timeout=1)
+        prepare = getattr(client, f"prepare_{call}")
+        in_doubt, refused = (prepare(change if call == "write" else [change]) for _ in range(2))
+        answer = 429, [], b'{"error": {"code": "refused", "message": "", "retry_after_ms": 99000}}'
+        with pytest.raises(Refused):
+            client.with_timeout(30).settle(refused)
+        answer = error(504, "unknown")
+        with pytest.raises(Unknown):
+            client.settle(in_doubt)
+
+        answer, now = None, getattr(time, clock)
+        monkeypatch.setattr(time, clock, lambda: now() + 31 * 60)
+        with pytest.raises(TooOld):
+            client.settle(in_doubt)
+        assert client.with_timeout(30).settle(refused)
+    assert writes(demo.client("east"), own) == [{"n": 1}]
+
+
+def test_a_damaged_tls_record_is_a_lost_answer(demo, own, tmp_path):
+    def damage_once(request, forward):
+        answer = forward()
+        if not damaged:
+            damaged.append(request.path)
+            os.write(request.connection.fileno(), b"\x17\x03\x03\x00\x20" + bytes(32))
+        return answer
+
+    async def deposit():
+        async with AsyncClient(proxy.address, tls=authority, timeout=30) as client:
+            assert await client.write_if([], [update(own).add(n=1)])
+
+    damaged, (serving, authority) = [], certified(tmp_path)
+    with Proxy(demo.url(), damage_once, serving) as proxy:
+        asyncio.run(deposit())
+    assert writes(demo.client("east"), own) == [{"n": 1}]
+
+
+def test_forked_children_share_no_ids_with_their_parent(demo, own):
+    def child():
+        assert client.bookmark == bookmark
+        with pytest.raises(RuntimeError, match="before a fork"):
+            client.settle(prepared)
+        assert client.write_if([], [update(own).add(n=1)])
+
+    client = demo.client("east")
+    client.write(update(own).set(n=0))
+    prepared, bookmark = client.prepare_write_if([], [update(own).add(n=1)]), client.bookmark
+    for _ in range(3):
+        process = multiprocessing.get_context("fork").Process(target=child)
+        process.start()
+        process.join()
+        assert process.exitcode == 0
+    assert client.settle(prepared)
+    assert client.get(own) == {"n": 4}
+
+
+def test_an_error_can_be_passed_from_a_worker_to_its_parent():
+    for raised in [Contended(3, Expired(7)), Unknown("lost", many("a"))]:
+        passed = pickle.loads(pickle.dumps(raised))
+        assert (type(passed), str(passed)) == (type(raised), str(raised))

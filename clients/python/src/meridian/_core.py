@@ -4,13 +4,14 @@ import copy
 import os
 import re
 import ssl
-from collections.abc import Iterable, Sequence
-from typing import Any, Self
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, Generic, Self, TypeVar
 
 import httpx
 
 from ._resend import Broken, PreparedRequest, Writes, Written
-from ._session import Session
+from ._session import Session, this_process
 from ._types import (
     Change,
     Json,
@@ -26,9 +27,14 @@ from ._updates import Condition, Update
 
 CALLS_AT_ONCE = 64
 """Each takes a connection. Further calls wait for one, until their timeouts."""
+TRANSPORT_ERRORS = (httpx.RequestError, OSError)
+"""The HTTP library lets some of the socket's own errors through, such as a damaged TLS record."""
+
+Http = TypeVar("Http", httpx.Client, httpx.AsyncClient)
+Permits = TypeVar("Permits")
 
 
-def broken(error: httpx.RequestError) -> Broken:
+def broken(error: Exception) -> Broken:
     unsent = isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
     timed_out = isinstance(error, httpx.TimeoutException)
     return Broken(str(error) or type(error).__name__, not unsent, timed_out)
@@ -48,9 +54,16 @@ def page_fields(at: int | None, at_least: int | None, latest: bool, page: str | 
     return given(at=at, at_least=at_least, latest=latest or None, page=page or None)
 
 
-class Core:
-    _http: httpx.Client | httpx.AsyncClient
+@dataclass(frozen=True)
+class ProcessState(Generic[Http, Permits]):
+    """What a forked child must not share: it would repeat ids, and take others' answers."""
 
+    session: Session
+    http: Http
+    permits: Permits
+
+
+class Core(Generic[Http, Permits]):
     def __init__(
         self,
         gateways: str | Sequence[str],
@@ -86,13 +99,12 @@ class Core:
             raise ValueError("with `tls`, every gateway must be https")
         if tls and not isinstance(tls, ssl.SSLContext):
             tls = ssl.create_default_context(cafile=tls)
-        self._session, self._timeout, self._attempts = Session(regions, label), timeout, attempts
-        self._connect(
-            verify=tls or True,
-            headers={"content-type": "application/json"},
-            limits=httpx.Limits(max_connections=None, max_keepalive_connections=CALLS_AT_ONCE),
-            trust_env=False,
-        )
+        self._regions, self._label, self._tls = regions, label, tls
+        self._timeout, self._attempts = timeout, attempts
+        # An ancestor's state is kept, since closing its connections could disturb it.
+        self._states: dict[object, ProcessState[Http, Permits]] = {
+            this_process(): self._new_state({"content-type": "application/json"})
+        }
         if token:
             self.set_token(token)
 
@@ -103,14 +115,37 @@ class Core:
         # Left to the HTTP library, a bad header would be quoted in its error.
         if not re.fullmatch(r"[!-~]+", token := token.strip()):
             raise ValueError("the token is malformed")
-        self._http.headers["authorization"] = f"Bearer {token}"
+        self._state.http.headers["authorization"] = f"Bearer {token}"
 
-    def _connect(self, **options: Any) -> None:
+    def _connect(self, **options: Any) -> tuple[Http, Permits]:
         raise NotImplementedError
+
+    def _new_state(self, headers: Mapping[str, str]) -> ProcessState[Http, Permits]:
+        http, permits = self._connect(
+            verify=self._tls or True,
+            headers=headers,
+            limits=httpx.Limits(max_connections=None, max_keepalive_connections=CALLS_AT_ONCE),
+            trust_env=False,
+        )
+        return ProcessState(Session(self._regions, self._label), http, permits)
+
+    @property
+    def _state(self) -> ProcessState[Http, Permits]:
+        """A forked child gets its own, with its parent's token and bookmark."""
+        if (process := this_process()) not in self._states:
+            parent = list(self._states.values())[-1]
+            state = self._new_state(parent.http.headers)
+            state.session.absorb(parent.session.bookmark)
+            self._states.setdefault(process, state)
+        return self._states[process]
+
+    @property
+    def _session(self) -> Session:
+        return self._state.session
 
     @property
     def name(self) -> str:
-        """The `client` in its requests' ids."""
+        """The `client` in its requests' ids. A forked child has another."""
         return self._session.name
 
     @property

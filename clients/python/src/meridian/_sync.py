@@ -8,7 +8,7 @@ from typing import Any, Self
 
 import httpx
 
-from ._core import CALLS_AT_ONCE, Core, broken, page_fields
+from ._core import CALLS_AT_ONCE, TRANSPORT_ERRORS, Core, broken, page_fields
 from ._errors import TooOld
 from ._resend import TOO_MANY_CALLS, Answer, Broken, PreparedRequest, Send, Steps, Written
 from ._transact import BaseAttempt
@@ -17,22 +17,19 @@ from ._updates import Condition, Update
 from ._watch import READ_TIMEOUT, Cursor
 
 
-class Client(Core):
-    """A connection to a cluster, which any number of threads may share. Make another after a fork.
+class Client(Core[httpx.Client, threading.Semaphore]):
+    """A connection to a cluster, which any number of threads or forked children may share.
 
     >>> with Client(["10.0.0.1:7400", "10.0.0.2:7400"]) as client:
     ...     client.write(update("shipment/1").set(status="loaded"))
     ...     client.get("shipment/1")
     """
 
-    _http: httpx.Client
-
-    def _connect(self, **options: Any) -> None:
-        self._http = httpx.Client(**options)
-        self._permits = threading.Semaphore(CALLS_AT_ONCE)
+    def _connect(self, **options: Any) -> tuple[httpx.Client, threading.Semaphore]:
+        return httpx.Client(**options), threading.Semaphore(CALLS_AT_ONCE)
 
     def close(self) -> None:
-        self._http.close()
+        self._state.http.close()
 
     def __enter__(self) -> Self:
         return self
@@ -89,7 +86,11 @@ class Client(Core):
                     return done
 
     def settle(self, prepared: PreparedRequest[T]) -> T:
-        """Sends a prepared request until it is answered. It takes effect at most once."""
+        """Sends a prepared request until it is answered. It takes effect at most once.
+
+        Raises `TooOld` if its outcome can no longer be learned: at the latest, 30 minutes after it
+        was first sent. It may then have taken effect.
+        """
         return self._run(prepared._deliver(self._timeout))
 
     def get(self, entity: str) -> dict[str, Value]:
@@ -167,8 +168,8 @@ class Client(Core):
         cursor = Cursor(self._session, after, snapshot, entity, prefix, share)
         while True:
             url, params = cursor.open()
-            request = self._http.stream("GET", url, params=params, timeout=READ_TIMEOUT)
-            with suppress(httpx.RequestError), request as stream:
+            request = self._state.http.stream("GET", url, params=params, timeout=READ_TIMEOUT)
+            with suppress(*TRANSPORT_ERRORS), request as stream:
                 if stream.status_code != 200:
                     cursor.refused(Answer(stream.status_code, stream.read()))
                 else:
@@ -190,15 +191,15 @@ class Client(Core):
                 time.sleep(step)
 
     def _send(self, send: Send) -> Answer | Broken:
-        if not self._permits.acquire(timeout=send.deadline - time.monotonic()):
+        if not self._state.permits.acquire(timeout=send.deadline - time.monotonic()):
             return TOO_MANY_CALLS
         try:
-            answer = self._http.request(**send.request())
+            answer = self._state.http.request(**send.request())
             return Answer(answer.status_code, answer.content)
-        except httpx.RequestError as error:
+        except TRANSPORT_ERRORS as error:
             return broken(error)
         finally:
-            self._permits.release()
+            self._state.permits.release()
 
 
 class Attempt(BaseAttempt):

@@ -11,6 +11,7 @@ rejection until the caller's turn and others have committed meanwhile.
 import time
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from typing import Any
 
 from ._core import Core, given, listed
 from ._errors import Contended, DeclinedError, TooOld
@@ -47,7 +48,7 @@ class _View:
 
 
 class BaseAttempt:
-    def __init__(self, client: Core) -> None:
+    def __init__(self, client: Core[Any, Any]) -> None:
         self._client = client
         self._deadline = time.monotonic() + client._timeout
         self._runs = 1

@@ -42,7 +42,7 @@ class Cursor:
     def refused(self, answer: Answer) -> None:
         """Raises the error that a stream began with, if it is one that will not pass."""
         body = read_json(answer)
-        if error := body and final_error(body["error"]):
+        if error := body and "error" in body and final_error(body["error"]):
             raise error
 
     def ended(self) -> float:
@@ -62,6 +62,7 @@ class Cursor:
             searched = 0
             if b"data" in fields and (event := self._take(fields)):
                 yield event
+                self._session.check_process()
 
     def _take(self, fields: dict[bytes, bytes]) -> Event | None:
         kind, data = fields.get(b"event"), json.loads(fields[b"data"])
