@@ -2,8 +2,10 @@
 
 #![allow(clippy::disallowed_methods, reason = "these tests do IO")]
 
+use std::time::Duration;
+
 use meridian_harness::{GatewayBehaviour, TestCluster, region};
-use meridian_model::api::{CopyDigest, Reply};
+use meridian_model::api::{Code, CopyDigest, Error, Reply};
 use meridian_model::query::Digest;
 use meridian_model::{Position, Region, StoreKind};
 use serde_json::{Value as Json, json};
@@ -81,6 +83,21 @@ async fn the_exit_code_says_what_happened() {
     shell.cluster.release();
     let again = format!("write e n=1 --id {}:{}", id["client"].as_str().unwrap(), id["sequence"]);
     assert_eq!(shell.run(&again, 0).await, "written at 5\n");
+}
+
+#[tokio::test]
+async fn a_repeat_that_settles_nothing_is_unknown_and_a_late_one_is_not_sent() {
+    let shell = Shell::open().await;
+    shell.cluster.set(0..9, GatewayBehaviour::Slow);
+    let id = shell.json("transact --add e.n=1 --timeout-ms 1500", 4).await["id"].take();
+    let refusal = Error::new(Code::Overloaded, "no").retry_after(Duration::from_secs(60));
+    shell.cluster.set(0..9, GatewayBehaviour::Refusing(refusal));
+    shell.run(&format!("transact --add e.n=1 --id {}:1", id["client"].as_str().unwrap()), 4).await;
+
+    shell.cluster.set(0..9, GatewayBehaviour::Healthy);
+    let late = shell.json("transact --add e.n=1 --id cli-1700000000-a:1", 4).await;
+    assert_eq!(late["error"]["code"], "too_old");
+    assert_eq!(shell.cluster.log().await, []);
 }
 
 #[tokio::test]

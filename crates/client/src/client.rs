@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use meridian_model::api::{self, Call, CallRequest, CallResponse};
 use meridian_model::{Bookmark, Credentials, limits};
+use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
+use rand::rngs::{StdRng, SysRng};
 use tokio::time::timeout;
 
 use crate::hedge::Hedger;
@@ -21,7 +23,8 @@ const RANDOM_NAME_CHARS: usize = 16;
 /// A connection to a cluster, on which any number of calls may be in progress.
 ///
 /// Make one, and clone it for each task. Clones are cheap, and share the connection and the
-/// bookmark, so each reads the others' writes. It must be used inside a Tokio runtime.
+/// bookmark, so each reads the others' writes. It must be used inside a Tokio runtime. Like the
+/// runtime, it cannot be used in a forked child, which must make its own.
 #[derive(Clone)]
 pub struct Client {
     shared: Arc<ClientShared>,
@@ -34,17 +37,22 @@ struct ClientShared {
     hedger: Hedger,
     ids: Arc<IdAllocator>,
     bookmark: Mutex<Option<Bookmark>>,
+    /// The id of the process that made it.
+    process: u32,
 }
 
 impl Client {
     /// Makes a client that connects when it is first used.
     pub fn new(config: Config) -> Self {
         let mut name = config.label.to_string();
-        Alphanumeric.append_string(&mut rand::rng(), &mut name, RANDOM_NAME_CHARS);
+        // The thread's generator would give the same name in every forked child.
+        let mut random = StdRng::try_from_rng(&mut SysRng).expect("the system has randomness");
+        Alphanumeric.append_string(&mut random, &mut name, RANDOM_NAME_CHARS);
         let routes = RegionRoutes::new(config.regions, config.prefers_first, &config.access);
         let ids = IdAllocator::new(name.into());
         let (hedger, bookmark) = Default::default();
-        let shared = Arc::new(ClientShared { routes, hedger, ids, bookmark });
+        let process = std::process::id();
+        let shared = Arc::new(ClientShared { routes, hedger, ids, bookmark, process });
         Self { shared, timeout: config.timeout.min(limits::TIMEOUT), attempts: config.attempts }
     }
 
@@ -134,9 +142,15 @@ impl Client {
     /// Sends a prepared request, and retries as needed until its timeout.
     ///
     /// After an error with [`Code::Unknown`](api::Code::Unknown), or if this future is dropped,
-    /// send the same request again to learn its outcome.
+    /// send the same request again to learn its outcome. If that gives
+    /// [`Code::TooOld`](api::Code::TooOld), it can no longer be learned.
+    ///
+    /// # Panics
+    ///
+    /// In a forked child of the process that made the client, where it would repeat request ids.
     pub async fn send(&self, prepared: &mut PreparedRequest) -> Result<CallResponse, api::Error> {
-        let ClientShared { routes, hedger, .. } = &*self.shared;
+        let ClientShared { routes, hedger, process, .. } = &*self.shared;
+        assert!(*process == std::process::id(), "this client was made before a fork");
         let response = match prepared.request.call {
             // Boxed, or every call's future would have room for it.
             Call::Writes { .. } => Box::pin(writes::deliver(routes, hedger, prepared)).await?,

@@ -15,8 +15,8 @@ pub enum Error {
     /// The call timed out after it was sent, and may yet take effect.
     ///
     /// Do not repeat the call: it would get a new idempotency key, and could take effect twice.
-    /// Send the same request again instead, before the cluster forgets its key (the answer is then
-    /// [`Code::TooOld`]):
+    /// Send the same request again instead, within 30 minutes. [`Code::TooOld`] then means that its
+    /// outcome can no longer be learned, and not that it had no effect:
     ///
     /// ```no_run
     /// # use meridian_client::{Client, Error, update};

@@ -1,15 +1,17 @@
 //! A request, with all that must be remembered to resend it safely.
 
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use meridian_model::api::{Call, CallRequest, IdempotencyKey};
-use meridian_model::{Bookmark, Key, RequestId};
+use meridian_model::{Bookmark, Key, RequestId, limits};
+use tokio::time::Instant;
 
 use crate::lock;
 
 /// A request with its idempotency key. However often it is [sent](crate::Client::send), it takes
-/// effect at most once.
+/// effect at most once. So it is not sent again once the cluster may have forgotten its key, 30
+/// minutes after the first send that may have run.
 ///
 /// It is made by [`Client::prepare`](crate::Client::prepare), or from a [`CallRequest`], which is
 /// then sent exactly as it is. Until a prepared request is dropped, the cluster is asked to
@@ -23,12 +25,17 @@ pub struct PreparedRequest {
     pub(crate) gateway: Option<Arc<str>>,
     /// Some send may have taken effect.
     pub(crate) may_have_run: bool,
+    /// When the first such send was. The monotonic clock stops while a machine sleeps.
+    pub(crate) first_sent: Option<(Instant, SystemTime)>,
+    /// How long after the timeout an answer may still arrive.
+    pub(crate) transfer_time: Duration,
     pub(crate) _guard: Option<SequenceGuard>,
 }
 
 impl From<CallRequest> for PreparedRequest {
     fn from(request: CallRequest) -> Self {
-        Self { request, sends: 0, gateway: None, may_have_run: false, _guard: None }
+        let (sends, gateway, may_have_run, first_sent, transfer_time, _guard) = Default::default();
+        Self { request, sends, gateway, may_have_run, first_sent, transfer_time, _guard }
     }
 }
 
@@ -57,6 +64,21 @@ impl PreparedRequest {
             Call::Import { .. } => true,
             _ => self.id().is_some(),
         }
+    }
+
+    /// Whether it might now run as a new request, though an earlier send has run.
+    pub(crate) fn may_be_forgotten(&self) -> bool {
+        self.first_sent.is_some_and(|(monotonic, wall)| {
+            monotonic.elapsed().max(wall.elapsed().unwrap_or_default()) > limits::RESEND_WINDOW
+        })
+    }
+
+    /// Declares that another process sent this request, no earlier than `time`, and did not learn
+    /// its outcome. Sending it then settles it.
+    #[must_use]
+    pub fn first_sent_at(mut self, time: SystemTime) -> Self {
+        (self.may_have_run, self.first_sent) = (true, Some((Instant::now(), time)));
+        self
     }
 
     /// How many times it has been sent to a gateway.

@@ -13,6 +13,8 @@ use crate::{Client, Error};
 
 /// The pause after a call that was refused until its timeout, if the refusal suggests none.
 const RETRY_WAIT: Duration = Duration::from_millis(250);
+/// The most that a page is given to arrive, while its gateway still shows signs of life.
+const LONGEST_TRANSFER: Duration = Duration::from_secs(30 * 60);
 
 /// What a [`Watch`] yields.
 #[derive(Clone, Debug, PartialEq)]
@@ -56,6 +58,8 @@ pub struct Watch {
     ready: VecDeque<Event>,
     next_call: Instant,
     next_progress: Instant,
+    /// How long the last call took, whether or not its answer arrived.
+    last_call: Duration,
 }
 
 impl Client {
@@ -78,7 +82,8 @@ impl Client {
     /// ```
     pub fn watch(&self, filter: KeyFilter, start: Start) -> Watch {
         let (client, cursor, now) = (self.clone(), WatchCursor::new(filter, start), Instant::now());
-        Watch { client, cursor, ready: VecDeque::new(), next_call: now, next_progress: now }
+        let (ready, last_call) = Default::default();
+        Watch { client, cursor, ready, next_call: now, next_progress: now, last_call }
     }
 }
 
@@ -103,7 +108,11 @@ impl Watch {
         let asked = Instant::now();
         let timeout = if self.cursor.is_scanning() { self.client.timeout } else { 2 * PROGRESS };
         let mut prepared = self.client.prepare(self.cursor.next_call()).with_timeout(timeout);
-        let reply = match self.client.send(&mut prepared).await {
+        // A page that is given up is asked for again, so on a slow link each try must get longer.
+        prepared.transfer_time = (2 * self.last_call).clamp(self.client.timeout, LONGEST_TRANSFER);
+        let answer = self.client.send(&mut prepared).await;
+        self.last_call = asked.elapsed();
+        let reply = match answer {
             Ok(response) => response.reply,
             Err(error) if error.code.is_refusal() => {
                 self.next_call = Instant::now() + error.retry_after.unwrap_or(RETRY_WAIT);

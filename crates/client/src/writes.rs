@@ -82,7 +82,7 @@ pub(crate) async fn deliver(
             Call::Writes { writes: pending.iter().map(|at| writes[*at].clone()).collect(), ack };
         let (bookmark, timeout) = (prepared.request.bookmark.clone(), deadline - Instant::now());
         let mut rest = PreparedRequest::from(CallRequest { call, bookmark, timeout });
-        rest.gateway.clone_from(&prepared.gateway);
+        (rest.gateway, rest.first_sent) = (prepared.gateway.clone(), prepared.first_sent);
         let again = match resend::deliver(routes, hedger, &mut rest).await {
             Ok(CallResponse { reply: Reply::Writes(again), bookmark })
                 if again.len() == pending.len() =>

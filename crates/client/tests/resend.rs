@@ -269,3 +269,31 @@ async fn many_writes_to_a_gateway_that_pauses_take_effect_once() {
     assert_eq!(results, [1, 2].map(|at| Ok(Some(Position(at)))));
     assert_eq!(client.bookmark().unwrap().position, Position(2));
 }
+
+#[tokio::test]
+async fn a_request_is_not_sent_again_once_its_key_may_be_forgotten() {
+    let changes = [("n", Some(ValueRef::Integer(1)))].into_iter().collect();
+    let one = api::PlainWrite { idempotency_key: None, entity: "e".into(), changes };
+    for call in [write(), Call::Writes { writes: vec![one], ack: Ack::Global }] {
+        let (cluster, client) = start().await;
+        let (mut in_doubt, mut refused) = (client.prepare(call.clone()), client.prepare(call));
+        cluster.set(0..9, refusing(Code::Overloaded, 60_000));
+        assert_eq!(client.send(&mut refused).await.unwrap_err().code, Code::Overloaded);
+        cluster.set(0..9, GatewayBehaviour::Slow);
+        tokio::select! {
+            answer = client.send(&mut in_doubt) => panic!("{answer:?}"),
+            () = cluster.until(|state| !state.held.is_empty()) => {}
+        }
+        cluster.set(0..9, GatewayBehaviour::Healthy);
+        cluster.release();
+        client.get("e").await.unwrap();
+
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(31 * 60)).await;
+        tokio::time::resume();
+        cluster.state().calls.clear();
+        assert_eq!(client.send(&mut in_doubt).await.unwrap_err().code, Code::TooOld);
+        assert_eq!(cluster.state().calls.len(), 0);
+        client.send(&mut refused).await.expect("one that never ran may be sent at any age");
+    }
+}

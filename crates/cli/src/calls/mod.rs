@@ -12,8 +12,8 @@ use anyhow::{Context as _, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use meridian_api::{json, verify};
 use meridian_client::{Client, Config, Error};
-use meridian_model::api::{CallResponse, Reply};
-use meridian_model::{Bookmark, Cluster, Outcome, Region, limits};
+use meridian_model::api::{CallResponse, Code, Reply};
+use meridian_model::{Bookmark, Cluster, Outcome, Region, RequestId, limits};
 
 use crate::context::{Exit, GlobalArgs};
 
@@ -59,7 +59,7 @@ struct CliClient<'a> {
 pub(crate) async fn run(context: &GlobalArgs, command: CallCommand) -> Result<Exit> {
     let cli = CliClient::new(context, &command)?;
     let response = match command {
-        CallCommand::Write(write) => cli.client.call(write.call()).await,
+        CallCommand::Write(write) => write::send(&cli.client, write.call()).await,
         CallCommand::Transact(transact) => transact.run(&cli.client).await,
         CallCommand::Read(read) => cli.client.call(read.call()).await,
         CallCommand::Search(search) => search.run(&cli.client).await,
@@ -92,7 +92,8 @@ impl<'a> CliClient<'a> {
                 .with_context(|| format!("no region is called {name:?}; there are {}", known()))
         })?;
         let timeout = connection.timeout_ms.map_or(timeout, Duration::from_millis);
-        let mut config = Config::for_cluster(&cluster, home).label("cli").timeout(timeout);
+        let mut config =
+            Config::for_cluster(&cluster, home).label(&write::label()).timeout(timeout);
         // A write that is repeated with its `--id` must reach the same region each time.
         if connection.region.is_some() || matches!(command, CallCommand::Write(_)) {
             config = config.home_only();
@@ -130,8 +131,11 @@ impl<'a> CliClient<'a> {
         };
         eprintln!("error: {cause}");
         let mut json = json::error(&cause);
-        if let Some(id) = id {
-            eprintln!("to find out, repeat the command with --id {}:{}", id.client, id.sequence);
+        if let Some(id) = id.filter(|_| cause.code != Code::TooOld) {
+            let RequestId { client, sequence } = &id;
+            eprintln!(
+                "to find out, repeat the command within 30 minutes, with --id {client}:{sequence}"
+            );
             json["id"] = serde_json::json!(id);
         }
         if self.context.json {
