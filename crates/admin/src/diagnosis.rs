@@ -24,6 +24,7 @@ pub(crate) enum Cause {
     Restored,
     CutOff,
     Silent,
+    OtherRoles,
     FullDisk,
     OverBudget,
     Leaderless,
@@ -153,7 +154,7 @@ impl Cause {
         match self {
             Self::NotBootstrapped => remedy(
                 "The cluster has not been bootstrapped",
-                "If it is new, run `meridian init --found`.",
+                "If it is new, run `meridian init --found`, again if that was interrupted.",
                 "bringing-up-a-secured-cluster",
             ),
             Self::Destroyed => remedy(
@@ -195,6 +196,11 @@ impl Cause {
                 "No answer from {who}",
                 "Start whatever has stopped, or repair the network to it. It catches up by itself.",
                 "a-node-is-down",
+            ),
+            Self::OtherRoles => remedy(
+                "Other roles than this cluster file gives are running on {who}",
+                "Give every node the same cluster file, and restart those that had another.",
+                "nodes-have-different-cluster-files",
             ),
             Self::FullDisk => remedy(
                 "Too little disk space on {who}",
@@ -296,7 +302,7 @@ mod tests {
         let severe = [NotBootstrapped, Destroyed, Forked, OldCopies, Superseded, Restored, CutOff];
         let stalls =
             [Silent, FullDisk, OverBudget, Leaderless, UndecidedTransactions, UndecidedWrites];
-        let mild = [Stuck, Backlog, Held, Recovering, Lagging, IdsFull, Certificate];
+        let mild = [OtherRoles, Stuck, Backlog, Held, Recovering, Lagging, IdsFull, Certificate];
         for cause in severe.into_iter().chain(stalls).chain(mild) {
             assert!(anchors.iter().any(|it| it == cause.remedy().anchor), "{cause:?}");
         }

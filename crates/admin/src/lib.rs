@@ -6,6 +6,7 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this crate does IO")]
 
+mod bootstrap;
 pub mod console;
 mod diagnosis;
 pub mod http;
@@ -13,11 +14,12 @@ mod rebuild;
 mod stalls;
 mod status;
 
+pub use bootstrap::bootstrap;
 pub use diagnosis::{Finding, Symptom, diagnose};
 use meridian_model::ClusterId;
 use rand::RngExt;
 pub use rebuild::rebuild;
-pub use status::{ClusterStatus, POLL, bootstrap, send_command, wait_for};
+pub use status::{ClusterStatus, POLL, send_command, wait_for};
 
 pub fn new_cluster_id() -> ClusterId {
     ClusterId(rand::rng().random_range(1..1 << 53))

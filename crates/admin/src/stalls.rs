@@ -1,14 +1,15 @@
 //! Tells a stall from a pause.
 //!
 //! An election or a leadership transfer stops a group for a moment in a healthy cluster. Undecided
-//! work, or a group with no leader, is a problem only once it outlasts the recovery bound.
+//! work, a group with no leader, or a role that stands still behind the log is a problem
+//! only once it outlasts the recovery bound.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meridian_model::cluster::RoleName;
-use meridian_model::{Cluster, Peer};
-use meridian_protocol::status::Undecided;
+use meridian_model::{Cluster, Peer, Position};
+use meridian_protocol::status::{Status, Undecided};
 use meridian_protocol::{RegionHealth, Trouble};
 
 use crate::ClusterStatus;
@@ -19,18 +20,55 @@ use crate::status::{POLL, longest_round_trip};
 const STALL: Duration = Duration::from_secs(3);
 const STALL_ROUND_TRIPS: u32 = 5;
 
+/// A role that has stayed at one position, behind the head of the log.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Standstill {
+    position: Position,
+    since: Instant,
+    /// Until it last answered.
+    lasted: Duration,
+}
+
 impl ClusterStatus {
     /// The status to show an operator. A status request makes idle roles send probes; this polls
-    /// until the probes are decided and every group has a leader, or the recovery bound has passed.
+    /// until the probes are decided, every group has a leader and every role that was behind has
+    /// moved, or the recovery bound has passed.
     pub async fn take_settled(cluster: &Arc<Cluster>) -> Self {
         let (mut status, mut waited) = (Self::take(cluster).await, Duration::ZERO);
         let started = Instant::now();
-        while status.has_pending_work(waited) || status.has_pending_election(waited) {
+        while status.has_pending_work(waited)
+            || status.has_pending_election(waited)
+            || status.has_pending_standstill(started)
+        {
             tokio::time::sleep(POLL).await;
             waited = started.elapsed();
-            status = Self::take(cluster).await;
+            status.poll_again().await;
         }
         status
+    }
+
+    /// Takes note of the answers that these nodes have just given.
+    pub(crate) fn record_standstills(&mut self, nodes: &[usize], head: Position) {
+        let now = Instant::now();
+        for &node in nodes {
+            for peer in self.cluster.hosted_by(node) {
+                let mut roles = self.nodes[node].iter().flat_map(|it| &it.roles);
+                let status = roles.find(|it| it.peer == peer).and_then(|it| it.status.as_ref());
+                let mark = status.filter(|it| it.trouble().is_none()).and_then(Status::mark);
+                let before = self.standstills.remove(&peer);
+                if let Some(position) = mark.map(|it| it.position).filter(|it| *it < head) {
+                    let since =
+                        before.filter(|it| it.position == position).map_or(now, |it| it.since);
+                    self.standstills
+                        .insert(peer, Standstill { position, since, lasted: now - since });
+                }
+            }
+        }
+    }
+
+    /// Whether the cluster would be called healthy, though a role has yet to be seen to move.
+    fn has_pending_standstill(&self, started: Instant) -> bool {
+        self.standstills.values().any(|it| it.since <= started) && self.is_healthy()
     }
 
     /// Whether a replica knows no leader, and its group may still elect one in time.
@@ -49,7 +87,20 @@ impl ClusterStatus {
     pub(crate) fn stalls(&self) -> Vec<Symptom> {
         let longest = self.longest_stall();
         let stalled = self.undecided().filter(|(_, undecided)| undecided.time > longest);
-        stalled.map(|(peer, undecided)| self.stall(peer, undecided)).collect()
+        let still = self.standstills.iter().filter(|(_, it)| it.lasted > longest);
+        (stalled.map(|(peer, undecided)| self.stall(peer, undecided)))
+            .chain(still.map(|(peer, it)| self.standstill(*peer, it)))
+            .collect()
+    }
+
+    fn standstill(&self, peer: Peer, Standstill { position, lasted, .. }: &Standstill) -> Symptom {
+        let (who, seconds) = (self.describe(peer), lasted.as_secs());
+        Symptom {
+            cause: Cause::Lagging,
+            region: Some(peer.region()),
+            node: self.cluster.host(peer),
+            text: format!("{who} is behind the log, and has stayed at {position} for {seconds} s"),
+        }
     }
 
     fn longest_stall(&self) -> Duration {

@@ -1,4 +1,4 @@
-//! The overview of a large cluster, whose nodes are stubs that count how often they are polled.
+//! The status and the overview of a large cluster, whose nodes are stubs that count their polls.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it does IO")]
 
@@ -11,9 +11,9 @@ use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::future::join_all;
 use meridian_admin::console::{ConsoleNode, OVERVIEW_PATH};
-use meridian_admin::http;
+use meridian_admin::{ClusterStatus, http};
 use meridian_model::cluster::{ClusterFile, NodeConfig, RoleName};
-use meridian_model::{Cluster, ClusterId, Epoch, FoldNumber, Index, Peer, Position};
+use meridian_model::{Cluster, ClusterId, Epoch, FoldNumber, Index, Peer, Position, StoreKind};
 use meridian_protocol::records::Watermark;
 use meridian_protocol::status::*;
 use meridian_protocol::{BootId, DiskPressure, ForkCheck, RegionHealth, ReplicaState};
@@ -38,8 +38,12 @@ struct FakeCluster {
 impl FakeCluster {
     /// Every role has a node to itself. Those in `silent` regions accept, and never answer.
     async fn start(silent: &[&str]) -> Self {
+        Self::altered(silent, STRIPES, |_| ()).await
+    }
+
+    async fn altered(silent: &[&str], stripes: u16, alter: fn(&mut NodeStatus)) -> Self {
         meridian_server::raise_open_file_limit();
-        let mut file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, STRIPES);
+        let mut file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, stripes);
         let mut listeners = Vec::new();
         for node in std::mem::take(&mut file.nodes) {
             let more = vec![RoleName::Gateway; GATEWAYS - 1];
@@ -61,7 +65,10 @@ impl FakeCluster {
                 if is_silent {
                     std::future::pending::<()>().await;
                 }
-                Json(status(&cluster, index, (started.elapsed().as_secs_f64() * PER_SECOND) as u64))
+                let count = (started.elapsed().as_secs_f64() * PER_SECOND) as u64;
+                let mut status = status(&cluster, index, count);
+                alter(&mut status);
+                Json(status)
             };
             serve(listener, Router::new().route(STATUS_PATH, get(answer)));
         }
@@ -141,6 +148,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
     NodeStatus {
         name: cluster.nodes()[index].name.clone(),
         cluster: cluster.id(),
+        config_hash: cluster.config_hash(),
         usage: Default::default(),
         disk: DiskStatus { bytes: 1, free_bytes: 1, level: SpaceLevel::Normal },
         secrets: None,
@@ -193,4 +201,43 @@ async fn an_isolated_region_still_shows_its_own_progress() {
     assert_eq!(healths, [&json!("open"), &Value::Null, &Value::Null]);
     assert!(after["position"].as_u64() > before["position"].as_u64());
     assert!(after["findings"][0]["headline"].as_str().unwrap().contains("nodes of central"));
+}
+
+/// What `status` finds wrong with a small cluster.
+async fn problems(alter: fn(&mut NodeStatus)) -> String {
+    let fake = FakeCluster::altered(&[], 1, alter).await;
+    ClusterStatus::take_settled(&fake.cluster).await.problems().join("\n")
+}
+
+fn is_index(role: &RoleStatus) -> bool {
+    matches!(role.peer, Peer::Store { kind: StoreKind::Index, .. })
+}
+
+#[tokio::test]
+async fn a_role_that_its_node_does_not_run_is_a_problem() {
+    let found = problems(|node| node.roles.retain(|role| !is_index(role))).await;
+    assert!(found.contains("does not run index/0"), "{found}");
+}
+
+#[tokio::test]
+async fn a_node_with_another_cluster_file_is_a_problem() {
+    let found = problems(|node| node.config_hash += 1).await;
+    assert!(found.contains("started from a cluster file with other regions"), "{found}");
+}
+
+#[tokio::test]
+async fn a_store_that_stands_still_a_little_behind_the_log_is_a_problem() {
+    let found = problems(|node| {
+        let mark = |position| Watermark { fold: FoldNumber(9), position: Position(position) };
+        let is_stuck = is_index(&node.roles[0]);
+        match &mut node.roles[0].status {
+            Some(Status::Hub(hub)) => hub.certified = mark(90),
+            Some(Status::Stripe(stripe)) => stripe.fed = mark(90),
+            Some(Status::Store(store)) => store.applied = mark(if is_stuck { 7 } else { 90 }),
+            Some(Status::Gateway(gateway)) => gateway.head = Position(90),
+            None => {}
+        }
+    });
+    let found = found.await;
+    assert!(found.contains("is behind the log, and has stayed at 7"), "{found}");
 }

@@ -21,8 +21,10 @@ use crate::attributes::AttributeArgs;
 use crate::context::{Exit, GlobalArgs, START_DIR, read_cluster};
 use crate::heap;
 
-/// How long a bare `start` waits to become healthy. A store may have much log to replay.
-const TIMEOUT: Duration = Duration::from_secs(600);
+/// How long a bare `start` waits before it first says why it is not ready. Each wait is twice the last.
+const FIRST_WARNING: Duration = Duration::from_secs(3);
+/// In a bare `start`'s folder, from when that is new until its cluster has been bootstrapped.
+const FOUNDING_FILE: &str = "founding";
 
 #[derive(clap::Args)]
 pub(crate) struct StartArgs {
@@ -122,7 +124,9 @@ fn run_single_node(
     archive: Option<&str>,
     protection: Protection,
 ) -> Result<()> {
-    let path = dir.join("cluster.toml");
+    let (path, founding) = (dir.join("cluster.toml"), dir.join(FOUNDING_FILE));
+    // The owner file and the cluster file are written, in that order, before any role starts.
+    let is_new = !has_role_folders(dir) && (cluster_of_folder(dir).is_none() || !path.exists());
     let mut file = if path.exists() {
         read_cluster(&path)?.file().clone()
     } else {
@@ -143,6 +147,9 @@ fn run_single_node(
         Node::bind(cluster, &file.nodes[0].name, dir, Provenance::Unknown, archive, protection)?;
     file.nodes[0].api = node.api_address()?.to_string();
     let cluster = Arc::new(Cluster::new(file)?);
+    if is_new {
+        write_durably(&founding, b"")?;
+    }
     // The disk may be full, and the node can start without writing.
     if std::fs::read_to_string(&path).ok() != Some(cluster.to_toml()) {
         write_durably(&path, cluster.to_toml().as_bytes())?;
@@ -151,14 +158,41 @@ fn run_single_node(
     let console_node =
         ConsoleNode { cluster: Arc::clone(&cluster), node: 0, secrets: None, demo: None };
     node.run(console::routes(console_node), recipes(), async {
-        let status = wait_for(&cluster, TIMEOUT, ClusterStatus::is_complete).await?;
+        let status = wait_for_ever(&cluster, ClusterStatus::is_complete).await;
         if !status.has_history() {
+            ensure!(
+                founding.exists(),
+                "{} has held a cluster, but its log is gone. Restore the folder from a backup, or \
+                 empty it to start a new cluster",
+                dir.display()
+            );
             bootstrap(&status).await.context("cannot bootstrap the cluster")?;
         }
-        wait_for(&cluster, TIMEOUT, ClusterStatus::is_healthy).await?;
+        if founding.exists() {
+            std::fs::remove_file(&founding)?;
+            std::fs::File::open(dir)?.sync_all()?;
+        }
+        wait_for_ever(&cluster, ClusterStatus::is_healthy).await;
         let http = format!("http://{}", cluster.nodes()[0].api);
         let text = format!("Meridian is ready at {http}, with its data in {}", dir.display());
         context.print(&json!({"status": "ready", "http": http, "cluster": path}), &text);
         std::future::pending().await
     })
+}
+
+fn has_role_folders(dir: &Path) -> bool {
+    let mut entries = std::fs::read_dir(dir).into_iter().flatten().flatten();
+    entries.any(|entry| entry.path().is_dir() && entry.file_name() != "lost+found")
+}
+
+/// The node serves what it can meanwhile, and what it waits for may be mended at any time.
+async fn wait_for_ever(cluster: &Arc<Cluster>, done: fn(&ClusterStatus) -> bool) -> ClusterStatus {
+    let mut timeout = FIRST_WARNING;
+    loop {
+        match wait_for(cluster, timeout, done).await {
+            Ok(status) => return status,
+            Err(problems) => tracing::warn!("{problems}"),
+        }
+        timeout *= 2;
+    }
 }

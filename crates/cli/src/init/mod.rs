@@ -32,7 +32,7 @@ const TIMEOUT: Duration = Duration::from_secs(30);
   meridian start --cluster cluster.toml --node east-1 --dir /var/lib/meridian   # on each machine
   meridian init --found --cluster cluster.toml")]
 pub(crate) struct InitArgs {
-    /// Bootstrap the Raft groups of a new cluster whose nodes have all been started. Run it once
+    /// Bootstrap the Raft groups of a new cluster whose nodes have all been started
     #[arg(long, conflicts_with_all = ["regions", "attributes"])]
     found: bool,
     /// Say how many machines of --cores and --disk-gb the load needs, and write nothing

@@ -6,6 +6,7 @@ mod bad_input;
 mod costs;
 mod damage;
 mod faults;
+mod founding;
 mod full_disks;
 mod harness;
 mod hot;

@@ -93,6 +93,7 @@ impl Admin {
         NodeStatus {
             name: self.cluster.nodes()[self.index].name.clone(),
             cluster: self.cluster.id(),
+            config_hash: self.cluster.config_hash(),
             usage: Usage::own(),
             disk: self.space.status(),
             secrets: self.transport.local.keyring.as_ref().map(|keyring| keyring.status()),

@@ -28,6 +28,8 @@ pub(crate) const GROUPS: [&str; 2] = ["regional", "merger"];
 pub struct NodeStatus {
     pub name: String,
     pub cluster: ClusterId,
+    /// Of the cluster file that it was started from.
+    pub config_hash: u64,
     #[serde(flatten)]
     pub usage: Usage,
     pub disk: DiskStatus,
