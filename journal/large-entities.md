@@ -41,7 +41,7 @@ applying may be a little.
 
 **What is weak.**
 - The archive answers a read at an old position by going back through the entity's writes. Names past its first 126 share a bit, so a read of
-  one may open every row group of the entity; and there, removed attributes do count against a whole read. A history always works.
+  one may open every row group of the entity.
 - A settlement of the index reads every page of a zone, so text of ever new words makes it slower for good. Writes of long text are paced,
   but by a fixed rate, and not by how the index is doing.
   One fold of 5.4 million new words took it 140 s of CPU, where 1.2 million took 7 s.

@@ -253,6 +253,35 @@ fn answers_stay_within_their_size() {
     assert_eq!(whole, Err(QueryError::TooLarge.into()));
 }
 
+#[test]
+fn an_entity_that_has_shed_many_attributes_is_read_whole_whenever_it_is_small_enough() {
+    let archive = Archive::open(&spec(Tuning::default()), Medium::Memory(&MemoryDisk::default()));
+    let (archive, present) = (archive.unwrap(), Some(ValueRef::Boolean(true)));
+    let name = |nth: u32| format!("{nth:0100}");
+    let change = |parcels: Range<u32>, value| {
+        let changes = parcels.map(|nth| (name(nth), value)).collect();
+        Write { entity: "depot".into(), removed: false, changes }
+    };
+    let lorries = |value| (0..20).map(move |nth| change(nth * 10_000..(nth + 1) * 10_000, value));
+    let removal = Write { removed: true, ..set("depot", "city", 2) };
+    save(&archive, [set("depot", "owner", 1), removal].into_iter().chain(lorries(present)))
+        .unwrap();
+    save(&archive, lorries(None).chain([change(7..8, present)])).unwrap();
+    common::apply(&archive, LogTime::ZERO, [vec![change(199_999..200_000, present)]]).unwrap();
+
+    let read = |at| archive.answer(Position(at), &get_all("depot"));
+    assert_eq!(read(22), Err(QueryError::TooLarge.into()));
+    let left = [(name(7), 43), (name(199_999), 44), ("city".into(), 2)];
+    for at in 42..=44 {
+        let Ok(QueryAnswer::Entities { entities, removals_after, .. }) = read(at) else {
+            panic!("it cannot be read at {at}")
+        };
+        let cells = entities[0].cells.iter().map(|it| (it.attribute.to_string(), it.version.0));
+        assert!(cells.eq(left.iter().filter(|(_, since)| *since <= at).cloned()), "at {at}");
+        assert_eq!((entities[0].removed_at, removals_after), (Some(Position(2)), Position(at)));
+    }
+}
+
 /// Counts the reads of a disk.
 #[derive(Default)]
 struct CountingStore(MemoryDisk, AtomicU64);
