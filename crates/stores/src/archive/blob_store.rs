@@ -16,13 +16,20 @@ pub trait BlobStore: Send + Sync {
         upload.finish()
     }
 
+    /// The name to give a new file. Where a delete may take effect after it has returned, this must
+    /// make a variant of `path` that has never been used.
+    fn unused_path(&self, path: String) -> String {
+        path
+    }
+
     /// For a file that may not fit in memory.
     fn upload(&self, path: &str) -> Result<Box<dyn Upload>>;
 
     /// Reads exactly `range`. A missing or short file counts as corruption.
     fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes>;
 
-    /// The size of every file under `folder`; an empty name lists everything.
+    /// The size of every file under `folder`; an empty name lists everything. It may leave
+    /// out any file but the manifest.
     fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>>;
 
     /// A crash may undo the deletion.

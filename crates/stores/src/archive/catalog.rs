@@ -141,8 +141,13 @@ impl Catalog {
             paged: objects.len(),
             objects: [objects, manifest.objects].concat(),
         };
-        if let Some(file) = catalog.files().find(|it| sizes.get(&it.path) != Some(&it.bytes)) {
-            return Err(damaged(&file.path, "it is missing, or has changed size"));
+        for FileRef { path, bytes, .. } in catalog.files() {
+            match sizes.get(path) {
+                Some(size) if size == bytes => {}
+                Some(size) if size > bytes => return Err(damaged(path, "it has grown")),
+                // The listing may be wrong, so only a read says that it is missing or short.
+                _ => drop(blobs.read(path, bytes.saturating_sub(1)..*bytes)?),
+            }
         }
         Ok(catalog)
     }
@@ -153,7 +158,8 @@ impl Catalog {
             let page = json(&ManifestPage { objects: objects.into() });
             let mut file = FileRef::default();
             file.extend(&page);
-            file.path = format!("{PAGE_FOLDER}/{:08}-{:08x}.json", self.pages.len(), file.crc32c);
+            let path = format!("{PAGE_FOLDER}/{:08}-{:08x}.json", self.pages.len(), file.crc32c);
+            file.path = blobs.unused_path(path);
             blobs.put(&file.path, page.into())?;
             self.pages.push(file);
             self.paged += sizes.page_objects;

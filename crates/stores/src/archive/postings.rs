@@ -218,7 +218,7 @@ impl RunWriter {
         let source = xxh3_64(&codec::encode(&(sources, block_len)));
         let (file, fences_at, fences_hash) = Default::default();
         let mut header = RunHeader { file, groups, tier, source, fences_at, fences_hash };
-        header.file.path = header.path();
+        header.file.path = blobs.unused_path(header.path());
         let upload = blobs.upload(&header.file.path)?;
         let run = PostingRun { header, fences: Vec::new() };
         Ok(Self { run, upload, block: Vec::new(), block_len })

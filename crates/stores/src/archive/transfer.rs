@@ -136,7 +136,10 @@ impl ArchiveRestore {
         }
         let (mut upload, mut arrived) = match self.file.take() {
             Some(begun) => begun,
-            None => (blobs.upload(&path)?, FileRef { path, ..FileRef::default() }),
+            None => {
+                let path = blobs.unused_path(path);
+                (blobs.upload(&path)?, FileRef { path, ..FileRef::default() })
+            }
         };
         upload.write(bytes)?;
         arrived.extend(bytes);
@@ -144,13 +147,19 @@ impl ArchiveRestore {
             self.file = Some((upload, arrived));
             return Ok(());
         }
-        if arrived != *part.file() {
+        if (arrived.bytes, arrived.crc32c) != (part.file().bytes, part.file().crc32c) {
             return Err(BadCheckpoint);
         }
         upload.finish()?;
         match part {
-            TransferFile::Object(object) => self.catalog.objects.push(object),
-            TransferFile::Run(run) => self.catalog.runs.push(PostingRun::open(blobs, run)?.into()),
+            TransferFile::Object(object) => {
+                let object = ObjectMeta { file: arrived, ..Arc::unwrap_or_clone(object) };
+                self.catalog.objects.push(object.into());
+            }
+            TransferFile::Run(mut run) => {
+                run.file = arrived;
+                self.catalog.runs.push(PostingRun::open(blobs, run)?.into());
+            }
         }
         Ok(())
     }

@@ -2,18 +2,22 @@
 //!
 //! ```text
 //! s3://BUCKET/PREFIX/COPY/GENERATION/manifest.json, objects/, index/, pages/
+//! s3://BUCKET/PREFIX/COPY/damaged-GENERATION
 //! ```
 //!
 //! - Each copy of a shard has a folder of its own, and nothing else writes there.
-//! - The highest *generation* is the live one. A corrupt generation is left as it is, for an
-//!   operator to study or delete, and the copy starts again in the next.
+//! - The highest *generation* is the live one. A corrupt generation is marked, and left as it is
+//!   for an operator to study or delete. The copy starts again in the next.
 //! - A server failure is [`StoreError::Unreachable`], which delays the copy but loses nothing. Only
-//!   a file that the server reports as missing or short counts as corruption.
+//!   a file that the server reports as missing or short counts as corruption, and only when it is
+//!   asked for that file, by the boot that owns the copy. A listing may leave anything out.
 
 mod blob_store;
+#[cfg(test)]
+mod tests;
 
 use std::fmt;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -23,7 +27,7 @@ use object_store::{ObjectStore, ObjectStoreExt, PutPayload, RetryConfig};
 use tokio::runtime::{Builder, Runtime};
 
 use self::blob_store::S3BlobStore;
-use crate::{BlobStore, StoreError};
+use crate::{BlobStore, StoreError, lock};
 
 /// A request that fails is retried this often, and for this long, before the copy starts again
 /// from its last save.
@@ -42,6 +46,8 @@ pub struct S3Folder {
     server: Arc<dyn ObjectStore>,
     bucket: String,
     path: Path,
+    /// The generation that this value, or a clone of it, opened last.
+    opened: Arc<Mutex<Option<u64>>>,
 }
 
 impl S3Folder {
@@ -58,32 +64,49 @@ impl S3Folder {
             RetryConfig { max_retries: RETRIES, retry_timeout: RETRY_FOR, ..Default::default() };
         let server = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).build();
         let server = server.context("the AWS_* variables do not describe an S3 server")?;
-        Ok(Self { server: Arc::new(server), bucket: bucket.into(), path: Path::parse(prefix)? })
+        Ok(Self::on(Arc::new(server), bucket, Path::parse(prefix)?))
+    }
+
+    fn on(server: Arc<dyn ObjectStore>, bucket: &str, path: Path) -> Self {
+        Self { server, bucket: bucket.into(), path, opened: Arc::default() }
     }
 
     #[must_use]
     pub fn join(&self, name: &str) -> Self {
-        Self { path: self.path.clone().join(name), ..self.clone() }
+        Self::on(Arc::clone(&self.server), &self.bucket, self.path.clone().join(name))
     }
 
     /// Opens the copy that is kept here. Whoever opened it before can no longer save or delete
     /// orphans.
     pub fn open(&self) -> Result<Arc<dyn BlobStore>, StoreError> {
-        Ok(Arc::new(S3BlobStore::claim(self.join(&self.generation()?.to_string()))?))
+        let generation = self.generation()?;
+        *lock(&self.opened) = Some(generation);
+        Ok(Arc::new(S3BlobStore::claim(self.join(&generation.to_string()))?))
     }
 
-    /// Makes the copy empty, without deleting anything. Returns the folder of its old contents.
+    /// Gives up the generation that was opened here, without deleting anything, and returns its
+    /// folder. Doing so late or twice cannot harm a later generation.
     pub fn set_aside(&self) -> Result<Self, StoreError> {
-        let damaged = self.generation()?;
-        let first_file = self.join(&(damaged + 1).to_string()).path.join("begun");
-        wait(self.server.put(&first_file, PutPayload::new())).map_err(unreachable)?;
+        let damaged = lock(&self.opened).expect("only an open copy can be found damaged");
+        wait(self.server.put(&self.marker(damaged), PutPayload::new())).map_err(unreachable)?;
         Ok(self.join(&damaged.to_string()))
     }
 
     fn generation(&self) -> Result<u64, StoreError> {
         let found = wait(self.server.list_with_delimiter(Some(&self.path))).map_err(unreachable)?;
         let numbers = found.common_prefixes.iter().filter_map(|path| path.filename()?.parse().ok());
-        Ok(numbers.max().unwrap_or(1))
+        let mut generation = numbers.max().unwrap_or(1);
+        loop {
+            match wait(self.server.head(&self.marker(generation))) {
+                Ok(_) => generation += 1,
+                Err(object_store::Error::NotFound { .. }) => return Ok(generation),
+                Err(error) => return Err(unreachable(error)),
+            }
+        }
+    }
+
+    fn marker(&self, generation: u64) -> Path {
+        self.path.clone().join(format!("damaged-{generation}"))
     }
 }
 

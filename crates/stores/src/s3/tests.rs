@@ -1,0 +1,187 @@
+//! An archive on a server whose listings may be wrong, and whose requests may land late.
+
+use std::sync::Mutex;
+
+use async_trait::async_trait;
+use futures_util::stream::{BoxStream, StreamExt};
+use meridian_model::{LogTime, StoreKind, ValueRef};
+use object_store::memory::InMemory;
+use object_store::{
+    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    PutMultipartOptions, PutOptions, PutResult, Result,
+};
+
+use super::*;
+use crate::{MANIFEST, Store, Tuning, common, lock};
+
+#[derive(Debug, Default)]
+struct FaultyServer {
+    files: InMemory,
+    /// Listings leave out the paths that contain this.
+    unlisted: Mutex<Option<&'static str>>,
+    deleted: Arc<Mutex<Vec<Path>>>,
+}
+
+impl fmt::Display for FaultyServer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.files.fmt(f)
+    }
+}
+
+#[async_trait]
+impl ObjectStore for FaultyServer {
+    async fn put_opts(&self, at: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
+        self.files.put_opts(at, bytes, how).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        at: &Path,
+        how: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.files.put_multipart_opts(at, how).await
+    }
+
+    async fn get_opts(&self, at: &Path, how: GetOptions) -> Result<GetResult> {
+        self.files.get_opts(at, how).await
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        let deleted = Arc::clone(&self.deleted);
+        let noted = paths.inspect(move |path| lock(&deleted).extend(path.iter().cloned()));
+        self.files.delete_stream(noted.boxed())
+    }
+
+    fn list(&self, folder: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let is_listed = self.is_listed();
+        let keep = move |file: &Result<ObjectMeta>| is_listed(&file.as_ref().unwrap().location);
+        self.files.list(folder).filter(move |file| std::future::ready(keep(file))).boxed()
+    }
+
+    async fn list_with_delimiter(&self, folder: Option<&Path>) -> Result<ListResult> {
+        let mut found = self.files.list_with_delimiter(folder).await?;
+        found.common_prefixes.retain(self.is_listed());
+        Ok(found)
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        unreachable!("an archive copies nothing")
+    }
+}
+
+impl FaultyServer {
+    fn is_listed(&self) -> impl Fn(&Path) -> bool + use<> {
+        let unlisted = *lock(&self.unlisted);
+        move |path| unlisted.is_none_or(|part| !path.as_ref().contains(part))
+    }
+
+    /// The copy, as a new process sees it.
+    fn folder(self: &Arc<Self>) -> S3Folder {
+        S3Folder::on(self.clone(), "archives", "copy".into())
+    }
+
+    /// Every delete so far arrives once more.
+    fn repeat_deletes(&self) {
+        let deleted = lock(&self.deleted);
+        assert!(!deleted.is_empty());
+        deleted.iter().for_each(|path| wait(self.files.delete(path)).unwrap());
+    }
+}
+
+fn open(folder: &S3Folder) -> Arc<dyn Store> {
+    let spec = common::spec(StoreKind::Archive, Tuning::tiny());
+    crate::open_archive(&spec, folder.open().unwrap()).unwrap()
+}
+
+/// Four saves merge postings, and fill a page of the manifest.
+fn save(archive: &dyn Store, times: usize) -> Result<(), StoreError> {
+    (0..times).try_for_each(|_| {
+        let write = common::set("shipment/1", "weight", ValueRef::Integer(1));
+        common::apply(archive, LogTime::ZERO, [vec![write]])?;
+        archive.save()
+    })
+}
+
+#[track_caller]
+fn assert_intact(folder: &S3Folder, saves: u64) {
+    let archive = open(folder);
+    assert_eq!((archive.saved().fold.0, archive.scrub(&mut |_| true)), (saves, Ok(())));
+}
+
+#[test]
+fn a_boot_that_has_been_replaced_does_not_take_a_merged_file_for_damage() {
+    let server = Arc::<FaultyServer>::default();
+    let paused = open(&server.folder());
+    save(&*paused, 1).unwrap();
+    save(&*open(&server.folder()), 4).unwrap();
+    assert!(matches!(paused.scrub(&mut |_| true), Err(StoreError::Unreachable(_))));
+}
+
+#[test]
+fn a_boot_that_is_replaced_as_it_opens_does_not_take_the_manifest_for_damage() {
+    let server = Arc::<FaultyServer>::default();
+    save(&*open(&server.folder()), 1).unwrap();
+    let paused = server.folder().open().unwrap();
+    let whole = 0..paused.list("").unwrap()[MANIFEST];
+    let manifest = paused.read(MANIFEST, whole.clone());
+    save(&*open(&server.folder()), 2).unwrap();
+    assert_eq!(paused.read(MANIFEST, whole), manifest);
+}
+
+#[test]
+fn only_the_generation_that_was_found_damaged_is_set_aside() {
+    let server = Arc::<FaultyServer>::default();
+    let [paused, next] = [(); 2].map(|()| server.folder());
+    [&paused, &next].map(open).iter().for_each(|archive| assert_eq!(archive.saved().fold.0, 0));
+    next.set_aside().unwrap();
+    save(&*open(&next), 3).unwrap();
+    assert_eq!(paused.set_aside().unwrap().to_string(), "s3://archives/copy/1");
+    assert_intact(&server.folder(), 3);
+}
+
+#[test]
+fn a_late_delete_of_an_orphan_takes_no_file_of_a_later_save() {
+    for before in [0, 3] {
+        let server = Arc::<FaultyServer>::default();
+        let failing = open(&server.folder());
+        save(&*failing, before).unwrap();
+        server.folder().open().unwrap();
+        save(&*failing, 1).unwrap_err();
+        save(&*open(&server.folder()), 1).unwrap();
+        server.repeat_deletes();
+        assert_intact(&server.folder(), before as u64 + 1);
+    }
+}
+
+#[test]
+fn a_late_delete_takes_no_file_of_a_later_seeding() {
+    let server = Arc::<FaultyServer>::default();
+    let [archive, donor] = [&server, &Arc::default()].map(|server| open(&server.folder()));
+    save(&*donor, 5).unwrap();
+    (0..2).for_each(|_| common::restore(&*archive, &mut *donor.checkpoint().unwrap().unwrap()));
+    server.repeat_deletes();
+    assert_intact(&server.folder(), 5);
+}
+
+#[test]
+fn a_listing_that_leaves_files_out_loses_and_condemns_nothing() {
+    for (unlisted, generation) in ["", MANIFEST, ".parquet", ".postings", "pages"]
+        .into_iter()
+        .flat_map(|it| [(it, 1), (it, 3)])
+    {
+        let server = Arc::<FaultyServer>::default();
+        let folder = server.folder();
+        for _ in 1..generation {
+            open(&folder);
+            folder.set_aside().unwrap();
+        }
+        save(&*open(&folder), 5).unwrap();
+        *lock(&server.unlisted) = Some(unlisted);
+        assert_intact(&server.folder(), 5);
+        *lock(&server.unlisted) = None;
+        assert_intact(&server.folder(), 5);
+    }
+}
