@@ -8,6 +8,7 @@ import json
 import random
 import shutil
 import signal
+import time
 from contextlib import ExitStack, suppress
 
 import httpx
@@ -187,7 +188,7 @@ def test_an_import_is_seen_whole_or_not_at_all_though_it_is_killed(tables, stack
     cluster = Small(tmp_path, stack, tables.url).found().grow()
     eventually("it is healthy", cluster.is_healthy)
     client, keys = cluster.client(), [f"shipment/{n}" for n in range(0, 36_000, 7)]
-    is_loading = "SELECT 1 FROM pg_stat_activity WHERE query LIKE 'INSERT INTO versions%'"
+    is_loading = "SELECT 1 FROM pg_stat_activity WHERE query LIKE 'SELECT add_versions%'"
 
     def look():
         assert (tables.query("SELECT count(*) FROM meridian.entities") or [35_000])[0] > 30_000
@@ -225,7 +226,8 @@ def test_it_joins_a_running_cluster_and_can_stand_in_for_lost_copies(tables, sta
             client.write(update(key).set(a=0))
         cluster.grow()
         tables.at(churn(client, keys).position)
-        assert cluster.seedings("sql-0") and cluster.seedings("sql-1")
+        # A seeding is counted a moment after its rows can be seen.
+        eventually("both were seeded", lambda: all(map(cluster.seedings, ["sql-0", "sql-1"])))
     position, entities = state(client)
     assert tables.at(position) == entities
 
@@ -242,6 +244,33 @@ def test_it_joins_a_running_cluster_and_can_stand_in_for_lost_copies(tables, sta
     position = client.write_if([], [update(f"shipment/{n}").set(a=1) for n in range(99)]).position
     assert tables.at(position) == state(client)[1]
     assert cluster.sql[0].logged("damaged") and tables.query("SELECT 1 FROM mine")
+
+
+def test_a_machine_that_was_replaced_does_not_take_its_shard_back(tables, stack, tmp_path):
+    cluster = Small(tmp_path, stack, tables.url).found().grow()
+    tables.at(cluster.client().write(update("a").set(n=1)))
+    old, owner = cluster.sql[0], "SELECT boot FROM meridian.shards WHERE shard = 0"
+    old.signal(signal.SIGSTOP)
+    before = tables.query(owner)
+    # Its transaction, if it is in one, would time out.
+    tables.query("""SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
+        WHERE datname = current_database() AND pid <> pg_backend_pid()""")
+    (tmp_path / "sql-0").rename(tmp_path / "old")
+    (tmp_path / "sql-0.log").rename(tmp_path / "old.log")
+    old.log = tmp_path / "old.log"
+    successor = cluster.add("sql-0", roles=["kv/0"], postgres=tables.url)
+    cluster.describe(cluster.nodes)
+    cluster.main.restart()
+    stack.enter_context(successor)
+    eventually("the successor has the shard", lambda: tables.query(owner) != before)
+    taken, client = tables.query(owner), cluster.client()
+
+    old.signal(signal.SIGCONT)
+    old.until_logged("trying again")
+    # Several times the pause before a copy is opened again.
+    time.sleep(2)
+    tables.at(settled(client, lambda: client.write(update("a").set(n=2))))
+    assert tables.query(owner) == taken
 
 
 def test_it_holds_what_postgresql_cannot_spell(tables, stack, tmp_path):

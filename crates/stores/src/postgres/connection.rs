@@ -20,8 +20,10 @@ use crate::{Result, StoreError};
 const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The URL's own options override these. A statement is planned once, perhaps while the table is
-/// empty, so it must use the indexes whatever the statistics say.
+/// empty, so it must use the indexes whatever the statistics say. Some statements read a whole
+/// shard, so none has a time limit.
 const OPTIONS: &str = "-c search_path=meridian -c client_min_messages=warning -c jit=off \
+    -c statement_timeout=0 \
     -c enable_seqscan=off -c enable_hashjoin=off -c enable_mergejoin=off -c enable_bitmapscan=off";
 
 /// A commit must be durable, since the log is trimmed behind it. `pg_temp` is searched last, so

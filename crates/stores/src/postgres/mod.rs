@@ -9,7 +9,10 @@
 //! - A Meridian transaction spans shards, which apply it at different moments. The view `entities`
 //!   therefore shows the versions at the latest position that all the shards hold.
 //! - Opening a copy writes its boot id in the shard's row, as a fencing token that every later
-//!   transaction checks. So an earlier boot cannot write, and a rolled-back server is not read.
+//!   transaction checks, together with the position. So an earlier boot cannot write, and a
+//!   rolled-back server is not read.
+//! - The shard's row has a checksum of its versions, which opening, a scrub and a checkpoint verify.
+//!   If anybody else writes to those, a trigger revokes every token, so the copy is opened again.
 
 mod connection;
 
@@ -78,7 +81,7 @@ impl PgShard {
         write::begin_claim(&PgLease { location: self.clone(), boot: BootId(0) }).map(drop)
     }
 
-    /// Makes the copy empty.
+    /// Makes the copy empty. Its rows stay, unread, until the log or a sibling replaces them.
     pub fn discard(&self) -> Result<(), StoreError> {
         let forget = "DELETE FROM shards WHERE shard = $1 AND cluster = $2 AND node = $3";
         let mut conn = PgConnection::open(&self.database)?;

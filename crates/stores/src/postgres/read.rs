@@ -3,23 +3,38 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::query::{KeyFilter, QueryError};
-use meridian_model::{Buckets, Key, Name, Position, Selection, limits};
+use meridian_model::{Buckets, FoldNumber, Key, Name, Position, Selection, limits};
 use tokio_postgres::Row;
 
+use super::PgLease;
 use super::connection::{Params, PgConnection, PgRows};
 use super::row::{self, FOR_EVER, bigint, column, escape, smallints};
-use super::{PgLease, write};
+use super::write::ShardRow;
 use crate::answers::{self, DigestBuilder, GetBuilder, ScanBuilder, SelectedNames};
 use crate::exchange::{self, EntityVersion};
 use crate::{
     AnswerError, AnswerResult, Checkpoint, Horizon, ITEM_WORK, LOOKUP_WORK, QueryMeter, Result,
-    ScrubThrottle, StoreHeader, StoreSpec,
+    ScrubThrottle, StoreError, StoreSpec,
 };
 
 /// The rows that one statement of a scan or a scrub returns, and that one of a get looks up.
 const ROWS: usize = 256;
 
-const HEADER: &str = "SELECT header FROM shards WHERE shard = $1 AND boot = $2";
+/// A truncation empties the table even for earlier snapshots, so the lock comes first.
+const BEGIN: &str =
+    "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK versions IN ACCESS SHARE MODE";
+
+const HEADER: &str =
+    "SELECT header, checksum FROM shards WHERE shard = $1 AND boot = fencing_token($2)";
+
+/// The checksum of a shard's rows, read in the quickest order.
+pub(crate) const HASH_OF_HEAP: &str =
+    "SELECT coalesce(bit_xor(row_hash(versions, until)), 0) AS hash
+    FROM versions WHERE bucket >= $1 AND bucket < $2";
+
+/// The same, of the rows that the primary key leads to.
+const HASH_BY_KEY: &str = "SELECT coalesce(bit_xor(row_hash(versions, until)), 0) AS hash
+    FROM versions WHERE bucket >= $1 AND bucket < $2 AND key >= ''";
 
 /// The rows with these keys and names. A whole entity's row has an empty name.
 const GET: &str = "SELECT state FROM unnest($1::text[], $2::text[]) AS asked (entity, attribute),
@@ -33,7 +48,8 @@ const GET_SPLIT: &str = "SELECT state FROM versions
 
 const SCAN: &str = "SELECT key, name, state FROM versions
     WHERE key >= $1 AND key <= $2 AND (key, name) > ($3, $4) AND bucket >= $5 AND bucket < $6
-    AND since <= $7 AND until > $7 AND attributes IS NOT NULL ORDER BY key, name LIMIT $8";
+    AND since <= $7 AND until > $7 AND coalesce(attributes, unindexed) IS NOT NULL
+    ORDER BY key, name LIMIT $8";
 
 const COUNT: &str = "SELECT count(*) FROM versions
     WHERE bucket >= $1 AND bucket < $2 AND since <= $3 AND until > $3";
@@ -41,11 +57,11 @@ const COUNT: &str = "SELECT count(*) FROM versions
 const DIGEST: &str = "SELECT state FROM versions
     WHERE bucket >= $1 AND bucket < $2 AND since <= $3 AND until > $3 ORDER BY key";
 
-const CHECKPOINT_ENTITIES: &str = "SELECT until, state FROM versions
-    WHERE bucket >= $1 AND bucket < $2 AND until > $3 AND name = '' ORDER BY key, until DESC";
+const CHECKPOINT_ENTITIES: &str = "SELECT until, state, row_hash(versions, until) FROM versions
+    WHERE bucket >= $1 AND bucket < $2 AND name = '' ORDER BY key, until DESC";
 
-const CHECKPOINT_ATTRIBUTES: &str = "SELECT until, state FROM versions
-    WHERE bucket >= $1 AND bucket < $2 AND until > $3 AND name <> ''
+const CHECKPOINT_ATTRIBUTES: &str = "SELECT until, state, row_hash(versions, until) FROM versions
+    WHERE bucket >= $1 AND bucket < $2 AND name <> ''
     ORDER BY split_at, key, name, until DESC";
 
 const SCRUB: &str = "SELECT key, name, until, state FROM versions
@@ -54,14 +70,27 @@ const SCRUB: &str = "SELECT key, name, until, state FROM versions
 
 pub(crate) struct PgSnapshot {
     conn: PgConnection,
-    header: StoreHeader,
+    own: ShardRow,
 }
 
 impl PgSnapshot {
-    pub(crate) fn begin(mut conn: PgConnection, lease: &PgLease) -> Result<Self> {
-        conn.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")?;
-        let own = conn.row(HEADER, &[&lease.location.number(), &lease.boot()])?;
-        Ok(Self { conn, header: write::header(&own.ok_or_else(PgLease::lost)?)? })
+    /// Fails unless the server still has the fold that it is known to have `committed`.
+    pub(crate) fn begin(
+        mut conn: PgConnection,
+        lease: &PgLease,
+        committed: FoldNumber,
+    ) -> Result<Self> {
+        conn.run(BEGIN)?;
+        let own = ShardRow::parse(conn.row(HEADER, &[&lease.location.number(), &lease.boot()])?)?;
+        if own.header.mark().fold < committed {
+            Err(PgLease::lost())
+        } else {
+            Ok(Self { conn, own })
+        }
+    }
+
+    pub(crate) fn verify(mut self, buckets: Buckets) -> Result<()> {
+        verify(&mut self.conn, HASH_BY_KEY, buckets, &self.own)
     }
 
     pub(crate) fn end(self) -> Result<PgConnection> {
@@ -74,18 +103,20 @@ impl PgSnapshot {
         at: Position,
         meter: &'a QueryMeter,
     ) -> Result<PgQuery<'a>, QueryError> {
-        let Horizon { oldest, removals_after } = self.header.horizon();
-        let newest = self.header.mark().position;
+        let Horizon { oldest, removals_after } = self.own.header.horizon();
+        let newest = self.own.header.mark().position;
         if at < oldest {
             return Err(QueryError::TooOld { oldest, newest });
         }
+        let is_there = at <= newest && self.own.sealed.is_some();
         let query = PgQuery { conn: &mut self.conn, at, removals_after, meter };
-        if at > newest { Err(QueryError::Unavailable) } else { Ok(query) }
+        if is_there { Ok(query) } else { Err(QueryError::Unavailable) }
     }
 
-    /// `None` at position 0, where an import may be waiting for its fold.
+    /// `None` at position 0, where an import may be waiting for its fold. Unless the rows match
+    /// their checksum, it fails before its last chunk.
     pub(crate) fn checkpoint(self, spec: &StoreSpec) -> Result<Option<Box<dyn Checkpoint>>> {
-        let Self { mut conn, header } = self;
+        let Self { mut conn, own: ShardRow { header, mut checksum, .. } } = self;
         if header.mark().position == Position::ZERO {
             return Ok(None);
         }
@@ -94,17 +125,22 @@ impl PgSnapshot {
         // The second query is sent only after the first has ended, since a connection answers in
         // order.
         let rows = [CHECKPOINT_ENTITIES, CHECKPOINT_ATTRIBUTES].into_iter().flat_map(move |sql| {
-            let (rows, error) = match conn.query(sql, &[&start, &end, &oldest]) {
+            let (rows, error) = match conn.query(sql, &[&start, &end]) {
                 Ok(rows) => (Some(rows), None),
                 Err(error) => (None, Some(Err(error))),
             };
             rows.into_iter().flatten().chain(error)
         });
-        let versions = rows.map(|row| {
-            let (row, position) = (row?, |until: i64| Position(until.cast_unsigned()));
-            let until = Some(column(&row, "until")?).filter(|until| *until != FOR_EVER);
-            Ok((row::version(&row)?, until.map(position)))
-        });
+        let mut version = move |row: Option<Result<Row>>| {
+            let Some(row) = row.transpose()? else {
+                return if checksum == 0 { Ok(None) } else { Err(mismatch()) };
+            };
+            checksum ^= column::<i64>(&row, "row_hash")?;
+            let until: i64 = column(&row, "until")?;
+            let ended = (until != FOR_EVER).then_some(Position(until.cast_unsigned()));
+            Ok((until > oldest).then_some((row::version(&row)?, ended)))
+        };
+        let versions = rows.map(Some).chain([None]).filter_map(move |row| version(row).transpose());
         exchange::checkpoint(header, Box::new(versions), &spec.tuning).map(Some)
     }
 }
@@ -239,12 +275,29 @@ fn charged(row: &Row, meter: &QueryMeter) -> AnswerResult<EntityVersion> {
     Ok(row::version(row)?)
 }
 
-/// Holds no snapshot, which would keep the server from vacuuming for hours.
+/// Compares the rows with `own`, which must be of the same moment.
+pub(crate) fn verify(
+    conn: &mut PgConnection,
+    sql: &'static str,
+    buckets: Buckets,
+    own: &ShardRow,
+) -> Result<()> {
+    let (start, end) = smallints(buckets);
+    let found = conn.row(sql, &[&start, &end])?.ok_or_else(PgLease::lost)?;
+    if column::<i64>(&found, "hash")? == own.checksum { Ok(()) } else { Err(mismatch()) }
+}
+
+fn mismatch() -> StoreError {
+    StoreError::Damaged("rows of the table `versions` have been lost, added or changed".into())
+}
+
+/// Returns false if `throttle` stopped it. Holds no snapshot, which would keep the server from
+/// vacuuming for hours.
 pub(crate) fn scrub(
-    mut conn: PgConnection,
+    conn: &mut PgConnection,
     own: Buckets,
     throttle: ScrubThrottle<'_>,
-) -> Result<()> {
+) -> Result<bool> {
     let ((start, end), max_rows) = (smallints(own), ROWS as i64);
     let mut after = (String::new(), String::new(), 0_i64);
     loop {
@@ -256,7 +309,7 @@ pub(crate) fn scrub(
             after = (column(&row, "key")?, column(&row, "name")?, column(&row, "until")?);
         }
         if bytes == 0 || !throttle(bytes) {
-            return Ok(());
+            return Ok(bytes == 0);
         }
     }
 }

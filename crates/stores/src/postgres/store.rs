@@ -36,7 +36,7 @@ impl Postgres {
     pub(crate) fn open(lease: PgLease, spec: &StoreSpec, staging: &Path) -> Result<Self> {
         let lease = Arc::new(lease);
         let writer = PgWriter::open(Arc::clone(&lease), spec)?;
-        let progress = Mutex::new((writer.header.mark(), SaveUrgency::NotNeeded));
+        let progress = Mutex::new((writer.saved.header.mark(), SaveUrgency::NotNeeded));
         let (spec, writer, staging_folder) = (spec.clone(), Mutex::new(writer), staging.to_owned());
         let (idle, staging) = Default::default();
         let store = Self { lease, spec, progress, writer, idle, staging, staging_folder };
@@ -47,12 +47,16 @@ impl Postgres {
     fn write(&self, step: impl FnOnce(&mut PgWriter) -> Result<()>) -> Result<()> {
         let mut writer = lock(&self.writer);
         step(&mut writer)?;
-        *lock(&self.progress) = (writer.header.mark(), SaveUrgency::Due);
+        *lock(&self.progress) = (writer.saved.header.mark(), SaveUrgency::Due);
         Ok(())
     }
 
     fn connect(&self) -> Result<PgConnection> {
         PgConnection::open(&self.lease.location.database)
+    }
+
+    fn snapshot(&self, conn: PgConnection) -> Result<PgSnapshot> {
+        PgSnapshot::begin(conn, &self.lease, self.applied().fold)
     }
 
     fn clear_staging(&self, staging: &mut Option<StagingStore>) -> Result<()> {
@@ -95,8 +99,7 @@ impl Store for Postgres {
             return Err(QueryError::Unavailable.into());
         }
         let idle = lock(&self.idle).pop();
-        let mut snapshot =
-            PgSnapshot::begin(idle.map_or_else(|| self.connect(), Ok)?, &self.lease)?;
+        let mut snapshot = self.snapshot(idle.map_or_else(|| self.connect(), Ok)?)?;
         // A query that fails may have left rows unread, so its connection is not kept.
         let answer = match (snapshot.query(at, meter), query) {
             (Err(error), _) => Err(error),
@@ -114,7 +117,7 @@ impl Store for Postgres {
     }
 
     fn checkpoint(&self) -> Result<Option<Box<dyn Checkpoint>>> {
-        PgSnapshot::begin(self.connect()?, &self.lease)?.checkpoint(&self.spec)
+        self.snapshot(self.connect()?)?.checkpoint(&self.spec)
     }
 
     fn restore(&self, chunk: &Chunk) -> Result<()> {
@@ -130,6 +133,14 @@ impl Store for Postgres {
     }
 
     fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<()> {
-        read::scrub(self.connect()?, self.spec.buckets, throttle)
+        // Until then, the rows may be those of a copy that was discarded as damaged.
+        if self.applied().position == Position::ZERO {
+            return Ok(());
+        }
+        let mut conn = self.connect()?;
+        if read::scrub(&mut conn, self.spec.buckets, throttle)? {
+            self.snapshot(conn)?.verify(self.spec.buckets)?;
+        }
+        Ok(())
     }
 }

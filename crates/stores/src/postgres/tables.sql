@@ -1,16 +1,21 @@
-CREATE TABLE shards (
-    shard    smallint PRIMARY KEY,
+-- Creates whatever is missing, so it also mends a schema that was partly dropped or restored.
+
+-- `checksum` is the XOR of `row_hash` over the shard's rows in `versions`.
+CREATE TABLE IF NOT EXISTS shards (
+    shard    smallint NOT NULL,
     of       smallint NOT NULL,
     cluster  bigint NOT NULL,
     node     text NOT NULL,
-    boot     bigint NOT NULL,
+    boot     bigint,
     position bigint NOT NULL DEFAULT 0,
     oldest   bigint NOT NULL DEFAULT 0,
+    checksum bigint NOT NULL DEFAULT 0,
     header   bytea
 );
 
 -- A large entity is split: it has one row with no attributes, and rows for each attribute by `name`.
-CREATE TABLE versions (
+-- Attributes that a user's index refuses are in `unindexed` instead.
+CREATE TABLE IF NOT EXISTS versions (
     since      bigint NOT NULL,
     until      bigint NOT NULL,
     bucket     smallint NOT NULL,
@@ -18,22 +23,103 @@ CREATE TABLE versions (
     name       text COLLATE "C" NOT NULL,
     split_at   bigint,
     attributes jsonb,
-    state      bytea NOT NULL,
-    PRIMARY KEY (key, name, until)
+    unindexed  jsonb,
+    state      bytea NOT NULL
 ) WITH (toast_tuple_target = 8160, autovacuum_vacuum_scale_factor = 0.02);
 
-CREATE INDEX overtaken ON versions (until) WHERE until < 9223372036854775807;
-CREATE INDEX removed ON versions (since) WHERE until = 9223372036854775807 AND attributes IS NULL;
-CREATE INDEX split ON versions (split_at, key, name, until DESC) WHERE name <> '';
+-- While a table had no key, a restore may have repeated its rows. The checksums judge what is left.
+DO $$ BEGIN
+    IF to_regclass('versions_pkey') IS NULL THEN
+        DELETE FROM versions WHERE ctid = ANY (ARRAY(SELECT twin FROM (
+            SELECT lead(ctid) OVER (PARTITION BY key, name, until) AS twin FROM versions
+        ) AS twins WHERE twin IS NOT NULL));
+        ALTER TABLE versions ADD PRIMARY KEY (key, name, until);
+    END IF;
+    IF to_regclass('shards_pkey') IS NULL THEN
+        DELETE FROM shards WHERE ctid = ANY (ARRAY(
+            SELECT lead(ctid) OVER (PARTITION BY shard) FROM shards));
+        ALTER TABLE shards ADD PRIMARY KEY (shard);
+    END IF;
+END $$;
+
+CREATE INDEX IF NOT EXISTS overtaken ON versions (until) WHERE until < 9223372036854775807;
+CREATE INDEX IF NOT EXISTS removed ON versions (since)
+    WHERE until = 9223372036854775807 AND coalesce(attributes, unindexed) IS NULL;
+CREATE INDEX IF NOT EXISTS split ON versions (split_at, key, name, until DESC) WHERE name <> '';
+CREATE INDEX IF NOT EXISTS unindexed ON versions (key) WHERE unindexed IS NOT NULL;
+
+-- Of every column, with `until` given apart, so that an update can also hash the row as it was.
+CREATE OR REPLACE FUNCTION row_hash(v versions, until bigint) RETURNS bigint
+LANGUAGE sql STABLE PARALLEL SAFE AS $$
+    SELECT ('x' || encode(substr(sha256(
+        int8send(v.since) || int8send($2) || int2send(v.bucket) || int8send(coalesce(v.split_at, -1))
+        || int4send(octet_length(v.key)) || convert_to(v.key || v.name, 'UTF8')
+        || convert_to(concat(v.attributes::text, '/', v.unindexed::text), 'UTF8') || v.state
+    ), 1, 8), 'hex'))::bit(64)::bigint
+$$;
+
+-- Takes an array for each column, and returns the checksum of the new rows.
+CREATE OR REPLACE FUNCTION add_versions(
+    bigint[], bigint[], smallint[], text[], text[], bigint[], jsonb[], bytea[]
+) RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+    one record;
+    hash bigint;
+    checksum bigint := 0;
+BEGIN
+    WITH added AS (
+        INSERT INTO versions (since, until, bucket, key, name, split_at, attributes, state)
+        SELECT * FROM unnest($1, $2, $3, $4, $5, $6, $7, $8) RETURNING row_hash(versions, until))
+    SELECT bit_xor(row_hash) INTO checksum FROM added;
+    RETURN checksum;
+EXCEPTION WHEN OTHERS THEN
+    FOR one IN SELECT * FROM unnest($1, $2, $3, $4, $5, $6, $7, $8) AS new (a, b, c, d, e, f, g, h) LOOP
+        BEGIN
+            INSERT INTO versions (since, until, bucket, key, name, split_at, attributes, state)
+            VALUES (one.a, one.b, one.c, one.d, one.e, one.f, one.g, one.h)
+            RETURNING row_hash(versions, until) INTO hash;
+        EXCEPTION WHEN OTHERS THEN
+            INSERT INTO versions (since, until, bucket, key, name, split_at, unindexed, state)
+            VALUES (one.a, one.b, one.c, one.d, one.e, one.f, one.g, one.h)
+            RETURNING row_hash(versions, until) INTO hash;
+        END;
+        checksum := checksum # hash;
+    END LOOP;
+    RETURN checksum;
+END $$;
+
+-- After anybody else's write, no shard is read or written until its node has checked its rows.
+CREATE OR REPLACE FUNCTION revoke_leases() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path FROM CURRENT AS $$
+BEGIN
+    UPDATE shards SET boot = NULL, position = 0;
+    RETURN NULL;
+END $$;
+
+CREATE OR REPLACE TRIGGER foreign_write BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON versions
+    WHEN (current_setting('meridian.is_writer', true) IS DISTINCT FROM 'on')
+    EXECUTE FUNCTION revoke_leases();
+ALTER TABLE versions ENABLE ALWAYS TRIGGER foreign_write;
+
+-- The trigger may have been missing until now.
+UPDATE shards SET boot = NULL, position = 0;
+
+-- Ties a boot to this very version of the trigger, so a lease also ends if the table is replaced,
+-- or the trigger is turned off for a moment.
+CREATE OR REPLACE FUNCTION fencing_token(boot bigint) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT boot # (oid::bigint << 32) # xmin::text::bigint FROM pg_trigger
+        WHERE tgrelid = to_regclass('versions') AND tgname = 'foreign_write' AND tgenabled = 'A');
+END $$;
 
 -- Position 0 is left out, since one shard may have its part of an import before another.
-CREATE VIEW progress AS
+CREATE OR REPLACE VIEW progress AS
     SELECT CASE WHEN count(*) = max(of) AND min(position) >= greatest(max(oldest), 1)
                 THEN min(position) END AS position
     FROM shards;
 
 -- Being STABLE, it sees the snapshot of the query that calls it.
-CREATE FUNCTION whole_position() RETURNS bigint
+CREATE OR REPLACE FUNCTION whole_position() RETURNS bigint
 LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER SET search_path FROM CURRENT AS $$
 DECLARE
     whole bigint := (SELECT position FROM progress);
@@ -41,20 +127,24 @@ BEGIN
     IF whole IS NULL THEN
         RAISE object_not_in_prerequisite_state
             USING MESSAGE = 'the shards have no position in common yet',
-                  HINT = 'The log is empty, or a shard is being filled or is far behind. See meridian status.';
+                  HINT = 'The log is empty, or a shard is being filled or checked, or is far behind. See meridian status.';
     END IF;
     RETURN whole;
 END $$;
 
 -- The last condition is tested once, before any row, so that it refuses even if there is none.
-CREATE VIEW entities AS
+CREATE OR REPLACE VIEW entities AS
     SELECT key, attributes FROM versions
     WHERE since <= (SELECT whole_position()) AND (SELECT whole_position()) < until
       AND split_at IS NULL AND attributes IS NOT NULL AND (SELECT whole_position()) > 0
     UNION ALL
-    SELECT key, jsonb_object_agg(name, attributes -> name) FROM versions
+    SELECT key, unindexed FROM versions
     WHERE since <= (SELECT whole_position()) AND (SELECT whole_position()) < until
-      AND name <> '' AND attributes IS NOT NULL
+      AND split_at IS NULL AND unindexed IS NOT NULL
+    UNION ALL
+    SELECT key, jsonb_object_agg(name, coalesce(attributes, unindexed) -> name) FROM versions
+    WHERE since <= (SELECT whole_position()) AND (SELECT whole_position()) < until
+      AND name <> '' AND coalesce(attributes, unindexed) IS NOT NULL
     GROUP BY key;
 
 COMMENT ON VIEW entities IS 'Every entity, as of progress.position.';

@@ -43,6 +43,11 @@ impl StoreDisk {
     }
 
     pub(crate) fn open(&self, spec: &StoreSpec) -> Result<Arc<dyn Store>, StoreError> {
+        let staging = self.folder.path().join("staging");
+        self.shard().open(spec, BootId(COUNTER.fetch_add(1, Relaxed)), &staging)
+    }
+
+    pub(crate) fn shard(&self) -> PgShard {
         let host = self.allowed.as_ref().map_or_else(|| SERVER.folder.clone(), |it| self.relay(it));
         let (host, schema) = (host.display(), &self.schema);
         let url =
@@ -59,8 +64,7 @@ impl StoreDisk {
             ..NodeConfig::default()
         });
         let copy = Peer::Store { region: Region(0), kind, shard, copy: 1 };
-        let place = PgShard::of(&Cluster::new(file).unwrap(), copy).unwrap().unwrap();
-        place.open(spec, BootId(COUNTER.fetch_add(1, Relaxed)), &self.folder.path().join("staging"))
+        PgShard::of(&Cluster::new(file).unwrap(), copy).unwrap().unwrap()
     }
 
     pub(crate) fn sql(&self, statements: &str) -> String {

@@ -2,11 +2,14 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it runs a server")]
 
+#[path = "../common/mod.rs"]
+mod common;
 #[path = "../contract/compare.rs"]
 mod compare;
 mod disk;
 #[path = "../contract/harness.rs"]
 mod harness;
+mod meddling;
 #[path = "../contract/model.rs"]
 mod model;
 mod server;

@@ -1,0 +1,193 @@
+//! What an operator or another user may do to the tables. None of it may give a wrong answer.
+
+use std::sync::Arc;
+
+use meridian_model::query::Query;
+use meridian_model::{LogTime, Position, StoreKind, ValueRef};
+use meridian_stores::{AnswerError, Store, StoreError, Tuning};
+
+use crate::common;
+use crate::disk::StoreDisk;
+use crate::harness::{StoreHarness, chunks};
+
+const SOME_ROW: &str = "ctid = (SELECT max(ctid) FROM versions WHERE attributes <> '{}')";
+
+/// Stands for damage that no trigger sees, such as a disk's.
+const UNSEEN: &str = "SET meridian.is_writer = on";
+
+/// A copy that has applied 30 folds.
+fn running() -> (StoreHarness, StoreDisk, Arc<dyn Store>) {
+    let (mut harness, disk) = (StoreHarness::new(StoreKind::Kv, 42), StoreDisk::real());
+    let store = harness.open(&disk);
+    harness.follow(&*store, 30).unwrap();
+    (harness, disk, store)
+}
+
+fn harms() -> [String; 6] {
+    [
+        "TRUNCATE versions".into(),
+        format!("DELETE FROM versions WHERE {SOME_ROW}"),
+        format!("UPDATE versions SET attributes = '{{}}' WHERE {SOME_ROW}"),
+        format!("UPDATE versions SET key = key || '!' WHERE {SOME_ROW}"),
+        format!("UPDATE versions SET since = since + 1 WHERE {SOME_ROW}"),
+        format!("UPDATE versions SET until = until - 1 WHERE {SOME_ROW}"),
+    ]
+}
+
+#[track_caller]
+fn assert_fenced(harness: &mut StoreHarness, store: &dyn Store) {
+    assert!(matches!(harness.apply(store, 1), Err(StoreError::Unreachable(_))));
+    let answer = store.answer(store.applied().position, &Query::Get(Vec::new()));
+    assert!(matches!(answer, Err(AnswerError::Store(StoreError::Unreachable(_)))), "{answer:?}");
+}
+
+/// Does what a node would after a failure, and returns the fold that the copy resumed at.
+fn recover(harness: &mut StoreHarness, disk: &StoreDisk) -> u64 {
+    if let Err(StoreError::Damaged(_)) = harness.try_open(disk) {
+        disk.shard().discard().unwrap();
+    }
+    let store = harness.open(disk);
+    let resumed_at = store.applied().fold.0;
+    harness.follow(&*store, 50).unwrap();
+    harness.check(&*store, 11);
+    assert_eq!(store.scrub(&mut |_| true), Ok(()));
+    assert_eq!(disk.sql("TABLE progress"), store.applied().position.0.to_string());
+    assert_ne!(disk.sql("SELECT count(*) FROM entities"), "0");
+    resumed_at
+}
+
+#[test]
+fn a_restore_under_a_running_copy_skips_nothing() {
+    let both = "TRUNCATE versions, shards; INSERT INTO versions TABLE old_versions;
+        INSERT INTO shards TABLE old_shards";
+    let restores = [
+        (both.into(), 30),
+        // As a failover to a standby that lags would leave them.
+        (format!("{UNSEEN}; {both}"), 30),
+        ("TRUNCATE shards; INSERT INTO shards TABLE old_shards".into(), 0),
+        (
+            "ALTER TABLE versions DISABLE TRIGGER ALL; TRUNCATE versions;
+             INSERT INTO versions TABLE old_versions; ALTER TABLE versions ENABLE TRIGGER ALL"
+                .into(),
+            0,
+        ),
+        (
+            "ALTER TABLE versions DROP CONSTRAINT versions_pkey; INSERT INTO versions TABLE old_versions;
+             ALTER TABLE shards DROP CONSTRAINT shards_pkey; INSERT INTO shards TABLE old_shards"
+                .into(),
+            0,
+        ),
+    ];
+    for (restore, resumed_at) in restores {
+        let (mut harness, disk, store) = running();
+        disk.sql(
+            "CREATE TABLE old_versions AS TABLE versions; CREATE TABLE old_shards AS TABLE shards",
+        );
+        harness.follow(&*store, 40).unwrap();
+        disk.sql(&restore);
+        assert_fenced(&mut harness, &*store);
+        drop(store);
+        assert_eq!(recover(&mut harness, &disk), resumed_at, "{restore}");
+    }
+}
+
+#[test]
+fn rows_that_another_user_has_lost_or_changed_are_never_served() {
+    for harm in harms() {
+        let (mut harness, disk, store) = running();
+        disk.sql(&harm);
+        assert_eq!(disk.sql("TABLE progress"), "", "{harm}");
+        assert_fenced(&mut harness, &*store);
+        drop(store);
+        assert_eq!(recover(&mut harness, &disk), 0, "{harm}");
+    }
+}
+
+#[test]
+fn a_write_by_another_user_that_changes_nothing_costs_only_a_check() {
+    let (mut harness, disk, _) = running();
+    disk.sql("UPDATE versions SET key = key");
+    assert_eq!(recover(&mut harness, &disk), 30);
+}
+
+#[test]
+fn unseen_damage_is_found_by_a_scrub_by_a_checkpoint_and_by_opening() {
+    for harm in harms() {
+        let (harness, disk, store) = running();
+        disk.sql(&format!("{UNSEEN}; {harm}"));
+        assert!(matches!(store.scrub(&mut |_| true), Err(StoreError::Damaged(_))), "{harm}");
+        let mut checkpoint = store.checkpoint().unwrap().unwrap();
+        let mut chunks = std::iter::repeat_with(|| checkpoint.next_chunk());
+        let end = chunks.find(|chunk| !chunk.as_ref().is_ok_and(|it| !it.last));
+        assert!(matches!(end, Some(Err(StoreError::Damaged(_)))), "{harm}");
+        assert!(matches!(harness.try_open(&disk), Err(StoreError::Damaged(_))), "{harm}");
+    }
+}
+
+#[test]
+fn a_discarded_copy_keeps_its_rows_unread_until_they_are_replaced() {
+    let (mut harness, disk, store) = running();
+    let (chunks, rows) = (chunks(&*store, || ()).1, disk.sql("SELECT count(*) FROM versions"));
+    disk.shard().discard().unwrap();
+    let store = harness.open(&disk);
+    assert_eq!(disk.sql("SELECT count(*) FROM versions"), rows);
+    assert!(store.answer(Position::ZERO, &Query::Get(Vec::new())).is_err());
+    assert_eq!(store.scrub(&mut |_| true), Ok(()));
+    chunks.iter().for_each(|chunk| store.restore(chunk).unwrap());
+    assert_eq!(recover(&mut harness, &disk), 30);
+}
+
+#[test]
+fn whatever_is_dropped_is_made_again() {
+    for (dropped, resumed_at) in [
+        ("TABLE shards, versions", 0),
+        ("TABLE versions", 0),
+        ("TABLE shards", 0),
+        ("VIEW progress", 30),
+        ("FUNCTION whole_position", 30),
+        ("FUNCTION row_hash", 30),
+        ("FUNCTION revoke_leases", 30),
+    ] {
+        let (mut harness, disk, _) = running();
+        disk.sql(&format!("DROP {dropped} CASCADE"));
+        assert_eq!(recover(&mut harness, &disk), resumed_at, "{dropped}");
+    }
+}
+
+#[test]
+fn a_value_that_a_users_index_refuses_stops_nothing() {
+    let hashes = (0..300).map(|n| format!("{:016x}", meridian_model::codec::fingerprint(&n)));
+    let long = String::from_iter(hashes);
+    for (index, refused) in [
+        ("INDEX ON versions ((attributes->>'to'))", &*long),
+        ("INDEX ON versions (((attributes->>'to')::int))", "Oslo"),
+        ("UNIQUE INDEX ON versions ((attributes->>'to'))", "1"),
+    ] {
+        let (disk, spec) = (StoreDisk::real(), common::spec(StoreKind::Kv, Tuning::default()));
+        let store = disk.open(&spec).unwrap();
+        disk.sql(&format!("CREATE {index}"));
+        let set = |(entity, to)| vec![common::set(entity, "to", ValueRef::String(to))];
+        let shown = || disk.sql("SELECT key, attributes->>'to' FROM entities ORDER BY key");
+        common::apply(&*store, LogTime::ZERO, [("a", "1"), ("b", refused), ("c", "3")].map(set))
+            .unwrap();
+        assert_eq!(shown(), format!("a|1\nb|{refused}\nc|3"));
+        common::restore(&*store, &mut *store.checkpoint().unwrap().unwrap());
+        assert_eq!(shown(), format!("a|1\nb|{refused}\nc|3"));
+        common::apply(&*store, LogTime::ZERO, [set(("b", "2"))]).unwrap();
+        assert_eq!(shown(), "a|1\nb|2\nc|3");
+        assert_eq!(store.scrub(&mut |_| true), Ok(()));
+    }
+}
+
+#[test]
+fn rows_that_no_index_would_take_are_like_any_others() {
+    let (mut harness, disk) = (StoreHarness::new(StoreKind::Kv, 32), StoreDisk::real());
+    let (store, plain) = (harness.open(&disk), StoreDisk::real());
+    disk.sql("CREATE INDEX ON versions ((attributes::int))");
+    harness.follow(&*store, 150).unwrap();
+    harness.check(&*store, 7);
+    let other = harness.open(&plain);
+    harness.follow(&*other, 150).unwrap();
+    let all = "TABLE entities ORDER BY key";
+    assert_eq!(disk.sql(all), plain.sql(all));
+}
