@@ -272,6 +272,11 @@ impl Code {
     }
 }
 
+/// The start of a text of any length, to be quoted in a message. `{:.64?}` would quote it all.
+pub fn excerpt(text: &str) -> &str {
+    &text[..text.floor_char_boundary(64)]
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{}: {message}", code.name())]
 pub struct Error {
@@ -284,8 +289,16 @@ pub struct Error {
 }
 
 impl Error {
+    /// A longer message is cut short. It may quote a request, and nothing is charged for it.
+    const MESSAGE_BYTES: usize = 512;
+
     pub fn new(code: Code, message: impl Into<String>) -> Self {
-        Self { code, message: message.into(), retry_after: None, kept: None }
+        let mut message = message.into();
+        if message.len() > Self::MESSAGE_BYTES {
+            message =
+                format!("{}...", &message[..message.floor_char_boundary(Self::MESSAGE_BYTES)]);
+        }
+        Self { code, message, retry_after: None, kept: None }
     }
 
     pub fn invalid(message: impl Into<String>) -> Self {

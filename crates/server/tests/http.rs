@@ -333,3 +333,15 @@ async fn many_writes_succeed_or_fail_one_by_one_and_are_resent_safely() {
     cluster.set([0], GatewayBehaviour::Refusing(Error::new(Code::Overloaded, "no")));
     assert_eq!(post(&cluster, "writes", body).await.0, 429);
 }
+
+#[tokio::test]
+async fn an_error_is_short_whatever_it_quotes() {
+    let (cluster, name) = (&TestCluster::start().await, "\x7f".repeat(100_000));
+    let twice = format!(r#"{{"entity": "e", "set": {{"{name}": 1, "{name}": 2}}}}"#);
+    let unknown = format!("GET /v1/watch?{}=1", "%7f".repeat(10_000));
+    for (line, body) in [("POST /v1/write", twice.as_bytes()), (&unknown, b"")] {
+        let (status, json) = request(cluster, line, "", body).await.json().await;
+        let bytes = json["error"]["message"].as_str().unwrap().len();
+        assert!(status == 400 && bytes < 1_000, "{status}, with a message of {bytes} bytes");
+    }
+}

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use meridian_api::trust::MaybeTlsStream;
+use meridian_model::api::excerpt;
 use meridian_model::codec::DecodeError::Version;
 use tokio::io::{AsyncRead, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -94,7 +95,8 @@ impl Transport {
         if answered.await.is_err() {
             return Ok(None);
         }
-        let host = host.with_context(|| format!("no node here is named {:.64?}", theirs.from))?;
+        let host =
+            host.with_context(|| format!("no node here is named {:?}", excerpt(&theirs.from)))?;
         if let Some(why) = mismatch(&ours, &theirs) {
             bail!(why);
         }
@@ -123,7 +125,7 @@ impl Transport {
         }
         let Some(claim) = claim? else { return Ok(None) };
         let Some(keyring) = &self.local.keyring else { return Ok(Some((socket.into(), claim))) };
-        let claimed = || format!("it claims to be {:.64?}", claim.from);
+        let claimed = || format!("it claims to be {:?}", excerpt(&claim.from));
         let mut stream = match keyring.accept_node(&claim.from, socket).await {
             Err(error) if [UnexpectedEof, ConnectionReset].contains(&error.kind()) => {
                 return Ok(None);
@@ -131,7 +133,7 @@ impl Transport {
             stream => stream.with_context(claimed)?,
         };
         let Some(theirs) = hello(&mut stream).await? else { return Ok(None) };
-        ensure!(theirs == claim, "{}, and then to be {:.64?}", claimed(), theirs.from);
+        ensure!(theirs == claim, "{}, and then to be {:?}", claimed(), excerpt(&theirs.from));
         Ok(Some((stream, theirs)))
     }
 
