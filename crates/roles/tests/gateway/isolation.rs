@@ -1,6 +1,10 @@
 //! A gateway that is cut off from its own region lets its callers go, to try another.
 
-use meridian_model::api::{Ack, Code};
+use std::time::Duration;
+
+use meridian_model::Position;
+use meridian_model::api::{Ack, Call, Code};
+use meridian_protocol::{RegionHealth, RegionMetadata};
 
 use crate::harness::*;
 
@@ -28,4 +32,31 @@ fn unknown_after(heard_ms: u64) -> u64 {
 fn a_call_is_given_up_early_only_when_nobody_is_heard() {
     assert_eq!(unknown_after(0), 600);
     assert_eq!(unknown_after(u64::MAX), 5_000);
+}
+
+/// How a wait for events ends, if the hub goes on reporting this health, or falls silent.
+fn idle_watch(health: Option<RegionHealth>) -> Option<Code> {
+    let mut gateway = TestGateway::new(cluster(3, 3, 1));
+    gateway.hear_hub(progress(1, 7), metadata(Some(1)));
+    gateway.timeout = Duration::from_secs(1);
+    gateway.call(Call::Events { filter: Default::default(), after: Some(Position(7)), limit: 1 });
+    loop {
+        gateway.tick();
+        if let Some((_, error)) = gateway.ended().pop() {
+            return error;
+        }
+        gateway.wait(100);
+        if let Some(health) = health {
+            gateway.hear_hub(progress(1, 7), RegionMetadata { health, ..metadata(Some(1)) });
+        }
+    }
+}
+
+#[test]
+fn a_watch_is_told_that_the_log_is_idle_only_by_a_gateway_that_would_hear_of_more() {
+    use RegionHealth::*;
+    assert_eq!(idle_watch(Some(Open)), None);
+    for health in [None, Some(CutOff), Some(Behind), Some(Starting)] {
+        assert_eq!(idle_watch(health), Some(Code::Unavailable), "{health:?}");
+    }
 }

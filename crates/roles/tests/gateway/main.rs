@@ -9,5 +9,6 @@ mod isolation;
 mod memory;
 mod positions;
 mod quotas;
+mod revocation;
 mod turns;
 mod watchdog;
