@@ -24,7 +24,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use super::secrets::read;
 use super::stream::BufferedSocket;
 use super::tls::{self, PROVIDER, node_identity};
-use super::token::{TokenRules, unix_seconds};
+use super::token::{TokenRules, foreign, unix_seconds};
 use super::{Claims, MaybeTlsStream, Secrets};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,7 +34,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(3_600);
 const EXPIRY_NOTICE: Duration = Duration::from_secs(30 * 24 * 3_600);
 /// By itself rustls reads 4 KiB at a time, which is too many calls for the traffic between nodes.
 const PEER_READ_BYTES: usize = 32 << 10;
-/// How many verified tokens are cached. Past that, the cache is emptied.
+/// How many tokens' signatures, good or bad, are cached. Past that, the cache is emptied.
 const VERIFIED_TOKENS: usize = 256;
 
 pub struct Keyring {
@@ -62,9 +62,9 @@ struct LoadedKeys {
     roots: Vec<CertificateDer<'static>>,
     certificate: CertificateDer<'static>,
     tokens: TokenRules,
-    /// The claims of the tokens that have passed those rules, by each token's hash. Many clients share
-    /// one token, and checking its signature is a third of the cost of a new connection.
-    verified: Mutex<BTreeMap<String, Claims>>,
+    /// What [`TokenRules::verify`] gave, by each token's hash. Checking a signature is a third of the
+    /// cost of a new connection, and HTTP/2 can repeat a token, good or forged, for one byte.
+    verified: Mutex<BTreeMap<String, Option<(Claims, String)>>>,
     for_clients: Arc<ServerConfig>,
     for_nodes: Arc<ServerConfig>,
     to_nodes: Arc<ClientConfig>,
@@ -78,6 +78,8 @@ struct LoadedKeys {
 pub struct CheckedToken {
     pub token: Token,
     pub claims: Claims,
+    /// The public key that signed it.
+    signer: String,
     revision: AtomicU64,
 }
 
@@ -145,14 +147,22 @@ impl Keyring {
 
     pub fn check(&self, token: Token) -> Result<CheckedToken, Error> {
         let revision = self.revision.load(Ordering::Acquire).into();
-        Ok(CheckedToken { claims: self.keys.load().check(&token, self.cluster)?, token, revision })
+        let keys = self.keys.load();
+        let (claims, signer) = keys.verify(&token, self.cluster).ok_or_else(foreign)?;
+        keys.tokens.confirm(&claims, &signer)?;
+        Ok(CheckedToken { token, claims, signer, revision })
+    }
+
+    /// A token that is valid stays so for as long as this does not change.
+    pub fn validity_period(&self) -> (u64, u64) {
+        (self.revision.load(Ordering::Acquire), unix_seconds(SystemTime::now()))
     }
 
     /// Checks that a token is still valid. Unless the files have changed, that only reads the clock.
     pub fn confirm(&self, checked: &CheckedToken) -> Result<(), Error> {
         let revision = self.revision.load(Ordering::Acquire);
         if checked.revision.load(Ordering::Relaxed) != revision {
-            self.keys.load().check(&checked.token, self.cluster)?;
+            self.keys.load().tokens.confirm(&checked.claims, &checked.signer)?;
             checked.revision.store(revision, Ordering::Relaxed);
         }
         checked.claims.check_expiry()
@@ -236,18 +246,18 @@ impl LoadedKeys {
         })
     }
 
-    fn check(&self, token: &Token, cluster: ClusterId) -> Result<Claims, Error> {
+    fn verify(&self, token: &Token, cluster: ClusterId) -> Option<(Claims, String)> {
         let verified = || self.verified.lock().expect("nothing panics while it holds the cache");
         let hash = tls::fingerprint(token.reveal().as_bytes());
-        if let Some(claims) = verified().get(&hash) {
-            return claims.check_expiry().map(|()| claims.clone());
+        if let Some(known) = verified().get(&hash) {
+            return known.clone();
         }
-        let (claims, mut verified) = (self.tokens.check(token, cluster)?, verified());
+        let (found, mut verified) = (self.tokens.verify(token, cluster), verified());
         if verified.len() == VERIFIED_TOKENS {
             verified.clear();
         }
-        verified.insert(hash, claims.clone());
-        Ok(claims)
+        verified.insert(hash, found.clone());
+        found
     }
 }
 

@@ -61,30 +61,32 @@ pub(crate) struct TokenRules {
 }
 
 impl TokenRules {
-    pub(crate) fn check(&self, token: &Token, cluster: ClusterId) -> Result<Claims, Error> {
-        let claims = self.verify(token).filter(|claims| claims.cluster == cluster.0.to_string());
-        let claims = claims.ok_or_else(|| refusal("the token is not one of this cluster's"))?;
-        if claims.generation < self.generation(&claims.holder) {
+    /// Checks that a token whose signature was once good is still valid. It costs next to nothing.
+    pub(crate) fn confirm(&self, claims: &Claims, signer: &str) -> Result<(), Error> {
+        if !self.keys.iter().any(|key| key == signer) {
+            return Err(foreign());
+        } else if claims.generation < self.generation(&claims.holder) {
             return Err(refusal("the token has been revoked"));
         }
-        claims.check_expiry().map(|()| claims)
+        claims.check_expiry()
     }
 
     pub(crate) fn generation(&self, holder: &str) -> u32 {
         self.revoked.get(holder).copied().unwrap_or_default()
     }
 
-    /// The claims of a token that one of the keys has signed.
-    fn verify(&self, token: &Token) -> Option<Claims> {
+    /// The claims of a token that one of the keys has signed for `cluster`, and that key.
+    pub(crate) fn verify(&self, token: &Token, cluster: ClusterId) -> Option<(Claims, String)> {
         let (signed, signature) = token.reveal().rsplit_once('.')?;
         let signature = BASE64.decode(signature).ok()?;
-        let mut keys = self.keys.iter().filter_map(|key| BASE64.decode(key).ok());
-        keys.find(|key| {
+        let has_signed = |key| {
             UnparsedPublicKey::new(&ED25519, key).verify(signed.as_bytes(), &signature).is_ok()
-        })?;
+        };
+        let signer = self.keys.iter().find(|key| BASE64.decode(key).is_ok_and(has_signed))?;
         let claims: Claims =
             serde_json::from_slice(&BASE64.decode(signed.split_once('.')?.1).ok()?).ok()?;
-        (!claims.holder.contains(RequestId::SCOPE)).then_some(claims)
+        let is_ours = claims.cluster == cluster.0.to_string();
+        (is_ours && !claims.holder.contains(RequestId::SCOPE)).then(|| (claims, signer.clone()))
     }
 }
 
@@ -97,6 +99,10 @@ impl Claims {
 
 pub(crate) fn unix_seconds(time: SystemTime) -> u64 {
     time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
+}
+
+pub(crate) fn foreign() -> Error {
+    refusal("the token is not one of this cluster's")
 }
 
 fn refusal(why: &str) -> Error {
