@@ -6,9 +6,10 @@ use std::collections::BTreeMap;
 
 use meridian_api::frames::{self, Deframer, PING};
 use meridian_api::proto::SESSION_REQUESTS;
-use meridian_harness::{GatewayBehaviour, TestCluster, upgrade, write};
-use meridian_model::api::{CallRequest, Code};
+use meridian_harness::{GatewayBehaviour, TestCluster, serve_stub, upgrade, write};
+use meridian_model::api::{Call, CallRequest, Code};
 use meridian_model::limits;
+use meridian_server::front::GatewayJob;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -52,4 +53,32 @@ async fn a_session_has_bounded_calls_in_progress_and_answers_each_once() {
     });
     let due = (PING..=WRITES + 1).map(|tag| (tag, vec![(tag > WRITES).then_some(Code::Invalid)]));
     assert_eq!(answers, due.collect());
+}
+
+#[tokio::test]
+async fn a_frame_that_there_is_no_memory_for_is_refused_and_the_session_goes_on() {
+    // The gateway keeps the first 200 calls, and drops the others.
+    let kept = std::sync::Mutex::new(Vec::new());
+    let (full, is_full) = tokio::sync::watch::channel(false);
+    let gateway = move |job: GatewayJob| match &mut *kept.lock().unwrap() {
+        kept if kept.len() < 200 => {
+            kept.push(job);
+            full.send_replace(kept.len() == 200);
+        }
+        _ => drop(job),
+    };
+    let (address, _) = serve_stub(gateway, 1 << 20).await;
+    let put = |tag, call, sent: &mut _| {
+        frames::put_request(tag, &meridian_harness::request(call), limits::TIMEOUT, sent).unwrap();
+    };
+    let (mut other, mut sent) = (TcpStream::connect(&address).await.unwrap(), Vec::new());
+    upgrade(&mut other, "").await;
+    (1..=200).for_each(|tag| put(tag, write(), &mut sent));
+    other.write_all(&std::mem::take(&mut sent)).await.unwrap();
+    is_full.clone().wait_for(|it| *it).await.unwrap();
+
+    put(1, Call::Import { recipe: "x".repeat(300 << 10) }, &mut sent);
+    put(2, write(), &mut sent);
+    let due = [(1, vec![Some(Code::Overloaded)]), (2, vec![Some(Code::Unknown)])];
+    assert_eq!(session(&address, &sent).await, due.into());
 }

@@ -3,16 +3,23 @@
 #![allow(clippy::disallowed_methods, reason = "these tests do IO")]
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures_util::stream;
 use meridian_api::proto::v1::meridian_client::MeridianClient;
 use meridian_api::proto::v1::response::Reply;
 use meridian_api::proto::v1::watch_response::Kind;
 use meridian_api::proto::{MESSAGE_BYTES, SESSION_REQUESTS, error_from_status, v1};
-use meridian_harness::{GatewayBehaviour, TestCluster, too_old};
+use meridian_harness::{GatewayBehaviour, TestCluster, serve_stub, too_old};
 use meridian_model::Position;
-use meridian_model::api::Code;
+use meridian_model::api::{Code, Error};
+use meridian_server::front::GatewayJob;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use tonic::Streaming;
 use tonic::transport::Channel;
+
+const LONG: Duration = Duration::from_secs(20);
 
 async fn connect(cluster: &TestCluster) -> MeridianClient<Channel> {
     let endpoint = Channel::from_shared(format!("http://{}", cluster.address(3))).unwrap();
@@ -135,4 +142,82 @@ async fn a_paged_snapshot_is_at_one_position_and_the_log_follows_it() {
     };
     assert!(keys.len() == 2_500 && keys.is_sorted_by(|a, b| a < b));
     assert_eq!((entry.position, entry.origin.unwrap().name.as_str()), (2_501, "east"));
+}
+
+/// A session whose messages are sent one by one.
+async fn open_session(
+    address: &str,
+) -> (mpsc::UnboundedSender<v1::SessionRequest>, Streaming<v1::SessionResponse>) {
+    let endpoint = Channel::from_shared(format!("http://{address}")).unwrap();
+    let mut client = MeridianClient::new(endpoint.connect().await.unwrap());
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    let messages = stream::poll_fn(move |context| receiver.poll_recv(context));
+    (sender, client.session(messages).await.unwrap().into_inner())
+}
+
+fn writes(count: usize, bytes: usize) -> v1::SessionRequest {
+    let write = Some(v1::request::Call::Write(write("b", bytes)));
+    v1::SessionRequest { ping: false, ..batch(std::iter::repeat_n(write, count)) }
+}
+
+#[tokio::test]
+async fn a_session_of_large_writes_and_large_reads_is_answered() {
+    let cluster = TestCluster::start().await;
+    connect(&cluster).await.write(write("a", 20_000)).await.unwrap();
+    let (sender, mut replies) = open_session(cluster.address(3)).await;
+    let reads = batch([Some(v1::request::Call::Read(read("a")))].into_iter());
+    let mut messages = [reads, writes(1, 20_000)].into_iter().cycle();
+    let (mut answered, mut room) = (0, 16);
+    while answered < 400 {
+        messages.by_ref().take(room).for_each(|message| sender.send(message).unwrap());
+        let reply = timeout(LONG, replies.message()).await.expect("the session goes on");
+        room = reply.unwrap().unwrap().responses.len();
+        answered += room;
+    }
+}
+
+#[tokio::test]
+async fn a_session_answers_its_open_calls_before_it_ends_with_an_error() {
+    // With 1,000 writes in progress there is no memory for a large message. Nor may any message
+    // have more than 4,000 requests.
+    for (open, last, code) in
+        [(1_000, writes(1, 900 << 10), Code::Overloaded), (1, writes(5_000, 1), Code::Invalid)]
+    {
+        let (hold, mut held) = mpsc::unbounded_channel();
+        let (address, _) = serve_stub(move |job| drop(hold.send(job)), 4 << 20).await;
+        let ((sender, mut replies), mut running) = (open_session(&address).await, Vec::new());
+        sender.send(writes(open, 1)).unwrap();
+        while running.len() < open {
+            running.extend(held.recv().await);
+        }
+        sender.send(last).unwrap();
+        let early = timeout(Duration::from_secs(2), replies.message()).await;
+        assert!(early.is_err(), "while its writes ran, it got {early:?}");
+
+        for job in running {
+            let GatewayJob::Call(_, caller) = job else { continue };
+            caller.send(Err(Error::new(Code::Unknown, "it took too long")));
+        }
+        let mut answered = 0;
+        let ending = loop {
+            match timeout(LONG, replies.message()).await.unwrap() {
+                Ok(message) => answered += message.unwrap().responses.len(),
+                Err(status) => break error_from_status(&status).code,
+            }
+        };
+        assert_eq!((answered, ending, held.len()), (open, code, 0));
+    }
+}
+
+#[tokio::test]
+async fn an_idle_session_is_not_charged_for_its_earlier_messages() {
+    let (address, _) = serve_stub(drop::<GatewayJob>, 4 << 20).await;
+    let mut idle = Vec::new();
+    for _ in 0..8 {
+        let (sender, mut replies) = open_session(&address).await;
+        sender.send(writes(1, 500 << 10)).unwrap();
+        let reply = replies.message().await.unwrap().unwrap().responses.remove(0).reply;
+        assert!(matches!(reply, Some(Reply::Error(it)) if it.code() == v1::Code::Unknown));
+        idle.push((sender, replies));
+    }
 }

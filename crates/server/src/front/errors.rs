@@ -15,6 +15,11 @@ pub(crate) fn overloaded(why: &str) -> Error {
     Error::new(Code::Overloaded, why).retry_after(Duration::from_millis(100))
 }
 
+/// This node may have been paused, or its clock may have jumped, so the error is retryable.
+pub(crate) fn late_body() -> Error {
+    Error::new(Code::Unavailable, "the body took too long to arrive").retry_after(Duration::ZERO)
+}
+
 pub(crate) struct HttpError(Error);
 
 impl From<Error> for HttpError {

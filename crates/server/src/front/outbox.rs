@@ -3,9 +3,11 @@
 //! Their number is bounded by the session's limit on unanswered requests. Their size is bounded
 //! here, since a small read can have a large answer and its client may have stopped reading. They
 //! are also charged to the gateway's memory budget, since there may be thousands of such clients.
+//! Acks and errors must be sent, so when there is no room for them the session is not read from.
 
 use std::collections::VecDeque;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Waker;
 
 use meridian_model::api::{Code, Error, Reply};
@@ -22,16 +24,21 @@ const UNSENT_BYTES: usize = 16 << 20;
 const FREE_BYTES: usize = 8 << 10;
 /// A verdict is always sent, unless it quotes more than this many bytes.
 const OUTCOME_BYTES: usize = 1 << 10;
+/// About what an answer takes in the queue, besides its [`weight`] or its message.
+const OVERHEAD_BYTES: usize = 256;
 
 pub(crate) struct SessionOutbox {
     state: Mutex<OutboxState>,
+    /// It has answers that could not be charged for. Cleared once all have been taken.
+    is_overdrawn: AtomicBool,
     memory: MemoryBudget,
 }
 
 pub(crate) struct QueuedResponse {
     pub tag: u64,
     pub weight: usize,
-    pub charge: Option<ResponseCharge>,
+    /// For its weight; and for its overhead, with that of the answers just before it.
+    pub charges: [Option<ResponseCharge>; 2],
     pub answer: CallResult,
 }
 
@@ -42,13 +49,15 @@ struct OutboxState {
     later: VecDeque<QueuedResponse>,
     is_closed: bool,
     weight: usize,
+    /// The overhead of the latest answers, which has yet to be charged for.
+    overhead: usize,
     pong: bool,
     sender: Option<Waker>,
 }
 
 impl SessionOutbox {
     pub(crate) fn new(memory: MemoryBudget) -> Self {
-        Self { state: Mutex::default(), memory }
+        Self { state: Mutex::default(), is_overdrawn: false.into(), memory }
     }
 
     pub(crate) fn push(&self, tag: u64, answer: CallResult) {
@@ -65,12 +74,34 @@ impl SessionOutbox {
                 answer => (weight, answer),
             };
             state.weight += weight;
-            let response = QueuedResponse { tag, weight, charge, answer };
+            state.overhead +=
+                OVERHEAD_BYTES + answer.as_ref().err().map_or(0, |it| it.message.len());
+            let charges = [charge, self.charge_overhead(state)];
+            let response = QueuedResponse { tag, weight, charges, answer };
             match state.first {
                 None if state.later.is_empty() => state.first = Some(response),
                 _ => state.later.push_back(response),
             }
         });
+    }
+
+    /// Charges for many small answers at once.
+    fn charge_overhead(&self, state: &mut OutboxState) -> Option<ResponseCharge> {
+        if state.overhead <= FREE_BYTES {
+            return None;
+        }
+        let Some(mut charge) = self.memory.response_charge(std::mem::take(&mut state.overhead))
+        else {
+            self.is_overdrawn.store(true, Ordering::Relaxed);
+            return Some(self.memory.uncharged_response());
+        };
+        // It does not make the answer that carries it a large one.
+        charge.bytes = 0;
+        Some(charge)
+    }
+
+    pub(crate) fn is_overdrawn(&self) -> bool {
+        self.is_overdrawn.load(Ordering::Relaxed)
     }
 
     pub(crate) fn close(&self) {
@@ -89,6 +120,10 @@ impl SessionOutbox {
     pub(crate) fn pop(&self, sender: &Waker) -> Option<QueuedResponse> {
         let mut state = lock(&self.state);
         let next = state.first.take().or_else(|| state.later.pop_front());
+        if state.later.is_empty() {
+            state.overhead = 0;
+            self.is_overdrawn.store(false, Ordering::Relaxed);
+        }
         match (&next, &state.sender) {
             (Some(response), _) => state.weight -= response.weight,
             (None, Some(known)) if known.will_wake(sender) => {}

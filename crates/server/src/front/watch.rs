@@ -26,6 +26,8 @@ pub(crate) async fn open(
     (cursor, bookmark): (WatchCursor, Option<Bookmark>),
     timeout: Duration,
 ) -> Result<impl Stream<Item = ChargedResult> + Send, Error> {
+    // The filter is kept uncharged while refusals are waited out, so its size is checked first.
+    cursor.next_call().validate(front.cluster.attributes())?;
     let now = Instant::now();
     let mut watch =
         WatchStream { front, cursor, bookmark, timeout, next_call: now, next_mark: now };

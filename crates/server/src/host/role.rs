@@ -44,6 +44,9 @@ pub(super) trait HostedRole: Send + Sized + 'static {
         Ok(())
     }
 
+    /// Runs before each iteration's inputs.
+    fn prepare(&mut self, _now: Instant) {}
+
     /// Handles an inbox item that only this kind of role receives.
     fn take(&mut self, _now: Instant, _item: InboxItem) {}
 

@@ -1,63 +1,122 @@
 //! Frames the messages of gRPC calls, and charges them to the gateway's memory budget.
 //!
 //! Tonic's buffer for a stream grows to its largest message, and stays so for as long as the call
-//! does. For requests, that much is charged. A stream of responses may last for days after one
-//! large page, so responses are framed here instead, with no such buffer.
+//! does, which may be days. So messages are framed here instead, with no such buffer.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use axum::body::Body;
+use axum::body::{Body, BodyDataStream};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use bytes::{Buf, Bytes};
-use futures_util::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use bytes::Bytes;
+use futures_util::{Stream, StreamExt, stream};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
 use meridian_api::proto::{MESSAGE_BYTES, status_from_error};
 use meridian_model::Cluster;
-use meridian_model::api::Error;
-use tonic::codec::{BufferSettings, DecodeBuf, Decoder};
-use tonic::{Status, Streaming};
+use tokio::time::timeout;
+use tonic::Status;
 
+use crate::front::errors::late_body;
+use crate::front::http::BODY_TIMEOUT;
 use crate::front::memory::{MemoryCharge, ResponseCharge, with_charge};
 use crate::front::service::FrontEnd;
 
 /// A flag, and the length of the message that follows.
 const HEADER_BYTES: usize = 5;
-/// Messages up to this size are not charged for.
-const FREE_BYTES: usize = 8 << 10;
-/// The size that buffers start at. It is small, since thousands of streams may be idle.
+/// This much of a session's requests is not charged for: it is part of the session's fixed cost.
+pub(super) const FREE_BYTES: usize = 8 << 10;
+/// The size that a response's buffer starts at.
 const BUFFER_BYTES: usize = 512;
 
-/// The messages in a request's body, still encoded.
-pub(super) fn request_messages(front: Arc<FrontEnd>, body: Body) -> Streaming<Bytes> {
-    let (offload, header) = (front.offload.clone(), Vec::new());
-    let mut meter =
-        RequestMeter { front, header, left: 0, size: 0, largest: FREE_BYTES, charge: None };
-    let pieces = body.into_data_stream().map(move |piece| {
-        let piece = piece.map_err(|error| Status::from_error(error.into_inner()))?;
-        let ended = meter.follow(&piece).map_err(status_from_error)?;
-        Ok::<_, Status>((piece, ended))
-    });
-    // A message is decoded as soon as its last piece is passed on, so a large one yields first.
-    let pieces = pieces
-        .and_then(move |(piece, ended)| offload.clone().yield_to_others(ended).map(|()| Ok(piece)));
-    Streaming::new_request(Undecoded, Body::from_stream(pieces), None, Some(MESSAGE_BYTES))
+/// Reads the messages in a request's body. Each is charged for as it arrives, and must keep
+/// arriving.
+pub(super) struct RequestMessages {
+    front: Arc<FrontEnd>,
+    pieces: BodyDataStream,
+    /// What is left of the latest piece.
+    piece: Bytes,
+    /// How much of a message is not charged for.
+    free: usize,
 }
 
-struct Undecoded;
+/// Bytes of a request, with their charge.
+type Received = (Vec<u8>, Option<MemoryCharge>);
 
-impl Decoder for Undecoded {
-    type Item = Bytes;
-    type Error = Status;
-
-    fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<Bytes>, Status> {
-        Ok(Some(buffer.copy_to_bytes(buffer.remaining())))
+impl RequestMessages {
+    /// The one message of a call that does not stream its requests.
+    pub(super) async fn only(front: Arc<FrontEnd>, body: Body) -> Result<Received, Status> {
+        let pieces = body.into_data_stream();
+        let mut messages = Self { front, pieces, piece: Bytes::new(), free: HEADER_BYTES };
+        let message = messages.message().await?;
+        if messages.has_more_soon().await? {
+            return Err(Status::internal("the call must have exactly one request message"));
+        }
+        messages.front.offload.clone().yield_to_others(message.0.len()).await;
+        Ok(message)
     }
 
-    fn buffer_settings(&self) -> BufferSettings {
-        BufferSettings::new(BUFFER_BYTES, BUFFER_BYTES)
+    /// The messages of a session, which may be idle between them. Their charges end as they are
+    /// given out.
+    pub(super) fn of_session(
+        front: Arc<FrontEnd>,
+        body: Body,
+    ) -> impl Stream<Item = Result<Bytes, Status>> + Send {
+        let pieces = body.into_data_stream();
+        let messages = Self { front, pieces, piece: Bytes::new(), free: FREE_BYTES };
+        stream::try_unfold(messages, async |mut messages| {
+            if !messages.has_more().await? {
+                return Ok(None);
+            }
+            let (message, _charge) = messages.message().await?;
+            // It is decoded as soon as it is given out, so a large one yields first.
+            messages.front.offload.clone().yield_to_others(message.len()).await;
+            Ok(Some((message.into(), messages)))
+        })
+    }
+
+    async fn message(&mut self) -> Result<Received, Status> {
+        let length = match self.read(HEADER_BYTES).await?.0[..] {
+            [0, a, b, c, d] => u32::from_be_bytes([a, b, c, d]) as usize,
+            _ => return Err(Status::internal("messages cannot be compressed")),
+        };
+        if length > MESSAGE_BYTES {
+            return Err(Status::out_of_range(format!("a message may have {MESSAGE_BYTES} bytes")));
+        }
+        self.read(length).await
+    }
+
+    async fn read(&mut self, length: usize) -> Result<Received, Status> {
+        let (mut bytes, mut charge) = (Vec::new(), None);
+        while bytes.len() < length {
+            if !self.has_more_soon().await? {
+                return Err(Status::internal("the request ended before its message did"));
+            }
+            let part = self.piece.split_to(self.piece.len().min(length - bytes.len()));
+            let total = bytes.len() + part.len();
+            if total > self.free {
+                drop(charge);
+                charge = Some(self.front.charge(total).map_err(status_from_error)?);
+            }
+            bytes.extend_from_slice(&part);
+        }
+        Ok((bytes, charge))
+    }
+
+    async fn has_more_soon(&mut self) -> Result<bool, Status> {
+        timeout(BODY_TIMEOUT, self.has_more()).await.map_err(|_| status_from_error(late_body()))?
+    }
+
+    /// Waits for the next byte, or for the end.
+    async fn has_more(&mut self) -> Result<bool, Status> {
+        while self.piece.is_empty() {
+            // Even an empty piece may keep the connection's whole buffer.
+            self.piece = Bytes::new();
+            let Some(piece) = self.pieces.next().await else { return Ok(false) };
+            self.piece = piece.map_err(|error| Status::from_error(error.into_inner()))?;
+        }
+        Ok(true)
     }
 }
 
@@ -99,44 +158,4 @@ fn trailers(status: &Status) -> Frame<Bytes> {
     let mut trailers = axum::http::HeaderMap::new();
     status.add_header(&mut trailers).expect("a status is escaped before it is written");
     Frame::trailers(trailers)
-}
-
-/// Follows the messages of a request as they arrive, and charges for the largest.
-struct RequestMeter {
-    front: Arc<FrontEnd>,
-    /// The part of the next message's header that has arrived.
-    header: Vec<u8>,
-    /// The bytes of the current message that have yet to arrive.
-    left: usize,
-    /// The size of the current message, until it has ended.
-    size: usize,
-    largest: usize,
-    charge: Option<MemoryCharge>,
-}
-
-impl RequestMeter {
-    /// Returns the size of the messages that end in `piece`.
-    fn follow(&mut self, mut piece: &[u8]) -> Result<usize, Error> {
-        let mut ended = 0;
-        loop {
-            let passed = self.left.min(piece.len());
-            (self.left, piece) = (self.left - passed, &piece[passed..]);
-            if self.left == 0 {
-                ended += std::mem::take(&mut self.size);
-            }
-            let Some(byte) = piece.split_off_first() else { return Ok(ended) };
-            self.header.push(*byte);
-            let Ok([_, length @ ..]) = <[u8; HEADER_BYTES]>::try_from(&*self.header) else {
-                continue;
-            };
-            self.header.clear();
-            self.left = u32::from_be_bytes(length) as usize;
-            self.size = self.left;
-            // Tonic refuses a message that is too large, before it makes room for it.
-            if (self.largest + 1..=MESSAGE_BYTES).contains(&self.left) {
-                (self.largest, self.charge) = (self.left, None);
-                self.charge = Some(self.front.charge(self.largest)?);
-            }
-        }
-    }
 }

@@ -3,8 +3,13 @@
 
 #![allow(clippy::disallowed_methods, reason = "these tests do IO")]
 
+mod floods;
+mod revocation;
+mod shares;
+
 use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
 
 use axum::body::Body;
@@ -16,12 +21,12 @@ use hyper::client::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use meridian_api::frames;
 use meridian_api::trust::{Authority, ClientTls, Keyring, MaybeTlsStream, Quota, Rights, Secrets};
-use meridian_harness::{TestCluster, upgrade};
-use meridian_model::api::{Call, CallRequest, CallResponse, Reply};
+use meridian_harness::{TestCluster, read_head, upgrade};
+use meridian_model::api::{Call, CallRequest, CallResponse, Code, Reply};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::query::KeyFilter;
 use meridian_model::{Bookmark, Cluster, ClusterId, Position, Token, limits};
-use meridian_server::front::{Authenticator, GatewayJob};
+use meridian_server::front::{Authenticator, GatewayJob, Responder, Service};
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -40,7 +45,33 @@ struct Secured {
     secrets: Secrets,
     keyring: Arc<Keyring>,
     held: mpsc::UnboundedReceiver<GatewayJob>,
+    /// How many calls the front end has refused.
+    refused: Arc<AtomicUsize>,
     _dir: TempDir,
+}
+
+struct StubGateway {
+    hold: mpsc::UnboundedSender<GatewayJob>,
+    refused: Arc<AtomicUsize>,
+}
+
+impl Service for StubGateway {
+    fn submit(&self, job: GatewayJob) {
+        match job {
+            GatewayJob::Call(request, caller) if matches!(request.call, Call::Read { .. }) => {
+                caller.send(answer(Reply::Read { position: Position(1), entities: Vec::new() }));
+            }
+            job => drop(self.hold.send(job)),
+        }
+    }
+
+    fn refused(&self, _: &Call, _: Code) {
+        self.refused.fetch_add(1, SeqCst);
+    }
+}
+
+fn answer<E>(reply: Reply) -> Result<CallResponse, E> {
+    Ok(CallResponse { reply, bookmark: Bookmark::at(ClusterId(1), Position(1)) })
 }
 
 struct Connection(BufReader<MaybeTlsStream>);
@@ -63,17 +94,12 @@ impl Secured {
         let keyring = Keyring::open(secrets.clone(), cluster.id(), "east-1").unwrap();
         let authenticator = Authenticator::secured(Arc::clone(&keyring), handshakes);
         let (hold, held) = mpsc::unbounded_channel();
-        let service = move |job| match job {
-            GatewayJob::Call(request, caller) if matches!(request.call, Call::Read { .. }) => {
-                let reply = Reply::Read { position: Position(1), entities: Vec::new() };
-                let bookmark = Bookmark::at(ClusterId(1), Position(1));
-                caller.send(Ok(CallResponse { reply, bookmark }));
-            }
-            job => drop(hold.send(job)),
-        };
-        let router = meridian_server::front::router(Arc::clone(&cluster), service, budget);
+        let refused = Arc::default();
+        let service = StubGateway { hold, refused: Arc::clone(&refused) };
+        let router = meridian_server::front::router(Arc::clone(&cluster), service, budget)
+            .route("/admin/order", axum::routing::post(async |order: Bytes| order));
         tokio::spawn(meridian_server::front::serve(listener, router, authenticator, connections));
-        Self { cluster, secrets, keyring, held, _dir }
+        Self { cluster, secrets, keyring, held, refused, _dir }
     }
 
     fn token(&self, holder: &str, quota: Quota) -> Token {
@@ -82,6 +108,10 @@ impl Secured {
 
     fn token_for(&self, holder: &str, quota: Quota, life: Duration) -> Token {
         let rights = Rights { read: vec!["".into()], write: vec!["".into()], ..Rights::default() };
+        self.token_with(holder, rights, quota, life)
+    }
+
+    fn token_with(&self, holder: &str, rights: Rights, quota: Quota, life: Duration) -> Token {
         let authority = Authority::open(&self.cluster, &self.secrets).unwrap();
         authority.token(holder, rights, quota, SystemTime::now() + life).unwrap()
     }
@@ -89,6 +119,13 @@ impl Secured {
     fn revoke(&self, holder: &str) {
         Authority::open(&self.cluster, &self.secrets).unwrap().revoke(holder).unwrap();
         assert!(self.keyring.reload().unwrap());
+    }
+
+    async fn next_call(&mut self) -> Responder {
+        match timeout(LONG, self.held.recv()).await.expect("a call arrives") {
+            Some(GatewayJob::Call(_, caller)) => caller,
+            _ => panic!("it is not a call"),
+        }
     }
 
     async fn socket(&self) -> TcpStream {
@@ -186,8 +223,13 @@ async fn a_plain_gateway_refuses_cross_origin_requests() {
     for (headers, status) in [
         ("host: 127.0.0.1:1\r\n", 200),
         ("host: [::1]:1\r\norigin: http://[::1]:1\r\n", 200),
-        ("host: laptop:1\r\norigin: http://laptop:1\r\n", 200),
-        ("host: 127.0.0.1:1\r\norigin: http://localhost:2\r\n", 200),
+        ("host: localhost:1\r\norigin: http://localhost:1\r\nsec-fetch-site: same-origin\r\n", 200),
+        ("host: laptop:1\r\norigin: http://laptop:1\r\n", 403),
+        ("host: 127.0.0.1:1\r\norigin: http://localhost:2\r\n", 403),
+        ("host: 127.0.0.1:1\r\norigin: http://127.0.0.1:2\r\n", 403),
+        ("host: localhost\r\norigin: capacitor://localhost\r\n", 403),
+        ("host: 127.0.0.1:1\r\nsec-fetch-site: cross-site\r\n", 403),
+        ("host: 127.0.0.1:1\r\nsec-fetch-site: same-site\r\n", 403),
         ("host: 127.0.0.1:1\r\norigin: https://evil.example\r\n", 403),
         ("host: 127.0.0.1:1\r\norigin: http://127.0.0.1.evil.example\r\n", 403),
         ("host: 127.0.0.1:1\r\norigin: null\r\n", 403),

@@ -1,0 +1,85 @@
+//! What one caller can make a node spend, with no token or with its own.
+
+use meridian_model::Selection;
+use meridian_model::api::At;
+use tokio::task::coop::unconstrained;
+
+use super::*;
+
+#[tokio::test]
+async fn a_connection_that_shows_no_good_token_gets_few_answers() {
+    let gateway = Secured::start(10).await;
+    let forged = "open.sesame".parse().unwrap();
+    for path in ["/v1/read", "/v1/openapi.yaml"] {
+        let (mut stranger, mut answered) = (gateway.multiplex().await, 0);
+        while stranger.send(&forged, path, Body::empty()).await.is_ok() {
+            answered += 1;
+            assert!(answered <= 64, "{path} is answered without end");
+        }
+        assert!(answered > 16, "the console needs more than {answered}");
+    }
+}
+
+#[tokio::test]
+async fn a_connection_that_shows_no_good_token_is_not_read_for_long() {
+    const PINGS: usize = 20_000;
+    const PING: &[u8] = b"\0\0\x08\x06\0\0\0\0\0pingpong";
+    let gateway = Secured::start(10).await;
+    let (mut reader, mut writer) = tokio::io::split(gateway.connect().await.0);
+    let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+    let (sent, mut received) = ([&preface[..], &PING.repeat(PINGS)].concat(), Vec::new());
+    let send = async { writer.write_all(&sent).await.and(writer.flush().await) };
+    let _ = tokio::join!(send, reader.read_to_end(&mut received));
+    let pongs = received.len() / PING.len();
+    assert!((1..PINGS / 2).contains(&pongs), "it got {pongs} pongs");
+}
+
+#[tokio::test]
+async fn a_call_overtakes_another_holders_flood() {
+    const SESSIONS: usize = 200;
+    const CALLS: usize = 2_000;
+    let gateway = Secured::start(1_000).await;
+    let quota = Quota { calls_per_s: NonZeroU32::new(1), ..Quota::default() };
+    let (flooder, other) = (gateway.token("a", quota), gateway.token("b", Quota::default()));
+    let mut bystander = gateway.connect().await;
+    assert_eq!(bystander.read(&other).await, 200);
+    let mut sessions = Vec::new();
+    for _ in 0..SESSIONS {
+        sessions.push(gateway.connect().await);
+        sessions.last_mut().unwrap().become_session(&flooder).await;
+    }
+
+    let call = Call::Read { entities: vec![("a".into(), Selection::All)], at: At::Recent };
+    let mut read = Vec::new();
+    frames::put_request(1, &meridian_harness::request(call), LONG, &mut read).unwrap();
+    // The gateway shares this thread, so it finds the whole flood waiting.
+    let flood = async {
+        for Connection(session) in &mut sessions {
+            session.write_all(&read.repeat(CALLS)).await.and(session.flush().await).unwrap();
+        }
+    };
+    unconstrained(flood).await;
+    assert_eq!(bystander.read(&other).await, 200);
+    let ahead = gateway.refused.load(SeqCst);
+    assert!(ahead < SESSIONS * CALLS / 2, "{ahead} refusals went first");
+}
+
+#[tokio::test]
+async fn a_request_has_at_most_a_hundred_headers() {
+    let gateway = Secured::start(10).await;
+    let mut request = hyper::Request::get("https://127.0.0.1/v1/openapi.yaml");
+    request = (0..101).fold(request, |request, _| request.header("a", ""));
+    let answer = gateway.multiplex().await.0.send_request(request.body(Body::empty()).unwrap());
+    assert_eq!(answer.await.unwrap().status(), 400);
+}
+
+#[tokio::test]
+async fn an_error_quotes_only_the_start_of_a_key() {
+    let gateway = Secured::start(10).await;
+    let token = gateway.token_with("a", Rights::default(), Quota::default(), 10 * LONG);
+    let read = format!(r#"{{"entities": ["{}"]}}"#, "\x7f".repeat(BUDGET / 10));
+    let refusal = gateway.multiplex().await.send(&token, "/v1/read", read.into()).await.unwrap();
+    assert_eq!(refusal.status(), 403);
+    let bytes = refusal.collect().await.unwrap().to_bytes().len();
+    assert!(bytes < 1_000, "it has {bytes} bytes");
+}
