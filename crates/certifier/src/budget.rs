@@ -10,8 +10,6 @@ use meridian_protocol::records::Proposal;
 
 /// The limit on the bytes copied, and on the work done, whatever the budget.
 const MAX_SPEND: usize = 8 << 20;
-/// Added to every budget, so that a typical transaction can scan a hundred typical writes.
-const FREE_WORK: usize = 12 << 10;
 /// A unit of work is meant to take a few nanoseconds, as a byte of cost does.
 const WORK_PER_WRITE: usize = 16;
 const WORK_PER_ATTRIBUTE: usize = 16;
@@ -43,11 +41,10 @@ impl BudgetCounter {
 
 impl TransactionBudget {
     pub(crate) fn new(budget: u32) -> Self {
-        let counter = |free| BudgetCounter {
-            spent: 0,
-            limit: (budget as usize).min(MAX_SPEND - free) + free,
-        };
-        Self { copied: counter(Proposal::FREE_BYTES), work: counter(FREE_WORK) }
+        // No more than its block's cost counts, so that nothing is spent that was not reserved.
+        let limit = (budget as usize + Proposal::FREE_BYTES).min(MAX_SPEND);
+        let counter = || BudgetCounter { spent: 0, limit };
+        Self { copied: counter(), work: counter() }
     }
 
     pub(crate) fn copy(&mut self, bytes: usize) -> Result<(), BudgetExceeded> {

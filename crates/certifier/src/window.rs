@@ -10,7 +10,7 @@ use std::time::Duration;
 use meridian_model::{FoldNumber, LogTime, Position};
 use meridian_protocol::records::{FoldLayout, Watermark};
 
-/// About half a million writes.
+/// About half a million small writes.
 const WEIGHT_PER_STRIPE: u64 = 128 << 20;
 
 /// The size of the window. Every certifier in a cluster must use the same one.
