@@ -162,13 +162,35 @@ fn all_of_a_peaks_clients_fit_in_one_ordinary_token_if_they_settle() {
 }
 
 #[test]
-fn a_client_that_keeps_its_name_cannot_take_much_whatever_it_sends() {
+fn a_client_that_keeps_its_name_takes_an_eighth_at_most_and_nothing_is_forgotten_before_that() {
+    let eighth = (112 << 20) / 8;
     for (settled_below, weight) in [(0, 0), (1, 0), (0, LARGE), (1, LARGE)] {
-        let mut table = DedupTable::default();
-        for sequence in 1..100_000 {
+        let (mut table, mut most) = (DedupTable::default(), 0);
+        for sequence in 1..500_000 {
             assert!(run(&mut table, &key_for(0, sequence, settled_below), weight));
+            assert!(most >= eighth || is_seen(&table, &key_for(0, 1, 0)), "forgotten at {most}");
+            most = most.max(table.status().bytes);
         }
-        assert!(table.status().bytes < 3 << 20);
+        assert!((eighth..=eighth + 32 + weight as u64).contains(&most));
+    }
+}
+
+#[test]
+fn a_long_session_takes_ids_in_any_order_and_settles_them_in_order() {
+    const COUNT: u64 = 60_000;
+    let mut table = DedupTable::default();
+    let shuffled = (0..COUNT).map(|n| 1 + n * 7_919 % COUNT);
+    assert!(shuffled.into_iter().all(|sequence| run(&mut table, &key_for(0, sequence, 0), 0)));
+    for (next, settled_below) in (COUNT + 1..).zip([1, 100, COUNT / 2, COUNT - 100, COUNT]) {
+        assert!(run(&mut table, &key_for(0, next, settled_below), 0));
+        for sequence in 1..=next {
+            let expected = if sequence < settled_below {
+                DedupResult::TooOld
+            } else {
+                DedupResult::Seen(&TestOutcome { run: 0, weight: 0 })
+            };
+            assert_eq!(table.lookup(&key_for(0, sequence, 0)), expected, "{sequence}");
+        }
     }
 }
 

@@ -8,6 +8,7 @@
 //!
 //! The table is deterministic, so replicas that make the same calls agree.
 
+mod entries;
 mod quota;
 mod refusals;
 mod reservations;
@@ -25,11 +26,12 @@ use meridian_protocol::planted::Bug;
 use meridian_protocol::status::{DedupStatus, QuotaUse};
 use serde::{Deserialize, Serialize};
 
+use self::entries::DedupEntry;
 pub use self::quota::SESSIONS_BYTES;
 use self::quota::{DedupQuota, Headroom};
 pub use self::refusals::Refusals;
 pub use self::reservations::{Reservation, Reservations};
-use self::session::{ClientSession, DedupEntry, SESSION_BYTES};
+use self::session::{ClientSession, SESSION_BYTES};
 use self::snapshot::IncrementalSnapshot;
 
 const SWEEP_EVERY: Duration = Duration::from_secs(60);

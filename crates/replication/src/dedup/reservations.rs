@@ -6,8 +6,9 @@ use meridian_model::api::IdempotencyKey;
 use meridian_model::{Key, UnorderedMap};
 use meridian_protocol::DenialReason;
 
+use super::entries::DedupEntry;
 use super::quota::{DedupQuota, GATEWAYS};
-use super::session::{DedupEntry, SESSION_BYTES};
+use super::session::SESSION_BYTES;
 use super::{DedupTable, MemorySize};
 
 #[derive(Debug, Default)]
