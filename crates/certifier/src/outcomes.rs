@@ -70,23 +70,24 @@ impl Outcomes {
         }
     }
 
-    /// Whether the table has room for this result. A result that cannot be remembered must not be
+    /// Fails if the table has no room for this result. A result that cannot be remembered must not be
     /// given.
-    pub(crate) fn admits(
+    pub(crate) fn admit(
         &self,
         key: &IdempotencyKey,
         correlation_id: CorrelationId,
         result: Result<&Outcome, &DenialReason>,
-    ) -> bool {
-        !self.refusals.covers(key, correlation_id)
-            && StoredOutcome::of(result).is_none_or(|stored| self.table.has_room(key, &stored))
+    ) -> Result<(), DenialReason> {
+        let has_room = !self.refusals.covers(key, correlation_id)
+            && StoredOutcome::of(result).is_none_or(|stored| self.table.has_room(key, &stored));
+        if has_room { Ok(()) } else { Err(self.table.over_quota(key)) }
     }
 
     pub(crate) fn record(&mut self, time: LogTime, verdict: &Verdict) {
         let Verdict { position, caller, idempotency_key: key, result, .. } = verdict;
         let is_first = match result {
             Ok(outcome) => outcome.position() == *position,
-            Err(DenialReason::OverQuota) => {
+            Err(DenialReason::OverQuota { .. }) => {
                 return self.refusals.add(time, key, caller.correlation_id);
             }
             Err(_) => matches!(self.table.lookup(key), DedupResult::New),

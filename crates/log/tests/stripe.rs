@@ -63,7 +63,8 @@ impl StripeHarness {
         let changes = [("scan", Some(ValueRef::Bytes(&vec![0; bytes])))].into_iter().collect();
         let fingerprint = Fingerprint::of_write(&id, &entity, &changes);
         let NextWrite { settled_below, quota_kib, term, correlation_id, .. } = self.next;
-        let idempotency_key = IdempotencyKey { id, settled_below, quota_kib, fingerprint };
+        let idempotency_key =
+            IdempotencyKey { id, settled_below, quota_kib, address: None, fingerprint };
         let update = BatchedWrite { idempotency_key, entity, changes };
         let gateway = Peer::Gateway { region: Region(0), number: 0 };
         self.log.append(gateway, term, vec![(CorrelationId(correlation_id), ack, update)], false);
@@ -223,7 +224,8 @@ fn a_stripe_filled_by_clients_that_each_came_once_has_room_again_when_they_are_f
             leader.next.client += 1;
             leader.write(Ack::Regional, 0);
         }
-        let is_refused = leader.answers().contains(&Err(DenialReason::OverQuota));
+        let is_refused =
+            leader.answers().iter().any(|it| matches!(it, Err(DenialReason::OverQuota { .. })));
         leader.commit();
         leader.log.on_sealed(BlockId::default(), leader.log.length());
         is_refused
@@ -283,7 +285,7 @@ fn no_copy_of_a_write_that_was_refused_for_its_quota_is_taken_when_there_is_room
 
     (leader.next.sequence, leader.next.correlation_id) = (refused - 1, correlation_id - 1);
     leader.write(Ack::Global, 8);
-    assert_eq!(leader.answers(), [Err(DenialReason::OverQuota)]);
+    assert_eq!(leader.answers(), [Err(DenialReason::OverQuota { retry_after_s: 1 })]);
 
     // The next leader knows nothing of that refusal, and takes nothing that was sent to this one.
     (leader.next.sequence, leader.next.correlation_id, leader.next.term) =

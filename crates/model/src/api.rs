@@ -1,6 +1,7 @@
 //! The calls that clients make, and their replies, independent of encoding. The `api` crate maps
 //! them to JSON and protobuf.
 
+use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
@@ -188,13 +189,44 @@ pub struct IdempotencyKey {
     pub settled_below: u64,
     /// The quota of its token's holder in each dedup table, if the request had a token.
     pub quota_kib: Option<NonZeroU32>,
+    /// Where it came from, if it had no token. Each address then has a quota of its own.
+    pub address: Option<CallerAddress>,
     /// Left as the default for an id that a gateway made up, which is never used twice.
     pub fingerprint: Fingerprint,
 }
 
 impl IdempotencyKey {
     pub fn new(id: RequestId, settled_below: u64) -> Self {
-        Self { id, settled_below, quota_kib: None, fingerprint: Fingerprint::default() }
+        let (quota_kib, address, fingerprint) = Default::default();
+        Self { id, settled_below, quota_kib, address, fingerprint }
+    }
+}
+
+/// An IPv4 address, or the first 64 bits of an IPv6 one, since one host may choose the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum CallerAddress {
+    V4([u8; 4]),
+    V6([u8; 8]),
+}
+
+impl From<IpAddr> for CallerAddress {
+    fn from(address: IpAddr) -> Self {
+        match address.to_canonical() {
+            IpAddr::V4(address) => Self::V4(address.octets()),
+            IpAddr::V6(address) => Self::V6(((address.to_bits() >> 64) as u64).to_be_bytes()),
+        }
+    }
+}
+
+impl std::fmt::Display for CallerAddress {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match *self {
+            Self::V4(octets) => write!(f, "{}", IpAddr::from(octets)),
+            Self::V6(prefix) => {
+                let first = u128::from(u64::from_be_bytes(prefix)) << 64;
+                write!(f, "{}/64", IpAddr::from(first.to_be_bytes()))
+            }
+        }
     }
 }
 

@@ -52,9 +52,9 @@ impl Format {
     /// Raise a version when its format first changes after a release.
     const fn name_and_version(self) -> (&'static str, u8) {
         match self {
-            Self::Peer => ("peer", 4),
-            Self::Records => ("records", 4),
-            Self::Checkpoints => ("checkpoints", 4),
+            Self::Peer => ("peer", 5),
+            Self::Records => ("records", 5),
+            Self::Checkpoints => ("checkpoints", 5),
             Self::Log => ("log", 4),
             Self::Folder => ("folder", 4),
             Self::Tables => ("tables", 4),

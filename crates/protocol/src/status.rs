@@ -73,7 +73,7 @@ pub struct DedupStatus {
 /// The quota of which the largest part has been used.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QuotaUse {
-    /// The holder of the token. Empty for the quota that all clients share.
+    /// The holder of the token, or else the address. Empty for the quota that all clients share.
     pub holder: Key,
     pub bytes: u64,
     pub quota_bytes: u64,

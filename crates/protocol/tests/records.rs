@@ -12,7 +12,8 @@ fn a_borrowed_write_is_the_write_that_was_packed() {
     let changes = [("a", Some(ValueRef::Integer(1)))].into_iter().collect();
     let (fingerprint, quota_kib) =
         (Fingerprint::of_write(&id, &entity, &changes), 5.try_into().ok());
-    let idempotency_key = IdempotencyKey { id, settled_below: 7, quota_kib, fingerprint };
+    let address = Some(std::net::IpAddr::from([10, 0, 0, 7]).into());
+    let idempotency_key = IdempotencyKey { id, settled_below: 7, quota_kib, address, fingerprint };
     let packed = BatchedWrite { idempotency_key, entity, changes };
     let record = Batch { time: LogTime::ZERO, updates: vec![packed.clone()] }.pack(TIME, true);
     assert_eq!(read_prefix::<LogTime>(&record), TIME);

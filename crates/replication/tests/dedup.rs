@@ -41,6 +41,10 @@ fn held_by(holder: usize, kib: u32, mut key: IdempotencyKey) -> IdempotencyKey {
     IdempotencyKey { quota_kib: NonZeroU32::new(kib), ..key }
 }
 
+fn from(host: u8, key: IdempotencyKey) -> IdempotencyKey {
+    IdempotencyKey { address: Some(std::net::IpAddr::from([10, 0, 0, host]).into()), ..key }
+}
+
 /// Does as a certifier does with a new request. Returns whether there was room.
 fn run(table: &mut DedupTable<TestOutcome>, key: &IdempotencyKey, weight: usize) -> bool {
     assert_eq!(table.lookup(key), DedupResult::New);
@@ -210,6 +214,58 @@ fn holders_at_their_quotas_leave_the_others_theirs_and_then_a_guaranteed_part() 
 }
 
 #[test]
+fn names_invented_at_one_address_keep_out_no_other() {
+    let (mut table, mut reservations) = (DedupTable::default(), Reservations::default());
+    let names = fill(&mut table, |client| from(1, key_for(client, 1, 1)));
+    assert_eq!(table.status().fullest.holder, "10.0.0.1");
+    assert!(run(&mut table, &from(2, key_for(names, 1, 1)), LARGE));
+    let outcome = TestOutcome { run: 0, weight: 0 };
+    for key in (1..39_000).map(|client| from(2, key_for(names + client, 1, 1))) {
+        let reservation = reservations.reserve(&table, &key, &outcome).unwrap();
+        assert!(run(&mut table, &key, 0));
+        reservations.release(&key, reservation);
+    }
+    assert!(is_seen(&table, &from(2, key_for(0, 1, 1))), "a resend may come from anywhere");
+    assert!(!run(&mut table, &from(3, key_for(0, 2, 1)), LARGE), "a name has one quota");
+
+    // With the shared part full, a sweep recounts the same, and each address has its guarantee.
+    fill(&mut table, |client| from(2, key_for(2 * names + client, 1, 1)));
+    let before = table.status();
+    table.sweep(LogTime::ZERO + Duration::from_secs(60));
+    assert_eq!(table.status(), before);
+    assert!((0..300).all(|n| run(&mut table, &from(3, key_for(3 * names + n, 1, 1)), 0)));
+
+    let mut refusals = Refusals::default();
+    refusals.add(LogTime::ZERO, &from(1, key_for(0, 1, 0)), CorrelationId(5));
+    assert!(!refusals.covers(&from(2, key_for(1, 1, 0)), CorrelationId(4)));
+}
+
+// Known issue: invented-names-lock-out.
+#[test]
+#[should_panic(expected = "a new client is locked out")]
+fn names_invented_at_one_address_keep_out_no_other_client_there() {
+    let mut table = DedupTable::default();
+    let names = fill(&mut table, |client| from(1, key_for(client, 1, 1)));
+    assert!(run(&mut table, &from(1, key_for(names + 1, 1, 1)), 0), "a new client is locked out");
+}
+
+#[test]
+fn a_new_client_is_told_when_there_will_be_room() {
+    let (mut table, key) = (DedupTable::default(), |n| held_by(0, 32, key_for(n, 1, 1)));
+    let newcomer = key(fill(&mut table, key));
+    let mut now = LogTime::ZERO + Duration::from_secs(10 * 60);
+    table.sweep(now);
+    assert_eq!(table.over_quota(&key(0)), DenialReason::OverQuota { retry_after_s: 1 });
+    let DenialReason::OverQuota { retry_after_s } = table.over_quota(&newcomer) else { panic!() };
+    for left in (1..=retry_after_s).rev() {
+        assert!(left <= 60 || !run(&mut table, &newcomer, 0), "it had room {left} s sooner");
+        now = now + Duration::from_secs(1);
+        table.sweep(now);
+    }
+    assert!(run(&mut table, &newcomer, 0));
+}
+
+#[test]
 fn requests_with_no_id_are_never_refused_and_take_no_holders_room() {
     let mut table = DedupTable::default();
     let made_up = |gateway: usize, sequence| {
@@ -251,7 +307,10 @@ fn a_burst_that_has_yet_to_commit_cannot_pass_a_quota() {
             }
         }
         assert!((31 << 10..=32 << 10).contains(&table.status().bytes));
-        assert!(matches!(denials[..], [DenialReason::Deferred, .., DenialReason::OverQuota]));
+        assert!(matches!(
+            denials[..],
+            [DenialReason::Deferred, .., DenialReason::OverQuota { .. }]
+        ));
     }
 }
 

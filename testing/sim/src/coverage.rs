@@ -47,7 +47,7 @@ impl PathCoverage {
             Ok(Outcome::Expired { .. }) => "verdict: expired",
             Err(DenialReason::TooOld) => "verdict: id forgotten",
             Err(DenialReason::IdReused) => "verdict: id reused",
-            Err(DenialReason::OverQuota) => "verdict: over quota",
+            Err(DenialReason::OverQuota { .. }) => "verdict: over quota",
             Err(DenialReason::OverBudget(_)) => "verdict: over budget",
             Err(_) => "verdict: malformed",
         });

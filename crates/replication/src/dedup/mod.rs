@@ -4,7 +4,7 @@
 //! A request is forgotten in only two ways. Either its client settles it (by `settled_below`) or
 //! sends many later ones, after which it is [`DedupResult::TooOld`] and never runs; or its client
 //! is silent for longer than [`limits::RESEND_HORIZON`]. **A full table refuses new requests, and
-//! forgets nothing more.** Each token's holder has its own [`quota`].
+//! forgets nothing more.** Each token's holder, or else each address, has its own [`quota`].
 //!
 //! The table is deterministic, so replicas that make the same calls agree.
 
@@ -20,8 +20,9 @@ use std::time::Duration;
 
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
-use meridian_model::api::IdempotencyKey;
+use meridian_model::api::{CallerAddress, IdempotencyKey};
 use meridian_model::{Key, LogTime, limits};
+use meridian_protocol::DenialReason;
 use meridian_protocol::planted::Bug;
 use meridian_protocol::status::{DedupStatus, QuotaUse};
 use serde::{Deserialize, Serialize};
@@ -53,14 +54,28 @@ pub enum DedupResult<'a, T> {
     TooOld,
 }
 
-/// The clients that are charged to one quota.
+/// The clients of one holder, or all those that have no token.
 #[derive(Debug, Serialize, Deserialize)]
 struct QuotaAccount<T> {
-    /// As its latest request gave it.
+    /// As its latest request gave it. Each address has its own instead.
     quota: usize,
-    bytes: usize,
+    usage: BTreeMap<Option<CallerAddress>, Usage>,
     /// In insertion order, which is the same on every replica whatever the hash seed.
     clients: IndexMap<Key, ClientSession<T>, RandomState>,
+}
+
+/// Of one quota.
+#[derive(Debug, Serialize, Deserialize)]
+struct Usage {
+    bytes: usize,
+    /// No client has been silent from before this.
+    oldest: LogTime,
+}
+
+impl<T> QuotaAccount<T> {
+    fn bytes(&self) -> usize {
+        self.usage.values().map(|usage| usage.bytes).sum()
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -103,19 +118,33 @@ impl<T: MemorySize> DedupTable<T> {
             || room.takes(self.growth(key, bytes, room), bytes)
     }
 
+    /// The denial for a request that has no room. A known client can make room by settling. A new
+    /// one must wait until the oldest that shares its quota has been dropped.
+    pub fn over_quota(&self, key: &IdempotencyKey) -> DenialReason {
+        let is_shut_out = self.session(key).is_none() && self.room(key, 0, 0).free < SESSION_BYTES;
+        let usage = self.usage(DedupQuota::of(key)).filter(|_| is_shut_out);
+        let dropped = usage.map(|usage| usage.oldest + limits::RESEND_HORIZON + SWEEP_EVERY);
+        let wait = dropped.map_or(Duration::ZERO, |dropped| dropped - self.swept);
+        let longest = limits::RESEND_HORIZON + SWEEP_EVERY;
+        DenialReason::OverQuota { retry_after_s: wait.as_secs().clamp(1, longest.as_secs()) as u16 }
+    }
+
     /// Records the outcome of a request that was [`DedupResult::New`]. It has run, so this cannot
     /// fail.
     pub fn insert(&mut self, time: LogTime, key: &IdempotencyKey, outcome: T) {
-        let (quota, client) = (DedupQuota::of(key), &key.id.client);
-        let new = || QuotaAccount { quota: 0, bytes: 0, clients: IndexMap::default() };
+        let (quota, client) = (self.quota(key), &key.id.client);
+        let new =
+            || QuotaAccount { quota: 0, usage: BTreeMap::new(), clients: IndexMap::default() };
         let account = match self.accounts.get_mut(quota.account) {
             Some(account) => account,
             None => self.accounts.entry(quota.account.into()).or_insert_with(new),
         };
-        let room = quota.room(account.bytes, self.holders_bytes);
+        let usage = account.usage.entry(quota.address).or_insert(Usage { bytes: 0, oldest: time });
+        let room = quota.room(usage.bytes, self.holders_bytes);
         let known = account.clients.get_index_of(client);
-        let at = known
-            .unwrap_or_else(|| account.clients.insert_full(client.clone(), ClientSession::new()).0);
+        let at = known.unwrap_or_else(|| {
+            account.clients.insert_full(client.clone(), ClientSession::new(quota.address)).0
+        });
         let session = &mut account.clients[at];
         if let Some(snapshot) = &mut self.snapshot {
             snapshot.preserve(quota.account, at, (client, session));
@@ -123,7 +152,10 @@ impl<T: MemorySize> DedupTable<T> {
         let before = known.map_or(0, |_| session.charge(client));
         session.add(time, key, outcome, room);
         let after = session.charge(client);
-        (account.quota, account.bytes) = (quota.bytes, account.bytes + after - before);
+        usage.bytes = usage.bytes + after - before;
+        if quota.address.is_none() {
+            account.quota = quota.bytes;
+        }
         if quota.account != quota::GATEWAYS {
             self.holders_bytes = self.holders_bytes + after - before;
             self.is_nearly_full |= room.is_nearly_full;
@@ -155,12 +187,14 @@ impl<T: MemorySize> DedupTable<T> {
             quota_bytes: quota as u64,
         };
         let shared = used("", self.holders_bytes, quota::SHARED_BYTES);
-        let own =
-            self.holders().map(|(holder, account)| used(holder, account.bytes, account.quota));
+        let own = self.holders_quotas().map(|(quota, bytes)| match quota.address {
+            Some(address) => used(&address.to_string(), bytes, quota.bytes),
+            None => used(quota.account, bytes, quota.bytes),
+        });
         let accounts = self.accounts.values();
         DedupStatus {
             clients: accounts.clone().map(|account| account.clients.len() as u64).sum(),
-            bytes: accounts.map(|account| account.bytes as u64).sum(),
+            bytes: accounts.map(|account| account.bytes() as u64).sum(),
             fullest: own.fold(shared, |a, b| if b.ratio() > a.ratio() { b } else { a }),
         }
     }
@@ -198,14 +232,31 @@ impl<T: MemorySize> DedupTable<T> {
         self.accounts.get(DedupQuota::of(key).account)?.clients.get(&key.id.client)
     }
 
-    fn holders(&self) -> impl Iterator<Item = (&Key, &QuotaAccount<T>)> {
-        self.accounts.iter().filter(|(name, _)| *name != quota::GATEWAYS)
+    /// The quota that a request's client is charged to, wherever the request came from.
+    fn quota<'a>(&self, key: &'a IdempotencyKey) -> DedupQuota<'a> {
+        let session = if key.quota_kib.is_none() { self.session(key) } else { None };
+        DedupQuota::at(key, session.map_or(key.address, |session| session.address))
+    }
+
+    fn usage(&self, quota: DedupQuota<'_>) -> Option<&Usage> {
+        self.accounts.get(quota.account)?.usage.get(&quota.address)
+    }
+
+    /// Every quota but the gateways', with the bytes used of it.
+    fn holders_quotas(&self) -> impl Iterator<Item = (DedupQuota<'_>, usize)> {
+        let holders = self.accounts.iter().filter(|(name, _)| *name != quota::GATEWAYS);
+        holders.flat_map(|(name, account)| {
+            account.usage.iter().map(|(&address, usage)| {
+                let bytes = address.map_or(account.quota, |_| quota::ADDRESS_BYTES);
+                (DedupQuota { account: name, address, bytes }, usage.bytes)
+            })
+        })
     }
 
     /// As it would be if the request's holder had `own` bytes more, and all holders `all` more.
     fn room(&self, key: &IdempotencyKey, own: usize, all: usize) -> Headroom {
-        let quota = DedupQuota::of(key);
-        let used = self.accounts.get(quota.account).map_or(0, |account| account.bytes);
+        let quota = self.quota(key);
+        let used = self.usage(quota).map_or(0, |usage| usage.bytes);
         quota.room(used + own, self.holders_bytes + all)
     }
 
@@ -214,21 +265,24 @@ impl<T: MemorySize> DedupTable<T> {
         let client = &key.id.client;
         match self.session(key) {
             Some(it) => it.charge_with(key, bytes, room).saturating_sub(it.charge(client)),
-            None => ClientSession::<T>::new().charge_with(key, bytes, room),
+            None => ClientSession::<T>::new(None).charge_with(key, bytes, room),
         }
     }
 
     fn recount(&mut self) {
         self.accounts.retain(|_, account| !account.clients.is_empty());
-        for QuotaAccount { bytes, clients, .. } in self.accounts.values_mut() {
-            *bytes = clients.iter().map(|(client, session)| session.charge(client)).sum();
+        for QuotaAccount { usage, clients, .. } in self.accounts.values_mut() {
+            usage.clear();
+            for (client, session) in clients {
+                let oldest = session.active;
+                let usage = usage.entry(session.address).or_insert(Usage { bytes: 0, oldest });
+                usage.bytes += session.charge(client);
+                usage.oldest = usage.oldest.min(oldest);
+            }
         }
-        self.holders_bytes = self.holders().map(|(_, account)| account.bytes).sum();
-        let is_nearly_full = |(name, account): (&Key, &QuotaAccount<T>)| {
-            let quota = DedupQuota { account: name, bytes: account.quota };
-            quota.room(account.bytes, self.holders_bytes).is_nearly_full
-        };
-        let is_any = self.holders().any(is_nearly_full);
+        self.holders_bytes = self.holders_quotas().map(|(_, bytes)| bytes).sum();
+        let all = self.holders_bytes;
+        let is_any = self.holders_quotas().any(|(it, bytes)| it.room(bytes, all).is_nearly_full);
         self.is_nearly_full = is_any;
     }
 }

@@ -3,18 +3,23 @@
 //! | account | its quota |
 //! |---|---|
 //! | a token's holder | what the token says; it goes through the log with each request |
-//! | every client of a cluster that has no tokens | all that holders share |
+//! | every client of a cluster that has no tokens | [`ADDRESS_BYTES`] for each caller's address |
 //! | the gateways, for requests that came with no id | a part of their own, and they are never refused |
 //!
 //! Quotas may add up to more than the table. If holders fill what they share, each can still have
-//! [`GUARANTEED_BYTES`], from a reserve.
+//! [`GUARANTEED_BYTES`], from a reserve. So can each address.
+//!
+//! Without tokens there is one account, since a resend may come from another address. Each client is
+//! charged to the address from which it first came.
 
 use meridian_model::RequestId;
-use meridian_model::api::IdempotencyKey;
+use meridian_model::api::{CallerAddress, IdempotencyKey};
 
 use super::session::SESSION_BYTES;
 
 pub(super) const SHARED_BYTES: usize = 112 << 20;
+/// One address may be a proxy for all the clients there are. It leaves the rest a token's worth.
+pub(super) const ADDRESS_BYTES: usize = SHARED_BYTES - (16 << 20);
 /// The size of the reserve, and also of the gateways' part.
 const RESERVE_BYTES: usize = 8 << 20;
 const GUARANTEED_BYTES: usize = 128 << 10;
@@ -27,6 +32,8 @@ pub(super) const GATEWAYS: &str = ":";
 #[derive(Clone, Copy)]
 pub(super) struct DedupQuota<'a> {
     pub account: &'a str,
+    /// The part of the account that the quota is for, if not all of it.
+    pub address: Option<CallerAddress>,
     pub bytes: usize,
 }
 
@@ -45,16 +52,24 @@ pub(super) struct Headroom {
 
 impl<'a> DedupQuota<'a> {
     pub(super) fn of(key: &'a IdempotencyKey) -> Self {
+        Self::at(key, key.address)
+    }
+
+    /// As if the request had come from this address.
+    pub(super) fn at(key: &'a IdempotencyKey, address: Option<CallerAddress>) -> Self {
         match key.quota_kib {
             _ if key.id.client.starts_with(RequestId::GATEWAY_PREFIX) => {
-                Self { account: GATEWAYS, bytes: RESERVE_BYTES }
+                Self { account: GATEWAYS, address: None, bytes: RESERVE_BYTES }
             }
             Some(kib) => {
                 let bytes = SHARED_BYTES.min((kib.get() as usize) << 10);
-                Self { account: key.id.holder(), bytes }
+                Self { account: key.id.holder(), address: None, bytes }
             }
             // Not `""`: that points at no memory, which makes `memcmp` a hundred times slower.
-            None => Self { account: &key.id.client[..0], bytes: SHARED_BYTES },
+            None => {
+                let bytes = address.map_or(SHARED_BYTES, |_| ADDRESS_BYTES);
+                Self { account: &key.id.client[..0], address, bytes }
+            }
         }
     }
 

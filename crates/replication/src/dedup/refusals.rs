@@ -4,20 +4,23 @@
 //! find room when it arrives. So a correlation id that has been refused is always refused again.
 //!
 //! A gateway's correlation ids rise, so it is enough to keep the highest that was refused, for each
-//! holder and each boot of a gateway. An earlier request from that holder which arrives later is
+//! holder or address, and each boot of a gateway. An earlier request from that holder which arrives later is
 //! refused too, and may be sent afresh.
 
 use std::collections::BTreeMap;
 
-use meridian_model::api::IdempotencyKey;
+use meridian_model::api::{CallerAddress, IdempotencyKey};
 use meridian_model::{Key, LogTime, limits};
 use meridian_protocol::CorrelationId;
 use serde::{Deserialize, Serialize};
 
 use super::quota::DedupQuota;
 
+/// An account, an address in it, and a boot of a gateway.
+type Slot = (Key, Option<CallerAddress>, u32);
+
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Refusals(BTreeMap<(Key, u32), (CorrelationId, LogTime)>);
+pub struct Refusals(BTreeMap<Slot, (CorrelationId, LogTime)>);
 
 impl Refusals {
     pub fn covers(&self, key: &IdempotencyKey, id: CorrelationId) -> bool {
@@ -36,6 +39,7 @@ impl Refusals {
 
 /// Each boot counts up from a random number, so a correlation id's high bits tell the boots apart.
 /// Where they do not, more is refused than need be, and never less.
-fn slot(key: &IdempotencyKey, id: CorrelationId) -> (Key, u32) {
-    (DedupQuota::of(key).account.into(), (id.0 >> 32) as u32)
+fn slot(key: &IdempotencyKey, id: CorrelationId) -> Slot {
+    let DedupQuota { account, address, .. } = DedupQuota::of(key);
+    (account.into(), address, (id.0 >> 32) as u32)
 }

@@ -2,7 +2,9 @@
 //!
 //! Without this, a burst could pass its quota by as much as the leader's queue holds.
 
-use meridian_model::api::IdempotencyKey;
+use std::hash::Hash;
+
+use meridian_model::api::{CallerAddress, IdempotencyKey};
 use meridian_model::{Key, UnorderedMap};
 use meridian_protocol::DenialReason;
 
@@ -15,8 +17,8 @@ use super::{DedupTable, MemorySize};
 pub struct Reservations {
     /// The size of each client's entries that are on their way.
     entries: UnorderedMap<Key, usize>,
-    /// The most that they will add to each account, and to all.
-    growth: UnorderedMap<Key, usize>,
+    /// The most that they will add to each account or address, and to all.
+    growth: UnorderedMap<(Key, Option<CallerAddress>), usize>,
     all_growth: usize,
 }
 
@@ -36,12 +38,12 @@ impl Reservations {
         key: &IdempotencyKey,
         outcome: &T,
     ) -> Result<Reservation, DenialReason> {
-        let (account, client) = (DedupQuota::of(key).account, &key.id.client);
-        if account == GATEWAYS {
+        let (payer, client) = (payer(key), &key.id.client);
+        if payer.0 == GATEWAYS {
             return Ok(Reservation::default());
         }
         let entry = DedupEntry::bytes_for(outcome);
-        let room = table.room(key, amount(&self.growth, account), self.all_growth);
+        let room = table.room(key, amount(&self.growth, &payer), self.all_growth);
         // With room to spare, it is quicker to set aside the most that it could take than to look.
         if room.is_ample_for(SESSION_BYTES + entry) {
             return Ok(self.hold(key, Reservation { entry: 0, growth: SESSION_BYTES + entry }));
@@ -51,7 +53,7 @@ impl Reservations {
         let growth = if earlier == 0 { with_earlier } else { with_earlier.min(entry) };
         if !room.takes(growth, entry) {
             let is_over = !table.has_room(key, outcome);
-            return Err(if is_over { DenialReason::OverQuota } else { DenialReason::Deferred });
+            return Err(if is_over { table.over_quota(key) } else { DenialReason::Deferred });
         }
         Ok(self.hold(key, Reservation { entry, growth }))
     }
@@ -59,29 +61,34 @@ impl Reservations {
     /// The request is now in the table.
     pub fn release(&mut self, key: &IdempotencyKey, Reservation { entry, growth }: Reservation) {
         subtract(&mut self.entries, &key.id.client, entry);
-        subtract(&mut self.growth, DedupQuota::of(key).account, growth);
+        subtract(&mut self.growth, &payer(key), growth);
         self.all_growth -= growth;
     }
 
     fn hold(&mut self, key: &IdempotencyKey, reservation: Reservation) -> Reservation {
         add(&mut self.entries, &key.id.client, reservation.entry);
-        add(&mut self.growth, DedupQuota::of(key).account, reservation.growth);
+        add(&mut self.growth, &payer(key), reservation.growth);
         self.all_growth += reservation.growth;
         reservation
     }
 }
 
-fn amount(amounts: &UnorderedMap<Key, usize>, name: &str) -> usize {
+fn payer(key: &IdempotencyKey) -> (Key, Option<CallerAddress>) {
+    let DedupQuota { account, address, .. } = DedupQuota::of(key);
+    (account.into(), address)
+}
+
+fn amount<K: Hash + Eq>(amounts: &UnorderedMap<K, usize>, name: &K) -> usize {
     amounts.get(name).copied().unwrap_or(0)
 }
 
-fn add(amounts: &mut UnorderedMap<Key, usize>, name: &str, bytes: usize) {
+fn add<K: Hash + Eq + Clone>(amounts: &mut UnorderedMap<K, usize>, name: &K, bytes: usize) {
     if bytes > 0 {
-        *amounts.entry(name.into()).or_default() += bytes;
+        *amounts.entry(name.clone()).or_default() += bytes;
     }
 }
 
-fn subtract(amounts: &mut UnorderedMap<Key, usize>, name: &str, bytes: usize) {
+fn subtract<K: Hash + Eq + Clone>(amounts: &mut UnorderedMap<K, usize>, name: &K, bytes: usize) {
     if bytes > 0 {
         let left = amounts.remove(name).expect("it was reserved") - bytes;
         add(amounts, name, left);

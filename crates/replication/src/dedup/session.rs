@@ -1,7 +1,7 @@
 //! One client's entries in the dedup table.
 
 use meridian_model::LogTime;
-use meridian_model::api::IdempotencyKey;
+use meridian_model::api::{CallerAddress, IdempotencyKey};
 use serde::{Deserialize, Serialize};
 
 use super::MemorySize;
@@ -29,6 +29,8 @@ impl<T: MemorySize> DedupEntry<T> {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct ClientSession<T> {
     pub active: LogTime,
+    /// The address that is charged for it, in a cluster without tokens.
+    pub address: Option<CallerAddress>,
     floor: u64,
     /// Of the entries.
     bytes: usize,
@@ -36,8 +38,8 @@ pub(super) struct ClientSession<T> {
 }
 
 impl<T: MemorySize> ClientSession<T> {
-    pub(super) fn new() -> Self {
-        Self { active: LogTime::ZERO, floor: 0, bytes: 0, entries: Entries::default() }
+    pub(super) fn new(address: Option<CallerAddress>) -> Self {
+        Self { active: LogTime::ZERO, address, floor: 0, bytes: 0, entries: Entries::default() }
     }
 
     pub(super) fn get(&self, sequence: u64) -> Option<&DedupEntry<T>> {

@@ -11,8 +11,8 @@ use std::ops::Range;
 use meridian_model::{Key, codec};
 use serde::Serialize;
 
-use super::DedupTable;
 use super::session::ClientSession;
+use super::{DedupTable, QuotaAccount};
 
 #[derive(Debug)]
 pub(super) struct IncrementalSnapshot {
@@ -55,12 +55,12 @@ impl<T: Serialize> DedupTable<T> {
     pub fn start_snapshot(&mut self, more: &impl Serialize) {
         let end = encode(&(self.holders_bytes, self.is_nearly_full, self.swept, more));
         // Sessions are charged for more than their encoding, so this is seldom copied to grow.
-        let room = self.accounts.values().map(|account| account.bytes).sum::<usize>();
+        let room = self.accounts.values().map(QuotaAccount::bytes).sum::<usize>();
         let mut encoded = Vec::with_capacity(room + end.len());
         // A map is encoded as its length, and then each key with its value.
         codec::encode_into(&self.accounts.len(), &mut encoded);
         let accounts = self.accounts.iter().map(|(name, account)| {
-            let start = encode(&(name, account.quota, account.bytes, account.clients.len()));
+            let start = encode(&(name, account.quota, &account.usage, account.clients.len()));
             let (sessions, originals) = (0..account.clients.len(), BTreeMap::new());
             (name.clone(), AccountCursor { start, sessions, originals })
         });

@@ -21,7 +21,10 @@ fn told_after(terms: &[u64]) -> Code {
     assert!(copies.iter().map(|(term, _)| term).eq(terms));
 
     let leader = Peer::Stripe { region: REGION, stripe: Stripe(0), lane: Lane(0) };
-    let denial = AppendResult { correlation_id: copies[0].1, result: Err(DenialReason::OverQuota) };
+    let denial = AppendResult {
+        correlation_id: copies[0].1,
+        result: Err(DenialReason::OverQuota { retry_after_s: 1 }),
+    };
     gateway.hear(leader, Message::Appended(vec![denial]));
     gateway.result().unwrap().unwrap_err().code
 }

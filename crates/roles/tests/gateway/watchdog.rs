@@ -150,7 +150,8 @@ fn refusals_are_forgotten_as_soon_as_their_cause_has_gone() {
 
 #[test]
 fn a_lone_client_that_is_past_its_quota_or_allows_no_time_raises_no_alarm() {
-    for (denial, timeout) in [(DenialReason::OverQuota, 2 * SECOND), (DenialReason::Deferred, STEP)]
+    for (denial, timeout) in
+        [(DenialReason::OverQuota { retry_after_s: 1 }, 2 * SECOND), (DenialReason::Deferred, STEP)]
     {
         let mut rig = WatchdogHarness { denial: Some(denial), ..WatchdogHarness::new() };
         rig.calls(timeout);

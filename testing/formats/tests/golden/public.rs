@@ -65,8 +65,7 @@ fn records(formats: &mut impl FormatRegistry) {
     let fingerprint = Fingerprint::of_write(&id, &entity, &changes);
     let of_transaction = Fingerprint::of_transaction(&id, &Transaction::default());
     formats.sample(Format::Records, "fingerprints", &codec::encode(&(fingerprint, of_transaction)));
-    let idempotency_key =
-        IdempotencyKey { id, settled_below: 40, fingerprint, quota_kib: Default::default() };
+    let idempotency_key = IdempotencyKey { fingerprint, ..IdempotencyKey::new(id, 40) };
     let updates = vec![BatchedWrite { idempotency_key, entity, changes }];
     let batch = Batch { time: LogTime::from_micros(5), updates };
     let packed = batch.pack(LogTime::from_micros(6), true);
