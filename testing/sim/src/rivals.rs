@@ -1,0 +1,105 @@
+//! Callers in every region read one entity and commit on it, again and again, to see who gets
+//! turns.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use meridian_model::api::{At, Call, CallRequest, IdempotencyKey, Reply};
+use meridian_model::{Key, Read, Region, RequestId, Selection, WriteTarget, limits};
+
+use crate::clients::{set, transact};
+use crate::load::set_serial;
+use crate::oracle::CallContext;
+use crate::scenario::CONVERGENCE;
+use crate::tasks::Sim;
+
+const CALLERS_PER_REGION: usize = 4;
+/// Until then, the entity may not yet be known to be hot.
+const WARM_UP: Duration = Duration::from_secs(3);
+const LENGTH: Duration = Duration::from_secs(20);
+const BACKOFF: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Rivals {
+    /// What each region's callers do.
+    pub claims: [Claim; 3],
+    /// The round trip from the last region to both others, if not the demo's.
+    pub distance: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Claim {
+    /// Reads the `holder`, and sets it.
+    Holder,
+    /// Reads the whole entity, and sets the `holder`.
+    HolderOfWhole,
+    /// Reads the whole entity, and sets an attribute that is the caller's own.
+    OwnAttribute,
+    /// Reads the whole entity, and sets an attribute that nobody has set before.
+    NewAttribute,
+}
+
+/// Returns each region's commits.
+pub(crate) async fn run(sim: &Sim, rivals: Rivals) -> [u64; 3] {
+    sim.world().await_within("the load to end", LENGTH + CONVERGENCE);
+    let (commits, serial) = (Rc::default(), Rc::default());
+    let callers = (0..3).flat_map(|region| (0..CALLERS_PER_REGION).map(move |nth| (region, nth)));
+    let tasks = Vec::from_iter(callers.map(|(region, nth)| {
+        let (claim, shared) = (rivals.claims[usize::from(region)], (&commits, &serial));
+        let (commits, serial) = (Rc::clone(shared.0), Rc::clone(shared.1));
+        sim.spawn(compete(sim.clone(), (Region(region), nth), claim, commits, serial))
+    }));
+    sim.join(&tasks).await;
+    commits.take()
+}
+
+async fn compete(
+    sim: Sim,
+    (region, nth): (Region, usize),
+    claim: Claim,
+    commits: Rc<RefCell<[u64; 3]>>,
+    serial: Rc<Cell<u64>>,
+) {
+    let (start, gateways) = (sim.now(), sim.plan.cluster.gateways(region));
+    let (entity, name) = (Key::from("trailer/1"), format!("r{region}-desk-{nth}"));
+    let attributes =
+        if claim == Claim::Holder { Selection::only(["holder"]) } else { Selection::All };
+    let mut bookmark = None;
+    let mut ask = async |call| {
+        let timeout = limits::DEFAULT_TIMEOUT;
+        let request = CallRequest { call, bookmark: bookmark.clone(), timeout };
+        match sim.call(gateways[nth % gateways.len()], request, CallContext::default()).await.1 {
+            Ok(response) => {
+                bookmark = Some(response.bookmark);
+                Some(response.reply)
+            }
+            Err(error) => {
+                sim.sleep(error.retry_after.unwrap_or(BACKOFF)).await;
+                None
+            }
+        }
+    };
+    while sim.now() < start + LENGTH {
+        let entities = vec![(entity.clone(), attributes.clone())];
+        let read = ask(Call::Read { entities, at: At::Recent }).await;
+        let Some(Reply::Read { position, .. }) = read else { continue };
+        let sequence = serial.replace(serial.get() + 1) + 1;
+        let attribute = match claim {
+            Claim::Holder | Claim::HolderOfWhole => "holder".into(),
+            Claim::OwnAttribute => name.clone(),
+            Claim::NewAttribute => format!("pallet-{sequence}"),
+        };
+        let reads = vec![Read { entity: entity.clone(), attributes: attributes.clone(), position }];
+        let writes = vec![
+            set(WriteTarget::Key(entity.clone()), &attribute, Some(name.as_str().into())),
+            set_serial(format!("receipt/{sequence}").into(), sequence as i64),
+        ];
+        let id = IdempotencyKey::new(RequestId { client: name.as_str().into(), sequence }, 0);
+        if let Some(Reply::Transact(outcome)) = ask(transact(Some(id), reads, writes)).await
+            && (start + WARM_UP..start + LENGTH).contains(&sim.now())
+        {
+            commits.borrow_mut()[region.index()] += u64::from(outcome.is_committed());
+        }
+    }
+}
