@@ -33,4 +33,4 @@ file, and a node does so at each start. A local cluster's `founding` marker was 
 stamping its folder and writing its cluster file could never start again; it now takes its id from the stamp. The stores' engine was
 already tested this way, and the archive's folder now is. No test cuts the power under the secrets, the marker, or a node's start as a whole.
 
-**Still assumed:** that a sector is written whole or not at all, since each write rewrites the log's last block; and that the disk honours a flush.
+**Still assumed:** that the disk honours a flush. We also assumed that a sector is written whole or not at all, [and no longer do](bug-torn-last-block.md).

@@ -18,7 +18,7 @@ pub enum Format {
     Checkpoints,
     /// The files in which a hub or a stripe replica keeps its tapes.
     Log,
-    /// A data folder's owner file, and the names of its roles' folders.
+    /// The owner files of a data folder and of its roles' folders, and the names of those.
     Folder,
     /// The manifest and the tables of the stores' engine, whatever rows they hold.
     Tables,
@@ -55,8 +55,8 @@ impl Format {
             Self::Peer => ("peer", 5),
             Self::Records => ("records", 5),
             Self::Checkpoints => ("checkpoints", 5),
-            Self::Log => ("log", 4),
-            Self::Folder => ("folder", 4),
+            Self::Log => ("log", 5),
+            Self::Folder => ("folder", 5),
             Self::Tables => ("tables", 4),
             Self::Store(StoreKind::Kv) => ("kv", 4),
             Self::Store(StoreKind::Index) => ("index", 4),

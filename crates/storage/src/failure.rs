@@ -11,7 +11,7 @@ use crate::space::is_full;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RoleFailure {
-    /// The role restarts from an empty folder, and its peers refill it.
+    /// The role restarts from an empty folder, and its peers refill it. With no peers, it stops.
     #[error("its data is damaged: {0}")]
     Damaged(String),
     /// The role restarts from its durable state.
@@ -33,7 +33,11 @@ pub enum RoleFailure {
 
 impl From<std::io::Error> for RoleFailure {
     fn from(error: std::io::Error) -> Self {
-        if is_full(&error) { Self::Full } else { Self::Disk(error.to_string()) }
+        match error.kind() {
+            _ if is_full(&error) => Self::Full,
+            std::io::ErrorKind::InvalidData => Self::Damaged(error.to_string()),
+            _ => Self::Disk(error.to_string()),
+        }
     }
 }
 

@@ -27,15 +27,32 @@ pub(super) struct DirectAppender {
 }
 
 impl DirectAppender {
-    /// Starts at offset 0, and creates the file if need be.
-    pub(super) fn open(volume: &dyn Volume, path: &Path) -> io::Result<Self> {
+    /// Starts at `end`, between two blocks, and creates the file if need be.
+    pub(super) fn open(volume: &dyn Volume, path: &Path, end: usize) -> io::Result<Self> {
         let file = volume.open_direct(path)?;
         let length = file.bytes()? as usize;
-        Ok(Self { file, length, end: 0, usual_bytes: 0, last_block: vec![], buffer: vec![] })
+        Ok(Self { file, length, end, usual_bytes: 0, last_block: vec![], buffer: vec![] })
     }
 
     pub(super) fn end(&self) -> usize {
         self.end
+    }
+
+    /// What the partial block before the end will hold once `bytes` have been appended.
+    pub(super) fn last_block_after(&self, bytes: &[u8]) -> Vec<u8> {
+        let length = (self.end + bytes.len()) % BLOCK;
+        match bytes.len().checked_sub(length) {
+            Some(skipped) => bytes[skipped..].to_vec(),
+            None => [&self.last_block, bytes].concat(),
+        }
+    }
+
+    /// Replaces whole blocks before the ones that are appended to.
+    pub(super) fn overwrite(&mut self, at: usize, bytes: &[u8]) -> io::Result<()> {
+        let blocks = aligned(&mut self.buffer, bytes.len().next_multiple_of(BLOCK));
+        blocks[..bytes.len()].copy_from_slice(bytes);
+        blocks[bytes.len()..].fill(0);
+        self.file.write(at as u64, blocks)
     }
 
     /// Safe to retry after a failure.
@@ -47,11 +64,10 @@ impl DirectAppender {
         if start + size > self.length && self.usual_bytes <= SMALL_BYTES {
             size += ZEROS_BYTES;
         }
-        if self.buffer.len() < size + BLOCK || self.buffer.len() > KEPT_BYTES.max(2 * size) {
-            self.buffer = vec![0; (size + BLOCK).next_power_of_two()];
+        if self.buffer.len() > KEPT_BYTES.max(2 * size) {
+            self.buffer = Vec::new();
         }
-        let aligned = self.buffer.as_ptr().addr().wrapping_neg() % BLOCK;
-        let blocks = &mut self.buffer[aligned..aligned + size];
+        let blocks = aligned(&mut self.buffer, size);
         blocks[..self.last_block.len()].copy_from_slice(&self.last_block);
         blocks[self.last_block.len()..filled].copy_from_slice(bytes);
         blocks[filled..].fill(0);
@@ -65,4 +81,13 @@ impl DirectAppender {
     pub(super) fn sync(&mut self) -> io::Result<()> {
         self.file.sync()
     }
+}
+
+/// An aligned part of `buffer`, which grows if need be.
+fn aligned(buffer: &mut Vec<u8>, size: usize) -> &mut [u8] {
+    if buffer.len() < size + BLOCK {
+        *buffer = vec![0; (size + BLOCK).next_power_of_two()];
+    }
+    let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK;
+    &mut buffer[start..start + size]
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use meridian_model::Index;
 use meridian_protocol::disk::{MetadataKey, TapeId};
 
-use super::item::{ItemHeader, ItemLocation};
+use super::item::{ItemHeader, ItemLocation, WRITES_AT};
 
 #[derive(Default)]
 pub(super) struct LogIndex {
@@ -15,11 +15,10 @@ pub(super) struct LogIndex {
     pub(super) files: BTreeMap<u64, FileExtent>,
 }
 
-/// The range of a file that holds writes, and the salt of their checksums.
+/// Where a file's writes end, and the salt of their checksums.
 #[derive(Clone, Copy, Default)]
 pub(super) struct FileExtent {
     pub(super) salt: u32,
-    pub(super) start: u32,
     pub(super) end: u32,
 }
 
@@ -31,13 +30,15 @@ pub(super) struct RecordLocations {
 }
 
 impl LogIndex {
+    /// Must precede the file's items, and may be repeated.
+    pub(super) fn add_file(&mut self, file: u64, salt: u32) {
+        self.files.entry(file).or_insert(FileExtent { salt, end: WRITES_AT });
+    }
+
     /// Indexes one item of a durable write.
     pub(super) fn insert(&mut self, header: &ItemHeader, location: ItemLocation) {
         match *header {
-            ItemHeader::Start { salt, .. } => {
-                let start = location.end();
-                self.files.insert(location.file, FileExtent { salt, start, end: start });
-            }
+            ItemHeader::Start { .. } => {}
             ItemHeader::Record { tape, index, .. } => {
                 self.tapes.entry(tape).or_default().replace_from(index, location);
             }

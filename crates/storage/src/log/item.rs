@@ -1,18 +1,29 @@
 //! The format of a log file.
 //!
 //! ```text
-//! file  = start write*
+//! file  = start start write*                           each start has a slot of two blocks
 //! write = (record | trim | metadata)* commit
 //! item  = checksum:u32 length:u32 header payload       the checksum covers the rest
 //! ```
 //!
 //! Files are recycled without being erased. So a checksum also covers its item's offset, and a salt
 //! that is drawn for each use of the file, and stale items cannot pass for new ones.
+//!
+//! Writes are packed, so each rewrites a block that holds synced ones, and a power cut may ruin that
+//! block. So each write also saves its partial last block in a start item, using the two slots in
+//! turn, like a doublewrite buffer. The slot that is not being written protects the block that is.
 
 use bytes::Bytes;
 use meridian_model::{Format, FormatRegistry, Index, UnknownVersion, codec};
 use meridian_protocol::disk::{MetadataKey, TapeId};
 use serde::{Deserialize, Serialize};
+
+use crate::volume::BLOCK_BYTES;
+
+const SLOT_BYTES: u32 = 2 * BLOCK_BYTES as u32;
+/// The offsets of a file's start items, and of its first write.
+pub(super) const SLOTS: [u32; 2] = [0, SLOT_BYTES];
+pub(super) const WRITES_AT: u32 = 2 * SLOT_BYTES;
 
 const HEADER_BYTES: usize = 8;
 /// An upper bound on the length of a commit item.
@@ -20,12 +31,15 @@ const COMMIT_BYTES: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum ItemHeader {
-    /// Salted with the file's number. The previous file ends at `previous_end`. No format version
-    /// may change the bytes through `versions`, or other releases would see a torn write.
+    /// Salted with the file's number. The previous file ends at `previous_end`. It goes with the
+    /// write from `began` to `end`, and its payload is the partial block before `end`. No format
+    /// version may change the bytes through `versions`, or other releases would see a torn write.
     Start {
         versions: [u8; 3],
         salt: u32,
         previous_end: u32,
+        began: u32,
+        end: u32,
     },
     /// Replaces the tape's records from `index` on.
     Record {
@@ -99,19 +113,25 @@ impl<'a> LogItem<'a> {
         Some(Self { header, payload, length: (HEADER_BYTES + body.len()) as u32 })
     }
 
-    /// The first item of a file. Its format versions are checked before it is decoded.
-    pub(super) fn read_start(bytes: &'a [u8], file: u64) -> Result<Option<Self>, UnknownVersion> {
-        if let Some([_variant, header @ ..]) = verified_body(bytes, file as u32, 0) {
+    /// The start item in one of a file's slots. Its format versions are checked before it is decoded.
+    pub(super) fn read_start(
+        bytes: &'a [u8],
+        file: u64,
+        slot: u32,
+    ) -> Result<Option<Self>, UnknownVersion> {
+        let bytes = bytes.get(slot as usize..).unwrap_or_default();
+        if let Some([_variant, header @ ..]) = verified_body(bytes, file as u32, slot) {
             Format::Log.strip_header(header)?;
         }
-        Ok(Self::read(bytes, (file as u32, 0)))
+        Ok(Self::read(bytes, (file as u32, slot)))
     }
 }
 
 impl ItemHeader {
-    pub(super) fn start(salt: u32, previous_end: u32) -> Self {
+    pub(super) fn start(salt: u32, previous_end: u32, began: u32, end: u32) -> Self {
         let versions = Vec::from_iter(Format::Log.header()).try_into();
-        Self::Start { versions: versions.expect("a log carries two formats"), salt, previous_end }
+        let versions = versions.expect("a log carries two formats");
+        Self::Start { versions, salt, previous_end, began, end }
     }
 }
 

@@ -11,7 +11,7 @@ use meridian_protocol::disk::{RecoveredTape, TapeId, TapeReader, TapeRecord};
 
 use super::directory::LogDirectory;
 use super::index::{FileExtent, LogIndex};
-use super::item::{ItemHeader, ItemLocation, LogItem};
+use super::item::{ItemHeader, ItemLocation, LogItem, WRITES_AT};
 use super::recovery::{RecoveredLog, corrupt_at, damaged, recover};
 use super::writer::LogWriter;
 use crate::ScrubThrottle;
@@ -92,7 +92,8 @@ impl LogReader {
         if std::mem::replace(oldest, first) != first {
             return Ok(());
         }
-        for (file, FileExtent { salt, start: mut offset, end }) in files {
+        for (file, FileExtent { salt, end }) in files {
+            let mut offset = WRITES_AT;
             while offset < end {
                 let checked = self.check(ItemLocation { file, offset, length: end - offset }, salt);
                 // The file may have been recycled meanwhile.

@@ -16,7 +16,7 @@ use meridian_protocol::disk::{DiskChange, TapeRecord};
 
 use super::appender::DirectAppender;
 use super::directory::LogDirectory;
-use super::item::{ItemHeader, ItemLocation, LogItem};
+use super::item::{ItemHeader, ItemLocation, LogItem, SLOTS, WRITES_AT};
 use super::reader::LogReader;
 use crate::failure::{RoleFailure, spawn_thread};
 use crate::space::{SpaceLevel, SpaceMonitor};
@@ -44,6 +44,9 @@ pub(super) struct LogWriter {
 struct ActiveFile {
     number: u64,
     salt: u32,
+    previous_end: u32,
+    /// How many writes have been synced.
+    writes: usize,
     appender: DirectAppender,
     /// Starting a file delays writes, and a group's replicas all write the same bytes. So each
     /// replica randomizes this size, and the other two carry the quorum meanwhile.
@@ -67,12 +70,10 @@ impl LogWriter {
         let now = Instant::now();
         let files = spares.into_iter().map(|file| (file, now)).collect();
         let mut spares = RecycledFiles { files, freed_at: now };
-        let current = ActiveFile::start(newest + 1, &reader.dir, &space, &mut spares)?;
+        let current = ActiveFile::start(newest + 1, end, &reader.dir, &space, &mut spares)?;
         let oldest = reader.index().files.keys().next().copied().unwrap_or(current.number);
         let (staged, items) = Default::default();
-        let mut writer = Self { reader, space, current, staged, items, oldest, spares };
-        writer.stage_start(end);
-        Ok(writer)
+        Ok(Self { reader, space, current, staged, items, oldest, spares })
     }
 
     pub(super) fn stage(&mut self, change: DiskChange) {
@@ -109,10 +110,11 @@ impl LogWriter {
         self.add(ItemHeader::Commit { began, oldest }, &Bytes::new());
         self.space.retry_until_space(|| {
             self.spares.delete_surplus(&self.reader.dir, &self.space);
-            self.current.appender.write(&self.staged)
+            self.current.write(&self.staged)
         })?;
-        self.current.appender.sync()?;
+        self.current.sync(&self.reader.dir, &self.space)?;
         let mut index = self.reader.index();
+        index.add_file(self.current.number, self.current.salt);
         self.items.drain(..).for_each(|(header, location)| index.insert(&header, location));
         let dead = std::mem::replace(&mut self.oldest, oldest)..oldest;
         self.spares.files.extend(dead.map(|file| (file, Instant::now())));
@@ -129,8 +131,8 @@ impl LogWriter {
     /// Must directly follow a commit.
     pub(super) fn start_file(&mut self) -> io::Result<()> {
         let (number, end) = (self.current.number + 1, self.current.appender.end() as u32);
-        self.current = ActiveFile::start(number, &self.reader.dir, &self.space, &mut self.spares)?;
-        self.stage_start(end);
+        self.current =
+            ActiveFile::start(number, end, &self.reader.dir, &self.space, &mut self.spares)?;
         Ok(())
     }
 
@@ -171,15 +173,10 @@ impl LogWriter {
         metadata.chain(index.oldest_record()).fold(self.current.number, u64::min)
     }
 
-    fn stage_start(&mut self, previous_end: u32) {
-        self.add(ItemHeader::start(self.current.salt, previous_end), &Bytes::new());
-    }
-
     fn add(&mut self, header: ItemHeader, payload: &Bytes) {
         let ActiveFile { number: file, salt, ref appender, .. } = self.current;
         let offset = u32::try_from(appender.end() + self.staged.len());
         let offset = offset.expect("no write is gigabytes long");
-        let salt = if offset == 0 { file as u32 } else { salt };
         let length = LogItem::write(&header, payload, (salt, offset), &mut self.staged);
         self.items.push((header, ItemLocation { file, offset, length }));
     }
@@ -188,23 +185,49 @@ impl LogWriter {
 impl ActiveFile {
     fn start(
         number: u64,
+        previous_end: u32,
         dir: &LogDirectory,
         space: &SpaceMonitor,
         spares: &mut RecycledFiles,
     ) -> io::Result<Self> {
-        let path = dir.path_of(number);
+        let path = dir.pending_path_of(number);
         if let Some((spare, _)) = spares.files.pop_back() {
             // If the rename fails, a new file will do.
             let _ = dir.volume.rename(&dir.path_of(spare), &path);
         }
         let appender = space.retry_until_space(|| {
             spares.delete_surplus(dir, space);
-            DirectAppender::open(&*dir.volume, &path)
+            DirectAppender::open(&*dir.volume, &path, WRITES_AT as usize)
         })?;
-        dir.volume.sync_parent(&path)?;
         let usual = FILE_BYTES.min(space.bytes() / FILES_PER_DISK) as f64;
-        let full_at = (usual * rand::random_range(0.75..1.25)) as usize;
-        Ok(Self { number, salt: rand::random(), appender, full_at })
+        let full_at = WRITES_AT as usize + (usual * rand::random_range(0.75..1.25)) as usize;
+        Ok(Self { number, salt: rand::random(), previous_end, writes: 0, appender, full_at })
+    }
+
+    /// Appends a write, with its start item. The first fills both slots. Safe to retry.
+    fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let began = self.appender.end() as u32;
+        let header =
+            ItemHeader::start(self.salt, self.previous_end, began, began + bytes.len() as u32);
+        let last_block = self.appender.last_block_after(bytes).into();
+        let slots = if self.writes == 0 { &SLOTS } else { &SLOTS[self.writes % 2..][..1] };
+        for &slot in slots {
+            let mut item = Vec::new();
+            LogItem::write(&header, &last_block, (self.number as u32, slot), &mut item);
+            self.appender.overwrite(slot as usize, &item)?;
+        }
+        self.appender.write(bytes)
+    }
+
+    fn sync(&mut self, dir: &LogDirectory, space: &SpaceMonitor) -> io::Result<()> {
+        self.appender.sync()?;
+        if self.writes == 0 {
+            let (pending, path) = (dir.pending_path_of(self.number), dir.path_of(self.number));
+            space.retry_until_space(|| dir.volume.rename(&pending, &path))?;
+            dir.volume.sync_parent(&path)?;
+        }
+        self.writes += 1;
+        Ok(())
     }
 }
 

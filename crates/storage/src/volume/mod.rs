@@ -10,19 +10,22 @@ pub mod slow;
 mod throttled;
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Result, Write};
+use std::io::{Error, ErrorKind, Result, Write};
 use std::os::unix::fs::FileExt;
 #[cfg(target_os = "linux")]
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 pub use delete_scheduler::DeleteScheduler;
+use rustix::io::Errno;
+use rustix::process::{Resource, getrlimit};
 pub use throttled::{ThrottledWriter, WritePriority};
 
 /// The alignment of a direct write's offset, length and memory.
 pub const BLOCK_BYTES: usize = 4_096;
 
-/// Creating, renaming or removing a file is durable only once its folder has been synced.
+/// Creating, renaming or removing a file is durable only once its folder has been synced. Reading
+/// what the disk has lost fails with [`ErrorKind::InvalidData`].
 pub trait Volume: Send + Sync {
     /// The folder may exist already.
     fn create_folder(&self, folder: &Path) -> Result<()>;
@@ -51,8 +54,9 @@ pub trait Volume: Send + Sync {
     fn replace(&self, path: &Path, contents: &[u8]) -> Result<()> {
         let temporary = path.with_added_extension("new");
         let mut file = self.create(&temporary)?;
-        file.append(contents)?;
-        file.sync()?;
+        let written = file.append(contents).and_then(|()| file.sync());
+        // On a full disk, half a file would take the last of the space.
+        written.inspect_err(|_| drop(self.remove(&temporary)))?;
         self.rename(&temporary, path)?;
         self.sync_parent(path)
     }
@@ -95,6 +99,11 @@ pub trait FileHandle: Send + Sync {
     fn evict(&self) {}
 }
 
+/// How many files and sockets this process may have open.
+pub fn open_file_limit() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
 pub struct FileSystem;
 
 impl Volume for FileSystem {
@@ -103,7 +112,8 @@ impl Volume for FileSystem {
     }
 
     fn list(&self, folder: &Path) -> Result<Vec<PathBuf>> {
-        fs::read_dir(folder)?.map(|file| Ok(file?.path())).collect()
+        let files = fs::read_dir(folder).map_err(of_read)?;
+        files.map(|file| Ok(file.map_err(of_read)?.path())).collect()
     }
 
     fn sync_folder(&self, folder: &Path) -> Result<()> {
@@ -118,7 +128,7 @@ impl Volume for FileSystem {
     }
 
     fn open(&self, path: &Path) -> Result<Box<dyn FileHandle>> {
-        Ok(Box::new(File::open(path)?))
+        Ok(Box::new(File::open(path).map_err(of_read)?))
     }
 
     fn open_direct(&self, path: &Path) -> Result<Box<dyn FileHandle>> {
@@ -146,13 +156,24 @@ impl Volume for FileSystem {
     }
 }
 
+/// A bad sector, or a checksum that the file system itself finds wrong, damages one file. Unlike a
+/// failed write, it leaves no doubt about the others.
+fn of_read(error: Error) -> Error {
+    match Errno::from_io_error(&error) {
+        Some(Errno::IO | Errno::BADMSG) => Error::new(ErrorKind::InvalidData, error),
+        #[cfg(target_os = "linux")]
+        Some(Errno::UCLEAN | Errno::NODATA) => Error::new(ErrorKind::InvalidData, error),
+        _ => error,
+    }
+}
+
 impl FileHandle for File {
     fn bytes(&self) -> Result<u64> {
         Ok(self.metadata()?.len())
     }
 
     fn read(&self, at: u64, into: &mut [u8]) -> Result<()> {
-        self.read_exact_at(into, at)
+        self.read_exact_at(into, at).map_err(of_read)
     }
 
     fn append(&mut self, bytes: &[u8]) -> Result<()> {
@@ -170,12 +191,12 @@ impl FileHandle for File {
 
     #[cfg(target_os = "linux")]
     fn read_cached(&self, at: u64, into: &mut [u8]) -> Result<bool> {
-        use rustix::io::{Errno, ReadWriteFlags, preadv2};
+        use rustix::io::{ReadWriteFlags, preadv2};
         match preadv2(self, &mut [std::io::IoSliceMut::new(into)], at, ReadWriteFlags::NOWAIT) {
             Ok(read) => Ok(read == into.len()),
             Err(Errno::AGAIN) => Ok(false),
             // Not every file system supports the flag. A real failure will recur here.
-            Err(_) => self.read_exact_at(into, at).map(|()| true),
+            Err(_) => FileHandle::read(self, at, into).map(|()| true),
         }
     }
 
@@ -193,6 +214,17 @@ impl FileHandle for File {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+    use crate::StoreError;
+    use crate::failure::RoleFailure;
+
+    /// Nothing is mapped at address 0, and the kernel reports that as it does a bad sector.
+    #[test]
+    fn a_sector_that_cannot_be_read_is_damage_and_not_a_failed_disk() {
+        let file = FileSystem.open("/proc/self/mem".as_ref()).unwrap();
+        let read = || file.read(0, &mut [0]).unwrap_err();
+        assert!(matches!(read().into(), StoreError::Damaged(_)), "{}", read());
+        assert!(matches!(read().into(), RoleFailure::Damaged(_)));
+    }
 
     /// No simulated disk can show this. The kernel refuses to sync a device that keeps nothing.
     #[test]

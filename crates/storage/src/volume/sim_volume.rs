@@ -1,7 +1,7 @@
 //! A simulated file system that tracks what has been synced, and records its state after every
 //! step.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Error, ErrorKind, Result};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -33,6 +33,9 @@ struct SimFile {
     synced: Bytes,
     /// The writes in place since the last sync, each with its offset.
     overwrites: Vec<(usize, Bytes)>,
+    /// Blocks whose sync failed. They can be read, but are not written unless they change again.
+    dropped: BTreeSet<usize>,
+    unreadable: Option<usize>,
 }
 
 impl SimFile {
@@ -41,7 +44,7 @@ impl SimFile {
         let growth = self.now.len() - self.synced.len();
         let length = self.synced.len() + growth * (0..2).filter(|_| survives()).count() / 2;
         let mut kept = self.now.slice(..length);
-        if !self.overwrites.is_empty() {
+        if !self.overwrites.is_empty() || !self.dropped.is_empty() {
             let mut bytes = self.synced.to_vec();
             bytes.resize(self.now.len(), 0);
             for (at, written) in &self.overwrites {
@@ -52,7 +55,23 @@ impl SimFile {
             }
             kept = Bytes::from(bytes).slice(..length);
         }
-        Self { now: kept.clone(), synced: kept, overwrites: Vec::new() }
+        Self { now: kept.clone(), synced: kept, ..Self::default() }
+    }
+
+    /// The offset of each block that is being overwritten.
+    fn dirty_blocks(&self) -> impl Iterator<Item = usize> {
+        self.overwrites.iter().flat_map(|(at, bytes)| (*at..at + bytes.len()).step_by(BLOCK_BYTES))
+    }
+
+    fn sync(&mut self) {
+        let mut synced = self.now.clone();
+        for at in &self.dropped {
+            let (mut bytes, block) = (synced.to_vec(), *at..at + BLOCK_BYTES);
+            let old = self.synced.get(block.clone()).unwrap_or(&[0; BLOCK_BYTES]);
+            bytes[block].copy_from_slice(old);
+            synced = bytes.into();
+        }
+        (self.synced, self.overwrites) = (synced, Vec::new());
     }
 }
 
@@ -76,6 +95,27 @@ impl VolumeState {
         });
         let files = self.files.iter().map(|file| file.after_power_loss(&mut survives)).collect();
         Self { files, synced_names: names.clone(), names, unsynced: Vec::new() }
+    }
+
+    /// The states after a power loss that ruins one block that was being overwritten. It is then
+    /// noise, or cannot be read.
+    pub fn after_torn_blocks(&self) -> Vec<Self> {
+        let mut states = Vec::new();
+        for (number, file) in self.files.iter().enumerate() {
+            // Those further on are preallocated zeros.
+            for at in file.dirty_blocks().take(8) {
+                for (survives, is_readable) in [(false, true), (true, true), (true, false)] {
+                    let mut state = self.after_power_loss(|| survives);
+                    let mut bytes = state.files[number].now.to_vec();
+                    bytes.iter_mut().skip(at).take(BLOCK_BYTES).for_each(|byte| *byte = 0xa5);
+                    let (now, unreadable) = (Bytes::from(bytes), (!is_readable).then_some(at));
+                    state.files[number] =
+                        SimFile { synced: now.clone(), now, unreadable, ..SimFile::default() };
+                    states.push(state);
+                }
+            }
+        }
+        states
     }
 
     fn name(&mut self, changes: NameChanges) {
@@ -107,7 +147,7 @@ struct VolumeHistory {
 }
 
 impl SimVolume {
-    /// The step numbered `failing` fails, and changes nothing.
+    /// The step numbered `failing` fails, and changes nothing that can be read.
     pub fn new(state: VolumeState, failing: Option<usize>) -> Self {
         Self(Arc::new(Mutex::new(VolumeHistory { states: vec![state], failing })))
     }
@@ -198,8 +238,11 @@ impl FileHandle for SimHandle {
 
     fn read(&self, at: u64, into: &mut [u8]) -> Result<()> {
         self.0.look(|state| {
-            let bytes = state.files[self.1].now.get(at as usize..at as usize + into.len());
-            into.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
+            let (file, range) = (&state.files[self.1], at as usize..at as usize + into.len());
+            if file.unreadable.is_some_and(|block| range.contains(&block)) {
+                return Err(ErrorKind::InvalidData.into());
+            }
+            into.copy_from_slice(file.now.get(range).ok_or(ErrorKind::UnexpectedEof)?);
             Ok(())
         })
     }
@@ -220,17 +263,25 @@ impl FileHandle for SimHandle {
             now.resize(now.len().max(at + bytes.len()), 0);
             now[at..][..bytes.len()].copy_from_slice(bytes);
             file.now = now.into();
+            file.dropped.retain(|block| !(at..at + bytes.len()).contains(block));
+            file.unreadable.take_if(|block| (at..at + bytes.len()).contains(block));
             file.overwrites.push((at, file.now.slice(at..at + bytes.len())));
             Ok(())
         })
     }
 
     fn sync(&mut self) -> Result<()> {
-        self.0.step(|state| {
-            let file = &mut state.files[self.1];
-            file.synced = file.now.clone();
-            file.overwrites.clear();
+        let synced = self.0.step(|state| {
+            state.files[self.1].sync();
             Ok(())
-        })
+        });
+        // As Linux does with pages that it failed to write.
+        if synced.is_err() {
+            let states = &mut self.0.0.lock().unwrap().states;
+            let file = &mut states.last_mut().expect("there is a present").files[self.1];
+            file.dropped.extend(Vec::from_iter(file.dirty_blocks()));
+            file.overwrites.clear();
+        }
+        synced
     }
 }

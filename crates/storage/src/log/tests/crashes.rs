@@ -156,6 +156,22 @@ fn it_may_be_killed_or_lose_power_at_any_step_while_files_are_deleted() {
     CrashScenario::play(false, None).check_every_crash();
 }
 
+/// In recovery too, which must not put at risk what it has found.
+#[test]
+fn a_power_cut_may_ruin_any_block_that_is_being_written() {
+    let scenario = CrashScenario::play(true, None);
+    for (step, state) in scenario.volume.states().iter().enumerate() {
+        let (allowed, why) = (scenario.allowed(step), format!("a torn block at step {step}"));
+        for left in state.after_torn_blocks().into_iter().chain([state.clone()]) {
+            let (next, _) = CrashScenario::recover(left, &allowed, &why);
+            for again in next.volume.states().iter().flat_map(VolumeState::after_torn_blocks) {
+                CrashScenario::recover(again, &allowed, &format!("{why}, and in recovery"));
+            }
+        }
+    }
+}
+
+/// What a failed sync covered can still be read, but will never be written.
 #[test]
 fn any_step_may_fail() {
     for failing in 0.. {

@@ -10,8 +10,10 @@ use meridian_protocol::disk::{MetadataKey, TapeId, TapeRecord};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
+use super::item::WRITES_AT;
 use super::*;
 use crate::failure::catch;
+use crate::volume::Volume;
 
 const TAPES: [TapeId; 3] = [
     TapeId::Folds,
@@ -94,9 +96,11 @@ fn open(dir: &Path) -> (Arc<LogReader>, LogWriter) {
     LogReader::open(real(dir), &space()).unwrap()
 }
 
+/// In order, and with the one that awaits its first write.
 fn log_files(dir: &Path) -> Vec<PathBuf> {
-    let dir = real(dir);
-    dir.files().unwrap().into_iter().map(|file| dir.path_of(file)).collect()
+    let mut files = FileSystem.list(dir).unwrap();
+    files.sort();
+    files
 }
 
 #[test]
@@ -210,10 +214,10 @@ fn a_power_cut_that_keeps_any_sectors_of_a_write_loses_at_most_that_write() {
         (Pcg64Mcg::seed_from_u64(1), ReferenceLog::default(), 0);
     let (_, mut writer) = open(dir.path());
     for _cut in 0..200 {
-        let (mut before, mut was) = (model.clone(), Vec::new());
+        let (mut before, mut was, mut name) = (model.clone(), Vec::new(), PathBuf::new());
         for _write in 0..rng.random_range(1..4) {
-            (before, was) =
-                (model.clone(), fs::read(log_files(dir.path()).pop().unwrap()).unwrap());
+            name = log_files(dir.path()).pop().unwrap();
+            (before, was) = (model.clone(), fs::read(&name).unwrap());
             let last = model.span(tape).map_or(0, |(_, last)| last);
             // Files are soon recycled, with records of the same sizes at the same offsets.
             for change in [
@@ -225,7 +229,9 @@ fn a_power_cut_that_keeps_any_sectors_of_a_write_loses_at_most_that_write() {
             }
             writer.commit().unwrap();
         }
-        tear(&log_files(dir.path()).pop().unwrap(), &was, &mut rng);
+        // A file is renamed only after its first sync, which the cut has prevented.
+        fs::rename(log_files(dir.path()).pop().unwrap(), &name).unwrap();
+        tear(&name, &was, &mut rng);
         let reader;
         (reader, writer) = open(dir.path());
         if before.read_back(&reader).is_ok_and(|read| read == before) {
@@ -239,14 +245,18 @@ fn a_power_cut_that_keeps_any_sectors_of_a_write_loses_at_most_that_write() {
     assert!(log_files(dir.path()).len() < 20, "files were used again");
 }
 
-/// Writes two files of three writes each, and returns the model after each write.
+/// Writes two files of three writes each, and returns the model after each write. Each file's
+/// second write is large, and so is the last, so that no start item has a copy of their beginnings.
 fn written(dir: &Path) -> Vec<ReferenceLog> {
     let (_tapes, mut writer) = open(dir);
     let mut states = vec![ReferenceLog::default()];
     for n in 1..=6 {
         let mut model = states[states.len() - 1].clone();
 
-        for change in [append(TAPES[0], n.into(), 1, n, 4), put(vec![n])] {
+        for change in [
+            append(TAPES[0], n.into(), 1, n, if [2, 5, 6].contains(&n) { 4_096 } else { 4 }),
+            put(vec![n]),
+        ] {
             model.apply(change.clone());
             writer.stage(change);
         }
@@ -283,20 +293,28 @@ fn outcomes(file: usize, ways: impl Fn(&[u8]) -> Vec<Vec<u8>>) -> Vec<Option<usi
     ways(&files[file].0[..end]).into_iter().map(outcome).collect()
 }
 
-fn flips(bytes: &[u8]) -> Vec<Vec<u8>> {
-    let flip = |at: usize| {
-        let mut bytes = bytes.to_vec();
-        bytes[at] ^= 1 << (at % 8);
-        bytes
-    };
-    (0..bytes.len()).map(flip).collect()
+/// The offsets from `from` on, but for most of those in a run of equal bytes.
+fn offsets(bytes: &[u8], from: u32) -> impl Iterator<Item = usize> {
+    let is_in_a_run =
+        |at: &usize| bytes[at.saturating_sub(8)..*at].iter().all(|it| *it == bytes[*at]);
+    (from as usize..bytes.len()).filter(move |at| at % 512 == 0 || !is_in_a_run(at))
 }
 
+fn flip(bytes: &[u8], at: usize) -> Vec<u8> {
+    [&bytes[..at], &[bytes[at] ^ 1 << (at % 8)], &bytes[at + 1..]].concat()
+}
+
+fn flips(bytes: &[u8]) -> Vec<Vec<u8>> {
+    offsets(bytes, WRITES_AT).map(|at| flip(bytes, at)).collect()
+}
+
+/// No crash can shorten what has been synced.
 #[test]
-fn a_torn_tail_loses_whole_writes_from_the_end() {
-    let mut ends = outcomes(1, |bytes| (0..=bytes.len()).map(|n| bytes[..n].to_vec()).collect());
+fn a_torn_tail_loses_at_most_the_last_write() {
+    let cuts = |bytes: &[u8]| offsets(bytes, 0).map(|n| bytes[..n].to_vec()).collect();
+    let mut ends = outcomes(1, cuts);
     ends.dedup();
-    assert_eq!(ends, [Some(3), Some(4), Some(5), Some(6)]);
+    assert_eq!(ends, [None, Some(5), Some(6)]);
 }
 
 #[test]
@@ -305,18 +323,36 @@ fn a_flipped_bit_in_an_older_file_is_damage() {
     assert!(ends.iter().all(Option::is_none), "{ends:?}");
 }
 
+/// The last blocks of the last two writes are repaired.
 #[test]
 fn a_flipped_bit_before_the_last_write_is_not_taken_for_a_tear() {
     let mut ends = outcomes(1, flips);
     ends.dedup();
-    assert_eq!(ends, [Some(3), None, Some(5)]);
+    assert_eq!(ends, [None, Some(6), Some(5), Some(6)]);
 }
 
 #[test]
 fn a_flipped_bit_before_a_torn_tail_is_no_worse() {
     let torn =
         |bytes: &[u8]| flips(bytes).into_iter().map(|it| [it, vec![7; 40]].concat()).collect();
-    assert!(!outcomes(1, torn).contains(&Some(6)));
+    assert_eq!(outcomes(1, torn), outcomes(1, flips));
+}
+
+#[test]
+fn a_flipped_bit_in_a_start_item_loses_nothing() {
+    let starts =
+        |bytes: &[u8]| offsets(&bytes[..WRITES_AT as usize], 0).map(|at| flip(bytes, at)).collect();
+    for file in 0..2 {
+        assert!(outcomes(file, starts).iter().all(|end| *end == Some(6)));
+    }
+}
+
+#[test]
+fn a_newest_file_that_has_lost_its_start_is_not_taken_for_an_unused_one() {
+    let ways = |bytes: &[u8]| {
+        vec![[&[0; WRITES_AT as usize], &bytes[WRITES_AT as usize..]].concat(), vec![]]
+    };
+    assert_eq!(outcomes(1, ways), [None, None]);
 }
 
 #[test]
@@ -341,7 +377,7 @@ fn a_scrub_finds_a_flipped_bit_anywhere_in_a_log_that_is_not_being_trimmed() {
     let (path, scrub) = (&log_files(dir.path())[0], || reader.scrub(&mut 1, &mut |_| true));
     let intact = fs::read(path).unwrap();
     scrub().unwrap();
-    for at in (50..1_000_120).step_by(50_003) {
+    for at in (50..1_000_120).step_by(50_003).map(|at| WRITES_AT as usize + at - 50) {
         fs::write(path, [&intact[..at], &[!intact[at]], &intact[at + 1..]].concat()).unwrap();
         assert!(matches!(scrub(), Err(RoleFailure::Damaged(_))), "at {at}");
     }
@@ -362,8 +398,19 @@ async fn damage_met_in_a_read_unwinds_the_reader() {
     let dir = tempfile::tempdir().unwrap();
     let (disk, found) = disk_with(dir.path(), 1).await;
     let file = fs::File::options().write(true).open(&log_files(dir.path())[0]).unwrap();
-    std::os::unix::fs::FileExt::write_all_at(&file, &[9], 100).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, &[9], u64::from(WRITES_AT) + 100).unwrap();
     let read = catch(move || found.tape_reader.read(TapeId::Folds, Index(1)..=Index(1), 0));
     assert!(matches!(read, Err(RoleFailure::Damaged(_))));
     disk.close();
+}
+
+/// The writer is then stopping the process, and has said why.
+#[tokio::test]
+async fn a_write_after_the_writer_has_failed_does_not_panic() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut disk, _) = disk_with(dir.path(), 1).await;
+    (disk.writes, _) = tokio::sync::mpsc::channel(1);
+    let write = std::pin::pin!(disk.write(Vec::new(), None));
+    let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+    assert!(write.poll(&mut context).is_pending());
 }
