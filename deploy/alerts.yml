@@ -127,7 +127,7 @@ groups:
         expr: increase(meridian_damaged_disks_total[1h]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.role }} on {{ $labels.instance }} found its files damaged, and started empty."
+          summary: "{{ $labels.role }} on {{ $labels.instance }} found its files damaged, and started empty or stopped."
           runbook: docs/operations/runbook.md#a-disk-is-damaged-lost-or-restored-from-a-backup
 
       - alert: MeridianSlowDisk

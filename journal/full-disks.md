@@ -35,7 +35,7 @@ A thread reads the free space four times a second (`node/space.rs`). The reserve
 
 | free | what happens |
 |---|---|
-| under the reserve | damaged folders are deleted; replicas hand over the lead, and trim past slow readers; a group with two such replicas is refused at the gateway |
+| under the reserve | damaged folders are deleted ([now only once they are replaced](bug-last-copy-is-deleted.md)); replicas hand over the lead, and trim past slow readers; a group with two such replicas is refused at the gateway |
 | under half of it | stores are reopened, which deletes any half-made tables, and apply nothing; they still answer |
 | none | a log's write waits and is tried again; a failed *sync* still stops the process |
 

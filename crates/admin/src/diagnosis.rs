@@ -18,6 +18,7 @@ const UNDECIDED: &str = "If nothing else here explains it, look at the links bet
 pub(crate) enum Cause {
     NotBootstrapped,
     Destroyed,
+    Damaged,
     Forked,
     OldCopies,
     Superseded,
@@ -108,6 +109,7 @@ impl From<Trouble> for Cause {
     fn from(trouble: Trouble) -> Self {
         match trouble {
             Trouble::Stuck => Self::Stuck,
+            Trouble::Damaged => Self::Damaged,
             Trouble::Forked => Self::Forked,
             Trouble::OldCopies => Self::OldCopies,
             Trouble::Superseded => Self::Superseded,
@@ -227,6 +229,12 @@ impl Cause {
                 UNDECIDED,
                 "nothing-is-being-decided",
             ),
+            Self::Damaged => remedy(
+                "The only copy of a store is damaged on {who}",
+                "Its files have been left as they are, and the node's log names the bad one. Repair \
+                 or restore that, and restart the node.",
+                "the-only-copy-is-damaged",
+            ),
             Self::Stuck => remedy(
                 "A role is starting or stuck on {who}",
                 "Opening a large disk takes a while. If this lasts, read the node's log.",
@@ -303,7 +311,7 @@ mod tests {
         let stalls =
             [Silent, FullDisk, OverBudget, Leaderless, UndecidedTransactions, UndecidedWrites];
         let mild = [OtherRoles, Stuck, Backlog, Held, Recovering, Lagging, IdsFull, Certificate];
-        for cause in severe.into_iter().chain(stalls).chain(mild) {
+        for cause in severe.into_iter().chain([Damaged]).chain(stalls).chain(mild) {
             assert!(anchors.iter().any(|it| it == cause.remedy().anchor), "{cause:?}");
         }
     }

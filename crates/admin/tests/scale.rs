@@ -152,7 +152,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
         usage: Default::default(),
         disk: DiskStatus { bytes: 1, free_bytes: 1, level: SpaceLevel::Normal },
         secrets: None,
-        roles: vec![RoleStatus { peer, status: Some(status) }],
+        roles: vec![RoleStatus { peer, status: Some(status), is_damaged: false }],
         tallies: Some(ConsoleCounters {
             calls: writes.into_iter().collect(),
             ..Default::default()

@@ -10,6 +10,8 @@ use serde::Serialize;
 pub enum Trouble {
     /// Reported by the host, since the role cannot.
     Stuck,
+    /// Likewise.
+    Damaged,
     Forked,
     OldCopies,
     Superseded,
@@ -40,6 +42,7 @@ impl Trouble {
     fn words(self) -> (&'static str, &'static str) {
         match self {
             Self::Stuck => ("stuck", "is starting or stuck"),
+            Self::Damaged => ("damaged", "has stopped, since its only copy is damaged"),
             Self::Forked => {
                 ("forked", "has gone on from an old disk, and its log has been stopped")
             }

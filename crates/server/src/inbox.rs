@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Poll, Waker};
 
@@ -33,6 +34,8 @@ pub(crate) struct Inbox {
     /// Beyond this many bytes from other nodes, further messages are dropped. One large message may
     /// fill it, so small ones have an extra quarter to themselves.
     max_bytes: usize,
+    /// Its role has stopped for good, since the only copy of its data is damaged.
+    pub(crate) is_role_damaged: AtomicBool,
 }
 
 #[derive(Default)]
@@ -48,7 +51,7 @@ struct InboxState {
 
 impl Inbox {
     pub(crate) fn new(max_bytes: usize) -> Self {
-        Self { state: Mutex::default(), max_bytes }
+        Self { state: Mutex::default(), max_bytes, is_role_damaged: false.into() }
     }
 
     pub(crate) fn deliver(&self, from: Peer, message: Message, bytes: usize) {

@@ -3,6 +3,7 @@
 //! A hub or a stripe replica keeps its tapes in a [`log`]. A store keeps its rows in an [`engine`].
 //! Both reach the disk only through a [`volume`], so tests can cut the power between any two calls.
 
+pub mod damaged;
 pub mod engine;
 mod error;
 pub mod failure;

@@ -1,8 +1,8 @@
 //! Monitors the free space on a node's disk, whoever is using it.
 //!
 //! The last of the disk is a reserve. As it shrinks, the node sheds what matters least first:
-//! damaged folders and the log kept for slow readers, then new writes, then applying writes. That
-//! leaves the logs enough space to merge and trim, both of which need writes.
+//! damaged folders that have been replaced and the log kept for slow readers, then new writes, then
+//! applying writes. That leaves the logs enough space to merge and trim, both of which need writes.
 
 #![allow(clippy::disallowed_methods, reason = "it polls the disk")]
 
@@ -17,10 +17,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::damaged::discard_released;
 use crate::failure::spawn_thread;
 
-/// The extension of a role's folder that has been set aside as corrupt.
-pub const DAMAGED: &str = "damaged";
 const POLL: Duration = Duration::from_millis(250);
 /// The reserve is a sixteenth of the disk, up to this.
 const MAX_RESERVE: u64 = 1 << 30;
@@ -130,18 +129,10 @@ fn keep_measuring(space: &Weak<SpaceMonitor>) {
             tracing::warn!("disk space is now {level:?}, with {} MiB free", free_bytes >> 20);
         }
         if level > SpaceLevel::Normal {
-            discard_damaged(&space.dir);
+            discard_released(&space.dir);
         }
         was = level;
         std::thread::sleep(POLL);
-    }
-}
-
-/// Deletes the folders that have been set aside in a node's folder.
-pub fn discard_damaged(node: &Path) {
-    let paths = fs::read_dir(node).into_iter().flatten().flatten().map(|entry| entry.path());
-    for path in paths.filter(|path| path.extension().is_some_and(|it| it == DAMAGED)) {
-        let _ = fs::remove_dir_all(path);
     }
 }
 

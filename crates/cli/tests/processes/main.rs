@@ -11,6 +11,7 @@ mod full_disks;
 mod harness;
 mod hot;
 mod ids;
+mod last_copies;
 mod operating;
 mod readme;
 mod rebuilding;

@@ -154,6 +154,15 @@ impl Cluster {
         copies.take_while(|peer| self.has(*peer)).collect()
     }
 
+    /// The other copies of a store's shard, those of its own region first.
+    pub fn siblings(&self, store: Peer) -> Vec<Peer> {
+        let Peer::Store { region, kind, shard, .. } = store else { return Vec::new() };
+        let copies = self.regions().flat_map(|region| self.copies(region, kind, shard));
+        let mut siblings = Vec::from_iter(copies.filter(|copy| *copy != store));
+        siblings.sort_by_key(|sibling| sibling.region() != region);
+        siblings
+    }
+
     pub fn gateways(&self, region: Region) -> Vec<Peer> {
         let gateways = (0..=u16::MAX).map(|number| Peer::Gateway { region, number });
         gateways.take_while(|peer| self.has(*peer)).collect()

@@ -72,7 +72,8 @@ impl Admin {
             inbox.offer(InboxItem::Status(reply), 0);
             requests.push(async move {
                 let status = tokio::time::timeout(STATUS_TIMEOUT, answer).await;
-                RoleStatus { peer, status: status.ok().and_then(Result::ok) }
+                let is_damaged = inbox.is_role_damaged.load(Ordering::Relaxed);
+                RoleStatus { peer, status: status.ok().and_then(Result::ok), is_damaged }
             });
         }
         join_all(requests).await

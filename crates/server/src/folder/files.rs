@@ -16,10 +16,6 @@ fn write_durably_on(volume: &dyn Volume, path: &Path, contents: &[u8]) -> io::Re
     path.parent().map_or(Ok(()), |folder| volume.sync_ancestors(folder))
 }
 
-pub(crate) fn open_file_limit() -> usize {
-    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
-}
-
 /// Every client has a connection, and the usual limit is a thousand.
 pub fn raise_open_file_limit() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);

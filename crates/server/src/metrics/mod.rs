@@ -147,7 +147,7 @@ impl Metrics {
 
     fn register_roles(&self, registry: &mut Registry, status: &NodeStatus, inboxes: &Inboxes) {
         let [dropped, seedings] = [(); 2].map(|()| Counters::default());
-        for RoleStatus { peer, status } in &status.roles {
+        for RoleStatus { peer, status, .. } in &status.roles {
             dropped.get_or_create(&labels(*peer)).inc_by(inboxes[peer].dropped());
             if let Some(Status::Store(store)) = status {
                 seedings.get_or_create(&labels(*peer)).inc_by(store.seedings);
@@ -157,7 +157,7 @@ impl Metrics {
         add("inbox_dropped_messages", "Messages dropped because a role's inbox was full", &dropped);
         add("seedings", "Times that a store was reloaded from another copy", &seedings);
         add("log_written_bytes", "Bytes written to a role's log", &self.written_bytes);
-        let help = "Times that a role restarted empty because its data was damaged";
+        let help = "Times that a role restarted empty, or stopped, because its data was damaged";
         add("damaged_disks", help, &self.damaged_disks);
         let mut add = |name, help, times: &Durations| registry.register(name, help, times.clone());
         add("loop_seconds", "Duration of one iteration of a role's event loop", &self.loop_seconds);

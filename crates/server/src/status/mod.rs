@@ -55,11 +55,15 @@ pub struct RoleStatus {
     pub peer: Peer,
     /// `None` while the role opens its disk, or if it is too busy to answer.
     pub status: Option<Status>,
+    /// It has stopped, since the only copy of its data is damaged.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_damaged: bool,
 }
 
 impl RoleStatus {
     pub fn trouble(&self) -> Option<Trouble> {
-        self.status.as_ref().map_or(Some(Trouble::Stuck), Status::trouble)
+        let silence = if self.is_damaged { Trouble::Damaged } else { Trouble::Stuck };
+        self.status.as_ref().map_or(Some(silence), Status::trouble)
     }
 
     /// The name and the term of each group that it leads.

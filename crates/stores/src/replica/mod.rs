@@ -153,15 +153,12 @@ impl StoreReplica {
             TapeSource::ranked(peer, 1 + rank as u8).or_as_leader(u8::MAX)
         };
         let follower = Follower::new(TapeId::Feed, cluster.lanes().map(source));
-        let copies = cluster.regions().flat_map(|region| cluster.copies(region, kind, shard));
-        let mut siblings: Vec<Peer> = copies.filter(|copy| *copy != me).collect();
-        siblings.sort_by_key(|sibling| sibling.region() != region);
         Self {
             kind,
             stripe: (cluster.peers())
                 .filter(|peer| matches!(peer, Peer::Stripe { stripe: its, .. } if *its == stripe))
                 .collect(),
-            siblings,
+            siblings: cluster.siblings(me),
             importer: Arc::new(Importer::new(recipes, cluster.shard_buckets(kind, shard))),
             follower,
             expedited_after: matches!(kind, StoreKind::Index | StoreKind::Archive)

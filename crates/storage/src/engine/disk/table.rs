@@ -22,11 +22,15 @@ use super::block::BlockSeeker;
 use super::footer::{BlockHandle, FencePointers, TableFooter, ends_early};
 use super::{LookupFlow, PointLookup};
 use crate::engine::EngineTuning;
-use crate::volume::{DeleteScheduler, FileHandle, Volume};
+use crate::volume::{DeleteScheduler, FileHandle, Volume, open_file_limit};
 use crate::{Result, SCRUB_BYTES, ScrubThrottle, StoreError};
 
 /// Beyond this many SSTs, files are opened for each read.
 const OPEN_FILES: usize = 512;
+/// Likewise once all of a process's engines hold its limit on open files divided by this. Its
+/// connections may take half, and failing to open a file stops it.
+const SHARE_OF_LIMIT: usize = 4;
+static OPEN_IN_PROCESS: AtomicUsize = AtomicUsize::new(0);
 
 /// A scan doubles its read-ahead each time, up to this.
 const READ_AHEAD_BYTES: usize = 128 << 10;
@@ -64,6 +68,22 @@ impl TableFolder {
         let file = self.volume.open(&self.path(number))?;
         file.expect_random_reads();
         Ok(file)
+    }
+
+    /// Counts one more file as being kept open, if that is allowed.
+    fn may_keep_open(&self) -> bool {
+        let is_within = |open: &AtomicUsize, most| open.fetch_add(1, SeqCst) < most;
+        let may = is_within(&self.open_files, OPEN_FILES)
+            & is_within(&OPEN_IN_PROCESS, open_file_limit() / SHARE_OF_LIMIT);
+        if !may {
+            self.count_closed();
+        }
+        may
+    }
+
+    fn count_closed(&self) {
+        self.open_files.fetch_sub(1, SeqCst);
+        OPEN_IN_PROCESS.fetch_sub(1, SeqCst);
     }
 
     fn damaged(&self, number: u64) -> StoreError {
@@ -118,8 +138,7 @@ impl SsTable {
         let footer: TableFooter = codec::decode(&footer)?;
 
         let fences = footer.fences()?;
-        let take = |open| (open < OPEN_FILES).then_some(open + 1);
-        let file = ssts.open_files.fetch_update(SeqCst, SeqCst, take).ok().map(|_| file);
+        let file = ssts.may_keep_open().then_some(file);
         Ok(Self { ssts: Arc::clone(ssts), meta, footer, fences, file, is_listed: is_listed.into() })
     }
 
@@ -216,7 +235,9 @@ impl SsTable {
 impl Drop for SsTable {
     fn drop(&mut self) {
         let ssts = &*self.ssts;
-        ssts.open_files.fetch_sub(self.file.is_some().into(), SeqCst);
+        if self.file.is_some() {
+            ssts.count_closed();
+        }
         if !self.is_listed.load(SeqCst) && !ssts.is_closed.load(SeqCst) {
             let path = ssts.path(self.meta.number);
             // If this fails, the next startup deletes the orphan.

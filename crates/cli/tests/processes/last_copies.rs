@@ -1,0 +1,173 @@
+//! A node never deletes what may be the last copy of its data, and never serves another's folder.
+
+use std::fs::{self, File};
+use std::num::NonZeroU32;
+use std::path::{Path, PathBuf};
+
+use meridian_model::Cluster;
+use rustix::process::Signal;
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::faults::BackgroundLoad;
+use crate::harness::{
+    DemoProcess, HttpGateway, RunningCommand, contents, eventually, meridian, read_cluster, run,
+};
+
+const START: &str = "start --dir data --listen 127.0.0.1:0";
+
+/// Starts a node, and gives the file that it logs to.
+fn spawn(root: &Path, arguments: &str) -> (RunningCommand, PathBuf) {
+    let (path, mut command) = (root.join("spawned.log"), meridian(root, arguments));
+    let log = File::create(&path).unwrap();
+    command.stdout(log.try_clone().unwrap()).stderr(log);
+    (RunningCommand(command.spawn().unwrap()), path)
+}
+
+async fn until_logged(log: &Path, words: &str) {
+    let is_logged = async || fs::read_to_string(log).unwrap().contains(words).then_some(());
+    eventually(&format!("it logs {words:?}"), is_logged).await;
+}
+
+fn flip_a_bit(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+/// The folder of a bare `start` that has acked a write, and stopped.
+struct SingleNode(TempDir);
+
+impl SingleNode {
+    async fn stopped() -> Self {
+        let root = tempfile::tempdir().unwrap();
+        let (mut node, ready) = RunningCommand::until_ready(root.path(), START);
+        HttpGateway::of(&ready).ok("write", json!({"entity": "slot/7", "set": {"n": 1}})).await;
+        assert!(node.stop(Signal::TERM));
+        Self(root)
+    }
+
+    fn path(&self, inside: &str) -> PathBuf {
+        self.0.path().join("data").join(inside)
+    }
+
+    async fn serves_its_write(&self) {
+        let (_node, ready) = RunningCommand::until_ready(self.0.path(), START);
+        assert_eq!(HttpGateway::of(&ready).get("slot/7", "n").await.0, 1);
+    }
+
+    /// It must exit with these words, and leave `folder` as it is.
+    async fn refuses(&self, words: &str, folder: &str) {
+        let before = contents(&self.path(folder));
+        let (mut node, log) = spawn(self.0.path(), START);
+        let said = || fs::read_to_string(&log).unwrap();
+        let exit = eventually("it stops", async || {
+            assert!(!said().contains("is ready"), "{}", said());
+            node.0.try_wait().unwrap()
+        });
+        assert_eq!((exit.await.code(), said().contains(words)), (Some(1), true), "{}", said());
+        assert!(contents(&self.path(folder)) == before, "{folder} has changed");
+    }
+}
+
+fn swap(a: &Path, b: &Path) {
+    let spare = a.with_added_extension("spare");
+    for (from, to) in [(a, &*spare), (b, a), (&*spare, b)] {
+        fs::rename(from, to).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_single_node_keeps_its_data_when_its_owner_file_is_damaged() {
+    let node = SingleNode::stopped().await;
+    flip_a_bit(&node.path("node.stamp"));
+    node.serves_its_write().await;
+
+    // Nothing now says whose one of the folders is.
+    for stamp in ["node.stamp", "kv-0/role.stamp"] {
+        fs::write(node.path(stamp), "").unwrap();
+    }
+    node.refuses("kv-0/role.stamp", "").await;
+    fs::remove_file(node.path("kv-0/role.stamp")).unwrap();
+    node.serves_its_write().await;
+}
+
+#[tokio::test]
+async fn a_role_is_never_given_the_folder_of_another_role_or_cluster() {
+    let (node, stranger) = (SingleNode::stopped().await, SingleNode::stopped().await);
+    for (ours, theirs, words) in [
+        ("kv-0", node.path("stream-0"), "belongs to"),
+        ("hub", node.path("stripe-0"), "belongs to"),
+        ("archive-0", stranger.path("archive-0"), "another cluster"),
+    ] {
+        swap(&node.path(ours), &theirs);
+        node.refuses(words, "").await;
+        swap(&node.path(ours), &theirs);
+    }
+    node.serves_its_write().await;
+}
+
+#[tokio::test]
+async fn a_damaged_log_with_no_other_replica_stops_its_node_and_is_left_alone() {
+    let node = SingleNode::stopped().await;
+    let stray = node.path("hub/0000000000000100.raftlog");
+    fs::write(&stray, "").unwrap();
+    node.refuses("no other copy", "hub").await;
+    fs::remove_file(stray).unwrap();
+    node.serves_its_write().await;
+}
+
+#[tokio::test]
+async fn a_damaged_store_with_no_other_copy_stops_alone_and_is_left_alone() {
+    let node = SingleNode::stopped().await;
+    flip_a_bit(&node.path("stream-0/manifest"));
+    let before = contents(&node.path("stream-0"));
+    let (_running, log) = spawn(node.0.path(), START);
+    until_logged(&log, "is damaged").await;
+    assert!(contents(&node.path("stream-0")) == before);
+    until_logged(&log, "this node serves clients").await;
+    let api = read_cluster(&node.path("cluster.toml")).nodes()[0].api.clone();
+    assert_eq!(HttpGateway(api).get("slot/7", "n").await.0, 1);
+    let (_, status) = run(node.0.path(), "status --cluster data/cluster.toml");
+    assert!(status.contains("stream/0 on local-1 has stopped, since its only copy"), "{status}");
+}
+
+/// Takes no real space.
+fn make_large(folder: &Path) {
+    File::create(folder.join("ballast")).unwrap().set_len(2 << 30).unwrap();
+}
+
+/// The folders of the roles that `node` runs.
+fn role_folders(demo: &DemoProcess, node: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(demo.path(node)).unwrap().map(|entry| entry.unwrap().path());
+    entries.filter(|path| path.is_dir()).collect()
+}
+
+/// Each role's folder is larger than the disk, so none can be refilled until all have gone.
+#[tokio::test]
+async fn damaged_folders_are_kept_on_a_full_disk_until_a_sound_copy_is_known() {
+    let demo = DemoProcess::start();
+    demo.gateway("west-1").commit_something().await;
+    demo.cluster.nodes().iter().for_each(|node| drop(demo.fault(&format!("kill {}", node.name))));
+    let mut file = read_cluster(&demo.path("cluster.toml")).file().clone();
+    file.nodes[demo.cluster.node_named("west-1").unwrap()].disk_gb = NonZeroU32::new(1);
+    fs::write(demo.path("cluster.toml"), Cluster::new(file).unwrap().to_toml()).unwrap();
+    let folders = role_folders(&demo, "west-1");
+    folders.iter().for_each(|folder| make_large(folder));
+    flip_a_bit(&demo.path("west-1/node.stamp"));
+    let kept = || folders.iter().filter(|it| it.with_extension("damaged").exists()).count();
+
+    let start = "start --cluster cluster.toml --node west-1 --dir west-1";
+    let (mut alone, log) = spawn(&demo.path(""), start);
+    until_logged(&log, "disk space is now Full").await;
+    until_logged(&log, "this node serves clients").await;
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert!(alone.stop(Signal::TERM));
+    assert_eq!(kept(), folders.len());
+
+    let (_healing, _) = spawn(demo.root.path(), "heal");
+    let load = BackgroundLoad::new(&demo);
+    load.during(eventually("they are deleted", async || (kept() == 0).then_some(()))).await;
+    demo.heal().await;
+    demo.command("verify");
+}

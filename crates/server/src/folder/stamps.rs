@@ -1,0 +1,83 @@
+//! The small files that say whose a folder is: one for the node, and one for each of its roles.
+
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use meridian_model::cluster::RoleName;
+use meridian_model::codec::{self, DecodeError};
+use meridian_model::{Cluster, ClusterId, Format, Peer};
+use meridian_storage::failure::RoleFailure;
+use meridian_storage::volume::{FileSystem, Volume};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::files::write_durably;
+
+pub(crate) const ROLE_FILE: &str = "role.stamp";
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Stamp<T = ()> {
+    Missing,
+    Damaged,
+    Intact(T),
+}
+
+/// A well-formed stamp of another version is an error, and not damage: an upgrade must never empty
+/// every node.
+pub(super) fn read<T: DeserializeOwned>(dir: &Path, name: &str) -> Result<Stamp<T>> {
+    let (path, dir) = (dir.join(name), dir.display());
+    let bytes = match FileSystem.read_whole(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Stamp::Missing),
+        Err(error) if error.kind() == ErrorKind::InvalidData => return Ok(Stamp::Damaged),
+        bytes => bytes.with_context(|| format!("cannot read the folder {dir}"))?,
+    };
+    match codec::unseal(Format::Folder, &bytes) {
+        _ if bytes.len() <= size_of::<u32>() => Ok(Stamp::Damaged),
+        Err(DecodeError::Checksum) => Ok(Stamp::Damaged),
+        Err(DecodeError::Version(why)) => bail!("cannot use {dir}: {}", RoleFailure::Version(why)),
+        found => found.map(Stamp::Intact).with_context(|| format!("cannot tell whose {dir} is")),
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RoleOwner {
+    cluster: ClusterId,
+    config_hash: u64,
+    role: String,
+    /// Any copy of a shard can stand in for another, but a replica's votes are its own.
+    replica: Option<Peer>,
+}
+
+impl RoleOwner {
+    pub(crate) fn of(cluster: &Cluster, me: Peer) -> Self {
+        let (role, replica) = (RoleName::from(me).to_string(), me.lane().map(|_| me));
+        Self { cluster: cluster.id(), config_hash: cluster.config_hash(), role, replica }
+    }
+
+    /// Fails if the folder is another's. A folder with no stamp is new, or an operator has vouched
+    /// for it by deleting the stamp.
+    pub(crate) fn check(&self, dir: &Path) -> Result<Stamp> {
+        let found: Self = match read(dir, ROLE_FILE)? {
+            Stamp::Intact(found) => found,
+            Stamp::Missing => return Ok(Stamp::Missing),
+            Stamp::Damaged => return Ok(Stamp::Damaged),
+        };
+        let (dir, advice) = (dir.display(), "put the right folder there, or none");
+        ensure!(
+            (found.cluster, found.config_hash) == (self.cluster, self.config_hash),
+            "{dir} belongs to another cluster; {advice}"
+        );
+        let [theirs, ours] = [&found, self].map(Self::name);
+        ensure!(found == *self, "{dir} belongs to {theirs}, not to {ours}; {advice}");
+        Ok(Stamp::Intact(()))
+    }
+
+    pub(crate) fn stamp(&self, dir: &Path) -> io::Result<()> {
+        write_durably(&dir.join(ROLE_FILE), &codec::seal(Format::Folder, self))
+    }
+
+    fn name(&self) -> String {
+        self.replica.map_or(self.role.clone(), |replica| replica.to_string())
+    }
+}

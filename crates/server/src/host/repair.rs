@@ -1,0 +1,119 @@
+//! Finds out when a sound copy exists of what a role has [set aside](meridian_storage::damaged).
+//!
+//! The usual proof is that the role has been refilled. But the disk may not hold both copies. A
+//! store then has a sibling read all of its own data, as `verify` does; and a replica is content
+//! that its group has a leader, since a quorum of others has then recovered the whole log.
+
+use std::time::Duration;
+
+use meridian_model::query::{Query, QueryAnswer, QueryBudget, VerifyId};
+use meridian_model::{Instant, Peer, Position, limits};
+use meridian_protocol::status::{GroupStatus, Status, StoreActivity};
+use meridian_protocol::{
+    CorrelationId, Effect, Input, Message, QueryRequest, RegionHealth, ReplicaState, Role, SendTo,
+};
+
+use crate::inbox::InboxItem;
+
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+/// A sibling that has not answered so many checks with progress makes way for the next.
+const PATIENCE: u32 = 10;
+
+pub(super) struct Repair {
+    /// The size of what has been set aside.
+    pub(super) bytes: u64,
+    check_at: Instant,
+    /// A store's position at the last check, if it was following its feed.
+    followed: Option<Position>,
+    /// The first is being asked.
+    siblings: Vec<Peer>,
+    read: Option<SiblingRead>,
+    fruitless_checks: u32,
+    is_sibling_sound: bool,
+}
+
+#[derive(Clone, Copy)]
+struct SiblingRead {
+    id: u64,
+    at: Position,
+}
+
+impl Repair {
+    pub(super) fn new(siblings: Vec<Peer>, bytes: u64) -> Self {
+        let (check_at, followed, read, fruitless_checks, is_sibling_sound) = Default::default();
+        Self { bytes, check_at, followed, siblings, read, fruitless_checks, is_sibling_sound }
+    }
+
+    /// Sees every item of the role's inbox.
+    pub(super) fn observe(&mut self, item: &InboxItem) {
+        let InboxItem::Input(Input::Message { from, message }) = item else { return };
+        let Message::Answers { applied, answers } = message else { return };
+        if self.siblings.first() != Some(from) {
+            return;
+        }
+        let read = *self.read.get_or_insert(SiblingRead { id: rand::random(), at: *applied });
+        for (_, answer) in answers.iter().filter(|(id, _)| id.0 == read.id) {
+            // A copy that moves on is following the log, so it is not stale.
+            let is_whole = matches!(answer, Ok(QueryAnswer::Digest(_)));
+            self.is_sibling_sound |= is_whole && *applied > read.at;
+            if *applied > read.at && answer.is_ok() {
+                self.fruitless_checks = 0;
+            }
+        }
+    }
+
+    /// Whether a sound copy is now known to exist.
+    pub(super) fn is_done(
+        &mut self,
+        now: Instant,
+        role: &dyn Role,
+        needs_space: bool,
+        effects: &mut Vec<Effect>,
+    ) -> bool {
+        if now < self.check_at {
+            return false;
+        }
+        self.check_at = now + CHECK_EVERY;
+        let status = role.status(now);
+        let is_led = |group: &GroupStatus| group.leader.is_some();
+        let is_registered = |group: &GroupStatus| group.replica_state == ReplicaState::Registered;
+        let has_caught_up = match &status {
+            Status::Hub(hub) => hub.health == RegionHealth::Open,
+            Status::Stripe(stripe) => stripe.backfilled,
+            Status::Store(store) => {
+                if needs_space {
+                    self.ask_sibling(effects);
+                }
+                // An empty copy says that it follows, until it finds that the log has been trimmed.
+                let is_following = store.activity == StoreActivity::Following;
+                let position = is_following.then_some(store.applied.position);
+                let before = std::mem::replace(&mut self.followed, position);
+                let is_fed = store.seedings > 0 || (before.is_some() && before < position);
+                let is_refilled = is_following && is_fed && store.saved.position > Position::ZERO;
+                return is_refilled || self.is_sibling_sound;
+            }
+            Status::Gateway(_) => false,
+        };
+        let is_refilled = has_caught_up && status.groups().all(is_registered);
+        status.groups().all(is_led) && (is_refilled || needs_space)
+    }
+
+    fn ask_sibling(&mut self, effects: &mut Vec<Effect>) {
+        self.fruitless_checks += 1;
+        if self.fruitless_checks > PATIENCE && !self.siblings.is_empty() {
+            self.siblings.rotate_left(1);
+            (self.read, self.fruitless_checks) = (None, 0);
+        }
+        let Some(sibling) = self.siblings.first() else { return };
+        let digest = |id| Query::Digest { verify_id: VerifyId(id), changes_after: Position::ZERO };
+        let (id, at, query) = match self.read {
+            Some(SiblingRead { id, at }) => (id, at, digest(id)),
+            // Any answer tells where the sibling is.
+            None => (0, Position::ZERO, Query::Get(Vec::new())),
+        };
+        let (correlation_id, timeout) = (CorrelationId(id), limits::TIMEOUT);
+        let budget = QueryBudget::Light;
+        let request = QueryRequest { correlation_id, at, once: at, timeout, budget, query };
+        effects.send(*sibling, Message::Queries(vec![request]));
+    }
+}
