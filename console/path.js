@@ -18,6 +18,7 @@ const HEALTH = {
   behind: ['warn', 'Catching up'],
   cut_off: ['bad', 'Cut off'],
   starting: ['warn', 'Starting'],
+  diverged: ['bad', 'Diverged'],
   null: ['bad', 'Unreachable'],
 };
 

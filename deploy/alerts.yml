@@ -72,6 +72,14 @@ groups:
           summary: "No {{ $labels.work }} in {{ $labels.region }} have been decided for {{ $value | humanizeDuration }}."
           runbook: docs/operations/runbook.md#nothing-is-being-decided
 
+      - alert: MeridianLogForked
+        expr: meridian_role_trouble{trouble=~"diverged|unconfirmed"}
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.role }} on {{ $labels.instance }} holds data that may be from another log, and does not answer."
+          runbook: docs/operations/runbook.md#the-global-log-has-forked
+
       - alert: MeridianOldDisks
         expr: meridian_role_trouble{trouble=~"old_copies|forked"}
         for: 2m

@@ -17,6 +17,7 @@ const UNDECIDED: &str = "If nothing else here explains it, look at the links bet
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Cause {
     NotBootstrapped,
+    Diverged,
     Destroyed,
     Damaged,
     Forked,
@@ -32,6 +33,7 @@ pub(crate) enum Cause {
     UndecidedTransactions,
     UndecidedWrites,
     Stuck,
+    Unconfirmed,
     Backlog,
     Held,
     Recovering,
@@ -67,7 +69,8 @@ pub fn diagnose(cluster: &Cluster, symptoms: Vec<Symptom>) -> Vec<Finding> {
         groups.entry((symptom.cause, symptom.region)).or_default().push(symptom);
     }
     let is_explained = |cause: Cause, region| {
-        cause.root_causes().iter().any(|root| groups.contains_key(&(*root, region)))
+        let has = |root: &Cause| groups.contains_key(&(*root, region));
+        cause.root_causes().iter().any(has) || cause.follows_from_a_fork() && has(&Cause::Diverged)
     };
     let roots = groups.iter().filter(|((cause, region), _)| !is_explained(*cause, *region));
     roots.map(|(&(cause, region), group)| finding(cluster, cause, region, group)).collect()
@@ -110,6 +113,8 @@ impl From<Trouble> for Cause {
         match trouble {
             Trouble::Stuck => Self::Stuck,
             Trouble::Damaged => Self::Damaged,
+            Trouble::Diverged => Self::Diverged,
+            Trouble::Unconfirmed => Self::Unconfirmed,
             Trouble::Forked => Self::Forked,
             Trouble::OldCopies => Self::OldCopies,
             Trouble::Superseded => Self::Superseded,
@@ -151,6 +156,11 @@ impl Cause {
         }
     }
 
+    /// The advice for these would have an operator empty folders, before having chosen a branch.
+    fn follows_from_a_fork(self) -> bool {
+        matches!(self, Self::Destroyed | Self::Forked | Self::OldCopies | Self::Unconfirmed)
+    }
+
     fn remedy(self) -> Remedy {
         let remedy = |headline, advice, anchor| Remedy { headline, advice, anchor };
         match self {
@@ -158,6 +168,19 @@ impl Cause {
                 "The cluster has not been bootstrapped",
                 "If it is new, run `meridian init --found`, again if that was interrupted.",
                 "bringing-up-a-secured-cluster",
+            ),
+            Self::Diverged => remedy(
+                "The global log on {who} differs from other copies, and is not being served",
+                "Either side may hold the only copy of acked writes, so copy folders before you \
+                 empty any. If the wrong disks are mounted, mount the right ones. Otherwise choose \
+                 which side to keep, as the runbook describes.",
+                "the-global-log-has-forked",
+            ),
+            Self::Unconfirmed => remedy(
+                "Data on {who} has not been confirmed by its log, and is not being served",
+                "After a start that takes a moment. If it lasts while the region's hubs and stripes \
+                 are up, their disks are older than this one: put back the newer ones.",
+                "the-global-log-has-forked",
             ),
             Self::Destroyed => remedy(
                 "{region} looks destroyed",
@@ -311,7 +334,9 @@ mod tests {
         let stalls =
             [Silent, FullDisk, OverBudget, Leaderless, UndecidedTransactions, UndecidedWrites];
         let mild = [OtherRoles, Stuck, Backlog, Held, Recovering, Lagging, IdsFull, Certificate];
-        for cause in severe.into_iter().chain([Damaged]).chain(stalls).chain(mild) {
+        for cause in
+            severe.into_iter().chain(stalls).chain(mild).chain([Damaged, Diverged, Unconfirmed])
+        {
             assert!(anchors.iter().any(|it| it == cause.remedy().anchor), "{cause:?}");
         }
     }

@@ -92,7 +92,8 @@ fn serve(listener: TcpListener, routes: Router) {
 /// The status of a healthy node, with every position and counter at `count`.
 fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
     let peer = cluster.hosted_by(index).next().unwrap();
-    let mark = Watermark { fold: FoldNumber(count), position: Position(count) };
+    let mark =
+        Watermark { fold: FoldNumber(count), position: Position(count), ..Watermark::default() };
     let (health, disk_pressure, waiting) = (RegionHealth::Open, DiskPressure::Normal, 0);
     let group = GroupStatus {
         boot: BootId(1),
@@ -121,6 +122,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
             hottest: Vec::new(),
         }),
         Peer::Stripe { .. } => Status::Stripe(StripeStatus {
+            log_check: LogCheck::Confirmed,
             ids: Default::default(),
             group,
             fed: mark,
@@ -131,7 +133,14 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
         }),
         Peer::Store { .. } => {
             let (applied, activity) = (mark, StoreActivity::Following);
-            Status::Store(StoreStatus { applied, saved: mark, activity, waiting, seedings: 0 })
+            Status::Store(StoreStatus {
+                applied,
+                saved: mark,
+                activity,
+                waiting,
+                seedings: 0,
+                log_check: LogCheck::Confirmed,
+            })
         }
         Peer::Gateway { .. } => Status::Gateway(GatewayStatus {
             admitting: 0,
@@ -228,7 +237,11 @@ async fn a_node_with_another_cluster_file_is_a_problem() {
 #[tokio::test]
 async fn a_store_that_stands_still_a_little_behind_the_log_is_a_problem() {
     let found = problems(|node| {
-        let mark = |position| Watermark { fold: FoldNumber(9), position: Position(position) };
+        let mark = |position| Watermark {
+            fold: FoldNumber(9),
+            position: Position(position),
+            ..Watermark::default()
+        };
         let is_stuck = is_index(&node.roles[0]);
         match &mut node.roles[0].status {
             Some(Status::Hub(hub)) => hub.certified = mark(90),

@@ -69,7 +69,7 @@ impl ConflictWindow {
     /// Adds a fold that may not be committed, replacing any with the same or a later number.
     pub fn extend(&mut self, fold: FoldNumber, layout: &FoldLayout) {
         self.cut_back_to(fold.previous());
-        let watermark = Watermark { fold, position: layout.through };
+        let watermark = Watermark { fold, position: layout.through, ..Watermark::default() };
         self.ends.push_back(FoldEnd { watermark, time: layout.time, weight: layout.weight });
     }
 

@@ -116,6 +116,7 @@ fn region_table(regions: &[RegionSummary<'_>]) -> String {
             Some(RegionHealth::Behind) => "catching up",
             Some(RegionHealth::CutOff) => "cut off",
             Some(RegionHealth::Starting) => "starting",
+            Some(RegionHealth::Diverged) => "diverged",
             None => "down",
         };
         let led = region.stripe_leaders.iter().flatten().count();

@@ -13,6 +13,24 @@ use crate::{BlockNumber, ClusterId, Format, Origin, Position, codec};
 /// Far more regional logs than a real bookmark names. It bounds the cost of a forged one.
 const MAX_LOGS: usize = 64;
 
+/// Tells one founding of a cluster from another, which may have the same cluster file. The
+/// merger's first leader draws it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogId(pub u32);
+
+impl LogId {
+    /// Whether both are known, and differ.
+    pub fn conflict(one: Option<Self>, other: Option<Self>) -> bool {
+        one.zip(other).is_some_and(|(one, other)| one != other)
+    }
+}
+
+impl fmt::Display for LogId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:08x}", self.0)
+    }
+}
+
 /// One block of one regional log.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

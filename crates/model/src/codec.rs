@@ -100,6 +100,11 @@ pub fn fingerprint<T: Serialize + ?Sized>(value: &T) -> u64 {
     xxhash_rust::xxh3::xxh3_64(&encode(value))
 }
 
+/// The next value of a running hash.
+pub fn extend_hash(hash: u64, bytes: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(bytes, hash)
+}
+
 /// A string or byte string, borrowed from an encoding without checking it for UTF-8.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub struct RawBytes<'a>(pub &'a [u8]);

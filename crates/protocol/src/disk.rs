@@ -72,10 +72,13 @@ pub enum MetadataKey {
     HardState,
     /// The boot of each member that the tape's records last registered.
     Registrations,
+    /// The hubs whose verdict batches are known to differ from these.
+    Dissenters,
 }
 
 impl MetadataKey {
-    pub const ALL: [Self; 4] = [Self::Base, Self::Checkpoint, Self::HardState, Self::Registrations];
+    pub const ALL: [Self; 5] =
+        [Self::Base, Self::Checkpoint, Self::HardState, Self::Registrations, Self::Dissenters];
 }
 
 #[derive(Clone, Debug)]

@@ -117,6 +117,7 @@ pub struct StripeStatus {
     pub fed: Watermark,
     /// Since it started, it has refetched every remote batch that its disk may have held before.
     pub backfilled: bool,
+    pub log_check: LogCheck,
     /// Writes that it has accepted and not yet answered.
     pub waiting: u64,
     /// For how long a probe has waited for a batch of its group to reach the global log.
@@ -134,6 +135,16 @@ pub struct StoreStatus {
     pub waiting: u64,
     /// How often this boot has been re-seeded.
     pub seedings: u64,
+    pub log_check: LogCheck,
+}
+
+/// Whether what a stripe replica or a store holds is known to be from its region's global log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogCheck {
+    Unconfirmed,
+    Confirmed,
+    Diverged,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -223,6 +234,20 @@ impl Status {
         }
     }
 
+    pub fn log_check(&self) -> LogCheck {
+        match self {
+            Self::Hub(HubStatus { health, .. }) | Self::Gateway(GatewayStatus { health, .. }) => {
+                if *health == RegionHealth::Diverged {
+                    LogCheck::Diverged
+                } else {
+                    LogCheck::Confirmed
+                }
+            }
+            Self::Stripe(stripe) => stripe.log_check,
+            Self::Store(store) => store.log_check,
+        }
+    }
+
     pub fn position(&self) -> Position {
         match self {
             Self::Gateway(gateway) => gateway.head,
@@ -247,13 +272,16 @@ impl Status {
             RegionHealth::Behind => Some(Trouble::Behind),
             RegionHealth::CutOff => Some(Trouble::CutOff),
             RegionHealth::Starting => Some(Trouble::Starting),
+            RegionHealth::Diverged => Some(Trouble::Diverged),
         };
+        let in_log = (self.log_check() == LogCheck::Unconfirmed).then_some(Trouble::Unconfirmed);
         let on_disk = |pressure| match pressure {
             DiskPressure::Normal => None,
             DiskPressure::OverBudget => Some(Trouble::OverBudget),
             DiskPressure::LowOnDisk => Some(Trouble::LowOnDisk),
         };
         match self {
+            _ if self.log_check() == LogCheck::Diverged => Some(Trouble::Diverged),
             _ if self.groups().any(|it| it.fork_check == ForkCheck::Forked) => {
                 Some(Trouble::Forked)
             }
@@ -264,11 +292,11 @@ impl Status {
             Self::Hub(hub) => self.groups().find_map(in_group).or(in_region(hub.health)),
             Self::Stripe(stripe) => {
                 let in_cluster = (!stripe.backfilled).then_some(Trouble::Backfilling);
-                on_disk(stripe.disk_pressure).or(in_group(&stripe.group)).or(in_cluster)
+                on_disk(stripe.disk_pressure).or(in_group(&stripe.group)).or(in_log).or(in_cluster)
             }
             Self::Gateway(gateway) => in_region(gateway.health),
             Self::Store(store) => match store.activity {
-                StoreActivity::Following => None,
+                StoreActivity::Following => in_log,
                 StoreActivity::Importing { .. } => Some(Trouble::Importing),
                 StoreActivity::Seeding => Some(Trouble::Seeding),
                 StoreActivity::Held => Some(Trouble::Held),

@@ -12,6 +12,7 @@ pub enum Trouble {
     Stuck,
     /// Likewise.
     Damaged,
+    Diverged,
     Forked,
     OldCopies,
     Superseded,
@@ -24,6 +25,7 @@ pub enum Trouble {
     Empty,
     Unregistered,
     Backfilling,
+    Unconfirmed,
     Starting,
     Behind,
     Held,
@@ -43,6 +45,10 @@ impl Trouble {
         match self {
             Self::Stuck => ("stuck", "is starting or stuck"),
             Self::Damaged => ("damaged", "has stopped, since its only copy is damaged"),
+            Self::Diverged => ("diverged", "has a global log that differs, and has stopped"),
+            Self::Unconfirmed => {
+                ("unconfirmed", "is ahead of its log or out of its reach, and does not answer")
+            }
             Self::Forked => {
                 ("forked", "has gone on from an old disk, and its log has been stopped")
             }

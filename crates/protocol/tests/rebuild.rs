@@ -6,7 +6,7 @@ use meridian_model::{
 };
 use meridian_protocol::rebuild::{Rebuild, RebuildStep, RebuildWait};
 use meridian_protocol::records::Watermark;
-use meridian_protocol::status::{GroupStatus, HubStatus, Status, StripeStatus};
+use meridian_protocol::status::{GroupStatus, HubStatus, LogCheck, Status, StripeStatus};
 use meridian_protocol::{
     AdminCommand, BootId, DiskPressure, ForkCheck, RegionHealth, ReplicaState,
 };
@@ -51,6 +51,7 @@ fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
             disk_pressure,
         }),
         Peer::Stripe { .. } => Status::Stripe(StripeStatus {
+            log_check: LogCheck::Confirmed,
             ids: Default::default(),
             group: group(None),
             fed: mark,

@@ -1,7 +1,9 @@
 //! Some readers decode only a record's leading fields, or borrow from it, and so repeat its layout.
 
 use meridian_model::api::IdempotencyKey;
-use meridian_model::{Fingerprint, FoldNumber, LogTime, Position, RequestId, ValueRef, codec};
+use meridian_model::{
+    Fingerprint, FoldNumber, LogId, LogTime, Position, RequestId, ValueRef, codec,
+};
 use meridian_protocol::records::*;
 
 const TIME: LogTime = LogTime::from_micros(300);
@@ -30,7 +32,7 @@ fn a_borrowed_write_is_the_write_that_was_packed() {
 #[test]
 fn leading_fields_are_read_as_they_were_written() {
     let (after, through, import) = (Position(1), Position(2), Some("recipe".to_owned()));
-    let horizon = Watermark { fold: FoldNumber(3), position: Position(4) };
+    let horizon = Watermark { fold: FoldNumber(3), position: Position(4), ..Watermark::default() };
     let header = CommitBatch { after, through, time: TIME, horizon, ..CommitBatch::default() };
     let whole = CommitBatch { import: import.clone(), ..header.clone() };
     assert_eq!(CommitBatch::read_header(&codec::encode(&whole)), header);
@@ -38,4 +40,17 @@ fn leading_fields_are_read_as_they_were_written() {
     let layout = FoldLayout { after, through, time: TIME, ..FoldLayout::default() };
     let whole = VerdictBatch { layout, horizon, verdicts: Vec::new(), import };
     assert_eq!(read_prefix::<FoldLayout>(&codec::encode(&whole)), whole.layout);
+}
+
+#[test]
+fn every_record_of_a_fold_starts_with_its_span() {
+    let [parent, hash] = [5, 6].map(|value| LogHash { log: Some(LogId(7)), value });
+    let (after, through) = (Position(1), Position(2));
+    let layout = FoldLayout { after, through, parent, hash, ..FoldLayout::default() };
+    let records = [
+        codec::encode(&VerdictBatch { layout, ..VerdictBatch::default() }),
+        codec::encode(&CommitBatch { after, through, parent, hash, ..CommitBatch::default() }),
+        codec::encode(&FeedBatch { after, through, parent, hash, ..FeedBatch::default() }),
+    ];
+    assert_eq!(records.map(|it| FoldSpan::of(&it)), [FoldSpan { after, through, parent, hash }; 3]);
 }

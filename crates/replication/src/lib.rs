@@ -10,6 +10,7 @@
 mod catch_up;
 mod dedup;
 mod disk_queue;
+mod divergence;
 mod follower;
 mod formats;
 mod group;
@@ -25,6 +26,7 @@ pub use dedup::{
     DedupResult, DedupTable, MemorySize, Refusals, Reservation, Reservations, SESSIONS_BYTES,
 };
 pub use disk_queue::DiskQueue;
+pub use divergence::Dissenters;
 pub use follower::{EARLY_BYTES, Follower, TapeSource};
 pub use formats::describe_formats;
 pub use group::{FitnessInputs, GATED_APPENDS, RaftGroup, RaftGroupConfig, VoterSet};

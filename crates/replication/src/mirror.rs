@@ -1,5 +1,6 @@
 //! A stored copy of a tape that is committed elsewhere, and which others may copy in turn.
 
+use bytes::Bytes;
 use meridian_model::{Epoch, Index, Instant, Peer};
 use meridian_protocol::{BootId, Effect, Message, TailDigest, TapeMessage};
 
@@ -25,11 +26,24 @@ impl Mirror {
     }
 
     pub fn receive(&mut self, now: Instant, from: Peer, sent: TapeMessage, disk: &mut DiskQueue) {
+        self.receive_while(now, from, sent, disk, |_| true);
+    }
+
+    /// Takes the records that follow the tape's head only for as long as `accepts` does.
+    pub fn receive_while(
+        &mut self,
+        now: Instant,
+        from: Peer,
+        sent: TapeMessage,
+        disk: &mut DiskQueue,
+        accepts: impl FnMut(&Bytes) -> bool,
+    ) {
         let head = self.tape.head();
         match sent {
             TapeMessage::Records { .. } if self.tape.is_backed_up() => {}
             TapeMessage::Records { first, records } => {
-                self.tape.extend(self.follower.received(now, from, head, first, records), disk);
+                let next = self.follower.received(now, from, head, first, records);
+                self.tape.extend(next.into_iter().take_while(accepts), disk);
                 // The source would mistake any lingering for a queue at this disk, and slow down.
                 if self.follower.has_backlog(now) {
                     disk.expedite();

@@ -111,7 +111,7 @@ pub fn assert_follows(applied: Watermark, fold: FoldNumber, batch: &FeedBatch) -
         (applied.fold.next(), applied.position),
         "a store must neither skip nor repeat"
     );
-    Watermark { fold, position: batch.through }
+    Watermark { fold, position: batch.through, hash: batch.hash }
 }
 
 pub(crate) fn writes_of(batch: &FeedBatch) -> impl Iterator<Item = (Position, &Write)> + Clone {

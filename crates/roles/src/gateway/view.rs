@@ -130,6 +130,9 @@ impl RegionState {
         }
         let round_trip = latest.round_trip.min(Duration::from_secs(10));
         *last = Some(HubReport { revision: *revision, health: *health, round_trip, heard: now });
+        if latest.health == RegionHealth::Diverged {
+            return false;
+        }
         let known = self.stripes.iter_mut().zip(latest.stripes);
         let mut changed = false;
         for (known, claimed) in known.chain([(&mut self.sequencer, latest.sequencer)]) {
@@ -148,9 +151,21 @@ impl RegionState {
             self.hubs.iter().flatten().filter(|report| now - report.heard < REGION_METADATA_LIFE);
         let best = current.map(|report| (report.health, report.round_trip)).min();
         let (best, round_trip) = best.unwrap_or((RegionHealth::Starting, self.round_trip));
+        let best = if self.has_diverged() { RegionHealth::Diverged } else { best };
         self.round_trip = round_trip;
-        self.has_snapshot |= best != RegionHealth::Starting && !self.progress.0.folded.is_empty();
+        self.has_snapshot &= !self.has_diverged();
+        self.has_snapshot |= best < RegionHealth::Starting && !self.progress.0.folded.is_empty();
         std::mem::replace(&mut self.health, best) != best
+    }
+
+    /// Whether most hubs last said that they had stopped. Their silence since changes nothing.
+    fn has_diverged(&self) -> bool {
+        let stopped = self.hubs.iter().flatten().filter(|it| it.health == RegionHealth::Diverged);
+        2 * stopped.count() > self.hubs.len()
+    }
+
+    pub(super) fn require_undiverged(&self) -> Result<(), Error> {
+        if self.has_diverged() { Err(refusal(RegionHealth::Diverged)) } else { Ok(()) }
     }
 
     pub(super) fn require_snapshot(&self) -> Result<(), Error> {
@@ -202,6 +217,9 @@ pub(super) fn refusal(health: RegionHealth) -> Error {
         RegionHealth::Behind => "this region is catching up with the global log",
         RegionHealth::Starting => {
             "this region is starting, or its cluster has not been bootstrapped"
+        }
+        RegionHealth::Diverged => {
+            "this region has stopped, because the global log has forked; see `meridian status`"
         }
         RegionHealth::Open => "this region is choosing a leader",
     })

@@ -20,7 +20,7 @@ use meridian_log::lay_out;
 use meridian_model::{BlockId, Cluster, FoldNumber, Index, Instant, Peer, Position, Stripe, codec};
 use meridian_protocol::disk::{RecoveredDisk, TapeId};
 use meridian_protocol::planted::Bug;
-use meridian_protocol::records::{self, BatchRun, FoldLayout, VerdictBatch, Watermark};
+use meridian_protocol::records::{self, BatchRun, FoldLayout, FoldSpan, VerdictBatch, Watermark};
 use meridian_protocol::{Effect, Message, ScreenRequest, ScreenResponse, SendTo, TapeMessage};
 use meridian_replication::{
     CommittedTape, DiskQueue, Follower, Publisher, RaftGroup, Tape, TapeSource,
@@ -143,7 +143,8 @@ impl CertifierDriver {
     }
 
     pub(super) fn head(&self) -> Watermark {
-        Watermark { fold: self.tape.head().into(), position: self.layout.through }
+        let FoldLayout { through: position, hash, .. } = self.layout;
+        Watermark { fold: self.tape.head().into(), position, hash }
     }
 
     /// False from when the tape is reset to a checkpoint (a rebase) until the next verdict batch.
@@ -176,7 +177,10 @@ impl CertifierDriver {
             TapeMessage::Records { .. }
                 if self.copies.iter().map(Bytes::len).sum::<usize>() > COPIES_BYTES => {}
             TapeMessage::Records { first, records } => {
-                self.copies.extend(self.follower.received(now, from, have, first, records));
+                let last = self.copies.back().map(|copy| FoldSpan::of(copy).hash);
+                let mut last = last.or(self.tape.committed().mark().map(|mark| mark.hash));
+                let next = self.follower.received(now, from, have, first, records).into_iter();
+                self.copies.extend(next.take_while(|it| FoldSpan::of(it).continues(&mut last)));
             }
             TapeMessage::Rebase { base, checkpoint: checkpoint @ Some(_) } => {
                 if self.follower.must_rebase(now, from, have, base) {
@@ -344,6 +348,10 @@ impl CertifierDriver {
         }
         let batch = self.core.certify_fold(self.pending.pop_front()?.certification);
         let record = codec::encode(&batch);
+        if self.copies.front().is_some_and(|copy| FoldSpan::of(copy).hash != batch.layout.hash) {
+            // They are from another branch, as the marks will show.
+            self.copies.clear();
+        }
         let agrees = self.copies.front().is_none_or(|copy| *copy == record);
         assert!(agrees, "all certifiers give the same verdicts");
         Some((batch, record))
@@ -366,7 +374,10 @@ impl CertifierDriver {
         self.copied_this_tick += 1;
         let batch: VerdictBatch = records::read(&record);
         let fold = self.head().fold.next();
-        if self.pending.pop_front().is_none_or(|pending| !pending.is_committed) {
+        let is_its_own = |it: PendingCertification| {
+            it.is_committed && it.certification.layout().hash == layout.hash
+        };
+        if !self.pending.pop_front().is_some_and(is_its_own) {
             self.pending.clear();
             self.window.extend(fold, &layout);
             // It will soon be certifying again. With a gap in its filter it would ask every screen

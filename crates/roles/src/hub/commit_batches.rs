@@ -7,7 +7,7 @@ use bytes::Bytes;
 use meridian_model::{Cluster, FoldNumber, Index, Instant, Peer, Stripe, Write, codec};
 use meridian_protocol::Effect;
 use meridian_protocol::disk::TapeId;
-use meridian_protocol::records::{self, Verdict, VerdictBatch};
+use meridian_protocol::records::{self, FoldLayout, Verdict, VerdictBatch};
 use meridian_replication::{CommittedTape, Publisher, RecordSource};
 
 /// The latest verdict batches are kept split, since every stripe is about to want them.
@@ -92,7 +92,8 @@ fn split(cluster: &Cluster, batch: &VerdictBatch) -> Vec<Bytes> {
     let commit_batch = |(stripe, part): (Stripe, Vec<(&Verdict, &Write)>)| {
         let runs = Vec::from_iter(layout.runs.iter().filter(|run| run.growth.stripe == stripe));
         let entries = part.chunk_by(|a, b| a.0.position == b.0.position);
-        let start = (layout.after, layout.through, layout.time, horizon, runs);
+        let FoldLayout { after, through, parent, hash, time, .. } = layout;
+        let start = (after, through, parent, hash, time, horizon, runs);
         buffer.clear();
         // A list is encoded as its length, and then its items.
         codec::encode_into(&(start, entries.clone().count()), &mut buffer);
@@ -115,7 +116,7 @@ mod tests {
     use meridian_model::{ClusterId, Entry, Origin, Outcome, Position, Region, RequestId};
     use meridian_protocol::CorrelationId;
     use meridian_protocol::records::{
-        BatchRun, CommitBatch, FoldLayout, ReplyTo, StripeGrowth, Watermark,
+        BatchRun, CommitBatch, LogHash, ReplyTo, StripeGrowth, Watermark,
     };
 
     use super::*;
@@ -142,9 +143,17 @@ mod tests {
         let growth = StripeGrowth { stripe: Stripe(1), from, to };
         let run = BatchRun { origin: Origin::first(Region(0)), growth, first: Position(2) };
         let (after, through) = (Position(1), Position(400));
+        let [parent, hash] = [5, 6].map(|value| LogHash { log: None, value });
         let batch = VerdictBatch {
-            layout: FoldLayout { after, through, runs: vec![run], ..FoldLayout::default() },
-            horizon: Watermark { fold: FoldNumber(7), position: after },
+            layout: FoldLayout {
+                after,
+                through,
+                parent,
+                hash,
+                runs: vec![run],
+                ..FoldLayout::default()
+            },
+            horizon: Watermark { fold: FoldNumber(7), position: after, ..Watermark::default() },
             verdicts: (2..=400).map(verdict).collect(),
             import: Some("recipe".into()),
         };
@@ -158,7 +167,8 @@ mod tests {
             let runs = Vec::from_iter((stripe == Stripe(1)).then_some(run));
             let entries = verdicts.into_iter().filter_map(entry).collect();
             let time = layout.time;
-            let wanted = CommitBatch { after, through, time, horizon, runs, entries, import };
+            let wanted =
+                CommitBatch { after, through, parent, hash, time, horizon, runs, entries, import };
             assert_eq!(records::read::<CommitBatch>(&commit_batch), wanted);
         }
     }

@@ -101,6 +101,17 @@ impl GatewaySubscriptions {
         subscriber.map(|subscriber| subscriber.verdicts.push((correlation_id, verdict))).is_some()
     }
 
+    /// Sends only the metadata, at once.
+    pub(super) fn announce(&mut self, mut metadata: RegionMetadata, effects: &mut Vec<Effect>) {
+        self.revision.1 += 1;
+        metadata.revision = self.revision;
+        for number in self.gateways.keys() {
+            let gateway = Peer::Gateway { region: self.region, number: *number };
+            effects.send(gateway, Message::RegionMetadata(metadata.clone()));
+        }
+        self.metadata = Some(metadata);
+    }
+
     pub(super) fn tick(
         &mut self,
         now: Instant,

@@ -8,10 +8,11 @@ use std::cell::LazyCell;
 use bytes::Bytes;
 use meridian_model::codec::{self, RawBytes};
 use meridian_model::{Bucket, Buckets, LogTime, Position, Region, RequestId};
-use meridian_protocol::records::{Batch, BatchRun, BatchedWriteRef, Watermark};
+use meridian_protocol::records::{Batch, BatchRun, BatchedWriteRef, LogHash, Watermark};
 use serde::{Deserialize, Serialize};
 
 /// What the start of a record takes at most, besides its import; and each piece, besides its strings.
+const START_BYTES: usize = 72;
 const FRAMING_BYTES: usize = 40;
 
 /// A `CommitBatch` that borrows from its encoding. The fields must stay in the same order.
@@ -19,6 +20,8 @@ const FRAMING_BYTES: usize = 40;
 struct RawCommitBatch<'a> {
     after: Position,
     through: Position,
+    parent: LogHash,
+    hash: LogHash,
     time: LogTime,
     _horizon: Watermark,
     runs: Vec<BatchRun>,
@@ -53,7 +56,7 @@ pub(super) fn splice(
     shards: &[Buckets],
     most_bytes: usize,
 ) -> Vec<Bytes> {
-    let RawCommitBatch { after, through, time, runs, entries, import, .. } =
+    let RawCommitBatch { after, through, parent, hash, time, runs, entries, import, .. } =
         codec::decode(commit_batch).expect("a tape holds records of one type");
     let batches: Vec<Vec<Bytes>> = runs.iter().map(batches).collect();
     let mut parts = Vec::with_capacity(runs.iter().map(|run| run.growth.writes() as usize).sum());
@@ -72,9 +75,9 @@ pub(super) fn splice(
     let cut = |shard: &Buckets| {
         let is_mine = |(at, _): &(usize, _)| *shard == Buckets::ALL || shard.contains(buckets[*at]);
         let mine = parts.iter().enumerate().filter(is_mine).map(|(_, part)| part);
-        encode((after, through, time, import), &Vec::from_iter(mine))
+        encode((after, through, parent, hash, time, import), &Vec::from_iter(mine))
     };
-    let fitting = most_bytes / (FRAMING_BYTES + parts.iter().map(size).sum::<usize>());
+    let fitting = most_bytes / (START_BYTES + parts.iter().map(size).sum::<usize>());
     shards.iter().take(fitting.max(1)).map(cut).collect()
 }
 
@@ -82,7 +85,7 @@ pub(super) fn splice(
 fn encode(start: impl Serialize, parts: &[&SplicePart<'_>]) -> Bytes {
     let entries = parts.chunk_by(|a, b| a.0.position == b.0.position);
     let mut record =
-        Vec::with_capacity(FRAMING_BYTES + parts.iter().copied().map(size).sum::<usize>());
+        Vec::with_capacity(START_BYTES + parts.iter().copied().map(size).sum::<usize>());
     codec::encode_into(&(start, entries.clone().count()), &mut record);
     for entry in entries {
         codec::encode_into(&(entry[0].0, entry.len()), &mut record);
@@ -140,6 +143,8 @@ mod tests {
         let commit_batch = CommitBatch {
             after: Position(9),
             through: Position(31),
+            parent: LogHash { log: None, value: 5 },
+            hash: LogHash { log: None, value: 6 },
             runs: [10, 21].map(|first| BatchRun { origin, growth, first: Position(first) }).into(),
             entries: [20, 31].map(|n| entry(n, (n * 10..n * 10 + 6).map(write).collect())).into(),
             import: Some("recipe".into()),
@@ -157,8 +162,9 @@ mod tests {
             entries.iter_mut().for_each(|it| it.writes.retain(|it| buckets.holds(&it.entity)));
             entries.retain(|entry| !entry.writes.is_empty());
             entries.sort_by_key(|entry| entry.position);
-            let CommitBatch { after, through, time, import, .. } = commit_batch.clone();
-            let expected = FeedBatch { after, through, time, import, entries };
+            let CommitBatch { after, through, parent, hash, time, import, .. } =
+                commit_batch.clone();
+            let expected = FeedBatch { after, through, parent, hash, time, import, entries };
             assert_eq!(spliced, codec::encode(&expected));
         }
     }

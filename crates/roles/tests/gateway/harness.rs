@@ -112,7 +112,8 @@ pub(crate) fn cluster(regions: usize, lanes: u8, stripes: u16) -> ClusterFile {
 }
 
 pub(crate) fn progress(fold: u64, position: u64) -> CertifierProgress {
-    let head = Watermark { fold: FoldNumber(fold), position: Position(position) };
+    let head =
+        Watermark { fold: FoldNumber(fold), position: Position(position), ..Watermark::default() };
     CertifierProgress { head, folded: vec![BlockId::default()], ..CertifierProgress::default() }
 }
 

@@ -421,7 +421,7 @@ fn a_folder_may_be_killed_or_lose_power_at_any_step_and_again_as_it_reopens() {
     let check = |state: VolumeState, at_least: usize| {
         let volume = SimVolume::new(state, None);
         let archive = open(&volume);
-        let Watermark { fold, position } = archive.saved();
+        let Watermark { fold, position, .. } = archive.saved();
         assert!(fold.0 as usize >= at_least, "a save was lost");
         archive.scrub(&mut |_| true).unwrap();
         assert_eq!(writes_to(&archive, "shipment/0", position), fold.0);

@@ -18,10 +18,11 @@ pub(super) fn is_over(batch: &FeedBatch, bytes: usize) -> bool {
 /// Each part but the last ends with the entry that brings it to `bytes`. There is at least one
 /// part.
 pub(super) fn split(batch: &FeedBatch, bytes: usize) -> Vec<FeedBatch> {
-    let FeedBatch { after, through, time, .. } = *batch;
-    let empty = |after| FeedBatch { after, through, time, ..FeedBatch::default() };
+    let FeedBatch { after, through, parent, hash, time, .. } = *batch;
+    let empty =
+        |after| FeedBatch { after, through, parent: hash, hash, time, ..FeedBatch::default() };
     let (mut parts, mut sum) = (Vec::new(), 0);
-    let mut part = FeedBatch { import: batch.import.clone(), ..empty(after) };
+    let mut part = FeedBatch { parent, import: batch.import.clone(), ..empty(after) };
     for entry in &batch.entries {
         if let Some(end) = part.entries.last().map(|last| last.position).filter(|_| sum >= bytes) {
             parts.push(FeedBatch { through: end, ..std::mem::replace(&mut part, empty(end)) });
@@ -41,7 +42,7 @@ pub(crate) fn rest(mut batch: FeedBatch, reached: Position) -> FeedBatch {
         && last + 1 < batch.entries.len()
     {
         batch.entries.drain(..=last);
-        (batch.after, batch.import) = (reached, None);
+        (batch.after, batch.parent, batch.import) = (reached, batch.hash, None);
     }
     batch
 }

@@ -34,9 +34,9 @@ pub(super) fn decode(record: &Bytes, kind: StoreKind) -> Option<FeedBatch> {
         };
         Some(Entry { position, origin, id, writes: list(rest, write)? })
     };
-    let (after, through, time, import) = codec::take(rest).ok()?;
+    let (after, through, parent, hash, time, import) = codec::take(rest).ok()?;
     let entries = list(rest, entry)?;
-    rest.is_empty().then_some(FeedBatch { after, through, time, import, entries })
+    rest.is_empty().then_some(FeedBatch { after, through, parent, hash, time, import, entries })
 }
 
 fn number(rest: &mut &[u8]) -> Option<u64> {

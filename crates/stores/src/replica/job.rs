@@ -117,7 +117,7 @@ pub struct JobDone {
 }
 
 pub(super) enum JobOutcome {
-    /// Unless it is `complete`, the job stopped at a malformed record.
+    /// Unless it is `complete`, the job stopped at a record that is malformed, or from another log.
     Applied {
         mark: Watermark,
         complete: bool,
@@ -233,11 +233,11 @@ fn apply(
     records: &[Bytes],
     importer: &Importer,
 ) -> Result<bool> {
-    let mut reached = store.applied().position;
+    let Watermark { position: mut reached, mut hash, .. } = store.applied();
     let decode = |record: &Bytes| {
         let batch = parts::rest(feed::decode(record, kind)?, reached);
-        let batch = Some(batch).filter(|batch| is_well_formed(reached, batch))?;
-        reached = batch.through;
+        let batch = Some(batch).filter(|it| it.parent == hash && is_well_formed(reached, it))?;
+        (reached, hash) = (batch.through, batch.hash);
         Some(batch)
     };
     let mut batches: Vec<FeedBatch> = records.iter().map_while(decode).collect();

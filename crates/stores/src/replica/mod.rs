@@ -10,6 +10,7 @@
 //! No [`JobClass`] ever has more jobs in flight than its width, so a host's queues need no limits.
 //! Work queues here instead, where it can be batched, refused or dropped.
 
+mod confirmation;
 mod digests;
 pub(crate) mod donor;
 mod feed;
@@ -25,7 +26,7 @@ use bytes::Bytes;
 use meridian_model::{Cluster, FoldNumber, Index, Instant, Lane, Peer, StoreKind};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::Watermark;
-use meridian_protocol::status::{Status, StoreActivity, StoreStatus};
+use meridian_protocol::status::{LogCheck, Status, StoreActivity, StoreStatus};
 use meridian_protocol::timing::{FAILURE_TIMEOUT, HEARTBEAT};
 use meridian_protocol::{
     AdminCommand, BootId, Effect, Input, Message, Role, SeedMessage, SendTo, TapeMessage,
@@ -33,6 +34,7 @@ use meridian_protocol::{
 use meridian_replication::{EARLY_BYTES, Follower, TapeSource};
 
 use crate::{Recipes, SaveUrgency, Store};
+use confirmation::Confirmation;
 use donor::Donor;
 use job::{Importer, JobKind, JobOutcome};
 pub use job::{JobClass, JobDone, StoreJob};
@@ -61,6 +63,7 @@ pub struct StoreReplica {
     siblings: Vec<Peer>,
     importer: Arc<Importer>,
     follower: Follower,
+    confirmation: Confirmation,
     /// The feed's head at the last `Expedite`. `None` for the stores that never send one: a
     /// key-value store's feed is prompt anyway, and a stream's readers always wait.
     expedited_after: Option<Index>,
@@ -85,6 +88,7 @@ pub struct StoreReplica {
     jobs: Vec<StoreJob>,
     outbox: Vec<Effect>,
     report_at: Instant,
+    reported: Watermark,
     beat_at: Instant,
 }
 
@@ -153,6 +157,7 @@ impl StoreReplica {
             TapeSource::ranked(peer, 1 + rank as u8).or_as_leader(u8::MAX)
         };
         let follower = Follower::new(TapeId::Feed, cluster.lanes().map(source));
+        let local = cluster.lanes().map(|lane| source(lane).peer).collect();
         Self {
             kind,
             stripe: (cluster.peers())
@@ -161,6 +166,7 @@ impl StoreReplica {
             siblings: cluster.siblings(me),
             importer: Arc::new(Importer::new(recipes, cluster.shard_buckets(kind, shard))),
             follower,
+            confirmation: Confirmation::new(local, store.applied()),
             expedited_after: matches!(kind, StoreKind::Index | StoreKind::Archive)
                 .then_some(Index::ZERO),
             backlog: ApplyQueue::after(store.applied()),
@@ -181,6 +187,7 @@ impl StoreReplica {
             jobs: Vec::new(),
             outbox: Vec::new(),
             report_at: now,
+            reported: Watermark::default(),
             beat_at: now,
         }
     }
@@ -198,11 +205,11 @@ impl StoreReplica {
                 (self.applying, self.applied, self.urgency) = (false, mark, urgency);
                 if !complete {
                     self.backlog = ApplyQueue::after(mark);
+                    self.confirmation.doubt();
                 }
             }
             JobOutcome::Saved { mark, urgency } => {
                 (self.saving, self.saved, self.urgency) = (false, mark, urgency);
-                self.report_at = now;
             }
             JobOutcome::Answered(class, left) => self.queries.answered(class, left),
             JobOutcome::AnsweredCostly(meter) => self.queries.answered_costly(&meter),
@@ -214,6 +221,8 @@ impl StoreReplica {
                 if recipient.restored(now, transfer, progress) {
                     self.stop_seeding();
                     self.backlog = ApplyQueue::after(applied);
+                    self.confirmation.restart(applied);
+                    self.confirmation.ask(applied, &mut self.outbox);
                     self.seedings += 1;
                     self.urgency = SaveUrgency::NotNeeded;
                 }
@@ -230,6 +239,8 @@ impl StoreReplica {
                     self.backlog.extend(next);
                 }
             }
+            Message::AskMark => self.confirmation.on_ask_mark(from, self.applied, &mut self.outbox),
+            Message::MarkChecked(mark, it) => self.confirmation.on_checked(from, mark, it),
             Message::Queries(asked) => self.queries.admit(now, from, asked, self.applied.position),
             // A lagging store would never reach a target that kept moving forwards.
             Message::Save(fold) if self.wanted <= self.saved.fold || fold < self.wanted => {
@@ -238,7 +249,8 @@ impl StoreReplica {
             Message::Cancel(ids) => self.queries.cancel(from, &ids),
             Message::Seeding(seeding) if self.siblings.contains(&from) => match seeding {
                 SeedMessage::Pull { transfer, chunk, at_least } => {
-                    let fit = self.recipient.is_none() && self.applied.fold >= at_least;
+                    let is_sound = self.recipient.is_none() && self.is_confirmed();
+                    let fit = is_sound && self.applied.fold >= at_least;
                     let at_least = fit.then_some(at_least);
                     self.donor.pulled(now, (from, transfer), chunk, at_least, &mut self.outbox);
                 }
@@ -251,11 +263,12 @@ impl StoreReplica {
     fn tick(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         effects.append(&mut self.outbox);
         self.check_stranded(now);
+        let may_restore = !self.is_stopped();
         if let Some(recipient) = &mut self.recipient {
             self.follower.pause(now, effects);
             self.queries.refuse_all();
             recipient.tick(now, &self.siblings, effects);
-            if !self.applying && !self.held && !self.low_on_disk {
+            if !self.applying && may_restore {
                 self.jobs.extend(recipient.job().inspect(|_| self.applying = true));
             }
         } else {
@@ -263,15 +276,20 @@ impl StoreReplica {
         }
         if now >= self.beat_at {
             self.beat_at = now.next_beat(HEARTBEAT);
+            self.confirmation.ask(self.applied, effects);
             self.queries.heartbeat(now);
             self.donor.expire(now);
+        }
+        if !self.is_confirmed() {
+            self.queries.refuse_all();
         }
         self.queries.tick(now, self.applied.position, &mut self.jobs, effects);
         self.expedite(effects);
         self.jobs.extend(self.donor.job());
-        if now >= self.report_at {
-            self.report_at = now + REPORT_EVERY;
-            self.stripe.iter().for_each(|peer| effects.send(*peer, Message::Saved(self.saved)));
+        let saved = if self.is_confirmed() { self.saved } else { Watermark::default() };
+        if now >= self.report_at || saved != self.reported {
+            (self.report_at, self.reported) = (now + REPORT_EVERY, saved);
+            self.stripe.iter().for_each(|peer| effects.send(*peer, Message::Saved(saved)));
         }
     }
 
@@ -329,8 +347,16 @@ impl StoreReplica {
         }
     }
 
+    fn log_check(&self) -> LogCheck {
+        self.confirmation.log_check(self.applied)
+    }
+
+    fn is_confirmed(&self) -> bool {
+        self.log_check() == LogCheck::Confirmed
+    }
+
     fn is_stopped(&self) -> bool {
-        self.held || self.low_on_disk
+        self.held || self.low_on_disk || self.log_check() == LogCheck::Diverged
     }
 
     fn stop_seeding(&mut self) {
@@ -363,7 +389,7 @@ impl Role for StoreReplica {
             None => StoreActivity::Following,
         };
         let Self { applied, saved, seedings, .. } = *self;
-        let waiting = self.queries.waiting() as u64;
-        Status::Store(StoreStatus { applied, saved, activity, waiting, seedings })
+        let (waiting, log_check) = (self.queries.waiting() as u64, self.log_check());
+        Status::Store(StoreStatus { applied, saved, activity, waiting, seedings, log_check })
     }
 }

@@ -32,7 +32,7 @@ pub(crate) fn apply(
     let after = store.applied().position;
     let entries = Vec::from_iter((1..).zip(entries).map(|(nth, it)| entry(after + nth, it)));
     let through = after + entries.len() as u64;
-    let batch = FeedBatch { after, through, time, import: None, entries };
+    let batch = FeedBatch { after, through, time, entries, ..FeedBatch::default() };
     store.apply(store.applied().fold.next(), &[batch])
 }
 

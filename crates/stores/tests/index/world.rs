@@ -75,7 +75,7 @@ impl IndexWorld {
         }
         let through = position + self.rng.random_range(1..3);
         let time = LogTime::ZERO + FOLD * self.log.len() as u32;
-        self.log.push(FeedBatch { after, through, time, import: None, entries });
+        self.log.push(FeedBatch { after, through, time, entries, ..FeedBatch::default() });
     }
 
     pub(crate) fn feed(&self, store: &dyn Store) -> Result<(), StoreError> {

@@ -11,13 +11,13 @@ use meridian_model::{
     Changes, Cluster, ClusterId, Entry, Index, Instant, Key, Lane, LogTime, Peer, Position, Region,
     Shard, StoreKind, Stripe, ValueRef, codec,
 };
-use meridian_protocol::disk::TapeId;
-use meridian_protocol::records::FeedBatch;
+use meridian_protocol::disk::{RecoveredDisk, TapeId};
+use meridian_protocol::records::{FeedBatch, LogHash};
 use meridian_protocol::status::{Status, StoreStatus};
 use meridian_protocol::{
     BootId, CorrelationId, Effect, Input, Message, QueryRequest, Role, SendTo, TapeOffer,
 };
-use meridian_replication::{Publisher, RecordSource};
+use meridian_replication::{DiskQueue, Publisher, RecordSource, Tape};
 use meridian_stores::{
     JobClass, Medium, MemoryDisk, Recipes, Store, StoreError, StoreJob, StoreReplica, StoreSpec,
     Tuning,
@@ -71,6 +71,16 @@ pub(crate) struct FakeFeed {
     pub(crate) base: Index,
     pub(crate) records: Vec<Bytes>,
     pub(crate) position: Position,
+    pub(crate) hash: LogHash,
+}
+
+impl FakeFeed {
+    fn tape(&self) -> Tape {
+        let mut tape = Tape::open(TapeId::Feed, &RecoveredDisk::empty(), usize::MAX);
+        tape.extend(self.records.iter().cloned(), &mut DiskQueue::default());
+        tape.trim(self.base, &mut DiskQueue::default());
+        tape
+    }
 }
 
 impl RecordSource for FakeFeed {
@@ -161,8 +171,11 @@ impl ReplicaWorld {
     pub(crate) fn fold(&mut self, import: Option<&str>, entries: Vec<Entry>) {
         let (after, through) = (self.feed.position, self.feed.position.next());
         let (time, import) = (LogTime::from_micros(self.now.as_micros()), import.map(Into::into));
-        self.feed.records.push(codec::encode(&FeedBatch { after, through, time, import, entries }));
-        self.feed.position = through;
+        let parent = self.feed.hash;
+        let hash = LogHash { log: None, value: codec::fingerprint(&(parent, &entries)) };
+        let batch = FeedBatch { after, through, parent, hash, time, import, entries };
+        self.feed.records.push(codec::encode(&batch));
+        (self.feed.position, self.feed.hash) = (through, hash);
     }
 
     pub(crate) fn trim(&mut self) {
@@ -251,6 +264,11 @@ impl ReplicaWorld {
             match (self.stripes.get_mut(&to), message) {
                 (Some(stripe), Message::Tape(_, message)) => {
                     stripe.requested(self.now, from, &message)
+                }
+                (Some(_), Message::LogMark { mark, .. }) => {
+                    let message =
+                        Message::MarkChecked(mark, self.feed.tape().committed().compare(mark));
+                    self.post(to, vec![Effect::Send { to: from, message }]);
                 }
                 (_, message) => self.input(to, Input::Message { from, message }),
             }

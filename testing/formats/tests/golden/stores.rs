@@ -97,7 +97,7 @@ fn fill(store: &dyn Store) -> &dyn Store {
         let after = Position(fold * WRITES_PER_FOLD);
         let entries = (1..=WRITES_PER_FOLD).map(|nth| entry(after + nth)).collect();
         let (through, time) = (after + WRITES_PER_FOLD, LogTime::from_micros(fold * 600_000));
-        let batch = FeedBatch { after, through, time, import: None, entries };
+        let batch = FeedBatch { after, through, time, entries, ..FeedBatch::default() };
         store.apply(FoldNumber(fold + 1), &[batch]).unwrap();
         store.save().unwrap();
     }

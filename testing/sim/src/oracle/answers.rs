@@ -15,6 +15,9 @@ use crate::clients::{is_about_quota, is_about_reuse};
 
 impl Oracle {
     pub(crate) fn answered(&mut self, id: CallId, answer: &Result<CallResponse, Error>) {
+        if self.is_off {
+            return;
+        }
         let open = self.open_calls.remove(&id.0).expect("a call is answered once");
         let (call, is_operation) = (&open.call, OperationId::of_call(&open.call).is_some());
         assert!(answer.is_err() || !open.context.invalid, "bad input was accepted: {call:?}");

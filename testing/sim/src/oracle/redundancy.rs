@@ -40,6 +40,9 @@ impl Oracle {
 
     /// `holder` is about to write these.
     pub(crate) fn check_redundancy(&self, holder: Peer, status: &Status, changes: &[DiskChange]) {
+        if self.is_off {
+            return;
+        }
         // One that is catching up drops the commit batches whose batches it has had to skip.
         let is_skip =
             |it: &DiskChange| matches!(it, DiskChange::Clear { tape: TapeId::Batches(_) });

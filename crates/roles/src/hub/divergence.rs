@@ -1,0 +1,81 @@
+//! A hub's part in noticing that the global log has forked.
+//!
+//! Hubs send each other their marks, and ignore any hub whose log differs. **A hub that differs
+//! from most hubs of any region stops,** and so do its gateways. So a fork between regions stops
+//! both sides, each of which may have acked what the other lacks, until an operator has emptied
+//! one. A single hub that differs stops only itself.
+
+use meridian_model::{Instant, Peer, codec};
+use meridian_protocol::disk::{DiskChange, MetadataKey, RecoveredDisk, TapeId};
+use meridian_protocol::records::{self, Watermark};
+use meridian_protocol::timing::HEARTBEAT;
+use meridian_protocol::{Agreement, Effect, Message, RegionHealth, SendTo};
+use meridian_replication::Dissenters;
+
+use super::{Hub, hubs, stripe_replicas};
+
+const TAPE: TapeId = TapeId::VerdictBatches;
+
+/// They are saved, or a restart out of their reach would let the hub answer again.
+pub(super) fn recover_dissenters(disk: &RecoveredDisk) -> Dissenters {
+    let saved = disk.tapes.get(&TAPE).and_then(|it| it.metadata.get(&MetadataKey::Dissenters));
+    saved.map(|bytes| records::read(bytes)).unwrap_or_default()
+}
+
+impl Hub {
+    pub(super) fn has_diverged(&self) -> bool {
+        self.dissenters.outvote(self.cluster.lanes().len())
+    }
+
+    pub(super) fn health(&self) -> RegionHealth {
+        if self.has_diverged() { RegionHealth::Diverged } else { self.health_monitor.health }
+    }
+
+    pub(super) fn announce_mark(&self, effects: &mut Vec<Effect>) {
+        let Some(mark) = self.certifier.verdict_batches().mark() else { return };
+        let others = hubs(&self.cluster).filter(|hub| *hub != self.me);
+        for peer in others.chain(stripe_replicas(&self.cluster, self.me.region())) {
+            let wants_answer = self.dissenters.contains(peer);
+            effects.send(peer, Message::LogMark { mark, wants_answer });
+        }
+    }
+
+    pub(super) fn on_mark(
+        &mut self,
+        from: Peer,
+        mark: Watermark,
+        wants_answer: bool,
+        effects: &mut Vec<Effect>,
+    ) {
+        let agreement = self.certifier.verdict_batches().compare(mark);
+        if wants_answer || agreement == Agreement::Different {
+            effects.send(from, Message::MarkChecked(mark, agreement));
+        }
+        self.note_agreement(from, agreement);
+    }
+
+    pub(super) fn on_mark_checked(&mut self, from: Peer, mark: Watermark, agreement: Agreement) {
+        // The mark may be from before this hub's folder was emptied.
+        if self.certifier.verdict_batches().compare(mark) == Agreement::Same {
+            self.note_agreement(from, agreement);
+        }
+    }
+
+    fn note_agreement(&mut self, peer: Peer, agreement: Agreement) {
+        if matches!(peer, Peer::Hub { .. }) && self.dissenters.note(peer, agreement) {
+            let (key, value) = (MetadataKey::Dissenters, codec::encode(&self.dissenters));
+            self.disk.push(DiskChange::Put { tape: TAPE, key, value });
+            self.disk.expedite();
+        }
+    }
+
+    /// All that a stopped hub does. To the rest of it, this is a pause.
+    pub(super) fn tick_diverged(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        if now >= self.next_heartbeat {
+            self.next_heartbeat = now.next_beat(HEARTBEAT);
+            self.announce_mark(effects);
+            self.subscribers.announce(self.region_metadata(now), effects);
+        }
+        self.disk.flush(now, effects);
+    }
+}

@@ -1,0 +1,132 @@
+//! A stripe replica's part in noticing a fork: its region's hubs confirm its commit batches, and it
+//! confirms its stores' marks.
+//!
+//! Its disk may be newer than the hubs', and then holds folds that the log will replace. So
+//! **after a start it passes on to stores only what it has seen a hub agree with.** If most of the
+//! hubs differ from it, it stops.
+
+use std::collections::BTreeSet;
+
+use meridian_model::{FoldNumber, Instant, Peer};
+use meridian_protocol::records::{FoldSpan, Watermark};
+use meridian_protocol::status::LogCheck;
+use meridian_protocol::timing::HEARTBEAT;
+use meridian_protocol::{Agreement, Effect, Message, SendTo, TapeMessage};
+use meridian_replication::{CommittedTape, Dissenters};
+
+use super::StripeReplica;
+use crate::hubs_of;
+
+#[derive(Debug, Default)]
+pub(super) struct LogComparison {
+    /// The end of the commit batches, while a hub has yet to confirm it.
+    in_doubt: Option<Watermark>,
+    /// The furthest that a hub has agreed with.
+    agreed: FoldNumber,
+    pub(super) dissenters: Dissenters,
+    confirmed_stores: BTreeSet<Peer>,
+}
+
+impl LogComparison {
+    pub(super) fn of(commit_batches: CommittedTape<'_>) -> Self {
+        let in_doubt = commit_batches.mark().filter(|mark| mark.fold > FoldNumber::ZERO);
+        Self { in_doubt, ..Self::default() }
+    }
+}
+
+impl StripeReplica {
+    pub(super) fn has_diverged(&self) -> bool {
+        self.comparison.dissenters.outvote(self.cluster.lanes().len())
+    }
+
+    pub(super) fn log_check(&self) -> LogCheck {
+        match self.comparison.in_doubt {
+            _ if self.has_diverged() => LogCheck::Diverged,
+            Some(_) => LogCheck::Unconfirmed,
+            None => LogCheck::Confirmed,
+        }
+    }
+
+    /// How far stores may be fed.
+    pub(super) fn feed_head(&self) -> FoldNumber {
+        let base = self.commit_batches.tape.base().into();
+        let LogComparison { in_doubt, agreed, .. } = self.comparison;
+        in_doubt.map_or(self.fed.fold, |_| self.fed.fold.min(agreed.max(base)))
+    }
+
+    /// Takes only those that continue its own. Any other means that one of the two is on a fork.
+    pub(super) fn on_commit_batches(&mut self, now: Instant, from: Peer, message: TapeMessage) {
+        let mark = self.commit_batches.tape.committed().mark();
+        let (mut last, mut continues) = (mark.map(|mark| mark.hash), true);
+        self.commit_batches.receive_while(now, from, message, &mut self.disk, |record| {
+            continues = FoldSpan::of(record).continues(&mut last);
+            continues
+        });
+        if !continues {
+            self.comparison.in_doubt = self.commit_batches.tape.committed().mark();
+        }
+    }
+
+    pub(super) fn on_mark(&mut self, from: Peer, mark: Watermark, effects: &mut Vec<Effect>) {
+        let agreement = self.commit_batches.tape.committed().compare(mark);
+        let may_vouch = match self.log_check() {
+            LogCheck::Confirmed => true,
+            LogCheck::Unconfirmed => mark.fold <= self.comparison.agreed,
+            LogCheck::Diverged => false,
+        };
+        match from {
+            Peer::Hub { .. } => self.note_agreement(from, mark, agreement),
+            Peer::Store { .. } if may_vouch => {
+                if agreement == Agreement::Same {
+                    self.comparison.confirmed_stores.insert(from);
+                }
+                effects.send(from, Message::MarkChecked(mark, agreement));
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn on_mark_checked(&mut self, hub: Peer, mark: Watermark, agreement: Agreement) {
+        if self.comparison.in_doubt == Some(mark) {
+            self.note_agreement(hub, mark, agreement);
+            // The commit batches that it fetches next will show whether they continue these.
+            self.comparison.in_doubt.take_if(|_| agreement == Agreement::Trimmed);
+        }
+    }
+
+    fn note_agreement(&mut self, hub: Peer, mark: Watermark, agreement: Agreement) {
+        let LogComparison { in_doubt, agreed, dissenters, .. } = &mut self.comparison;
+        dissenters.note(hub, agreement);
+        if agreement == Agreement::Same {
+            *agreed = mark.fold.max(*agreed);
+            in_doubt.take_if(|doubted| doubted.fold <= mark.fold);
+        }
+        if self.has_diverged() {
+            self.comparison = LogComparison {
+                dissenters: std::mem::take(&mut self.comparison.dissenters),
+                ..LogComparison::of(self.commit_batches.tape.committed())
+            };
+        }
+    }
+
+    /// Call it every heartbeat.
+    pub(super) fn ask_about_marks(&self, effects: &mut Vec<Effect>) {
+        if let Some(mark) = self.comparison.in_doubt {
+            for hub in hubs_of(&self.cluster, self.me.region()) {
+                effects.send(hub, Message::LogMark { mark, wants_answer: true });
+            }
+        }
+        let stores = self.retention.readers().filter(|it| matches!(it, Peer::Store { .. }));
+        for store in stores.filter(|it| !self.comparison.confirmed_stores.contains(it)) {
+            effects.send(store, Message::AskMark);
+        }
+    }
+
+    /// All that a stopped replica does. To the rest of it, this is a pause.
+    pub(super) fn tick_diverged(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        if now >= self.next_heartbeat {
+            self.next_heartbeat = now.next_beat(HEARTBEAT);
+            self.ask_about_marks(effects);
+        }
+    }
+}

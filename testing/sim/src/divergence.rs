@@ -1,0 +1,202 @@
+//! Disks from two branches of the global log meet in one cluster.
+//!
+//! Each test makes its branches by putting the whole cluster back to a backup, so none depends on a
+//! flaw in the quorum rules. The oracle knows only one log, and is turned off.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meridian_model::api::{Ack, At, Call, CallRequest, CallResponse, Error, Reply};
+use meridian_model::cluster::ClusterFile;
+use meridian_model::{Bookmark, ClusterId, Peer, Region, Selection, Value, ValueRef};
+use meridian_protocol::Trouble;
+use meridian_protocol::status::Status;
+
+use crate::Detail;
+use crate::faults::{Fault, Nemesis, Scope};
+use crate::oracle::CallContext;
+use crate::plan::{SimPlan, complete};
+use crate::rng::SimRng;
+use crate::scenario::{CONVERGENCE, bootstrap};
+use crate::tasks::Sim;
+use crate::world::{Backup, World, regions_of_nodes};
+
+const EAST: Region = Region(0);
+const CENTRAL: Region = Region(1);
+/// Long enough for every store to save.
+const SAVING: Duration = Duration::from_secs(25);
+const NOTICING: Duration = Duration::from_secs(1);
+
+fn run(plan: SimPlan, story: impl AsyncFnOnce(&Sim) + 'static) {
+    let plan = Arc::new(plan);
+    let mut world = World::new(plan.clone(), SimRng::new(1), Detail::Quiet);
+    world.oracle.is_off = true;
+    Sim::new(plan, world).run(async move |sim| {
+        bootstrap(sim).await;
+        sim.world().await_within("the story to end", 5 * CONVERGENCE);
+        story(sim).await;
+    });
+}
+
+fn single_node() -> SimPlan {
+    SimPlan::quiet(complete(ClusterFile::example(ClusterId(1), &["east"], 1, 1)))
+}
+
+fn is_store(peer: Peer) -> bool {
+    matches!(peer, Peer::Store { .. })
+}
+
+fn back_up(sim: &Sim, which: impl Fn(Peer) -> bool) -> Vec<(Peer, Backup)> {
+    let peers = sim.plan.cluster.peers().filter(|peer| which(*peer));
+    peers.map(|peer| (peer, sim.world().back_up(peer))).collect()
+}
+
+fn empty_disks(sim: &Sim, which: impl Fn(Peer) -> bool) -> Vec<(Peer, Backup)> {
+    back_up(sim, which).into_iter().map(|(peer, _)| (peer, Backup::default())).collect()
+}
+
+async fn put_back(sim: &Sim, disks: Vec<(Peer, Backup)>) {
+    disks.iter().for_each(|(peer, _)| sim.world().crash(*peer));
+    // Longer than any message is in flight.
+    sim.sleep(Duration::from_secs(1)).await;
+    for (peer, disk) in disks {
+        sim.world().swap_disk(peer, disk);
+        sim.world().restart(peer);
+    }
+}
+
+async fn call(
+    sim: &Sim,
+    at: Region,
+    call: Call,
+    bookmark: Option<&Bookmark>,
+) -> Result<CallResponse, Error> {
+    let (bookmark, timeout) = (bookmark.cloned(), Duration::from_millis(500));
+    let gateway = Peer::Gateway { region: at, number: 0 };
+    sim.call(gateway, CallRequest { call, bookmark, timeout }, CallContext::default()).await.1
+}
+
+fn write(holder: &str, ack: Ack) -> Call {
+    let changes = [("owner", Some(ValueRef::String(holder)))].into_iter().collect();
+    Call::Write { idempotency_key: None, entity: "slot/7".into(), changes, ack }
+}
+
+/// Tries until it is acked.
+async fn claim(sim: &Sim, holder: &str) -> Bookmark {
+    loop {
+        match call(sim, EAST, write(holder, Ack::Global), None).await {
+            Ok(acked) => return acked.bookmark,
+            Err(_) => sim.sleep(Duration::from_millis(50)).await,
+        }
+    }
+}
+
+async fn read(sim: &Sim, at: Region, bookmark: Option<&Bookmark>) -> Result<Option<Value>, Error> {
+    let read = Call::Read { entities: vec![("slot/7".into(), Selection::All)], at: At::Recent };
+    match call(sim, at, read, bookmark).await?.reply {
+        Reply::Read { entities, .. } => Ok(entities[0].1.value("owner").cloned()),
+        other => panic!("{other:?} does not answer a read"),
+    }
+}
+
+fn owner(holder: &str) -> Result<Option<Value>, Error> {
+    Ok(Some(ValueRef::String(holder).to_owned()))
+}
+
+fn all_say(world: &World, sim: &Sim, which: impl Fn(Peer) -> bool, trouble: Trouble) -> bool {
+    let mut peers = sim.plan.cluster.peers().filter(|peer| which(*peer));
+    peers.all(|peer| world.status(peer).and_then(Status::trouble) == Some(trouble))
+}
+
+#[test]
+fn a_fork_between_regions_stops_both_sides_until_one_is_emptied() {
+    run(SimPlan::demo(), async |sim| {
+        let in_central = |peer: Peer| peer.region() == CENTRAL;
+        let before = back_up(sim, |_| true);
+        claim(sim, "first").await;
+        sim.sleep(NOTICING).await;
+        let first_branch = back_up(sim, in_central);
+        put_back(sim, before).await;
+        claim(sim, "second").await;
+        put_back(sim, first_branch).await;
+        sim.sleep(3 * NOTICING).await;
+
+        let is_hub = |peer| matches!(peer, Peer::Hub { .. });
+        assert!(all_say(&sim.world(), sim, is_hub, Trouble::Diverged), "the fork went unnoticed");
+        for region in sim.plan.cluster.regions() {
+            assert!(read(sim, region, None).await.unwrap_err().message.contains("forked"));
+            assert!(call(sim, region, write("third", Ack::Regional), None).await.is_err());
+        }
+
+        // Neither a restart nor a cut makes a side forget.
+        let homes = regions_of_nodes(&sim.plan.cluster);
+        let node = homes.iter().position(|home| *home == CENTRAL).unwrap();
+        let links = Nemesis::new(sim).links(Fault::Isolate(Scope::Region), node, &mut sim.rng());
+        sim.world().network.cut(&links);
+        put_back(sim, back_up(sim, in_central)).await;
+        sim.sleep(3 * NOTICING).await;
+        for region in [EAST, CENTRAL] {
+            assert!(read(sim, region, None).await.unwrap_err().message.contains("forked"));
+        }
+        sim.world().network.heal(&links);
+
+        put_back(sim, empty_disks(sim, in_central)).await;
+        sim.sleep(NOTICING).await;
+        assert_eq!(read(sim, EAST, None).await, owner("second"));
+        claim(sim, "third").await;
+    });
+}
+
+/// Puts all but the `newer` roles back to before a write, and makes another at its position. Those
+/// roles restart too, unless they `run_on`.
+fn outlive_the_log(plan: SimPlan, newer: fn(Peer) -> bool, run_on: bool) {
+    run(plan, async move |sim| {
+        let mut disks = back_up(sim, |peer| !newer(peer));
+        claim(sim, "first").await;
+        sim.sleep(SAVING).await;
+        disks.extend(back_up(sim, |peer| newer(peer) && !run_on));
+        put_back(sim, disks).await;
+
+        // Until well after the log has passed them.
+        let (end, mut acked) = (sim.now() + 2 * SAVING, None);
+        while sim.now() < end {
+            if acked.is_none() {
+                let ack = call(sim, EAST, write("second", Ack::Regional), None).await;
+                acked = ack.ok().map(|it| it.bookmark);
+            }
+            let answer = read(sim, EAST, acked.as_ref()).await;
+            let expected = if acked.is_some() { owner("second") } else { Ok(None) };
+            assert!(answer.is_err() || answer == expected, "a store was believed: {answer:?}");
+            sim.sleep(Duration::from_millis(200)).await;
+        }
+        // A stripe replica that has stopped tells its stores nothing.
+        let stripes_are_newer = sim.plan.cluster.peers().any(|peer| newer(peer) && !is_store(peer));
+        let stopped = |peer| newer(peer) && is_store(peer) != stripes_are_newer;
+        assert!(all_say(&sim.world(), sim, stopped, Trouble::Diverged));
+        for store in sim.plan.cluster.peers().filter(|peer| is_store(*peer)) {
+            let world = sim.world();
+            let Some(Status::Store(status)) = world.status(store) else { unreachable!() };
+            assert_eq!((status.saved.position.0, status.seedings), (1, 0), "it keeps what it has");
+        }
+    });
+}
+
+#[test]
+fn stores_that_are_newer_than_their_log_are_never_believed() {
+    outlive_the_log(single_node(), is_store, false);
+    outlive_the_log(SimPlan::demo(), is_store, false);
+}
+
+#[test]
+fn stores_that_run_on_while_their_log_is_put_back_are_never_believed() {
+    outlive_the_log(SimPlan::demo(), is_store, true);
+}
+
+#[test]
+fn a_stripe_that_is_newer_than_its_hub_vouches_for_no_store() {
+    outlive_the_log(
+        single_node(),
+        |peer| is_store(peer) || matches!(peer, Peer::Stripe { .. }),
+        false,
+    );
+}
