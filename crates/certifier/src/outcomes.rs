@@ -92,7 +92,9 @@ impl Outcomes {
             }
             Err(_) => matches!(self.table.lookup(key), DedupResult::New),
         };
-        if is_first && let Some(stored) = StoredOutcome::of(result.as_ref()) {
+        if !is_first {
+            self.table.touch(time, key);
+        } else if let Some(stored) = StoredOutcome::of(result.as_ref()) {
             self.table.insert(time, key, stored);
         }
     }

@@ -112,6 +112,7 @@ impl Query {
     pub fn cost(&self) -> usize {
         match self {
             Self::Get(entities) => entities.iter().map(|(key, it)| read(key, it)).sum(),
+            Self::Conflicts(reads) => reads.iter().map(|it| read(&it.entity, &it.attributes)).sum(),
             Self::Search { search, .. } => search.cost(),
             Self::Scan { .. }
             | Self::History { .. }

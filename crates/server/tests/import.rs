@@ -1,4 +1,4 @@
-//! What a node does when its stores cannot open a recipe that is already in the log.
+//! An import: what becomes of position 0, and what a node does when it cannot open the recipe.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,11 +6,52 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use meridian_harness::{TestCluster, request};
-use meridian_model::api::{At, Call, Reply};
-use meridian_model::{Changes, Key, Position, Selection, ValueRef};
+use meridian_model::api::{At, Call, Code, Reply};
+use meridian_model::query::KeyFilter;
+use meridian_model::*;
 use meridian_stores::Recipes;
 
 const STORES: usize = 4;
+
+fn one_entity() -> BTreeMap<Key, Changes> {
+    BTreeMap::from([("e".into(), Changes::from_iter([("n", Some(ValueRef::Integer(7)))]))])
+}
+
+#[tokio::test]
+async fn an_import_ends_position_zero_and_overtakes_what_was_read_there() {
+    let cluster = TestCluster::importing(Recipes::new(|_| Ok::<_, String>(one_entity()))).await;
+    let call = async |call| cluster.call(request(call)).await.map(|it| it.reply);
+    let (zero, one, limit) = (Position::ZERO, Position(1), 10);
+    let (at, filter) = (At::Exactly(zero), KeyFilter::default);
+    let reads = [
+        Call::Read { entities: vec![("e".into(), Selection::All)], at },
+        Call::History { entity: "e".into(), limit, page: None, at },
+        Call::Scan { filter: filter(), after: None, after_attribute: None, limit, at },
+    ];
+    for read in reads.clone() {
+        call(read).await.unwrap();
+    }
+    call(Call::Import { recipe: "one entity".into() }).await.unwrap();
+    let watch = Call::Events { filter: filter(), after: Some(zero), limit };
+    for read in reads.into_iter().chain([watch]) {
+        let error = call(read).await.unwrap_err();
+        assert_eq!((error.code, error.kept), (Code::TooOld, Some((one, one))));
+    }
+
+    let having_read = async |entity: &str| {
+        let reads =
+            vec![Read { entity: entity.into(), attributes: Selection::All, position: zero }];
+        let transaction = Transaction { reads, ..Transaction::default() };
+        call(Call::Transact { idempotency_key: None, transaction }).await.unwrap()
+    };
+    let (attribute, value) = (Some("n".into()), Some(7.into()));
+    let conflict = Conflict { entity: "e".into(), attribute, overtaken_at: one, value };
+    assert_eq!(having_read("e").await, Reply::Transact(Outcome::rejected(one + 1, vec![conflict])));
+    assert_eq!(
+        having_read("other").await,
+        Reply::Transact(Outcome::Committed { position: one + 2 })
+    );
+}
 
 #[tokio::test]
 async fn a_store_that_cannot_open_a_recipe_answers_nothing_and_retries_until_it_can() {
@@ -19,8 +60,7 @@ async fn a_store_that_cannot_open_a_recipe_answers_nothing_and_retries_until_it_
     // The first to open it is the gateway, before it logs the import. The source then goes away.
     let recipes = Recipes::new(move |_| {
         let is_there = source.0.fetch_add(1, SeqCst) == 0 || source.1.load(SeqCst);
-        let changes = Changes::from_iter([("n", Some(ValueRef::Integer(7)))]);
-        is_there.then(|| BTreeMap::from([(Key::from("e"), changes)])).ok_or("the source is away")
+        is_there.then(one_entity).ok_or("the source is away")
     });
     let cluster = TestCluster::importing(recipes).await;
     let imported = cluster.call(request(Call::Import { recipe: "one entity".into() })).await;

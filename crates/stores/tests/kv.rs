@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use meridian_model::query::{KeyFilter, Query, QueryAnswer, QueryError};
 use meridian_model::{
-    Format, LogTime, Position, Selection, StoreKind, UnknownVersion, ValueRef, Write,
+    Format, LogTime, Position, Read, Selection, StoreKind, UnknownVersion, ValueRef, Write,
 };
 use meridian_storage::engine::{Engine, MemoryEngine};
 use meridian_stores::{AnswerError, Medium, MemoryDisk, Store, StoreError, Tuning};
@@ -122,7 +122,28 @@ fn forgetting_a_removal_never_brings_the_value_back() {
         };
         assert_eq!(removals_after, Position(200));
         assert!(entities.iter().all(|entity| entity.value("a").is_none()));
+        // Nor does it clear a read from before the removal.
+        for attributes in [Selection::All, Selection::only(["a"])] {
+            let read = Read { entity: "e0".into(), attributes, position: Position(100) };
+            let answer = store.answer(Position(200), &Query::Conflicts(vec![read])).unwrap();
+            let is_cleared = matches!(answer, QueryAnswer::Conflicts(Some(it)) if it.is_empty());
+            assert!(!is_cleared);
+        }
     }
+}
+
+#[test]
+fn a_recheck_passes_over_any_number_of_removals_from_before_its_read() {
+    let store = open(Medium::Memory(&MemoryDisk::default())).unwrap();
+    let unset = |batch: usize| {
+        let names = Vec::from_iter((0..1_000).map(|nth| format!("job{batch}-{nth}")));
+        let changes = names.iter().map(|name| (name.as_str(), None)).collect();
+        Write { changes, ..set("queue", "a", "") }
+    };
+    fold(&*store, (0..20).map(unset).chain([set("elsewhere", "a", "1")]));
+    let read = Read { entity: "queue".into(), attributes: Selection::All, position: Position(20) };
+    let answer = store.answer(Position(21), &Query::Conflicts(vec![read]));
+    assert_eq!(answer, Ok(QueryAnswer::Conflicts(Some(Vec::new()))));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 
 use meridian_model::query::{KeyFilter, Query, QueryAnswer, Search};
 use meridian_model::{
-    FoldNumber, Format, Index, Peer, Position, Selection, Shard, StoreKind, codec,
+    FoldNumber, Format, Index, Peer, Position, Read, Selection, Shard, StoreKind, codec,
 };
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::FeedBatch;
@@ -181,6 +181,11 @@ fn answers(store: &dyn Store) -> Vec<Result<QueryAnswer, AnswerError>> {
         Query::History { entity: "a".into(), after: None, limit },
         Query::Events { filter: filter(), after: Position::ZERO, limit },
         Query::digest(Position::ZERO),
+        Query::Conflicts(vec![Read {
+            entity: "a".into(),
+            attributes: Selection::All,
+            position: Position(1),
+        }]),
     ];
     let positions = [Position(2), store.applied().position];
     positions.iter().flat_map(|at| queries.iter().map(|query| store.answer(*at, query))).collect()

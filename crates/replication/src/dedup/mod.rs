@@ -162,6 +162,20 @@ impl<T: MemorySize> DedupTable<T> {
         }
     }
 
+    /// Counts a request that was answered from the table as its client's latest. So no sweep can
+    /// make a duplicate of it look new.
+    pub fn touch(&mut self, time: LogTime, key: &IdempotencyKey) {
+        let name = DedupQuota::of(key).account;
+        let clients = self.accounts.get_mut(name).map(|account| &mut account.clients);
+        if let Some((at, client, session)) = clients.and_then(|it| it.get_full_mut(&key.id.client))
+        {
+            if let Some(snapshot) = &mut self.snapshot {
+                snapshot.preserve(name, at, (client, session));
+            }
+            session.active = time;
+        }
+    }
+
     /// Drops the clients that have long been silent. Call it at every step of the log.
     pub fn sweep(&mut self, time: LogTime) {
         if time - self.swept < SWEEP_EVERY {

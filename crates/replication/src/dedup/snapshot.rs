@@ -50,8 +50,8 @@ impl IncrementalSnapshot {
 
 impl<T: Serialize> DedupTable<T> {
     /// Starts a snapshot of the table, followed by `more`. Until it is finished, only
-    /// [`DedupTable::insert`] and [`DedupTable::sweep`] may change the table. A sweep may abandon
-    /// it.
+    /// [`DedupTable::insert`], [`DedupTable::touch`] and [`DedupTable::sweep`] may change the
+    /// table. A sweep may abandon it.
     pub fn start_snapshot(&mut self, more: &impl Serialize) {
         let end = encode(&(self.holders_bytes, self.is_nearly_full, self.swept, more));
         // Sessions are charged for more than their encoding, so this is seldom copied to grow.

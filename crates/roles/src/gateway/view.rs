@@ -82,8 +82,16 @@ impl RegionState {
         self.home.epoch
     }
 
+    /// Reads from before here are re-checked. Only a store knows what an import has overtaken.
     pub(super) fn fresh_from(&self) -> Position {
-        self.progress.0.fresh_from
+        let may_be_imported = self.is_imported().unwrap_or(self.acked > Position::ZERO);
+        self.progress.0.fresh_from.max(Position(may_be_imported.into()))
+    }
+
+    /// Whether the log began with an import; `None` until it is known to have begun.
+    pub(super) fn is_imported(&self) -> Option<bool> {
+        let CertifierProgress { head, is_imported, .. } = self.progress.0;
+        (head.position > Position::ZERO).then_some(is_imported)
     }
 
     pub(super) fn leader(&self, stripe: Option<Stripe>) -> Option<LeaderHint> {

@@ -144,6 +144,7 @@ impl GatewaySubscriptions {
                     head,
                     time: certifier.layout.time,
                     fresh_from: certifier.fresh_from(),
+                    is_imported: certifier.core.is_imported(),
                     folded: certifier.layout.folded.clone(),
                     closed: certifier.layout.closed.clone(),
                     queue: self.queue,

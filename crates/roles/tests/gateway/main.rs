@@ -2,6 +2,7 @@
 
 mod admission;
 mod budgets;
+mod denials;
 mod harness;
 mod heavy;
 mod hedges;
@@ -9,6 +10,7 @@ mod isolation;
 mod memory;
 mod positions;
 mod quotas;
+mod retention;
 mod revocation;
 mod turns;
 mod watchdog;

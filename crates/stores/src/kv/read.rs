@@ -8,7 +8,7 @@ use meridian_model::query::{CellRef, KeyFilter, QueryBudget};
 use meridian_model::{Key, Name, Position, Selection, limits};
 use meridian_storage::engine::{LookupLimits, Rows, Slice, prefix_end};
 
-use super::answers::{self, DigestBuilder, GetBuilder, ScanBuilder, SelectedNames};
+use super::answers::{self, CellSink, DigestBuilder, ScanBuilder, SelectedNames};
 use super::merge::RowMerger;
 use super::row::{self, AttributeRef};
 use super::split::{self, SplitId};
@@ -42,10 +42,14 @@ impl Kv {
         Ok(meter.spend(merge.work + (most_steps - limits.steps) * STEP_WORK)?)
     }
 
-    pub(super) fn get(&self, view: &QueryView<'_>, asked: &[(Key, Selection)]) -> AnswerResult {
+    pub(super) fn get(
+        &self,
+        view: &QueryView<'_>,
+        asked: &[(Key, Selection)],
+        mut found: impl CellSink,
+    ) -> AnswerResult {
         answers::charge_for_names(view.meter, asked)?;
-        let (mut found, mut merge) =
-            (GetBuilder::new(view.meter, asked.len()), RowMerger::default());
+        let mut merge = RowMerger::default();
         let mut order: ShortVec<usize> = (0..asked.len()).collect();
         order.sort_unstable_by_key(|nth| &asked[*nth].0);
         // An entity is merged once, however often it is asked for.
@@ -66,11 +70,12 @@ impl Kv {
                     view.meter.spend(merge.work)?;
                     wanted = SelectedNames::new(&asked[nth].1);
                 }
+                found.begin_entity(nth);
                 match merge.split {
                     None => self.take(&mut merge, &wanted, &mut found)?,
                     Some(split) => self.get_split(view, split, &wanted, &mut found)?,
                 }
-                found.end_entity(nth, merge.removed_at);
+                found.end_entity(merge.removed_at)?;
             }
         }
         Ok(found.finish(view.at, view.check(view.at)?.removals_after))
@@ -80,7 +85,7 @@ impl Kv {
         &self,
         merge: &mut RowMerger,
         wanted: &SelectedNames<'_>,
-        found: &mut GetBuilder<'_>,
+        found: &mut impl CellSink,
     ) -> AnswerResult<()> {
         merge.unpack(&self.columns, |name| wanted.contains(name), |cell| Ok(found.push(cell)?))
     }
@@ -91,7 +96,7 @@ impl Kv {
         view: &QueryView<'_>,
         split: SplitId,
         wanted: &SelectedNames<'_>,
-        found: &mut GetBuilder<'_>,
+        found: &mut impl CellSink,
     ) -> AnswerResult<()> {
         let Some(names) = wanted.names() else {
             let mut walk = self.walk_attributes(view, split, None)?;

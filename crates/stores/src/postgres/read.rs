@@ -10,7 +10,7 @@ use super::PgLease;
 use super::connection::{Params, PgConnection, PgRows};
 use super::row::{self, FOR_EVER, bigint, column, escape, smallints};
 use super::write::ShardRow;
-use crate::answers::{self, DigestBuilder, GetBuilder, ScanBuilder, SelectedNames};
+use crate::answers::{self, CellSink, DigestBuilder, ScanBuilder, SelectedNames};
 use crate::exchange::{self, EntityVersion};
 use crate::{
     AnswerError, AnswerResult, Checkpoint, Horizon, ITEM_WORK, LOOKUP_WORK, QueryMeter, Result,
@@ -154,9 +154,12 @@ pub(crate) struct PgQuery<'a> {
 }
 
 impl PgQuery<'_> {
-    pub(crate) fn get(&mut self, asked: &[(Key, Selection)]) -> AnswerResult {
+    pub(crate) fn get(
+        &mut self,
+        asked: &[(Key, Selection)],
+        mut found: impl CellSink,
+    ) -> AnswerResult {
         answers::charge_for_names(self.meter, asked)?;
-        let mut found = GetBuilder::new(self.meter, asked.len());
         for (some, first) in asked.chunks(ROWS).zip((0..).step_by(ROWS)) {
             let keys = BTreeSet::from_iter(some.iter().map(|(key, _)| (key.as_str(), "")));
             let whole = self.look_up(keys)?.map(|row| {
@@ -166,8 +169,9 @@ impl PgQuery<'_> {
             let whole = whole.collect::<Result<BTreeMap<_, _>, AnswerError>>()?;
             for ((key, selection), nth) in some.iter().zip(first..) {
                 if let Some(version) = whole.get(key) {
+                    found.begin_entity(nth);
                     self.select(version, &SelectedNames::new(selection), &mut found)?;
-                    found.end_entity(nth, version.state.removed_at);
+                    found.end_entity(version.state.removed_at)?;
                 }
             }
         }
@@ -191,7 +195,7 @@ impl PgQuery<'_> {
 
         whole: &EntityVersion,
         wanted: &SelectedNames<'_>,
-        found: &mut GetBuilder<'_>,
+        found: &mut impl CellSink,
     ) -> AnswerResult<()> {
         let mut take = |version: &EntityVersion| {
             self.meter.spend(version.state.weight())?;

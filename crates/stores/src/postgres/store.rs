@@ -13,6 +13,7 @@ use super::PgLease;
 use super::connection::PgConnection;
 use super::read::{self, PgSnapshot};
 use super::write::PgWriter;
+use crate::answers::{ConflictsBuilder, GetBuilder};
 use crate::exchange::StagingStore;
 use crate::{
     AnswerResult, Checkpoint, Chunk, Dataset, Medium, QueryMeter, Result, SaveUrgency,
@@ -103,7 +104,13 @@ impl Store for Postgres {
         // A query that fails may have left rows unread, so its connection is not kept.
         let answer = match (snapshot.query(at, meter), query) {
             (Err(error), _) => Err(error),
-            (Ok(mut reader), Query::Get(asked)) => Ok(reader.get(asked)?),
+            (Ok(mut reader), Query::Get(asked)) => {
+                Ok(reader.get(asked, GetBuilder::new(meter, asked.len()))?)
+            }
+            (Ok(mut reader), Query::Conflicts(reads)) => {
+                let (found, asked) = ConflictsBuilder::new(meter, reads);
+                Ok(reader.get(&asked, found)?)
+            }
             (Ok(mut reader), Query::Scan { filter, after, after_attribute, limit }) => {
                 let after = (after.as_ref(), after_attribute.as_ref());
                 Ok(reader.scan((self.spec.buckets, filter), after, *limit)?)

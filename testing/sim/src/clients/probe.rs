@@ -142,7 +142,8 @@ pub(crate) async fn read_final_state(sim: Sim, region: Region) {
         while !client.page_through(call.clone(), usize::MAX).await {}
     }
     // The stream may have dropped its oldest events, and then the error is checked instead.
-    let events = Call::Events { filter: KeyFilter::default(), after: Some(Position::ZERO), limit };
+    let after = Some(Position(sim.plan.import.into()));
+    let events = Call::Events { filter: KeyFilter::default(), after, limit };
     client.ask(events, None).await;
 }
 

@@ -167,8 +167,10 @@ impl Oracle {
             (Code::Overloaded | Code::Unavailable | Code::Unknown, _) => true,
         };
         assert!(fitting, "{error:?} does not fit {:?}", open.call);
-        // A gateway's own resend may meet a forgotten id, so `too_old` is not a refusal.
-        if op.is_some() && !matches!(error.code, Code::Unknown | Code::TooOld) {
+        // A gateway knows of its own copies, but not of those that the network makes.
+        let may_be_a_duplicate =
+            error.code == Code::TooOld && self.plan.conditions.duplication > 0.0;
+        if op.is_some() && error.code != Code::Unknown && !may_be_a_duplicate {
             let (op, operation) = self.operation(op);
             operation.sends[open.send].refused = true;
             if let Some(region) = operation.batch.map(|(region, ..)| region).or(operation.origin) {

@@ -53,8 +53,12 @@ impl PriorState<'_> {
 
     fn conflicts(&self, read: &Read) -> Vec<Conflict> {
         let now = self.state.entity(&read.entity, &read.attributes, self.at);
+        // What has version 0 was written by an import.
+        let import = Position(1);
         let mut last_writes: Vec<_> = (now.cells.iter())
-            .map(|cell| (Some(cell.attribute.clone()), cell.version, cell.value.clone()))
+            .map(|cell| {
+                (Some(cell.attribute.clone()), cell.version.max(import), cell.value.clone())
+            })
             .collect();
         // A removal is the last write to whatever has not been written since.
         match (&read.attributes, now.removed_at) {

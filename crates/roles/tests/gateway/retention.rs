@@ -1,0 +1,83 @@
+//! Copies keep different ranges of positions, so one copy's `TooOld` need not be the region's.
+
+use std::time::Duration;
+
+use meridian_model::api::{At, Call, Code};
+use meridian_model::query::{KeyFilter, QueryAnswer, QueryError, Search};
+use meridian_model::*;
+
+use crate::harness::*;
+
+const AT: Position = Position(5);
+const GONE: QueryError = QueryError::TooOld { oldest: Position(20), newest: Position(30) };
+
+fn pinned_calls() -> [(Call, QueryAnswer); 3] {
+    let (filter, limit, at) = (KeyFilter::default, 10, At::Exactly(AT));
+    let search = Search { text: "fish".into(), ..Search::default() };
+    [
+        (
+            Call::Events { filter: filter(), after: Some(AT), limit },
+            QueryAnswer::Events { entries: Vec::new(), through: Position(7) },
+        ),
+        (
+            Call::Search { search, limit, page: None, at },
+            QueryAnswer::Hits { hits: Vec::new(), more: false },
+        ),
+        (
+            Call::Scan { filter: filter(), after: None, after_attribute: None, limit, at },
+            QueryAnswer::Scanned { entities: Vec::new(), more: false, partial: false },
+        ),
+    ]
+}
+
+/// Starts the call at position 30. For so long, the other regions say that its position is gone, and
+/// the gateway's own is silent. Returns the last query that was sent to that.
+fn ask_abroad(gateway: &mut TestGateway, call: Call, ms: u64) -> Asked {
+    gateway.hear_hub(progress(1, 30), metadata(None));
+    gateway.call(call);
+    let mut at_home = Vec::new();
+    for _ in 0..ms / 20 {
+        gateway.hear_hub(progress(1, 30), metadata(None));
+        for asked in gateway.tick().queries {
+            match asked.0.region() {
+                REGION => at_home.push(asked),
+                _ => gateway.answer(&asked, 30, Err(GONE)),
+            }
+        }
+        gateway.wait(20);
+    }
+    at_home.pop().expect("the region's own copy is asked")
+}
+
+#[test]
+fn a_position_that_other_regions_have_dropped_is_served_by_a_copy_that_is_catching_up() {
+    for (call, answer) in pinned_calls() {
+        let mut gateway = TestGateway::new(cluster(3, 1, 1));
+        let asked = ask_abroad(&mut gateway, call.clone(), 4_000);
+        assert_eq!(gateway.ended(), [], "{call:?}");
+        assert!(asked.1.at.max(asked.1.once) <= AT.next(), "it need not reach the head first");
+        gateway.answer(&asked, 7, Ok(answer));
+        assert_eq!(gateway.ended(), [(1, None)]);
+    }
+}
+
+#[test]
+fn a_position_is_gone_once_the_regions_own_copy_says_so() {
+    for (call, _) in pinned_calls() {
+        let mut gateway = TestGateway::new(cluster(3, 1, 1));
+        let asked = ask_abroad(&mut gateway, call, 2_000);
+        gateway.answer(&asked, 30, Err(GONE));
+        assert_eq!(gateway.ended(), [(1, Some(Code::TooOld))]);
+    }
+}
+
+#[test]
+fn a_copy_that_stays_silent_is_waited_for_over_many_calls_but_not_for_ever() {
+    let ([(watch, _), ..], mut gateway) = (pinned_calls(), TestGateway::new(cluster(3, 1, 1)));
+    gateway.timeout = Duration::from_secs(7);
+    let codes = [(); 5].map(|()| {
+        ask_abroad(&mut gateway, watch.clone(), 7_100);
+        gateway.result().unwrap().unwrap_err().code
+    });
+    assert_eq!((&codes[..4], codes[4]), (&[Code::Unavailable; 4][..], Code::TooOld));
+}

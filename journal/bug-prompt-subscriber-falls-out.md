@@ -1,0 +1,20 @@
+# prompt-subscriber-falls-out
+
+## How it showed
+A subscriber in a rejoining region got a final `too_old` for a position that its region's stream still kept. The same request succeeded ten seconds later.
+
+## Cause
+The region's copy was catching up, so the query went on to another region's, and the first `TooOld` from any copy ended the call. Copies keep different ranges, and one that is behind keeps the oldest.
+
+## Fix
+For a watch, and for a search or a scan at a fixed position, which includes later pages, the position is gone only when each of the region's own copies has said so (`QueryRouter::may_be_kept`).
+Until then the call waits, and at its timeout is refused. A watch then asks that copy for what it has already, and not for the gateway's head.
+A copy that has answered nothing for 30 s is taken to be down, so that a subscriber who really has fallen out is told.
+
+Reads need none of this: they go on to the archive, or to a later position.
+
+## Test
+`crates/roles/tests/gateway/retention.rs`, `a_position_that_other_regions_have_dropped_is_served_by_a_copy_that_is_catching_up` and `a_copy_that_stays_silent_is_waited_for_over_many_calls_but_not_for_ever`.
+
+## Cost
+While a region's own copy is down, a true `too_old` comes up to 30 s late. A copy that is paused for longer than that can still come back with a position that was called gone.
