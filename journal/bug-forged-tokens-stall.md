@@ -17,7 +17,7 @@ request, and a connection could go on failing for 10 s.
 - A connection is closed once it has sent 96 KiB, or about 30 requests, without a good token.
 - Bad signatures are cached as good ones are. After a change of secrets, a token is confirmed by the name of its key, with no new check of its signature.
 
-A cluster without tokens has no holders to tell apart, and is not paced.
+In a cluster without tokens all callers count as one holder, so the roles still get their turn.
 
 ## Test
 
@@ -25,5 +25,5 @@ A cluster without tokens has no holders to tell apart, and is not paced.
 
 ## Cost
 
-On a secured node, each read takes two locks and the time, and a connection yields after every 16 KiB. The effect on throughput was not measured. A new connection whose token is bad,
-and which sends more than about 30 calls at once, sees the rest fail as a closed connection.
+Each read takes a lock or two and the time, and a connection yields after every 16 KiB. In one pair of 15 s runs of `peak.toml` at scale 0.05, on five cores and without TLS, the nodes used
+3.54 cores with pacing and 3.57 without, and acked the same load; that is within the noise. A new connection whose token is bad, and which sends more than about 30 calls at once, sees the rest fail as a closed connection.

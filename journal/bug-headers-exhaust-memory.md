@@ -12,6 +12,7 @@ HTTP/2 repeats a header for one byte. A connection could have 256 requests of 1,
 
 - A request may have 100 headers, and 16 KiB of them over HTTP/2. A watch drops them before it waits.
 - Until it shows a good token, a connection may send 96 KiB and about 30 requests, and is read 1 KiB at a time ([forged tokens](bug-forged-tokens-stall.md)).
+- Reads are paced, with or without tokens, so the requests of one time slice are dealt with before more are decoded. Without that, 200 connections to a plain node still took 532 MiB.
 - A gRPC message is charged for as it arrives, and is refused if it pauses for 30 s. A connection's third and later gRPC sessions are charged for their buffers.
 - A watch's filter is validated before it is kept.
 
@@ -20,7 +21,7 @@ An open HTTP/2 stream still costs some kilobytes that only `--connections` bound
 ## Test
 
 - `crates/server/tests/auth/floods.rs`: `a_request_has_at_most_a_hundred_headers`, `a_connection_that_shows_no_good_token_gets_few_answers`
-- `crates/server/tests/memory.rs`: `a_watch_that_waits_keeps_none_of_its_headers`, `a_grpc_message_that_stops_arriving_is_refused`
+- `crates/server/tests/memory.rs`: `bursts_on_many_connections_are_not_all_decoded_at_once`, `a_watch_that_waits_keeps_none_of_its_headers`, `a_grpc_message_that_stops_arriving_is_refused`
 
 ## Cost
 
