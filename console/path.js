@@ -26,6 +26,7 @@ const TROUBLES = {
   forked: 'forked log',
   old_copies: 'old disks',
   restored: 'restored',
+  uncompared: 'waiting',
   superseded: 'replaced',
   empty: 'refilling',
   unregistered: 'restarting',

@@ -88,6 +88,14 @@ groups:
           summary: "{{ $labels.role }} on {{ $labels.instance }} lacks some of its log that another region has."
           runbook: docs/operations/runbook.md#a-disk-is-damaged-lost-or-restored-from-a-backup
 
+      - alert: MeridianRegionWaiting
+        expr: count by (region) (meridian_node_info and on (instance) meridian_role_trouble{trouble="uncompared"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Replicas in {{ $labels.region }} have restarted, and wait to be compared with the other regions."
+          runbook: docs/operations/runbook.md#a-region-has-restarted-while-another-is-away
+
       - alert: MeridianRoleStuck
         expr: meridian_role_trouble{trouble="stuck"}
         for: 5m

@@ -29,6 +29,8 @@ finds no breach in 358,285 states with a restored region, and finds the record l
 
 ## What is weak
 
+The first of these [has since been fixed](bug-restored-region-forks-log.md), at a cost to promise 19.
+
 - A snapshot of a whole region's disks that is started *without* `--restored` is still taken for a power loss.
 - A region that was only moved waits for both of the others. `start --moved` says that the copy is complete, and is taken on trust.
 - `regional` acks that were given after the backups and had reached no other region are gone with the disks. If the region then rejoins, their bookmarks may not be refused. A rebuild does refuse them.

@@ -165,6 +165,17 @@ class Operator(Auditor):
 
         self.expect(f"{region} copes alone", 5, copes)
 
+    def expect_to_wait(self, region):
+        """For a region that has restarted whole, while another is out of reach."""
+        advice = f"meridian vouch {region}"
+        self.expect(f"status says `{advice}`", 19, lambda: advice in str(self.cluster.status()))
+        is_acked = self.probe(region).write_regionally()["status"] == 200
+        self.require(f"{region} gives no ack until it is compared", 1, not is_acked)
+
+    def vouch(self, region):
+        self.note(f"vouch {region}")
+        self.demo.ask("vouch", region)
+
     def recover(self):
         self.heal()
         self.expect_health()
@@ -255,8 +266,20 @@ def a_cut_off_region_loses_power_and_a_disk(op):
     op.fault("kill", a)
     op.fault("wipe", op.node(a))
     op.revive(*op.demo.machines(a))
+    op.expect_to_wait(a)
+    op.vouch(a)
     op.expect_cut_off(a, serves_reads=False)
     op.expect_progress(b, c)
+
+
+def a_region_loses_power_while_another_is_away(op):
+    a, b, c = op.regions()
+    op.fault("cut", c)
+    op.revive(*op.fault("kill", a))
+    op.expect_to_wait(a)
+    with op.change():
+        op.vouch(a)
+    op.expect_progress(a, b)
 
 
 def bad_disks_in_turn(op):
@@ -338,6 +361,7 @@ OVERLAPPING_FAULTS = [
     links_break_in_turn,
     everything_dies_twice,
     a_cut_off_region_loses_power_and_a_disk,
+    a_region_loses_power_while_another_is_away,
     bad_disks_in_turn,
     a_bad_disk_and_a_blackout,
     crashes_during_a_refill,

@@ -24,6 +24,7 @@ pub(crate) enum Cause {
     OldCopies,
     Superseded,
     Restored,
+    Uncompared,
     CutOff,
     Silent,
     OtherRoles,
@@ -119,6 +120,7 @@ impl From<Trouble> for Cause {
             Trouble::OldCopies => Self::OldCopies,
             Trouble::Superseded => Self::Superseded,
             Trouble::Restored => Self::Restored,
+            Trouble::Uncompared => Self::Uncompared,
             Trouble::OverBudget => Self::OverBudget,
             Trouble::LowOnDisk | Trouble::Halted => Self::FullDisk,
             Trouble::CutOff => Self::CutOff,
@@ -148,9 +150,10 @@ impl Cause {
             | Self::UndecidedTransactions
             | Self::UndecidedWrites
             | Self::Backlog => &[Self::Destroyed, Self::Forked, Self::OldCopies, Self::CutOff],
-            Self::Recovering => &[Self::Destroyed, Self::Forked, Self::OldCopies],
+            Self::Recovering => &[Self::Destroyed, Self::Forked, Self::OldCopies, Self::Uncompared],
             Self::OldCopies => &[Self::Forked],
             Self::Restored => &[Self::Forked, Self::OldCopies],
+            Self::Uncompared => &[Self::Destroyed, Self::Forked, Self::OldCopies, Self::Restored],
             Self::CutOff => &[Self::Destroyed],
             _ => &[],
         }
@@ -210,6 +213,14 @@ impl Cause {
                 "They are checked against their peers, or if all are copies, against every hub and \
                  stripe replica of the other regions. Start those, with empty folders if need be.",
                 "a-disk-is-damaged-lost-or-restored-from-a-backup",
+            ),
+            Self::Uncompared => remedy(
+                "Waiting for the other regions after a restart, on {who}",
+                "A region that restarts whole may have come back from snapshots, so it gives no \
+                 acks and casts no votes until every other region has answered. Bring those back. \
+                 Or, if you are sure that no disk of {region} was put back to an earlier state, run \
+                 `meridian vouch {region}`.",
+                "a-region-has-restarted-while-another-is-away",
             ),
             Self::CutOff => remedy(
                 "{region} is cut off from the other regions",
@@ -334,9 +345,12 @@ mod tests {
         let stalls =
             [Silent, FullDisk, OverBudget, Leaderless, UndecidedTransactions, UndecidedWrites];
         let mild = [OtherRoles, Stuck, Backlog, Held, Recovering, Lagging, IdsFull, Certificate];
-        for cause in
-            severe.into_iter().chain(stalls).chain(mild).chain([Damaged, Diverged, Unconfirmed])
-        {
+        for cause in severe.into_iter().chain(stalls).chain(mild).chain([
+            Damaged,
+            Diverged,
+            Unconfirmed,
+            Uncompared,
+        ]) {
             assert!(anchors.iter().any(|it| it == cause.remedy().anchor), "{cause:?}");
         }
     }

@@ -19,7 +19,7 @@ pub use diagnosis::{Finding, Symptom, diagnose};
 use meridian_model::ClusterId;
 use rand::RngExt;
 pub use rebuild::rebuild;
-pub use status::{ClusterStatus, POLL, send_command, wait_for};
+pub use status::{ClusterStatus, POLL, send_command, vouch, wait_for};
 
 pub fn new_cluster_id() -> ClusterId {
     ClusterId(rand::rng().random_range(1..1 << 53))

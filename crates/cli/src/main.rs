@@ -15,6 +15,7 @@ mod rebuild;
 mod secrets;
 mod start;
 mod status;
+mod vouch;
 
 use std::process::ExitCode;
 
@@ -52,6 +53,8 @@ enum CliCommand {
     Status,
     /// Rebuild a destroyed region from the other two.
     Rebuild(rebuild::RebuildArgs),
+    /// Say that a restarted region's disks are intact, so that it need not wait for every region.
+    Vouch(vouch::VouchArgs),
     /// Inject a fault into a demo, until it is healed.
     #[cfg(feature = "lab")]
     Fault(demo::control::FaultArgs),
@@ -80,6 +83,7 @@ fn main() -> ExitCode {
         CliCommand::Call(call) => context::block_on(calls::run(&context, *call)),
         CliCommand::Status => context::block_on(status::run(&context)),
         CliCommand::Rebuild(args) => context::block_on(rebuild::run(&context, args)),
+        CliCommand::Vouch(args) => context::block_on(vouch::run(&context, args)),
         #[cfg(feature = "lab")]
         CliCommand::Fault(args) => context::block_on(demo::control::run(&context, Some(args))),
         #[cfg(feature = "lab")]

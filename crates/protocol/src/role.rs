@@ -59,6 +59,8 @@ pub enum AdminCommand {
     /// A gateway or a stripe checks that the log can commit, by sending work that takes no
     /// position. Its status says how long that has waited.
     Probe,
+    /// No disk of this region has been put back to an earlier state. Only this boot believes it.
+    Vouch(BootId),
 }
 
 #[derive(Debug)]

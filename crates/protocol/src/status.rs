@@ -259,11 +259,12 @@ impl Status {
         let in_group = |group: &GroupStatus| match (group.replica_state, group.leader) {
             (ReplicaState::Empty, _) => Some(Trouble::Empty),
             (ReplicaState::Superseded, _) => Some(Trouble::Superseded),
-            (_, None) if group.outrun && group.fork_check == ForkCheck::Unchecked => {
+            (_, None) if group.outrun && group.fork_check < ForkCheck::Checked => {
                 Some(Trouble::OldCopies)
             }
             (ReplicaState::Restored, _) => Some(Trouble::Restored),
-            (ReplicaState::Unregistered, _) => Some(Trouble::Unregistered),
+            _ if group.fork_check == ForkCheck::Unchecked => Some(Trouble::Uncompared),
+            (ReplicaState::Unregistered | ReplicaState::Vouched, _) => Some(Trouble::Unregistered),
             (ReplicaState::Registered, None) => Some(Trouble::Leaderless),
             (ReplicaState::Registered, Some(_)) => None,
         };
@@ -288,7 +289,19 @@ impl Status {
             Self::Hub(hub) if hub.disk_pressure != DiskPressure::Normal => {
                 on_disk(hub.disk_pressure)
             }
+            Self::Hub(hub) if in_group(&hub.sequencer) == Some(Trouble::Uncompared) => {
+                Some(Trouble::Uncompared)
+            }
             Self::Hub(hub) if hub.health == RegionHealth::CutOff => in_region(hub.health),
+            // Its votes count only beside those of every other region.
+            Self::Hub(HubStatus { sequencer, merger, round_trips, .. })
+                if in_group(sequencer).is_none()
+                    && (merger.replica_state, merger.leader)
+                        == (ReplicaState::Unregistered, None)
+                    && round_trips.len() > 1 =>
+            {
+                Some(Trouble::Uncompared)
+            }
             Self::Hub(hub) => self.groups().find_map(in_group).or(in_region(hub.health)),
             Self::Stripe(stripe) => {
                 let in_cluster = (!stripe.backfilled).then_some(Trouble::Backfilling);

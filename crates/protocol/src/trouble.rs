@@ -17,6 +17,7 @@ pub enum Trouble {
     OldCopies,
     Superseded,
     Restored,
+    Uncompared,
     OverBudget,
     LowOnDisk,
     Halted,
@@ -60,6 +61,9 @@ impl Trouble {
             }
             Self::Restored => {
                 ("restored", "runs on a copy of its disk, which has yet to be checked")
+            }
+            Self::Uncompared => {
+                ("uncompared", "has restarted, and has yet to be compared with the other regions")
             }
             Self::OverBudget => {
                 ("over_budget", "has a log as large as its budget, so writes are refused")

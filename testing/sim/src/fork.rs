@@ -1,4 +1,5 @@
-//! A region is restored from backups while it is cut off, takes writes, and then rejoins.
+//! A region is restored from backups while it is cut off, and an operator wrongly vouches for it.
+//! It takes writes, and then rejoins.
 //!
 //! No promise covers that, and nothing can stop it from forking its log. But the fork must stay in that
 //! region, the other regions must go on, and `status` must say what to do.
@@ -12,7 +13,7 @@ use meridian_protocol::status::Status;
 use crate::clients::{self, SimClient, probe};
 use crate::disaster::{self, LOAD};
 use crate::faults::{Fault, Nemesis, Scope};
-use crate::scenario::CONVERGENCE;
+use crate::scenario::{CONVERGENCE, vouch};
 use crate::tasks::{Sim, TaskHandle};
 use crate::world::regions_of_nodes;
 
@@ -69,6 +70,7 @@ pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
         backups.into_iter().for_each(|(peer, backup)| world.swap_disk(peer, backup));
         peers.iter().for_each(|peer| world.restart(*peer));
     }
+    vouch(sim, region);
     keep_writing(sim, region, rng.millis(1_000..=5_000)).await;
     if rng.chance(0.3) {
         // Its disks now look like good ones that are merely ahead.

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use meridian_model::api::Call;
-use meridian_model::{Peer, Shard, StoreKind};
+use meridian_model::{Peer, Region, Shard, StoreKind};
 use meridian_protocol::status::Status;
-use meridian_protocol::{AdminCommand, RegionHealth};
+use meridian_protocol::{AdminCommand, BootId, RegionHealth};
 
 use crate::clients::{self, probe};
 use crate::faults::{Fault, Nemesis, Scope};
@@ -54,11 +54,7 @@ pub(crate) async fn converge(sim: &Sim) {
 
 pub(crate) async fn bootstrap(sim: &Sim) {
     sim.world().await_within("the cluster to be bootstrapped", CONVERGENCE);
-    for peer in sim.plan.cluster.peers() {
-        let mut world = sim.world();
-        let boot = world.status(peer).and_then(|status| Some(status.groups().next()?.boot));
-        boot.into_iter().for_each(|boot| world.send_admin(peer, AdminCommand::Bootstrap(boot)));
-    }
+    command(sim, sim.plan.cluster.peers(), AdminCommand::Bootstrap);
     sim.until(|world| all(sim, world, |status| status.trouble().is_none())).await;
     if sim.plan.import {
         let call = Call::Import { recipe: sim.rng().any().to_string() };
@@ -72,6 +68,20 @@ pub(crate) async fn bootstrap(sim: &Sim) {
             }
         }
         sim.until(|world| has_converged(sim, world)).await;
+    }
+}
+
+/// What `meridian vouch` does.
+pub(crate) fn vouch(sim: &Sim, region: Region) {
+    command(sim, sim.plan.cluster.peers().filter(|it| it.region() == region), AdminCommand::Vouch);
+}
+
+/// Sends each replica a command that names its boot.
+fn command(sim: &Sim, peers: impl Iterator<Item = Peer>, command: fn(BootId) -> AdminCommand) {
+    for peer in peers {
+        let mut world = sim.world();
+        let boot = world.status(peer).and_then(|status| Some(status.groups().next()?.boot));
+        boot.into_iter().for_each(|boot| world.send_admin(peer, command(boot)));
     }
 }
 

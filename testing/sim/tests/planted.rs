@@ -160,7 +160,7 @@ fn a_latest_read_that_is_stale() {
 
 #[test]
 fn a_destroyed_regions_tail_that_is_not_cut_off() {
-    assert_caught_from(DISASTERS, Bug::KeepUnfoldedTail, "is synced only in");
+    assert_caught_from(DISASTERS, Bug::KeepUnfoldedTail, "has yet to seal");
 }
 
 #[test]

@@ -1,20 +1,23 @@
-//! A node knows when its folder is a copy, or can be told.
+//! A node knows when its folder is a copy, or can be told. A region that cannot know waits.
 
 use std::process::{Command, Stdio};
 
 use meridian_admin::{ClusterStatus, wait_for};
 use meridian_protocol::ReplicaState;
-use meridian_protocol::ReplicaState::{Restored, Unregistered};
+use meridian_protocol::ReplicaState::{Restored, Unregistered, Vouched};
 use rustix::process::Signal;
 use serde_json::json;
 
 use crate::harness::{DemoProcess, RunningCommand, TIMEOUT, eventually, meridian};
 
+fn start(demo: &DemoProcess, node: &str, flag: &str) -> RunningCommand {
+    let arguments = format!("start --cluster cluster.toml --node {node} --dir {node} {flag}");
+    RunningCommand(meridian(&demo.path(""), &arguments).stderr(Stdio::null()).spawn().unwrap())
+}
+
 /// Starts one node of a stopped demo. Returns the state of each of its replicas.
 async fn replica_states_alone(demo: &DemoProcess, node: &str, flag: &str) -> Vec<ReplicaState> {
-    let arguments = format!("start --cluster cluster.toml --node {node} --dir {node} {flag}");
-    let mut command = meridian(&demo.path(""), &arguments);
-    let _running = RunningCommand(command.stderr(Stdio::null()).spawn().unwrap());
+    let _running = start(demo, node, flag);
     let roles = demo.cluster.hosted_by(demo.cluster.node_named(node).unwrap()).count();
     let states = async || {
         let polled = ClusterStatus::take(&demo.cluster).await;
@@ -40,9 +43,34 @@ async fn copies_are_noticed_and_a_copy_of_the_whole_cluster_still_starts() {
     let mut copy = Command::new("sh");
     assert!(copy.args(["-c", script]).current_dir(demo.root.path()).status().unwrap().success());
     assert_eq!(replica_states_alone(&demo, "east-1", "").await, [Restored]);
-    assert_eq!(replica_states_alone(&demo, "east-1", "--moved").await, [Unregistered]);
+    assert_eq!(
+        replica_states_alone(&demo, "east-1", "--moved").await[..2],
+        [Unregistered, Vouched]
+    );
 
     demo.resume();
     wait_for(&demo.cluster, TIMEOUT, ClusterStatus::is_healthy).await.unwrap();
     assert_eq!(demo.gateway("east-1").get("crate/1", "n").await.0, 1);
+}
+
+#[tokio::test]
+async fn a_region_that_restarts_while_another_is_away_waits_and_status_names_the_command() {
+    let demo = DemoProcess::start();
+    let [east, central, _] = demo.gateways();
+    demo.fault("cut west");
+    let _running: Vec<_> =
+        demo.fault("kill central").iter().map(|it| start(&demo, it, "")).collect();
+    let advises = async || {
+        let polled = ClusterStatus::take(&demo.cluster).await;
+        let says = demo.command("status").to_string().contains("meridian vouch central");
+        (polled.is_complete() && says).then_some(())
+    };
+    eventually("status names the command", advises).await;
+    let write =
+        json!({"entity": "crate/1", "set": {"n": 1}, "ack": "regional", "timeout_ms": 3000});
+    assert_ne!(central.call("write", &write).await.0, 200);
+
+    demo.command("vouch central");
+    central.commit_something().await;
+    east.commit_something().await;
 }

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use meridian_model::{Epoch, Index, Instant};
-use meridian_protocol::BootId;
+use meridian_protocol::{BootId, ForkCheck};
 
 use super::RaftGroup;
 use super::storage::PersistentState;
@@ -49,6 +49,7 @@ impl RaftGroup {
             (boot, epoch, epoch.first_term()) == (self.config.boot, self.epoch(), self.term());
         if is_for_this_boot && !self.abandoned {
             self.join(disk);
+            self.fork_check = self.fork_check.max(ForkCheck::Vouched);
         }
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use meridian_model::{Index, Instant, Peer};
 use meridian_protocol::timing::FAILURE_TIMEOUT;
-use meridian_protocol::{Effect, Message, RaftEnvelope, ReplicaState, SendTo};
+use meridian_protocol::{Effect, ForkCheck, Message, RaftEnvelope, ReplicaState, SendTo};
 use protobuf::Message as _;
 use raft::eraftpb::MessageType::*;
 use raft::eraftpb::{EntryType, Message as RaftMessage};
@@ -29,7 +29,8 @@ impl RaftGroup {
         }
         let for_this_boot = raft.to_boot == Some(self.config.boot);
         if for_this_boot {
-            self.fork_check = self.fork_check.max(raft.fork_check);
+            let known = &mut self.members[sender].fork_check;
+            *known = raft.fork_check.max(*known);
         }
         let message = RaftMessage::parse_from_carllerche_bytes(&raft.body).ok();
         let message = message.filter(|it| self.is_well_formed(sender, it));
@@ -154,6 +155,7 @@ impl RaftGroup {
         let known = member.boot.replace(raft.boot);
         if is_rival {
             (member.grant, member.log_end) = (None, LogEnd::default());
+            member.fork_check = ForkCheck::Unchecked;
             self.node.drop_messages_to(sender);
             self.gated.retain(|append| append.from != raft_id(sender));
         }
@@ -178,18 +180,16 @@ impl RaftGroup {
             grant => grant.as_ref().map(|(_, replica_state)| *replica_state),
         };
         let votes: Vec<Option<ReplicaState>> = self.members.iter().enumerate().map(cast).collect();
-        // A group has at most one bad disk at a time. If that is the empty one, the others are
-        // good.
-        let are_good = votes.contains(&Some(ReplicaState::Empty))
-            && self.timer.leaderless_for(now) >= LAST_RESORT + 2 * self.round_trip;
-        let is_trusted = |at: &usize| are_good && votes[*at] == Some(ReplicaState::Unregistered);
+        let is_last_resort = self.timer.leaderless_for(now) >= LAST_RESORT + 2 * self.round_trip;
+        let is_good = |at: &usize| self.voter_set.is_proved_good(*at, |it| votes[it]);
+        let trusted = Vec::from_iter((0..votes.len()).filter(|at| is_last_resort && is_good(at)));
         let weight = |at: usize| match votes[at] {
-            _ if is_trusted(&at) => ReplicaState::Registered,
+            _ if trusted.contains(&at) => ReplicaState::Registered,
             vote => vote.unwrap_or(ReplicaState::Empty),
         };
         if self.voter_set.is_quorum(weight) && !self.defer_to_fitter_voter(now) {
             self.win(now);
-            self.trust(now, (0..votes.len()).filter(is_trusted));
+            self.trust(now, trusted.into_iter());
         }
     }
 

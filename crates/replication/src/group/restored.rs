@@ -1,7 +1,7 @@
 //! Disks that are known to be copies, such as backups.
 //!
-//! The quorum rule allows for one old disk in a group, and would take a whole region of them for a
-//! power loss. So when the host knows that a disk is a copy, its replica is
+//! Any restart may be from an old disk, but one that the host knows to be a copy surely is. Nothing
+//! but an operator can vouch for it. Its replica is
 //! [`ReplicaState::Restored`], and only one such counts in any region. The persistent state names
 //! the last disk that was known to be good, so a restart does not clear this.
 //!
@@ -24,13 +24,18 @@ impl RaftGroup {
     pub(super) fn is_restored(&self) -> bool {
         self.replica_state == ReplicaState::Unregistered
             && self.is_on_copied_disk()
-            && (self.voter_set.spans_regions() || self.fork_check != ForkCheck::Checked)
+            && (self.voter_set.spans_regions() || self.fork_check() != ForkCheck::Checked)
     }
 
     /// Once the replica is registered and checked, its disk no longer counts as a copy.
     pub(super) fn adopt_disk(&mut self, disk: &mut DiskQueue) {
-        let is_good = self.replica_state == ReplicaState::Registered && self.is_checked();
-        if is_good && self.is_on_copied_disk() {
+        if self.replica_state == ReplicaState::Registered && self.is_checked() {
+            self.accept_disk(disk);
+        }
+    }
+
+    pub(super) fn accept_disk(&mut self, disk: &mut DiskQueue) {
+        if self.is_on_copied_disk() {
             let store = self.node.mut_store();
             store.state.disk = store.disk;
             store.save_state(disk);

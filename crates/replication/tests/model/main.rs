@@ -81,6 +81,7 @@ const THREE: Bounds = Bounds {
     bad_disks: 1,
     disasters: 0,
     restoration: false,
+    is_declared: false,
     replacement: false,
 };
 /// Among three, a registration needs everybody else. Among five, a stale leader can go unaware of
@@ -157,5 +158,8 @@ fn nine_with_a_destroyed_region() {
 
 #[test]
 fn nine_with_a_restored_region() {
-    check(Bounds { bad_disks: 0, disasters: 1, restoration: true, ..NINE }, &[(OneRestored, Lost)]);
+    for is_declared in [true, false] {
+        let bounds = Bounds { bad_disks: 0, disasters: 1, restoration: true, is_declared, ..NINE };
+        check(bounds, &[(Witness, Lost)]);
+    }
 }

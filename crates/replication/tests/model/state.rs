@@ -2,7 +2,7 @@
 
 use std::hash::Hash;
 
-use meridian_protocol::ReplicaState::{self, Empty, Registered, Restored, Unregistered};
+use meridian_protocol::ReplicaState::{self, Empty, Registered, Restored, Unregistered, Vouched};
 
 use crate::vocabulary::Bounds;
 
@@ -52,13 +52,12 @@ impl ModelLog {
     }
 }
 
-/// Three sets of indexes: those that a replica acked while registered, while not known to be
-/// restored, and at any time.
+/// Four sets of indexes: those that a replica acked in each of these states, or in a better one.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct ModelAck(pub [u8; 3]);
+pub(crate) struct ModelAck(pub [u8; 4]);
 
 impl ModelAck {
-    const REPLICA_STATES: [ReplicaState; 3] = [Registered, Unregistered, Restored];
+    const REPLICA_STATES: [ReplicaState; 4] = [Registered, Vouched, Unregistered, Restored];
 
     pub(crate) fn give(&mut self, index: u8, replica_state: ReplicaState) {
         let best =

@@ -15,8 +15,10 @@ pub(crate) struct Bounds {
     pub bad_disks: u8,
     /// Times that all of a region's disks are emptied, likewise.
     pub disasters: u8,
-    /// Whether they may instead be restored from backups, as their hosts know.
+    /// Whether they may instead be restored from backups.
     pub restoration: bool,
+    /// Whether their hosts then know that.
+    pub is_declared: bool,
     /// Whether one of the bad disks may be another machine's, while the old machine runs on.
     pub replacement: bool,
 }
@@ -62,8 +64,8 @@ pub(crate) enum Safeguard {
     JoinFirst,
     /// A replaced machine does not count where the log has its successor's registration.
     Supersede,
-    /// Of a region's disks that are known to be restored, only one counts.
-    OneRestored,
+    /// A region that has restarted whole counts only beside every other.
+    Witness,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,7 +9,7 @@
 //! A replaced machine goes on as the [`GHOST`], which everybody can hear beside its successor.
 
 use meridian_model::{Lane, Peer, Region};
-use meridian_protocol::ReplicaState::{self, Empty, Registered, Restored, Unregistered};
+use meridian_protocol::ReplicaState::{self, Empty, Registered, Restored, Unregistered, Vouched};
 use meridian_replication::VoterSet;
 
 use crate::state::*;
@@ -237,7 +237,7 @@ impl Rules {
         for at in (0..self.bounds.lanes).map(|lane| region * self.bounds.lanes + lane) {
             let mut replica = state.replicas[at];
             self.reboot(state, &mut replica, if is_copy { Restore } else { Wipe });
-            replica.is_copy = is_copy && !self.lacks(OneRestored);
+            replica.is_copy = is_copy && self.bounds.is_declared;
             state.replicas[at] = replica;
         }
         (state.bad_disks, state.disasters) = (bad_disks, state.disasters + 1);
@@ -295,7 +295,7 @@ impl Rules {
             Some(AckKeepsReplicaState) => &mut me.acks[..],
             _ => &mut [],
         };
-        promoted.iter_mut().for_each(|ack| ack.0[0] = ack.0[1]);
+        promoted.iter_mut().for_each(|ack| ack.0 = [ack.0[2], ack.0[2], ack.0[2], ack.0[3]]);
     }
 
     fn count(&self, state: &mut ModelState) {
@@ -332,6 +332,7 @@ impl Rules {
     /// What a replica's vote or ack counts for.
     fn weight(&self, replica: &ModelReplica) -> ReplicaState {
         match (replica.replica_state(), self.without) {
+            (Unregistered | Restored, Some(Witness)) => Vouched,
             (Unregistered, Some(OneMore)) | (Empty, Some(EmptyNotCounted)) => Registered,
             (replica_state, _) => replica_state,
         }

@@ -61,6 +61,7 @@ pub(crate) struct GroupHarness {
     pub sync_notices: Vec<(usize, SyncNotice)>,
     committed: BTreeMap<Index, Bytes>,
     boots: u64,
+    is_mirrored: bool,
 }
 
 /// Nine are three regions of three, as the merger's voters are. Fewer are in one region.
@@ -69,10 +70,17 @@ pub(crate) fn peer(size: usize, member: usize) -> Peer {
     Peer::Hub { region: Region((member / lanes) as u8), lane: Lane((member % lanes) as u8) }
 }
 
-fn boot(size: usize, member: usize, boot: BootId, image: TestImage) -> TestReplica {
+fn boot(
+    size: usize,
+    is_mirrored: bool,
+    member: usize,
+    boot: BootId,
+    image: TestImage,
+) -> TestReplica {
     let members = (0..size).map(|member| peer(size, member)).collect();
     let local = RaftGroupConfig::local(TAPE, members, peer(size, member), boot, 0);
-    let config = RaftGroupConfig { message_bytes: 1 << 10, wide_area: size == MERGER, ..local };
+    let config =
+        RaftGroupConfig { message_bytes: 1 << 10, wide_area: size == MERGER, is_mirrored, ..local };
     let (disk, now) = (TestDisk::with_image(image), Instant::ZERO);
     let group = RaftGroup::open(config, &disk.recover(), now);
     let (sync_time, stalls, is_frozen, syncing) = Default::default();
@@ -82,9 +90,18 @@ fn boot(size: usize, member: usize, boot: BootId, image: TestImage) -> TestRepli
 impl GroupHarness {
     /// Every replica is registered, and there has been no election.
     pub(crate) fn bootstrapped(size: usize) -> Self {
+        Self::new(size, false)
+    }
+
+    /// The same, for a tape that other regions copy. None of them ever answers.
+    pub(crate) fn mirrored(size: usize) -> Self {
+        Self::new(size, true)
+    }
+
+    fn new(size: usize, is_mirrored: bool) -> Self {
         let found = |member| {
             let name = BootId(member as u64);
-            let mut replica = boot(size, member, name, TestImage::default());
+            let mut replica = boot(size, is_mirrored, member, name, TestImage::default());
             replica.group.on_admin(AdminCommand::Bootstrap(name), &mut replica.disk.queue);
             replica.group.on_synced(replica.disk.sync().unwrap(), &mut Vec::new());
             replica
@@ -97,6 +114,7 @@ impl GroupHarness {
             sync_notices: Vec::new(),
             committed: BTreeMap::new(),
             boots: size as u64,
+            is_mirrored,
         }
     }
 
@@ -149,7 +167,7 @@ impl GroupHarness {
     /// Starts another machine under a member's name. Returns the old one, which is still running.
     pub(crate) fn replace(&mut self, member: usize, image: TestImage) -> TestReplica {
         self.boots += 1;
-        let new = boot(self.replicas.len(), member, BootId(self.boots), image);
+        let new = boot(self.replicas.len(), self.is_mirrored, member, BootId(self.boots), image);
         self.reroute(member, new)
     }
 

@@ -1,6 +1,9 @@
-//! A whole region of the merger's voters comes back from backups, and its hosts know it.
+//! A whole region of the merger's voters comes back from backups, whether or not its hosts know it.
 
+use meridian_protocol::ForkCheck::Vouched;
 use meridian_protocol::ReplicaState::Registered;
+use meridian_protocol::{AdminCommand, BootId};
+use raft::eraftpb::MessageType::MsgAppend;
 
 use crate::harness::{GroupHarness, MERGER};
 use crate::old_disks::led_by_the_first;
@@ -33,17 +36,49 @@ fn the_other_two_regions_register_it_and_it_then_counts_as_before() {
     assert!(rig.reaches(ALL, |rig| (3..6).all(|member| rig.replica_state(member) == Registered)));
     rig.propose(0, "", ALL);
 
-    (3..9).for_each(|member| rig.restart(member));
-    assert!(rig.elects(6, SECOND_AND_THIRD));
+    [4, 5, 7, 8].into_iter().for_each(|member| rig.restart(member));
+    assert!(rig.elects(6, SECOND_AND_THIRD), "two copies would not count");
     assert_eq!(rig.records(6), ["acked"]);
 }
 
 #[test]
 fn one_restored_disk_is_no_worse_than_any_restart() {
     let mut rig = led_by_the_first(MERGER);
-    (3..9).for_each(|member| rig.restart(member));
+    [4, 7, 8].into_iter().for_each(|member| rig.restart(member));
     rig.restore(3, rig.backup(3).copied());
     assert!(rig.elects(6, SECOND_AND_THIRD));
+}
+
+#[test]
+fn regions_that_have_restarted_whole_need_the_third_or_an_operators_word() {
+    let mut rig = led_by_the_first(MERGER);
+    (3..9).for_each(|member| rig.restart(member));
+    assert!(!rig.elects(6, SECOND_AND_THIRD));
+    (6..9).for_each(|member| rig.admin(member, AdminCommand::Vouch));
+    rig.admin(3, |_| AdminCommand::Vouch(BootId(3)));
+    assert!(!rig.elects(6, SECOND_AND_THIRD), "that word was for its last boot");
+    (3..6).for_each(|member| rig.admin(member, AdminCommand::Vouch));
+    assert!(rig.elects(6, SECOND_AND_THIRD));
+}
+
+#[test]
+fn snapshots_cannot_help_to_forget_a_record_though_one_of_the_three_is_empty() {
+    let mut rig = led_by_the_first(MERGER);
+    let snapshots = [3, 4, 5].map(|member| (member, rig.backup(member)));
+    rig.propose(0, "acked", &[0, 1, 2, 3, 4, 5]);
+    snapshots.into_iter().for_each(|(member, snapshot)| rig.restore(member, snapshot));
+    assert!(!rig.elects(6, SECOND_AND_THIRD));
+    rig.wipe(5);
+    assert!(!rig.elects(6, SECOND_AND_THIRD));
+}
+
+#[test]
+fn a_group_of_one_does_not_lead_from_a_copy_that_it_has_not_compared() {
+    let mut rig = led_by_the_first(1);
+    let backup = rig.backup(0).copied();
+    rig.propose(0, "acked", &[0]);
+    rig.restore(0, backup);
+    assert!(!rig.elects(0, &[0]));
 }
 
 #[test]
@@ -54,4 +89,22 @@ fn a_copy_of_the_whole_cluster_goes_on_once_every_region_is_there() {
     assert!(!rig.elects(6, SECOND_AND_THIRD));
     assert!(rig.elects(6, &[0, 1, 3, 4, 6, 7]));
     assert_eq!(rig.records(6), ["acked"]);
+}
+
+/// The first to come back hears from the last, which has yet to be stopped.
+#[test]
+fn a_word_does_not_outlive_the_replica_that_gave_it() {
+    let mut rig = GroupHarness::mirrored(3);
+    assert!(rig.elects(0, &[0, 1, 2]));
+    let snapshots = [0, 1, 2].map(|member| (member, rig.backup(member)));
+    rig.propose(0, "acked", &[0, 1]);
+    let [last, second, first] = snapshots;
+    rig.restore(first.0, first.1);
+    rig.loses = |sent| sent.kind == Some(MsgAppend);
+    let has_heard = |rig: &GroupHarness| rig.replicas[2].group.status().fork_check == Vouched;
+    assert!(rig.reaches(&[0, 2], has_heard));
+
+    [second, last].into_iter().for_each(|(member, snapshot)| rig.restore(member, snapshot));
+    rig.loses = |_| false;
+    assert!((0..3).all(|candidate| !rig.elects(candidate, &[0, 1, 2])));
 }

@@ -3,13 +3,17 @@
 //! Until its log is checked, a hub acts as if cut off. It sends no block to other regions,
 //! certifies no new fold over blocks that may be wrong, and casts no vote with a disk that may have
 //! forgotten one.
+//!
+//! A stripe replica that did not restart with the hubs shows that the region was not restored. It
+//! remembers how far each hub's tapes went, and so vouches for a hub that still has that much.
 
 use meridian_model::{Index, Instant, Peer};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::planted::Bug;
-use meridian_protocol::{Effect, TapeOffer};
+use meridian_protocol::{BootId, Effect, Message, ReplicaState, SendTo, TapeOffer};
+use meridian_replication::RaftGroup;
 
-use super::{Hub, hubs};
+use super::{Hub, hubs, stripe_replicas};
 
 impl Hub {
     /// Whether tapes may pass between this hub and `peer`.
@@ -22,6 +26,33 @@ impl Hub {
         let remote = hubs(&self.cluster).filter(|hub| hub.region() != self.me.region());
         let may_conclude = self.lane.are_checked() || Bug::IgnoreForkedStripe.is_planted();
         self.logs.sequencer.group.compare_tails(now, remote, may_conclude, effects);
+
+        // Where all the voters are counted together, it is each disk that is doubted, and no region.
+        let is_by_region = self.cluster.regions().len() > 1 && self.cluster.lanes().len() > 2;
+        let voter = self.merger.group.status();
+        if voter.replica_state == ReplicaState::Unregistered && is_by_region {
+            for replica in stripe_replicas(&self.cluster, self.me.region()) {
+                effects.send(replica, Message::RequestTailDigest(TapeId::Folds, voter.boot));
+            }
+        }
+    }
+
+    /// For the stripe replicas to remember, once this hub's disk is known to be good.
+    pub(super) fn durable_tapes(&self) -> Option<[TapeOffer; 2]> {
+        let groups = [&self.logs.sequencer.group, &self.merger.group];
+        let is_good = groups.iter().all(|it| it.replica_state() == ReplicaState::Registered);
+        is_good.then(|| groups.map(RaftGroup::durable))
+    }
+
+    pub(super) fn on_last_offers(&mut self, boot: BootId, offers: &[TapeOffer]) {
+        let groups = [&mut self.logs.sequencer.group, &mut self.merger.group];
+        let is_intact = |group: &&mut RaftGroup| {
+            let offer = offers.iter().find(|offer| offer.tape == group.durable().tape);
+            group.status().boot == boot && offer.is_some_and(|it| it.head <= group.last_index())
+        };
+        if groups.iter().all(is_intact) {
+            groups.into_iter().for_each(RaftGroup::vouch);
+        }
     }
 
     /// How far the sealed blocks say that a stripe replica's own tape goes.

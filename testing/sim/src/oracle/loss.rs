@@ -28,6 +28,15 @@ impl Oracle {
         }
     }
 
+    /// A hub's copy of another region's log ends here. In a new epoch, it must have no more of the
+    /// old one than was folded: it would vote for the new blocks that take those numbers.
+    pub(crate) fn holds_copy(&self, hub: Peer, last: BlockId) {
+        let tape_id = (TapeId::Blocks(last.origin), None);
+        let is_final =
+            last.number.0 == 0 || self.records.final_at(tape_id, last.number.into()).is_some();
+        assert!(is_final, "{hub} holds {last:?}, which its region has yet to seal");
+    }
+
     pub(crate) fn is_open(&self, log: Origin) -> bool {
         log == self.log.origin(log.region)
     }

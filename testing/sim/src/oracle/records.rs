@@ -66,6 +66,10 @@ impl FinalRecords {
         false
     }
 
+    pub(super) fn final_at(&self, tape_id: GlobalTapeId, at: Index) -> Option<&Bytes> {
+        self.tapes.get(&self.first_in(tape_id, at))?.get(at.0 as usize)?.decided.as_ref()
+    }
+
     pub(super) fn has_another(&mut self, tape_id: GlobalTapeId, at: Index, data: &Bytes) -> bool {
         self.slot(tape_id, at).decided.as_ref().is_some_and(|decided| decided != data)
     }
@@ -87,8 +91,7 @@ impl FinalRecords {
         tape_id: GlobalTapeId,
         index: Index,
     ) -> Option<T> {
-        let slots = self.tapes.get(&self.first_in(tape_id, index))?;
-        let data = slots.get(index.0 as usize)?.decided.as_ref()?;
+        let data = self.final_at(tape_id, index)?;
         Some(match tape_id {
             (TapeId::Batches(_), _) => records::read(&Batch::unpack(data)),
             _ => records::read(data),

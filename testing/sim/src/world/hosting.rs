@@ -220,9 +220,11 @@ impl World {
         let status = volatile.hosted.role().status(now);
         let origin = |group: &GroupStatus| Origin { region: me.region(), epoch: group.epoch };
         match &status {
-            Status::Hub(HubStatus { sequencer, merger, .. }) => {
+            Status::Hub(HubStatus { sequencer, merger, blocks, .. }) => {
                 self.show_committed(pid, TapeId::Blocks(origin(sequencer)), sequencer.committed);
                 self.show_committed(pid, TapeId::Folds, merger.committed);
+                let copies = blocks.iter().filter(|last| last.origin.region != me.region());
+                copies.for_each(|last| self.oracle.holds_copy(me, *last));
             }
             Status::Stripe(StripeStatus { group, .. }) => {
                 self.show_committed(pid, TapeId::Batches(origin(group)), group.committed);

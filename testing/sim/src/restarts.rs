@@ -1,0 +1,245 @@
+//! A region restarts whole. It may have lost power or come back from snapshots, and cannot tell which.
+
+use std::time::Duration;
+
+use meridian_model::api::{Ack, Reply};
+use meridian_model::cluster::ClusterFile;
+use meridian_model::{Cluster, ClusterId, Outcome, Peer, Region};
+use meridian_protocol::Trouble;
+use meridian_protocol::status::Status;
+
+use crate::clients::probe::{self, RequiredService};
+use crate::clients::transact;
+use crate::disaster;
+use crate::faults::{Fault, Nemesis, Scope};
+use crate::load::{TIMEOUT, serial_write, set_serial, shipment};
+use crate::plan::SimPlan;
+use crate::scenario::{CONVERGENCE, vouch};
+use crate::tasks::Sim;
+use crate::world::{Backup, Link, regions_of_nodes};
+
+const EAST: Region = Region(0);
+const CENTRAL: Region = Region(1);
+const WEST: Region = Region(2);
+const REGIONAL: &[RequiredService] = &[RequiredService::Writes(Ack::Regional)];
+const ALL: &[RequiredService] = &[
+    RequiredService::Writes(Ack::Regional),
+    RequiredService::Writes(Ack::Global),
+    RequiredService::Transactions,
+];
+/// Longer than anything waits for a region that does not answer.
+const LONG: Duration = Duration::from_secs(8);
+const MOMENT: Duration = Duration::from_secs(1);
+
+fn story(plan: impl Fn() -> SimPlan, body: impl AsyncFnOnce(&Sim) + Copy + 'static) {
+    for seed in 0..4 {
+        let script = async move |sim: &Sim| {
+            sim.world().await_within("the story to end", 2 * CONVERGENCE);
+            sim.sleep(MOMENT).await;
+            body(sim).await;
+        };
+        crate::measure(seed, plan(), script).unwrap();
+    }
+}
+
+fn compact(regions: &[&str], replicas: u8) -> SimPlan {
+    SimPlan::quiet(Cluster::new(ClusterFile::compact(ClusterId(1), regions, replicas, 1)).unwrap())
+}
+
+fn lone_replicas() -> SimPlan {
+    compact(&["east", "central", "west"], 1)
+}
+
+fn peers(sim: &Sim, region: Region) -> Vec<Peer> {
+    sim.plan.cluster.peers().filter(|peer| peer.region() == region).collect()
+}
+
+fn first_node(sim: &Sim, region: Region) -> usize {
+    regions_of_nodes(&sim.plan.cluster).iter().position(|home| *home == region).unwrap()
+}
+
+fn links(sim: &Sim, region: Region) -> Vec<Link> {
+    Nemesis::new(sim).links(Fault::Isolate(Scope::Region), first_node(sim, region), &mut sim.rng())
+}
+
+fn cut_off(sim: &Sim, region: Region) -> Vec<Link> {
+    let links = links(sim, region);
+    sim.world().network.cut(&links);
+    links
+}
+
+fn back_up(sim: &Sim, peers: &[Peer]) -> Vec<(Peer, Backup)> {
+    peers.iter().map(|peer| (*peer, sim.world().back_up(*peer))).collect()
+}
+
+/// Those that have none of these disks keep their own.
+async fn restart(sim: &Sim, peers: &[Peer], disks: Vec<(Peer, Backup)>) {
+    peers.iter().for_each(|peer| sim.world().crash(*peer));
+    sim.sleep(MOMENT).await;
+    disks.into_iter().for_each(|(peer, disk)| sim.world().swap_disk(peer, disk));
+    peers.iter().for_each(|peer| sim.world().restart(*peer));
+}
+
+async fn commit(sim: &Sim, region: Region) {
+    let call = transact(None, Vec::new(), vec![set_serial(shipment(1), 1)]);
+    let verdict = sim.ask(sim.plan.cluster.gateways(region)[0], call, TIMEOUT).await;
+    assert!(matches!(verdict, Some(Reply::Transact(Outcome::Committed { .. }))), "{verdict:?}");
+}
+
+/// Promise 19's bound, from now.
+async fn assert_serves(sim: &Sim, regions: &[Region], services: &[RequiredService]) {
+    let bound = Duration::from_secs(3) + 5 * sim.plan.longest_round_trip();
+    let mut probes = Vec::new();
+    for gateway in regions.iter().map(|region| sim.plan.cluster.gateways(*region)[0]) {
+        let probe = |it| probe::held_to(sim.clone(), gateway, it, bound, sim.now() + MOMENT);
+        probes.extend(services.iter().map(|service| sim.spawn(probe(*service))));
+    }
+    sim.join(&probes).await;
+}
+
+async fn assert_waits(sim: &Sim, region: Region) {
+    let write = serial_write(shipment(2), 2, None, Ack::Regional);
+    let ack = sim.ask(sim.plan.cluster.gateways(region)[0], write, LONG).await;
+    assert_eq!(ack, None, "r{region} gave an ack before it had been compared");
+    for replica in peers(sim, region).into_iter().filter(|peer| peer.lane().is_some()) {
+        let trouble = sim.world().status(replica).and_then(Status::trouble);
+        assert_eq!(trouble, Some(Trouble::Uncompared), "{replica}");
+    }
+}
+
+/// East and central commit a transaction. Central is put back to before that, and meets west. East
+/// is then cut off, or else each of its messages is this much later.
+async fn central_forgets_a_verdict(sim: &Sim, easts_delay: Option<Duration>, loses_a_disk: bool) {
+    let (central, wests_links) = (peers(sim, CENTRAL), cut_off(sim, WEST));
+    sim.sleep(2 * MOMENT).await;
+    let mut snapshots = back_up(sim, &central);
+    if loses_a_disk {
+        let hub = snapshots.iter_mut().find(|(peer, _)| matches!(peer, Peer::Hub { .. }));
+        hub.unwrap().1 = Backup::default();
+    }
+    commit(sim, EAST).await;
+    let easts_links = links(sim, EAST);
+    match easts_delay {
+        Some(by) => easts_links.iter().for_each(|(a, b)| sim.world().network.slow(*a, *b, by)),
+        None => sim.world().network.cut(&easts_links),
+    }
+    restart(sim, &central, snapshots).await;
+    sim.world().network.heal(&wests_links);
+    sim.sleep(2 * LONG).await;
+    let mut world = sim.world();
+    match easts_delay {
+        Some(by) => easts_links.iter().for_each(|(a, b)| world.network.speed_up(*a, *b, by)),
+        None => world.network.heal(&easts_links),
+    }
+}
+
+#[test]
+fn a_verdict_survives_while_the_region_that_has_it_is_away() {
+    story(SimPlan::demo, async |sim| central_forgets_a_verdict(sim, None, false).await);
+}
+
+#[test]
+fn a_verdict_survives_while_the_region_that_has_it_is_distant() {
+    const DELAY: Option<Duration> = Some(Duration::from_millis(900));
+    story(SimPlan::demo, async |sim| central_forgets_a_verdict(sim, DELAY, false).await);
+    story(SimPlan::demo, async |sim| central_forgets_a_verdict(sim, DELAY, true).await);
+}
+
+#[test]
+fn after_a_power_cut_a_region_goes_on_by_itself_though_a_node_of_each_other_is_down() {
+    story(SimPlan::demo, async |sim| {
+        let nodes = [EAST, WEST].map(|region| first_node(sim, region) + 2);
+        let down = nodes.map(|node| Nemesis::new(sim).peers(Scope::Node, node)).concat();
+        down.iter().for_each(|peer| sim.world().crash(*peer));
+        restart(sim, &peers(sim, CENTRAL), Vec::new()).await;
+        assert_serves(sim, &[EAST, CENTRAL, WEST], ALL).await;
+        down.iter().for_each(|peer| sim.world().restart(*peer));
+    });
+}
+
+#[test]
+fn after_a_blackout_every_region_goes_on_by_itself() {
+    for plan in [SimPlan::demo, lone_replicas, || compact(&["east"], 3), || compact(&["east"], 1)] {
+        story(plan, async |sim| {
+            let cluster = &sim.plan.cluster;
+            restart(sim, &Vec::from_iter(cluster.peers()), Vec::new()).await;
+            assert_serves(sim, &Vec::from_iter(cluster.regions()), ALL).await;
+        });
+    }
+}
+
+#[test]
+fn after_a_blackout_two_regions_go_on_once_the_third_is_started_empty() {
+    story(SimPlan::demo, async |sim| {
+        commit(sim, WEST).await;
+        let empty = peers(sim, WEST).into_iter().map(|peer| (peer, Backup::default()));
+        restart(sim, &Vec::from_iter(sim.plan.cluster.peers()), empty.collect()).await;
+        assert_serves(sim, &[EAST, CENTRAL], ALL).await;
+        disaster::start_over(sim, first_node(sim, WEST)).await;
+    });
+}
+
+#[test]
+fn it_waits_for_a_region_that_is_away_until_that_is_back_or_an_operator_vouches() {
+    for plan in [SimPlan::demo, lone_replicas] {
+        story(plan, async |sim| {
+            let links = cut_off(sim, WEST);
+            restart(sim, &peers(sim, CENTRAL), Vec::new()).await;
+            assert_waits(sim, CENTRAL).await;
+            vouch(sim, CENTRAL);
+            assert_serves(sim, &[EAST, CENTRAL], ALL).await;
+            sim.world().network.heal(&links);
+        });
+        story(plan, async |sim| {
+            let links = cut_off(sim, WEST);
+            restart(sim, &peers(sim, CENTRAL), Vec::new()).await;
+            assert_waits(sim, CENTRAL).await;
+            sim.world().network.heal(&links);
+            assert_serves(sim, &[EAST, CENTRAL], ALL).await;
+        });
+    }
+}
+
+#[test]
+fn a_cut_off_region_takes_regional_writes_once_it_is_vouched_for_until_it_restarts_again() {
+    story(SimPlan::demo, async |sim| {
+        let links = cut_off(sim, WEST);
+        restart(sim, &peers(sim, WEST), Vec::new()).await;
+        vouch(sim, WEST);
+        assert_serves(sim, &[WEST], REGIONAL).await;
+        restart(sim, &peers(sim, WEST), Vec::new()).await;
+        assert_waits(sim, WEST).await;
+        sim.world().network.heal(&links);
+    });
+}
+
+#[test]
+fn hubs_and_stripes_that_did_not_restart_vouch_for_those_that_did() {
+    async fn restart_only(sim: &Sim, is_hit: fn(&Peer) -> bool) {
+        let links = cut_off(sim, WEST);
+        sim.sleep(2 * MOMENT).await;
+        restart(sim, &Vec::from_iter(peers(sim, CENTRAL).into_iter().filter(is_hit)), vec![]).await;
+        assert_serves(sim, &[EAST, CENTRAL], ALL).await;
+        sim.world().network.heal(&links);
+    }
+    story(SimPlan::demo, async |sim| restart_only(sim, |it| matches!(it, Peer::Hub { .. })).await);
+    story(SimPlan::demo, async |sim| restart_only(sim, |it| !matches!(it, Peer::Hub { .. })).await);
+}
+
+#[test]
+fn stripes_do_not_vouch_for_hubs_that_have_less_than_they_had() {
+    story(SimPlan::demo, async |sim| {
+        let links = cut_off(sim, WEST);
+        sim.sleep(2 * MOMENT).await;
+        let hubs = peers(sim, CENTRAL).into_iter().filter(|it| matches!(it, Peer::Hub { .. }));
+        let hubs = Vec::from_iter(hubs);
+        let snapshots = back_up(sim, &hubs);
+        commit(sim, EAST).await;
+        sim.sleep(MOMENT).await;
+        let easts_links = cut_off(sim, EAST);
+        restart(sim, &hubs, snapshots).await;
+        sim.world().network.heal(&links);
+        sim.sleep(LONG).await;
+        sim.world().network.heal(&easts_links);
+    });
+}
