@@ -159,9 +159,18 @@ impl Cause {
         }
     }
 
-    /// The advice for these would have an operator empty folders, before having chosen a branch.
+    /// The advice for these would have an operator empty folders before having chosen a branch, or
+    /// look for a fault in the network.
     fn follows_from_a_fork(self) -> bool {
-        matches!(self, Self::Destroyed | Self::Forked | Self::OldCopies | Self::Unconfirmed)
+        matches!(
+            self,
+            Self::Destroyed
+                | Self::Forked
+                | Self::OldCopies
+                | Self::Unconfirmed
+                | Self::UndecidedTransactions
+                | Self::UndecidedWrites
+        )
     }
 
     fn remedy(self) -> Remedy {

@@ -107,7 +107,7 @@ impl Client {
     /// covers. Fails if the bookmark is from another cluster.
     pub fn join_bookmark(&self, other: &Bookmark) -> Result<(), Error> {
         match &mut *lock(&self.shared.bookmark) {
-            Some(own) if own.cluster == other.cluster => own.join(other),
+            Some(own) if own.can_join(other) => own.join(other),
             Some(_) => Err(api::Error::invalid("that bookmark is from another cluster"))?,
             none => *none = Some(other.clone()),
         }
@@ -184,7 +184,7 @@ impl Client {
     /// stays small.
     fn absorb(&self, sent: Option<&Bookmark>, answered: &Bookmark) {
         match &mut *lock(&self.shared.bookmark) {
-            Some(own) if own.cluster == answered.cluster => {
+            Some(own) if own.can_join(answered) => {
                 own.unmerged
                     .retain(|block| !sent.is_some_and(|sent| sent.unmerged.contains(block)));
                 own.join(answered);

@@ -35,7 +35,9 @@ async fn bookmarks_are_carried_handed_over_and_pruned() {
     reader.join_bookmark(&handed).unwrap();
     assert_eq!(reader.get("e").await.unwrap().value("n"), Some(&1.into()));
     assert_eq!(cluster.state().calls[1].1.bookmark, Some(handed));
-    assert_eq!(reader.bookmark(), Some(Bookmark::at(cluster.file.id(), Position(1))));
+    let bookmark = reader.bookmark().unwrap();
+    let log = Some(bookmark.log.expect("it names its founding"));
+    assert_eq!(bookmark, Bookmark { log, ..Bookmark::at(cluster.file.id(), Position(1)) });
     assert!(reader.join_bookmark(&Bookmark::at(ClusterId(8), Position(1))).is_err());
 }
 

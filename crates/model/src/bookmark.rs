@@ -44,6 +44,8 @@ pub struct BlockId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bookmark {
     pub cluster: ClusterId,
+    /// `None` until a gateway that knows it has answered.
+    pub log: Option<LogId>,
     pub position: Position,
     /// At most one block of each regional log.
     pub unmerged: Vec<BlockId>,
@@ -51,7 +53,7 @@ pub struct Bookmark {
 
 impl Bookmark {
     pub fn at(cluster: ClusterId, position: Position) -> Self {
-        Self { cluster, position, unmerged: Vec::new() }
+        Self { cluster, log: None, position, unmerged: Vec::new() }
     }
 
     /// Whether it is small enough to have come from an answer.
@@ -67,8 +69,14 @@ impl Bookmark {
         }
     }
 
-    /// Also covers everything that `other` does. Both must be from one cluster.
+    /// Whether both are from one founding of one cluster, as far as they say.
+    pub fn can_join(&self, other: &Self) -> bool {
+        self.cluster == other.cluster && !LogId::conflict(self.log, other.log)
+    }
+
+    /// Also covers everything that `other` does, which it must be [able to](Self::can_join).
     pub fn join(&mut self, other: &Self) {
+        self.log = self.log.or(other.log);
         self.position = self.position.max(other.position);
         other.unmerged.iter().for_each(|block| self.cover(*block));
     }
@@ -98,7 +106,7 @@ impl FromStr for Bookmark {
         let first = parts.next().expect("a split has a first part")?;
         parts.try_fold(first, |mut joined, part| {
             let part = part?;
-            if part.cluster != joined.cluster {
+            if !joined.can_join(&part) {
                 return Err(Error::invalid("the bookmarks are from different clusters"));
             }
             joined.join(&part);

@@ -63,8 +63,8 @@ impl Format {
             Self::Store(StoreKind::Archive) => ("archive", 5),
             Self::Store(StoreKind::Stream) => ("stream", 5),
             Self::Postgres => ("postgres", 5),
-            Self::Bookmark => ("bookmark", 4),
-            Self::PageToken => ("page-token", 4),
+            Self::Bookmark => ("bookmark", 5),
+            Self::PageToken => ("page-token", 5),
             Self::Session => ("session", 6),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_model::{Epoch, Instant, Origin, Peer};
+use meridian_model::{Epoch, Instant, LogId, Origin, Peer};
 use serde::{Deserialize, Serialize};
 
 use crate::Message;
@@ -22,6 +22,21 @@ pub trait Role {
     fn wake_at(&self) -> Instant;
 
     fn status(&self, now: Instant) -> Status;
+
+    /// The founding that its state is from, once it has any. The host sends this with each of the
+    /// role's messages.
+    fn log(&self) -> Option<LogId> {
+        None
+    }
+
+    /// Whether the host may deliver a message whose sender had this [`Role::log`]. A disk from an
+    /// earlier founding would otherwise win elections with its later terms, and overwrite the log.
+    fn hears(&self, log: Option<LogId>, message: &Message) -> bool {
+        use Message::{LogMark, MarkChecked, Progress, Subscribe};
+        // These let each side find out which founding most of the cluster is in.
+        matches!(message, LogMark { .. } | MarkChecked(..) | Subscribe | Progress(_))
+            || !LogId::conflict(self.log(), log)
+    }
 }
 
 #[derive(Debug)]

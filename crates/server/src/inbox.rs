@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Poll, Waker};
 
-use meridian_model::{Peer, cost};
+use meridian_model::{LogId, Peer, cost};
 use meridian_protocol::status::Status;
 use meridian_protocol::{Input, Message};
 use meridian_storage::failure::RoleFailure;
@@ -21,6 +21,12 @@ pub(crate) type Inboxes = BTreeMap<Peer, Arc<Inbox>>;
 
 pub(crate) enum InboxItem {
     Input(Input),
+    /// With its sender's [`meridian_protocol::Role::log`].
+    Message {
+        from: Peer,
+        log: Option<LogId>,
+        message: Message,
+    },
     Status(oneshot::Sender<Status>),
     /// For a gateway.
     Call(Box<crate::front::GatewayJob>),
@@ -36,6 +42,8 @@ pub(crate) struct Inbox {
     max_bytes: usize,
     /// Its role has stopped for good, since the only copy of its data is damaged.
     pub(crate) is_role_damaged: AtomicBool,
+    /// The role's own log, for the threads that send on its behalf. `u64::MAX` if it has none.
+    log: AtomicU64,
 }
 
 #[derive(Default)]
@@ -51,11 +59,24 @@ struct InboxState {
 
 impl Inbox {
     pub(crate) fn new(max_bytes: usize) -> Self {
-        Self { state: Mutex::default(), max_bytes, is_role_damaged: false.into() }
+        Self {
+            state: Mutex::default(),
+            max_bytes,
+            is_role_damaged: false.into(),
+            log: u64::MAX.into(),
+        }
     }
 
-    pub(crate) fn deliver(&self, from: Peer, message: Message, bytes: usize) {
-        self.offer(InboxItem::Input(Input::Message { from, message }), bytes);
+    pub(crate) fn log(&self) -> Option<LogId> {
+        self.log.load(Relaxed).try_into().ok().map(LogId)
+    }
+
+    pub(crate) fn set_log(&self, log: Option<LogId>) {
+        self.log.store(log.map_or(u64::MAX, |log| log.0.into()), Relaxed);
+    }
+
+    pub(crate) fn deliver(&self, from: Peer, log: Option<LogId>, message: Message, bytes: usize) {
+        self.offer(InboxItem::Message { from, log, message }, bytes);
     }
 
     /// False if the inbox is full.

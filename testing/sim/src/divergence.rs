@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_model::api::{Ack, At, Call, CallRequest, CallResponse, Error, Reply};
+use meridian_model::api::{Ack, At, Call, CallRequest, CallResponse, Code, Error, Reply};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Bookmark, ClusterId, Peer, Region, Selection, Value, ValueRef};
 use meridian_protocol::Trouble;
@@ -199,4 +199,54 @@ fn a_stripe_that_is_newer_than_its_hub_vouches_for_no_store() {
         |peer| is_store(peer) || matches!(peer, Peer::Stripe { .. }),
         false,
     );
+}
+
+/// Founds the cluster again on empty disks, and returns a bookmark of the first founding.
+async fn found_again(sim: &Sim, restarts: impl Fn(Peer) -> bool) -> Bookmark {
+    let old = claim(sim, "first").await;
+    put_back(sim, empty_disks(sim, restarts)).await;
+    bootstrap(sim).await;
+    claim(sim, "second").await;
+    old
+}
+
+#[test]
+fn a_bookmark_of_an_earlier_founding_is_refused_even_by_a_gateway_that_ran_on() {
+    for gateways_run_on in [false, true] {
+        run(SimPlan::demo(), async move |sim| {
+            let restarts = |peer| !(gateways_run_on && matches!(peer, Peer::Gateway { .. }));
+            sim.sleep(SAVING).await;
+            let old = found_again(sim, restarts).await;
+            assert_eq!(read(sim, EAST, Some(&old)).await.map_err(|it| it.code), Err(Code::Invalid));
+            let write = call(sim, EAST, write("third", Ack::Regional), Some(&old)).await;
+            assert_eq!(write.map_err(|it| it.code), Err(Code::Invalid));
+            assert_eq!(read(sim, EAST, None).await, owner("second"));
+        });
+    }
+}
+
+#[test]
+fn a_machine_with_the_disk_of_an_earlier_founding_stops_and_harms_nobody() {
+    for node in 0..3 {
+        run(SimPlan::demo(), async move |sim| {
+            let is_there = |peer| sim.plan.cluster.host(peer) == Some(node);
+            // Its groups get later terms and longer logs than the next founding's.
+            for _ in 0..5 {
+                claim(sim, "first").await;
+                put_back(sim, back_up(sim, |_| true)).await;
+                sim.sleep(5 * NOTICING).await;
+            }
+            let old_disk = back_up(sim, is_there);
+            found_again(sim, |_| true).await;
+            put_back(sim, old_disk).await;
+            for nth in 0..20 {
+                let bookmark = claim(sim, &nth.to_string()).await;
+                assert_eq!(read(sim, EAST, Some(&bookmark)).await, owner(&nth.to_string()));
+            }
+            for peer in sim.plan.cluster.peers().filter(|it| !matches!(it, Peer::Gateway { .. })) {
+                let trouble = sim.world().status(peer).and_then(Status::trouble);
+                assert_eq!(trouble, is_there(peer).then_some(Trouble::Diverged), "{peer}");
+            }
+        });
+    }
 }

@@ -7,12 +7,13 @@
 use meridian_model::api::{At, Call, Error, PageToken};
 use meridian_model::codec::DecodeError;
 use meridian_model::query::{Ordinal, Search, VerifyId};
-use meridian_model::{ClusterId, Format, Position, Shard, codec};
+use meridian_model::{ClusterId, Format, LogId, Position, Shard, codec};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct PageCursor {
     cluster: ClusterId,
+    pub log: Option<LogId>,
     /// A hash of the query, so that a token cannot continue another.
     question: u64,
     /// The first page was asked for with `latest`, so later ones may repeat that.
@@ -53,12 +54,17 @@ impl PageCursor {
     }
 
     /// For the pages that follow the answer to `call`, which is at `at`. They start at `after`.
-    pub(crate) fn next(call: &Call, cluster: ClusterId, at: Position, after: ResumePoint) -> Self {
+    pub(crate) fn next(
+        call: &Call,
+        (cluster, log): (ClusterId, Option<LogId>),
+        at: Position,
+        after: ResumePoint,
+    ) -> Self {
         let was_latest = match Self::asked_for(call, cluster) {
             Ok(Some(page)) => page.was_latest,
             _ => snapshot_of(call) == At::Latest,
         };
-        Self { cluster, question: query_hash(call), was_latest, at, after }
+        Self { cluster, log, question: query_hash(call), was_latest, at, after }
     }
 
     pub(crate) fn token(self) -> PageToken {

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use meridian_model::api::Error;
 use meridian_model::{
-    BlockId, Bookmark, Cluster, Epoch, Instant, Lane, LogTime, Origin, Position, Region, Stripe,
+    BlockId, Bookmark, Cluster, Epoch, Instant, Lane, LogId, LogTime, Origin, Position, Region,
+    Stripe,
 };
 use meridian_protocol::planted::Bug;
 use meridian_protocol::{BootId, CertifierProgress, LeaderHint, RegionHealth, RegionMetadata};
@@ -41,6 +42,8 @@ pub(super) struct RegionState {
     acked: Position,
     pub(super) health: RegionHealth,
     hubs: Vec<Option<HubReport>>,
+    /// The founding that each hub's last progress was from.
+    logs: Vec<Option<LogId>>,
     /// Some hub has said that its position is not an old one.
     has_snapshot: bool,
     pub(super) round_trip: Duration,
@@ -59,6 +62,7 @@ impl RegionState {
             acked: Position::ZERO,
             health: RegionHealth::Starting,
             hubs: vec![None; cluster.lanes().len()],
+            logs: vec![None; cluster.lanes().len()],
             has_snapshot: false,
             round_trip: Duration::ZERO,
             queue: Duration::ZERO,
@@ -76,6 +80,28 @@ impl RegionState {
         let before = self.trail.iter().find(|(heard, _)| now - *heard < LEEWAY);
         let before = before.map(|(_, position)| *position).filter(|it| *it > Position::ZERO);
         before.unwrap_or(self.head())
+    }
+
+    pub(super) fn log(&self) -> Option<LogId> {
+        self.progress.0.head.hash.log
+    }
+
+    /// Returns whether most hubs now report this founding.
+    pub(super) fn note_log(&mut self, lane: Lane, log: Option<LogId>) -> bool {
+        self.logs[lane.index()] = log;
+        2 * self.logs.iter().filter(|it| **it == log).count() > self.logs.len()
+    }
+
+    /// Refuses a bookmark or a page token whose positions are those of another log.
+    pub(super) fn require_log(&self, log: Option<LogId>) -> Result<(), Error> {
+        match (log, self.log()) {
+            (Some(_), None) => Err(refusal(RegionHealth::Starting)),
+            (theirs, ours) if LogId::conflict(theirs, ours) => Err(Error::invalid(
+                "the bookmark or page token is from another founding of this cluster, whose \
+                 writes are not in this log; go on without it",
+            )),
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn epoch(&self) -> Epoch {
@@ -187,6 +213,7 @@ impl RegionState {
 
     /// Replaces the bookmark's blocks that have been folded with a position that covers them.
     pub(super) fn settle(&self, bookmark: &mut Bookmark) {
+        bookmark.log = bookmark.log.or(self.log());
         if bookmark.unmerged.extract_if(.., |block| self.is_folded(*block)).count() > 0 {
             bookmark.position = bookmark.position.max(self.progress.0.head.position);
         }

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use meridian_model::{FoldNumber, Instant, Peer};
+use meridian_model::{FoldNumber, Instant, LogId, Peer};
 use meridian_protocol::records::{FoldSpan, Watermark};
 use meridian_protocol::status::LogCheck;
 use meridian_protocol::timing::HEARTBEAT;
@@ -19,6 +19,8 @@ use crate::hubs_of;
 
 #[derive(Debug, Default)]
 pub(super) struct LogComparison {
+    /// That of its disk when it started.
+    pub(super) log: Option<LogId>,
     /// The end of the commit batches, while a hub has yet to confirm it.
     in_doubt: Option<Watermark>,
     /// The furthest that a hub has agreed with.
@@ -30,7 +32,7 @@ pub(super) struct LogComparison {
 impl LogComparison {
     pub(super) fn of(commit_batches: CommittedTape<'_>) -> Self {
         let in_doubt = commit_batches.mark().filter(|mark| mark.fold > FoldNumber::ZERO);
-        Self { in_doubt, ..Self::default() }
+        Self { log: in_doubt.and_then(|mark| mark.hash.log), in_doubt, ..Self::default() }
     }
 }
 

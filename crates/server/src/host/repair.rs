@@ -10,7 +10,7 @@ use meridian_model::query::{Query, QueryAnswer, QueryBudget, VerifyId};
 use meridian_model::{Instant, Peer, Position, limits};
 use meridian_protocol::status::{GroupStatus, Status, StoreActivity};
 use meridian_protocol::{
-    CorrelationId, Effect, Input, Message, QueryRequest, RegionHealth, ReplicaState, Role, SendTo,
+    CorrelationId, Effect, Message, QueryRequest, RegionHealth, ReplicaState, Role, SendTo,
 };
 
 use crate::inbox::InboxItem;
@@ -46,7 +46,7 @@ impl Repair {
 
     /// Sees every item of the role's inbox.
     pub(super) fn observe(&mut self, item: &InboxItem) {
-        let InboxItem::Input(Input::Message { from, message }) = item else { return };
+        let InboxItem::Message { from, message, .. } = item else { return };
         let Message::Answers { applied, answers } = message else { return };
         if self.siblings.first() != Some(from) {
             return;

@@ -18,7 +18,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use meridian_api::trust::MaybeTlsStream;
-use meridian_model::Peer;
+use meridian_model::{LogId, Peer};
 use meridian_protocol::Message;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -126,7 +126,7 @@ impl OutboundLink {
         link
     }
 
-    pub(super) fn push(&self, from: Peer, to: Peer, message: &Message) {
+    pub(super) fn push(&self, from: Peer, to: Peer, log: Option<LogId>, message: &Message) {
         let mut queue = lock(&self.queue);
         let SendQueue { frames, bytes, .. } = &mut *queue;
         let before = *bytes;
@@ -144,7 +144,7 @@ impl OutboundLink {
             frames.push_back(QueuedFrame { frame, messages: 0, stranded: None });
         }
         let last = frames.back_mut().expect("there is an open frame");
-        if last.frame.push(from, to, message) {
+        if last.frame.push(from, to, log, message) {
             last.messages += 1;
         } else {
             self.traffic.dropped_messages.inc();

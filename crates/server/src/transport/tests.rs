@@ -5,7 +5,7 @@ use bytes::Bytes;
 use meridian_api::trust::{Authority, Secrets};
 use meridian_model::cluster::{ClusterFile, NodeConfig};
 use meridian_model::{ClusterId, Lane, Region};
-use meridian_protocol::{Input, SeedMessage};
+use meridian_protocol::SeedMessage;
 use proptest::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -76,7 +76,7 @@ async fn receive(b: &Transport, count: usize) -> Vec<Message> {
         items.extend(more);
     }
     let message = |items| match items {
-        InboxItem::Input(Input::Message { from: A, message }) => message,
+        InboxItem::Message { from: A, message, .. } => message,
         _ => panic!("only A sends"),
     };
     items.into_iter().map(message).collect()
@@ -108,7 +108,7 @@ async fn greet(address: &str, opening: &[u8]) -> TcpStream {
 /// A frame with one message.
 fn frame_of(from: Peer, to: Peer, message: &Message) -> Vec<u8> {
     let mut frame = FrameBuilder::new();
-    frame.push(from, to, message);
+    frame.push(from, to, None, message);
     frame.seal()
 }
 

@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_model::{Cluster, FoldNumber, Index, Instant, Lane, Peer, StoreKind};
+use meridian_model::{Cluster, FoldNumber, Index, Instant, Lane, LogId, Peer, StoreKind};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::Watermark;
 use meridian_protocol::status::{LogCheck, Status, StoreActivity, StoreStatus};
@@ -378,6 +378,10 @@ impl Role for StoreReplica {
 
     fn wake_at(&self) -> Instant {
         self.beat_at
+    }
+
+    fn log(&self) -> Option<LogId> {
+        self.applied.hash.log
     }
 
     fn status(&self, _: Instant) -> Status {

@@ -107,6 +107,15 @@ impl World {
         let (me, volatile) = (process.peer, process.volatile.as_mut().expect("it is running"));
         let (now, mut effects) = (volatile.clock.read(time), Vec::new());
         for arrival in volatile.inbox.drain(..) {
+            let arrival = match arrival {
+                ProcessInput::Message(from, log, message) => {
+                    if !volatile.hosted.role().hears(log, &message) {
+                        continue;
+                    }
+                    ProcessInput::Input(Input::Message { from, message })
+                }
+                other => other,
+            };
             match (arrival, &mut volatile.hosted) {
                 (ProcessInput::Input(input), hosted) => {
                     self.trace.print(Detail::Wire, time, format_args!("{me} gets {input:?}"));
@@ -151,8 +160,9 @@ impl World {
         }
         let (from, here, there) =
             (self.processes[pid].peer, self.processes[pid].node, self.processes[receiver].node);
+        let log = self.volatile(pid).hosted.role().log();
         for message in std::iter::repeat_n(message, self.network.copies(here, there)) {
-            let arrival = ProcessInput::Input(Input::Message { from, message });
+            let arrival = ProcessInput::Message(from, log, message);
             let delay = self.network.delay(now, here, there);
             self.queue.after(delay, SimEvent::Arrive(receiver, arrival));
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::api::CallRequest;
-use meridian_model::{Index, Instant, Peer, Region};
+use meridian_model::{Index, Instant, LogId, Peer, Region};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::status::Status;
 use meridian_protocol::{BootId, Input, Message, Role, TapeMessage};
@@ -24,6 +24,7 @@ use crate::plan::SimPlan;
 
 pub(super) enum ProcessInput {
     Input(Input),
+    Message(Peer, Option<LogId>, Message),
     Call(CallId, Box<(CallRequest, CallContext)>),
     Done(BootId, Box<JobDone>),
 }
