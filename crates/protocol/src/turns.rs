@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::CorrelationId;
 
+/// In a hot field, stands for all of its entity. No attribute has this name.
+pub const WHOLE_ENTITY: &str = "";
+
 /// A hash that names the wait queue of one field. Two fields that collide only share a queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WaitQueueId(u64);
@@ -58,4 +61,6 @@ pub enum TurnSignal {
     Full(Duration),
     /// Return the held rejection to its caller now. The field was last written at this position.
     Release(Position),
+    /// The answer to a request may take this much longer, since regions are far apart.
+    Wait(Duration),
 }

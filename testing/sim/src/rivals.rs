@@ -18,6 +18,8 @@ const CALLERS_PER_REGION: usize = 4;
 /// Until then, the entity may not yet be known to be hot.
 const WARM_UP: Duration = Duration::from_secs(3);
 const LENGTH: Duration = Duration::from_secs(20);
+/// A run is longer by this many round trips, so that a distant region has many turns.
+const ROUND_TRIPS: u32 = 40;
 const BACKOFF: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug)]
@@ -40,9 +42,13 @@ pub enum Claim {
     NewAttribute,
 }
 
+fn length(sim: &Sim) -> Duration {
+    LENGTH + ROUND_TRIPS * sim.plan.longest_round_trip()
+}
+
 /// Returns each region's commits.
 pub(crate) async fn run(sim: &Sim, rivals: Rivals) -> [u64; 3] {
-    sim.world().await_within("the load to end", LENGTH + CONVERGENCE);
+    sim.world().await_within("the load to end", length(sim) + CONVERGENCE);
     let (commits, serial) = (Rc::default(), Rc::default());
     let callers = (0..3).flat_map(|region| (0..CALLERS_PER_REGION).map(move |nth| (region, nth)));
     let tasks = Vec::from_iter(callers.map(|(region, nth)| {
@@ -80,7 +86,7 @@ async fn compete(
             }
         }
     };
-    while sim.now() < start + LENGTH {
+    while sim.now() < start + length(&sim) {
         let entities = vec![(entity.clone(), attributes.clone())];
         let read = ask(Call::Read { entities, at: At::Recent }).await;
         let Some(Reply::Read { position, .. }) = read else { continue };
@@ -97,7 +103,7 @@ async fn compete(
         ];
         let id = IdempotencyKey::new(RequestId { client: name.as_str().into(), sequence }, 0);
         if let Some(Reply::Transact(outcome)) = ask(transact(Some(id), reads, writes)).await
-            && (start + WARM_UP..start + LENGTH).contains(&sim.now())
+            && (start + WARM_UP..start + length(&sim)).contains(&sim.now())
         {
             commits.borrow_mut()[region.index()] += u64::from(outcome.is_committed());
         }

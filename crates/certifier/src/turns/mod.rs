@@ -5,19 +5,23 @@
 //! retry can win: see [`wait_queue`]. Every hub derives the same queues from the verdict batches,
 //! so regions share turns without any message, and a new leader has nothing to recover.
 //!
+//! Callers who read a whole entity reject each other whichever attributes they write. So conflicts
+//! are counted for each entity too, as for a field named [`WHOLE_ENTITY`].
+//!
 //! Turns are advisory. They never change a verdict, and nothing here is saved.
 
 mod decaying_count;
 mod wait_queue;
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use meridian_model::{Conflict, Field, Instant, LogTime, Outcome, Region};
+use meridian_model::{Conflict, Field, Instant, LogTime, Outcome, Position, Region};
 use meridian_protocol::CorrelationId;
 use meridian_protocol::records::{ReplyTo, Verdict, VerdictBatch};
 use meridian_protocol::status::Hotspot;
-use meridian_protocol::turns::{TurnRequest, TurnSignal, WaitQueueId};
+use meridian_protocol::turns::{TurnRequest, TurnSignal, WHOLE_ENTITY, WaitQueueId};
 
 use self::decaying_count::DecayingCount;
 use self::wait_queue::{HubTime, WaitQueue};
@@ -31,6 +35,10 @@ pub const TURNS_BYTES: usize = MAX_TRACKED * wait_queue::BYTES;
 const HOT_FIELDS: usize = 512;
 /// How many conflicts of one rejection are counted.
 const CONFLICTS: usize = 4;
+/// An attribute that has this share of its entity's conflicts ranks above the entity.
+const DOMINANT: f64 = 2.0 / 3.0;
+/// The longest round trip between regions that is supported.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
 const REPORTED: usize = 10;
 /// In conflicts a second: a field becomes hot, stops being hot, and is forgotten.
 const HOT_ABOVE: f64 = 1.0;
@@ -63,7 +71,12 @@ impl ContendedField {
 
     /// Turns keep conflicts down, so refused requests count as contention too.
     fn pressure(&self) -> f64 {
-        self.conflicts.per_s() + self.refusals.per_s()
+        let weight = if self.is_whole() { DOMINANT } else { 1.0 };
+        weight * (self.conflicts.per_s() + self.refusals.per_s())
+    }
+
+    fn is_whole(&self) -> bool {
+        self.field.attribute == WHOLE_ENTITY
     }
 
     fn hotspot(&self) -> Hotspot {
@@ -86,6 +99,7 @@ pub struct TurnScheduler {
     logged: LogTime,
     reviewed: LogTime,
     hottest: Vec<Hotspot>,
+    round_trip: Duration,
     signals: TurnSignals,
     wake_at: Instant,
 }
@@ -115,7 +129,7 @@ impl TurnScheduler {
         // After all the verdicts, so that a released caller learns of the whole fold's writes.
         for claim in batch.verdicts.iter().filter_map(|verdict| verdict.caller.turn_claim) {
             if let Some(ContendedField { queue, .. }) = self.fields.get_mut(&claim.wait_queue) {
-                queue.advance(at, &mut self.signals);
+                queue.advance(at, self.round_trip, &mut self.signals);
                 self.wake_at = self.wake_at.min(queue.wake_at());
             }
         }
@@ -146,7 +160,7 @@ impl TurnScheduler {
             let at = self.time(now);
             self.wake_at = Instant::NEVER;
             for entry in self.fields.values_mut().filter(|it| !it.queue.is_idle()) {
-                entry.queue.advance(at, &mut self.signals);
+                entry.queue.advance(at, self.round_trip, &mut self.signals);
                 self.wake_at = self.wake_at.min(entry.queue.wake_at());
             }
         }
@@ -157,7 +171,14 @@ impl TurnScheduler {
         self.wake_at
     }
 
-    /// Call it every heartbeat. Returns the hot fields.
+    /// To the furthest region that can be reached. Any caller's turn may take that long, since the
+    /// merger may be led from there.
+    pub fn set_round_trip(&mut self, round_trip: Duration) {
+        self.round_trip = round_trip.min(MAX_ROUND_TRIP);
+    }
+
+    /// Call it every heartbeat. Returns the hot fields, hottest first. A whole entity is among them
+    /// only if it ranks above its attributes.
     pub fn review(&mut self, now: Instant) -> Vec<Field> {
         let elapsed = self.logged - std::mem::replace(&mut self.reviewed, self.logged);
         for entry in self.fields.values_mut() {
@@ -172,8 +193,14 @@ impl TurnScheduler {
         let (kept, forgotten) = ranked.split_at(warm.min(MAX_TRACKED / 2));
         let kept = kept.iter().map(|(_, it)| *it);
         let notable = kept.clone().take_while(|it| it.pressure() > HOT_ABOVE);
-        self.hottest = notable.take(REPORTED).map(ContendedField::hotspot).collect();
-        let hot = kept.filter(|it| it.is_hot).take(HOT_FIELDS);
+        self.hottest = notable
+            .filter(|it| !it.is_whole())
+            .take(REPORTED)
+            .map(ContendedField::hotspot)
+            .collect();
+        let mut named = BTreeSet::new();
+        let hot = kept.filter(|it| it.is_hot && (named.insert(&it.field.entity) || !it.is_whole()));
+        let hot = hot.take(HOT_FIELDS);
         let hot = hot.map(|it| it.field.clone()).collect();
         for id in forgotten.iter().map(|(id, _)| **id).collect::<Vec<_>>() {
             self.fields.remove(&id).expect("it was ranked").queue.close(now, &mut self.signals);
@@ -195,22 +222,43 @@ impl TurnScheduler {
         if *position != verdict.position {
             return;
         }
-        for Conflict { entity, attribute, overtaken_at, .. } in conflicts.iter().take(CONFLICTS) {
-            let Some(attribute) = attribute else { continue };
-            let field = Field::new(entity.clone(), attribute.clone());
-            let has_room = self.fields.len() < MAX_TRACKED;
-            let entry = match self.fields.entry(WaitQueueId::of(&field)) {
-                Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(new) if has_room => {
-                    new.insert(ContendedField::new(field, self.region))
-                }
-                Entry::Vacant(_) => continue,
-            };
-            entry.conflicts.add();
-            entry.queue.on_written(*overtaken_at);
-            if certifier.committed_to(&entry.field, *overtaken_at) {
-                entry.contests.add();
+        for of_entity in
+            conflicts[..conflicts.len().min(CONFLICTS)].chunk_by(|a, b| a.entity == b.entity)
+        {
+            let (mut last, mut is_any_contest) = (Position::ZERO, false);
+            for Conflict { entity, attribute, overtaken_at, .. } in of_entity {
+                last = last.max(*overtaken_at);
+                let Some(attribute) = attribute else {
+                    // Only a transaction can remove an entity.
+                    is_any_contest = true;
+                    continue;
+                };
+                let field = Field::new(entity.clone(), attribute.clone());
+                let is_contest = certifier.committed_to(&field, *overtaken_at);
+                self.count_conflict(field, *overtaken_at, is_contest);
+                is_any_contest |= is_contest;
             }
+            if is_any_contest {
+                self.count_conflict(
+                    Field::new(of_entity[0].entity.clone(), WHOLE_ENTITY),
+                    last,
+                    true,
+                );
+            }
+        }
+    }
+
+    fn count_conflict(&mut self, field: Field, overtaken_at: Position, is_contest: bool) {
+        let has_room = self.fields.len() < MAX_TRACKED;
+        let entry = match self.fields.entry(WaitQueueId::of(&field)) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) if has_room => new.insert(ContendedField::new(field, self.region)),
+            Entry::Vacant(_) => return,
+        };
+        entry.conflicts.add();
+        entry.queue.on_written(overtaken_at);
+        if is_contest {
+            entry.contests.add();
         }
     }
 

@@ -27,7 +27,8 @@ const SHORT_WAIT: Duration = Duration::from_millis(800);
 const MAX_QUEUED: usize = 128;
 /// The assumed length of a turn, until one has been measured.
 const FIRST_INTERVAL: Duration = Duration::from_millis(70);
-/// A turn times out after three times the average length, within these bounds.
+/// A turn times out after three times the average length, within these bounds; but never before two
+/// round trips to the furthest region.
 const MIN_TURN: Duration = Duration::from_millis(250);
 const MAX_TURN: Duration = Duration::from_secs(1);
 /// A newcomer may take the turn of a caller who has not retried within this time.
@@ -37,7 +38,7 @@ const MAX_ATTEMPTS: u8 = 3;
 /// After this many timeouts in a row, the callers evidently do not retry, and all are released.
 const MAX_TIMEOUTS: u8 = 2;
 /// The longest that a newcomer waits in the entry queue, or is then expected to take to reach the
-/// log.
+/// log. Its wait may be extended once, where regions are far apart.
 const ENTRY_LIMIT: Duration = Duration::from_millis(300);
 /// Bounds on the retry delay that is suggested to a refused caller.
 const MIN_RETRY_AFTER: Duration = Duration::from_millis(150);
@@ -69,8 +70,16 @@ struct QueuedCaller {
 #[derive(Clone, Copy, Debug)]
 struct Turn {
     since: HubTime,
+    round_trip: Duration,
     /// This region has admitted the attempt that uses the turn.
     is_taken: bool,
+}
+
+impl Turn {
+    /// Regions are so far apart that it may outlast a newcomer's usual wait.
+    fn is_long(&self) -> bool {
+        2 * self.round_trip > ENTRY_LIMIT
+    }
 }
 
 #[derive(Debug)]
@@ -79,6 +88,8 @@ struct PendingEntry {
     request: TurnRequest,
     client: Option<u64>,
     since: Instant,
+    /// It enters then, whatever it may spoil.
+    until: Instant,
 }
 
 #[derive(Debug, Default)]
@@ -178,7 +189,8 @@ impl WaitQueue {
         signals: &mut TurnSignals,
     ) -> bool {
         let client = request.idempotency_key.as_ref().and_then(client_of);
-        let newcomer = PendingEntry { gateway, request, client, since: at.now };
+        let newcomer =
+            PendingEntry { gateway, request, client, since: at.now, until: at.now + ENTRY_LIMIT };
         self.names_change &= self.queued.front().is_none_or(|front| front.client != client);
         if self.may_take_turn(at.now, &newcomer) {
             self.take_turn(at.now, &newcomer, signals);
@@ -195,7 +207,7 @@ impl WaitQueue {
     }
 
     /// Times out the current turn if it is overdue, starts the next, and admits newcomers.
-    pub(super) fn advance(&mut self, at: HubTime, signals: &mut TurnSignals) {
+    pub(super) fn advance(&mut self, at: HubTime, round_trip: Duration, signals: &mut TurnSignals) {
         if self.turn.is_some_and(|turn| at.now >= turn.since.now + self.turn_limit()) {
             self.timeouts = self.timeouts.saturating_add(1);
             let count = if self.timeouts < MAX_TIMEOUTS { 1 } else { self.queued.len() };
@@ -206,7 +218,7 @@ impl WaitQueue {
                 self.pop_front(signals);
             } else {
                 self.release(front, signals);
-                self.turn = Some(Turn { since: at, is_taken: false });
+                self.turn = Some(Turn { since: at, round_trip, is_taken: false });
             }
         }
         self.admit_entries(at.now, signals);
@@ -216,7 +228,7 @@ impl WaitQueue {
         let expiry = self.turn.map(|turn| turn.since.now + self.turn_limit());
         let first = self.entry_queue.front();
         let grace = first.and(self.open_turn()).map(|(_, turn)| turn.since.now + GRACE);
-        let deadlines = [expiry, grace, first.map(|newcomer| newcomer.since + ENTRY_LIMIT)];
+        let deadlines = [expiry, grace, self.entry_queue.iter().map(|it| it.until).min()];
         deadlines.into_iter().flatten().min().unwrap_or(Instant::NEVER)
     }
 
@@ -227,13 +239,18 @@ impl WaitQueue {
     }
 
     fn turn_limit(&self) -> Duration {
-        (3 * self.interval).clamp(MIN_TURN, MAX_TURN)
+        let round_trip = self.turn.map(|turn| turn.round_trip).unwrap_or_default();
+        (3 * self.interval).clamp(MIN_TURN, MAX_TURN).max(2 * round_trip)
     }
 
     /// The retry delay for a newcomer whose turn would come too late; `None` if it may queue.
     fn refusal(&mut self, now: Instant, timeout: Duration) -> Option<Duration> {
         let (ahead, short) = (self.ahead(), SHORT_WAIT.max(4 * self.interval));
-        let timeout = if now < self.booked_until { timeout.min(short) } else { timeout };
+        // A region that kept to a short wait while others did not would never get in.
+        let has_place = self.queued.iter().any(|it| it.origin == self.region)
+            || !(self.entry_queue.is_empty() && self.entering.is_empty());
+        let timeout =
+            if now < self.booked_until && has_place { timeout.min(short) } else { timeout };
         // Its own rejection and its own commit take a turn's time each.
         let needed = self.interval * (ahead as u32 + 2);
         if ahead == 0 || (ahead < MAX_QUEUED && needed <= timeout) {
@@ -293,18 +310,30 @@ impl WaitQueue {
     }
 
     /// Whether a newcomer that could commit must wait. With only one caller queued it need not: the
-    /// loser of that race is next anyway.
+    /// loser of that race is next anyway. Nor need it once the turn's attempt is on its way, unless
+    /// the turn is too long to risk on that head start.
     fn is_guarded(&self) -> bool {
-        let is_in_flight = self.turn.is_some_and(|turn| turn.is_taken);
+        let is_in_flight = self.turn.is_some_and(|turn| turn.is_taken && !turn.is_long());
         !is_in_flight && (self.queued.len() > 1 || self.losses > 0)
     }
 
     fn admit_entries(&mut self, now: Instant, signals: &mut TurnSignals) {
-        for newcomer in std::mem::take(&mut self.entry_queue) {
-            let could_commit = newcomer.request.read >= self.written;
+        for mut newcomer in std::mem::take(&mut self.entry_queue) {
+            let could_spoil = newcomer.request.read >= self.written && self.is_guarded();
+            let long_turn = self.turn.filter(Turn::is_long);
+            let end_of_long_turn = long_turn.map(|turn| turn.since.now + self.turn_limit());
+            let is_first_wait = newcomer.until == newcomer.since + ENTRY_LIMIT;
             if self.may_take_turn(now, &newcomer) {
                 self.take_turn(now, &newcomer, signals);
-            } else if could_commit && self.is_guarded() && now < newcomer.since + ENTRY_LIMIT {
+            } else if could_spoil && now < newcomer.until {
+                self.entry_queue.push_back(newcomer);
+            } else if could_spoil
+                && is_first_wait
+                && let Some(end) = end_of_long_turn.filter(|end| *end > now)
+            {
+                newcomer.until = end;
+                let id = newcomer.request.correlation_id;
+                signals.push((newcomer.gateway, id, TurnSignal::Wait(end - now)));
                 self.entry_queue.push_back(newcomer);
             } else {
                 self.enter(now, &newcomer, None, signals);

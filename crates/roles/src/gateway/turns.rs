@@ -52,10 +52,16 @@ pub(super) struct TurnWait {
     answer: Option<Result<Outcome, Error>>,
 }
 
+/// Its hot fields. One may stand for [all of it](meridian_protocol::turns::WHOLE_ENTITY).
+struct HotEntity {
+    hottest: Name,
+    names: BTreeSet<Name>,
+}
+
 #[derive(Default)]
 pub(super) struct TurnClient {
-    /// The hot attributes of each entity that has any, and when the leader last named them.
-    hot: UnorderedMap<Key, BTreeSet<Name>>,
+    /// Each entity that has a hot field, and when the leader last named them.
+    hot: UnorderedMap<Key, HotEntity>,
     heard: Instant,
     /// The tasks that have requested or claimed a turn.
     expecting: BTreeMap<CorrelationId, TaskId>,
@@ -67,7 +73,8 @@ impl TurnClient {
         self.hot.clear();
         self.heard = now;
         for Field { entity, attribute } in fields {
-            self.hot.entry(entity).or_default().insert(attribute);
+            let new = || HotEntity { hottest: attribute.clone(), names: BTreeSet::new() };
+            self.hot.entry(entity).or_insert_with(new).names.insert(attribute);
         }
     }
 
@@ -91,7 +98,9 @@ impl TurnClient {
     }
 
     /// The first hot field, by name, that the transaction both reads and writes, and where it read it. Those
-    /// that only read a field, or only write it, do not reject each other.
+    /// that only read a field, or only write it, do not reject each other. But all that read a whole entity
+    /// and write any of it do, so they join the queue of its hottest field even if they do not write
+    /// that.
     fn contested(&self, now: Instant, transaction: &Transaction) -> Option<(Field, Position)> {
         if now - self.heard >= REGION_METADATA_LIFE {
             return None;
@@ -100,7 +109,10 @@ impl TurnClient {
         let contested = transaction.reads.iter().filter_map(|read| {
             let names = written.get(&read.entity)?;
             let first = match &read.attributes {
-                Selection::All => names.first().copied(),
+                Selection::All => {
+                    let hottest = &self.hot.get(&read.entity)?.hottest;
+                    if names.contains(hottest) { names.first().copied() } else { Some(hottest) }
+                }
                 Selection::Only(read) => read.iter().filter(|name| names.contains(name)).min(),
             };
             Some((&read.entity, first?, read.position))
@@ -113,7 +125,7 @@ impl TurnClient {
         let mut written = BTreeMap::<_, BTreeSet<_>>::new();
         for WriteIntent { target, remove, edits } in writes {
             let WriteTarget::Key(entity) = target else { continue };
-            let Some(hot) = self.hot.get(entity) else { continue };
+            let Some(HotEntity { names: hot, .. }) = self.hot.get(entity) else { continue };
             let names = written.entry(entity).or_default();
             if *remove && names.len() < hot.len() {
                 names.extend(hot);
@@ -170,6 +182,10 @@ impl Gateway {
                 TurnSignal::Full(hint) if awaits_entry => {
                     let refusal = contended(hint.saturating_sub(REFUSAL_DELAY));
                     gateway.pause(task, id, now + REFUSAL_DELAY, Some(Err(refusal)));
+                    return Ok(None);
+                }
+                TurnSignal::Wait(longer) if awaits_entry => {
+                    gateway.pause(task, id, now + longer.min(QUEUE_LIMIT) + ENTRY_LIMIT, None);
                     return Ok(None);
                 }
                 // The release may arrive before the rejection, which is then not held at all.

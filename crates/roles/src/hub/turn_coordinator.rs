@@ -24,6 +24,7 @@ impl Hub {
     }
 
     pub(super) fn announce_hot_fields(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        self.turns.set_round_trip(self.round_trips().flatten().max().unwrap_or_default());
         let fields = self.turns.review(now);
         if self.is_turn_coordinator() && !fields.is_empty() {
             for gateway in self.subscribers.transacting(now) {
