@@ -46,7 +46,7 @@ of read-ahead that used to come from the page cache. A read now takes one record
   were committed 6 ms ago. Updates pay those 6 ms, and have the larger budget.
 - **Screening a fold before it commits.** The judge asks as soon as the fold is on its tape, so the screens answer
   while the voters sync. In the leader's region that hides the hop altogether. A screen must then be able to take
-  back a fold that loses, which its [hash chains](../crates/certifier/src/recent.rs) make a matter of popping links.
+  back a fold that loses, which its [hash chains](../crates/certifier/src/recent/mod.rs) make a matter of popping links.
   The simulator catches a planted screen that keeps a wrong guess. It did not catch a real one, which an independent
   review found: two rival folds can have the same runs for a stripe and end at different positions, so a guess about the
   loser's *successor* lay among the winner's transactions. A unit test holds that now, and no scenario yet. It missed a real one, which a review found: rival
