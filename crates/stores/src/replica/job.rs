@@ -117,10 +117,12 @@ pub struct JobDone {
 }
 
 pub(super) enum JobOutcome {
-    /// Unless it is `complete`, the job stopped at a record that is malformed, or from another log.
+    /// Unless it is `complete`, the job stopped at a record that is malformed, or `is_foreign`: from
+    /// another branch of the log.
     Applied {
         mark: Watermark,
         complete: bool,
+        is_foreign: bool,
         urgency: SaveUrgency,
     },
     Saved {
@@ -183,9 +185,14 @@ impl StoreJob {
         let mut replies = Vec::new();
         let outcome = match self.0 {
             JobKind::Apply { records, kind, importer } => {
+                let before = store.applied().fold;
                 let complete = apply(store, kind, &records, &importer)?;
                 let (mark, urgency) = (store.applied(), store.save_urgency());
-                JobOutcome::Applied { mark, complete, urgency }
+                let next = records.get((mark.fold - before) as usize);
+                let next = next.and_then(|record| feed::decode(record, kind));
+                let is_foreign =
+                    next.is_some_and(|it| parts::rest(it, mark.position).parent != mark.hash);
+                JobOutcome::Applied { mark, complete, is_foreign, urgency }
             }
             JobKind::Save => {
                 store.save()?;

@@ -201,10 +201,12 @@ impl StoreReplica {
     pub fn done(&mut self, now: Instant, mut done: JobDone) {
         done.replies().for_each(|(to, message)| self.outbox.send(to, message));
         match done.outcome {
-            JobOutcome::Applied { mark, complete, urgency } => {
+            JobOutcome::Applied { mark, complete, is_foreign, urgency } => {
                 (self.applying, self.applied, self.urgency) = (false, mark, urgency);
                 if !complete {
                     self.backlog = ApplyQueue::after(mark);
+                }
+                if is_foreign {
                     self.confirmation.doubt();
                 }
             }

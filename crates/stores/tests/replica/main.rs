@@ -270,10 +270,11 @@ fn importing(recipe: &str) -> ReplicaWorld {
 #[test]
 fn a_malformed_record_is_requested_again() {
     let (after, through) = (Position(3), Position(4));
+    let next = FeedBatch { parent: following(3).feed.hash, ..FeedBatch::default() };
     let malformed = [
-        FeedBatch { after: Position(2), through, ..FeedBatch::default() },
-        FeedBatch { after, through: Position(1), ..FeedBatch::default() },
-        FeedBatch { after, through, import: Some("1".into()), ..FeedBatch::default() },
+        FeedBatch { after: Position(2), through, ..next.clone() },
+        FeedBatch { after, through: Position(1), ..next.clone() },
+        FeedBatch { after, through, import: Some("1".into()), ..next },
     ];
     for record in malformed.iter().map(codec::encode).chain([Bytes::from_static(b"\xff")]) {
         let mut world = following(3);
