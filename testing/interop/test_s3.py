@@ -155,6 +155,19 @@ def test_a_copy_that_is_damaged_is_set_aside_and_a_late_manifest_is_refused(s3, 
             assert len(s3.get(victim)) == 100
 
 
+def test_a_node_refuses_an_archive_that_is_another_clusters(s3, url, own, tmp_path):
+    with Cluster.alone(tmp_path / "other") as other:
+        stamp = (other.dir / "archive-0/role.stamp").read_bytes()
+    with Cluster.alone(tmp_path / "own", "--archive", url, env=s3.env) as node:
+        [key] = manifests(s3, own)
+    assert s3.get(key.replace("manifest.json", "role.stamp")) not in (b"", stamp)
+    s3.put(key.replace("manifest.json", "role.stamp"), stamp)
+    command = [BINARY, "start", "--listen", "127.0.0.1:0", "--dir", node.dir, "--archive", url]
+    env = os.environ | s3.env
+    done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE, env=env)
+    assert (done.returncode, "belongs to another cluster" in done.stderr) == (1, True), done.stderr
+
+
 def test_a_node_does_not_forget_where_its_archives_are(s3, url, tmp_path):
     for first, then, advice in [
         (["--archive", url], [], f"pass --archive {url}"),

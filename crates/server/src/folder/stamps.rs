@@ -1,6 +1,7 @@
 //! The small files that say whose a folder is: one for the node, and one for each of its roles.
 
-use std::io::{self, ErrorKind};
+use std::fmt::Display;
+use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,8 +13,6 @@ use meridian_storage::volume::{FileSystem, Volume};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::files::write_durably;
-
 pub(crate) const ROLE_FILE: &str = "role.stamp";
 
 #[derive(Debug, PartialEq, Eq)]
@@ -23,16 +22,19 @@ pub(crate) enum Stamp<T = ()> {
     Intact(T),
 }
 
-/// A well-formed stamp of another version is an error, and not damage: an upgrade must never empty
-/// every node.
 pub(super) fn read<T: DeserializeOwned>(dir: &Path, name: &str) -> Result<Stamp<T>> {
     let (path, dir) = (dir.join(name), dir.display());
-    let bytes = match FileSystem.read_whole(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Stamp::Missing),
-        Err(error) if error.kind() == ErrorKind::InvalidData => return Ok(Stamp::Damaged),
-        bytes => bytes.with_context(|| format!("cannot read the folder {dir}"))?,
-    };
-    match codec::unseal(Format::Folder, &bytes) {
+    match FileSystem.read_whole(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Stamp::Missing),
+        Err(error) if error.kind() == ErrorKind::InvalidData => Ok(Stamp::Damaged),
+        bytes => parse(&bytes.with_context(|| format!("cannot read the folder {dir}"))?, &dir),
+    }
+}
+
+/// A well-formed stamp of another version is an error, and not damage: an upgrade must never empty
+/// every node.
+fn parse<T: DeserializeOwned>(bytes: &[u8], dir: &dyn Display) -> Result<Stamp<T>> {
+    match codec::unseal(Format::Folder, bytes) {
         _ if bytes.len() <= size_of::<u32>() => Ok(Stamp::Damaged),
         Err(DecodeError::Checksum) => Ok(Stamp::Damaged),
         Err(DecodeError::Version(why)) => bail!("cannot use {dir}: {}", RoleFailure::Version(why)),
@@ -58,12 +60,21 @@ impl RoleOwner {
     /// Fails if the folder is another's. A folder with no stamp is new, or an operator has vouched
     /// for it by deleting the stamp.
     pub(crate) fn check(&self, dir: &Path) -> Result<Stamp> {
-        let found: Self = match read(dir, ROLE_FILE)? {
+        self.compare(read(dir, ROLE_FILE)?, &dir.display())
+    }
+
+    /// The same, for the stamp of an archive on S3.
+    pub(crate) fn check_bytes(&self, stamp: Option<&[u8]>, dir: &dyn Display) -> Result<Stamp> {
+        self.compare(stamp.map_or(Ok(Stamp::Missing), |bytes| parse(bytes, dir))?, dir)
+    }
+
+    fn compare(&self, stamp: Stamp<Self>, dir: &dyn Display) -> Result<Stamp> {
+        let found = match stamp {
             Stamp::Intact(found) => found,
             Stamp::Missing => return Ok(Stamp::Missing),
             Stamp::Damaged => return Ok(Stamp::Damaged),
         };
-        let (dir, advice) = (dir.display(), "put the right folder there, or none");
+        let advice = "put the right folder there, or none";
         ensure!(
             (found.cluster, found.config_hash) == (self.cluster, self.config_hash),
             "{dir} belongs to another cluster; {advice}"
@@ -73,8 +84,8 @@ impl RoleOwner {
         Ok(Stamp::Intact(()))
     }
 
-    pub(crate) fn stamp(&self, dir: &Path) -> io::Result<()> {
-        write_durably(&dir.join(ROLE_FILE), &codec::seal(Format::Folder, self))
+    pub(crate) fn stamp(&self) -> Vec<u8> {
+        codec::seal(Format::Folder, self)
     }
 
     fn name(&self) -> String {

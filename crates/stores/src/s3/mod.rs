@@ -1,7 +1,7 @@
 //! The archive's files, on an S3-compatible server.
 //!
 //! ```text
-//! s3://BUCKET/PREFIX/COPY/GENERATION/manifest.json, objects/, index/, pages/
+//! s3://BUCKET/PREFIX/COPY/GENERATION/manifest.json, objects/, index/, pages/, role.stamp
 //! s3://BUCKET/PREFIX/COPY/damaged-GENERATION
 //! ```
 //!
@@ -21,6 +21,7 @@ use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use object_store::aws::AmazonS3Builder;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload, RetryConfig};
@@ -82,6 +83,25 @@ impl S3Folder {
         let generation = self.generation()?;
         *lock(&self.opened) = Some(generation);
         Ok(Arc::new(S3BlobStore::claim(self.join(&generation.to_string()))?))
+    }
+
+    /// Reads a small file that is kept beside the live generation's, without taking the copy from
+    /// whoever has it.
+    pub fn read_beside(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
+        let generation = self.generation()?;
+        *lock(&self.opened) = Some(generation);
+        let path = self.join(&generation.to_string()).path.join(name);
+        match wait(async { self.server.get(&path).await?.bytes().await }) {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            bytes => bytes.map(Some).map_err(unreachable),
+        }
+    }
+
+    /// Writes such a file, in the generation that was opened here.
+    pub fn write_beside(&self, name: &str, bytes: Vec<u8>) -> Result<(), StoreError> {
+        let generation = lock(&self.opened).expect("the copy is open");
+        let path = self.join(&generation.to_string()).path.join(name);
+        wait(self.server.put(&path, bytes.into())).map(drop).map_err(unreachable)
     }
 
     /// Gives up the generation that was opened here, without deleting anything, and returns its
