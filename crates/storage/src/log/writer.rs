@@ -19,7 +19,8 @@ use super::directory::LogDirectory;
 use super::item::{ItemHeader, ItemLocation, LogItem, SLOTS, WRITES_AT};
 use super::reader::LogReader;
 use crate::failure::{RoleFailure, spawn_thread};
-use crate::space::{SpaceLevel, SpaceMonitor};
+use crate::space::{SpaceLevel, SpaceMonitor, is_full};
+use crate::volume::BLOCK_BYTES;
 
 /// A file is full at about this size, or at `1 / FILES_PER_DISK` of a small disk.
 const FILE_BYTES: u64 = 16 << 20;
@@ -47,6 +48,8 @@ struct ActiveFile {
     previous_end: u32,
     /// How many writes have been synced.
     writes: usize,
+    /// Nothing says that the last write was synced, and its start item has only a part of it.
+    is_unconfirmed: bool,
     appender: DirectAppender,
     /// Starting a file delays writes, and a group's replicas all write the same bytes. So each
     /// replica randomizes this size, and the other two carry the quorum meanwhile.
@@ -124,6 +127,17 @@ impl LogWriter {
         Ok(bytes)
     }
 
+    /// Notes that the last write was synced, so that damage to it cannot pass for a tear. The next
+    /// write would do that too. The note is true whether or not it lasts, so it is not synced.
+    pub(super) fn confirm(&mut self) -> io::Result<()> {
+        if !std::mem::take(&mut self.current.is_unconfirmed) {
+            return Ok(());
+        }
+        self.current
+            .write_start(&[])
+            .or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })
+    }
+
     pub(super) fn is_full(&self) -> bool {
         self.current.appender.end() >= self.current.full_at
     }
@@ -199,13 +213,30 @@ impl ActiveFile {
             spares.delete_surplus(dir, space);
             DirectAppender::open(&*dir.volume, &path, WRITES_AT as usize)
         })?;
+        // Its name shows that the file before it must exist.
+        dir.volume.sync_parent(&path)?;
         let usual = FILE_BYTES.min(space.bytes() / FILES_PER_DISK) as f64;
         let full_at = WRITES_AT as usize + (usual * rand::random_range(0.75..1.25)) as usize;
-        Ok(Self { number, salt: rand::random(), previous_end, writes: 0, appender, full_at })
+        Ok(Self {
+            number,
+            salt: rand::random(),
+            previous_end,
+            writes: 0,
+            is_unconfirmed: false,
+            appender,
+            full_at,
+        })
     }
 
-    /// Appends a write, with its start item. The first fills both slots. Safe to retry.
+    /// Safe to retry.
     fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.is_unconfirmed = self.appender.end() % BLOCK_BYTES + bytes.len() >= BLOCK_BYTES;
+        self.write_start(bytes)?;
+        self.appender.write(bytes)
+    }
+
+    /// Writes the start item for the next write. The first fills both slots.
+    fn write_start(&mut self, bytes: &[u8]) -> io::Result<()> {
         let began = self.appender.end() as u32;
         let header =
             ItemHeader::start(self.salt, self.previous_end, began, began + bytes.len() as u32);
@@ -216,7 +247,7 @@ impl ActiveFile {
             LogItem::write(&header, &last_block, (self.number as u32, slot), &mut item);
             self.appender.overwrite(slot as usize, &item)?;
         }
-        self.appender.write(bytes)
+        Ok(())
     }
 
     fn sync(&mut self, dir: &LogDirectory, space: &SpaceMonitor) -> io::Result<()> {

@@ -414,3 +414,14 @@ async fn a_write_after_the_writer_has_failed_does_not_panic() {
     let mut context = std::task::Context::from_waker(std::task::Waker::noop());
     assert!(write.poll(&mut context).is_pending());
 }
+
+#[tokio::test]
+async fn a_flipped_bit_in_the_last_write_of_an_idle_log_is_not_taken_for_a_tear() {
+    let dir = tempfile::tempdir().unwrap();
+    let (disk, _) = disk_with(dir.path(), 1).await;
+    disk.write(vec![append(TapeId::Folds, 2, 1, 2, 10_000)], None).await;
+    disk.close();
+    let path = &log_files(dir.path())[0];
+    fs::write(path, flip(&fs::read(path).unwrap(), WRITES_AT as usize + 5_000)).unwrap();
+    assert!(matches!(LogReader::open(real(dir.path()), &space()), Err(RoleFailure::Damaged(_))));
+}
