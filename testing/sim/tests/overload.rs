@@ -16,7 +16,7 @@ fn even(share: f64) -> [f64; 3] {
 fn run(usual: [f64; 3], during: [f64; 3], seconds: u64, hiccup: Option<Hiccup>) -> OverloadResult {
     let length = Duration::from_secs(seconds);
     let result = overload(1, Overload { usual, during, length, hiccup }).unwrap();
-    let OverloadResult { acked, refused, latencies, longest_afterwards } = &result;
+    let OverloadResult { acked, refused, latencies, longest_afterwards, .. } = &result;
     println!(
         "{during:.2?} {hiccup:?}: acked {acked:.2?}, {refused} refused; transactions {:.0?}; \
          then {longest_afterwards:.0?}",
@@ -44,6 +44,14 @@ fn nothing_is_refused_for_a_pause_of_any_machine() {
 fn a_region_with_slow_stores_is_not_shed_and_slows_no_other() {
     let result = run(even(0.8), even(0.8), 5, Some(Hiccup::SlowStores(Region(2))));
     assert!(result.refused == 0 && result.acked.iter().all(|share| *share > 0.25));
+}
+
+// Known issue: index-falls-behind.
+#[test]
+#[should_panic(expected = "the writes stopped a search")]
+fn writes_that_every_index_is_too_slow_for_stop_no_search() {
+    let waited = run(even(0.1), even(0.8), 4, Some(Hiccup::SlowIndexes)).search.unwrap();
+    assert!(waited < Duration::from_secs(1), "the writes stopped a search for {waited:?}");
 }
 
 #[test]

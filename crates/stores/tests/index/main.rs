@@ -140,6 +140,26 @@ fn short_of_memory_it_refuses_old_positions_and_is_right_about_the_rest() {
     }
 }
 
+// Known issue: text-cuts-search-history.
+#[test]
+#[should_panic(expected = "TooOld")]
+fn a_search_can_be_paged_for_as_long_as_promised_whatever_text_others_write() {
+    // The smallest index, which has 32 MiB for its recent changes.
+    let store = open(&spec(Tuning::within(16 << 20)), Medium::Memory(&MemoryDisk::default()));
+    let (store, search) = (store.unwrap(), common::by_text("fish"));
+    let note =
+        |entity: &str, text: &str| vec![common::set(entity, "notes", ValueRef::String(text))];
+    common::apply(&*store, LogTime::ZERO, [note("a", "fish"), note("b", "fish")]).unwrap();
+    let (first, _) = page(&*store, Position(2), &search, None, 1).unwrap();
+    // Four seconds of short notes with words that are all new.
+    for fold in 0..40 {
+        let text = |nth| String::from_iter((0..120).map(|word| format!("{fold}x{nth}x{word} ")));
+        let notes = (0..100).map(|nth| note(&format!("note/{nth}"), &text(nth)));
+        common::apply(&*store, LogTime::ZERO + world::FOLD * fold, notes).unwrap();
+        page(&*store, Position(2), &search, Some(first[0].0), 1).unwrap();
+    }
+}
+
 #[test]
 fn its_own_shorter_retention_holds_across_restarts() {
     let kept = Duration::from_secs(1);
