@@ -14,7 +14,7 @@ it flushes early, which drops the history. Nothing slows the writers.
 
 No fix was tried. The credit that [index-falls-behind](bug-index-falls-behind.md) needs would also serve here: the index
 would report the rate at which it can hold 90 s of changes, and text would be paced to that. It would limit bulk loads
-of text to a few hundred kilobytes a second for each shard. The alternative is to keep the older history on disk.
+of text to about a hundred kilobytes a second for each shard. The alternative is to keep the older history on disk.
 
 ## Test
 

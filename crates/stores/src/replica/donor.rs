@@ -11,13 +11,13 @@ use meridian_model::{FoldNumber, Instant, Peer, codec};
 use meridian_protocol::{BootId, Effect, Message, SeedMessage, SendTo};
 
 use super::job::{JobKind, StoreJob};
-use super::recipient::WINDOW;
+use super::recipient::{WINDOW, grace};
 use crate::{Checkpoint, Chunk, Result, Store};
 
 /// Each transfer holds a window of chunks, and keeps old files from being deleted.
 pub(super) const MAX_TRANSFERS: usize = 3;
 
-/// A transfer that is not pulled for this long expires.
+/// A transfer that is neither pulled nor probed for this long, and its [`grace`], expires.
 const LEASE: Duration = Duration::from_secs(30);
 
 /// Unique among all checkpoints.
@@ -35,6 +35,7 @@ struct SeedTransfer {
     read: u64,
     wanted: u64,
     recent: VecDeque<Chunk>,
+    began: Instant,
     pulled: Instant,
 }
 
@@ -103,6 +104,20 @@ impl Donor {
         }
     }
 
+    pub(super) fn probed(
+        &mut self,
+        now: Instant,
+        name @ (to, transfer): TransferKey,
+        sent: Instant,
+        effects: &mut Vec<Effect>,
+    ) {
+        let mut unread = 0..0;
+        if let Some(known) = self.transfers.get_mut(&name) {
+            (known.pulled, unread) = (now, known.read..known.wanted);
+        }
+        effects.send(to, Message::Seeding(SeedMessage::Probed { transfer, sent, unread }));
+    }
+
     fn start(&mut self, now: Instant, name: TransferKey, at_least: FoldNumber) {
         if self.transfers.contains_key(&name) {
             return;
@@ -121,6 +136,7 @@ impl Donor {
             read: 0,
             wanted: 0,
             recent: VecDeque::new(),
+            began: now,
             pulled: now,
         };
         self.transfers.insert(name, transfer);
@@ -158,7 +174,7 @@ impl Donor {
     }
 
     pub(super) fn expire(&mut self, now: Instant) {
-        self.transfers.retain(|_, transfer| now - transfer.pulled < LEASE);
+        self.transfers.retain(|_, it| now - it.pulled < LEASE + grace(it.pulled - it.began));
     }
 }
 

@@ -256,6 +256,9 @@ impl StoreReplica {
                     let at_least = fit.then_some(at_least);
                     self.donor.pulled(now, (from, transfer), chunk, at_least, &mut self.outbox);
                 }
+                SeedMessage::Probe { transfer, sent } => {
+                    self.donor.probed(now, (from, transfer), sent, &mut self.outbox);
+                }
                 reply => self.recipient.iter_mut().for_each(|it| it.receive(now, from, &reply)),
             },
             _ => {}

@@ -10,7 +10,7 @@ use meridian_protocol::{Input, Message, SeedMessage};
 use meridian_stores::JobClass;
 
 use crate::get;
-use crate::world::{FAR, ME, NEAR, ReplicaWorld};
+use crate::world::{FAR, ME, NEAR, ReplicaWorld, is_chunk};
 
 /// `ME` starts empty, behind a feed that has been trimmed. A checkpoint is over 100 chunks.
 fn stranded(seed: u64, siblings: &[Peer]) -> ReplicaWorld {
@@ -24,8 +24,6 @@ fn stranded(seed: u64, siblings: &[Peer]) -> ReplicaWorld {
 }
 
 fn chunks_from(world: &ReplicaWorld, donor: Peer) -> usize {
-    let is_chunk =
-        |message: &Message| matches!(message, Message::Seeding(SeedMessage::Chunk { .. }));
     world.sent.iter().filter(|(from, _, message)| *from == donor && is_chunk(message)).count()
 }
 
@@ -57,6 +55,75 @@ fn keeps_a_long_link_full() {
         chunks > 100 && took < Duration::from_millis(120) * chunks / 10,
         "{chunks} in {took:?}"
     );
+}
+
+/// The chunks of a checkpoint, each counted once.
+fn checkpoint_chunks() -> usize {
+    let mut world = stranded(0, &[NEAR]);
+    world.catch_up();
+    chunks_from(&world, NEAR)
+}
+
+#[test]
+fn a_slow_link_carries_little_but_the_checkpoint() {
+    let needed = checkpoint_chunks();
+    // The slowest takes longer over one chunk than a silent donor is waited for at first.
+    for (millis, spare) in [(500, 0), (2_000, 0), (4_000, 8)] {
+        let mut world = stranded(0, &FAR);
+        world.chunk_time = Duration::from_millis(millis);
+        world.run_for(millis * needed as u64 * 5 / 4);
+        assert_eq!(world.status(ME).seedings, 1, "at {millis} ms a chunk");
+        let carried = chunks_from(&world, FAR[0]) + chunks_from(&world, FAR[1]);
+        assert!(carried <= needed + spare, "{carried} chunks for {needed}, at {millis} ms each");
+    }
+}
+
+#[test]
+fn a_link_that_slows_down_or_drops_out_late_in_a_transfer_loses_none_of_it() {
+    let (needed, mut world) = (checkpoint_chunks(), stranded(0, &FAR));
+    world.chunk_time = Duration::from_millis(500);
+    world.until(|world| chunks_from(world, FAR[0]) > 80);
+    for (millis, fault_rate) in [(6_000, 0.0), (500, 1.0)] {
+        (world.chunk_time, world.fault_rate) = (Duration::from_millis(millis), fault_rate);
+        world.run_for(10_000);
+    }
+    world.fault_rate = 0.0;
+    assert_reseeded_like(&mut world, FAR[0]);
+    assert!(chunks_from(&world, FAR[0]) < needed + 20 && chunks_from(&world, FAR[1]) == 0);
+}
+
+#[test]
+fn a_recipient_that_is_slow_to_restore_keeps_its_lease() {
+    let (needed, mut world) = (checkpoint_chunks(), stranded(0, &[NEAR]));
+    world.until(|world| chunks_from(world, NEAR) > 40);
+    world.stuck = vec![JobClass::Apply];
+    world.run_for(100_000);
+    world.stuck.clear();
+    assert_reseeded_like(&mut world, NEAR);
+    assert_eq!(chunks_from(&world, NEAR), needed);
+}
+
+#[test]
+fn a_donor_that_is_slow_to_begin_is_waited_for_longer_each_time() {
+    let mut world = stranded(0, &[NEAR]);
+    // Each checkpoint takes 15 s over its first chunk, so any that is given up has only that one.
+    for _ in 0..3 {
+        world.stuck = vec![JobClass::Checkpoint];
+        world.run_for(15_000);
+        world.stuck.clear();
+        world.run_for(1);
+        world.stuck = vec![JobClass::Checkpoint];
+        world.run_for(10);
+        if world
+            .sent
+            .iter()
+            .any(|(.., it)| matches!(it, Message::Seeding(SeedMessage::Pull { chunk: 1, .. })))
+        {
+            world.stuck.clear();
+            return assert_reseeded_like(&mut world, NEAR);
+        }
+    }
+    panic!("every checkpoint was given up");
 }
 
 #[test]
@@ -121,4 +188,22 @@ fn follows_again_if_the_feed_comes_back() {
     world.feed.base = Index::ZERO;
     world.catch_up();
     assert_eq!(world.status(ME).seedings, 0);
+}
+
+// Known issue: seeding-outrun-by-the-log.
+#[test]
+#[should_panic(expected = "it never caught up")]
+fn catches_up_though_the_log_is_kept_for_less_time_than_a_seeding_takes() {
+    let mut world = stranded(0, &FAR);
+    // The link carries some fifty times as much as is written, and the log is kept for 3 s.
+    world.chunk_time = Duration::from_millis(50);
+    for _ in 0..60 {
+        world.write(5);
+        world.feed.base = world.feed.base.max(Index(world.feed.records.len() as u64 - 15));
+        world.run_for(1_000);
+        if world.status(ME).applied.position == world.feed.position {
+            return;
+        }
+    }
+    panic!("it never caught up, in {} whole seedings", world.status(ME).seedings);
 }

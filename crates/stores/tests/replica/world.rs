@@ -15,7 +15,8 @@ use meridian_protocol::disk::{RecoveredDisk, TapeId};
 use meridian_protocol::records::{FeedBatch, LogHash};
 use meridian_protocol::status::{Status, StoreStatus};
 use meridian_protocol::{
-    BootId, CorrelationId, Effect, Input, Message, QueryRequest, Role, SendTo, TapeOffer,
+    BootId, CorrelationId, Effect, Input, Message, QueryRequest, Role, SeedMessage, SendTo,
+    TapeOffer,
 };
 use meridian_replication::{DiskQueue, Publisher, RecordSource, Tape};
 use meridian_stores::{
@@ -60,6 +61,10 @@ fn cluster() -> Cluster {
     let (replicas, stripes, secure) = (3, 1, false);
     let file = ClusterFile { id, regions, replicas, stripes, shards, attributes, nodes, secure };
     Cluster::new(file).unwrap()
+}
+
+pub(crate) fn is_chunk(message: &Message) -> bool {
+    matches!(message, Message::Seeding(SeedMessage::Chunk { .. }))
 }
 
 fn changes(number: i64) -> Changes {
@@ -107,6 +112,9 @@ pub(crate) struct ReplicaWorld {
     pub(crate) stuck: Vec<JobClass>,
     /// The chance that a message is lost, and that one is repeated; it also turns on reordering.
     pub(crate) fault_rate: f64,
+    /// How long a chunk takes to cross between regions. All that goes to `ME` queues behind it.
+    pub(crate) chunk_time: Duration,
+    link_free_at: Instant,
     /// Everything that was sent: from, to, and what.
     pub(crate) sent: Vec<(Peer, Peer, Message)>,
     /// Why a copy could not import. Its job is dropped, as its host would drop it.
@@ -129,6 +137,8 @@ impl ReplicaWorld {
             copies: BTreeMap::new(),
             stuck: Vec::new(),
             fault_rate: 0.0,
+            chunk_time: Duration::ZERO,
+            link_free_at: Instant::ZERO,
             sent: Vec::new(),
             failed_import: None,
             stripes: stripes.map(|peer| (peer, Publisher::new(TapeId::Feed))).collect(),
@@ -322,7 +332,13 @@ impl ReplicaWorld {
             for _ in 0..1 + u8::from(repeated) - u8::from(lost) {
                 let distance = if from.region() == to.region() { 1 } else { 60 };
                 let jitter = self.rng.random_range(0..=(self.fault_rate * 300.0) as u64);
-                let arrival = self.now + Duration::from_millis(distance + jitter);
+                let mut departure = self.now;
+                if to == ME && from.region() != to.region() {
+                    let busy = self.chunk_time * u32::from(is_chunk(&message));
+                    self.link_free_at = self.link_free_at.max(self.now) + busy;
+                    departure = self.link_free_at;
+                }
+                let arrival = departure + Duration::from_millis(distance + jitter);
                 self.in_flight.entry(arrival).or_default().push(self.sent.len());
             }
             self.sent.push((from, to, message));
