@@ -63,9 +63,9 @@ impl SequencerHarness {
         let (blocks, mut budgets) = (self.sequencer.group.committed(), Vec::new());
         for block in blocks.between(std::mem::replace(&mut self.read, blocks.head()), blocks.head())
         {
-            let Block { time, growth, budget, proposals, .. } = records::read(&block);
+            let Block { time, sealer, growth, budget, proposals, .. } = records::read(&block);
             // The header is decoded by hand from a block's leading fields.
-            let header = BlockHeader { time, growth, budget, proposals: proposals.count };
+            let header = BlockHeader { time, sealer, growth, budget, proposals: proposals.count };
             assert_eq!(BlockHeader::of(&block), header);
             let own = proposals.iter().map(|it| it.budget);
             assert_eq!(budget, own.clone().map(u64::from).sum());

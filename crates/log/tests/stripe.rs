@@ -8,8 +8,8 @@ use std::time::Duration;
 use meridian_log::{ClockQuorum, StripeLog, dedup_snapshot};
 use meridian_model::api::{Ack, IdempotencyKey};
 use meridian_model::{
-    BatchNumber, BlockId, Fingerprint, Instant, KeyHash, Lane, Origin, Peer, Position, Region,
-    RequestId, Stripe, StripeOffset, ValueRef,
+    BatchNumber, Fingerprint, Instant, KeyHash, Lane, Origin, Peer, Position, Region, RequestId,
+    SealedBlock, Stripe, StripeOffset, ValueRef,
 };
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{BatchRun, BatchedWrite, StripeGrowth, StripeLength};
@@ -107,14 +107,14 @@ fn a_report_of_an_offset_acks_no_write_that_is_uncommitted() {
     let growth = StripeGrowth { stripe: Stripe(0), from: StripeLength::default(), to };
     let run = BatchRun { origin: Origin::default(), growth, first: Position(7) };
     let report = |leader: &mut StripeHarness| {
-        leader.log.on_sealed(BlockId::default(), to);
+        leader.log.on_sealed(SealedBlock::default(), to);
         leader.log.on_placed(&run);
         leader.answers()
     };
     assert_eq!(report(&mut leader), []);
 
     leader.commit();
-    let acks = [WriteAck::Regional(BlockId::default()), WriteAck::Global(Position(8))];
+    let acks = [WriteAck::Regional(SealedBlock::default()), WriteAck::Global(Position(8))];
     assert_eq!(report(&mut leader), acks.map(Ok));
 }
 
@@ -130,7 +130,7 @@ fn a_stripe_grows_only_so_far_while_nothing_is_sealed() {
     assert_eq!(leader.answers(), [Err(DenialReason::Overloaded); 8 * 512]);
 
     assert!(leader.log.awaits_seal(), "or it would never report that it may go on");
-    leader.log.on_sealed(BlockId::default(), leader.log.length());
+    leader.log.on_sealed(SealedBlock::default(), leader.log.length());
     leader.write(Ack::Global, 2 << 10);
     assert_eq!((leader.answers(), leader.log.awaits_seal()), (vec![], false));
 }
@@ -145,7 +145,7 @@ fn heavy_writes_are_taken_at_a_fixed_rate_and_never_get_light_ones_refused() {
             leader.write(Ack::Global, 8);
             leader.commit();
             if is_sealed {
-                leader.log.on_sealed(BlockId::default(), leader.log.length());
+                leader.log.on_sealed(SealedBlock::default(), leader.log.length());
             }
         }
         leader.commit();
@@ -227,7 +227,7 @@ fn a_stripe_filled_by_clients_that_each_came_once_has_room_again_when_they_are_f
         let is_refused =
             leader.answers().iter().any(|it| matches!(it, Err(DenialReason::OverQuota { .. })));
         leader.commit();
-        leader.log.on_sealed(BlockId::default(), leader.log.length());
+        leader.log.on_sealed(SealedBlock::default(), leader.log.length());
         is_refused
     };
     while !newcomer_is_refused(&mut leader) {}

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::Error;
 use crate::codec::DecodeError;
-use crate::{BlockNumber, ClusterId, Format, Origin, Position, codec};
+use crate::{BlockNumber, ClusterId, Format, Origin, Position, SealedBlock, codec};
 
 /// Far more regional logs than a real bookmark names. It bounds the cost of a forged one.
 const MAX_LOGS: usize = 64;
@@ -47,8 +47,8 @@ pub struct Bookmark {
     /// `None` until a gateway that knows it has answered.
     pub log: Option<LogId>,
     pub position: Position,
-    /// At most one block of each regional log.
-    pub unmerged: Vec<BlockId>,
+    /// At most one block of each generation of each regional log.
+    pub unmerged: Vec<SealedBlock>,
 }
 
 impl Bookmark {
@@ -62,9 +62,9 @@ impl Bookmark {
     }
 
     /// Also covers `block`, and the blocks before it.
-    pub fn cover(&mut self, block: BlockId) {
-        match self.unmerged.iter_mut().find(|known| known.origin == block.origin) {
-            Some(known) => known.number = known.number.max(block.number),
+    pub fn cover(&mut self, block: SealedBlock) {
+        match self.unmerged.iter_mut().find(|known| known.shares_generation(block)) {
+            Some(known) => *known = block.max(*known),
             None => self.unmerged.push(block),
         }
     }

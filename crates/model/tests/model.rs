@@ -1,8 +1,8 @@
 use meridian_model::api::{Ack, Call, Code};
 use meridian_model::cluster::{ClusterFile, RoleName};
 use meridian_model::{
-    Attributes, BlockId, Bookmark, Bucket, Buckets, Changes, Cluster, ClusterId, Condition, Field,
-    Position, Region, StoreKind, Test, Transaction, ValueRef, codec, limits,
+    Attributes, Bookmark, Bucket, Buckets, Changes, Cluster, ClusterId, Condition, Field, Position,
+    Region, SealedBlock, StoreKind, Test, Transaction, ValueRef, codec, limits,
 };
 use proptest::prelude::*;
 
@@ -155,7 +155,7 @@ proptest! {
     #[test]
     fn bookmarks_with_commas_between_them_are_joined(one: u64, other: u64) {
         let [mut one, mut other] = [one, other].map(|at| Bookmark::at(ClusterId(7), Position(at)));
-        other.cover(BlockId::default());
+        other.cover(SealedBlock::default());
         let (both, foreign) = (format!("{one},{other}"), Bookmark::at(ClusterId(8), Position(1)));
         one.join(&other);
         prop_assert_eq!(both.parse(), Ok(one));
@@ -167,7 +167,7 @@ proptest! {
     #[test]
     fn a_bookmark_is_read_back_unless_it_was_altered(position: u64, at: prop::sample::Index) {
         let mut bookmark = Bookmark::at(ClusterId(7), Position(position));
-        bookmark.cover(BlockId::default());
+        bookmark.cover(SealedBlock::default());
         let mut text = bookmark.to_string();
         prop_assert_eq!(text.parse(), Ok(bookmark));
         let at = at.index(text.len());

@@ -15,7 +15,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 struct SimArgs {
     /// One seed, or a range such as 0..2000. From 175000000 on, each has copies that lag;
-    /// from 200000000 on, each replaces machines; from 225000000 on, each restores a region;
+    /// from 200000000 on, each replaces machines; from 225000000 on, each restores a region,
+    /// and from 240000000 on does not tell it;
     /// from 250000000 on, each deposes leaders; from 500000000 on, each has a large cluster;
     /// from 750000000 on, each breaks and slows links; from 1000000000 on, each destroys a region;
     /// from 2000000000 on, each has contention on two hot containers; from 3000000000 on, each

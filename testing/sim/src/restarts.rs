@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use meridian_model::api::{Ack, Reply};
+use meridian_model::api::{Ack, At, Call, CallRequest, Code, Reply};
 use meridian_model::cluster::ClusterFile;
-use meridian_model::{Cluster, ClusterId, Outcome, Peer, Region};
+use meridian_model::{Bookmark, Cluster, ClusterId, Outcome, Peer, Region, Selection};
 use meridian_protocol::Trouble;
 use meridian_protocol::status::Status;
 
@@ -13,6 +13,7 @@ use crate::clients::transact;
 use crate::disaster;
 use crate::faults::{Fault, Nemesis, Scope};
 use crate::load::{TIMEOUT, serial_write, set_serial, shipment};
+use crate::oracle::CallContext;
 use crate::plan::SimPlan;
 use crate::scenario::{CONVERGENCE, vouch};
 use crate::tasks::Sim;
@@ -76,7 +77,9 @@ fn back_up(sim: &Sim, peers: &[Peer]) -> Vec<(Peer, Backup)> {
 async fn restart(sim: &Sim, peers: &[Peer], disks: Vec<(Peer, Backup)>) {
     peers.iter().for_each(|peer| sim.world().crash(*peer));
     sim.sleep(MOMENT).await;
+    let restored = disks.first().map(|(peer, _)| peer.region());
     disks.into_iter().for_each(|(peer, disk)| sim.world().swap_disk(peer, disk));
+    restored.into_iter().for_each(|region| sim.world().restored(region));
     peers.iter().for_each(|peer| sim.world().restart(*peer));
 }
 
@@ -241,5 +244,72 @@ fn stripes_do_not_vouch_for_hubs_that_have_less_than_they_had() {
         sim.world().network.heal(&links);
         sim.sleep(LONG).await;
         sim.world().network.heal(&easts_links);
+    });
+}
+
+/// The bookmark that it is answered with.
+async fn call(
+    sim: &Sim,
+    at: Region,
+    call: Call,
+    with: Option<&Bookmark>,
+) -> Result<Bookmark, Code> {
+    let request = CallRequest { call, bookmark: with.cloned(), timeout: TIMEOUT };
+    let (_, answer) =
+        sim.call(sim.plan.cluster.gateways(at)[0], request, CallContext::default()).await;
+    answer.map(|response| response.bookmark).map_err(|error| error.code)
+}
+
+fn regional(serial: i64) -> Call {
+    serial_write(shipment(serial), serial, None, Ack::Regional)
+}
+
+/// West acks one write before its snapshots and one after, and no other region hears of either.
+async fn west_loses_an_ack(sim: &Sim, is_declared: bool) {
+    let (west, links) = (peers(sim, WEST), cut_off(sim, WEST));
+    let kept = call(sim, WEST, regional(1), None).await.unwrap();
+    sim.sleep(MOMENT).await;
+    let mut snapshots = back_up(sim, &west);
+    if is_declared {
+        snapshots = snapshots.into_iter().map(|it| (it.0, it.1.declared(&mut sim.rng()))).collect();
+    }
+    let lost = call(sim, WEST, regional(2), None).await.unwrap();
+    restart(sim, &west, snapshots).await;
+    sim.world().network.heal(&links);
+    assert_serves(sim, &[WEST], ALL).await;
+    sim.sleep(MOMENT).await;
+
+    let mut both = call(sim, WEST, regional(3), None).await.unwrap();
+    both.join(&lost);
+    for (region, serial) in [(EAST, 4), (WEST, 5)] {
+        let read = Call::Read { entities: vec![(shipment(1), Selection::All)], at: At::Recent };
+        for wanted in [read, regional(serial)] {
+            for bookmark in [&lost, &both] {
+                let answer = call(sim, region, wanted.clone(), Some(bookmark)).await;
+                assert_eq!(answer, Err(Code::Invalid), "a lost bookmark was honoured in r{region}");
+            }
+            assert!(call(sim, region, wanted, Some(&kept)).await.is_ok());
+        }
+    }
+}
+
+#[test]
+fn a_bookmark_for_an_ack_that_was_only_on_lost_disks_is_refused() {
+    for plan in [SimPlan::demo, lone_replicas] {
+        story(plan, async |sim| west_loses_an_ack(sim, false).await);
+        story(plan, async |sim| west_loses_an_ack(sim, true).await);
+    }
+}
+
+#[test]
+fn a_bookmark_from_before_a_power_cut_holds_up_no_regional_write() {
+    story(SimPlan::demo, async |sim| {
+        let links = cut_off(sim, WEST);
+        let before = call(sim, WEST, regional(1), None).await.unwrap();
+        restart(sim, &peers(sim, WEST), Vec::new()).await;
+        vouch(sim, WEST);
+        sim.sleep(3 * MOMENT).await;
+        call(sim, WEST, regional(2), Some(&before)).await.unwrap();
+        sim.world().network.heal(&links);
     });
 }

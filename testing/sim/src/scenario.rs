@@ -12,7 +12,7 @@ use crate::faults::{Fault, Nemesis, Scope};
 use crate::plan::{NetworkConditions, Scenario};
 use crate::tasks::{Sim, TaskHandle};
 use crate::world::{World, regions_of_nodes};
-use crate::{disaster, fast_clocks, flood, fork, grey, rollback};
+use crate::{disaster, fast_clocks, flood, fork, grey, rollback, snapshots};
 
 /// What a cluster with nothing broken is given to settle down, however badly it was broken before.
 pub(crate) const CONVERGENCE: Duration = Duration::from_secs(30);
@@ -35,6 +35,7 @@ pub(crate) async fn run(sim: &Sim) {
         Scenario::Restoration => disaster::restoration(sim).await,
         Scenario::Fork => fork::run(sim).await,
         Scenario::Rollback => return rollback::run(sim).await,
+        Scenario::Snapshots => snapshots::run(sim).await,
         Scenario::Grey(incident) => grey::run(sim, incident).await,
         Scenario::FastClocks { is_scattered } => return fast_clocks::run(sim, is_scattered).await,
     };

@@ -7,7 +7,7 @@ use std::{iter, thread};
 use meridian_protocol::planted::{Bug, plant};
 use meridian_sim::{
     DEPOSED_LEADERS, DISASTERS, Detail, FAST_CLOCKS, LAGS, REPLACEMENTS, ROLLBACKS,
-    SCATTERED_FAST_CLOCKS, run,
+    SCATTERED_FAST_CLOCKS, SNAPSHOTS, run,
 };
 
 /// A small part of the sweep that every change must pass. The search stops at the first catch.
@@ -191,6 +191,16 @@ fn a_region_of_old_disks_that_goes_on() {
 #[test]
 fn a_region_that_is_known_to_be_restored_and_votes() {
     assert_caught_from(ROLLBACKS, Bug::TrustRestored, "one order");
+}
+
+#[test]
+fn a_region_that_restarts_whole_and_is_believed() {
+    assert_caught_from(SNAPSHOTS, Bug::TrustRestart, "one order");
+}
+
+#[test]
+fn a_lost_block_that_is_taken_for_another_with_its_number() {
+    assert_caught_from(SNAPSHOTS, Bug::KeepGeneration, "read your writes");
 }
 
 #[test]

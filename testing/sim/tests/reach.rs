@@ -1,6 +1,6 @@
 //! A sweep proves something only about the paths that it reaches.
 
-use meridian_sim::{DEPOSED_LEADERS, REPLACEMENTS, ROLLBACKS, WIDE, assert_sweep};
+use meridian_sim::{DEPOSED_LEADERS, REPLACEMENTS, ROLLBACKS, SNAPSHOTS, WIDE, assert_sweep};
 
 #[test]
 fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
@@ -57,4 +57,14 @@ fn replaced_machines_that_run_on_break_no_promise() {
 #[test]
 fn a_region_that_is_known_to_be_restored_either_rejoins_or_stands_still() {
     assert_sweep(ROLLBACKS..ROLLBACKS + 16, &["rollback: rejoined by itself", "rollback: rebuilt"]);
+}
+
+#[test]
+fn a_region_that_is_restored_and_not_told_loses_only_regional_acks_and_says_so() {
+    let paths = [
+        "rebuild: bookmark refused",
+        "snapshots: rebuilt",
+        "snapshots: rejoined without some acks",
+    ];
+    assert_sweep(SNAPSHOTS..SNAPSHOTS + 40, &paths);
 }

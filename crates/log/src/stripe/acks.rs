@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::api::Ack;
-use meridian_model::{BlockId, Peer, StripeOffset};
+use meridian_model::{Peer, SealedBlock, StripeOffset};
 use meridian_protocol::records::BatchRun;
 use meridian_protocol::{
     AppendResult, CorrelationId, DenialReason, Effect, Message, SendTo, WriteAck,
@@ -55,7 +55,7 @@ impl PendingAcks {
         self.global.clear();
     }
 
-    pub(super) fn sealed(&mut self, block: BlockId, through: StripeOffset) {
+    pub(super) fn sealed(&mut self, block: SealedBlock, through: StripeOffset) {
         while let Some((_, waiter)) = next_through(&mut self.regional, through) {
             self.answer(waiter, Ok(WriteAck::Regional(block)));
         }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use meridian_model::api::Error;
 use meridian_model::{
-    BlockId, Bookmark, Cluster, Epoch, Instant, Lane, LogId, LogTime, Origin, Position, Region,
-    Stripe,
+    Bookmark, Cluster, Epoch, Generations, Instant, Lane, LogId, LogTime, Origin, Position, Region,
+    SealedBlock, Stripe,
 };
 use meridian_protocol::planted::Bug;
 use meridian_protocol::{BootId, CertifierProgress, LeaderHint, RegionHealth, RegionMetadata};
@@ -23,9 +23,10 @@ const DEADLINE_SLACK: Duration = Duration::from_secs(1);
 const LEEWAY: Duration = Duration::from_millis(25);
 
 /// What one hub said last.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct HubReport {
     revision: (BootId, u64),
+    generations: Generations,
     health: RegionHealth,
     round_trip: Duration,
     heard: Instant,
@@ -157,16 +158,16 @@ impl RegionState {
 
     /// Returns whether a leader has changed.
     pub(super) fn on_metadata(&mut self, now: Instant, lane: Lane, latest: RegionMetadata) -> bool {
-        let (RegionMetadata { revision, health, .. }, last) =
-            (&latest, &mut self.hubs[lane.index()]);
-        if last.is_some_and(|last| last.revision.0 == revision.0 && last.revision.1 > revision.1) {
+        let RegionMetadata { revision, generations, health, .. } = latest;
+        let last = &mut self.hubs[lane.index()];
+        if last
+            .as_ref()
+            .is_some_and(|last| last.revision.0 == revision.0 && last.revision.1 > revision.1)
+        {
             return false;
         }
         let round_trip = latest.round_trip.min(Duration::from_secs(10));
-        *last = Some(HubReport { revision: *revision, health: *health, round_trip, heard: now });
-        if latest.health == RegionHealth::Diverged {
-            return false;
-        }
+        *last = Some(HubReport { revision, generations, health, round_trip, heard: now });
         let known = self.stripes.iter_mut().zip(latest.stripes);
         let mut changed = false;
         for (known, claimed) in known.chain([(&mut self.sequencer, latest.sequencer)]) {
@@ -219,30 +220,45 @@ impl RegionState {
         }
     }
 
-    pub(super) fn is_folded(&self, block: BlockId) -> bool {
-        let CertifierProgress { folded, closed, .. } = &self.progress.0;
-        let mut ends = folded.iter().chain(closed);
-        ends.any(|last| last.origin == block.origin && last.number >= block.number)
+    pub(super) fn is_folded(&self, block: SealedBlock) -> bool {
+        self.progress.0.generations.contains(block)
+    }
+
+    /// What each hub has last said of the region's own log.
+    fn home_logs(&self) -> impl Iterator<Item = &Generations> {
+        self.hubs.iter().flatten().map(|report| &report.generations)
+    }
+
+    /// Whether this is the first that any hub has said of these.
+    pub(super) fn is_news(&self, generations: &Generations) -> bool {
+        self.home_logs().all(|known| known != generations)
     }
 
     /// Whether a settled bookmark still has blocks that must be waited for. The region's own log
     /// puts a new write after its earlier blocks, so a write need not wait for those.
     pub(super) fn must_wait(&self, bookmark: &Bookmark, is_write: bool) -> Result<bool, Error> {
-        let closed = &self.progress.0.closed;
-        let is_lost = |block: &BlockId| closed.iter().any(|last| last.origin == block.origin);
+        let CertifierProgress { closed, generations, .. } = &self.progress.0;
+        let is_lost = |block: &SealedBlock| {
+            closed.iter().any(|last| last.origin == block.origin)
+                || generations.has_lost(*block)
+                || self.home_logs().any(|log| log.ends_before(*block))
+        };
         if bookmark.unmerged.iter().any(is_lost) {
             if Bug::IgnoreLoss.is_planted() {
                 return Ok(false);
             }
             return Err(Error::invalid(
                 "the bookmark covers regional writes that were lost when their region was \
-                 destroyed; go on without it",
+                 destroyed or restored; go on without it",
             ));
         }
         if Bug::IgnoreBookmark.is_planted() {
             return Ok(false);
         }
-        Ok(bookmark.unmerged.iter().any(|block| !is_write || block.origin != self.home))
+        let is_ahead = |block: &SealedBlock| {
+            block.origin == self.home && self.home_logs().any(|log| log.contains(*block))
+        };
+        Ok(bookmark.unmerged.iter().any(|block| !is_write || !is_ahead(block)))
     }
 }
 

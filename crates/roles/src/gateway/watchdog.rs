@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use meridian_model::api::{Call, Code, Error, Reply};
-use meridian_model::{BlockId, Cluster, Instant, Outcome, Stripe};
+use meridian_model::{Cluster, Instant, Outcome, SealedBlock, Stripe};
 use meridian_protocol::status::Undecided;
 use meridian_protocol::timing::PROBE_INTERVAL;
 use meridian_protocol::{CorrelationId, DenialReason, LeaderHint, RegionHealth};
@@ -51,7 +51,7 @@ struct ObservedConditions {
 enum BarrierProbe {
     Unsent,
     Sent(CorrelationId, Instant),
-    Sealed(BlockId),
+    Sealed(SealedBlock),
 }
 
 pub(super) struct Watchdog {
@@ -144,7 +144,7 @@ impl Gateway {
         }
     }
 
-    pub(super) fn on_probe_sealed(&mut self, block: BlockId) {
+    pub(super) fn on_probe_sealed(&mut self, block: SealedBlock) {
         if let Some((_, probe)) = &mut self.watchdog.probe
             && let BarrierProbe::Sent(id, _) = std::mem::replace(probe, BarrierProbe::Sealed(block))
         {

@@ -147,6 +147,7 @@ impl GatewaySubscriptions {
                     is_imported: certifier.core.is_imported(),
                     folded: certifier.layout.folded.clone(),
                     closed: certifier.layout.closed.clone(),
+                    generations: certifier.layout.generations.clone(),
                     queue: self.queue,
                     verdicts: std::mem::take(&mut subscriber.verdicts),
                 };

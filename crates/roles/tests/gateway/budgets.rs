@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meridian_model::api::Code;
 use meridian_model::query::{EntityState, QueryBudget, QueryError};
-use meridian_model::{BlockId, Bookmark, ClusterId, Peer, Position, limits};
+use meridian_model::{Bookmark, ClusterId, Peer, Position, SealedBlock, limits};
 use meridian_protocol::{CorrelationId, Message};
 use meridian_roles::gateway::CallId;
 
@@ -132,7 +132,7 @@ fn the_limit_on_an_answer_is_for_all_the_shards_together() {
 fn calls_that_wait_for_their_bookmarks_keep_out_no_other() {
     let mut rig = BudgetHarness::new();
     let mut bookmark = Bookmark::at(ClusterId(1), Position::ZERO);
-    let mut never = BlockId::default();
+    let mut never = SealedBlock::default();
     never.number.0 = u64::MAX;
     bookmark.cover(never);
     rig.gateway.bookmark = Some(bookmark);

@@ -127,6 +127,7 @@ pub(crate) fn metadata(term: Option<u64>) -> RegionMetadata {
     RegionMetadata {
         revision: (BootId(0), term.unwrap_or(0)),
         epoch: Epoch(0),
+        generations: Generations::default(),
         health: RegionHealth::Open,
         round_trip: Duration::ZERO,
         sequencer: leader,

@@ -1,7 +1,7 @@
 //! A call whose token has ended is not submitted, wherever it waits.
 
 use meridian_model::api::{Ack, Code, Error};
-use meridian_model::{BlockId, BlockNumber, Bookmark, ClusterId, Origin, Position, Region};
+use meridian_model::{BlockNumber, Bookmark, ClusterId, Origin, Position, Region, SealedBlock};
 use meridian_protocol::Message;
 
 use crate::harness::*;
@@ -12,10 +12,10 @@ fn revoke(gateway: &mut TestGateway) -> Vec<Option<Code>> {
 }
 
 /// Whether anything goes to the log in the next few seconds.
-fn submits(gateway: &mut TestGateway, folded: BlockId) -> bool {
+fn submits(gateway: &mut TestGateway, folded: SealedBlock) -> bool {
     (0..50).any(|_| {
         let mut progress = progress(2, 1);
-        progress.folded.push(folded);
+        progress.generations.push(folded);
         gateway.hear_hub(progress, metadata(Some(1)));
         gateway.wait(100);
         let mut sent = gateway.tick().all.into_iter();
@@ -25,7 +25,11 @@ fn submits(gateway: &mut TestGateway, folded: BlockId) -> bool {
 
 #[test]
 fn what_waits_for_a_bookmark_or_a_leader_is_refused_and_never_sent() {
-    let block = BlockId { origin: Origin::first(Region(1)), number: BlockNumber(9) };
+    let block = SealedBlock {
+        origin: Origin::first(Region(1)),
+        number: BlockNumber(9),
+        ..Default::default()
+    };
     let mut ahead = Bookmark::at(ClusterId(1), Position::ZERO);
     ahead.cover(block);
     for (bookmark, term) in [(Some(ahead), Some(1)), (None, None)] {
@@ -53,5 +57,5 @@ fn what_has_been_sent_is_unknown_and_is_not_resent_for_long() {
     assert_eq!(revoke(&mut gateway), []);
     gateway.wait(1_000);
     assert_eq!(revoke(&mut gateway), [Some(Code::Unknown)]);
-    assert!(!submits(&mut gateway, BlockId::default()));
+    assert!(!submits(&mut gateway, SealedBlock::default()));
 }

@@ -37,6 +37,8 @@ impl WatchdogHarness {
             self.gateway.now = self.gateway.now + STEP;
             self.progress.head.fold.0 += 1;
             self.progress.folded[0].number.0 += u64::from(self.folds);
+            let number = self.progress.folded[0].number;
+            self.progress.generations.push(SealedBlock { number, ..SealedBlock::default() });
             let progress = self.progress.clone();
             self.progress.verdicts.clear();
             let stripe_disk_pressure = vec![self.pressure];
@@ -66,8 +68,8 @@ impl WatchdogHarness {
     fn seal(&mut self, submission: Submission) {
         match submission {
             Submission::Barrier(correlation_id) => {
-                let last = self.progress.folded[0];
-                let block = BlockId { number: last.number.next(), ..last };
+                let number = self.progress.folded[0].number.next();
+                let block = SealedBlock { number, ..SealedBlock::default() };
                 self.gateway.hear(HUB, Message::BarrierPassed(vec![correlation_id], block));
             }
             Submission::Proposal(proposal) => {

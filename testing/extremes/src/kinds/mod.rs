@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use meridian_model::api::{Call, CallRequest, IdempotencyKey};
 use meridian_model::{
-    Attributes, BlockId, BlockNumber, Bookmark, ClusterId, Epoch, Key, KeyScope, Origin, Position,
-    Region, RequestId, cost, limits,
+    Attributes, BlockNumber, Bookmark, ClusterId, Epoch, Key, KeyScope, Origin, Position, Region,
+    RequestId, SealedBlock, cost, limits,
 };
 
 use crate::rng::{EdgeRng, PREFIX, name};
@@ -218,9 +218,10 @@ impl Plan {
     }
 
     pub(crate) fn request(&self, context: RequestContext, timeout: Duration) -> CallRequest {
-        let never = |region| BlockId {
+        let never = |region| SealedBlock {
             origin: Origin { region: Region(region), epoch: Epoch(0) },
             number: BlockNumber(u64::MAX / 2),
+            ..SealedBlock::default()
         };
         let start = Bookmark::at(context.cluster, Position::ZERO);
         let bookmark = match self.behaviour {

@@ -1,10 +1,13 @@
 //! What may be lost with a destroyed region, and nothing more: the writes in its log that were not
-//! folded when that log was closed. A bookmark that covers one must be refused.
+//! folded when that log was closed. A region that is restored from snapshots may lose
+//! only the records of its own log that are then on no disk at all. A bookmark that covers one must be refused.
 
-use meridian_model::{BlockId, Bookmark, Origin, Peer, Region};
+use meridian_model::{BlockId, Bookmark, Index, Origin, Peer, Region, SealedBlock, Stripe};
 use meridian_protocol::disk::{RecoveredDisk, TapeId};
+use meridian_protocol::records::Block;
 use meridian_replication::Tape;
 
+use super::records::GlobalTapeId;
 use super::{Oracle, records};
 
 impl Oracle {
@@ -37,6 +40,63 @@ impl Oracle {
         assert!(is_final, "{hub} holds {last:?}, which its region has yet to seal");
     }
 
+    /// Whatever is left of the region's log on these disks is still final. The rest never happened.
+    pub(crate) fn restored(&mut self, region: Region, disks: &[(Peer, RecoveredDisk)]) {
+        let origin = self.log.origin(region);
+        let blocks = (TapeId::Blocks(origin), None);
+        let left = self.last_left(blocks, disks);
+        assert!(left >= self.log.blocks(region).into(), "the last copy is gone: {blocks:?}");
+        for at in (left.next().0..).map(Index) {
+            let Some(Block { sealer, .. }) = self.records.get(blocks, at) else { break };
+            self.lost_blocks.insert(SealedBlock { origin, number: at.into(), sealer });
+        }
+        self.records.forget_after(blocks, left);
+        self.sealed.retain(|(home, _), _| *home != region);
+        for block in (1..=left.0).filter_map(|at| self.records.get::<Block>(blocks, Index(at))) {
+            self.sealed.extend(block.growth.iter().map(|it| ((region, it.stripe), it.to.batches)));
+        }
+        for stripe in self.cluster().stripes() {
+            let batches = (TapeId::Batches(origin), Some(stripe));
+            let left = self.last_left(batches, disks);
+            let folded = self.log.length(region, stripe).batches;
+            assert!(left >= folded.into(), "the last copy is gone: {batches:?}");
+            self.records.forget_after(batches, left);
+            self.forget_writes(region, stripe, left);
+        }
+    }
+
+    /// The last final record of a tape that any of these disks has.
+    fn last_left(&self, tape_id: GlobalTapeId, disks: &[(Peer, RecoveredDisk)]) -> Index {
+        let holders = disks.iter().filter(|it| records::global_tape_id(it.0, tape_id.0) == tape_id);
+        let last_on = |(_, disk): &(Peer, RecoveredDisk)| {
+            let tape = Tape::open(tape_id.0, disk, 0);
+            let is_final = |at: &Index| {
+                let record = tape.committed().get(*at);
+                record.is_some_and(|data| self.records.final_at(tape_id, *at) == Some(&data))
+            };
+            let held = (tape.base().next().0..=tape.head().0).rev().map(Index);
+            { held }.find(is_final).unwrap_or(tape.base())
+        };
+        holders.map(last_on).max().unwrap_or_default()
+    }
+
+    /// A write whose block is gone has lost its ack, though its batch may be left and sealed again.
+    fn forget_writes(&mut self, region: Region, stripe: Stripe, left: Index) {
+        let sealed = self.sealed.get(&(region, stripe)).copied().unwrap_or_default();
+        let is_after = |last: Index, (home, on, batch): (Region, Stripe, _)| {
+            (home, on) == (region, stripe) && Index::from(batch) > last
+        };
+        for ack in &mut self.regional_acks[region.index()] {
+            let last = left.min(sealed.into());
+            ack.take_if(|op| self.operations[op].batch.is_some_and(|it| is_after(last, it)));
+        }
+        for (op, operation) in &mut self.operations {
+            if operation.batch.take_if(|batch| is_after(left, *batch)).is_some() {
+                self.lost_writes.insert((region, stripe, op.clone()));
+            }
+        }
+    }
+
     pub(crate) fn is_open(&self, log: Origin) -> bool {
         log == self.log.origin(log.region)
     }
@@ -51,8 +111,9 @@ impl Oracle {
     }
 
     pub(crate) fn covers_a_loss(&self, bookmark: Option<&Bookmark>) -> bool {
-        let is_lost = |block: &BlockId| {
+        let is_lost = |block: &SealedBlock| {
             self.records.is_lost((TapeId::Blocks(block.origin), None), block.number.into())
+                || self.lost_blocks.contains(block)
         };
         bookmark.is_some_and(|bookmark| bookmark.unmerged.iter().any(is_lost))
     }

@@ -70,6 +70,12 @@ impl FinalRecords {
         self.tapes.get(&self.first_in(tape_id, at))?.get(at.0 as usize)?.decided.as_ref()
     }
 
+    /// These records are gone from every disk, so others may take their numbers.
+    pub(super) fn forget_after(&mut self, tape_id: GlobalTapeId, last: Index) {
+        let slots = self.tapes.entry(tape_id).or_default().iter_mut();
+        slots.skip(last.next().0 as usize).for_each(|slot| slot.decided = None);
+    }
+
     pub(super) fn has_another(&mut self, tape_id: GlobalTapeId, at: Index, data: &Bytes) -> bool {
         self.slot(tape_id, at).decided.as_ref().is_some_and(|decided| decided != data)
     }

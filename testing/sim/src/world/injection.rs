@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use meridian_model::api::Code;
 use meridian_model::{Peer, Region};
+use meridian_protocol::disk::RecoveredDisk;
 use meridian_protocol::{AdminCommand, Input, Message};
 use meridian_roles::gateway::CallId;
 use meridian_stores::{MemoryDisk, StoreError};
@@ -93,10 +94,19 @@ impl World {
 
     /// Every disk of the region has just been lost. The oracle is shown what is left elsewhere.
     pub(crate) fn destroyed(&mut self, region: Region) {
-        let remote = self.processes.iter().filter(|process| process.peer.region() != region);
-        let disks: Vec<_> =
-            remote.map(|it| (it.peer, SimDisk::holding(it.tapes.image()).recover())).collect();
+        let mut disks = self.disks();
+        disks.retain(|(peer, _)| peer.region() != region);
         self.oracle.destroyed(region, &disks);
+    }
+
+    /// Every disk of the region has just been put back. The oracle is shown what is left anywhere.
+    pub(crate) fn restored(&mut self, region: Region) {
+        self.oracle.restored(region, &self.disks());
+    }
+
+    fn disks(&self) -> Vec<(Peer, RecoveredDisk)> {
+        let disk = |it: &SimProcess| (it.peer, SimDisk::holding(it.tapes.image()).recover());
+        self.processes.iter().map(disk).collect()
     }
 
     pub(crate) fn leap_clock(&mut self, peer: Peer, span: Duration) {
