@@ -259,7 +259,11 @@ impl Status {
         let in_group = |group: &GroupStatus| match (group.replica_state, group.leader) {
             (ReplicaState::Empty, _) => Some(Trouble::Empty),
             (ReplicaState::Superseded, _) => Some(Trouble::Superseded),
-            (_, None) if group.outrun && group.fork_check < ForkCheck::Checked => {
+            (state, None)
+                if group.outrun
+                    && (group.fork_check < ForkCheck::Checked
+                        || state != ReplicaState::Registered) =>
+            {
                 Some(Trouble::OldCopies)
             }
             (ReplicaState::Restored, _) => Some(Trouble::Restored),

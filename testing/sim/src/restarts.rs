@@ -313,3 +313,23 @@ fn a_bookmark_from_before_a_power_cut_holds_up_no_regional_write() {
         sim.world().network.heal(&links);
     });
 }
+
+#[test]
+fn hubs_that_name_batches_which_their_stripes_have_lost_stall_no_other_region() {
+    story(SimPlan::demo, async |sim| {
+        let (west, links) = (peers(sim, WEST), cut_off(sim, WEST));
+        let is_stripe = |peer: &Peer| matches!(peer, Peer::Stripe { .. });
+        let stripes = Vec::from_iter(west.iter().copied().filter(is_stripe));
+        let snapshots = back_up(sim, &stripes);
+        call(sim, WEST, regional(1), None).await.unwrap();
+        restart(sim, &west, snapshots).await;
+        sim.world().network.heal(&links);
+        sim.sleep(LONG).await;
+        for stripe in stripes {
+            let trouble = sim.world().status(stripe).and_then(Status::trouble);
+            assert_eq!(trouble, Some(Trouble::OldCopies), "{stripe}");
+        }
+        assert_serves(sim, &[EAST, CENTRAL], ALL).await;
+        disaster::start_over(sim, first_node(sim, WEST)).await;
+    });
+}

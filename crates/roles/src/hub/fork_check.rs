@@ -7,7 +7,7 @@
 //! A stripe replica that did not restart with the hubs shows that the region was not restored. It
 //! remembers how far each hub's tapes went, and so vouches for a hub that still has that much.
 
-use meridian_model::{Index, Instant, Peer};
+use meridian_model::{BatchNumber, Index, Instant, Peer};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::planted::Bug;
 use meridian_protocol::{BootId, Effect, Message, ReplicaState, SendTo, TapeOffer};
@@ -18,11 +18,16 @@ use super::{Hub, hubs, stripe_replicas};
 impl Hub {
     /// Whether tapes may pass between this hub and `peer`.
     pub(super) fn may_talk_to(&self, peer: Peer) -> bool {
-        peer.region() == self.me.region() || self.logs.sequencer.group.is_checked()
+        let group = &self.logs.sequencer.group;
+        peer.region() == self.me.region() || (group.is_checked() && !group.awaits_region())
     }
 
     /// Blocks name batches only by number, so the sequencer's log is no better than the stripes'.
     pub(super) fn compare_tails(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        let sequencer = &mut self.logs.sequencer;
+        if sequencer.group.awaits_region() && self.lane.have_batches(&sequencer.named_batches()) {
+            sequencer.group.set_awaits_region(false);
+        }
         let remote = hubs(&self.cluster).filter(|hub| hub.region() != self.me.region());
         let may_conclude = self.lane.are_checked() || Bug::IgnoreForkedStripe.is_planted();
         self.logs.sequencer.group.compare_tails(now, remote, may_conclude, effects);
@@ -55,12 +60,10 @@ impl Hub {
         }
     }
 
-    /// How far the sealed blocks say that a stripe replica's own tape goes.
-    pub(super) fn sealed_of(&self, replica: Peer) -> Option<TapeOffer> {
-        let (Peer::Stripe { stripe, .. }, sequencer) = (replica, &self.logs.sequencer) else {
-            return None;
-        };
-        let head = sequencer.lengths()[stripe.index()].batches.into();
-        Some(TapeOffer { tape: TapeId::Batches(sequencer.origin()), base: Index::ZERO, head })
+    /// How far the blocks say that a stripe replica's own tape goes.
+    pub(super) fn offer_to(&self, replica: Peer, named: &[BatchNumber]) -> Option<TapeOffer> {
+        let Peer::Stripe { stripe, .. } = replica else { return None };
+        let tape = TapeId::Batches(self.logs.sequencer.origin());
+        Some(TapeOffer { tape, base: Index::ZERO, head: named[stripe.index()].into() })
     }
 }
