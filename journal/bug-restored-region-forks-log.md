@@ -18,7 +18,8 @@ elected leaders at once, and took the silence of every region but one for agreem
 - **In the merger, a region with no registered hub counts only beside every other region** ([`quorum.rs`](../crates/replication/src/group/quorum.rs)). Its own log may match although it has forgotten folds.
 - An empty hub used to prove every other disk good. Across regions that now takes an empty *region*, since one empty disk may stand beside two old ones.
 - A replica that has heard that its group is checked forgets that if the speaker restarts before it has caught up. Otherwise the word outlived a region that was restored one machine after another.
-- A stripe waits for the sequencer's leader even when it has been compared. Its snapshots may be older than the hubs', and it is now always the first to be checked.
+- Snapshots of different machines are not of one moment. So a stripe waits for the sequencer's leader even when it has been compared, and a hub neither leads nor talks to other regions until
+  its stripes hold what its blocks name. The new simulated runs found the second: such blocks were shipped, and stalled the merger.
 - **Vouching** gives the old behaviour, for one boot. `meridian vouch REGION` does it, as `status` says, and so does `start --moved`. The sequencer's leader vouches for the stripes.
   A stripe replica that kept running vouches for a hub that still has all that it had reported. A cluster of one region needs nobody.
 

@@ -1,0 +1,33 @@
+# A bookmark for an ack that was lost with a restored region was honoured
+
+## How it showed
+
+West was cut off, gave a `regional` ack, and was put back from snapshots that were older. It lacked nothing that the others had, so it rejoined by itself.
+A read with the ack's bookmark was then answered without the write, in every region, with or without `--restored`.
+
+## Cause
+
+A bookmark named a block by its region, epoch and number. The restored region used the lost numbers again in the same epoch, so every gateway took the bookmark for merged.
+
+## Fix
+
+The region cannot know that it lost anything, and a new epoch after each power cut would drop the acks that had survived. So an epoch is divided into **generations**
+([`generations.rs`](../crates/model/src/generations.rs)). A sequencer's leader that has seen no block since it started draws a new one, and seals a block at once. Every block, and so every regional ack, names its generation.
+Each fold's layout has the last block of each, and a gateway answers `invalid` to a bookmark that goes past it.
+
+- The block's term is compared too. A snapshot may hold a deposed leader's blocks, under numbers that its successor went on to ack.
+- An ack names the last real block, and no longer Raft's empty record after it, which has no generation.
+- Bookmarks that are joined keep a block of each generation, so that a later ack cannot hide a lost one.
+- A write skipped waiting for its own region's blocks. It now does so only for those that a hub says the log has. One that is already on its way when the loss shows is given up.
+
+## Test
+
+`a_bookmark_for_an_ack_that_was_only_on_lost_disks_is_refused` in [`restarts.rs`](../testing/sim/src/restarts.rs). The simulator's seeds from 240,000,000 on
+[restore a region without telling it](../testing/sim/src/snapshots.rs), under clients that keep their bookmarks, and catch the planted `KeepGeneration`.
+
+## Cost
+
+A few bytes in each block and bookmark, and about a dozen for each remembered generation in every verdict batch and progress message. The `records`, `checkpoints`, `peer` and `bookmark` formats changed.
+
+A log remembers 16 generations. A bookmark for a regional ack that is not used again before its region has restarted whole 16 times is refused, though its write is safe. A write that survived in its stripe, but whose block did not, is merged
+although its bookmark is refused. If a whole generation was lost, its bookmarks wait and time out until the log passes their numbers, and are `invalid` from then on.
