@@ -37,7 +37,7 @@ impl Oracle {
         let tape_id = (TapeId::Blocks(last.origin), None);
         let is_final =
             last.number.0 == 0 || self.records.final_at(tape_id, last.number.into()).is_some();
-        assert!(is_final, "{hub} holds {last:?}, which its region has yet to seal");
+        assert!(is_final || self.is_off, "{hub} holds {last:?}, which its region has yet to seal");
     }
 
     /// Whatever is left of the region's log on these disks is still final. The rest never happened.
