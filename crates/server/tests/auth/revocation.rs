@@ -11,6 +11,8 @@ async fn a_write_that_waits_at_a_real_gateway_ends_with_its_token() {
     let mut file = ClusterFile::example(ClusterId(1), &["east"], 1, 1);
     let any_port = || "127.0.0.1:0".to_owned();
     (file.secure, file.nodes[0].api, file.nodes[0].peer) = (true, any_port(), any_port());
+    // With one core, every role stops with the node's thread, before its folder is deleted.
+    file.nodes[0].cores = Some(1);
     let (cluster, dir) = (Arc::new(Cluster::new(file).unwrap()), tempfile::tempdir().unwrap());
     let (secrets, data) = (Secrets::at(dir.path()), dir.path().join("data"));
     Authority::create(&cluster, &secrets).unwrap();
@@ -26,23 +28,25 @@ async fn a_write_that_waits_at_a_real_gateway_ends_with_its_token() {
     });
 
     let dialler = ClientTls::new(&secrets.credentials(None).unwrap().roots).unwrap();
-    let socket = TcpStream::connect(address.await.unwrap()).await.unwrap();
-    let mut thief = Connection(BufReader::new(dialler.secure("127.0.0.1", socket).await.unwrap()));
-    let rights = Rights { write: vec!["".into()], ..Rights::default() };
-    let token = authority.token("a", rights, Quota::default(), SystemTime::now() + 10 * LONG);
-    let token = bearer(&token.unwrap());
-    // The cluster has not been founded, so this waits for a leader. It is refused instead for as
-    // long as the gateway has not heard from its hub.
+    let (address, began) = (address.await.unwrap(), tokio::time::Instant::now());
+    // The cluster has not been founded, so this waits for a leader.
     let write = r#"{"entity": "a", "set": {"n": 1}, "ack": "regional", "timeout_ms": 120000}"#;
-    loop {
-        thief.send(&token, "write", write).await;
-        match timeout(Duration::from_secs(1), thief.0.fill_buf()).await {
-            Ok(_) => assert_eq!(thief.status().await, 503),
-            Err(_) => break,
+    let status = loop {
+        let socket = dialler.secure("127.0.0.1", TcpStream::connect(address).await.unwrap()).await;
+        let mut thief = Connection(BufReader::new(socket.unwrap()));
+        let rights = Rights { write: vec!["".into()], ..Rights::default() };
+        let token = authority.token("a", rights, Quota::default(), SystemTime::now() + 10 * LONG);
+        thief.send(&bearer(&token.unwrap()), "write", write).await;
+        if timeout(Duration::from_secs(1), thief.0.fill_buf()).await.is_err() {
+            authority.revoke("a").unwrap();
         }
-    }
-    authority.revoke("a").unwrap();
-    assert_eq!(thief.status().await, 401);
+        // A gateway that has not heard from its hub lately keeps nothing waiting.
+        match thief.status().await {
+            503 if began.elapsed() < LONG => {}
+            status => break status,
+        }
+    };
+    assert_eq!(status, 401);
     drop(stop);
     node.join().unwrap().unwrap();
 }
