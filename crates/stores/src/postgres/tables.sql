@@ -101,6 +101,10 @@ CREATE OR REPLACE TRIGGER foreign_write BEFORE INSERT OR UPDATE OR DELETE OR TRU
     EXECUTE FUNCTION revoke_leases();
 ALTER TABLE versions ENABLE ALWAYS TRIGGER foreign_write;
 
+CREATE OR REPLACE TRIGGER foreign_write AFTER INSERT OR UPDATE ON shards
+    WHEN (current_setting('meridian.is_writer', true) IS DISTINCT FROM 'on' AND pg_trigger_depth() = 0)
+    EXECUTE FUNCTION revoke_leases();
+
 -- The trigger may have been missing until now.
 UPDATE shards SET boot = NULL, position = 0;
 

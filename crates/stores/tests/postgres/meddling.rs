@@ -104,6 +104,28 @@ fn rows_that_another_user_has_lost_or_changed_are_never_served() {
 }
 
 #[test]
+fn sql_shows_no_position_that_another_user_has_set() {
+    let (mut harness, disk, _) = running();
+    disk.sql("UPDATE shards SET position = position + 1000");
+    assert_eq!(disk.sql("TABLE progress"), "");
+    assert_eq!(recover(&mut harness, &disk), 30);
+}
+
+// Known issue: pg-unseen-damage.
+#[test]
+#[should_panic(expected = "it answered without the row")]
+fn unseen_damage_is_not_served_before_a_scrub_finds_it() {
+    let disk = StoreDisk::real();
+    let store = disk.open(&common::spec(StoreKind::Kv, Tuning::default())).unwrap();
+    let write = common::set("slot", "holder", ValueRef::Integer(1));
+    common::apply(&*store, LogTime::ZERO, [vec![write]]).unwrap();
+    let read = || store.answer(Position(1), &common::get_all("slot"));
+    let right = read();
+    disk.sql(&format!("{UNSEEN}; DELETE FROM versions"));
+    assert!(read() == right || read().is_err(), "it answered without the row");
+}
+
+#[test]
 fn a_write_by_another_user_that_changes_nothing_costs_only_a_check() {
     let (mut harness, disk, _) = running();
     disk.sql("UPDATE versions SET key = key");
