@@ -93,6 +93,14 @@ async fn a_single_node_keeps_its_data_when_its_owner_file_is_damaged() {
 }
 
 #[tokio::test]
+async fn a_folder_with_a_damaged_owner_file_and_no_data_is_not_founded_again() {
+    let node = SingleNode::stopped().await;
+    flip_a_bit(&node.path("node.stamp"));
+    role_folders(&node.path("")).iter().for_each(|folder| fs::remove_dir_all(folder).unwrap());
+    node.refuses("is missing", "").await;
+}
+
+#[tokio::test]
 async fn a_role_is_never_given_the_folder_of_another_role_or_cluster() {
     let (node, stranger) = (SingleNode::stopped().await, SingleNode::stopped().await);
     for (ours, theirs, words) in [
@@ -137,9 +145,8 @@ fn make_large(folder: &Path) {
     File::create(folder.join("ballast")).unwrap().set_len(2 << 30).unwrap();
 }
 
-/// The folders of the roles that `node` runs.
-fn role_folders(demo: &DemoProcess, node: &str) -> Vec<PathBuf> {
-    let entries = fs::read_dir(demo.path(node)).unwrap().map(|entry| entry.unwrap().path());
+fn role_folders(node: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(node).unwrap().map(|entry| entry.unwrap().path());
     entries.filter(|path| path.is_dir()).collect()
 }
 
@@ -152,7 +159,7 @@ async fn damaged_folders_are_kept_on_a_full_disk_until_a_sound_copy_is_known() {
     let mut file = read_cluster(&demo.path("cluster.toml")).file().clone();
     file.nodes[demo.cluster.node_named("west-1").unwrap()].disk_gb = NonZeroU32::new(1);
     fs::write(demo.path("cluster.toml"), Cluster::new(file).unwrap().to_toml()).unwrap();
-    let folders = role_folders(&demo, "west-1");
+    let folders = role_folders(&demo.path("west-1"));
     folders.iter().for_each(|folder| make_large(folder));
     flip_a_bit(&demo.path("west-1/node.stamp"));
     let kept = || folders.iter().filter(|it| it.with_extension("damaged").exists()).count();
