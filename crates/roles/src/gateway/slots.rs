@@ -1,14 +1,19 @@
-//! Limits how many of the gateway's costly queries are at the stores at once.
+//! Limits how many of the gateway's queries are at the stores at once.
 //!
-//! A slot reserves memory for the largest answer of its [`QueryBudget`], before the answer is made.
-//! The other queries wait here, where they hold nothing and can be dropped at no cost.
+//! A costly query's slot reserves memory for the largest answer of its [`QueryBudget`], before the
+//! answer is made. A light one's keeps its shard's queue short, so that overload does not make
+//! queries late, and so have them sent to every other copy too. The rest wait here, where they hold
+//! nothing and can be dropped at no cost, and where tokens take turns.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::time::Duration;
 
-use meridian_model::Instant;
 use meridian_model::query::QueryBudget;
+use meridian_model::{Instant, Key, StoreKind};
 use meridian_protocol::CorrelationId;
+
+use super::copies::ShardId;
 
 /// Once the oldest has waited this long, the newest goes first (adaptive LIFO). So one that comes
 /// after a flood does not wait for all of it, and it is the flood that times out.
@@ -18,54 +23,103 @@ const BACKLOGGED_AFTER: Duration = Duration::from_millis(200);
 pub const SLOTS_BYTES: usize =
     bytes(QueryBudget::Medium) + bytes(QueryBudget::Heavy) + bytes(QueryBudget::Unlimited);
 
-const fn slots(budget: QueryBudget) -> usize {
-    match budget {
-        QueryBudget::Light => usize::MAX,
-        QueryBudget::Medium => 16,
-        QueryBudget::Heavy | QueryBudget::Unlimited => 1,
+const fn bytes(budget: QueryBudget) -> usize {
+    SlotClass::Costly(budget).slots() * budget.bytes()
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum SlotClass {
+    Costly(QueryBudget),
+    /// Each shard has its own, so one that is down holds up no other.
+    Light(ShardId),
+}
+
+impl SlotClass {
+    const fn slots(self) -> usize {
+        match self {
+            Self::Light((StoreKind::Kv, _)) => 256,
+            Self::Light(_) => 64,
+            Self::Costly(QueryBudget::Light | QueryBudget::Medium) => 16,
+            Self::Costly(QueryBudget::Heavy | QueryBudget::Unlimited) => 1,
+        }
     }
 }
 
-const fn bytes(budget: QueryBudget) -> usize {
-    slots(budget) * budget.bytes()
+/// A query's claim on a slot, whether it has one or waits for it.
+#[derive(Clone)]
+pub(super) struct SlotClaim {
+    pub class: SlotClass,
+    /// Of its call's token.
+    pub holder: Option<Key>,
+    /// When it joined the queue, or once it has a slot, when it got that.
+    pub since: Instant,
+    pub id: CorrelationId,
 }
 
 #[derive(Default)]
-pub(super) struct QuerySlots(BTreeMap<QueryBudget, SlotQueue>);
+pub(super) struct QuerySlots {
+    taken: BTreeMap<SlotClass, BTreeSet<CorrelationId>>,
+    /// Only for the classes in which some query waits.
+    queues: BTreeMap<SlotClass, SlotQueue>,
+}
 
 #[derive(Default)]
 struct SlotQueue {
-    /// Each with when it came.
-    waiting: BTreeSet<(Instant, CorrelationId)>,
-    holders: BTreeSet<CorrelationId>,
+    /// For each holder that has any, its queries and when they came.
+    waiting: BTreeMap<Option<Key>, BTreeSet<(Instant, CorrelationId)>>,
+    last_served: Option<Key>,
 }
 
 impl QuerySlots {
-    pub(super) fn join(&mut self, now: Instant, budget: QueryBudget, id: CorrelationId) {
-        self.0.entry(budget).or_default().waiting.insert((now, id));
+    pub(super) fn join(&mut self, SlotClaim { class, holder, since, id }: SlotClaim) {
+        self.queues
+            .entry(class)
+            .or_default()
+            .waiting
+            .entry(holder)
+            .or_default()
+            .insert((since, id));
     }
 
-    /// For a query that holds a slot, or has been waiting since `joined`.
-    pub(super) fn leave(&mut self, joined: Instant, budget: QueryBudget, id: CorrelationId) {
-        if let Some(queue) = self.0.get_mut(&budget) {
-            queue.waiting.remove(&(joined, id));
-            queue.holders.remove(&id);
+    pub(super) fn leave(&mut self, claim: &SlotClaim) {
+        if !self.taken.get_mut(&claim.class).is_some_and(|taken| taken.remove(&claim.id)) {
+            self.stop_waiting(claim);
         }
     }
 
     /// Gives a free slot to a query that waits for it.
     pub(super) fn grant(&mut self, now: Instant) -> Option<CorrelationId> {
-        let mut free = self.0.iter_mut().filter(|(budget, it)| it.holders.len() < slots(**budget));
-        free.find_map(|(_, SlotQueue { waiting, holders })| {
-            let is_backlogged = now - waiting.first()?.0 >= BACKLOGGED_AFTER;
-            let (_, id) = if is_backlogged { waiting.pop_last() } else { waiting.pop_first() }?;
-            holders.insert(id);
-            Some(id)
-        })
+        let is_free =
+            |class: &SlotClass| self.taken.get(class).map_or(0, BTreeSet::len) < class.slots();
+        let (&class, SlotQueue { waiting, last_served }) =
+            self.queues.iter_mut().find(|(class, _)| is_free(class))?;
+        let later = waiting.range((Bound::Excluded(&*last_served), Bound::Unbounded));
+        let (holder, queries) = later.chain(&*waiting).next()?;
+        let is_backlogged = now - queries.first()?.0 >= BACKLOGGED_AFTER;
+        let &(since, id) = if is_backlogged { queries.last() } else { queries.first() }?;
+        let claim = SlotClaim { class, holder: holder.clone(), since, id };
+        last_served.clone_from(&claim.holder);
+        self.stop_waiting(&claim);
+        self.taken.entry(class).or_default().insert(id);
+        Some(id)
     }
 
-    pub(super) fn ids(&self) -> impl Iterator<Item = CorrelationId> {
-        let waiting = self.0.values().flat_map(|queue| &queue.waiting).map(|(_, id)| id);
-        self.0.values().flat_map(|queue| &queue.holders).chain(waiting).copied()
+    pub(super) fn costly(&self) -> impl Iterator<Item = CorrelationId> {
+        let costly = ..=SlotClass::Costly(QueryBudget::Unlimited);
+        let waiting = self.queues.range(costly).flat_map(|(_, queue)| queue.waiting.values());
+        let taken = self.taken.range(costly).flat_map(|(_, ids)| ids);
+        taken.chain(waiting.flatten().map(|(_, id)| id)).copied()
+    }
+
+    fn stop_waiting(&mut self, SlotClaim { class, holder, since, id }: &SlotClaim) {
+        let waiting = &mut self.queues.get_mut(class).expect("it waits").waiting;
+        let queries = waiting.get_mut(holder).expect("it waits");
+        queries.remove(&(*since, *id));
+        if queries.is_empty() {
+            waiting.remove(holder);
+        }
+        if waiting.is_empty() {
+            self.queues.remove(class);
+        }
     }
 }

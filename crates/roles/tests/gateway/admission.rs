@@ -207,8 +207,13 @@ fn transactions_that_wait_for_a_dead_shard_hold_up_no_other() {
 #[test]
 fn a_transaction_waits_for_a_slot_after_its_pre_read_and_does_not_read_again() {
     let mut rig = with_unanswered_pre_reads();
-    for asked in &std::mem::take(&mut rig.queries) {
-        rig.gateway.answer(asked, 1, found(asked, &EntityState::default(), 0));
+    while let Some(asked) = rig.queries.pop() {
+        rig.gateway.answer(&asked, 1, found(&asked, &EntityState::default(), 0));
+        if rig.queries.is_empty() {
+            let sent = rig.gateway.tick();
+            rig.proposals.extend(sent.proposals);
+            rig.queries = sent.queries;
+        }
     }
     rig.pass(100);
     assert_eq!(rig.proposals.len(), 24_000);

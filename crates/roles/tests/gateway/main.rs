@@ -8,6 +8,7 @@ mod heavy;
 mod hedges;
 mod isolation;
 mod memory;
+mod overload;
 mod positions;
 mod quotas;
 mod retention;
