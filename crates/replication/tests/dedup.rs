@@ -358,3 +358,13 @@ fn a_snapshot_is_the_table_as_it_was_however_that_changes_meanwhile() {
     table.sweep(LogTime::ZERO + Duration::from_secs(3_600));
     assert!(!table.has_snapshot(), "its sessions are gone");
 }
+
+#[test]
+fn a_gateways_request_is_never_new_again_however_far_apart_its_sequences_lie() {
+    let mut table = DedupTable::default();
+    let made_up =
+        |nth: u64| IdempotencyKey::new(RequestId { client: "\0".into(), sequence: 100 * nth }, 1);
+    assert!((1..20_000).all(|nth| run(&mut table, &made_up(nth), LARGE)));
+    assert!((1..20_000).all(|nth| !matches!(table.lookup(&made_up(nth)), DedupResult::New)));
+    assert!(table.status().bytes < 2 << 20);
+}

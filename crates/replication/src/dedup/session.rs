@@ -1,7 +1,9 @@
 //! One client's entries in the dedup table.
 
-use meridian_model::LogTime;
+use std::collections::BTreeMap;
+
 use meridian_model::api::{CallerAddress, IdempotencyKey};
+use meridian_model::{LogTime, RequestId};
 use serde::{Deserialize, Serialize};
 
 use super::MemorySize;
@@ -19,6 +21,9 @@ pub(super) const SESSION_BYTES: usize = 384;
 /// The memory of a session without its name and its entries; and of an entry without its weight.
 const OVERHEAD_BYTES: usize = 128;
 const ENTRY_BYTES: usize = 32;
+/// The most words in a [`SequenceSet`], and the memory of each. They cover half a million sequences.
+const WORDS: usize = 8 << 10;
+const WORD_BYTES: usize = 32;
 
 impl<T: MemorySize> DedupEntry<T> {
     pub(super) fn bytes_for(outcome: &T) -> usize {
@@ -35,11 +40,46 @@ pub(super) struct ClientSession<T> {
     /// Of the entries.
     bytes: usize,
     entries: Entries<T>,
+    /// The unsettled requests whose entries have been dropped, if this is a gateway's own name. That
+    /// stands for many callers, so one's requests must not take the floor past another's.
+    dropped: Option<Box<SequenceSet>>,
+}
+
+/// A sparse bitmap.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct SequenceSet(BTreeMap<u64, u64>);
+
+impl SequenceSet {
+    fn insert(&mut self, sequence: u64) {
+        *self.0.entry(sequence / 64).or_default() |= 1 << (sequence % 64);
+    }
+
+    fn contains(&self, sequence: u64) -> bool {
+        self.0.get(&(sequence / 64)).is_some_and(|word| word >> (sequence % 64) & 1 == 1)
+    }
+
+    /// Drops the words below `floor`, and any beyond [`WORDS`]. Returns a floor that covers them.
+    fn trim(&mut self, mut floor: u64) -> u64 {
+        while let Some((&first, _)) = self.0.first_key_value()
+            && (first < floor / 64 || self.0.len() > WORDS)
+        {
+            self.0.pop_first();
+            floor = floor.max((first + 1).saturating_mul(64));
+        }
+        floor
+    }
 }
 
 impl<T: MemorySize> ClientSession<T> {
     pub(super) fn new(address: Option<CallerAddress>) -> Self {
-        Self { active: LogTime::ZERO, address, floor: 0, bytes: 0, entries: Entries::default() }
+        Self {
+            active: LogTime::ZERO,
+            address,
+            floor: 0,
+            bytes: 0,
+            entries: Entries::default(),
+            dropped: None,
+        }
     }
 
     pub(super) fn get(&self, sequence: u64) -> Option<&DedupEntry<T>> {
@@ -48,7 +88,7 @@ impl<T: MemorySize> ClientSession<T> {
 
     /// For a sequence with no entry: whether it may once have had one.
     pub(super) fn has_forgotten(&self, sequence: u64) -> bool {
-        sequence < self.floor
+        sequence < self.floor || self.dropped.as_ref().is_some_and(|it| it.contains(sequence))
     }
 
     pub(super) fn entries_mut(&mut self) -> impl Iterator<Item = &mut DedupEntry<T>> {
@@ -57,7 +97,7 @@ impl<T: MemorySize> ClientSession<T> {
 
     /// What it counts for against its quota.
     pub(super) fn charge(&self, client: &str) -> usize {
-        charge(client, self.bytes)
+        charge(client, self.bytes + self.dropped.as_ref().map_or(0, |it| it.0.len() * WORD_BYTES))
     }
 
     /// The same, once a request has added `bytes` and dropped what it can.
@@ -69,8 +109,16 @@ impl<T: MemorySize> ClientSession<T> {
     pub(super) fn add(&mut self, time: LogTime, key: &IdempotencyKey, outcome: T, room: Headroom) {
         let (sequence, bytes) = (key.id.sequence, DedupEntry::bytes_for(&outcome));
         let (count, freed) = self.surplus(key, bytes, room);
-        let past = self.entries.drop_oldest(count).map(|last| last.saturating_add(1));
-        self.floor = self.floor.max(key.settled_below).max(past.unwrap_or(0));
+        self.floor = self.floor.max(key.settled_below);
+        if key.id.client.starts_with(RequestId::GATEWAY_PREFIX) {
+            let dropped = self.dropped.get_or_insert_default();
+            let sequences = self.entries.iter().take(count).map(|entry| entry.sequence);
+            sequences.filter(|it| *it >= self.floor).for_each(|it| dropped.insert(it));
+            self.floor = dropped.trim(self.floor);
+            self.entries.drop_oldest(count);
+        } else if let Some(last) = self.entries.drop_oldest(count) {
+            self.floor = self.floor.max(last.saturating_add(1));
+        }
         (self.active, self.bytes) = (time, self.bytes - freed + bytes);
         self.entries.insert(DedupEntry { sequence, fingerprint: key.fingerprint, outcome });
     }

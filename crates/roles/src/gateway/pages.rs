@@ -6,11 +6,11 @@
 
 use meridian_model::api::{At, Call, Error, PageToken};
 use meridian_model::codec::DecodeError;
-use meridian_model::query::{Ordinal, Search, VerifyId};
-use meridian_model::{ClusterId, Format, LogId, Position, Shard, codec};
+use meridian_model::query::{Search, VerifyId};
+use meridian_model::{ClusterId, Format, Key, LogId, Position, Shard, codec, limits};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PageCursor {
     cluster: ClusterId,
     pub log: Option<LogId>,
@@ -22,9 +22,9 @@ pub(crate) struct PageCursor {
     pub after: ResumePoint,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ResumePoint {
-    Hit(Shard, Ordinal),
+    Hit(Shard, Key),
     Change(Position),
     /// Not a page, but a `verify` that is under way; with the position that changes count from.
     Verify(VerifyId, Position),
@@ -41,7 +41,10 @@ impl PageCursor {
             }
             page => page.ok(),
         };
-        let is_ours = |it: &Self| (it.cluster, it.question) == (cluster, query_hash(call));
+        let is_ours = |it: &Self| {
+            (it.cluster, it.question) == (cluster, query_hash(call))
+                && !matches!(&it.after, ResumePoint::Hit(_, key) if key.len() > limits::KEY_BYTES)
+        };
         let why = "the page token is malformed, or is for another query";
         let page = page.filter(is_ours).ok_or_else(|| Error::invalid(why))?;
         if !page.meets(snapshot_of(call)) {

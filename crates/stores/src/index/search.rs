@@ -47,9 +47,7 @@ pub(super) struct HitPage<'a> {
 }
 
 impl<'a> HitPage<'a> {
-    pub(super) fn new(key_scope: &'a KeyScope, after: Option<Ordinal>, limit: u32) -> Self {
-        let next = after.map_or(0, |after| after.0.saturating_add(1));
-        let next = DocId::try_from(next).unwrap_or(DocId::MAX);
+    pub(super) fn new(key_scope: &'a KeyScope, next: DocId, limit: u32) -> Self {
         let limit = limit.clamp(1, limits::PAGE) as usize;
         Self { key_scope, limit, next, found: Vec::new(), bytes: 0 }
     }
@@ -267,7 +265,7 @@ fn distinct(mut offsets: Vec<ZoneOffset>) -> Vec<ZoneOffset> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
+    use std::collections::{BTreeMap, BTreeSet};
 
     use meridian_model::query::Query;
     use meridian_model::{Changes, Key, Position, StoreKind, ValueRef};
@@ -284,7 +282,8 @@ mod tests {
         let engine = Medium::Memory(&MemoryDisk::default()).engine(&tuning).unwrap();
         let store = EngineStore::<Index>::open(engine.clone(), &spec).unwrap();
         let fish = Changes::from_iter([("description", Some(ValueRef::String("fish")))]);
-        let entities = (0..1_000).map(|number| (Key::from(number.to_string()), fish.clone()));
+        let keys = BTreeSet::from_iter((0..1_000).map(|number| Key::from(number.to_string())));
+        let entities = keys.iter().map(|key| (key.clone(), fish.clone()));
         store.import(&entities.collect::<BTreeMap<_, _>>(), &0.into()).unwrap();
         let layout = tuning.index.layout;
         for zone in (0..layout.zones(1_000)).filter(|zone| *zone != 3) {
@@ -294,7 +293,7 @@ mod tests {
 
         let ask = |limit| {
             let search = crate::common::by_text("fish");
-            let after = Some(Ordinal(layout.join(3, 0).into()));
+            let after = keys.iter().nth(layout.join(3, 0) as usize).cloned();
             store.answer(Position::ZERO, &Query::Search { search, after, limit })
         };
         assert!(

@@ -58,7 +58,7 @@ impl IndexCopy {
 struct IndexReader {
     at: Position,
     search: Search,
-    after: Option<Ordinal>,
+    after: Option<Key>,
     expected: Vec<(Ordinal, Key)>,
 }
 
@@ -71,12 +71,12 @@ impl IndexReader {
 
     /// Checks the next page, and says whether there is another.
     fn next_page(&mut self, store: &dyn Store, limit: u32) -> Result<bool, QueryError> {
-        let (hits, more) = page(store, self.at, &self.search, self.after, limit)?;
+        let (hits, more) = page(store, self.at, &self.search, self.after.clone(), limit)?;
         let expected: Vec<_> =
             self.expected.drain(..self.expected.len().min(limit as usize)).collect();
         let wanted = (&expected, !self.expected.is_empty());
         assert_eq!((&hits, more), wanted, "{:?} at {}", self.search, self.at);
-        self.after = hits.last().map(|(ordinal, _)| *ordinal);
+        self.after = hits.last().map(|(_, key)| key.clone());
         Ok(more)
     }
 }
@@ -276,7 +276,10 @@ fn odd_queries_get_plain_answers() {
     assert!((2..world.reference.search(world.end(), &fish).len()).contains(&inside.len()));
     assert_eq!(ask(&scoped, None, 1), Ok((inside[..1].to_vec(), true)));
     assert_eq!(ask(&scoped, None, inside.len() as u32), Ok((inside, false)));
-    for after in [1 << 20, u32::MAX.into(), 1 << 32, u64::MAX] {
-        assert_eq!(ask(&fish, Some(Ordinal(after)), 5), Ok((vec![], false)));
+    // A forged page token shows nothing of whether its key was ever indexed.
+    let hidden = world.reference.search(world.end(), &fish).remove(0).1;
+    assert!(!scoped.key_scope.admits(&hidden));
+    for after in [hidden, "thing/2/unknown".into(), "".into(), "k".repeat(1 << 20).into()] {
+        assert_eq!(ask(&scoped, Some(after), 5), Ok((vec![], false)));
     }
 }

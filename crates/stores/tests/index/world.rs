@@ -153,7 +153,7 @@ pub(crate) fn page(
     store: &dyn Store,
     at: Position,
     search: &Search,
-    after: Option<Ordinal>,
+    after: Option<Key>,
     limit: u32,
 ) -> Result<(Vec<(Ordinal, Key)>, bool), QueryError> {
     match ask(store, at, &Query::Search { search: search.clone(), after, limit })? {
