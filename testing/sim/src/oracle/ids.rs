@@ -60,7 +60,7 @@ impl Oracle {
             .any(|(home, stripe, _)| (home, stripe) == (region, self.cluster().stripe_of(entity)))
     }
 
-    /// The same, for one that was committed there after the region's log had been closed.
+    /// The same, for one that was committed there past the point at which the region's log was closed.
     pub(super) fn stripe_lost_a_reuse(&self, op: &OperationId, region: Region) -> bool {
         let Call::Write { entity, .. } = &self.operations[op].call else { return false };
         let stripe = self.cluster().stripe_of(entity);

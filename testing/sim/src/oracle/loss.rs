@@ -126,11 +126,12 @@ impl Oracle {
             self.records.inherit((TapeId::Batches(next), Some(stripe)), folded.into());
             self.sealed.insert((region, stripe), folded);
         }
-        for operation in self.operations.values_mut() {
-            // A resend may now run it.
-            operation.batch.take_if(|(home, stripe, batch)| {
+        for (op, operation) in &mut self.operations {
+            // A resend may now run it. But its stripe knows its id until it hears of this.
+            let lost = operation.batch.take_if(|(home, stripe, batch)| {
                 *home == region && *batch > self.log.length(region, *stripe).batches
             });
+            self.lost_writes.extend(lost.map(|(_, stripe, _)| (region, stripe, op.clone())));
         }
         for ack in &mut self.regional_acks[region.index()] {
             if let Some(op) = ack.take_if(|op| self.operations[op].batch.is_none()) {
