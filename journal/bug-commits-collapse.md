@@ -9,8 +9,10 @@ and on queries whose callers had given up. Reads that did return were old, and s
 
 ## Fix
 A gateway has at most 256 light queries at a key-value shard, and 64 at an index or archive shard (`gateway/slots.rs`). That covers pre-reads too. The rest wait at the gateway, where tokens take turns, and
-within a token the newest goes first once there is a backlog. Each shard has its own slots, so one that is down holds up no other. A query gives up its slot after a second, so that
-those which wait for a copy that is behind do not keep out those that it can answer.
+within a token the newest goes first once there is a backlog. Each shard has its own slots, so one that is down holds up no other. A query whose position no copy has reached gives up its slot after a second.
+
+Slots alone were not enough on real processes: a late query was still sent to every copy, and its duplicates stayed in their queues after its slot had gone to another. So while a shard's slots are exhausted,
+a query stays for up to 2 s with a copy that is answering others, and one whose bookmark is ahead of the gateway waits its turn too.
 
 The limit is for each gateway, so it protects a shard less well the more gateways ask it at once.
 

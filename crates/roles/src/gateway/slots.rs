@@ -104,6 +104,13 @@ impl QuerySlots {
         Some(id)
     }
 
+    /// Whether more queries want a slot than there are.
+    pub(super) fn is_exhausted(&self, class: SlotClass) -> bool {
+        let waiting = self.queues.get(&class).into_iter().flat_map(|it| it.waiting.values());
+        let taken = self.taken.get(&class).map_or(0, BTreeSet::len);
+        taken + waiting.map(BTreeSet::len).sum::<usize>() > class.slots()
+    }
+
     pub(super) fn costly(&self) -> impl Iterator<Item = CorrelationId> {
         let costly = ..=SlotClass::Costly(QueryBudget::Unlimited);
         let waiting = self.queues.range(costly).flat_map(|(_, queue)| queue.waiting.values());

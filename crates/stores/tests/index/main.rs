@@ -156,7 +156,7 @@ fn a_search_can_be_paged_for_as_long_as_promised_whatever_text_others_write() {
         let text = |nth| String::from_iter((0..120).map(|word| format!("{fold}x{nth}x{word} ")));
         let notes = (0..100).map(|nth| note(&format!("note/{nth}"), &text(nth)));
         common::apply(&*store, LogTime::ZERO + world::FOLD * fold, notes).unwrap();
-        page(&*store, Position(2), &search, Some(first[0].0), 1).unwrap();
+        page(&*store, Position(2), &search, Some(first[0].1.clone()), 1).unwrap();
     }
 }
 
