@@ -41,7 +41,8 @@ impl MergerHarness {
         let mut blocks = Tape::open(TapeId::Folds, &empty, 0);
         blocks.extend((0..BLOCKS).map(block), &mut DiskQueue::default());
         let (health, ready_for) = (RegionHealth::Open, vec![BlockNumber(0); 3]);
-        let report = Readiness { health, ready: ready_for, reach: vec![], queue: Duration::ZERO };
+        let (reach, queue, borrowed_queue, log_end) = Default::default();
+        let report = Readiness { health, ready: ready_for, reach, queue, borrowed_queue, log_end };
         let reports = std::array::from_fn(|_| Some(report.clone()));
         let (backlogs, (folded, now)) = (BacklogLimiter::new(3, 9), Default::default());
         let mut leader = Self { backlogs, blocks, reports, folded, now };

@@ -122,7 +122,11 @@ impl RebuildAttempt {
             return RebuildStep::Wait(RebuildWait::NextEpoch(*peer), Vec::new());
         }
         let all = replicas.iter().zip(&self.boots);
-        let empty = all.filter(|((_, group), _)| group.replica_state == ReplicaState::Empty);
+        // One that follows a leader has missed the bootstrap. It joins once the region is folded.
+        let is_unfounded = |group: &GroupStatus| {
+            group.replica_state == ReplicaState::Empty && group.leader.is_none()
+        };
+        let empty = all.filter(|((_, group), _)| is_unfounded(group));
         let commands =
             empty.map(|((peer, _), boot)| (*peer, AdminCommand::Rebootstrap(*boot, epoch)));
         let (hubs, stripes): (Vec<_>, Vec<_>) = commands.partition(|(peer, _)| is_hub(*peer));

@@ -54,6 +54,7 @@ impl Mirror {
                     self.tape.rebase(base, 0, checkpoint, disk);
                 }
             }
+            TapeMessage::RebaseSent { base } => self.follower.on_rebase_sent(from, head, base),
             TapeMessage::Follow { .. } | TapeMessage::Unfollow => {
                 self.publisher.requested(now, from, &sent)
             }

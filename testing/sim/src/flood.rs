@@ -42,7 +42,7 @@ impl Flood {
         RoleBudget { window_size, tail_bytes: 128 << 10, ..budget }
     }
 
-    fn call(self, serial: i64, value: Vec<u8>) -> Call {
+    pub(crate) fn call(self, serial: i64, value: Vec<u8>) -> Call {
         let entity = shipment(serial % 64);
         if self != Self::Transactions {
             return serial_write(entity, serial, Some(&value), Ack::Global);

@@ -62,6 +62,11 @@ fn a_distant_merger_whose_leader_pauses_while_the_next_in_line_is_starved() {
 }
 
 #[test]
+fn a_stripe_that_is_muted_as_every_round_trip_jumps_to_two_seconds() {
+    (0..8).for_each(|seed| incident(seed, Incident::AllDistantAndStripeMuted).unwrap());
+}
+
+#[test]
 fn required_progress_is_made_under_any_pattern() {
     assert_sweep(GREY..GREY + 24, &["grey: progress required of a gateway"]);
 }

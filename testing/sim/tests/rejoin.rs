@@ -76,3 +76,10 @@ fn it_slows_for_the_stores_that_transactions_read() {
 fn it_slows_for_the_disks_that_it_shares() {
     assert_merged(Bottleneck::SlowDisks, SLOWED_S);
 }
+
+/// Promise 20. The west needs nothing from that copy. A straggler is waited for for 10 s.
+#[test]
+fn it_does_not_wait_for_one_slow_copy_of_a_store() {
+    let merged_in = rejoin(1, Bottleneck::OneSlowStore).unwrap().merged_in;
+    assert!(merged_in.as_secs() < UNHINDERED_S + 10, "the west stayed closed for {merged_in:.1?}");
+}

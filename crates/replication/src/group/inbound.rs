@@ -42,7 +42,10 @@ impl RaftGroup {
             MsgRequestVote | MsgRequestPreVote if empty => self.announce_empty(&message, out),
             MsgTimeoutNow if empty => {}
             MsgTimeoutNow => self.invitation = Some((now, message)),
-            MsgRequestPreVote => self.on_pre_vote(now, sender, message),
+            MsgRequestPreVote => {
+                self.on_pre_vote(now, sender, message);
+                self.drop_gated_if_electing();
+            }
             MsgRequestVote => self.on_vote_request(now, sender, message),
             MsgRequestVoteResponse | MsgRequestPreVoteResponse if !message.reject => {
                 if for_this_boot {

@@ -172,11 +172,7 @@ impl RaftGroup {
         if let Some((_, invitation)) = self.invitation.take_if(is_due)
             && invitation.index <= last
         {
-            // The library obeys `MsgTimeoutNow` only as a follower.
-            if invitation.term >= self.term() {
-                self.withdraw();
-            }
-            self.node.step(invitation);
+            self.accept_invitation(invitation);
         }
     }
 
@@ -210,12 +206,14 @@ impl RaftGroup {
     fn successors(&self, now: Instant) -> impl Iterator<Item = (usize, &MemberState)> {
         self.members.iter().enumerate().filter(move |(at, member)| {
             let Obstacles { lacks_quorum, cannot_write, .. } = member.fitness.obstacles;
+            // An ack is a round trip old, and nearer members may commit a record each millisecond.
+            let unacked = member.round_trip.unwrap_or_default().as_millis() as u64;
             *at != self.me
                 && member.replica_state == ReplicaState::Registered
                 && !(lacks_quorum || cannot_write)
                 && member.round_trip.is_some()
                 && now - member.heard_at <= FAILURE_TIMEOUT
-                && self.committed - member.progress.acked <= NEARLY_CAUGHT_UP
+                && self.committed - member.progress.acked <= NEARLY_CAUGHT_UP + unacked
         })
     }
 

@@ -188,6 +188,7 @@ impl CertifierDriver {
                     self.recover();
                 }
             }
+            TapeMessage::RebaseSent { base } => self.follower.on_rebase_sent(from, have, base),
             _ => self.publisher.requested(now, from, &message),
         }
     }
@@ -363,7 +364,7 @@ impl CertifierDriver {
         let record = self.copies.front()?;
         let layout: FoldLayout =
             codec::decode_prefix(record).expect("a verdict batch starts with a layout");
-        let is_held = layout.runs.iter().all(|run| lane.holds(run.origin, &run.growth));
+        let is_held = layout.runs.iter().all(|run| lane.can_serve(run.origin, &run.growth));
         is_held.then_some((record, layout))
     }
 

@@ -4,13 +4,13 @@ use std::task::Poll;
 use std::time::Duration;
 
 use meridian_model::{FoldNumber, Instant};
-use meridian_protocol::DiskPressure;
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, VerdictBatch};
+use meridian_protocol::{DiskPressure, Effect, Message, SendTo};
 use meridian_replication::{CommittedTape, RaftGroup};
 
 use super::{Hub, hubs, replicas_of};
-use crate::{LogRole, RoleBudget};
+use crate::{LogRole, RoleBudget, neighbours};
 
 /// Between the steps of the certifier's checkpoint. Each takes about half as long.
 const CHECKPOINT_PAUSE: Duration = Duration::from_millis(1);
@@ -38,7 +38,7 @@ impl Hub {
         self.budget.weigh(self.log_bytes(), tapes.map(CommittedTape::count).sum())
     }
 
-    pub(super) fn maintenance(&mut self, now: Instant) {
+    pub(super) fn maintenance(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         let (log, checkpoint) = (self.disk_bytes(), self.certifier.checkpoint_bytes());
         let is_due = match self.resume_checkpoint_at {
             Some(at) => now >= at,
@@ -54,13 +54,18 @@ impl Hub {
         self.merger.checkpoint(&mut self.disk);
         let Some(horizon) = horizon else { return };
         let base = FoldNumber::from(self.certifier.verdict_batches().base());
-        let wanted = if self.low_on_disk || self.disk_bytes() > self.budget.retain_bytes {
-            self.retention.expendable(base.next())
-        } else {
-            self.retention.unneeded(now, base)
-        };
         let passed_on = if Bug::TrimUnpublished.is_planted() { horizon } else { self.passed_on() };
-        self.trim(wanted.min(horizon).min(passed_on));
+        for neighbour in neighbours(&self.cluster, self.me) {
+            effects.send(neighbour, Message::Trimmable(passed_on));
+        }
+        // A neighbour's word is older than a reader's, so it is taken only when the space is needed.
+        let second_hand = std::mem::take(&mut self.trimmable);
+        let through = if self.low_on_disk || self.disk_bytes() > self.budget.retain_bytes {
+            self.retention.expendable(base.next()).min(passed_on.max(second_hand))
+        } else {
+            self.retention.unneeded(now, base).min(passed_on)
+        };
+        self.trim(through.min(horizon));
     }
 
     /// How far the verdict batches would outlive this hub's copy: a majority of each local stripe

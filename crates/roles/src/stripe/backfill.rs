@@ -8,8 +8,9 @@
 //! before, because hubs then ignore its earlier reports: see
 //! [`meridian_protocol::records::StripeLength::control_records`].
 //!
-//! Until then it counts as its group's one bad disk. It still votes: its group's own log is
-//! complete, and a cut-off region, which gets no folds, must go on taking writes.
+//! Until then it counts as its group's one bad disk. If that disk was empty it has no vote, and if
+//! it is a known copy, no full one. After any other restart it does: its group's own log is complete,
+//! and a cut-off region, which gets no folds, must go on taking writes after a power cut.
 
 use meridian_log::StripeLog;
 use meridian_model::BatchNumber;
@@ -53,7 +54,7 @@ impl Backfill {
         self.awaited = match self.awaited {
             // Folds may since have depended on the disk of the process that replaced this one.
             _ if log.group.replica_state() == ReplicaState::Superseded => Awaited::Registration,
-            Awaited::Registration if log.group.is_current() => {
+            Awaited::Registration if log.group.is_current() || log.group.has_registration() => {
                 Awaited::CommitBatch(log.length().batches)
             }
             Awaited::CommitBatch(batch) if log.placed().batches >= batch => {

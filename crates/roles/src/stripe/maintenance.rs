@@ -10,7 +10,7 @@ use meridian_replication::{CommittedTape, DiskQueue, Tape};
 use serde::{Deserialize, Serialize};
 
 use super::{StripeReplica, stores};
-use crate::{LogRole, RoleBudget, hubs_of};
+use crate::{LogRole, RoleBudget, hubs_of, neighbours};
 
 /// Past this many, every other trim point is dropped.
 const TRIM_POINTS: usize = 1_024;
@@ -162,6 +162,14 @@ impl StripeReplica {
         for hub in hubs_of(&self.cluster, self.me.region()) {
             effects.send(hub, Message::Saved(saved));
         }
+        let stored_twice = self.stored_twice();
+        for neighbour in neighbours(&self.cluster, self.me) {
+            effects.send(neighbour, Message::Trimmable(stored_twice));
+        }
+        // A neighbour's word is older than a store's, so it is taken only when the space is needed.
+        let second_hand =
+            Some(std::mem::take(&mut self.trimmable)).filter(|_| self.feed.is_pressed);
+        let stored_twice = stored_twice.max(second_hand.unwrap_or_default());
         let base = FoldNumber::from(self.commit_batches.tape.base());
         let mut ahead = self.trim_points.passed.iter().filter(|point| point.fold > base);
         let Some(nearest) = ahead.clone().next() else { return };
@@ -170,7 +178,7 @@ impl StripeReplica {
         } else {
             self.retention.unneeded(now, base)
         };
-        let limit = wanted.min(self.screening.keeps_after).min(self.stored_twice());
+        let limit = wanted.min(self.screening.keeps_after).min(stored_twice);
         if let Some(point) = ahead.rfind(|point| point.fold <= limit).cloned() {
             for (region, through) in self.cluster.regions().zip(&point.batches) {
                 self.start_dedup_snapshot(region, *through);

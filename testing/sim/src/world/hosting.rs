@@ -161,9 +161,10 @@ impl World {
         let (from, here, there) =
             (self.processes[pid].peer, self.processes[pid].node, self.processes[receiver].node);
         let log = self.volatile(pid).hosted.role().log();
+        let queued = self.network.transmit(now, (here, there), &message);
         for message in std::iter::repeat_n(message, self.network.copies(here, there)) {
             let arrival = ProcessInput::Message(from, log, message);
-            let delay = self.network.delay(now, here, there);
+            let delay = queued + self.network.delay(now, here, there);
             self.queue.after(delay, SimEvent::Arrive(receiver, arrival));
         }
     }

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use meridian_model::{Cluster, Region};
+use meridian_model::{Cluster, Region, codec};
+use meridian_protocol::Message;
 
 use crate::plan::{NetworkConditions, SimPlan};
 use crate::rng::SimRng;
@@ -24,6 +25,10 @@ struct SimLink {
     /// What is sent before then waits, as it would in a socket.
     jammed_until: Duration,
     last_arrival: Duration,
+    /// What each of its connections carries in a second, if that is limited.
+    bytes_per_s: Option<u32>,
+    /// When the urgent connection, and the bulk one, will have sent all that is queued.
+    busy_until: [Duration; 2],
 }
 
 pub(crate) struct SimNetwork {
@@ -64,6 +69,21 @@ impl SimNetwork {
     pub(crate) fn jam(&mut self, from: NodeIndex, to: NodeIndex, until: Duration) {
         let link = &mut self.links[from][to];
         link.jammed_until = link.jammed_until.max(until);
+    }
+
+    #[cfg(test)]
+    pub(crate) fn limit_bandwidth(&mut self, links: &[Link], bytes_per_s: Option<u32>) {
+        links.iter().for_each(|(from, to)| self.links[*from][*to].bytes_per_s = bytes_per_s);
+    }
+
+    /// Queues a message on its connection, and returns how long it takes to leave.
+    pub(super) fn transmit(&mut self, now: Duration, (from, to): Link, it: &Message) -> Duration {
+        let link = &mut self.links[from][to];
+        let Some(bytes_per_s) = link.bytes_per_s else { return Duration::ZERO };
+        let busy_until = &mut link.busy_until[usize::from(it.is_bulk())];
+        let length = Duration::from_secs(codec::encode(it).len() as u64) / bytes_per_s;
+        *busy_until = now.max(*busy_until) + length;
+        *busy_until - now
     }
 
     /// How many times a message sent now will arrive.

@@ -1,0 +1,134 @@
+//! Logs that cannot be merged, or trimmed, for a while.
+
+use std::time::Duration;
+
+use meridian_model::api::Ack;
+use meridian_protocol::DiskPressure;
+use meridian_protocol::status::Status;
+
+use super::*;
+use crate::flood::Flood;
+use crate::load::{SteadyLoad, TIMEOUT};
+use crate::plan::Scenario;
+use crate::world::World;
+
+/// At the steady load's rate, these fill a small disk's budget in about seven seconds.
+const LARGE_WRITE: u32 = 12_000;
+
+/// The demo, on disks that hold a few megabytes.
+fn small_disks() -> SimPlan {
+    SimPlan::demo().with_scenario(Scenario::Flood(Flood::Writes))
+}
+
+fn is_over_budget(world: &World, peer: Peer) -> bool {
+    match world.status(peer) {
+        Some(Status::Hub(hub)) => hub.disk_pressure != DiskPressure::Normal,
+        Some(Status::Stripe(stripe)) => stripe.disk_pressure != DiskPressure::Normal,
+        _ => false,
+    }
+}
+
+/// Cuts these regions off, until each has taken all the regional writes that it has room for.
+async fn fill_backlogs(sim: &Sim, load: SteadyLoad, regions: &[Region]) {
+    let links: Vec<Link> = regions.iter().flat_map(|it| links_abroad(sim, *it)).collect();
+    sim.world().network.cut(&links);
+    for region in regions {
+        sim.spawn(load.clone().write(*region, LARGE_WRITE, Ack::Regional));
+    }
+    sim.until(|world| regions.iter().all(|it| is_over_budget(world, replica(*it, 0)))).await;
+    load.stop();
+    sim.world().network.heal(&links);
+}
+
+/// Checks something every tenth of a second.
+async fn throughout(sim: &Sim, span: Duration, check: impl Fn(&World)) {
+    for _ in 0..span.as_millis() / 100 {
+        check(&sim.world());
+        sim.sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Nobody else writes to that stripe, so nothing shows that west cannot keep up.
+#[test]
+fn a_backlog_is_merged_while_a_stripe_of_the_third_region_is_down() {
+    tell(1, spread_out(), async |sim| {
+        let (links, load) = (links_abroad(sim, EAST), SteadyLoad::new(sim));
+        sim.world().network.cut(&links);
+        let down = crash(sim, |it| is_replica(it) && it.region() == WEST);
+        sim.spawn(load.clone().write(EAST, 8, Ack::Regional));
+        sim.sleep(Duration::from_secs(4)).await;
+        load.stop();
+        sim.world().network.heal(&links);
+        opens(sim, EAST).await;
+        restart(sim, &down);
+    });
+}
+
+/// The simulator's disks have no end. A real one that is full syncs no fold, and so frees nothing.
+// Known issue: partition-fills-disks.
+#[test]
+#[should_panic(expected = "has outgrown its disk")]
+fn three_backlogs_fit_on_the_disks_that_merge_them() {
+    tell(1, small_disks(), async |sim| {
+        // Logs may have fourteen sixteenths of a disk, and refuse writes at 55% of that.
+        let disk = sim.plan.budget().refuse_bytes * 20 / 11 * 16 / 14;
+        fill_backlogs(sim, SteadyLoad::new(sim), &[EAST, CENTRAL, WEST]).await;
+        throughout(sim, CONVERGENCE, |world| {
+            assert!(world.log_bytes(replica(EAST, 0)) <= disk, "a log has outgrown its disk");
+        })
+        .await;
+    });
+}
+
+// Known issue: rejoin-stops-the-others.
+#[test]
+#[should_panic(expected = "refuses writes")]
+fn a_full_backlog_leaves_the_other_regions_room_for_their_writes() {
+    tell(1, small_disks(), async |sim| {
+        let load = SteadyLoad::new(sim);
+        sim.spawn(load.clone().write(EAST, 1_000, Ack::Global));
+        fill_backlogs(sim, load, &[WEST]).await;
+        throughout(sim, CONVERGENCE, |world| {
+            assert!(!is_over_budget(world, replica(EAST, 0)), "east refuses writes");
+        })
+        .await;
+    });
+}
+
+/// It gets every record through its neighbours, and must trim as they do. Plain writes would fill
+/// its stripe replica's budget, and transactions its hub's.
+#[test]
+fn a_machine_with_no_link_abroad_trims_its_logs() {
+    for flood in [Flood::Writes, Flood::Transactions] {
+        tell(1, small_disks(), async move |sim| {
+            let machine = nodes(sim, |it| it == replica(EAST, 2));
+            let links = both_ways(&machine, &nodes(sim, |it| it.region() != EAST));
+            sim.world().network.cut(&links);
+            for serial in 0..600 {
+                let value = Vec::from_iter((0..20_000).map(|_| sim.world().rng.any() as u8));
+                sim.fire(gateway(sim, CENTRAL), flood.call(serial, value), TIMEOUT);
+                sim.sleep(Duration::from_millis(100)).await;
+                for peer in [replica(EAST, 2), hub(EAST, 2)] {
+                    assert!(!is_over_budget(&sim.world(), peer), "{peer} refuses writes");
+                }
+            }
+            sim.world().network.heal(&links);
+        });
+    }
+}
+
+/// Promise 23. One client writes twice what the links can carry.
+// Known issue: regional-writes-close-the-region.
+#[test]
+#[should_panic(expected = "stalled past")]
+fn regional_writes_that_outrun_the_link_hold_up_no_transaction() {
+    tell(1, SimPlan::demo(), async |sim| {
+        let (links, load) = (links_abroad(sim, WEST), SteadyLoad::new(sim));
+        sim.world().network.limit_bandwidth(&links, Some(150_000));
+        sim.spawn(load.clone().write(WEST, 3_000, Ack::Regional));
+        sim.sleep(Duration::from_secs(15)).await;
+        go_on(sim, &[WEST]).await;
+        load.stop();
+        sim.world().network.limit_bandwidth(&links, None);
+    });
+}

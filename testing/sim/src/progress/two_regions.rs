@@ -1,0 +1,159 @@
+//! One region is away. The two that are left must go on, whatever their logs had come to hold.
+
+use std::time::Duration;
+
+use meridian_model::api::Ack;
+use meridian_model::{Peer, Region};
+
+use super::*;
+use crate::faults::{Fault, Nemesis, Scope};
+use crate::lagging_copies::LaggingCopies;
+use crate::load::{SteadyLoad, TIMEOUT, serial_write, shipment};
+
+/// The lane of the merger's leader, and the regions, starting from its own.
+fn leader(sim: &Sim) -> (u8, [Region; 3]) {
+    let world = sim.world();
+    let leader = world.status(hub(EAST, 0)).and_then(|status| status.groups().nth(1)?.leader);
+    let Some(Peer::Hub { region, lane }) = leader else { panic!("the merger has no leader") };
+    (lane.0, [0, 1, 2].map(|step| Region((region.0 + step) % 3)))
+}
+
+/// Only the leader's own lane has copied a batch when its region is lost, with that replica and
+/// with another hub. So every quorum needs the leader, which must not have folded that batch.
+#[test]
+fn a_batch_is_lost_with_its_region_and_its_only_other_copy() {
+    for seed in 0..4 {
+        tell(seed, spread_out(), async |sim| {
+            let (lane, [home, partner, away]) = leader(sim);
+            let holder = replica(home, lane);
+            let late = peers(sim, |it| is_replica(it) && it.region() != away && it != holder);
+            starve(sim, &late, Some(away));
+            for serial in 0..20 {
+                let write = serial_write(shipment(serial), serial, None, Ack::Regional);
+                sim.fire(gateway(sim, away), write, TIMEOUT);
+                sim.sleep(Duration::from_millis(20)).await;
+            }
+            let lost = [holder, hub(home, lane + 1)];
+            let down = crash(sim, |it| it.region() == away || lost.contains(&it));
+            starve(sim, &late, None);
+            go_on(sim, &[home, partner]).await;
+            restart(sim, &down);
+        });
+    }
+}
+
+#[test]
+fn a_region_and_a_member_of_each_group_are_lost_after_any_faults() {
+    (0..24).for_each(lose_members_after_any_faults);
+}
+
+fn lose_members_after_any_faults(seed: u64) {
+    let kinds = [Fault::Isolate, Fault::OneWay, Fault::SlowDisk];
+    let mut faults = kinds.map(|kind| [Scope::Node, Scope::Region].map(kind)).concat();
+    faults.extend([Fault::RegionLink, Fault::NodeLink, Fault::CutRoles, Fault::Split]);
+    faults.extend([Fault::Pause(Scope::Node), Fault::Lag(LaggingCopies::Mirrors)]);
+    let plan = if seed.is_multiple_of(3) { SimPlan::demo() } else { spread_out() };
+    tell(seed, plan, async move |sim| {
+        let (nemesis, mut rng, load) = (Nemesis::new(sim), sim.rng(), SteadyLoad::new(sim));
+        for region in [EAST, CENTRAL, WEST] {
+            sim.spawn(load.clone().write(region, 8, rng.pick(&[Ack::Regional, Ack::Global])));
+        }
+        let (length, count) = (rng.millis(100..=4_000), rng.pick(&[0, 1, 1, 2, 3]));
+        let inject = |_| nemesis.inject(rng.pick(&faults), nemesis.choose_victim(), length);
+        let injected: Vec<_> = (0..count).map(inject).collect();
+        sim.sleep(length - rng.millis(0..=100)).await;
+
+        let away = rng.pick(&[EAST, CENTRAL, WEST]);
+        let left = [1, 2].map(|step| Region((away.0 + step) % 3));
+        let mut members = left.map(|region| replica(region, rng.below(3) as u8)).to_vec();
+        members.push(hub(rng.pick(&left), rng.below(3) as u8));
+        let members = rng.some(&members, 0.8);
+        let mut down = crash(sim, |it| it.region() == away || members.contains(&it));
+        let is_back = |peer: &mut Peer| peer.region() != away && rng.chance(0.3);
+        restart(sim, &down.extract_if(.., is_back).collect::<Vec<_>>());
+        sim.join(&injected).await;
+        load.stop();
+        go_on(sim, &left).await;
+        restart(sim, &down);
+    });
+}
+
+/// The only hub of the leader's region that still reaches the other has missed the last few folds.
+// Known issue: one-hub-abroad.
+#[test]
+#[should_panic(expected = "stalled past")]
+fn the_only_hub_that_reaches_abroad_has_the_shorter_log() {
+    tell(1, spread_out(), async |sim| {
+        let ((lane, [home, partner, away]), load) = (leader(sim), SteadyLoad::new(sim));
+        let down = crash(sim, |it| it.region() == away);
+        let [leader, bridge, other] =
+            [0, 1, 2].map(|at| nodes(sim, |it| it == hub(home, lane + at)));
+        let abroad = nodes(sim, |it| it == hub(partner, it.lane().unwrap_or_default().0));
+        let (brief, broken) =
+            (both_ways(&leader, &bridge), both_ways(&[leader, other].concat(), &abroad));
+        sim.spawn(load.clone().write(home, 8, Ack::Regional));
+        sim.sleep(Duration::from_secs(1)).await;
+        sim.world().network.cut(&[&brief[..], &broken].concat());
+        sim.sleep(Duration::from_secs(2)).await;
+        sim.world().network.heal(&brief);
+        load.stop();
+        go_on(sim, &[home, partner]).await;
+        sim.world().network.heal(&broken);
+        restart(sim, &down);
+    });
+}
+
+/// Central is down, and so are the links between east and west that `is_broken` names by a role at
+/// each end.
+fn go_on_without_links(plan: SimPlan, is_broken: fn(Peer, Peer) -> bool) {
+    tell(1, plan, async move |sim| {
+        let down = crash(sim, |it| it.region() == CENTRAL);
+        let links_of = |east: Peer| {
+            let west = nodes(sim, |it| it.region() == WEST && is_broken(east, it));
+            both_ways(&nodes(sim, |it| it == east), &west)
+        };
+        let east = peers(sim, |it| it.region() == EAST);
+        let broken: Vec<Link> = east.into_iter().flat_map(links_of).collect();
+        sim.world().network.cut(&broken);
+        go_on(sim, &[EAST, WEST]).await;
+        sim.world().network.heal(&broken);
+        restart(sim, &down);
+    });
+}
+
+#[test]
+fn one_link_joins_a_stripe_to_its_twin() {
+    go_on_without_links(spread_out(), |east, west| {
+        is_replica(east) && (east, west) != (replica(EAST, 0), replica(WEST, 0))
+    });
+}
+
+// Known issue: one-link.
+#[test]
+#[should_panic(expected = "stalled past")]
+fn no_link_joins_a_stripe_to_its_twin() {
+    go_on_without_links(spread_out(), |east, west| is_replica(east) && is_replica(west));
+}
+
+// Known issue: one-link.
+#[test]
+#[should_panic(expected = "stalled past")]
+fn one_link_joins_the_two_regions() {
+    go_on_without_links(SimPlan::demo(), |east, west| {
+        [east, west].map(|it| matches!(it, Peer::Hub { .. })) == [true; 2]
+            && (east, west) != (hub(EAST, 0), hub(WEST, 0))
+    });
+}
+
+// Known issue: slow-links-inside-a-region.
+#[test]
+#[should_panic(expected = "stalled past")]
+fn every_link_inside_a_region_is_slow() {
+    tell(1, spread_out(), async |sim| {
+        let (east, by) = (nodes(sim, |it| it.region() == EAST), Duration::from_millis(450));
+        let links = crate::world::between(&east, &east);
+        links.iter().for_each(|(from, to)| sim.world().network.slow(*from, *to, by));
+        go_on(sim, &[EAST]).await;
+        links.iter().for_each(|(from, to)| sim.world().network.speed_up(*from, *to, by));
+    });
+}
