@@ -236,6 +236,8 @@ fn a_machine_with_the_disk_of_an_earlier_founding_stops_and_harms_nobody() {
                 put_back(sim, back_up(sim, |_| true)).await;
                 sim.sleep(5 * NOTICING).await;
             }
+            // A store that had saved nothing would come back empty, and rightly follow the new log.
+            sim.sleep(SAVING).await;
             let old_disk = back_up(sim, is_there);
             found_again(sim, |_| true).await;
             put_back(sim, old_disk).await;
