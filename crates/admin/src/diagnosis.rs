@@ -214,7 +214,8 @@ impl Cause {
             ),
             Self::Superseded => remedy(
                 "Two processes have run as {who}",
-                "Stop the one that should not be running. If the other has lost its vote, restart it.",
+                "Stop the one that should not be running. If the other has lost its vote, restart it. \
+                 If its group then has no leader, empty its folder.",
                 "a-machine-is-replaced",
             ),
             Self::Restored => remedy(

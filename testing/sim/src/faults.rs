@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use meridian_model::cluster::RoleName;
 use meridian_model::{Cluster, Peer, Region, Shard, StoreKind, Stripe};
-use meridian_protocol::status::{Status, StoreActivity};
+use meridian_protocol::status::{GroupStatus, Status, StoreActivity};
 use meridian_protocol::{AdminCommand, ReplicaState};
 
 use crate::grey::GreyPattern;
@@ -355,14 +355,43 @@ impl Nemesis {
             peers.push(peer);
             if self.weaken(peer) {
                 world.narrate(format_args!("{peer} gets the bad disk"));
+                damaged.push((peer, world.is_of_a_replaced_disk(peer, &disk)));
                 world.swap_disk(peer, disk);
-                damaged.push(peer);
             }
         }
         self.sim.sleep(span).await;
         peers.iter().for_each(|peer| self.sim.world().restart(*peer));
-        for peer in damaged {
+        for (peer, is_of_a_replaced_disk) in damaged {
+            if is_of_a_replaced_disk {
+                self.empty_if_refused(peer).await;
+            }
             self.await_recovery(peer).await;
+        }
+    }
+
+    /// A group cannot tell such a disk from a replaced machine's, and takes it in only if both other
+    /// members are registered. Otherwise the operator empties it, as `status` says.
+    async fn empty_if_refused(&self, peer: Peer) {
+        let is_refused = |world: &World| {
+            let mut groups = world.status(peer).into_iter().flat_map(Status::groups);
+            groups.any(|group| group.replica_state == ReplicaState::Superseded)
+        };
+        let is_taken_in = |world: &World| {
+            let is_registered = |it: &GroupStatus| it.replica_state == ReplicaState::Registered;
+            world.status(peer).is_some_and(|status| status.groups().all(is_registered))
+        };
+        loop {
+            self.sim.until(|world| is_taken_in(world) || is_refused(world)).await;
+            if is_taken_in(&self.sim.world()) {
+                return;
+            }
+            self.sim.sleep(Duration::from_secs(5)).await;
+            let mut world = self.sim.world();
+            if is_refused(&world) {
+                world.crash(peer);
+                world.swap_disk(peer, Backup::default());
+                world.restart(peer);
+            }
         }
     }
 

@@ -29,6 +29,7 @@ impl RaftGroup {
         }
         let for_this_boot = raft.to_boot == Some(self.config.boot);
         if for_this_boot {
+            self.members[sender].disowns_me = raft.to_superseded;
             let known = &mut self.members[sender].fork_check;
             *known = raft.fork_check.max(*known);
         }
@@ -146,7 +147,7 @@ impl RaftGroup {
     /// whether to accept the message: a superseded process is heard only while its successor is
     /// silent.
     fn note_peer_boot(&mut self, now: Instant, sender: usize, raft: &RaftEnvelope) -> bool {
-        let replica_state = self.weigh(sender, raft.replica_state, raft.incarnation);
+        let replica_state = self.weigh(sender, raft.replica_state, raft.incarnation, raft.disk);
         let member = &mut self.members[sender];
         let is_rival = member.boot.is_some_and(|known| known != raft.boot);
         let is_heard = now - member.heard_at <= FAILURE_TIMEOUT;
@@ -154,7 +155,7 @@ impl RaftGroup {
             return false;
         }
         (member.replica_state, member.fitness) = (replica_state, raft.fitness);
-        member.heard_at = now;
+        (member.heard_at, member.disk) = (now, raft.disk.map(|claim| claim.id));
         let known = member.boot.replace(raft.boot);
         if is_rival {
             (member.grant, member.log_end) = (None, LogEnd::default());

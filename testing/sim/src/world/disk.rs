@@ -56,6 +56,10 @@ impl SimTape {
 pub(crate) struct DiskImage(BTreeMap<TapeId, SimTape>, DiskIdentity);
 
 impl DiskImage {
+    pub(super) fn id(&self) -> u64 {
+        self.1.id
+    }
+
     pub(super) fn set_id(&mut self, id: u64) {
         self.1.id = id;
     }

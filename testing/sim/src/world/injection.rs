@@ -14,9 +14,10 @@ use super::process::ProcessInput;
 use super::{Pid, SimEvent, SimProcess, World};
 use crate::rng::SimRng;
 
-/// A copy of one process's disk. The default is an empty disk.
+/// A copy of one process's disk, and the id of the disk that it was taken from. The default is an
+/// empty disk.
 #[derive(Default)]
-pub(crate) struct Backup(DiskImage, MemoryDisk);
+pub(crate) struct Backup(DiskImage, MemoryDisk, Option<u64>);
 
 impl Backup {
     /// Its host will know that it is a copy.
@@ -135,10 +136,17 @@ impl World {
 
     pub(crate) fn back_up(&self, peer: Peer) -> Backup {
         let process = &self.processes[self.pid(peer)];
-        Backup(process.tapes.image(), process.rows.copy())
+        let image = process.tapes.image();
+        let source = Some(image.id());
+        Backup(image, process.rows.copy(), source)
     }
 
-    pub(crate) fn swap_disk(&mut self, peer: Peer, Backup(image, rows): Backup) {
+    /// Whether the peer has moved to another disk since this backup was taken.
+    pub(crate) fn is_of_a_replaced_disk(&self, peer: Peer, backup: &Backup) -> bool {
+        backup.2.is_some_and(|id| id != self.processes[self.pid(peer)].tapes.image().id())
+    }
+
+    pub(crate) fn swap_disk(&mut self, peer: Peer, Backup(image, rows, _): Backup) {
         let process = self.process(peer);
         assert!(process.volatile.is_none(), "a disk is swapped only while its process is down");
         (process.tapes, process.rows) = (SimDisk::holding(image), rows);
