@@ -8,18 +8,19 @@ use std::time::Duration;
 
 use meridian_model::api::{Ack, At, Call, CallRequest, CallResponse, Code, Error, Reply};
 use meridian_model::cluster::ClusterFile;
-use meridian_model::{Bookmark, ClusterId, Peer, Region, Selection, Value, ValueRef};
+use meridian_model::{Bookmark, ClusterId, Lane, Peer, Region, Selection, Value, ValueRef};
 use meridian_protocol::Trouble;
 use meridian_protocol::status::Status;
 
 use crate::Detail;
 use crate::faults::{Fault, Nemesis, Scope};
+use crate::fork::keep_writing;
 use crate::oracle::CallContext;
 use crate::plan::{SimPlan, complete};
 use crate::rng::SimRng;
 use crate::scenario::{CONVERGENCE, bootstrap};
 use crate::tasks::Sim;
-use crate::world::{Backup, World, regions_of_nodes};
+use crate::world::{Backup, Link, World, regions_of_nodes};
 
 const EAST: Region = Region(0);
 const CENTRAL: Region = Region(1);
@@ -40,6 +41,10 @@ fn run(plan: SimPlan, story: impl AsyncFnOnce(&Sim) + 'static) {
 
 fn single_node() -> SimPlan {
     SimPlan::quiet(complete(ClusterFile::example(ClusterId(1), &["east"], 1, 1)))
+}
+
+fn is_hub(peer: Peer) -> bool {
+    matches!(peer, Peer::Hub { .. })
 }
 
 fn is_store(peer: Peer) -> bool {
@@ -121,7 +126,6 @@ fn a_fork_between_regions_stops_both_sides_until_one_is_emptied() {
         put_back(sim, first_branch).await;
         sim.sleep(3 * NOTICING).await;
 
-        let is_hub = |peer| matches!(peer, Peer::Hub { .. });
         assert!(all_say(&sim.world(), sim, is_hub, Trouble::Diverged), "the fork went unnoticed");
         for region in sim.plan.cluster.regions() {
             assert!(read(sim, region, None).await.unwrap_err().message.contains("forked"));
@@ -129,10 +133,7 @@ fn a_fork_between_regions_stops_both_sides_until_one_is_emptied() {
         }
 
         // Neither a restart nor a cut makes a side forget.
-        let homes = regions_of_nodes(&sim.plan.cluster);
-        let node = homes.iter().position(|home| *home == CENTRAL).unwrap();
-        let links = Nemesis::new(sim).links(Fault::Isolate(Scope::Region), node, &mut sim.rng());
-        sim.world().network.cut(&links);
+        let links = isolate(sim, CENTRAL);
         put_back(sim, back_up(sim, in_central)).await;
         sim.sleep(3 * NOTICING).await;
         for region in [EAST, CENTRAL] {
@@ -206,6 +207,7 @@ async fn found_again(sim: &Sim, restarts: impl Fn(Peer) -> bool) -> Bookmark {
     let old = claim(sim, "first").await;
     put_back(sim, empty_disks(sim, restarts)).await;
     bootstrap(sim).await;
+    sim.world().await_within("writes to the new founding", CONVERGENCE);
     claim(sim, "second").await;
     old
 }
@@ -251,4 +253,69 @@ fn a_machine_with_the_disk_of_an_earlier_founding_stops_and_harms_nobody() {
             }
         });
     }
+}
+
+fn isolate(sim: &Sim, region: Region) -> Vec<Link> {
+    let node = regions_of_nodes(&sim.plan.cluster).iter().position(|home| *home == region).unwrap();
+    let links = Nemesis::new(sim).links(Fault::Isolate(Scope::Region), node, &mut sim.rng());
+    sim.world().network.cut(&links);
+    links
+}
+
+/// One machine in central has copied a write of east's that was never folded. It is away while east
+/// loses that write, and uses its numbers again.
+#[test]
+fn a_mirror_never_passes_off_a_lost_tail_as_the_log() {
+    for lane in [0, 1, 2].map(Lane) {
+        run(SimPlan::demo(), async move |sim| {
+            let peers = || sim.plan.cluster.peers();
+            let has_tail = |peer: Peer| peer.region() == CENTRAL && peer.lane() == Some(lane);
+            let is_away = |it: &Peer| has_tail(*it) || (it.region() == CENTRAL && is_store(*it));
+            let starve = |of| {
+                let others = peers().filter(|peer| peer.region() != EAST && !has_tail(*peer));
+                others.for_each(|peer| sim.world().starve(peer, of));
+            };
+            sim.sleep(NOTICING).await;
+            let before = back_up(sim, |peer| peer.region() == EAST);
+            starve(Some(EAST));
+            call(sim, EAST, write("lost", Ack::Regional), None).await.unwrap();
+            sim.sleep(NOTICING).await;
+            peers().filter(is_away).for_each(|peer| sim.world().crash(peer));
+            put_back(sim, before).await;
+            starve(None);
+            let bookmark = claim(sim, "kept").await;
+            peers().filter(is_away).for_each(|peer| sim.world().restart(peer));
+            sim.sleep(5 * NOTICING).await;
+
+            assert_eq!(read(sim, CENTRAL, Some(&bookmark)).await, owner("kept"));
+            // The hub copies the verdicts that it cannot reach by itself.
+            for peer in peers() {
+                let trouble = sim.world().status(peer).and_then(Status::trouble);
+                let is_stopped = has_tail(peer) && !is_hub(peer);
+                assert_eq!(trouble, is_stopped.then_some(Trouble::Diverged), "{peer}");
+            }
+        });
+    }
+}
+
+// Known issue: fork-goes-unnoticed.
+#[test]
+#[should_panic(expected = "the fork went unnoticed")]
+fn a_fork_is_noticed_even_after_one_side_has_trimmed_past_the_other() {
+    let mut plan = SimPlan::demo();
+    plan.tiny = true;
+    run(plan, async |sim| {
+        let before = back_up(sim, |_| true);
+        claim(sim, "first").await;
+        sim.sleep(NOTICING).await;
+        let first_branch = back_up(sim, |peer| peer.region() == CENTRAL);
+        put_back(sim, before).await;
+        claim(sim, "second").await;
+        let links = isolate(sim, CENTRAL);
+        keep_writing(sim, EAST, 20 * NOTICING).await;
+        put_back(sim, first_branch).await;
+        sim.world().network.heal(&links);
+        sim.sleep(3 * NOTICING).await;
+        assert!(all_say(&sim.world(), sim, is_hub, Trouble::Diverged), "the fork went unnoticed");
+    });
 }

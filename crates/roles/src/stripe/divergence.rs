@@ -3,7 +3,7 @@
 //!
 //! Its disk may be newer than the hubs', and then holds folds that the log will replace. So
 //! **after a start it passes on to stores only what it has seen a hub agree with.** If most of the
-//! hubs differ from it, it stops.
+//! hubs differ from it, or the log names other batches than it holds, it stops.
 
 use std::collections::BTreeSet;
 
@@ -26,6 +26,8 @@ pub(super) struct LogComparison {
     /// The furthest that a hub has agreed with.
     agreed: FoldNumber,
     pub(super) dissenters: Dissenters,
+    /// The log names batches under whose numbers it holds others.
+    pub(super) has_other_batches: bool,
     confirmed_stores: BTreeSet<Peer>,
 }
 
@@ -38,6 +40,10 @@ impl LogComparison {
 
 impl StripeReplica {
     pub(super) fn has_diverged(&self) -> bool {
+        self.comparison.has_other_batches || self.is_outvoted()
+    }
+
+    fn is_outvoted(&self) -> bool {
         self.comparison.dissenters.outvote(self.cluster.lanes().len())
     }
 
@@ -103,8 +109,9 @@ impl StripeReplica {
             *agreed = mark.fold.max(*agreed);
             in_doubt.take_if(|doubted| doubted.fold <= mark.fold);
         }
-        if self.has_diverged() {
+        if self.is_outvoted() {
             self.comparison = LogComparison {
+                has_other_batches: self.comparison.has_other_batches,
                 dissenters: std::mem::take(&mut self.comparison.dissenters),
                 ..LogComparison::of(self.commit_batches.tape.committed())
             };
