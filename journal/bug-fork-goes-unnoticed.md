@@ -20,7 +20,7 @@ others under those numbers would use them.
 - A block names its batches by a hash, and a fold its blocks. A stripe replica that holds other batches stops. A hub that holds other blocks copies the verdicts instead.
 - `status` says `diverged`, and [the runbook](../docs/operations/runbook.md#the-global-log-has-forked) what to do.
 
-A fork is noticed within a heartbeat of the two sides meeting. Until then each goes on answering.
+A fork is noticed within a heartbeat of the two sides meeting. Until then each goes on answering. A bookmark names only a position, so one from the side that is given up is not refused afterwards.
 
 **Not fixed yet:** two hubs compare at a fold that both still hold. If one side has trimmed past the other's head, which it does only when its log is over budget, the other
 is rebased onto it like any region that has been away too long. The answers agree from then on, but nobody is told that acks were lost. The design would be PostgreSQL's timeline history:

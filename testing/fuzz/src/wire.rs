@@ -1,6 +1,6 @@
 //! What nodes send each other, as far as decoding it; [`crate::peers`] takes it from there.
 
-use meridian_model::{Format, codec};
+use meridian_model::{Format, LogId, codec};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{
     Batch, Block, CommitBatch, FeedBatch, Fold, Proposal, VerdictBatch,
@@ -35,7 +35,8 @@ pub(crate) const FRAME: FuzzTarget = FuzzTarget {
     name: "frame",
     seeds: || {
         let samples = recording().samples();
-        samples.map(|(to, _, from, message)| codec::encode(&(from, to, message)).into()).collect()
+        let log = Some(LogId(7));
+        samples.map(|(to, _, from, it)| codec::encode(&(from, to, log, it)).into()).collect()
     },
     run: |input| {
         let length = |bytes: &[u8]| (bytes.len() as u32).to_le_bytes();

@@ -35,6 +35,7 @@ const BOOTSTRAPPING: Duration = Duration::from_secs(30);
 
 type RoleIndex = usize;
 
+#[allow(clippy::large_enum_variant, reason = "nearly every event is an arrival")]
 enum Due {
     Arrive(RoleIndex, Arrival),
     Run(RoleIndex),
