@@ -32,12 +32,22 @@ pub(super) enum SlotClass {
     Costly(QueryBudget),
     /// Each shard has its own, so one that is down holds up no other.
     Light(ShardId),
+    /// A light query for a transaction. So neither a flood of those nor one of reads stops the other.
+    PreRead(ShardId),
 }
 
 impl SlotClass {
+    /// `None` if it is costly.
+    pub(super) fn shard(self) -> Option<ShardId> {
+        match self {
+            Self::Light(shard) | Self::PreRead(shard) => Some(shard),
+            Self::Costly(_) => None,
+        }
+    }
+
     const fn slots(self) -> usize {
         match self {
-            Self::Light((StoreKind::Kv, _)) => 256,
+            Self::Light((StoreKind::Kv, _)) | Self::PreRead(_) => 256,
             Self::Light(_) => 64,
             Self::Costly(QueryBudget::Light | QueryBudget::Medium) => 16,
             Self::Costly(QueryBudget::Heavy | QueryBudget::Unlimited) => 1,
@@ -109,6 +119,10 @@ impl QuerySlots {
         let waiting = self.queues.get(&class).into_iter().flat_map(|it| it.waiting.values());
         let taken = self.taken.get(&class).map_or(0, BTreeSet::len);
         taken + waiting.map(BTreeSet::len).sum::<usize>() > class.slots()
+    }
+
+    pub(super) fn exhausted(&self) -> impl Iterator<Item = SlotClass> {
+        self.queues.keys().copied().filter(|class| self.is_exhausted(*class))
     }
 
     pub(super) fn costly(&self) -> impl Iterator<Item = CorrelationId> {

@@ -1,6 +1,7 @@
 //! More light queries than the stores can answer.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use meridian_model::api::{At, Call};
 use meridian_model::query::{EntityState, Query, QueryAnswer, Search};
@@ -14,6 +15,7 @@ struct OverloadHarness {
     gateway: TestGateway,
     capacity: usize,
     queues: BTreeMap<Peer, VecDeque<Asked>>,
+    longest_hint: Duration,
 }
 
 impl OverloadHarness {
@@ -22,13 +24,14 @@ impl OverloadHarness {
             gateway: TestGateway::new(cluster(regions, 1, 1)),
             capacity,
             queues: BTreeMap::new(),
+            longest_hint: Duration::ZERO,
         }
     }
 
     /// Offers three times a store's capacity for a second. Returns the calls that were answered, or
     /// got as far as the log.
     fn flood(&mut self, call: &Call) -> Vec<u64> {
-        let Self { gateway, capacity, queues } = self;
+        let Self { gateway, capacity, queues, longest_hint } = self;
         let mut served = Vec::new();
         for _ in 0..100 {
             gateway.wait(10);
@@ -45,20 +48,47 @@ impl OverloadHarness {
             }
             let verdicts = commit(sent.proposals.into_iter(), Position(1));
             gateway.hear_hub(CertifierProgress { verdicts, ..progress(1, 1) }, metadata(Some(1)));
-            served.extend(gateway.ended().into_iter().filter(|it| it.1.is_none()).map(|it| it.0));
+            for (id, result) in gateway.role.finished() {
+                match result {
+                    Ok(_) => served.push(id.0),
+                    Err(error) => *longest_hint = error.retry_after.unwrap().max(*longest_hint),
+                }
+            }
         }
         served
     }
 }
 
+/// A transaction that needs a pre-read.
+fn guarded() -> Call {
+    let conditions = vec![Condition::Test(Field::new("e", "a"), Test::Absent)];
+    transact(Transaction { conditions, ..set(1) })
+}
+
 #[test]
 fn reads_and_pre_reads_go_on_at_the_stores_capacity_however_many_are_offered() {
-    let conditions = vec![Condition::Test(Field::new("e", "a"), Test::Absent)];
-    for call in [read(["e"]), transact(Transaction { conditions, ..set(1) })] {
+    for call in [read(["e"]), guarded()] {
         let mut rig = OverloadHarness::new(1, 60);
         let [.., last] = [(); 7].map(|()| rig.flood(&call).len());
         assert!(last > 5_000, "{last} of a possible 6,000");
     }
+}
+
+/// Left to time out, they would all come back at once, and take the processor from the stores.
+#[test]
+fn reads_that_the_stores_cannot_take_are_refused_and_told_to_spread_out() {
+    let mut rig = OverloadHarness::new(1, 60);
+    (0..3).for_each(|_| drop(rig.flood(&read(["e"]))));
+    assert!(rig.longest_hint > Duration::from_secs(5), "{:?}", rig.longest_hint);
+}
+
+// Known issue: commits-collapse.
+#[test]
+#[should_panic(expected = "pre-reads pile up until they time out")]
+fn transactions_whose_pre_reads_the_stores_cannot_take_are_refused_likewise() {
+    let mut rig = OverloadHarness::new(1, 60);
+    (0..3).for_each(|_| drop(rig.flood(&guarded())));
+    assert!(rig.longest_hint > Duration::from_secs(5), "pre-reads pile up until they time out");
 }
 
 #[test]
