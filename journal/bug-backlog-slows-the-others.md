@@ -12,6 +12,7 @@ A backlog's [credit](flow-control.md#a-backlog) settles where the longest queue 
 ## Fix
 
 The window is 8 ms. Over the same six seeds that gave 73 to 77 ms. A smaller burst, and more patience with the slowest voter, were tried and changed nothing.
+A window of 9 ms with slower probing gave 76 and 79 ms on the test's two seeds, where this gives 76 and 77 with one constant fewer.
 
 The margin is still small, and it cannot be widened this way: at 5 ms the p99 is 71 to 73, but the merge takes up to 58 s, where 50 are allowed.
 

@@ -32,4 +32,4 @@ The leader proposes a fold at its region's second sync of a remote batch, and no
 disks anyway. An urgent report goes to three hubs instead of one.
 
 With these changes, `it_slows_for_the_stores_that_transactions_read` went over its limit by a few milliseconds; it had had
-little room. So a backlog now yields at a queue of 9 ms and not 10, and probes for more room more gently.
+little room. That has [its own entry](bug-backlog-slows-the-others.md).
