@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use meridian_model::query::{Query, QueryAnswer, QueryBudget, VerifyId};
+use meridian_model::query::{Query, QueryAnswer, QueryBudget, QueryError, VerifyId};
 use meridian_model::{Instant, Peer, Position, limits};
 use meridian_protocol::status::{GroupStatus, Status, StoreActivity};
 use meridian_protocol::{
@@ -36,6 +36,7 @@ pub(super) struct Repair {
 struct SiblingRead {
     id: u64,
     at: Position,
+    changes_after: Position,
 }
 
 impl Repair {
@@ -51,8 +52,16 @@ impl Repair {
         if self.siblings.first() != Some(from) {
             return;
         }
-        let read = *self.read.get_or_insert(SiblingRead { id: rand::random(), at: *applied });
+        let (id, changes_after) = (rand::random(), Position::ZERO);
+        let read = *self.read.get_or_insert(SiblingRead { id, at: *applied, changes_after });
         for (_, answer) in answers.iter().filter(|(id, _)| id.0 == read.id) {
+            // A stream has dropped its oldest events, and will drop more while it reads the rest.
+            if let Err(QueryError::TooOld { oldest, .. }) = *answer
+                && oldest <= read.at
+            {
+                let changes_after = read.changes_after.max(oldest + (read.at - oldest) / 8);
+                self.read = Some(SiblingRead { changes_after, ..read });
+            }
             // A copy that moves on is following the log, so it is not stale.
             let is_whole = matches!(answer, Ok(QueryAnswer::Digest(_)));
             self.is_sibling_sound |= is_whole && *applied > read.at;
@@ -105,9 +114,10 @@ impl Repair {
             (self.read, self.fruitless_checks) = (None, 0);
         }
         let Some(sibling) = self.siblings.first() else { return };
-        let digest = |id| Query::Digest { verify_id: VerifyId(id), changes_after: Position::ZERO };
         let (id, at, query) = match self.read {
-            Some(SiblingRead { id, at }) => (id, at, digest(id)),
+            Some(SiblingRead { id, at, changes_after }) => {
+                (id, at, Query::Digest { verify_id: VerifyId(id), changes_after })
+            }
             // Any answer tells where the sibling is.
             None => (0, Position::ZERO, Query::Get(Vec::new())),
         };
@@ -115,5 +125,45 @@ impl Repair {
         let budget = QueryBudget::Light;
         let request = QueryRequest { correlation_id, at, once: at, timeout, budget, query };
         effects.send(*sibling, Message::Queries(vec![request]));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::query::Digest;
+    use meridian_model::{Region, Shard, StoreKind};
+
+    use super::*;
+
+    /// Whether a stream that has dropped its first 1,000 events is found sound, if its position
+    /// moves on by `step` with each check, and it reads the rest with this `outcome`.
+    fn is_found_sound(step: u64, outcome: &Result<QueryAnswer, QueryError>) -> bool {
+        let from =
+            Peer::Store { region: Region(1), kind: StoreKind::Stream, shard: Shard(0), copy: 0 };
+        let (mut repair, oldest) = (Repair::new(vec![from], 0), Position(1_000));
+        for applied in (0..3 * u64::from(PATIENCE)).map(|check| Position(2_000 + step * check)) {
+            let mut effects = Vec::new();
+            repair.ask_sibling(&mut effects);
+            let [Effect::Send { message: Message::Queries(asked), .. }] = &effects[..] else {
+                panic!("it asks once");
+            };
+            let answer = match asked[0].query {
+                Query::Digest { changes_after, .. } if changes_after >= oldest => outcome.clone(),
+                Query::Digest { .. } => Err(QueryError::TooOld { oldest, newest: applied }),
+                _ => Err(QueryError::Unsupported),
+            };
+            let message =
+                Message::Answers { applied, answers: vec![(asked[0].correlation_id, answer)] };
+            repair.observe(&InboxItem::Message { from, log: None, message });
+        }
+        repair.is_sibling_sound
+    }
+
+    #[test]
+    fn a_stream_that_has_dropped_old_events_is_sound_unless_it_is_stale_or_cannot_be_read() {
+        let read = Ok(QueryAnswer::Digest(Digest::default()));
+        assert!(is_found_sound(1, &read));
+        assert!(!is_found_sound(0, &read));
+        assert!(!is_found_sound(1, &Err(QueryError::Unavailable)));
     }
 }
