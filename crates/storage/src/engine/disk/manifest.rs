@@ -34,7 +34,7 @@ impl EngineManifest {
     /// Reads the manifest, or creates one in an empty folder.
     pub(super) fn open(folder: &Path, ssts: &Arc<TableFolder>) -> Result<Self> {
         let volume = &*ssts.volume;
-        let is_new = || volume.list(&ssts.folder).is_err();
+        let is_new = || volume.list(&ssts.folder).is_err_and(|it| it.kind() == ErrorKind::NotFound);
         let path = folder.join(MANIFEST_FILE);
         let (metadata, stored): EncodedManifest = match volume.read_whole(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound && is_new() => {
