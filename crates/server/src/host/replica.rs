@@ -12,6 +12,7 @@ use meridian_storage::log::LogStore;
 
 use super::role::{HostedRole, RoleHost};
 use super::scrub::Scrubber;
+use crate::folder::has_peers;
 use crate::inbox::InboxItem;
 
 pub(super) struct HostedReplica {
@@ -28,7 +29,9 @@ impl HostedRole for HostedReplica {
         let report = move |synced: Result<_, _>| {
             inbox.put(synced.map(Input::Synced).map_or_else(InboxItem::Failed, InboxItem::Input))
         };
-        let (disk, found) = LogStore::open(&host.dir, &host.space, host.disk.clone(), report)?;
+        let is_only_copy = !has_peers(&host.cluster, host.me);
+        let (disk, found) =
+            LogStore::open(&host.dir, &host.space, is_only_copy, host.disk.clone(), report)?;
         let found = RecoveredDisk { identity: host.identity, ..found };
         let (cluster, budget, now) =
             (Arc::clone(&host.cluster), host.resources.budget(host.me), host.clock.now());

@@ -9,6 +9,7 @@ use crate::volume::Volume;
 
 const EXTENSION: &str = ".raftlog";
 const PENDING: &str = ".raftlog.next";
+const NEWEST: &str = ".newest";
 
 pub(super) struct LogDirectory {
     pub(super) volume: Arc<dyn Volume>,
@@ -30,8 +31,19 @@ impl LogDirectory {
         self.numbers(EXTENSION)
     }
 
-    pub(super) fn pending_files(&self) -> io::Result<BTreeSet<u64>> {
-        self.numbers(PENDING)
+    /// Names an empty file after the newest, whose loss would otherwise leave no trace. The mark is
+    /// true whether or not it lasts, so this may fail or be undone by a crash.
+    pub(super) fn mark_newest(&self, file: u64) {
+        let mark = |file: u64| self.path.join(format!("{file:016}{NEWEST}"));
+        if self.volume.rename(&mark(file - 1), &mark(file)).is_err() {
+            let _ = self.volume.create(&mark(file));
+        }
+    }
+
+    /// The last file that is known to have had a synced write.
+    pub(super) fn newest_known(&self) -> io::Result<Option<u64>> {
+        let before_pending = self.numbers(PENDING)?.last().map(|next| next.saturating_sub(1));
+        Ok(before_pending.max(self.numbers(NEWEST)?.last().copied()))
     }
 
     fn numbers(&self, suffix: &str) -> io::Result<BTreeSet<u64>> {

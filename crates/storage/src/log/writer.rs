@@ -39,6 +39,9 @@ pub(super) struct LogWriter {
     /// The first file that is needed, as of the last commit.
     oldest: u64,
     spares: RecycledFiles,
+    /// No other replica has what recovery may drop as torn. So a write is
+    /// [confirmed](Self::confirm) durably before it counts.
+    pub(super) is_only_copy: bool,
 }
 
 /// The file that is being written.
@@ -76,7 +79,7 @@ impl LogWriter {
         let current = ActiveFile::start(newest + 1, end, &reader.dir, &space, &mut spares)?;
         let oldest = reader.index().files.keys().next().copied().unwrap_or(current.number);
         let (staged, items) = Default::default();
-        Ok(Self { reader, space, current, staged, items, oldest, spares })
+        Ok(Self { reader, space, current, staged, items, oldest, spares, is_only_copy: false })
     }
 
     pub(super) fn stage(&mut self, change: DiskChange) {
@@ -116,6 +119,10 @@ impl LogWriter {
             self.current.write(&self.staged)
         })?;
         self.current.sync(&self.reader.dir, &self.space)?;
+        if self.is_only_copy && self.current.is_unconfirmed {
+            self.confirm()?;
+            self.current.appender.sync()?;
+        }
         let mut index = self.reader.index();
         index.add_file(self.current.number, self.current.salt);
         self.items.drain(..).for_each(|(header, location)| index.insert(&header, location));
@@ -256,6 +263,7 @@ impl ActiveFile {
             let (pending, path) = (dir.pending_path_of(self.number), dir.path_of(self.number));
             space.retry_until_space(|| dir.volume.rename(&pending, &path))?;
             dir.volume.sync_parent(&path)?;
+            dir.mark_newest(self.number);
         }
         self.writes += 1;
         Ok(())

@@ -144,6 +144,19 @@ impl CrashScenario {
             self.check_crashes_at(step, state);
         }
     }
+
+    /// In recovery too, which must not put at risk what it has found.
+    fn check_every_torn_block(&self) {
+        for (step, state) in self.volume.states().iter().enumerate() {
+            let (allowed, why) = (self.allowed(step), format!("a torn block at step {step}"));
+            for left in state.after_torn_blocks().into_iter().chain([state.clone()]) {
+                let (next, _) = Self::recover(left, &allowed, &why);
+                for again in next.volume.states().iter().flat_map(VolumeState::after_torn_blocks) {
+                    Self::recover(again, &allowed, &format!("{why}, and in recovery"));
+                }
+            }
+        }
+    }
 }
 
 #[test]
@@ -156,16 +169,46 @@ fn it_may_be_killed_or_lose_power_at_any_step_while_files_are_deleted() {
     CrashScenario::play(false, None).check_every_crash();
 }
 
-/// In recovery too, which must not put at risk what it has found.
 #[test]
 fn a_power_cut_may_ruin_any_block_that_is_being_written() {
-    let scenario = CrashScenario::play(true, None);
-    for (step, state) in scenario.volume.states().iter().enumerate() {
-        let (allowed, why) = (scenario.allowed(step), format!("a torn block at step {step}"));
-        for left in state.after_torn_blocks().into_iter().chain([state.clone()]) {
-            let (next, _) = CrashScenario::recover(left, &allowed, &why);
-            for again in next.volume.states().iter().flat_map(VolumeState::after_torn_blocks) {
-                CrashScenario::recover(again, &allowed, &format!("{why}, and in recovery"));
+    CrashScenario::play(true, None).check_every_torn_block();
+}
+
+/// One boot of a log that has no other replica.
+fn only_copy(writes: u64) -> CrashScenario {
+    let scenario = CrashScenario::new(VolumeState::default(), ReferenceLog::default(), true, None);
+    let (_, mut writer) = scenario.open().unwrap();
+    writer.is_only_copy = true;
+    scenario.run(writer, writes).unwrap();
+    scenario
+}
+
+#[test]
+fn a_power_cut_may_ruin_any_block_of_an_only_copy_too() {
+    only_copy(WRITES_PER_BOOT).check_every_torn_block();
+}
+
+/// The power is cut the moment that a write is reported, and a byte of the newest file changes.
+#[test]
+fn an_only_copy_never_takes_damage_to_a_reported_write_for_a_tear() {
+    let scenario = only_copy(3 * WRITES_PER_BOOT);
+    let states = scenario.volume.states();
+    for promise in &scenario.promises.borrow()[1..] {
+        let left = states[promise.pending.end].after_power_loss(|| false);
+        let dir = |volume| LogDirectory { volume: Arc::new(volume), path: DIR.into() };
+        let intact = dir(SimVolume::new(left.clone(), None));
+        let path = intact.path_of(*intact.files().unwrap().last().unwrap());
+        let bytes = intact.volume.read_whole(&path).unwrap();
+        let used = bytes.iter().rposition(|byte| *byte != 0).unwrap().min(48 << 10);
+        for at in (WRITES_AT as usize..used).step_by(1_000) {
+            let damaged = dir(SimVolume::new(left.clone(), None));
+            damaged.volume.replace(&path, &flip(&bytes, at)).unwrap();
+            match LogReader::open(damaged, &scenario.space) {
+                Ok((reader, _)) => {
+                    let read = promise.model.read_back(&reader);
+                    assert!(read.is_ok_and(|it| it == promise.model), "a write was lost");
+                }
+                Err(failure) => assert!(matches!(failure, RoleFailure::Damaged(_))),
             }
         }
     }

@@ -96,9 +96,14 @@ fn open(dir: &Path) -> (Arc<LogReader>, LogWriter) {
     LogReader::open(real(dir), &space()).unwrap()
 }
 
+fn is_mark(file: &Path) -> bool {
+    file.extension().is_some_and(|it| it == "newest")
+}
+
 /// In order, and with the one that awaits its first write.
 fn log_files(dir: &Path) -> Vec<PathBuf> {
     let mut files = FileSystem.list(dir).unwrap();
+    files.retain(|file| !is_mark(file));
     files.sort();
     files
 }
@@ -229,7 +234,9 @@ fn a_power_cut_that_keeps_any_sectors_of_a_write_loses_at_most_that_write() {
             }
             writer.commit().unwrap();
         }
-        // A file is renamed only after its first sync, which the cut has prevented.
+        // A file is renamed and marked only after its first sync, which the cut has prevented.
+        let marks = FileSystem.list(dir.path()).unwrap().into_iter().filter(|it| is_mark(it));
+        marks.for_each(|mark| fs::remove_file(mark).unwrap());
         fs::rename(log_files(dir.path()).pop().unwrap(), &name).unwrap();
         tear(&name, &was, &mut rng);
         let reader;
@@ -367,6 +374,18 @@ fn a_shortened_or_missing_older_file_is_damage() {
 }
 
 #[test]
+fn a_missing_newest_file_is_damage() {
+    for lost in 1..=2 {
+        let dir = tempfile::tempdir().unwrap();
+        written(dir.path());
+        let written_to = real(dir.path()).files().unwrap();
+        written_to.iter().rev().take(lost).for_each(|file| real(dir.path()).remove(*file));
+        let opened = LogReader::open(real(dir.path()), &space());
+        assert!(matches!(opened, Err(RoleFailure::Damaged(_))), "with {lost} lost");
+    }
+}
+
+#[test]
 fn a_scrub_finds_a_flipped_bit_anywhere_in_a_log_that_is_not_being_trimmed() {
     let dir = tempfile::tempdir().unwrap();
     let (reader, mut writer) = open(dir.path());
@@ -387,7 +406,8 @@ fn a_scrub_finds_a_flipped_bit_anywhere_in_a_log_that_is_not_being_trimmed() {
 async fn disk_with(dir: &Path, fill: u8) -> (LogStore, RecoveredDisk) {
     let (report, mut reports) = tokio::sync::mpsc::unbounded_channel();
     let synced = move |sync: Result<_, _>| report.send(sync.unwrap()).unwrap();
-    let (disk, found) = LogStore::open(dir, &space(), DiskMetrics::default(), synced).unwrap();
+    let (disk, found) =
+        LogStore::open(dir, &space(), false, DiskMetrics::default(), synced).unwrap();
     disk.write(vec![append(TapeId::Folds, 1, 1, fill, 100)], Some(SyncId(1))).await;
     assert_eq!(reports.recv().await, Some(SyncId(1)));
     (disk, found)
