@@ -31,6 +31,9 @@ Recovery also synced the log's folder. A file's name is synced before anything i
 up or not at all, and a node's was synced only by the process that stamped it. `write_durably` now syncs every folder above its
 file, and a node does so at each start. A local cluster's `founding` marker was not synced. A bare `start` that crashed between
 stamping its folder and writing its cluster file could never start again; it now takes its id from the stamp. The stores' engine was
-already tested this way, and the archive's folder now is. No test cuts the power under the secrets, the marker, or a node's start as a whole.
+already tested this way, and the archive's folder now is. No test cuts the power under the secrets or the marker.
+
+**With real processes.** [`power_loss.rs`](../crates/cli/tests/processes/power_loss.rs) runs a demo with a preloaded library that saves what each sync covers. It kills nodes under load,
+leaves their folders with only that, and checks every ack. It loses all that was not synced; partial losses and torn blocks are left to the tests above.
 
 **Still assumed:** that the disk honours a flush. We also assumed that a sector is written whole or not at all, [and no longer do](bug-torn-last-block.md).

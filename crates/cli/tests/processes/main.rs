@@ -13,6 +13,7 @@ mod hot;
 mod ids;
 mod last_copies;
 mod operating;
+mod power_loss;
 mod readme;
 mod rebuilding;
 mod restoring;
