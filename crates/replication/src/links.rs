@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use meridian_model::{Instant, Peer};
+use meridian_model::{Instant, Peer, Region};
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{Effect, Message, PeerPing, SendTo};
 
@@ -75,6 +75,19 @@ impl LinkMonitor {
         let mut round_trips: Vec<_> = peers.map(|peer| self.round_trip(peer)).collect();
         round_trips.sort_unstable_by_key(|round_trip| round_trip.unwrap_or(Duration::MAX));
         *round_trips.get(round_trips.len() / 2)?
+    }
+
+    /// Whether some of these `others` in `region` can be reached, and most of them in no other.
+    pub(crate) fn reaches_only(
+        &self,
+        region: Region,
+        others: impl Iterator<Item = Peer> + Clone,
+    ) -> bool {
+        let all = others.chain([self.me]);
+        let within = |region| all.clone().filter(move |peer| peer.region() == region);
+        let mut elsewhere = all.clone().map(Peer::region).filter(|it| *it != region);
+        within(region).any(|peer| self.round_trip(peer).is_some())
+            && elsewhere.all(|it| self.to_majority_of(within(it)).is_none())
     }
 }
 

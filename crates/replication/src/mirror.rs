@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use meridian_model::{Epoch, Index, Instant, Peer};
+use meridian_protocol::disk::TapeId;
 use meridian_protocol::{BootId, Effect, Message, TailDigest, TapeMessage};
 
-use crate::{DiskQueue, Follower, Publisher, Tape, TapeSource};
+use crate::{DiskQueue, Follower, LinkMonitor, Publisher, Tape, TapeSource};
 
 pub struct Mirror {
     pub tape: Tape,
@@ -12,6 +13,8 @@ pub struct Mirror {
     publisher: Publisher,
     /// The records after this one are not passed on before that time.
     delayed: Option<(Index, Instant)>,
+    /// See [`Mirror::update_sources`].
+    is_secluded: bool,
 }
 
 impl Mirror {
@@ -22,7 +25,20 @@ impl Mirror {
     ) -> Self {
         // Only the tape knows which epoch it is in.
         publisher.retarget(tape.id());
-        Self { follower: Follower::new(tape.id(), sources), tape, publisher, delayed: None }
+        let follower = Follower::new(tape.id(), sources);
+        Self { follower, tape, publisher, delayed: None, is_secluded: false }
+    }
+
+    /// Call it every heartbeat.
+    ///
+    /// A holder of a regional log that reaches its origin, but most of the holders in no other
+    /// region, takes no more of it. Its copy could count for no quorum. And if the origin were
+    /// restored, a comparison with most holders would miss what this one alone had.
+    pub fn update_sources(&mut self, links: &LinkMonitor) {
+        self.follower.update_sources(links);
+        if let TapeId::Blocks(origin) | TapeId::Batches(origin) = self.tape.id() {
+            self.is_secluded = links.reaches_only(origin.region, self.follower.sources());
+        }
     }
 
     pub fn receive(&mut self, now: Instant, from: Peer, sent: TapeMessage, disk: &mut DiskQueue) {
@@ -40,7 +56,7 @@ impl Mirror {
     ) {
         let head = self.tape.head();
         match sent {
-            TapeMessage::Records { .. } if self.tape.is_backed_up() => {}
+            TapeMessage::Records { .. } if self.tape.is_backed_up() || self.is_secluded => {}
             TapeMessage::Records { first, records } => {
                 let next = self.follower.received(now, from, head, first, records);
                 self.tape.extend(next.into_iter().take_while(accepts), disk);

@@ -5,8 +5,8 @@ use std::time::Duration;
 use meridian_model::api::{Ack, At, Call, CallRequest, Code, Reply};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Bookmark, Cluster, ClusterId, Outcome, Peer, Region, Selection};
-use meridian_protocol::Trouble;
 use meridian_protocol::status::Status;
+use meridian_protocol::{AdminCommand, Trouble};
 
 use crate::clients::probe::{self, RequiredService};
 use crate::clients::transact;
@@ -17,7 +17,7 @@ use crate::oracle::CallContext;
 use crate::plan::SimPlan;
 use crate::scenario::{CONVERGENCE, vouch};
 use crate::tasks::Sim;
-use crate::world::{Backup, Link, regions_of_nodes};
+use crate::world::{Backup, Link, both_ways, regions_of_nodes};
 
 const EAST: Region = Region(0);
 const CENTRAL: Region = Region(1);
@@ -332,4 +332,61 @@ fn hubs_that_name_batches_which_their_stripes_have_lost_stall_no_other_region() 
         assert_serves(sim, &[EAST, CENTRAL], ALL).await;
         disaster::start_over(sim, first_node(sim, WEST)).await;
     });
+}
+
+#[test]
+fn gateways_that_ran_on_find_the_leaders_of_a_restored_region_though_its_terms_went_back() {
+    story(SimPlan::demo, async |sim| {
+        let (mut west, links) = (peers(sim, WEST), cut_off(sim, WEST));
+        west.retain(|peer| !matches!(peer, Peer::Gateway { .. }));
+        sim.sleep(MOMENT).await;
+        let snapshots = back_up(sim, &west);
+        for _ in 0..4 {
+            west.iter().for_each(|peer| sim.world().send_admin(*peer, AdminCommand::StepDown));
+            sim.sleep(MOMENT).await;
+        }
+        restart(sim, &west, snapshots).await;
+        sim.world().network.heal(&links);
+        assert_serves(sim, &[WEST], ALL).await;
+    });
+}
+
+/// Only east's last machine may copy what west logs after its snapshots, and that machine is down
+/// when west is restored. The others are cut off from both, or else west's records never reach them.
+async fn a_holder_misses_the_comparison(sim: &Sim, is_partitioned: bool) {
+    let (nemesis, west) = (Nemesis::new(sim), peers(sim, WEST));
+    let holder = first_node(sim, EAST) + 2;
+    let mut inside = nemesis.nodes(Scope::Region, first_node(sim, WEST));
+    inside.push(holder);
+    let mut outside = nemesis.nodes(Scope::Everything, holder);
+    outside.retain(|node| !inside.contains(node));
+    let links = if is_partitioned { both_ways(&inside, &outside) } else { Vec::new() };
+    let others = Vec::from_iter(outside.iter().flat_map(|it| nemesis.peers(Scope::Node, *it)));
+    sim.world().network.cut(&links);
+    let starved = (!is_partitioned).then_some(WEST);
+    others.iter().for_each(|peer| sim.world().starve(*peer, starved));
+    sim.sleep(MOMENT).await;
+    let snapshots = back_up(sim, &west);
+    call(sim, WEST, regional(1), None).await.unwrap();
+    sim.sleep(MOMENT).await;
+
+    let holder = nemesis.peers(Scope::Node, holder);
+    holder.iter().for_each(|peer| sim.world().crash(*peer));
+    restart(sim, &west, snapshots).await;
+    others.iter().for_each(|peer| sim.world().starve(*peer, None));
+    sim.world().network.heal(&links);
+    sim.sleep(LONG).await;
+    holder.iter().for_each(|peer| sim.world().restart(*peer));
+}
+
+#[test]
+fn a_holder_that_is_cut_off_with_a_region_keeps_no_tail_that_the_comparison_could_miss() {
+    story(SimPlan::demo, async |sim| a_holder_misses_the_comparison(sim, true).await);
+}
+
+// Known issue: restored-region-misses-a-copy.
+#[test]
+#[should_panic(expected = "one order")]
+fn a_restored_region_uses_no_number_again_that_an_absent_holder_has() {
+    story(SimPlan::demo, async |sim| a_holder_misses_the_comparison(sim, false).await);
 }

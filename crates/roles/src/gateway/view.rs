@@ -229,9 +229,16 @@ impl RegionState {
         self.hubs.iter().flatten().map(|report| &report.generations)
     }
 
-    /// Whether this is the first that any hub has said of these.
-    pub(super) fn is_news(&self, generations: &Generations) -> bool {
-        self.home_logs().all(|known| known != generations)
+    /// Returns whether this is the first that any hub has said of these. The region may then have
+    /// been restored, and its terms have gone back, so its leaders are forgotten.
+    pub(super) fn enter_generation(&mut self, generations: &Generations) -> bool {
+        let is_new = generations.last(self.home).is_some()
+            && self.home_logs().all(|known| known != generations);
+        if is_new {
+            self.sequencer = None;
+            self.stripes.fill(None);
+        }
+        is_new
     }
 
     /// Whether a settled bookmark still has blocks that must be waited for. The region's own log
