@@ -66,8 +66,8 @@ pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
     {
         let mut world = sim.world();
         world.narrate(format_args!("RESTORED {old:?} of r{region}, which is cut off"));
-        world.oracle.allow_fork(region);
         backups.into_iter().for_each(|(peer, backup)| world.swap_disk(peer, backup));
+        world.allow_fork(region);
         peers.iter().for_each(|peer| world.restart(*peer));
     }
     vouch(sim, region);

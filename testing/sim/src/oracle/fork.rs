@@ -1,5 +1,6 @@
 //! What a region may do once all its disks are old copies and it is cut off, and nothing more: commit
-//! other records under old numbers, and give regional acks that will be lost.
+//! other records under old numbers, give regional acks that will be lost, and refuse the bookmarks of
+//! blocks that it has forgotten.
 //!
 //! Those records never count as final. So if one is copied, folded, certified or fed to a store,
 //! the usual checks fail.
@@ -7,8 +8,9 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use meridian_model::{Index, Origin, Peer, Region};
-use meridian_protocol::disk::TapeId;
+use meridian_model::{Bookmark, Index, Origin, Peer, Region, SealedBlock};
+use meridian_protocol::disk::{RecoveredDisk, TapeId};
+use meridian_protocol::records::Block;
 
 use super::records::{self, GlobalTapeId};
 use super::{OperationId, Oracle};
@@ -19,13 +21,28 @@ pub(super) struct Forks {
     pub(super) logs: BTreeSet<Origin>,
     /// Those that have.
     tapes: BTreeSet<GlobalTapeId>,
+    /// The blocks that their hubs no longer had.
+    forgotten: BTreeSet<SealedBlock>,
     /// The writes that were given a regional ack meanwhile.
     pub(super) doomed: BTreeSet<OperationId>,
 }
 
 impl Oracle {
-    pub(crate) fn allow_fork(&mut self, region: Region) {
-        self.forks.logs.insert(self.log.origin(region));
+    pub(crate) fn allow_fork(&mut self, region: Region, disks: &[(Peer, RecoveredDisk)]) {
+        let log = self.log.origin(region);
+        self.forks.logs.insert(log);
+        let blocks = (TapeId::Blocks(log), None);
+        let forgotten = (self.last_left(blocks, disks).next().0..).map(Index).map_while(|at| {
+            let Block { sealer, .. } = self.records.get(blocks, at)?;
+            Some(SealedBlock { origin: log, number: at.into(), sealer })
+        });
+        self.forks.forgotten.extend(Vec::from_iter(forgotten));
+    }
+
+    /// Whether a forked region would be right to call this bookmark lost, going by its own branch.
+    pub(super) fn is_lost_on_a_fork(&self, at: Region, bookmark: Option<&Bookmark>) -> bool {
+        let mut blocks = bookmark.iter().flat_map(|bookmark| &bookmark.unmerged);
+        blocks.any(|block| block.origin.region == at && self.forks.forgotten.contains(block))
     }
 
     pub(crate) fn has_forked(&self) -> bool {

@@ -66,7 +66,11 @@ impl Oracle {
     }
 
     /// The last final record of a tape that any of these disks has.
-    fn last_left(&self, tape_id: GlobalTapeId, disks: &[(Peer, RecoveredDisk)]) -> Index {
+    pub(super) fn last_left(
+        &self,
+        tape_id: GlobalTapeId,
+        disks: &[(Peer, RecoveredDisk)],
+    ) -> Index {
         let holders = disks.iter().filter(|it| records::global_tape_id(it.0, tape_id.0) == tape_id);
         let last_on = |(_, disk): &(Peer, RecoveredDisk)| {
             let tape = Tape::open(tape_id.0, disk, 0);

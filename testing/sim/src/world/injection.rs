@@ -105,6 +105,13 @@ impl World {
         self.oracle.restored(region, &self.disks());
     }
 
+    /// The same, for a region that will be told that its disks are intact.
+    pub(crate) fn allow_fork(&mut self, region: Region) {
+        let mut disks = self.disks();
+        disks.retain(|(peer, _)| peer.region() == region);
+        self.oracle.allow_fork(region, &disks);
+    }
+
     fn disks(&self) -> Vec<(Peer, RecoveredDisk)> {
         let disk = |it: &SimProcess| (it.peer, SimDisk::holding(it.tapes.image()).recover());
         self.processes.iter().map(disk).collect()
