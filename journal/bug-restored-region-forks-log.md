@@ -20,13 +20,26 @@ elected leaders at once, and took the silence of every region but one for agreem
 - A replica that has heard that its group is checked forgets that if the speaker restarts before it has caught up. Otherwise the word outlived a region that was restored one machine after another.
 - Snapshots of different machines are not of one moment. So a stripe waits for the sequencer's leader even when it has been compared, and a hub neither leads nor talks to other regions until
   its stripes hold what its blocks name. The new simulated runs found the second: such blocks were shipped, and stalled the merger.
+- A holder that reaches a log's origin, and most of the holders in no other region, takes no more of that log ([`mirror.rs`](../crates/replication/src/mirror.rs)). The comparison could miss what it alone had.
+- A gateway that ran on through the restoration kept its leaders' old terms, and never found the new leaders. It now forgets them when a [generation](bug-lost-bookmark-honoured.md) begins.
 - **Vouching** gives the old behaviour, for one boot. `meridian vouch REGION` does it, as `status` says, and so does `start --moved`. The sequencer's leader vouches for the stripes.
   A stripe replica that kept running vouches for a hub that still has all that it had reported. A cluster of one region needs nobody.
+
+### What is left: `restored-region-misses-a-copy`
+
+Promise 19 lets one holder in each region be down, so the comparison waits only for most. If the absent one alone has records that are newer than the snapshots, the region uses their numbers again, and that holder
+comes back with the wrong ones. It must have been the only one of six to receive them: in the 400 ms that it takes to notice that it is secluded, or over links that carry pings and no records. `--restored` waits for every holder, and so is safe.
+
+Waiting for all of them always would close it, but any dead machine would then keep a region down after a power cut. The fix to make is at the holder: each `Records` message names the hash of the record before it, a fold names the hash of
+each run that it takes, and a holder that differs cuts its copy back to the last fold. That has not been tried.
+
+The comparison also assumes that no message outlives a restoration. One simulated run in 1,000 broke that, with a report that was 2.6 s late and reached a hub's next boot, which TCP cannot do. The scenario's restoration now takes longer than any message.
 
 ## Test
 
 [`restarts.rs`](../testing/sim/src/restarts.rs) in the simulator, first `a_verdict_survives_while_the_region_that_has_it_is_away`; [`restored.rs`](../crates/replication/tests/replicas/restored.rs) and the model's
 `nine_with_a_restored_region` for the quorum; `a_region_that_restarts_while_another_is_away_waits_and_status_names_the_command` in [`restoring.rs`](../crates/cli/tests/processes/restoring.rs) on real processes.
+Seeds from 240,000,000 on [restore a region without telling it](../testing/sim/src/snapshots.rs), and catch the planted `TrustRestart`. What is left is shown by `a_restored_region_uses_no_number_again_that_an_absent_holder_has`, which is expected to fail.
 
 These demanded progress in just this case, and were replaced:
 

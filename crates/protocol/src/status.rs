@@ -26,7 +26,8 @@ pub struct GroupStatus {
     pub replica_state: ReplicaState,
     /// It has obeyed [`crate::AdminCommand::Abandon`] for this epoch.
     pub abandoned: bool,
-    /// It lacks records of its group that another region has copied, or that a block names.
+    /// It lacks records of its group that another region has copied, or that a block names, and
+    /// has not been caught up since it started.
     pub outrun: bool,
     pub fork_check: ForkCheck,
     pub term: u64,
@@ -259,13 +260,7 @@ impl Status {
         let in_group = |group: &GroupStatus| match (group.replica_state, group.leader) {
             (ReplicaState::Empty, _) => Some(Trouble::Empty),
             (ReplicaState::Superseded, _) => Some(Trouble::Superseded),
-            (state, None)
-                if group.outrun
-                    && (group.fork_check < ForkCheck::Checked
-                        || state != ReplicaState::Registered) =>
-            {
-                Some(Trouble::OldCopies)
-            }
+            (_, None) if group.outrun => Some(Trouble::OldCopies),
             (ReplicaState::Restored, _) => Some(Trouble::Restored),
             _ if group.fork_check == ForkCheck::Unchecked => Some(Trouble::Uncompared),
             (ReplicaState::Unregistered | ReplicaState::Vouched, _) => Some(Trouble::Unregistered),

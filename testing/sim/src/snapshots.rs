@@ -19,10 +19,11 @@ use crate::fork::keep_writing;
 use crate::rng::SimRng;
 use crate::scenario::{CONVERGENCE, vouch};
 use crate::tasks::{Sim, TaskHandle};
-use crate::world::{Backup, Link, NodeIndex, World, regions_of_nodes};
+use crate::world::{Backup, Link, NodeIndex, STRAGGLE, World, regions_of_nodes};
 
-/// Longer than any message is in flight.
-const RESTORING: Duration = Duration::from_secs(1);
+/// Longer than any message is in flight, even a straggler.
+const RESTORING: Duration = STRAGGLE.saturating_add(Duration::from_secs(1));
+const DEPOSING: Duration = Duration::from_millis(500);
 
 pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
     let (nemesis, mut rng, cluster) = (Nemesis::new(sim), sim.rng(), &sim.plan.cluster);
@@ -39,7 +40,7 @@ pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
 
     // With no clients of its own its log stands still, and only its votes are old.
     let is_idle = rng.chance(0.25);
-    let start_clients = || clients::start(sim, sim.now() + LOAD);
+    let start_clients = || clients::start(sim, sim.now() + LOAD + STRAGGLE);
     let early_clients = (!is_idle).then(start_clients);
     sim.sleep(rng.millis(500..=1_500)).await;
     let isolated = if is_idle {
@@ -51,7 +52,7 @@ pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
     sim.sleep(rng.millis(0..=1_000)).await;
     let snapshots = take_snapshots(sim, victim, &mut rng).await;
     if rng.chance(0.3) {
-        nemesis.inject(rng.pick(&[Fault::Resign, Fault::CutRoles]), victim, RESTORING / 2);
+        nemesis.inject(rng.pick(&[Fault::Resign, Fault::CutRoles]), victim, DEPOSING);
     }
     keep_writing(sim, if is_idle { partner } else { restored }, rng.millis(0..=2_000)).await;
     peers.iter().for_each(|peer| sim.world().crash(*peer));

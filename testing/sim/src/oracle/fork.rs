@@ -39,6 +39,14 @@ impl Oracle {
         self.forks.forgotten.extend(Vec::from_iter(forgotten));
     }
 
+    /// Whether this block was sealed on a fork, under a number that the log has given to another.
+    pub(super) fn is_of_a_fork(&self, block: SealedBlock) -> bool {
+        let tape_id = (TapeId::Blocks(block.origin), None);
+        let first = || self.records.get::<Block>(tape_id, block.number.into());
+        self.forks.logs.contains(&block.origin)
+            && first().is_some_and(|first| first.sealer != block.sealer)
+    }
+
     /// Whether a forked region would be right to call this bookmark lost, going by its own branch.
     pub(super) fn is_lost_on_a_fork(&self, at: Region, bookmark: Option<&Bookmark>) -> bool {
         let mut blocks = bookmark.iter().flat_map(|bookmark| &bookmark.unmerged);

@@ -118,6 +118,7 @@ impl Oracle {
         let is_lost = |block: &SealedBlock| {
             self.records.is_lost((TapeId::Blocks(block.origin), None), block.number.into())
                 || self.lost_blocks.contains(block)
+                || self.is_of_a_fork(*block)
         };
         bookmark.is_some_and(|bookmark| bookmark.unmerged.iter().any(is_lost))
     }

@@ -30,7 +30,7 @@ use meridian_protocol::{AdminCommand, BootId, Input};
 use meridian_roles::gateway::CallId;
 use meridian_stores::StoreJob;
 use network::SimNetwork;
-pub(crate) use network::{Link, NodeIndex, between, both_ways, regions_of_nodes};
+pub(crate) use network::{Link, NodeIndex, STRAGGLE, between, both_ways, regions_of_nodes};
 use process::ProcessInput;
 pub(crate) use process::{SimProcess, SimRole};
 use replacing::OldMachine;

@@ -15,7 +15,7 @@ pub(crate) type NodeIndex = usize;
 pub(crate) type Link = (NodeIndex, NodeIndex);
 
 /// The longest that a message can be delayed. Its sender may have died and come back meanwhile.
-const STRAGGLE: Duration = Duration::from_secs(4);
+pub(crate) const STRAGGLE: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug, Default)]
 struct SimLink {
