@@ -12,9 +12,11 @@ The link's ping waited behind the request's own bytes, so the link was closed as
 
 While a request trickles in, the gateway sends a pong every 100 ms. Any byte already counted as a sign of life.
 
+At first every session got those pongs, which confused a client that never pings. Now only one that has pinged does.
+
 ## Test
 
-`crates/client/tests/slow_links.rs`: `a_write_that_takes_five_seconds_to_upload_is_acked`.
+`crates/client/tests/slow_links.rs`: `a_write_that_takes_five_seconds_to_upload_is_acked`. `crates/server/tests/frames.rs`: `a_client_that_never_pings_gets_no_pong`.
 
 ## Cost
 

@@ -82,3 +82,18 @@ async fn a_frame_that_there_is_no_memory_for_is_refused_and_the_session_goes_on(
     let due = [(1, vec![Some(Code::Overloaded)]), (2, vec![Some(Code::Unknown)])];
     assert_eq!(session(&address, &sent).await, due.into());
 }
+
+#[tokio::test]
+async fn a_client_that_never_pings_gets_no_pong() {
+    let (cluster, request, mut sent) =
+        (TestCluster::start().await, meridian_harness::request(write()), Vec::new());
+    frames::put_request(1, &request, request.timeout, &mut sent).unwrap();
+    let mut socket = TcpStream::connect(cluster.address(0)).await.unwrap();
+    upgrade(&mut socket, "").await;
+    for piece in sent.chunks(sent.len() / 4) {
+        socket.write_all(piece).await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_millis(150)).await;
+    }
+    let (_length, tag) = (socket.read_u32_le().await.unwrap(), socket.read_u64_le().await.unwrap());
+    assert_eq!(tag, 1);
+}
