@@ -254,3 +254,25 @@ async fn a_store_that_stands_still_a_little_behind_the_log_is_a_problem() {
     let found = found.await;
     assert!(found.contains("is behind the log, and has stayed at 7"), "{found}");
 }
+
+/// The advice after a restart, if this many replicas of each stripe lack records that were copied.
+async fn advice_with_short_logs<const REPLICAS: u8>() -> String {
+    let fake = FakeCluster::altered(&[], 1, |node| {
+        let is_short = node.roles[0].peer.lane().is_some_and(|lane| lane.0 < REPLICAS);
+        if let Some(Status::Stripe(StripeStatus { group, .. })) = &mut node.roles[0].status {
+            (group.replica_state, group.leader) = (ReplicaState::Unregistered, None);
+            (group.fork_check, group.outrun) = (ForkCheck::Unchecked, is_short);
+        }
+    });
+    let cluster = fake.await.cluster;
+    let findings =
+        meridian_admin::diagnose(&cluster, ClusterStatus::take(&cluster).await.symptoms());
+    findings.into_iter().map(|finding| finding.advice).collect()
+}
+
+#[tokio::test]
+async fn a_replica_that_lagged_when_the_power_failed_is_no_reason_to_rebuild() {
+    let names = |advice: String| ["vouch east", "rebuild east"].map(|it| advice.contains(it));
+    assert_eq!(names(advice_with_short_logs::<1>().await), [true, false]);
+    assert_eq!(names(advice_with_short_logs::<3>().await), [false, true]);
+}
