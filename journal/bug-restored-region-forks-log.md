@@ -21,6 +21,7 @@ elected leaders at once, and took the silence of every region but one for agreem
 - Snapshots of different machines are not of one moment. So a stripe waits for the sequencer's leader even when it has been compared, and a hub neither leads nor talks to other regions until
   its stripes hold what its blocks name. The new simulated runs found the second: such blocks were shipped, and stalled the merger.
 - A holder that reaches a log's origin, and most of the holders in no other region, takes no more of that log ([`mirror.rs`](../crates/replication/src/mirror.rs)). The comparison could miss what it alone had.
+- A replica whose *uncommitted* record differs from a copy counts as old. No election will replace that record now, and `status` would have advised vouching.
 - A gateway that ran on through the restoration kept its leaders' old terms, and never found the new leaders. It now forgets them when a [generation](bug-lost-bookmark-honoured.md) begins.
 - **Vouching** gives the old behaviour, for one boot. `meridian vouch REGION` does it, as `status` says, and so does `start --moved`. The sequencer's leader vouches for the stripes.
   A stripe replica that kept running vouches for a hub that still has all that it had reported. A cluster of one region needs nobody.
@@ -30,8 +31,9 @@ elected leaders at once, and took the silence of every region but one for agreem
 Promise 19 lets one holder in each region be down, so the comparison waits only for most. If the absent one alone has records that are newer than the snapshots, the region uses their numbers again, and that holder
 comes back with the wrong ones. It must have been the only one of six to receive them: in the 400 ms that it takes to notice that it is secluded, or over links that carry pings and no records. `--restored` waits for every holder, and so is safe.
 
-Waiting for all of them always would close it, but any dead machine would then keep a region down after a power cut. The fix to make is at the holder: each `Records` message names the hash of the record before it, a fold names the hash of
-each run that it takes, and a holder that differs cuts its copy back to the last fold. That has not been tried.
+The holder [notices](bug-fork-goes-unnoticed.md) once the log names those numbers: a stripe replica stops, and must be emptied by hand, and a hub copies its verdicts from others. Nothing keeps it from passing
+its tail to its neighbours first, which would then stop too. Waiting for every holder would close this, but any dead machine would then keep a region down after a power cut. The fix to make is for each `Records` message to name
+the hash of the record before it, and for a holder that differs from the origin to cut its copy back to the last fold. That has not been tried.
 
 The comparison also assumes that no message outlives a restoration. One simulated run in 1,000 broke that, with a report that was 2.6 s late and reached a hub's next boot, which TCP cannot do. The scenario's restoration now takes longer than any message.
 

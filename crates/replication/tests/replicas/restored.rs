@@ -2,10 +2,11 @@
 
 use meridian_protocol::ForkCheck::Vouched;
 use meridian_protocol::ReplicaState::Registered;
-use meridian_protocol::{AdminCommand, BootId};
+use meridian_protocol::{AdminCommand, BootId, TailDigest};
 use raft::eraftpb::MessageType::MsgAppend;
 
-use crate::harness::{GroupHarness, MERGER};
+use crate::disk::TAPE;
+use crate::harness::{GroupHarness, MERGER, peer};
 use crate::old_disks::led_by_the_first;
 
 const ALL: &[usize] = &[0, 1, 2, 3, 4, 5, 6, 7, 8];
@@ -107,4 +108,20 @@ fn a_word_does_not_outlive_the_replica_that_gave_it() {
     [second, last].into_iter().for_each(|(member, snapshot)| rig.restore(member, snapshot));
     rig.loses = |_| false;
     assert!((0..3).all(|candidate| !rig.elects(candidate, &[0, 1, 2])));
+}
+
+/// It elects nobody, so Raft will never replace the record, and `status` must say to rebuild.
+#[test]
+fn a_snapshot_whose_uncommitted_record_is_not_the_one_that_was_copied_is_old() {
+    let mut rig = GroupHarness::mirrored(3);
+    assert!(rig.elects(0, &[0, 1, 2]));
+    rig.propose(0, "deposed", &[0]);
+    rig.restart(0);
+    let group = &mut rig.replicas[0].group;
+    let (boot, head) = (group.status().boot, group.last_index());
+    group.on_tail_digest(
+        peer(MERGER, 3),
+        TailDigest { tape: TAPE, boot, head, fingerprint: Some(1) },
+    );
+    assert!(group.status().outrun);
 }
