@@ -9,6 +9,7 @@ import pickle
 import random
 import ssl
 import time
+from multiprocessing.pool import ThreadPool
 
 import pytest
 from meridian import (
@@ -26,7 +27,7 @@ from meridian import (
 )
 from meridian._resend import Answer, Broken, Send
 
-from harness import a_random_moment, eventually, repeating, settled
+from harness import PATIENCE, a_random_moment, eventually, repeating, settled
 from servers import Proxy, certified
 
 
@@ -110,6 +111,22 @@ def test_a_client_that_has_written_to_another_region_can_read_while_its_own_is_c
         settled(abroad, lambda: abroad.write(update(own).set(n=1)))
         client.join_bookmark(abroad.bookmark)
         assert client.get(own) == {"n": 1}
+
+
+def test_a_watch_leaves_a_region_that_is_cut_off_or_else_waits_for_it(demo, own):
+    def follow(*others):
+        events = Client(demo.gateways("east"), other_regions=others).watch(after=start, prefix=own)
+        next(events)
+        return pool.apply_async(next, [(event for event in events if isinstance(event, Entry))])
+
+    abroad = demo.client("central")
+    start = settled(abroad, lambda: abroad.write(update("elsewhere").set(n=0)))
+    with ThreadPool(2) as pool:
+        leaving, waiting = follow(demo.gateways("central")), follow()
+        with demo.fault("cut", "east"):
+            position = settled(abroad, lambda: abroad.write(update(own).set(n=1)))
+            assert leaving.get(PATIENCE).position == position
+        assert waiting.get(PATIENCE).position == position
 
 
 def test_a_cancelled_write_can_be_settled(demo, own):
@@ -272,6 +289,21 @@ def test_a_request_is_not_sent_again_once_its_id_may_be_forgotten(
             client.settle(in_doubt)
         assert client.with_timeout(30).settle(refused)
     assert writes(demo.client("east"), own) == [{"n": 1}]
+
+
+@pytest.mark.parametrize("call", ["write", "write_many"])
+def test_a_request_is_not_sent_again_after_a_sleep_during_a_probe(demo, own, monkeypatch, call):
+    def meddle(request, forward):
+        if request.path == "/livez":
+            monkeypatch.setattr(time, "time", lambda: now() + 60 * 60)
+            return forward()
+        sent.append(request.path)
+        return forward() and None
+
+    sent, now, change = [], time.time, update(own).set(n=1)
+    with Proxy(demo.url(), meddle) as proxy, pytest.raises(Unknown):
+        getattr(Client(proxy.address, timeout=30), call)(change if call == "write" else [change])
+    assert len(sent) == 1
 
 
 def test_a_damaged_tls_record_is_a_lost_answer(demo, own, tmp_path):

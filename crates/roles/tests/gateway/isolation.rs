@@ -60,3 +60,14 @@ fn a_watch_is_told_that_the_log_is_idle_only_by_a_gateway_that_would_hear_of_mor
         assert_eq!(idle_watch(health), Some(Code::Unavailable), "{health:?}");
     }
 }
+
+/// A client takes a refusal that comes at its deadline for a timeout, and asks the same gateway again.
+#[test]
+fn an_idle_watch_in_a_region_that_is_cut_off_is_refused_in_time_to_try_another() {
+    let mut gateway = TestGateway::new(cluster(3, 3, 1));
+    let health = RegionHealth::CutOff;
+    gateway.hear_hub(progress(1, 7), RegionMetadata { health, ..metadata(Some(1)) });
+    gateway.call(Call::Events { filter: Default::default(), after: Some(Position(7)), limit: 1 });
+    gateway.tick();
+    assert_eq!(gateway.ended().pop().map(|(_, error)| error), Some(Some(Code::Unavailable)));
+}
