@@ -11,7 +11,7 @@ HTTP/2 repeats a header for one byte. A connection could have 256 requests of 1,
 ## Fix
 
 - A request may have 100 headers, and 16 KiB of them over HTTP/2. A watch drops them before it waits.
-- Until it shows a good token, a connection may send 96 KiB and about 30 requests, and is read 1 KiB at a time ([forged tokens](bug-forged-tokens-stall.md)).
+- Until it shows a good token, a connection may send 112 KiB and about 35 requests, and is read 1 KiB at a time ([forged tokens](bug-forged-tokens-stall.md)).
 - Reads are paced, with or without tokens, so the requests of one time slice are dealt with before more are decoded. Without that, 200 connections to a plain node still took 532 MiB.
 - A gRPC message is charged for as it arrives, and is refused if it pauses for 30 s. A connection's third and later gRPC sessions are charged for their buffers.
 - A watch's filter is validated before it is kept.

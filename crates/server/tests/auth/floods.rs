@@ -21,6 +21,21 @@ async fn a_connection_that_shows_no_good_token_gets_few_answers() {
 }
 
 #[tokio::test]
+async fn a_probe_that_keeps_its_connection_is_never_refused() {
+    let gateway = Secured::start(10).await;
+    // The allowance runs out within a request for some sizes, and between two for others.
+    for padding in (0..4_000).step_by(250) {
+        let probe = format!("HEAD /v1/openapi.yaml HTTP/1.1\r\na: {}\r\n\r\n", "a".repeat(padding));
+        let mut prober = gateway.connect().await.0;
+        while prober.write_all(probe.as_bytes()).await.and(prober.flush().await).is_ok()
+            && prober.fill_buf().await.is_ok_and(|answer| !answer.is_empty())
+        {
+            assert_eq!(&read_head(&mut prober).await[9..12], "200");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_connection_that_shows_no_good_token_is_not_read_for_long() {
     const PINGS: usize = 20_000;
     const PING: &[u8] = b"\0\0\x08\x06\0\0\0\0\0pingpong";
