@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use meridian_harness::{TestCluster, request};
 use meridian_model::api::{At, Call, Code, Reply};
-use meridian_model::query::KeyFilter;
+use meridian_model::query::{KeyFilter, Search};
 use meridian_model::*;
 use meridian_stores::Recipes;
 
@@ -18,7 +18,7 @@ fn one_entity() -> BTreeMap<Key, Changes> {
 }
 
 #[tokio::test]
-async fn an_import_ends_position_zero_and_overtakes_what_was_read_there() {
+async fn an_import_leaves_position_zero_empty_and_overtakes_what_was_read_there() {
     let cluster = TestCluster::importing(Recipes::new(|_| Ok::<_, String>(one_entity()))).await;
     let call = async |call| cluster.call(request(call)).await.map(|it| it.reply);
     let (zero, one, limit) = (Position::ZERO, Position(1), 10);
@@ -27,16 +27,24 @@ async fn an_import_ends_position_zero_and_overtakes_what_was_read_there() {
         Call::Read { entities: vec![("e".into(), Selection::All)], at },
         Call::History { entity: "e".into(), limit, page: None, at },
         Call::Scan { filter: filter(), after: None, after_attribute: None, limit, at },
+        Call::Search {
+            search: Search { text: "fish".into(), ..Search::default() },
+            limit,
+            page: None,
+            at,
+        },
     ];
+    let mut answers = Vec::new();
     for read in reads.clone() {
-        call(read).await.unwrap();
+        answers.push(call(read).await.unwrap());
     }
     call(Call::Import { recipe: "one entity".into() }).await.unwrap();
-    let watch = Call::Events { filter: filter(), after: Some(zero), limit };
-    for read in reads.into_iter().chain([watch]) {
-        let error = call(read).await.unwrap_err();
-        assert_eq!((error.code, error.kept), (Code::TooOld, Some((one, one))));
+    for (read, before) in reads.into_iter().zip(answers) {
+        assert_eq!(call(read).await.unwrap(), before);
     }
+    let error =
+        call(Call::Events { filter: filter(), after: Some(zero), limit }).await.unwrap_err();
+    assert_eq!((error.code, error.kept), (Code::TooOld, Some((one, one))));
 
     let having_read = async |entity: &str| {
         let reads =

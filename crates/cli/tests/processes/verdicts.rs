@@ -7,8 +7,8 @@ use serde_json::json;
 
 use crate::harness::{DemoProcess, HttpGateway, REGIONS, swap};
 
-/// Longer than a certifier remembers. `MERIDIAN_OLD_READ_S=60` tries a whole minute.
-const OLD_READ_S: u64 = 8;
+/// Longer than the 10 s that a certifier remembers. `MERIDIAN_OLD_READ_S=60` tries a whole minute.
+const OLD_READ_S: u64 = 13;
 
 async fn race(gateways: &[HttpGateway; 3], slot: String) {
     let reads = join_all(gateways.iter().map(|gateway| gateway.get(&slot, "holder"))).await;
