@@ -19,9 +19,15 @@ follows an overflow.
 A rejection is still held for 4 s at most. At round trips of a second or more, a round of turns can take longer, and callers lose their places. Over
 a minute every region committed in each of eight seeds, but within 17 s one had as few as 2 commits of 43.
 
+**Not wholly fixed.** The test first asked for a tenth of the commits in 20 s, and the fix lowered that to a twentieth, over a longer run. An
+independent review put the first limit back. In each of 12 seeds it is met at 300 ms, 600 ms and 1 s, and missed at 2 s, where the distant region has
+5 or 6 commits of about 58. Its callers take turns one at a time, so it cannot have more than 8. To reach a tenth, the near regions would have to be
+held back further between its turns.
+
 ## Test
 
-`testing/sim/tests/rivals.rs`, `a_distant_region_has_time_for_its_turns` and `the_most_distant_region_has_time_for_its_turns`.
+`testing/sim/tests/rivals.rs`, `a_distant_region_has_time_for_its_turns` and `the_most_distant_region_has_a_twentieth_of_the_commits_in_the_long_run`.
+`the_most_distant_region_has_time_for_its_turns` is expected to fail.
 
 ## Cost
 

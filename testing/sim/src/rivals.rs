@@ -17,9 +17,6 @@ use crate::tasks::Sim;
 const CALLERS_PER_REGION: usize = 4;
 /// Until then, the entity may not yet be known to be hot.
 const WARM_UP: Duration = Duration::from_secs(3);
-const LENGTH: Duration = Duration::from_secs(20);
-/// A run is longer by this many round trips, so that a distant region has many turns.
-const ROUND_TRIPS: u32 = 40;
 const BACKOFF: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug)]
@@ -28,6 +25,7 @@ pub struct Rivals {
     pub claims: [Claim; 3],
     /// The round trip from the last region to both others, if not the demo's.
     pub distance: Option<Duration>,
+    pub length: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,19 +40,14 @@ pub enum Claim {
     NewAttribute,
 }
 
-fn length(sim: &Sim) -> Duration {
-    LENGTH + ROUND_TRIPS * sim.plan.longest_round_trip()
-}
-
 /// Returns each region's commits.
 pub(crate) async fn run(sim: &Sim, rivals: Rivals) -> [u64; 3] {
-    sim.world().await_within("the load to end", length(sim) + CONVERGENCE);
+    sim.world().await_within("the load to end", rivals.length + CONVERGENCE);
     let (commits, serial) = (Rc::default(), Rc::default());
     let callers = (0..3).flat_map(|region| (0..CALLERS_PER_REGION).map(move |nth| (region, nth)));
     let tasks = Vec::from_iter(callers.map(|(region, nth)| {
-        let (claim, shared) = (rivals.claims[usize::from(region)], (&commits, &serial));
-        let (commits, serial) = (Rc::clone(shared.0), Rc::clone(shared.1));
-        sim.spawn(compete(sim.clone(), (Region(region), nth), claim, commits, serial))
+        let (commits, serial) = (Rc::clone(&commits), Rc::clone(&serial));
+        sim.spawn(compete(sim.clone(), (Region(region), nth), rivals, commits, serial))
     }));
     sim.join(&tasks).await;
     commits.take()
@@ -63,11 +56,12 @@ pub(crate) async fn run(sim: &Sim, rivals: Rivals) -> [u64; 3] {
 async fn compete(
     sim: Sim,
     (region, nth): (Region, usize),
-    claim: Claim,
+    Rivals { claims, length, .. }: Rivals,
     commits: Rc<RefCell<[u64; 3]>>,
     serial: Rc<Cell<u64>>,
 ) {
     let (start, gateways) = (sim.now(), sim.plan.cluster.gateways(region));
+    let claim = claims[region.index()];
     let (entity, name) = (Key::from("trailer/1"), format!("r{region}-desk-{nth}"));
     let attributes =
         if claim == Claim::Holder { Selection::only(["holder"]) } else { Selection::All };
@@ -86,7 +80,7 @@ async fn compete(
             }
         }
     };
-    while sim.now() < start + length(&sim) {
+    while sim.now() < start + length {
         let entities = vec![(entity.clone(), attributes.clone())];
         let read = ask(Call::Read { entities, at: At::Recent }).await;
         let Some(Reply::Read { position, .. }) = read else { continue };
@@ -103,7 +97,7 @@ async fn compete(
         ];
         let id = IdempotencyKey::new(RequestId { client: name.as_str().into(), sequence }, 0);
         if let Some(Reply::Transact(outcome)) = ask(transact(Some(id), reads, writes)).await
-            && (start + WARM_UP..start + length(&sim)).contains(&sim.now())
+            && (start + WARM_UP..start + length).contains(&sim.now())
         {
             commits.borrow_mut()[region.index()] += u64::from(outcome.is_committed());
         }

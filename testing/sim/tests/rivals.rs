@@ -4,10 +4,18 @@ use std::time::Duration;
 
 use meridian_sim::{Claim, ContentionResult, Rivals, rivals};
 
-fn assert_shares(least: f64, claims: [Claim; 3], distance_ms: Option<u64>) {
+fn setup(claims: [Claim; 3], distance_ms: Option<u64>) -> Rivals {
     let distance = distance_ms.map(Duration::from_millis);
-    let commits = rivals(1, Rivals { claims, distance }).unwrap();
-    println!("{claims:?} at {distance:?}: {commits:?}");
+    Rivals { claims, distance, length: Duration::from_secs(20) }
+}
+
+fn assert_shares(least: f64, claims: [Claim; 3], distance_ms: Option<u64>) {
+    assert_run_shares(least, 1, setup(claims, distance_ms));
+}
+
+fn assert_run_shares(least: f64, seed: u64, setup: Rivals) {
+    let commits = rivals(seed, setup).unwrap();
+    println!("{setup:?}: {commits:?}");
     let shares = ContentionResult::shares(commits);
     assert!(shares.iter().all(|share| *share >= least), "a region starved: {commits:?}");
 }
@@ -28,16 +36,25 @@ fn callers_who_read_a_whole_entity_take_turns_though_they_share_no_attribute() {
 
 #[test]
 fn a_distant_region_has_time_for_its_turns() {
-    for distance_ms in [300, 600] {
+    for distance_ms in [300, 600, 1_000] {
         assert_shares(0.1, [Claim::Holder; 3], Some(distance_ms));
     }
+}
+
+// Known issue: far-region-loses-every-turn.
+#[test]
+#[should_panic(expected = "a region starved")]
+fn the_most_distant_region_has_time_for_its_turns() {
+    (1..=4).for_each(|seed| assert_run_shares(0.1, seed, setup([Claim::Holder; 3], Some(2_000))));
 }
 
 /// Each of its turns takes as long as twenty of the others' or more, so its few commits take most of
 /// the time.
 #[test]
-fn the_most_distant_region_has_time_for_its_turns() {
-    for distance_ms in [1_000, 2_000] {
-        assert_shares(0.05, [Claim::Holder; 3], Some(distance_ms));
+fn the_most_distant_region_has_a_twentieth_of_the_commits_in_the_long_run() {
+    for (distance_ms, length_s) in [(1_000, 60), (2_000, 100)] {
+        let length = Duration::from_secs(length_s);
+        let setup = Rivals { length, ..setup([Claim::Holder; 3], Some(distance_ms)) };
+        assert_run_shares(0.05, 1, setup);
     }
 }
