@@ -81,3 +81,18 @@ fn a_copy_that_stays_silent_is_waited_for_over_many_calls_but_not_for_ever() {
     });
     assert_eq!((&codes[..4], codes[4]), (&[Code::Unavailable; 4][..], Code::TooOld));
 }
+
+#[test]
+fn searches_that_wait_for_a_silent_copy_keep_out_none_that_another_region_can_answer() {
+    let ([_, (old, hits), _], mut gateway) = (pinned_calls(), TestGateway::new(cluster(3, 1, 1)));
+    gateway.hear_hub(progress(1, 30), metadata(None));
+    (0..100).for_each(|_| gateway.call(old.clone()));
+    ask_abroad(&mut gateway, old, 2_000);
+
+    let search = Search { text: "fish".into(), ..Search::default() };
+    gateway.call(Call::Search { search, limit: 10, page: None, at: At::Recent });
+    let mut asked = gateway.tick().queries.into_iter();
+    let asked = asked.find(|(store, query)| store.region() != REGION && query.at > AT);
+    gateway.answer(&asked.expect("it has a slot"), 30, Ok(hits));
+    assert_eq!(gateway.ended(), [(gateway.calls, None)]);
+}
