@@ -50,6 +50,8 @@ impl RaftGroup {
         if is_for_this_boot && !self.abandoned {
             self.join(disk);
             self.fork_check = self.fork_check.max(ForkCheck::Vouched);
+            // A new log is no old copy, even in a group of one.
+            self.set_awaits_region(false);
         }
     }
 
