@@ -273,6 +273,38 @@ def test_a_machine_that_was_replaced_does_not_take_its_shard_back(tables, stack,
     assert tables.query(owner) == taken
 
 
+@pytest.mark.parametrize("log", ["restored", "founded again"])
+def test_sql_shows_nothing_of_a_copy_that_its_log_disputes(tables, stack, tmp_path, log):
+    cluster = Small(tmp_path, stack, tables.url).found().grow()
+    main, folder, client = cluster.main, tmp_path / "main", cluster.client()
+    tables.at(client.write(update("slot").set(holder="nobody")))
+    main.kill()
+    shutil.copytree(folder, tmp_path / "backup")
+    main.start()
+    for n in range(20):
+        last = settled(client, lambda n=n: client.write(update("slot").set(holder=n)))
+    held = tables.at(last)
+
+    main.kill()
+    folder.rename(tmp_path / "newest")
+    if log == "restored":
+        (tmp_path / "backup").rename(folder)
+        main.start()
+    else:
+        # `init` refuses while it can reach a copy that has data.
+        for node in cluster.sql:
+            node.kill()
+        cluster.found().grow()
+    eventually("the view is refused", lambda: tables.query("TABLE meridian.progress") == (None,))
+    assert tables.look() is None
+
+    main.kill()
+    shutil.rmtree(folder)
+    (tmp_path / "newest").rename(folder)
+    main.start()
+    assert tables.at(last) == held
+
+
 def test_it_holds_what_postgresql_cannot_spell(tables, stack, tmp_path):
     client = Small(tmp_path, stack, tables.url).found().grow().client()
     odd = {"\0": "a\0'\\u0000", "\1": b"\0", "least": -(2**63), "tiny": 5e-324, "flag": False}

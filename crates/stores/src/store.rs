@@ -36,6 +36,16 @@ pub trait Store: Send + Sync {
     /// Atomically makes everything applied before the call durable, together with its watermark.
     fn save(&self) -> Result<()>;
 
+    /// Whether it is closed to those who read it directly, as SQL does. `None` if nobody can.
+    fn is_disputed(&self) -> Option<bool> {
+        None
+    }
+
+    /// Closes it to them, durably, since its log does not have what it has applied; or reopens it.
+    fn set_disputed(&self, _is_disputed: bool) -> Result<()> {
+        Ok(())
+    }
+
     /// Answers as of `at`. A position that is not applied yet is `Unavailable`.
     fn answer(&self, at: Position, query: &Query) -> AnswerResult {
         self.answer_under(&QueryMeter::default(), at, query)

@@ -82,10 +82,12 @@ impl PgShard {
     }
 
     /// Makes the copy empty. Its rows stay, unread, until the log or a sibling replaces them.
-    pub fn discard(&self) -> Result<(), StoreError> {
-        let forget = "DELETE FROM shards WHERE shard = $1 AND cluster = $2 AND node = $3";
+    /// Fails unless `boot` still has the copy, which another may have repaired since.
+    pub fn discard(&self, boot: BootId) -> Result<(), StoreError> {
+        let forget = "DELETE FROM shards WHERE shard = $1 AND boot = fencing_token($2)";
         let mut conn = PgConnection::open(&self.database)?;
-        conn.execute(forget, &[&self.number(), &self.cluster.0, &self.node]).map(drop)
+        let deleted = conn.execute(forget, &[&self.number(), &boot.0.cast_signed()])?;
+        if deleted == 0 { Err(PgLease::lost()) } else { Ok(()) }
     }
 
     fn number(&self) -> i16 {

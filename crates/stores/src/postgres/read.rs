@@ -81,7 +81,8 @@ impl PgSnapshot {
         committed: FoldNumber,
     ) -> Result<Self> {
         conn.run(BEGIN)?;
-        let own = ShardRow::parse(conn.row(HEADER, &[&lease.location.number(), &lease.boot()])?)?;
+        let row = conn.row(HEADER, &[&lease.location.number(), &lease.boot()])?;
+        let own = ShardRow::parse(&row.ok_or_else(PgLease::lost)?)?;
         if own.header.mark().fold < committed {
             Err(PgLease::lost())
         } else {

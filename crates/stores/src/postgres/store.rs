@@ -95,6 +95,14 @@ impl Store for Postgres {
         Ok(())
     }
 
+    fn is_disputed(&self) -> Option<bool> {
+        Some(lock(&self.writer).is_disputed)
+    }
+
+    fn set_disputed(&self, is_disputed: bool) -> Result<()> {
+        lock(&self.writer).set_disputed(is_disputed)
+    }
+
     fn answer_under(&self, meter: &QueryMeter, at: Position, query: &Query) -> AnswerResult {
         if at > self.applied().position {
             return Err(QueryError::Unavailable.into());

@@ -1,6 +1,7 @@
 -- Creates whatever is missing, so it also mends a schema that was partly dropped or restored.
 
 -- `checksum` is the XOR of `row_hash` over the shard's rows in `versions`.
+-- A shard `is_disputed` while the region's log does not have what it has applied.
 CREATE TABLE IF NOT EXISTS shards (
     shard    smallint NOT NULL,
     of       smallint NOT NULL,
@@ -10,7 +11,8 @@ CREATE TABLE IF NOT EXISTS shards (
     position bigint NOT NULL DEFAULT 0,
     oldest   bigint NOT NULL DEFAULT 0,
     checksum bigint NOT NULL DEFAULT 0,
-    header   bytea
+    header   bytea,
+    is_disputed boolean NOT NULL DEFAULT false
 );
 
 -- A large entity is split: it has one row with no attributes, and rows for each attribute by `name`.
@@ -117,8 +119,12 @@ BEGIN
 END $$;
 
 -- Position 0 is left out, since one shard may have its part of an import before another.
+-- A restore makes the trigger last, so without it the rows may not all be there.
 CREATE OR REPLACE VIEW progress AS
     SELECT CASE WHEN count(*) = max(of) AND min(position) >= greatest(max(oldest), 1)
+                AND NOT bool_or(is_disputed)
+                AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'versions'::regclass
+                    AND tgname = 'foreign_write' AND tgenabled = 'A')
                 THEN min(position) END AS position
     FROM shards;
 
@@ -131,7 +137,7 @@ BEGIN
     IF whole IS NULL THEN
         RAISE object_not_in_prerequisite_state
             USING MESSAGE = 'the shards have no position in common yet',
-                  HINT = 'The log is empty, or a shard is being filled or checked, or is far behind. See meridian status.';
+                  HINT = 'The log is empty, or a shard is being filled or checked, or is far behind, or is not from this log. See meridian status.';
     END IF;
     RETURN whole;
 END $$;

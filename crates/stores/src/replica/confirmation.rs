@@ -19,12 +19,15 @@ pub(super) struct Confirmation {
     /// The store's mark when it was opened or seeded. It has only followed the feed since.
     start: Watermark,
     vouching: BTreeSet<Peer>,
+    /// Those whose log differs, or ends before the mark.
+    disputing: BTreeSet<Peer>,
     dissenters: Dissenters,
 }
 
 impl Confirmation {
     pub(super) fn new(replicas: Vec<Peer>, start: Watermark) -> Self {
-        Self { replicas, start, vouching: BTreeSet::new(), dissenters: Dissenters::default() }
+        let (vouching, disputing, dissenters) = Default::default();
+        Self { replicas, start, vouching, disputing, dissenters }
     }
 
     /// The store's contents have been replaced.
@@ -39,6 +42,14 @@ impl Confirmation {
             LogCheck::Unconfirmed
         } else {
             LogCheck::Confirmed
+        }
+    }
+
+    /// `None` while no replica has said either.
+    pub(super) fn is_disputed(&self, applied: Watermark) -> Option<bool> {
+        match self.log_check(applied) {
+            LogCheck::Confirmed => Some(false),
+            _ => (!self.disputing.is_empty()).then_some(true),
         }
     }
 
@@ -61,9 +72,12 @@ impl Confirmation {
         let is_current = mark == self.start || mark.fold > self.start.fold;
         if is_current && self.replicas.contains(&from) {
             self.dissenters.note(from, agreement);
-            if agreement == Agreement::Same {
-                self.vouching.insert(from);
-            }
+            self.disputing.remove(&from);
+            match agreement {
+                Agreement::Same => self.vouching.insert(from),
+                Agreement::Different | Agreement::Ahead => self.disputing.insert(from),
+                Agreement::Trimmed => false,
+            };
         }
     }
 

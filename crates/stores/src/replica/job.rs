@@ -79,6 +79,7 @@ pub(super) enum JobKind {
         kind: StoreKind,
         importer: Arc<Importer>,
     },
+    SetDisputed(bool),
     Save,
     Answer {
         class: JobClass,
@@ -125,6 +126,7 @@ pub(super) enum JobOutcome {
         is_foreign: bool,
         urgency: SaveUrgency,
     },
+    DisputeSet,
     Saved {
         mark: Watermark,
         urgency: SaveUrgency,
@@ -153,7 +155,9 @@ impl JobDone {
 impl StoreJob {
     pub fn job_class(&self) -> JobClass {
         match &self.0 {
-            JobKind::Apply { .. } | JobKind::Restore { .. } => JobClass::Apply,
+            JobKind::Apply { .. } | JobKind::SetDisputed(_) | JobKind::Restore { .. } => {
+                JobClass::Apply
+            }
             JobKind::Save => JobClass::Save,
             JobKind::Answer { class, .. } => *class,
             JobKind::AnswerCostly { request, .. } => JobClass::Costly(request.budget),
@@ -193,6 +197,10 @@ impl StoreJob {
                 let is_foreign =
                     next.is_some_and(|it| parts::rest(it, mark.position).parent != mark.hash);
                 JobOutcome::Applied { mark, complete, is_foreign, urgency }
+            }
+            JobKind::SetDisputed(is_disputed) => {
+                store.set_disputed(is_disputed)?;
+                JobOutcome::DisputeSet
             }
             JobKind::Save => {
                 store.save()?;

@@ -64,6 +64,8 @@ pub struct StoreReplica {
     importer: Arc<Importer>,
     follower: Follower,
     confirmation: Confirmation,
+    /// See [`Store::is_disputed`].
+    is_disputed: Option<bool>,
     /// The feed's head at the last `Expedite`. `None` for the stores that never send one: a
     /// key-value store's feed is prompt anyway, and a stream's readers always wait.
     expedited_after: Option<Index>,
@@ -167,6 +169,7 @@ impl StoreReplica {
             importer: Arc::new(Importer::new(recipes, cluster.shard_buckets(kind, shard))),
             follower,
             confirmation: Confirmation::new(local, store.applied()),
+            is_disputed: store.is_disputed(),
             expedited_after: matches!(kind, StoreKind::Index | StoreKind::Archive)
                 .then_some(Index::ZERO),
             backlog: ApplyQueue::after(store.applied()),
@@ -210,6 +213,7 @@ impl StoreReplica {
                     self.confirmation.doubt();
                 }
             }
+            JobOutcome::DisputeSet => self.applying = false,
             JobOutcome::Saved { mark, urgency } => {
                 (self.saving, self.saved, self.urgency) = (false, mark, urgency);
             }
@@ -303,6 +307,13 @@ impl StoreReplica {
             self.follower.pause(now, effects);
         } else {
             self.follower.tick(now, self.backlog.head, self.applied.fold.into(), effects);
+        }
+        if let Some(is_disputed) = self.confirmation.is_disputed(self.applied)
+            && self.is_disputed == Some(!is_disputed)
+            && !self.applying
+        {
+            (self.applying, self.is_disputed) = (true, Some(is_disputed));
+            self.jobs.push(StoreJob(JobKind::SetDisputed(is_disputed)));
         }
         if !self.applying
             && !self.is_stopped()

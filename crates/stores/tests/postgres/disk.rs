@@ -1,5 +1,6 @@
 //! A schema for each store under test, behind a relay that can drop its connections on request.
 
+use std::cell::Cell;
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
 use std::os::unix::net::{UnixListener, UnixStream};
@@ -28,6 +29,7 @@ static COUNTER: AtomicU64 = AtomicU64::new(0);
 pub(crate) struct StoreDisk {
     schema: String,
     folder: Arc<TempDir>,
+    last_boot: Cell<BootId>,
     /// How many more requests get through. `None` if there is no relay.
     allowed: Option<Arc<AtomicU64>>,
 }
@@ -35,7 +37,12 @@ pub(crate) struct StoreDisk {
 impl StoreDisk {
     pub(crate) fn real() -> Self {
         let schema = format!("s{}", COUNTER.fetch_add(1, Relaxed));
-        Self { schema, folder: TempDir::new().unwrap().into(), allowed: None }
+        Self {
+            schema,
+            folder: TempDir::new().unwrap().into(),
+            last_boot: BootId(0).into(),
+            allowed: None,
+        }
     }
 
     pub(crate) fn fallible() -> Self {
@@ -44,7 +51,12 @@ impl StoreDisk {
 
     pub(crate) fn open(&self, spec: &StoreSpec) -> Result<Arc<dyn Store>, StoreError> {
         let staging = self.folder.path().join("staging");
-        self.shard().open(spec, BootId(COUNTER.fetch_add(1, Relaxed)), &staging)
+        self.last_boot.set(BootId(COUNTER.fetch_add(1, Relaxed)));
+        self.shard().open(spec, self.last_boot(), &staging)
+    }
+
+    pub(crate) fn last_boot(&self) -> BootId {
+        self.last_boot.get()
     }
 
     pub(crate) fn shard(&self) -> PgShard {

@@ -44,7 +44,7 @@ fn assert_fenced(harness: &mut StoreHarness, store: &dyn Store) {
 /// Does what a node would after a failure, and returns the fold that the copy resumed at.
 fn recover(harness: &mut StoreHarness, disk: &StoreDisk) -> u64 {
     if let Err(StoreError::Damaged(_)) = harness.try_open(disk) {
-        disk.shard().discard().unwrap();
+        disk.shard().discard(disk.last_boot()).unwrap();
     }
     let store = harness.open(disk);
     let resumed_at = store.applied().fold.0;
@@ -150,13 +150,55 @@ fn unseen_damage_is_found_by_a_scrub_by_a_checkpoint_and_by_opening() {
 fn a_discarded_copy_keeps_its_rows_unread_until_they_are_replaced() {
     let (mut harness, disk, store) = running();
     let (chunks, rows) = (chunks(&*store, || ()).1, disk.sql("SELECT count(*) FROM versions"));
-    disk.shard().discard().unwrap();
+    disk.shard().discard(disk.last_boot()).unwrap();
     let store = harness.open(&disk);
     assert_eq!(disk.sql("SELECT count(*) FROM versions"), rows);
     assert!(store.answer(Position::ZERO, &Query::Get(Vec::new())).is_err());
     assert_eq!(store.scrub(&mut |_| true), Ok(()));
     chunks.iter().for_each(|chunk| store.restore(chunk).unwrap());
     assert_eq!(recover(&mut harness, &disk), 30);
+}
+
+#[test]
+fn a_boot_that_found_damage_cannot_discard_what_another_has_repaired() {
+    for harm in ["DELETE FROM versions", "UPDATE shards SET header = header || 'x'"] {
+        let (mut harness, disk, _) = running();
+        disk.sql(harm);
+        assert!(matches!(harness.try_open(&disk), Err(StoreError::Damaged(_))));
+        let replaced = disk.last_boot();
+        assert_eq!(recover(&mut harness, &disk), 0);
+        assert!(matches!(disk.shard().discard(replaced), Err(StoreError::Unreachable(_))));
+        assert_eq!(recover(&mut harness, &disk), 50);
+    }
+}
+
+#[test]
+fn sql_shows_nothing_half_way_through_a_restore() {
+    // A restore fills `shards`, then `versions`, and only then makes or enables the triggers.
+    for begun in
+        ["DROP TRIGGER foreign_write ON versions", "ALTER TABLE versions DISABLE TRIGGER ALL"]
+    {
+        let (_, disk, _) = running();
+        disk.sql(&format!("{begun}; TRUNCATE versions"));
+        assert_eq!(disk.sql("TABLE progress"), "", "{begun}");
+    }
+}
+
+#[test]
+fn a_disputed_copy_stays_closed_to_sql_through_a_restart() {
+    let (mut harness, disk, store) = running();
+    store.set_disputed(true).unwrap();
+    let store = harness.open(&disk);
+    assert_eq!((store.is_disputed(), &*disk.sql("TABLE progress")), (Some(true), ""));
+    store.set_disputed(false).unwrap();
+    assert_eq!(recover(&mut harness, &disk), 30);
+}
+
+#[test]
+fn the_tables_of_a_founding_with_more_shards_are_refused_and_kept() {
+    let (harness, disk, _) = running();
+    disk.sql("UPDATE shards SET of = 2");
+    assert!(matches!(harness.try_open(&disk), Err(StoreError::Unreachable(_))));
 }
 
 #[test]
