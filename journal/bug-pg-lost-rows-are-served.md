@@ -19,19 +19,18 @@ Nothing tied the rows to the shard's header. The scrub checked only the `state` 
 - A discarded shard keeps its rows, unread, until a sibling's or the log's replace them, since they may be the last
   copy.
 
-Damage that no trigger sees, such as a page lost by the server's disk, can still be served until the next scrub ends or
-the shard reconnects.
+An independent review then showed that the fix let a replaced machine do harm. Having found damage, a node retried its
+discard for ever, unfenced; when it reached the database again, it emptied the shard that its successor had repaired. A
+discard now needs the lease and is tried once. If it fails, the copy is opened and checked again.
 
-A read could only rule that out with a proof that a row is absent, such as a hash tree over the keys; and SQL's own
-readers would not check one.
+Damage that no trigger sees is [a bug of its own](bug-pg-unseen-damage.md).
 
 ## Test
 
 `crates/stores/tests/postgres/meddling.rs`: `rows_that_another_user_has_lost_or_changed_are_never_served`,
-`unseen_damage_is_found_by_a_scrub_by_a_checkpoint_and_by_opening` and
-`a_discarded_copy_keeps_its_rows_unread_until_they_are_replaced`.
-
-`unseen_damage_is_not_served_before_a_scrub_finds_it` is expected to fail.
+`unseen_damage_is_found_by_a_scrub_by_a_checkpoint_and_by_opening`,
+`a_discarded_copy_keeps_its_rows_unread_until_they_are_replaced` and
+`a_boot_that_found_damage_cannot_discard_what_another_has_repaired`.
 
 ## Cost
 

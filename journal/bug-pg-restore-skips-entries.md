@@ -20,9 +20,13 @@ A restore of one table, or in several transactions, leaves rows that do not matc
 checksum](bug-pg-lost-rows-are-served.md) catch that. The fencing token includes the identity of the trigger, so
 replacing the table or turning the trigger off ends the lease too.
 
+An independent review then stopped `pg_restore` between the two tables, and `entities` showed no rows at the dump's
+position. A restore makes the trigger last, so the view now refuses while the trigger is missing or off.
+
 ## Test
 
-`crates/stores/tests/postgres/meddling.rs`: `a_restore_under_a_running_copy_skips_nothing`.
+`crates/stores/tests/postgres/meddling.rs`: `a_restore_under_a_running_copy_skips_nothing` and
+`sql_shows_nothing_half_way_through_a_restore`.
 
 ## Cost
 

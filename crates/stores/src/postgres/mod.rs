@@ -13,16 +13,17 @@
 //!   rolled-back server is not read.
 //! - The shard's row has a checksum of its versions, which opening, a scrub and a checkpoint verify.
 //!   If anybody else writes to those, a trigger revokes every token, so the copy is opened again.
+//! - A get or a scan verifies the [ranges] of rows that it has used, so it notices a lost one.
 
 mod connection;
-
+mod ranges;
 mod read;
 mod row;
 mod store;
 mod write;
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use meridian_model::{Cluster, ClusterId, Format, FormatRegistry, Peer, Shard, StoreKind, codec};
@@ -30,6 +31,7 @@ use meridian_protocol::BootId;
 use tokio_postgres::Config;
 
 use self::connection::PgConnection;
+use self::ranges::RangeChecksums;
 use crate::{Store, StoreError, StoreSpec};
 
 /// Where one copy is kept, and which node owns it. Creating this sends no request.
@@ -72,13 +74,13 @@ impl PgShard {
         boot: BootId,
         staging: &Path,
     ) -> Result<Arc<dyn Store>, StoreError> {
-        let lease = PgLease { location: self.clone(), boot };
+        let lease = PgLease::new(self, boot);
         Ok(Arc::new(store::Postgres::open(lease, spec, staging)?))
     }
 
     /// Checks that the copy could be opened now, and changes nothing.
     pub fn check(&self) -> Result<(), StoreError> {
-        write::begin_claim(&PgLease { location: self.clone(), boot: BootId(0) }).map(drop)
+        write::begin_claim(&PgLease::new(self, BootId(0))).map(drop)
     }
 
     /// Makes the copy empty. Its rows stay, unread, until the log or a sibling replaces them.
@@ -99,9 +101,16 @@ impl PgShard {
 struct PgLease {
     location: PgShard,
     boot: BootId,
+    /// Of the rows as they were last committed. It is locked across a commit, and while a reader
+    /// takes its snapshot, so that the two agree.
+    ranges: Mutex<Option<Arc<RangeChecksums>>>,
 }
 
 impl PgLease {
+    fn new(location: &PgShard, boot: BootId) -> Self {
+        Self { location: location.clone(), boot, ranges: Mutex::default() }
+    }
+
     fn boot(&self) -> i64 {
         self.boot.0.cast_signed()
     }

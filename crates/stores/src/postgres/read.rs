@@ -1,6 +1,7 @@
 //! Reads of a shard. Each uses one SQL snapshot, so its rows and its header agree.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use meridian_model::query::{KeyFilter, QueryError};
 use meridian_model::{Buckets, FoldNumber, Key, Name, Position, Selection, limits};
@@ -8,13 +9,14 @@ use tokio_postgres::Row;
 
 use super::PgLease;
 use super::connection::{Params, PgConnection, PgRows};
+use super::ranges::{RangeChecksums, RowKey, mismatch};
 use super::row::{self, FOR_EVER, bigint, column, escape, smallints};
 use super::write::ShardRow;
 use crate::answers::{self, CellSink, DigestBuilder, ScanBuilder, SelectedNames};
 use crate::exchange::{self, EntityVersion};
 use crate::{
     AnswerError, AnswerResult, Checkpoint, Horizon, ITEM_WORK, LOOKUP_WORK, QueryMeter, Result,
-    ScrubThrottle, StoreError, StoreSpec,
+    ScrubThrottle, StoreSpec, lock,
 };
 
 /// The rows that one statement of a scan or a scrub returns, and that one of a get looks up.
@@ -22,17 +24,12 @@ const ROWS: usize = 256;
 
 /// A truncation empties the table even for earlier snapshots, so the lock comes first.
 const BEGIN: &str =
-    "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK versions IN ACCESS SHARE MODE";
+    "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK versions, shards IN ACCESS SHARE MODE";
 
 const HEADER: &str =
     "SELECT header, checksum FROM shards WHERE shard = $1 AND boot = fencing_token($2)";
 
-/// The checksum of a shard's rows, read in the quickest order.
-pub(crate) const HASH_OF_HEAP: &str =
-    "SELECT coalesce(bit_xor(row_hash(versions, until)), 0) AS hash
-    FROM versions WHERE bucket >= $1 AND bucket < $2";
-
-/// The same, of the rows that the primary key leads to.
+/// The checksum of the rows that the primary key leads to.
 const HASH_BY_KEY: &str = "SELECT coalesce(bit_xor(row_hash(versions, until)), 0) AS hash
     FROM versions WHERE bucket >= $1 AND bucket < $2 AND key >= ''";
 
@@ -71,6 +68,8 @@ const SCRUB: &str = "SELECT key, name, until, state FROM versions
 pub(crate) struct PgSnapshot {
     conn: PgConnection,
     own: ShardRow,
+    /// `None` while the rows are those of a discarded copy.
+    ranges: Option<Arc<RangeChecksums>>,
 }
 
 impl PgSnapshot {
@@ -81,17 +80,24 @@ impl PgSnapshot {
         committed: FoldNumber,
     ) -> Result<Self> {
         conn.run(BEGIN)?;
-        let row = conn.row(HEADER, &[&lease.location.number(), &lease.boot()])?;
+        let (row, ranges) = {
+            let ranges = lock(&lease.ranges);
+            (conn.row(HEADER, &[&lease.location.number(), &lease.boot()])?, ranges.clone())
+        };
         let own = ShardRow::parse(&row.ok_or_else(PgLease::lost)?)?;
-        if own.header.mark().fold < committed {
+        // A commit may have failed here, and yet have been made.
+        let is_known = ranges.as_ref().is_none_or(|it| it.total() == own.checksum);
+        if own.header.mark().fold < committed || !is_known {
             Err(PgLease::lost())
         } else {
-            Ok(Self { conn, own })
+            Ok(Self { conn, own, ranges })
         }
     }
 
     pub(crate) fn verify(mut self, buckets: Buckets) -> Result<()> {
-        verify(&mut self.conn, HASH_BY_KEY, buckets, &self.own)
+        let (start, end) = smallints(buckets);
+        let found = self.conn.row(HASH_BY_KEY, &[&start, &end])?.ok_or_else(PgLease::lost)?;
+        if column::<i64>(&found, "hash")? == self.own.checksum { Ok(()) } else { Err(mismatch()) }
     }
 
     pub(crate) fn end(self) -> Result<PgConnection> {
@@ -109,15 +115,16 @@ impl PgSnapshot {
         if at < oldest {
             return Err(QueryError::TooOld { oldest, newest });
         }
-        let is_there = at <= newest && self.own.sealed.is_some();
-        let query = PgQuery { conn: &mut self.conn, at, removals_after, meter };
-        if is_there { Ok(query) } else { Err(QueryError::Unavailable) }
+        let ranges =
+            self.ranges.as_deref().filter(|_| at <= newest).ok_or(QueryError::Unavailable)?;
+        let (conn, used) = (&mut self.conn, BTreeSet::new());
+        Ok(PgQuery { conn, at, removals_after, meter, ranges, used })
     }
 
     /// `None` at position 0, where an import may be waiting for its fold. Unless the rows match
     /// their checksum, it fails before its last chunk.
     pub(crate) fn checkpoint(self, spec: &StoreSpec) -> Result<Option<Box<dyn Checkpoint>>> {
-        let Self { mut conn, own: ShardRow { header, mut checksum, .. } } = self;
+        let Self { mut conn, own: ShardRow { header, mut checksum, .. }, .. } = self;
         if header.mark().position == Position::ZERO {
             return Ok(None);
         }
@@ -152,9 +159,18 @@ pub(crate) struct PgQuery<'a> {
     at: Position,
     removals_after: Position,
     meter: &'a QueryMeter,
+    ranges: &'a RangeChecksums,
+    /// The ranges in which a lost or altered row could change the answer.
+    used: BTreeSet<usize>,
 }
 
 impl PgQuery<'_> {
+    /// Notes that the answer depends on the rows from one key and name through another.
+    fn depend_on(&mut self, first: (&str, &str), last: (&str, &str)) {
+        let first = RowKey::new(first.0, first.1, bigint(self.at));
+        self.used.extend(self.ranges.covering(&first, &RowKey::new(last.0, last.1, FOR_EVER)));
+    }
+
     pub(crate) fn get(
         &mut self,
         asked: &[(Key, Selection)],
@@ -176,6 +192,7 @@ impl PgQuery<'_> {
                 }
             }
         }
+        self.ranges.verify(self.conn, &self.used)?;
         Ok(found.finish(self.at, self.removals_after))
     }
 
@@ -188,6 +205,9 @@ impl PgQuery<'_> {
         let (keys, names): (Vec<_>, Vec<_>) =
             rows.into_iter().map(|(key, name)| (escape(key), escape(name))).unzip();
         self.meter.spend(LOOKUP_WORK * keys.len())?;
+        for (key, name) in keys.iter().zip(&names) {
+            self.depend_on((key, name), (key, name));
+        }
         Ok(self.conn.query(GET, &[&keys, &names, &bigint(self.at)])?)
     }
 
@@ -198,15 +218,20 @@ impl PgQuery<'_> {
         wanted: &SelectedNames<'_>,
         found: &mut impl CellSink,
     ) -> AnswerResult<()> {
+        let meter = self.meter;
         let mut take = |version: &EntityVersion| {
-            self.meter.spend(version.state.weight())?;
+            meter.spend(version.state.weight())?;
             let mut cells = version.state.cell_refs().filter(|cell| wanted.contains(cell.0));
             Ok(cells.try_for_each(|cell| found.push(cell))?)
         };
         let (key, at_sql) = (whole.entity.as_str(), bigint(self.at));
         let mut rows = match (whole.split_at, wanted.names()) {
             (None, _) => return take(whole),
-            (_, None) => self.conn.query(GET_SPLIT, &[&escape(key), &at_sql])?,
+            (_, None) => {
+                let key = escape(key);
+                self.depend_on((&key, ""), (&key, &past_all_names()));
+                self.conn.query(GET_SPLIT, &[&key, &at_sql])?
+            }
             (_, Some(names)) => self.look_up(names.iter().map(|name| (key, *name)))?,
         };
         rows.try_for_each(|row| take(&charged(&row?, self.meter)?))
@@ -230,9 +255,9 @@ impl PgQuery<'_> {
         let start = own.start.max(filter.buckets.start).min(own.end) as i16;
         let end = own.end.min(filter.buckets.end) as i16;
         let mut page = ScanBuilder::new(self.meter, limit);
-        let past_all = char::MAX.to_string().repeat(limits::NAME_BYTES);
         let key = after.map_or_else(String::new, |key| escape(key));
-        let mut cursor = (key, after_attribute.map_or(past_all, |name| escape(name)));
+        let mut cursor = (key, after_attribute.map_or_else(past_all_names, |name| escape(name)));
+        let from = cursor.clone().max((first.clone(), String::new()));
         // The entity that the last page ended in may be a single row, which sorts before `cursor`.
         if let Some((entity, past)) = after.zip(after_attribute).filter(|it| filter.matches(it.0))
             && own.holds(entity)
@@ -258,6 +283,9 @@ impl PgQuery<'_> {
                 }
             }
         }
+        let to = if count == max_rows { cursor } else { (last, past_all_names()) };
+        self.depend_on((&from.0, &from.1), (&to.0, &to.1));
+        self.ranges.verify(self.conn, &self.used)?;
         Ok(page.finish())
     }
 
@@ -275,25 +303,13 @@ impl PgQuery<'_> {
     }
 }
 
+fn past_all_names() -> String {
+    char::MAX.to_string().repeat(limits::NAME_BYTES)
+}
+
 fn charged(row: &Row, meter: &QueryMeter) -> AnswerResult<EntityVersion> {
     meter.spend(ITEM_WORK + column::<&[u8]>(row, "state")?.len())?;
     Ok(row::version(row)?)
-}
-
-/// Compares the rows with `own`, which must be of the same moment.
-pub(crate) fn verify(
-    conn: &mut PgConnection,
-    sql: &'static str,
-    buckets: Buckets,
-    own: &ShardRow,
-) -> Result<()> {
-    let (start, end) = smallints(buckets);
-    let found = conn.row(sql, &[&start, &end])?.ok_or_else(PgLease::lost)?;
-    if column::<i64>(&found, "hash")? == own.checksum { Ok(()) } else { Err(mismatch()) }
-}
-
-fn mismatch() -> StoreError {
-    StoreError::Damaged("rows of the table `versions` have been lost, added or changed".into())
 }
 
 /// Returns false if `throttle` stopped it. Holds no snapshot, which would keep the server from

@@ -60,21 +60,22 @@ LANGUAGE sql STABLE PARALLEL SAFE AS $$
     ), 1, 8), 'hex'))::bit(64)::bigint
 $$;
 
--- Takes an array for each column, and returns the checksum of the new rows.
+-- Takes an array for each column, and returns the hash of each new row.
 CREATE OR REPLACE FUNCTION add_versions(
     bigint[], bigint[], smallint[], text[], text[], bigint[], jsonb[], bytea[]
-) RETURNS bigint LANGUAGE plpgsql AS $$
+) RETURNS bigint[] LANGUAGE plpgsql AS $$
 DECLARE
     one record;
     hash bigint;
-    checksum bigint := 0;
+    hashes bigint[];
 BEGIN
     WITH added AS (
         INSERT INTO versions (since, until, bucket, key, name, split_at, attributes, state)
         SELECT * FROM unnest($1, $2, $3, $4, $5, $6, $7, $8) RETURNING row_hash(versions, until))
-    SELECT bit_xor(row_hash) INTO checksum FROM added;
-    RETURN checksum;
+    SELECT array_agg(row_hash) INTO hashes FROM added;
+    RETURN hashes;
 EXCEPTION WHEN OTHERS THEN
+    hashes := '{}';
     FOR one IN SELECT * FROM unnest($1, $2, $3, $4, $5, $6, $7, $8) AS new (a, b, c, d, e, f, g, h) LOOP
         BEGIN
             INSERT INTO versions (since, until, bucket, key, name, split_at, attributes, state)
@@ -85,9 +86,9 @@ EXCEPTION WHEN OTHERS THEN
             VALUES (one.a, one.b, one.c, one.d, one.e, one.f, one.g, one.h)
             RETURNING row_hash(versions, until) INTO hash;
         END;
-        checksum := checksum # hash;
+        hashes := hashes || hash;
     END LOOP;
-    RETURN checksum;
+    RETURN hashes;
 END $$;
 
 -- After anybody else's write, no shard is read or written until its node has checked its rows.

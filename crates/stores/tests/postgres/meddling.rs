@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meridian_model::query::Query;
+use meridian_model::query::{KeyFilter, Query};
 use meridian_model::{LogTime, Position, StoreKind, ValueRef};
 use meridian_stores::{AnswerError, Store, StoreError, Tuning};
 
@@ -111,9 +111,7 @@ fn sql_shows_no_position_that_another_user_has_set() {
     assert_eq!(recover(&mut harness, &disk), 30);
 }
 
-// Known issue: pg-unseen-damage.
 #[test]
-#[should_panic(expected = "it answered without the row")]
 fn unseen_damage_is_not_served_before_a_scrub_finds_it() {
     let disk = StoreDisk::real();
     let store = disk.open(&common::spec(StoreKind::Kv, Tuning::default())).unwrap();
@@ -123,6 +121,61 @@ fn unseen_damage_is_not_served_before_a_scrub_finds_it() {
     let right = read();
     disk.sql(&format!("{UNSEEN}; DELETE FROM versions"));
     assert!(read() == right || read().is_err(), "it answered without the row");
+}
+
+#[test]
+fn no_read_is_changed_by_the_loss_of_any_one_row() {
+    let (harness, disk, store) = running();
+    let newest = store.applied().position;
+    let mut queries = vec![common::scan(KeyFilter::default(), 1_000)];
+    for key in harness.model.state(newest).keys() {
+        let (filter, after) = (KeyFilter::default(), Some(key.clone()));
+        queries.push(Query::Scan { filter, after, after_attribute: None, limit: 1 });
+        queries.push(common::get_all(key));
+    }
+    let asked =
+        Vec::from_iter(queries.iter().flat_map(|it| [(newest, it), (Position(newest.0 - 3), it)]));
+    let right = Vec::from_iter(asked.iter().map(|(at, query)| store.answer(*at, query)));
+    disk.sql("CREATE TABLE sound AS TABLE versions");
+    let rows: usize = disk.sql("SELECT count(*) FROM sound").parse().unwrap();
+    let (mut answered, mut refused) = (0, 0);
+    for nth in (0..rows).step_by(rows / 12) {
+        let lost = format!("TABLE sound ORDER BY key, name, until OFFSET {nth} LIMIT 1");
+        disk.sql(&format!(
+            "{UNSEEN}; DELETE FROM versions; INSERT INTO versions TABLE sound EXCEPT ({lost})"
+        ));
+        for ((at, query), right) in asked.iter().zip(&right) {
+            match store.answer(*at, query) {
+                Err(AnswerError::Store(StoreError::Damaged(_))) => refused += 1,
+                answer => {
+                    assert_eq!(answer, *right, "{query:?} at {at}, without row {nth}");
+                    answered += 1;
+                }
+            }
+        }
+    }
+    assert!(0 < refused && refused < answered, "{refused} refused, {answered} answered");
+}
+
+#[test]
+fn a_write_over_a_lost_row_does_not_hide_the_loss() {
+    let disk = StoreDisk::real();
+    let store = disk.open(&common::spec(StoreKind::Kv, Tuning::default())).unwrap();
+    let set = |name| [vec![common::set("slot", name, ValueRef::Integer(1))]];
+    common::apply(&*store, LogTime::ZERO, set("holder")).unwrap();
+    disk.sql(&format!("{UNSEEN}; DELETE FROM versions"));
+    common::apply(&*store, LogTime::ZERO, set("note")).unwrap();
+    let answer = store.answer(Position(2), &common::get_all("slot"));
+    assert!(matches!(answer, Err(AnswerError::Store(StoreError::Damaged(_)))), "{answer:?}");
+}
+
+// Known issue: pg-unseen-damage.
+#[test]
+#[should_panic(expected = "SQL showed a position without its rows")]
+fn unseen_damage_is_not_shown_to_sql_before_the_node_finds_it() {
+    let (_, disk, _) = running();
+    disk.sql(&format!("{UNSEEN}; DELETE FROM versions"));
+    assert_eq!(disk.sql("TABLE progress"), "", "SQL showed a position without its rows");
 }
 
 #[test]
