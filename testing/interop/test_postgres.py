@@ -186,6 +186,8 @@ def test_every_query_sees_one_position_whatever_is_killed(tables, postgres, own,
 
 def test_an_import_is_seen_whole_or_not_at_all_though_it_is_killed(tables, stack, tmp_path):
     cluster = Small(tmp_path, stack, tables.url).found().grow()
+    # `status` fails while no node is listening.
+    cluster.main.until_logged("serves clients", 2)
     eventually("it is healthy", cluster.is_healthy)
     client, keys = cluster.client(), [f"shipment/{n}" for n in range(0, 36_000, 7)]
     is_loading = "SELECT 1 FROM pg_stat_activity WHERE query LIKE 'SELECT add_versions%'"
