@@ -155,6 +155,33 @@ def test_a_copy_that_is_damaged_is_set_aside_and_a_late_manifest_is_refused(s3, 
             assert len(s3.get(victim)) == 100
 
 
+def test_a_copy_that_was_repaired_before_it_could_be_set_aside_is_kept(s3, url, own, tmp_path):
+    def refuse_the_marker(request, forward):
+        if request.command == "PUT" and "/damaged-" in request.path:
+            refused.set()
+            return 403, [("Content-Length", "0")], b""
+        return forward()
+
+    refused = threading.Event()
+    with Proxy(s3.url, refuse_the_marker) as proxy:
+        env = s3.env | {"AWS_ENDPOINT": f"http://{proxy.address}"}
+        with Cluster.alone(tmp_path, "--archive", url, env=env) as node:
+            node.load(1_000)
+            eventually("the import is saved", lambda: has_saved(s3, own, 1, 1))
+            before = history(node.client(), "shipment/1")
+            node.kill()
+            [(key, manifest)] = manifests(s3, own).items()
+            victim = key.replace("manifest.json", manifest["objects"][0]["file"]["path"])
+            sound = s3.get(victim)
+            s3.put(victim, sound[:100])
+            Process.start(node)
+            assert refused.wait(PATIENCE)
+            # As another machine might, while this one is cut off.
+            s3.put(victim, sound)
+            assert history(node.client(), "shipment/1") == before != []
+            assert not node.logged("starts empty")
+
+
 def test_a_node_refuses_an_archive_that_is_another_clusters(s3, url, own, tmp_path):
     with Cluster.alone(tmp_path / "other") as other:
         stamp = (other.dir / "archive-0/role.stamp").read_bytes()
