@@ -127,7 +127,8 @@ fn regional_writes_that_outrun_the_link_hold_up_no_transaction() {
         sim.world().network.limit_bandwidth(&links, Some(150_000));
         sim.spawn(load.clone().write(WEST, 3_000, Ack::Regional));
         sim.sleep(Duration::from_secs(15)).await;
-        go_on(sim, &[WEST]).await;
+        let (gateway, end) = (gateway(sim, WEST), sim.now() + bound(sim));
+        held_to(sim.clone(), gateway, RequiredService::Transactions, bound(sim), end).await;
         load.stop();
         sim.world().network.limit_bandwidth(&links, None);
     });
