@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meridian_model::api::{At, Call, Code};
-use meridian_model::query::{KeyFilter, QueryAnswer, QueryError, Search};
+use meridian_model::query::{KeyFilter, QueryAnswer, QueryBudget, QueryError, Search};
 use meridian_model::*;
 
 use crate::harness::*;
@@ -95,4 +95,30 @@ fn searches_that_wait_for_a_silent_copy_keep_out_none_that_another_region_can_an
     let asked = asked.find(|(store, query)| store.region() != REGION && query.at > AT);
     gateway.answer(&asked.expect("it has a slot"), 30, Ok(hits));
     assert_eq!(gateway.ended(), [(gateway.calls, None)]);
+}
+
+#[test]
+fn costly_searches_that_wait_for_a_silent_copy_take_turns_with_another_tokens_queries() {
+    let mut gateway = TestGateway::new(cluster(3, 1, 1));
+    let search = Search { text: "f".repeat(cost::HEAVY), ..Search::default() };
+    let old = Call::Search { search, limit: 10, page: None, at: At::Exactly(AT) };
+    gateway.hear_hub(progress(1, 30), metadata(None));
+    (0..20).for_each(|_| gateway.call(old.clone()));
+
+    let is_asked = (0..150).any(|step| {
+        if step == 100 {
+            gateway.caller.holder = Some("modest".into());
+            gateway.call(read((0..200).map(|nth| format!("entity/{nth:032}"))));
+        }
+        gateway.wait(20);
+        gateway.hear_hub(progress(1, 30), metadata(None));
+        gateway.tick().queries.iter().any(|asked| {
+            assert_eq!(asked.1.budget, QueryBudget::Medium);
+            if asked.0.region() != REGION {
+                gateway.answer(asked, 30, Err(GONE));
+            }
+            asked.1.at > AT
+        })
+    });
+    assert!(is_asked, "it has had no slot for a second: {:?}", gateway.ended());
 }
