@@ -79,6 +79,23 @@ tests:
           - {labels: '{alertname="MeridianRoleStuck", instance="a"}', value: 1}
           - {labels: '{alertname="MeridianDiskFull", instance="a"}', value: 1}
 
+  - name: one copy has forked and one region waits, and others are soon compared
+    interval: 1m
+    input_series:
+      - {series: 'meridian_node_info{instance="a", region="west"}', values: 1x60}
+      - {series: 'meridian_node_info{instance="b", region="east"}', values: 1x60}
+      - {series: 'meridian_role_trouble{instance="a", role="kv/0", trouble="diverged"}', values: 1x60}
+      - {series: 'meridian_role_trouble{instance="b", role="kv/0", trouble="unconfirmed"}', values: 1 stale}
+      - {series: 'meridian_role_trouble{instance="a", role="hub", trouble="uncompared"}', values: 1x60}
+      - {series: 'meridian_role_trouble{instance="b", role="hub", trouble="uncompared"}', values: 1 stale}
+    promql_expr_test:
+      - {<<: *firing, eval_time: 0m}
+      - <<: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="MeridianLogForked", instance="a"}', value: 1}
+          - {labels: '{alertname="MeridianRegionWaiting", region="west"}', value: 1}
+
   - name: catching up goes through its stages and never ends
     interval: 1m
     input_series:
