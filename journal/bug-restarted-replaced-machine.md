@@ -27,4 +27,4 @@ Expected to fail: `nor_has_one_whose_whole_disk_was_cloned_for_a_successor_that_
 ## Cost
 
 A member that is started from a backup of an *earlier* disk of its own looks the same as a replaced machine. If another member restarts before it has been taken in, the group has no leader until
-that folder is emptied. `status` says so, and the simulator's operator does it. New versions of the `peer`, `records` and `checkpoints` formats.
+that folder is emptied: see [earlier-disk-stops-its-group](bug-earlier-disk-stops-its-group.md). New versions of the `peer`, `records` and `checkpoints` formats.

@@ -191,7 +191,8 @@ impl Cause {
             Self::Unconfirmed => remedy(
                 "Data on {who} has not been confirmed by its log, and is not being served",
                 "After a start that takes a moment. If it lasts while the region's hubs and stripes \
-                 are up, their disks are older than this one: put back the newer ones.",
+                 are up and in its reach, their disks are older than this one: put back the newer \
+                 ones.",
                 "the-global-log-has-forked",
             ),
             Self::Destroyed => remedy(
@@ -214,8 +215,9 @@ impl Cause {
             ),
             Self::Superseded => remedy(
                 "Two processes have run as {who}",
-                "Stop the one that should not be running. If the other has lost its vote, restart it. \
-                 If its group then has no leader, empty its folder.",
+                "Run only the one with the newest disk, and restart it if it has lost its vote. An \
+                 earlier disk, or a backup of one, may leave its groups with no leader. Empty that \
+                 folder only if the newest disk is gone, since it may hold acked writes.",
                 "a-machine-is-replaced",
             ),
             Self::Restored => remedy(

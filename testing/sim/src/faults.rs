@@ -370,11 +370,13 @@ impl Nemesis {
     }
 
     /// A group cannot tell such a disk from a replaced machine's, and takes it in only if both other
-    /// members are registered. Otherwise the operator empties it, as `status` says.
+    /// members are registered. Only if one is not does the operator empty it, as `status` says.
+    // Known issue: earlier-disk-stops-its-group.
     async fn empty_if_refused(&self, peer: Peer) {
+        use ReplicaState::{Superseded, Unregistered, Vouched};
         let is_refused = |world: &World| {
             let mut groups = world.status(peer).into_iter().flat_map(Status::groups);
-            groups.any(|group| group.replica_state == ReplicaState::Superseded)
+            groups.any(|group| group.replica_state == Superseded)
         };
         let is_taken_in = |world: &World| {
             let is_registered = |it: &GroupStatus| it.replica_state == ReplicaState::Registered;
@@ -387,7 +389,15 @@ impl Nemesis {
             }
             self.sim.sleep(Duration::from_secs(5)).await;
             let mut world = self.sim.world();
-            if is_refused(&world) {
+            let states = |peer| {
+                let groups = world.status(peer).into_iter().flat_map(Status::groups);
+                groups.map(|group| group.replica_state)
+            };
+            let waits_for_it = |lane| {
+                let mut pairs = states(peer).zip(states(peer.in_lane(lane)));
+                pairs.any(|pair| matches!(pair, (Superseded, Unregistered | Vouched)))
+            };
+            if self.cluster().lanes().any(waits_for_it) {
                 world.crash(peer);
                 world.swap_disk(peer, Backup::default());
                 world.restart(peer);

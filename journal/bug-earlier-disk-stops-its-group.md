@@ -1,0 +1,30 @@
+# earlier-disk-stops-its-group
+
+## How it showed
+
+In the simulator, after [restarted-replaced-machine](bug-restarted-replaced-machine.md) was fixed. A member that had moved to a new disk was started from a backup of its earlier one, and another
+member restarted before the group had taken it in. All three were up, with one bad disk, and the group had no leader until that folder was emptied. It should need no operator.
+
+## Cause
+
+The earlier disk counts for nothing, and the other two are no quorum while one of them is unregistered.
+
+## Fix
+
+**No safe fix is possible.** The three see exactly the same disks and messages in another story: the earlier disk is the replaced machine, restarted; its successor is out of reach; and the member
+that restarted has an old disk, and has lost a record that it committed with the successor. To go on there overwrites an acked write. Only the operator knows whether the successor's disk still exists.
+Counting the earlier disk when it is known to be a copy would not do either, since a replaced machine can be on a copy too.
+
+A lost write is worse than a wait, so the fix that caused this stays. `status` used to advise emptying the folder outright, which in the second story loses that write. It now says to start the node
+from its newest disk, and to empty the folder only if that is gone.
+
+## Test
+
+[`crates/replication/tests/replicas/replaced.rs`](../crates/replication/tests/replicas/replaced.rs). Expected to fail: `a_group_goes_on_with_one_members_earlier_disk_while_another_restarts`.
+`the_earlier_disk_says_why_and_the_group_goes_on_once_it_is_emptied` shows the way out, and `a_replaced_machine_has_no_vote_after_a_restart_either` is the other story.
+
+The simulator's operator (`Nemesis::empty_if_refused`) empties such a disk only while another member of the same group is up and unregistered. Otherwise the group must take it in by itself.
+
+## Cost
+
+The group takes no writes until an operator has acted.
