@@ -20,17 +20,20 @@ others under those numbers would use them.
 - A block names its batches by a hash, and a fold its blocks. A stripe replica that holds other batches stops. A hub that holds other blocks copies the verdicts instead.
 - `status` says `diverged`, and [the runbook](../docs/operations/runbook.md#the-global-log-has-forked) what to do.
 
-A fork is noticed within a heartbeat of the two sides meeting. Until then each goes on answering. A bookmark names only a position, so one from the side that is given up is not refused afterwards.
+A fork is noticed within a heartbeat of the two sides meeting. Until then each goes on answering.
 
 **Not fixed yet:** two hubs compare at a fold that both still hold. If one side has trimmed past the other's head, which it does only when its log is over budget, the other
 is rebased onto it like any region that has been away too long. The answers agree from then on, but nobody is told that acks were lost. The design would be PostgreSQL's timeline history:
 keep the mark of each term's first fold beyond trimming, pass those on with a checkpoint, and compare them before a rebase.
 
+**Nor is this:** a bookmark names only a position and a founding. One from a branch that was given up, or from after the backup that a whole cluster was put back to, is honoured once the log
+is as long again, though its write is gone. With that history, a bookmark could name its fold's term, and a gateway refuse one whose term had ended before its position. That has not been built.
+
 ## Test
 
 [`testing/sim/src/divergence.rs`](../testing/sim/src/divergence.rs): `a_fork_between_regions_stops_both_sides_until_one_is_emptied` and `a_mirror_never_passes_off_a_lost_tail_as_the_log`. The first
 makes its fork by putting the whole cluster back, so it needs no flaw in the quorum rules. In `crates/log/src/layout.rs`: `a_fold_is_laid_out_only_over_the_blocks_that_its_leader_had`.
-Expected to fail: `a_fork_is_noticed_even_after_one_side_has_trimmed_past_the_other`.
+Expected to fail: `a_fork_is_noticed_even_after_one_side_has_trimmed_past_the_other` and `a_bookmark_of_a_branch_that_was_given_up_is_refused`.
 
 ## Cost
 

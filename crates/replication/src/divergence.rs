@@ -6,12 +6,13 @@
 
 use std::collections::BTreeSet;
 
-use meridian_model::{FoldNumber, Index, LogId, Peer, Region};
+use meridian_model::{FoldNumber, Index, LogId, Peer, Region, codec};
 use meridian_protocol::Agreement;
-use meridian_protocol::records::{FoldSpan, LogHash, Watermark};
+use meridian_protocol::disk::{DiskChange, MetadataKey, RecoveredDisk, TapeId};
+use meridian_protocol::records::{self, FoldSpan, LogHash, Watermark};
 use serde::{Deserialize, Serialize};
 
-use crate::CommittedTape;
+use crate::{CommittedTape, DiskQueue};
 
 /// For the tapes whose records start with a [`FoldSpan`].
 impl CommittedTape<'_> {
@@ -52,6 +53,17 @@ impl CommittedTape<'_> {
 pub struct Dissenters(BTreeSet<Peer>);
 
 impl Dissenters {
+    pub fn recover(tape: TapeId, disk: &RecoveredDisk) -> Self {
+        let saved = disk.tapes.get(&tape).and_then(|it| it.metadata.get(&MetadataKey::Dissenters));
+        saved.map(|bytes| records::read(bytes)).unwrap_or_default()
+    }
+
+    pub fn save(&self, tape: TapeId, disk: &mut DiskQueue) {
+        let (key, value) = (MetadataKey::Dissenters, codec::encode(self));
+        disk.push(DiskChange::Put { tape, key, value });
+        disk.expedite();
+    }
+
     /// Returns whether that is news.
     pub fn note(&mut self, peer: Peer, agreement: Agreement) -> bool {
         match agreement {

@@ -8,9 +8,11 @@ use std::time::Duration;
 
 use meridian_model::api::{Ack, At, Call, CallRequest, CallResponse, Code, Error, Reply};
 use meridian_model::cluster::ClusterFile;
-use meridian_model::{Bookmark, ClusterId, Lane, Peer, Region, Selection, Value, ValueRef};
-use meridian_protocol::Trouble;
+use meridian_model::{
+    Bookmark, ClusterId, Lane, Peer, Region, Selection, StoreKind, Value, ValueRef,
+};
 use meridian_protocol::status::Status;
+use meridian_protocol::{Message, Trouble};
 
 use crate::Detail;
 use crate::faults::{Fault, Nemesis, Scope};
@@ -41,6 +43,13 @@ fn run(plan: SimPlan, story: impl AsyncFnOnce(&Sim) + 'static) {
 
 fn single_node() -> SimPlan {
     SimPlan::quiet(complete(ClusterFile::example(ClusterId(1), &["east"], 1, 1)))
+}
+
+/// A `tiny` one trims its log within seconds.
+fn demo(tiny: bool) -> SimPlan {
+    let mut plan = SimPlan::demo();
+    plan.tiny = tiny;
+    plan
 }
 
 fn is_hub(peer: Peer) -> bool {
@@ -302,9 +311,7 @@ fn a_mirror_never_passes_off_a_lost_tail_as_the_log() {
 #[test]
 #[should_panic(expected = "the fork went unnoticed")]
 fn a_fork_is_noticed_even_after_one_side_has_trimmed_past_the_other() {
-    let mut plan = SimPlan::demo();
-    plan.tiny = true;
-    run(plan, async |sim| {
+    run(demo(true), async |sim| {
         let before = back_up(sim, |_| true);
         claim(sim, "first").await;
         sim.sleep(NOTICING).await;
@@ -318,4 +325,128 @@ fn a_fork_is_noticed_even_after_one_side_has_trimmed_past_the_other() {
         sim.sleep(3 * NOTICING).await;
         assert!(all_say(&sim.world(), sim, is_hub, Trouble::Diverged), "the fork went unnoticed");
     });
+}
+
+// Known issue: fork-goes-unnoticed.
+#[test]
+#[should_panic(expected = "a lost bookmark was honoured")]
+fn a_bookmark_of_a_branch_that_was_given_up_is_refused() {
+    run(single_node(), async |sim| {
+        claim(sim, "before").await;
+        let before = back_up(sim, |_| true);
+        let lost = claim(sim, "first").await;
+        put_back(sim, before).await;
+        claim(sim, "second").await;
+        let answer = read(sim, EAST, Some(&lost)).await;
+        assert!(answer.is_err(), "a lost bookmark was honoured: {answer:?}");
+    });
+}
+
+fn is_store_in_east(peer: Peer) -> bool {
+    is_store(peer) && peer.region() == EAST
+}
+
+/// East's stores alone have a write, and the log is trimmed past them before they restart.
+fn outlive_a_trimmed_log(were_compared: bool) {
+    run(demo(true), async move |sim| {
+        let mut disks = back_up(sim, |peer| !is_store_in_east(peer));
+        claim(sim, "first").await;
+        sim.sleep(SAVING).await;
+        disks.extend(back_up(sim, is_store_in_east));
+        put_back(sim, disks).await;
+        let stores = sim.plan.cluster.peers().filter(|it| is_store_in_east(*it));
+        stores.filter(|_| !were_compared).for_each(|store| sim.world().crash(store));
+        sim.sleep(2 * SAVING).await;
+        keep_writing(sim, EAST, 20 * NOTICING).await;
+        put_back(sim, back_up(sim, |peer| peer.region() == EAST)).await;
+        sim.sleep(10 * NOTICING).await;
+        let are_kept = all_say(&sim.world(), sim, is_store_in_east, Trouble::Diverged);
+        assert!(are_kept, "the last copy was overwritten");
+
+        put_back(sim, empty_disks(sim, is_store_in_east)).await;
+        sim.sleep(10 * NOTICING).await;
+        assert_nothing_is_doubted(sim);
+    });
+}
+
+#[test]
+fn a_store_that_has_diverged_is_not_re_seeded_once_the_log_is_trimmed_past_it() {
+    outlive_a_trimmed_log(true);
+}
+
+// Known issue: store-ahead-of-log.
+#[test]
+#[should_panic(expected = "the last copy was overwritten")]
+fn nor_is_one_that_was_down_until_then() {
+    outlive_a_trimmed_log(false);
+}
+
+/// A store runs on while the log is put back, and `deafen` keeps it from hearing of that.
+fn miss_the_restart(deafen: impl AsyncFnOnce(&Sim, Peer) + 'static) {
+    run(SimPlan::demo(), async |sim| {
+        let disks = back_up(sim, |peer| !is_store(peer));
+        claim(sim, "first").await;
+        sim.sleep(SAVING).await;
+        let is_kv = |peer: &Peer| matches!(peer, Peer::Store { kind: StoreKind::Kv, .. });
+        deafen(sim, sim.plan.cluster.peers().find(is_kv).unwrap()).await;
+        put_back(sim, disks).await;
+        let bookmark = claim(sim, "second").await;
+        for _ in 0..10 {
+            let answer = read(sim, EAST, Some(&bookmark)).await;
+            assert!(answer.is_err() || answer == owner("second"), "it was believed: {answer:?}");
+        }
+    });
+}
+
+#[test]
+fn a_store_does_not_rely_on_the_one_replica_that_it_no_longer_hears() {
+    miss_the_restart(async |sim, store| {
+        let host = sim.plan.cluster.host(store).unwrap();
+        sim.world().network.cut(&[((host + 1) % 3, host)]);
+    });
+}
+
+fn hear_only_queries_for(span: Duration) {
+    miss_the_restart(async move |sim, store| {
+        sim.world().drop_messages(store, |message| !matches!(message, Message::Queries(_)));
+        sim.sleep(span).await;
+    });
+}
+
+#[test]
+fn nor_on_any_once_all_have_been_silent_for_five_seconds() {
+    hear_only_queries_for(Duration::from_secs(5));
+}
+
+// Known issue: store-ahead-of-log.
+#[test]
+#[should_panic(expected = "it was believed")]
+fn nor_if_the_log_is_put_back_sooner_than_that() {
+    hear_only_queries_for(Duration::ZERO);
+}
+
+fn assert_nothing_is_doubted(sim: &Sim) {
+    for peer in sim.plan.cluster.peers() {
+        let trouble = sim.world().status(peer).and_then(Status::trouble);
+        let is_doubted = matches!(trouble, Some(Trouble::Diverged | Trouble::Unconfirmed));
+        assert!(!is_doubted, "{peer} is {trouble:?} at {:?}", sim.now());
+    }
+}
+
+/// No new fold comes to settle a doubt there.
+#[test]
+fn a_cut_off_region_serves_its_snapshot_while_its_machines_restart_in_turn() {
+    for tiny in [false, true] {
+        run(demo(tiny), async move |sim| {
+            claim(sim, "first").await;
+            keep_writing(sim, CENTRAL, 3 * NOTICING).await;
+            isolate(sim, EAST);
+            for node in 0..3 {
+                put_back(sim, back_up(sim, |peer| sim.plan.cluster.host(peer) == Some(node))).await;
+                sim.sleep(3 * NOTICING).await;
+                assert_nothing_is_doubted(sim);
+                assert_eq!(read(sim, EAST, None).await, owner("first"));
+            }
+        });
+    }
 }

@@ -5,9 +5,9 @@
 //! both sides, each of which may have acked what the other lacks, until an operator has emptied
 //! one. A single hub that differs stops only itself.
 
-use meridian_model::{Instant, Peer, codec};
-use meridian_protocol::disk::{DiskChange, MetadataKey, RecoveredDisk, TapeId};
-use meridian_protocol::records::{self, Watermark};
+use meridian_model::{Instant, Peer};
+use meridian_protocol::disk::{RecoveredDisk, TapeId};
+use meridian_protocol::records::Watermark;
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{Agreement, Effect, Message, RegionHealth, SendTo};
 use meridian_replication::Dissenters;
@@ -18,8 +18,7 @@ const TAPE: TapeId = TapeId::VerdictBatches;
 
 /// They are saved, or a restart out of their reach would let the hub answer again.
 pub(super) fn recover_dissenters(disk: &RecoveredDisk) -> Dissenters {
-    let saved = disk.tapes.get(&TAPE).and_then(|it| it.metadata.get(&MetadataKey::Dissenters));
-    saved.map(|bytes| records::read(bytes)).unwrap_or_default()
+    Dissenters::recover(TAPE, disk)
 }
 
 impl Hub {
@@ -63,9 +62,7 @@ impl Hub {
 
     fn note_agreement(&mut self, peer: Peer, agreement: Agreement) {
         if matches!(peer, Peer::Hub { .. }) && self.dissenters.note(peer, agreement) {
-            let (key, value) = (MetadataKey::Dissenters, codec::encode(&self.dissenters));
-            self.disk.push(DiskChange::Put { tape: TAPE, key, value });
-            self.disk.expedite();
+            self.dissenters.save(TAPE, &mut self.disk);
         }
     }
 

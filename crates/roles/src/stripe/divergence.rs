@@ -8,6 +8,7 @@
 use std::collections::BTreeSet;
 
 use meridian_model::{FoldNumber, Instant, LogId, Peer};
+use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{FoldSpan, Watermark};
 use meridian_protocol::status::LogCheck;
 use meridian_protocol::timing::HEARTBEAT;
@@ -85,6 +86,15 @@ impl StripeReplica {
         match from {
             Peer::Hub { .. } => self.note_agreement(from, mark, agreement),
             Peer::Store { .. } if may_vouch => {
+                if self.diverged_stores.note(from, agreement) {
+                    self.diverged_stores.save(TapeId::CommitBatches, &mut self.disk);
+                }
+                let agreement = match agreement {
+                    Agreement::Trimmed if self.diverged_stores.contains(from) => {
+                        Agreement::Different
+                    }
+                    agreement => agreement,
+                };
                 if agreement == Agreement::Same {
                     self.comparison.confirmed_stores.insert(from);
                 }

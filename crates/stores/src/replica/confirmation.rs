@@ -3,22 +3,29 @@
 //! A store may outlive the log that it applied: an archive on S3, or a copy in PostgreSQL, is not
 //! put back with the disks. So **a store answers, donates and counts as a safe copy only while some
 //! replica of its stripe vouches for its mark.** It asks after a start, and again when a replica
-//! starts. A store that differs stays as it is, since it may be the last copy of what the log lost.
+//! starts or has been silent. A store that differs stays as it is, since it may be the last copy
+//! of what the log lost.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use meridian_model::Peer;
+use meridian_model::{Instant, Peer};
 use meridian_protocol::records::Watermark;
 use meridian_protocol::status::LogCheck;
+use meridian_protocol::timing::FAILURE_TIMEOUT;
 use meridian_protocol::{Agreement, Effect, Message, SendTo};
 use meridian_replication::Dissenters;
+
+/// A replica that has been silent for this long may have been put back to an older disk.
+const VOUCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct Confirmation {
     /// The stripe's replicas in this region.
     replicas: Vec<Peer>,
     /// The store's mark when it was opened or seeded. It has only followed the feed since.
     start: Watermark,
-    vouching: BTreeSet<Peer>,
+    /// With when each was last heard.
+    vouching: BTreeMap<Peer, Instant>,
     /// Those whose log differs, or ends before the mark.
     disputing: BTreeSet<Peer>,
     dissenters: Dissenters,
@@ -53,28 +60,46 @@ impl Confirmation {
         }
     }
 
+    pub(super) fn heard(&mut self, now: Instant, from: Peer) {
+        self.vouching.entry(from).and_modify(|heard| *heard = now);
+    }
+
     /// Call it every heartbeat.
-    pub(super) fn ask(&self, mark: Watermark, effects: &mut Vec<Effect>) {
-        for replica in self.replicas.iter().filter(|it| !self.vouching.contains(it)) {
+    pub(super) fn ask(&mut self, now: Instant, mark: Watermark, effects: &mut Vec<Effect>) {
+        self.vouching.retain(|_, heard| now - *heard < VOUCH_TIMEOUT);
+        for replica in self.replicas.iter().filter(|it| !self.vouching.contains_key(it)) {
             effects.send(*replica, Message::LogMark { mark, wants_answer: true });
         }
     }
 
-    pub(super) fn on_ask_mark(&mut self, from: Peer, mark: Watermark, effects: &mut Vec<Effect>) {
+    pub(super) fn on_ask_mark(
+        &mut self,
+        now: Instant,
+        from: Peer,
+        mark: Watermark,
+        effects: &mut Vec<Effect>,
+    ) {
         if self.replicas.contains(&from) {
-            self.vouching.remove(&from);
+            // One that is silent may have started too, out of this store's reach.
+            self.vouching.retain(|peer, heard| *peer != from && now - *heard <= FAILURE_TIMEOUT);
             effects.send(from, Message::LogMark { mark, wants_answer: true });
         }
     }
 
-    pub(super) fn on_checked(&mut self, from: Peer, mark: Watermark, agreement: Agreement) {
+    pub(super) fn on_checked(
+        &mut self,
+        now: Instant,
+        from: Peer,
+        mark: Watermark,
+        agreement: Agreement,
+    ) {
         // An answer about any other mark is for contents that the store no longer has.
         let is_current = mark == self.start || mark.fold > self.start.fold;
         if is_current && self.replicas.contains(&from) {
             self.dissenters.note(from, agreement);
             self.disputing.remove(&from);
             match agreement {
-                Agreement::Same => self.vouching.insert(from),
+                Agreement::Same => self.vouching.insert(from, now).is_none(),
                 Agreement::Different | Agreement::Ahead => self.disputing.insert(from),
                 Agreement::Trimmed => false,
             };

@@ -228,7 +228,7 @@ impl StoreReplica {
                     self.stop_seeding();
                     self.backlog = ApplyQueue::after(applied);
                     self.confirmation.restart(applied);
-                    self.confirmation.ask(applied, &mut self.outbox);
+                    self.confirmation.ask(now, applied, &mut self.outbox);
                     self.seedings += 1;
                     self.urgency = SaveUrgency::NotNeeded;
                 }
@@ -238,15 +238,20 @@ impl StoreReplica {
 
     fn receive(&mut self, now: Instant, from: Peer, message: Message) {
         match message {
-            Message::Offers { leads, tapes } => self.follower.offered(now, from, leads, &tapes),
+            Message::Offers { leads, tapes } => {
+                self.confirmation.heard(now, from);
+                self.follower.offered(now, from, leads, &tapes);
+            }
             Message::Tape(TapeId::Feed, TapeMessage::Records { first, records }) => {
                 let next = self.follower.received(now, from, self.backlog.head, first, records);
                 if self.recipient.is_none() {
                     self.backlog.extend(next);
                 }
             }
-            Message::AskMark => self.confirmation.on_ask_mark(from, self.applied, &mut self.outbox),
-            Message::MarkChecked(mark, it) => self.confirmation.on_checked(from, mark, it),
+            Message::AskMark => {
+                self.confirmation.on_ask_mark(now, from, self.applied, &mut self.outbox)
+            }
+            Message::MarkChecked(mark, it) => self.confirmation.on_checked(now, from, mark, it),
             Message::Queries(asked) => self.queries.admit(now, from, asked, self.applied.position),
             // A lagging store would never reach a target that kept moving forwards.
             Message::Save(fold) if self.wanted <= self.saved.fold || fold < self.wanted => {
@@ -285,7 +290,7 @@ impl StoreReplica {
         }
         if now >= self.beat_at {
             self.beat_at = now.next_beat(HEARTBEAT);
-            self.confirmation.ask(self.applied, effects);
+            self.confirmation.ask(now, self.applied, effects);
             self.queries.heartbeat(now);
             self.donor.expire(now);
         }
