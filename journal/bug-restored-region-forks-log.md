@@ -24,7 +24,7 @@ elected leaders at once, and took the silence of every region but one for agreem
 - A replica whose *uncommitted* record differs from a copy counts as old. No election will replace that record now, and `status` would have advised vouching.
 - A gateway that ran on through the restoration kept its leaders' old terms, and never found the new leaders. It now forgets them when a [generation](bug-lost-bookmark-honoured.md) begins.
 - **Vouching** gives the old behaviour, for one boot. `meridian vouch REGION` does it, as `status` says, and so does `start --moved`. The sequencer's leader vouches for the stripes.
-  A stripe replica that kept running vouches for a hub that still has all that it had reported. A cluster of one region needs nobody.
+  Stripe replicas that kept running vouch for a hub that still has all that it had reported. A cluster of one region needs nobody.
 
 ### What is left: `restored-region-misses-a-copy`
 
@@ -55,6 +55,6 @@ The planted `KeepUnfoldedTail` was caught only if a kept tail happened to be vot
 
 ## Cost
 
-**Availability.** A region that restarts whole while another is out of reach gives no acks, not even `regional` ones, until that one is back, is started empty, or the command is given. It still serves its last snapshot.
+**Availability.** A region that restarts whole while another is out of reach gives no acks, not even `regional` ones, until that one is back, is started empty, or the command is given. It refuses reads too, unless it is itself the region that is cut off.
 If the third region is the one away, nothing commits anywhere meanwhile. With every region in reach, its stripes and its sequencer elect one after the other, and a second later if a node elsewhere is down.
 The `peer` format is now version 5.

@@ -131,6 +131,14 @@ mod tests {
     }
 
     #[test]
+    fn a_deposed_leaders_block_does_not_hide_a_lost_one_in_a_bookmark() {
+        let (kept, lost) = (block(7, 1, 5), block(7, 2, 4));
+        let mut bookmark = crate::Bookmark::at(crate::ClusterId(1), crate::Position::ZERO);
+        [lost, kept].into_iter().for_each(|block| bookmark.cover(block));
+        assert_eq!(fate(&[kept, block(3, 2, 9)], bookmark.unmerged[0]), (false, true));
+    }
+
+    #[test]
     fn a_generation_that_is_forgotten_is_never_taken_for_held() {
         let log = Vec::from_iter((0..=REMEMBERED as u32).map(|it| block(it, 1, it.into())));
         assert_eq!([0, 1].map(|at| fate(&log, log[at])), [(false, true), (true, false)]);

@@ -171,15 +171,17 @@ fn after_a_blackout_every_region_goes_on_by_itself() {
     }
 }
 
+async fn two_regions_outlive_a_blackout(sim: &Sim) {
+    commit(sim, WEST).await;
+    let empty = peers(sim, WEST).into_iter().map(|peer| (peer, Backup::default()));
+    restart(sim, &Vec::from_iter(sim.plan.cluster.peers()), empty.collect()).await;
+    assert_serves(sim, &[EAST, CENTRAL], ALL).await;
+    disaster::start_over(sim, first_node(sim, WEST)).await;
+}
+
 #[test]
 fn after_a_blackout_two_regions_go_on_once_the_third_is_started_empty() {
-    story(SimPlan::demo, async |sim| {
-        commit(sim, WEST).await;
-        let empty = peers(sim, WEST).into_iter().map(|peer| (peer, Backup::default()));
-        restart(sim, &Vec::from_iter(sim.plan.cluster.peers()), empty.collect()).await;
-        assert_serves(sim, &[EAST, CENTRAL], ALL).await;
-        disaster::start_over(sim, first_node(sim, WEST)).await;
-    });
+    story(SimPlan::demo, two_regions_outlive_a_blackout);
 }
 
 #[test]
@@ -229,22 +231,126 @@ fn hubs_and_stripes_that_did_not_restart_vouch_for_those_that_did() {
     story(SimPlan::demo, async |sim| restart_only(sim, |it| !matches!(it, Peer::Hub { .. })).await);
 }
 
+fn hubs(sim: &Sim, region: Region) -> Vec<Peer> {
+    peers(sim, region).into_iter().filter(|it| matches!(it, Peer::Hub { .. })).collect()
+}
+
+/// With `misses_offers`, one of central's machines is cut off from before the snapshots.
+async fn centrals_hubs_are_restored(sim: &Sim, misses_offers: bool) {
+    let (hubs, mut links) = (hubs(sim, CENTRAL), cut_off(sim, WEST));
+    if misses_offers {
+        let (fault, node) = (Fault::Isolate(Scope::Node), first_node(sim, CENTRAL));
+        let own_links = Nemesis::new(sim).links(fault, node, &mut sim.rng());
+        sim.world().network.cut(&own_links);
+        links.extend(own_links);
+    }
+    sim.sleep(2 * MOMENT).await;
+    let snapshots = back_up(sim, &hubs);
+    commit(sim, EAST).await;
+    sim.sleep(MOMENT).await;
+    let easts_links = cut_off(sim, EAST);
+    restart(sim, &hubs, snapshots).await;
+    sim.world().network.heal(&links);
+    sim.sleep(LONG).await;
+    sim.world().network.heal(&easts_links);
+    if misses_offers {
+        rebuild_if_old(sim, CENTRAL).await;
+    }
+}
+
+async fn rebuild_if_old(sim: &Sim, region: Region) {
+    sim.sleep(LONG).await;
+    let is_old =
+        |hub: &Peer| sim.world().status(*hub).and_then(Status::trouble) == Some(Trouble::OldCopies);
+    if hubs(sim, region).iter().all(is_old) {
+        disaster::start_over(sim, first_node(sim, region)).await;
+    }
+}
+
 #[test]
 fn stripes_do_not_vouch_for_hubs_that_have_less_than_they_had() {
+    story(SimPlan::demo, async |sim| centrals_hubs_are_restored(sim, false).await);
+}
+
+#[test]
+fn a_stripe_replica_that_was_out_of_touch_does_not_vouch_for_hubs() {
+    story(SimPlan::demo, async |sim| centrals_hubs_are_restored(sim, true).await);
+}
+
+/// The first machine was down, so its snapshot lacks nothing that it ever had.
+#[test]
+fn a_verdict_survives_a_region_that_is_restored_one_machine_after_another() {
     story(SimPlan::demo, async |sim| {
-        let links = cut_off(sim, WEST);
+        let (nemesis, links) = (Nemesis::new(sim), cut_off(sim, WEST));
+        let nodes = nemesis.nodes(Scope::Region, first_node(sim, CENTRAL));
+        let machines = Vec::from_iter(nodes.iter().map(|it| nemesis.peers(Scope::Node, *it)));
+        machines[0].iter().for_each(|peer| sim.world().crash(*peer));
         sim.sleep(2 * MOMENT).await;
-        let hubs = peers(sim, CENTRAL).into_iter().filter(|it| matches!(it, Peer::Hub { .. }));
-        let hubs = Vec::from_iter(hubs);
-        let snapshots = back_up(sim, &hubs);
+        let snapshots = Vec::from_iter(machines.iter().map(|machine| back_up(sim, machine)));
         commit(sim, EAST).await;
-        sim.sleep(MOMENT).await;
         let easts_links = cut_off(sim, EAST);
-        restart(sim, &hubs, snapshots).await;
+        sim.sleep(3 * MOMENT).await;
+        machines[0].iter().for_each(|peer| sim.world().restart(*peer));
+        for (machine, disks) in machines.iter().zip(snapshots).skip(1) {
+            sim.sleep(2 * MOMENT).await;
+            restart(sim, machine, disks).await;
+        }
         sim.world().network.heal(&links);
         sim.sleep(LONG).await;
         sim.world().network.heal(&easts_links);
     });
+}
+
+#[test]
+fn a_hub_that_missed_some_blocks_does_not_speak_for_those_that_have_lost_them() {
+    story(SimPlan::demo, async |sim| {
+        let (hubs, links) = (hubs(sim, CENTRAL), cut_off(sim, WEST));
+        sim.world().crash(hubs[0]);
+        sim.sleep(2 * MOMENT).await;
+        let snapshots = back_up(sim, &hubs[1..]);
+        commit(sim, CENTRAL).await;
+        sim.sleep(MOMENT).await;
+        let easts_links = cut_off(sim, EAST);
+        restart(sim, &hubs[1..], snapshots).await;
+        sim.world().restart(hubs[0]);
+        let write = sim.ask(sim.plan.cluster.gateways(CENTRAL)[0], regional(2), LONG).await;
+        assert_eq!(write, None, "an ack on a fork");
+        sim.world().network.heal(&[links, easts_links].concat());
+        rebuild_if_old(sim, CENTRAL).await;
+    });
+}
+
+#[test]
+fn after_a_blackout_a_region_that_was_once_rebuilt_goes_on_beside_an_empty_one() {
+    story(SimPlan::demo, async |sim| {
+        disaster::start_over(sim, first_node(sim, CENTRAL)).await;
+        two_regions_outlive_a_blackout(sim).await;
+    });
+}
+
+#[test]
+fn snapshots_from_before_a_rebuild_lose_no_verdict() {
+    for plan in [SimPlan::demo, lone_replicas] {
+        story(plan, async |sim| {
+            let central = peers(sim, CENTRAL);
+            let snapshots = back_up(sim, &central);
+            disaster::start_over(sim, first_node(sim, CENTRAL)).await;
+            assert_serves(sim, &[CENTRAL], ALL).await;
+            let links = cut_off(sim, WEST);
+            sim.sleep(2 * MOMENT).await;
+            commit(sim, CENTRAL).await;
+            let easts_links = cut_off(sim, EAST);
+            central.iter().for_each(|peer| sim.world().crash(*peer));
+            sim.sleep(MOMENT).await;
+            snapshots.into_iter().for_each(|(peer, disk)| sim.world().swap_disk(peer, disk));
+            central.iter().for_each(|peer| sim.world().restart(*peer));
+            sim.world().network.heal(&links);
+            sim.sleep(LONG).await;
+            sim.world().network.heal(&easts_links);
+            assert_serves(sim, &[EAST, WEST], ALL).await;
+            disaster::start_over(sim, first_node(sim, CENTRAL)).await;
+        });
+    }
 }
 
 /// The bookmark that it is answered with.

@@ -274,7 +274,8 @@ pub(super) fn refusal(health: RegionHealth) -> Error {
         RegionHealth::CutOff => "this region is cut off from the others",
         RegionHealth::Behind => "this region is catching up with the global log",
         RegionHealth::Starting => {
-            "this region is starting, or its cluster has not been bootstrapped"
+            "this region is starting, is waiting for the others after a restart, or has not been \
+             bootstrapped; see `meridian status`"
         }
         RegionHealth::Diverged => {
             "this region has stopped, because the global log has forked; see `meridian status`"

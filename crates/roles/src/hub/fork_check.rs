@@ -4,10 +4,11 @@
 //! certifies no new fold over blocks that may be wrong, and casts no vote with a disk that may have
 //! forgotten one.
 //!
-//! A stripe replica that did not restart with the hubs shows that the region was not restored. It
-//! remembers how far each hub's tapes went, and so vouches for a hub that still has that much.
+//! Stripe replicas that did not restart with the hubs remember how far each hub's tapes went, and so
+//! vouch for a hub that still has that much. It takes most of a stripe's replicas, since one may have
+//! been out of touch. A sequencer's word speaks for its group, so it must have what any hub had.
 
-use meridian_model::{BatchNumber, Index, Instant, Peer};
+use meridian_model::{BatchNumber, Index, Instant, Lane, Peer};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::planted::Bug;
 use meridian_protocol::{BootId, Effect, Message, ReplicaState, SendTo, TapeOffer};
@@ -49,14 +50,17 @@ impl Hub {
         is_good.then(|| groups.map(RaftGroup::durable))
     }
 
-    pub(super) fn on_last_offers(&mut self, boot: BootId, offers: &[TapeOffer]) {
-        let groups = [&mut self.logs.sequencer.group, &mut self.merger.group];
-        let is_intact = |group: &&mut RaftGroup| {
-            let offer = offers.iter().find(|offer| offer.tape == group.durable().tape);
-            group.status().boot == boot && offer.is_some_and(|it| it.head <= group.last_index())
-        };
-        if groups.iter().all(is_intact) {
-            groups.into_iter().for_each(RaftGroup::vouch);
+    pub(super) fn on_last_offers(&mut self, from: Peer, boot: BootId, offers: &[TapeOffer]) {
+        for group in [&mut self.logs.sequencer.group, &mut self.merger.group] {
+            let tape = group.durable().tape;
+            let furthest = offers.iter().filter(|it| it.tape == tape).map(|it| it.head).max();
+            if group.status().boot == boot && furthest.is_some_and(|it| it <= group.last_index()) {
+                self.vouchers.insert((tape, from));
+                let vouches = |lane: &Lane| self.vouchers.contains(&(tape, from.in_lane(*lane)));
+                if 2 * self.cluster.lanes().filter(vouches).count() > self.cluster.lanes().len() {
+                    group.vouch();
+                }
+            }
         }
     }
 
