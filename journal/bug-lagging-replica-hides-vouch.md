@@ -8,7 +8,7 @@ An operator who rebuilt would have lost the region's unmerged `regional` acks.
 That hub had lagged at the cut, so it had less of its log than another region. A leader would have caught it up, but a group that waits has none. And old disks were taken to explain the wait.
 
 ## Fix
-A short replica is reported as old only if no other replica of its group has every known record and merely waits.
+A short replica is reported as old only if no other replica of its group has every known record and merely waits: for the other regions, or for its third member.
 
 ## Test
 [`scale.rs`](../crates/admin/tests/scale.rs): `a_replica_that_lagged_when_the_power_failed_is_no_reason_to_rebuild`.

@@ -256,12 +256,13 @@ async fn a_store_that_stands_still_a_little_behind_the_log_is_a_problem() {
 }
 
 /// The advice after a restart, if this many replicas of each stripe lack records that were copied.
-async fn advice_with_short_logs<const REPLICAS: u8>() -> String {
+async fn advice_with_short_logs<const REPLICAS: u8, const IS_COMPARED: bool>() -> String {
     let fake = FakeCluster::altered(&[], 1, |node| {
         let is_short = node.roles[0].peer.lane().is_some_and(|lane| lane.0 < REPLICAS);
         if let Some(Status::Stripe(StripeStatus { group, .. })) = &mut node.roles[0].status {
             (group.replica_state, group.leader) = (ReplicaState::Unregistered, None);
-            (group.fork_check, group.outrun) = (ForkCheck::Unchecked, is_short);
+            group.fork_check = if IS_COMPARED { ForkCheck::Checked } else { ForkCheck::Unchecked };
+            group.outrun = is_short;
         }
     });
     let cluster = fake.await.cluster;
@@ -273,6 +274,9 @@ async fn advice_with_short_logs<const REPLICAS: u8>() -> String {
 #[tokio::test]
 async fn a_replica_that_lagged_when_the_power_failed_is_no_reason_to_rebuild() {
     let names = |advice: String| ["vouch east", "rebuild east"].map(|it| advice.contains(it));
-    assert_eq!(names(advice_with_short_logs::<1>().await), [true, false]);
-    assert_eq!(names(advice_with_short_logs::<3>().await), [false, true]);
+    assert_eq!(names(advice_with_short_logs::<1, false>().await), [true, false]);
+    assert_eq!(names(advice_with_short_logs::<3, false>().await), [false, true]);
+    // As when the group's third machine has yet to come back.
+    assert_eq!(names(advice_with_short_logs::<1, true>().await), [false, false]);
+    assert_eq!(names(advice_with_short_logs::<3, true>().await), [false, true]);
 }
