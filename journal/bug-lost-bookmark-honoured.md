@@ -17,7 +17,8 @@ Each fold's layout has the last block of each, and a gateway answers `invalid` t
 
 - The block's term is compared too. A snapshot may hold a deposed leader's blocks, under numbers that its successor went on to ack.
 - An ack names the last real block, and no longer Raft's empty record after it, which has no generation.
-- Bookmarks that are joined keep a block of each generation, so that a later ack cannot hide a lost one.
+- Bookmarks that are joined keep a block of each generation, so that a later ack cannot hide a lost one. Within a generation they keep the highest number and the highest term, or a deposed
+  leader's block could (`a_deposed_leaders_block_does_not_hide_a_lost_one_in_a_bookmark`).
 - A write skipped waiting for its own region's blocks. It now does so only for those that a hub says the log has. One that is already on its way when the loss shows is given up.
 
 ## Test

@@ -26,6 +26,19 @@ elected leaders at once, and took the silence of every region but one for agreem
 - **Vouching** gives the old behaviour, for one boot. `meridian vouch REGION` does it, as `status` says, and so does `start --moved`. The sequencer's leader vouches for the stripes.
   Stripe replicas that kept running vouch for a hub that still has all that it had reported. A cluster of one region needs nobody.
 
+### One witness was not enough
+
+An independent review of this fix forked the log in three ways. Each time a witness told the truth, but had missed what the region then lost. Each is a story in `restarts.rs`.
+
+| how | now |
+|---|---|
+| A region was restored one machine after another. The first had been down, so its hub lacked nothing that it ever had, and was vouched for. That made the whole region count in the merger. | With no registered hub, *most* of a region's hubs must be vouched for. |
+| A stripe replica that was cut off from before the snapshots vouched for three restored hubs. | It takes most of the replicas of one stripe. |
+| A hub that had been down passed its word to two restored sequencers, which sealed other blocks under used numbers. | A sequencer is vouched for only if it has every block that *any* hub had reported. |
+
+So a cut-off region also waits if two of its machines restart, and then the third before it has rejoined. Two old disks beside a running replica that lags are still believed. That is two bad disks in a group, which no promise
+allows, and looks just like two restarts. The runbook says to stop all of a region before restoring any of it.
+
 ### What is left: `restored-region-misses-a-copy`
 
 Promise 19 lets one holder in each region be down, so the comparison waits only for most. If the absent one alone has records that are newer than the snapshots, the region uses their numbers again, and that holder

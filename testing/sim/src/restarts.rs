@@ -496,3 +496,20 @@ fn a_holder_that_is_cut_off_with_a_region_keeps_no_tail_that_the_comparison_coul
 fn a_restored_region_uses_no_number_again_that_an_absent_holder_has() {
     story(SimPlan::demo, async |sim| a_holder_misses_the_comparison(sim, false).await);
 }
+
+#[test]
+fn stripes_that_are_restored_under_running_hubs_stall_no_other_region() {
+    for plan in [SimPlan::demo, lone_replicas] {
+        story(plan, async |sim| {
+            let (mut stripes, links) = (peers(sim, WEST), cut_off(sim, WEST));
+            stripes.retain(|peer| matches!(peer, Peer::Stripe { .. }));
+            let snapshots = back_up(sim, &stripes);
+            call(sim, WEST, regional(1), None).await.unwrap();
+            restart(sim, &stripes, snapshots).await;
+            sim.world().network.heal(&links);
+            sim.sleep(LONG).await;
+            assert_serves(sim, &[EAST, CENTRAL], ALL).await;
+            disaster::start_over(sim, first_node(sim, WEST)).await;
+        });
+    }
+}
