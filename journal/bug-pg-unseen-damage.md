@@ -16,6 +16,9 @@ of rows. It computes them when it opens the shard, checks them against the shard
 commit. Before a get, a scan or a check for conflicts answers, it verifies in its own snapshot every range in which a row
 could have changed the answer. A write over a lost row leaves that range wrong, so it hides nothing.
 
+An independent review found that the first form of that check took quadratic time, since the server's scan of each range
+ran on to the end of its last key. For an entity of 100,000 attributes the statement took 6.8 s. Each scan now stops at its range's end.
+
 **Not fixed for SQL's readers.** The damaged server runs their queries itself, by plans and indexes that they choose, and
 no code of ours sees which rows were visited. The view could hash the whole table in every query. That would make each
 lookup a full scan, and still prove nothing about a user's index. So `entities` can lack rows until a read, a write, a
@@ -25,6 +28,7 @@ scrub or a reconnection finds the damage. With data checksums on, the server ref
 
 `crates/stores/tests/postgres/meddling.rs`: `unseen_damage_is_not_served_before_a_scrub_finds_it`,
 `no_read_is_changed_by_the_loss_of_any_one_row` and `a_write_over_a_lost_row_does_not_hide_the_loss`.
+`crates/stores/tests/postgres/main.rs`: `verifying_a_large_entity_takes_work_in_proportion_to_its_size`.
 
 `unseen_damage_is_not_shown_to_sql_before_the_node_finds_it` is expected to fail.
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use meridian_model::{Buckets, limits};
 use tokio_postgres::Row;
 
-use super::connection::{Params, PgConnection};
+use super::connection::PgConnection;
 use super::row::{column, smallints};
 use crate::{Result, StoreError, StoreSpec};
 
@@ -26,20 +26,41 @@ const READ_ALL: &str =
     "SELECT key, name, until, octet_length(state) AS bytes, row_hash(versions, until) AS hash
     FROM versions WHERE bucket >= $1 AND bucket < $2 ORDER BY key || '', name, until";
 
-const READ_RANGE: &str =
-    "SELECT key, name, until, octet_length(state) AS bytes, row_hash(versions, until) AS hash
-    FROM versions WHERE bucket >= $1 AND bucket < $2
-    AND (key, name, until) >= ($3, $4, $5) AND (key, name, until) < ($6, $7, $8)
-    ORDER BY key, name, until";
+/// Selects from the rows of some ranges, whose bounds are given as an array for each column.
+///
+/// An index scan heeds only the first column of a row as its upper bound, and would run on through
+/// every version and attribute of the last key. So each column of that bound has a scan of its own.
+macro_rules! from_ranges {
+    ($columns:literal, $order:literal) => {
+        concat!(
+            "SELECT ",
+            $columns,
+            " FROM unnest($3::text[], $4::text[], $5::bigint[], $6::text[], $7::text[], $8::bigint[])
+                AS range (k1, n1, u1, k2, n2, u2),
+            LATERAL (
+                (SELECT v, key, name, until FROM versions AS v
+                WHERE (key, name, until) >= (k1, n1, u1) AND key < k2
+                AND bucket >= $1 AND bucket < $2 OFFSET 0)
+                UNION ALL (SELECT v, key, name, until FROM versions AS v
+                WHERE key = k2 AND name < n2 AND (name, until) >=
+                    (CASE WHEN k1 = k2 THEN n1 ELSE '' END, CASE WHEN k1 = k2 THEN u1 ELSE 0 END)
+                AND bucket >= $1 AND bucket < $2 OFFSET 0)
+                UNION ALL (SELECT v, key, name, until FROM versions AS v
+                WHERE key = k2 AND name = n2 AND until < u2
+                AND until >= CASE WHEN (k1, n1) = (k2, n2) THEN u1 ELSE 0 END
+                AND bucket >= $1 AND bucket < $2 OFFSET 0)
+            ) AS found ",
+            $order
+        )
+    };
+}
 
-const HASH_RANGES: &str = "SELECT coalesce(bit_xor(hash), 0) AS hash
-    FROM unnest($3::text[], $4::text[], $5::bigint[], $6::text[], $7::text[], $8::bigint[])
-        AS range (k1, n1, u1, k2, n2, u2),
-    LATERAL (
-        SELECT bit_xor(row_hash(versions, until)) AS hash FROM versions
-        WHERE bucket >= $1 AND bucket < $2
-        AND (key, name, until) >= (k1, n1, u1) AND (key, name, until) < (k2, n2, u2)
-    ) AS sum";
+const READ_RANGES: &str = from_ranges!(
+    "key, name, until, octet_length((v).state) AS bytes, row_hash(v, until) AS hash",
+    "ORDER BY key, name, until"
+);
+
+const HASH_RANGES: &str = from_ranges!("coalesce(bit_xor(row_hash(v, until)), 0) AS hash", "");
 
 /// A row's primary key, in the server's order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -153,10 +174,9 @@ impl RangeChecksums {
             } else {
                 let to =
                     old.peek().map_or_else(|| RowKey::past_all().into(), |it| it.start.clone());
-                let RowKey { key, name, until } = &*range.start;
-                let params: Params<'_> =
-                    &[&start, &end, key, name, until, &to.key, &to.name, &to.until];
-                conn.query(READ_RANGE, params)?
+                let (k1, n1, u1) = RowKey::columns([&*range.start].into_iter());
+                let (k2, n2, u2) = RowKey::columns([&*to].into_iter());
+                conn.query(READ_RANGES, &[&start, &end, &k1, &n1, &u1, &k2, &n2, &u2])?
             };
             self.push_pieces(range, rows)?;
         }

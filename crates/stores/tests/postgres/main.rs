@@ -19,7 +19,7 @@ mod suite;
 mod traffic;
 
 use meridian_model::query::{EntityState, Query};
-use meridian_model::{Position, StoreKind};
+use meridian_model::{LogTime, Position, StoreKind, ValueRef, Write};
 use meridian_stores::{AnswerError, Medium, MemoryDisk, Store, StoreError, StoreSpec, Tuning};
 
 use disk::StoreDisk;
@@ -113,4 +113,26 @@ fn a_copy_of_another_version_is_refused_and_kept() {
     let before = disk.sql(everything);
     assert!(matches!(harness.try_open(&disk), Err(StoreError::Version(_))));
     assert_eq!(disk.sql(everything), before);
+}
+
+#[test]
+fn verifying_a_large_entity_takes_work_in_proportion_to_its_size() {
+    const ROWS: u64 = 4_000;
+    // Each row is then a range of its own.
+    let (tuning, disk) = (Tuning { split_bytes: 512, ..Tuning::default() }, StoreDisk::real());
+    let store = disk.open(&common::spec(StoreKind::Kv, tuning)).unwrap();
+    let names = Vec::from_iter((0..ROWS).map(|nth| format!("{nth:0120}")));
+    let changes = names.iter().map(|name| (name.as_str(), Some(ValueRef::Integer(1)))).collect();
+    let write = Write { entity: "large".into(), removed: false, changes };
+    common::apply(&*store, LogTime::ZERO, [vec![write]]).unwrap();
+    store.answer(Position(1), &common::get_all("large")).unwrap();
+
+    // The server publishes a connection's counts when that ends. Each range takes a scan or more.
+    drop(store);
+    let count = |of| disk.sql(&format!("SELECT pg_stat_get_{of}('versions_pkey'::regclass)"));
+    while count("numscans").parse::<u64>().unwrap() < ROWS {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+    let blocks: u64 = count("blocks_fetched").parse().unwrap();
+    assert!(blocks < 25 * ROWS, "{blocks} blocks of the primary key were read");
 }
