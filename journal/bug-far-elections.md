@@ -34,10 +34,24 @@ The forced pattern then passed 48 runs of 48 with a second to spare. Forcing the
 leader with many broken links on 400, gave no miss in the first call after the fault. That is a sample and no proof: an
 obstacle that shows only once its leader has begun to work still costs a whole second election.
 
+### Not fixed yet
+
+An independent review ran 1,000 fresh seeds, and one still lost its elections. East's machines lost each other, so its hubs
+voted but their gates admitted nothing, just as west moved to 2 s from central. Central's leaders were elected at once,
+and each stepped down before west had the folds that it inherited. A new leader sends only one small message of those
+before it waits for an ack, and a rejection sends it back to probing. Forced, that pattern missed the bound in 8 runs of 8
+on a network that reorders messages, and in none of 8 on one that does not.
+
+Sending all the inherited folds at once left 6 misses of 8. Also keeping a leader for as long as a quorum's acks advance
+left 4. Neither mended the seed, so neither was kept. The next step is for a voter to keep appends that arrive early, and
+for a leader to ignore the rejection of its first probe once a vote has shown where that log ends.
+
 ## Test
 
 `testing/sim/tests/grey.rs`: `a_stripe_that_is_muted_as_every_round_trip_jumps_to_two_seconds`. The other five causes
-were found in sweeps, and have no test of their own.
+were found in sweeps, and have no test of their own. What is left is shown by
+`a_near_region_votes_but_accepts_no_fold_as_the_other_moves_away`, in `testing/sim/src/progress/two_regions.rs`, which is
+expected to fail.
 
 ## Cost
 

@@ -65,6 +65,11 @@ impl RelayRouter {
         Some((gateway, message))
     }
 
+    /// Whether this gateway's last request came through another replica.
+    pub(crate) fn is_detoured(&self, gateway: Peer) -> bool {
+        self.detours.contains_key(&gateway)
+    }
+
     /// Sends the answers among `effects` back by the route that their requests took.
     pub(crate) fn reroute(&self, effects: &mut [Effect]) {
         if self.detours.is_empty() {

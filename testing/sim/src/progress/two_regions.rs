@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use meridian_model::api::Ack;
-use meridian_model::{Peer, Region};
+use meridian_model::api::{Ack, IdempotencyKey};
+use meridian_model::{Peer, Region, RequestId};
 
 use super::*;
+use crate::clients::transact;
 use crate::faults::{Fault, Nemesis, Scope};
 use crate::lagging_copies::LaggingCopies;
-use crate::load::{SteadyLoad, TIMEOUT, serial_write, shipment};
+use crate::load::{SteadyLoad, TIMEOUT, serial_write, set_serial, shipment};
+use crate::world::between;
 
 /// The lane of the merger's leader, and the regions, starting from its own.
 fn leader(sim: &Sim) -> (u8, [Region; 3]) {
@@ -75,6 +77,51 @@ fn lose_members_after_any_faults(seed: u64) {
         load.stop();
         go_on(sim, &left).await;
         restart(sim, &down);
+    });
+}
+
+/// East's machines lose each other, so its hubs still vote but accept no fold, just as west moves to
+/// 2 s from central. With messages out of order, each of central's leaders gives up before west has
+/// the folds that it inherited.
+// Known issue: far-elections.
+#[test]
+#[should_panic(expected = "stalled past")]
+fn a_near_region_votes_but_accepts_no_fold_as_the_other_moves_away() {
+    for seed in 0..8 {
+        let mut plan = SimPlan::demo();
+        plan.round_trips.1 = [240, 1_000, 50].map(Duration::from_millis);
+        (plan.conditions.reorders, plan.conditions.jitter) = (true, Duration::from_millis(2));
+        tell(seed, plan, async |sim| {
+            let [east, central, west] =
+                [EAST, CENTRAL, WEST].map(|region| nodes(sim, |it| it.region() == region));
+            let (cut, slowed) = (between(&east, &east), both_ways(&central, &west));
+            let (load, by) = (SteadyLoad::new(sim), Duration::from_millis(880));
+            let stall = Duration::from_secs(3) + 5 * Duration::from_secs(2);
+            sim.spawn(load.clone().write(CENTRAL, 8, Ack::Global));
+            sim.world().network.cut(&cut);
+            slowed.iter().for_each(|(from, to)| sim.world().network.slow(*from, *to, by));
+            let (gateway, end) = (gateway(sim, WEST), sim.now() + stall);
+            held_to(sim.clone(), gateway, RequiredService::Transactions, stall, end).await;
+            load.stop();
+            sim.world().network.heal(&cut);
+            slowed.iter().for_each(|(from, to)| sim.world().network.speed_up(*from, *to, by));
+        });
+    }
+}
+
+/// The sequencer's leader hears the gateway, and knows the first verdict, but cannot send it.
+#[test]
+fn a_resend_is_answered_at_a_gateway_that_cannot_hear_its_leader() {
+    tell(1, spread_out(), async |sim| {
+        let (gateway, id) = (gateway(sim, EAST), RequestId { client: "truck".into(), sequence: 1 });
+        let writes = vec![set_serial(shipment(1), 1)];
+        let call = transact(Some(IdempotencyKey::new(id, 0)), Vec::new(), writes);
+        let first = sim.ask(gateway, call.clone(), bound(sim)).await.expect("nothing is broken");
+        let leader = sim.world().status(hub(EAST, 0)).and_then(|it| it.groups().next()?.leader);
+        let links = between(&nodes(sim, |it| Some(it) == leader), &nodes(sim, |it| it == gateway));
+        sim.world().network.cut(&links);
+        assert_eq!(sim.ask(gateway, call, bound(sim)).await, Some(first));
+        sim.world().network.heal(&links);
     });
 }
 
@@ -151,7 +198,7 @@ fn one_link_joins_the_two_regions() {
 fn every_link_inside_a_region_is_slow() {
     tell(1, spread_out(), async |sim| {
         let (east, by) = (nodes(sim, |it| it.region() == EAST), Duration::from_millis(450));
-        let links = crate::world::between(&east, &east);
+        let links = between(&east, &east);
         links.iter().for_each(|(from, to)| sim.world().network.slow(*from, *to, by));
         go_on(sim, &[EAST]).await;
         links.iter().for_each(|(from, to)| sim.world().network.speed_up(*from, *to, by));
