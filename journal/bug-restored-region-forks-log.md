@@ -68,6 +68,6 @@ The planted `KeepUnfoldedTail` was caught only if a kept tail happened to be vot
 
 ## Cost
 
-**Availability.** A region that restarts whole while another is out of reach gives no acks, not even `regional` ones, until that one is back, is started empty, or the command is given. It refuses reads too, unless it is itself the region that is cut off.
+**Availability.** A region that restarts whole while another is out of reach gives no acks, not even `regional` ones, until that one is back, is started empty, or the command is given. It may refuse reads too.
 If the third region is the one away, nothing commits anywhere meanwhile. With every region in reach, its stripes and its sequencer elect one after the other, and a second later if a node elsewhere is down.
 The `peer` format is now version 5.
