@@ -155,7 +155,7 @@ impl Oracle {
             (Code::Invalid, _) => {
                 open.context.invalid
                     || self.covers_a_loss(open.bookmark.as_ref())
-                    || self.is_lost_on_a_fork(open.region, open.bookmark.as_ref())
+                    || self.is_lost_on_a_fork(open)
                     || self.named_position(open) > Some(open.head)
             }
             (Code::Unauthenticated | Code::Forbidden, _) => false,

@@ -8,12 +8,12 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use meridian_model::{Bookmark, Index, Origin, Peer, Region, SealedBlock};
+use meridian_model::{Index, Origin, Peer, Region, SealedBlock};
 use meridian_protocol::disk::{RecoveredDisk, TapeId};
 use meridian_protocol::records::Block;
 
 use super::records::{self, GlobalTapeId};
-use super::{OperationId, Oracle};
+use super::{OpenCall, OperationId, Oracle};
 
 #[derive(Debug, Default)]
 pub(super) struct Forks {
@@ -47,10 +47,12 @@ impl Oracle {
             && first().is_some_and(|first| first.sealer != block.sealer)
     }
 
-    /// Whether a forked region would be right to call this bookmark lost, going by its own branch.
-    pub(super) fn is_lost_on_a_fork(&self, at: Region, bookmark: Option<&Bookmark>) -> bool {
-        let mut blocks = bookmark.iter().flat_map(|bookmark| &bookmark.unmerged);
-        blocks.any(|block| block.origin.region == at && self.forks.forgotten.contains(block))
+    /// Whether a forked region would be right to call the bookmark lost, going by its own branch. Once it
+    /// has been rebuilt, it has no such excuse.
+    pub(super) fn is_lost_on_a_fork(&self, open: &OpenCall) -> bool {
+        let at = Origin { region: open.region, epoch: open.epoch };
+        let mut blocks = open.bookmark.iter().flat_map(|bookmark| &bookmark.unmerged);
+        blocks.any(|block| block.origin == at && self.forks.forgotten.contains(block))
     }
 
     pub(crate) fn has_forked(&self) -> bool {
