@@ -22,11 +22,13 @@ replacing the table or turning the trigger off ends the lease too.
 
 An independent review then stopped `pg_restore` between the two tables, and `entities` showed no rows at the dump's
 position. A restore makes the trigger last, so the view now refuses while the trigger is missing or off.
+A restore of data only, with `--disable-triggers`, still showed that between the two tables, since it turns off one table's
+triggers at a time. It does not put them back as `ALWAYS`, so the view now asks for that of both tables' triggers.
 
 ## Test
 
-`crates/stores/tests/postgres/meddling.rs`: `a_restore_under_a_running_copy_skips_nothing` and
-`sql_shows_nothing_half_way_through_a_restore`.
+`crates/stores/tests/postgres/meddling.rs`: `a_restore_under_a_running_copy_skips_nothing`,
+`sql_shows_nothing_half_way_through_a_restore` and `sql_shows_nothing_between_the_tables_of_a_restore_of_data_only`.
 
 ## Cost
 

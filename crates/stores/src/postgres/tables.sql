@@ -107,6 +107,7 @@ ALTER TABLE versions ENABLE ALWAYS TRIGGER foreign_write;
 CREATE OR REPLACE TRIGGER foreign_write AFTER INSERT OR UPDATE ON shards
     WHEN (current_setting('meridian.is_writer', true) IS DISTINCT FROM 'on' AND pg_trigger_depth() = 0)
     EXECUTE FUNCTION revoke_leases();
+ALTER TABLE shards ENABLE ALWAYS TRIGGER foreign_write;
 
 -- The trigger may have been missing until now.
 UPDATE shards SET boot = NULL, position = 0;
@@ -120,11 +121,13 @@ BEGIN
 END $$;
 
 -- Position 0 is left out, since one shard may have its part of an import before another.
--- A restore makes the trigger last, so without it the rows may not all be there.
+-- A restore makes the triggers last, or leaves them no longer ALWAYS, so without both the rows may
+-- not all be there.
 CREATE OR REPLACE VIEW progress AS
     SELECT CASE WHEN count(*) = max(of) AND min(position) >= greatest(max(oldest), 1)
                 AND NOT bool_or(is_disputed)
-                AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'versions'::regclass
+                AND (SELECT count(*) = 2 FROM pg_trigger
+                    WHERE tgrelid IN ('versions'::regclass, 'shards'::regclass)
                     AND tgname = 'foreign_write' AND tgenabled = 'A')
                 THEN min(position) END AS position
     FROM shards;

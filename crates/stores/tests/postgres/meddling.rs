@@ -238,6 +238,19 @@ fn sql_shows_nothing_half_way_through_a_restore() {
 }
 
 #[test]
+fn sql_shows_nothing_between_the_tables_of_a_restore_of_data_only() {
+    let (mut harness, disk, _) = running();
+    // With `--disable-triggers`, each table has them turned off only while it is filled.
+    disk.sql(
+        "CREATE TABLE dump AS TABLE shards; TRUNCATE versions, shards;
+        ALTER TABLE shards DISABLE TRIGGER ALL; INSERT INTO shards TABLE dump;
+        ALTER TABLE shards ENABLE TRIGGER ALL",
+    );
+    assert_eq!(disk.sql("TABLE progress"), "");
+    assert_eq!(recover(&mut harness, &disk), 0);
+}
+
+#[test]
 fn a_disputed_copy_stays_closed_to_sql_through_a_restart() {
     let (mut harness, disk, store) = running();
     store.set_disputed(true).unwrap();
