@@ -20,7 +20,7 @@ others under those numbers would use them.
 - A block names its batches by a hash, and a fold its blocks. A stripe replica that holds other batches stops. A hub that holds other blocks copies the verdicts instead.
 - `status` says `diverged`, and [the runbook](../docs/operations/runbook.md#the-global-log-has-forked) what to do.
 
-A fork is noticed within a heartbeat of the two sides meeting. Until then each goes on answering.
+A fork is noticed within a heartbeat of the two sides meeting; or, on an idle cluster whose links never broke, within half a second. Until then each goes on answering.
 
 **Not fixed yet:** two hubs compare at a fold that both still hold. If one side has trimmed past the other's head, which it does only when its log is over budget, the other
 is rebased onto it like any region that has been away too long. The answers agree from then on, but nobody is told that acks were lost. The design would be PostgreSQL's timeline history:
@@ -39,4 +39,5 @@ Expected to fail: `a_fork_is_noticed_even_after_one_side_has_trimmed_past_the_ot
 
 A fork stops the whole cluster until an operator chooses a side. A stripe replica with a lost tail must be emptied by hand.
 Each verdict, commit and feed batch is about 32 bytes longer, and each stripe's growth 20. A hub sends one more small message each heartbeat to each hub and local stripe replica.
+That was a ninth of all messages on a quiet cluster, and took seed 3500000000 past the simulator's limit on events. So a mark that has not changed is now repeated only twice a second, unless the link has broken.
 Blocks and compressed batches are hashed as they are used. The time that takes was not measured. New versions of the `peer`, `records`, `checkpoints` and `log` formats.

@@ -5,6 +5,8 @@
 //! both sides, each of which may have acked what the other lacks, until an operator has emptied
 //! one. A single hub that differs stops only itself.
 
+use std::time::Duration;
+
 use meridian_model::{Instant, Peer};
 use meridian_protocol::disk::{RecoveredDisk, TapeId};
 use meridian_protocol::records::Watermark;
@@ -15,6 +17,8 @@ use meridian_replication::Dissenters;
 use super::{Hub, hubs, stripe_replicas};
 
 const TAPE: TapeId = TapeId::VerdictBatches;
+/// How often a mark that has not changed is sent again, over a link that has not broken.
+const REPEAT: Duration = Duration::from_millis(500);
 
 /// They are saved, or a restart out of their reach would let the hub answer again.
 pub(super) fn recover_dissenters(disk: &RecoveredDisk) -> Dissenters {
@@ -30,12 +34,21 @@ impl Hub {
         if self.has_diverged() { RegionHealth::Diverged } else { self.health_monitor.health }
     }
 
-    pub(super) fn announce_mark(&self, effects: &mut Vec<Effect>) {
+    pub(super) fn announce_mark(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         let Some(mark) = self.certifier.verdict_batches().mark() else { return };
         let others = hubs(&self.cluster).filter(|hub| *hub != self.me);
         for peer in others.chain(stripe_replicas(&self.cluster, self.me.region())) {
             let wants_answer = self.dissenters.contains(peer);
-            effects.send(peer, Message::LogMark { mark, wants_answer });
+            let last = self.announced.remove(&peer);
+            let is_routine = !wants_answer && self.links.round_trip(peer).is_some();
+            let recent =
+                last.filter(|(sent, at)| is_routine && *sent == mark && now - *at < REPEAT);
+            if recent.is_none() {
+                effects.send(peer, Message::LogMark { mark, wants_answer });
+            }
+            if is_routine {
+                self.announced.insert(peer, recent.unwrap_or((mark, now)));
+            }
         }
     }
 
@@ -70,7 +83,7 @@ impl Hub {
     pub(super) fn tick_diverged(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         if now >= self.next_heartbeat {
             self.next_heartbeat = now.next_beat(HEARTBEAT);
-            self.announce_mark(effects);
+            self.announce_mark(now, effects);
             self.subscribers.announce(self.region_metadata(now), effects);
         }
         self.disk.flush(now, effects);
