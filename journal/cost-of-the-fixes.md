@@ -1,0 +1,31 @@
+# What the fixes to the reviews' bugs cost
+
+Each [bug's entry](README.md#bugs) has its own cost. This is their sum, against 78791c6.
+
+## Cores and waits
+
+`meridian bench testing/workloads/peak.toml --scale 0.1 --data-scale 0.01 --duration 20`, on a 32-thread machine that ran nothing else. Three runs of each commit, in turn; medians, with ranges. No run had a breach.
+
+| | 78791c6 | a0f99ac |
+|---|---|---|
+| server cores | 9.0 (9.0 to 9.8) | 10.3 (10.2 to 10.6) |
+| cold p99 in east / central / west, ms | 54.5 / 54.1 / 94.7 | 55.4 / 54.9 / 95.4 |
+| update p99, ms | 116.5 / 115.9 / 196.5 | 117.6 / 117.2 / 197.9 |
+| hot transactions committed within 1 s | 91.9% | 91.5% |
+
+We have not found out how the 14% divides between the log's extra write for each sync, the index by attribute, the hashes and the gate's extra reports. A few smaller fixes came after a0f99ac.
+The whole peak, a rejoin on real processes, a single node, and PostgreSQL under load were not measured again.
+
+## Availability
+
+- A region that restarts whole while another is away [waits](bug-restored-region-forks-log.md) for it, or for an operator. With one replica, every restart of a hub is such a one.
+- A fork between regions [stops all of them](bug-fork-goes-unnoticed.md) until an operator empties one side.
+- A store that has heard no replica of its stripe for 5 s [refuses queries](bug-store-ahead-of-log.md).
+- In a cut-off region, a wiped stripe replica [has no vote](bug-second-wipe.md) until the cut ends.
+- A group with one member on an earlier disk [can be left with no leader](bug-earlier-disk-stops-its-group.md).
+- Damaged data with no other copy [is left as it is](bug-last-copy-is-deleted.md), so its store or node stops.
+- An outcome [cannot be settled](bug-late-settle-runs-twice.md) after 30 minutes.
+
+## Formats
+
+Every format but `tables` and `session` has a new version. An older folder, peer, bookmark or page token is refused, with a message that says why.
