@@ -513,3 +513,37 @@ fn stripes_that_are_restored_under_running_hubs_stall_no_other_region() {
         });
     }
 }
+
+/// Central's hubs help to commit, and are then restored. Since before the snapshots, this many
+/// replicas of its stripe have heard nothing, as when their own machines are cut off.
+async fn hubs_are_restored_behind_deaf_replicas(sim: &Sim, lanes: u8) {
+    let (hubs, links) = (hubs(sim, CENTRAL), cut_off(sim, WEST));
+    let mut deaf = peers(sim, CENTRAL);
+    deaf.retain(|it| matches!(it, Peer::Stripe { lane, .. } if lane.0 < lanes));
+    deaf.iter().for_each(|it| sim.world().drop_messages(*it, |_| true));
+    sim.sleep(5 * MOMENT).await;
+    let snapshots = back_up(sim, &hubs);
+    commit(sim, EAST).await;
+    sim.sleep(MOMENT).await;
+    let easts_links = cut_off(sim, EAST);
+    restart(sim, &hubs, snapshots).await;
+    sim.world().network.heal(&links);
+    deaf.iter().for_each(|it| sim.world().drop_messages(*it, |_| false));
+    sim.sleep(LONG).await;
+    sim.world().network.heal(&easts_links);
+    rebuild_if_old(sim, CENTRAL).await;
+}
+
+// Known issue: stale-stripe-vouches.
+#[test]
+#[should_panic(expected = "one order")]
+fn most_of_a_stripe_that_was_out_of_touch_does_not_vouch_for_hubs() {
+    story(SimPlan::demo, async |sim| hubs_are_restored_behind_deaf_replicas(sim, 2).await);
+}
+
+// Known issue: stale-stripe-vouches.
+#[test]
+#[should_panic(expected = "one order")]
+fn nor_does_a_whole_stripe_that_was_out_of_touch() {
+    story(SimPlan::demo, async |sim| hubs_are_restored_behind_deaf_replicas(sim, 3).await);
+}
