@@ -24,7 +24,7 @@ elected leaders at once, and took the silence of every region but one for agreem
 - A replica whose *uncommitted* record differs from a copy counts as old. No election will replace that record now, and `status` would have advised vouching.
 - A gateway that ran on through the restoration kept its leaders' old terms, and never found the new leaders. It now forgets them when a [generation](bug-lost-bookmark-honoured.md) begins.
 - **Vouching** gives the old behaviour, for one boot. `meridian vouch REGION` does it, as `status` says, and so does `start --moved`. The sequencer's leader vouches for the stripes.
-  Stripe replicas that kept running vouch for a hub that still has all that it had reported. A cluster of one region needs nobody.
+  Stripe replicas do not vouch for hubs: an independent review forked the log by having them out of touch while the hubs committed (`most_of_a_stripe_that_was_out_of_touch_does_not_vouch_for_hubs`). A cluster of one region needs nobody.
 
 ### One witness was not enough
 

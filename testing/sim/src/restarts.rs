@@ -219,16 +219,33 @@ fn a_cut_off_region_takes_regional_writes_once_it_is_vouched_for_until_it_restar
 }
 
 #[test]
-fn hubs_and_stripes_that_did_not_restart_vouch_for_those_that_did() {
-    async fn restart_only(sim: &Sim, is_hit: fn(&Peer) -> bool) {
-        let links = cut_off(sim, WEST);
+fn hubs_that_did_not_restart_vouch_for_stripes_that_did() {
+    story(SimPlan::demo, async |sim| {
+        let (links, mut others) = (cut_off(sim, WEST), peers(sim, CENTRAL));
+        others.retain(|it| !matches!(it, Peer::Hub { .. }));
         sim.sleep(2 * MOMENT).await;
-        restart(sim, &Vec::from_iter(peers(sim, CENTRAL).into_iter().filter(is_hit)), vec![]).await;
+        restart(sim, &others, Vec::new()).await;
         assert_serves(sim, &[EAST, CENTRAL], ALL).await;
         sim.world().network.heal(&links);
-    }
-    story(SimPlan::demo, async |sim| restart_only(sim, |it| matches!(it, Peer::Hub { .. })).await);
-    story(SimPlan::demo, async |sim| restart_only(sim, |it| !matches!(it, Peer::Hub { .. })).await);
+    });
+}
+
+#[test]
+fn hubs_that_have_all_restarted_say_that_they_wait_and_go_on_at_the_operators_word() {
+    story(SimPlan::demo, async |sim| {
+        let (links, hubs) = (cut_off(sim, WEST), hubs(sim, CENTRAL));
+        sim.sleep(2 * MOMENT).await;
+        restart(sim, &hubs, Vec::new()).await;
+        let write = sim.ask(sim.plan.cluster.gateways(CENTRAL)[0], regional(2), LONG).await;
+        assert_eq!(write, None, "an ack before it had been compared");
+        for hub in hubs {
+            let trouble = sim.world().status(hub).and_then(Status::trouble);
+            assert_eq!(trouble, Some(Trouble::Uncompared), "{hub}");
+        }
+        vouch(sim, CENTRAL);
+        assert_serves(sim, &[EAST, CENTRAL], ALL).await;
+        sim.world().network.heal(&links);
+    });
 }
 
 fn hubs(sim: &Sim, region: Region) -> Vec<Peer> {
@@ -534,16 +551,12 @@ async fn hubs_are_restored_behind_deaf_replicas(sim: &Sim, lanes: u8) {
     rebuild_if_old(sim, CENTRAL).await;
 }
 
-// Known issue: stale-stripe-vouches.
 #[test]
-#[should_panic(expected = "one order")]
 fn most_of_a_stripe_that_was_out_of_touch_does_not_vouch_for_hubs() {
     story(SimPlan::demo, async |sim| hubs_are_restored_behind_deaf_replicas(sim, 2).await);
 }
 
-// Known issue: stale-stripe-vouches.
 #[test]
-#[should_panic(expected = "one order")]
 fn nor_does_a_whole_stripe_that_was_out_of_touch() {
     story(SimPlan::demo, async |sim| hubs_are_restored_behind_deaf_replicas(sim, 3).await);
 }

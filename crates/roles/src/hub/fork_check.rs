@@ -4,17 +4,15 @@
 //! certifies no new fold over blocks that may be wrong, and casts no vote with a disk that may have
 //! forgotten one.
 //!
-//! Stripe replicas that did not restart with the hubs remember how far each hub's tapes went, and so
-//! vouch for a hub that still has that much. It takes most of a stripe's replicas, since one may have
-//! been out of touch. A sequencer's word speaks for its group, so it must have what any hub had.
+//! Stripe replicas that kept running cannot vouch for hubs that have all restarted: the hubs may
+//! have gone on committing while those were out of touch.
 
-use meridian_model::{BatchNumber, Index, Instant, Lane, Peer};
+use meridian_model::{BatchNumber, Index, Instant, Peer};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::planted::Bug;
-use meridian_protocol::{BootId, Effect, Message, ReplicaState, SendTo, TapeOffer};
-use meridian_replication::RaftGroup;
+use meridian_protocol::{Effect, TapeOffer};
 
-use super::{Hub, hubs, stripe_replicas};
+use super::{Hub, hubs};
 
 impl Hub {
     /// Whether tapes may pass between this hub and `peer`.
@@ -32,36 +30,6 @@ impl Hub {
         let remote = hubs(&self.cluster).filter(|hub| hub.region() != self.me.region());
         let may_conclude = self.lane.are_checked() || Bug::IgnoreForkedStripe.is_planted();
         self.logs.sequencer.group.compare_tails(now, remote, may_conclude, effects);
-
-        // Where all the voters are counted together, it is each disk that is doubted, and no region.
-        let is_by_region = self.cluster.regions().len() > 1 && self.cluster.lanes().len() > 2;
-        let voter = self.merger.group.status();
-        if voter.replica_state == ReplicaState::Unregistered && is_by_region {
-            for replica in stripe_replicas(&self.cluster, self.me.region()) {
-                effects.send(replica, Message::RequestTailDigest(TapeId::Folds, voter.boot));
-            }
-        }
-    }
-
-    /// For the stripe replicas to remember, once this hub's disk is known to be good.
-    pub(super) fn durable_tapes(&self) -> Option<[TapeOffer; 2]> {
-        let groups = [&self.logs.sequencer.group, &self.merger.group];
-        let is_good = groups.iter().all(|it| it.replica_state() == ReplicaState::Registered);
-        is_good.then(|| groups.map(RaftGroup::durable))
-    }
-
-    pub(super) fn on_last_offers(&mut self, from: Peer, boot: BootId, offers: &[TapeOffer]) {
-        for group in [&mut self.logs.sequencer.group, &mut self.merger.group] {
-            let tape = group.durable().tape;
-            let furthest = offers.iter().filter(|it| it.tape == tape).map(|it| it.head).max();
-            if group.status().boot == boot && furthest.is_some_and(|it| it <= group.last_index()) {
-                self.vouchers.insert((tape, from));
-                let vouches = |lane: &Lane| self.vouchers.contains(&(tape, from.in_lane(*lane)));
-                if 2 * self.cluster.lanes().filter(vouches).count() > self.cluster.lanes().len() {
-                    group.vouch();
-                }
-            }
-        }
     }
 
     /// How far the blocks say that a stripe replica's own tape goes.
