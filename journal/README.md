@@ -141,6 +141,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 Independent reviews found these. Each entry says how the bug showed, what caused it, how it was fixed, which test shows it and what that cost. [cost-of-the-fixes](cost-of-the-fixes.md) adds up the costs.
 
 **Open, in whole or in part** (see [the known issues](../README.md#known-issues)):
+[restarted-hubs-wait](bug-restarted-hubs-wait.md),
 [commits-collapse](bug-commits-collapse.md), [earlier-disk-stops-its-group](bug-earlier-disk-stops-its-group.md), [far-elections](bug-far-elections.md),
 [far-region-loses-every-turn](bug-far-region-loses-every-turn.md), [fork-goes-unnoticed](bug-fork-goes-unnoticed.md), [index-falls-behind](bug-index-falls-behind.md),
 [invented-names-lock-out](bug-invented-names-lock-out.md), [one-hub-abroad](bug-one-hub-abroad.md), [one-link](bug-one-link.md),

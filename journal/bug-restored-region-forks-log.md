@@ -33,8 +33,8 @@ An independent review of this fix forked the log in three ways. Each time a witn
 | how | now |
 |---|---|
 | A region was restored one machine after another. The first had been down, so its hub lacked nothing that it ever had, and was vouched for. That made the whole region count in the merger. | With no registered hub, *most* of a region's hubs must be vouched for. |
-| A stripe replica that was cut off from before the snapshots vouched for three restored hubs. | It takes most of the replicas of one stripe. |
-| A hub that had been down passed its word to two restored sequencers, which sealed other blocks under used numbers. | A sequencer is vouched for only if it has every block that *any* hub had reported. |
+| A stripe replica that was cut off from before the snapshots vouched for three restored hubs. | [Stripe replicas no longer vouch for hubs](bug-restarted-hubs-wait.md). Asking most of a stripe was not enough. |
+| A hub that had been down passed its word to two restored sequencers, which sealed other blocks under used numbers. | The same: it had that word from the stripes. |
 
 So a cut-off region also waits if two of its machines restart, and then the third before it has rejoined. Two old disks beside a running replica that lags are still believed. That is two bad disks in a group, which no promise
 allows, and looks just like two restarts. The runbook says to stop all of a region before restoring any of it.

@@ -18,7 +18,7 @@ The whole peak, a rejoin on real processes, a single node, and PostgreSQL under 
 
 ## Availability
 
-- A region that restarts whole while another is away [waits](bug-restored-region-forks-log.md) for it, or for an operator. With one replica, every restart of a hub is such a one.
+- A region that restarts whole while another is away [waits](bug-restored-region-forks-log.md) for it, or for an operator. It may refuse reads meanwhile. [So do hubs](bug-restarted-hubs-wait.md) that all restart. With one replica, every restart of a hub is such a one.
 - A fork between regions [stops all of them](bug-fork-goes-unnoticed.md) until an operator empties one side.
 - A store that has heard no replica of its stripe for 5 s [refuses queries](bug-store-ahead-of-log.md).
 - In a cut-off region, a wiped stripe replica [has no vote](bug-second-wipe.md) until the cut ends.

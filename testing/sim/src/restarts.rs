@@ -248,6 +248,18 @@ fn hubs_that_have_all_restarted_say_that_they_wait_and_go_on_at_the_operators_wo
     });
 }
 
+// Known issue: restarted-hubs-wait.
+#[test]
+#[should_panic(expected = "stalled past")]
+fn hubs_that_have_all_restarted_beside_running_stripes_need_no_operator() {
+    story(SimPlan::demo, async |sim| {
+        cut_off(sim, WEST);
+        sim.sleep(2 * MOMENT).await;
+        restart(sim, &hubs(sim, CENTRAL), Vec::new()).await;
+        assert_serves(sim, &[EAST, CENTRAL], ALL).await;
+    });
+}
+
 fn hubs(sim: &Sim, region: Region) -> Vec<Peer> {
     peers(sim, region).into_iter().filter(|it| matches!(it, Peer::Hub { .. })).collect()
 }
