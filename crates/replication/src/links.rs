@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use meridian_model::{Instant, Peer, Region};
+use meridian_protocol::PeerPing;
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{Effect, Message, PeerPing, SendTo};
 
 /// A link whose echoes have stopped for this long is broken.
 const BROKEN: Duration = Duration::from_millis(400);
@@ -55,14 +55,17 @@ impl LinkMonitor {
         }
     }
 
-    pub fn heartbeat(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+    /// Returns the ping that each peer must now be sent.
+    pub fn heartbeat(&mut self, now: Instant) -> Vec<(Peer, PeerPing)> {
+        let mut pings = Vec::with_capacity(self.links.len());
         for (peer, link) in &mut self.links {
             // A lone echo may have been delayed since before a break.
             let is_working = now - link.echoed < BROKEN && link.samples.len() > 1;
             link.round_trip = link.samples.iter().copied().min().filter(|_| is_working);
             let echo = link.fresh_ping(now).map(|(sent, came)| sent + (now - came));
-            effects.send(*peer, Message::Ping(PeerPing { sent: now, echo }));
+            pings.push((*peer, PeerPing { sent: now, echo }));
         }
+        pings
     }
 
     /// `None` if the link is broken, or there is none.

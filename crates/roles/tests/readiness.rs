@@ -74,8 +74,8 @@ impl LoneHub {
                     Effect::Write { sync: Some(sync), .. } => {
                         self.hub.step(self.now, Input::Synced(sync), &mut effects);
                     }
-                    Effect::Send { message: Message::Readiness(said), .. } => {
-                        ready = Some(said.ready[REMOTE.index()]);
+                    Effect::Send { message: Message::Heartbeat(said), .. } => {
+                        ready = said.readiness.map(|it| it.ready[REMOTE.index()]).or(ready);
                     }
                     _ => {}
                 }
@@ -96,7 +96,8 @@ fn a_hub_is_no_longer_ready_for_batches_that_a_wiped_replica_had() {
     let growth = vec![StripeGrowth { stripe: Stripe(0), from: StripeLength::default(), to }];
     let records = vec![codec::encode(&Block { growth, ..Block::default() })];
     let tapes = vec![TapeOffer { tape, base: Index::ZERO, head: Index(1) }];
-    lone.hear(hub(REMOTE), Message::Offers { leads: true, tapes });
+    let ping = PeerPing { sent: Instant::ZERO, echo: None };
+    lone.hear(hub(REMOTE), Heartbeat { ping, leads: true, tapes, readiness: None }.into());
     lone.hear(hub(REMOTE), Message::Tape(tape, TapeMessage::Records { first: Index(1), records }));
     assert_eq!(lone.ready(), BlockNumber(1));
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meridian_model::{Instant, Peer};
-use meridian_protocol::{Effect, Message, PeerPing};
+use meridian_protocol::PeerPing;
 use meridian_replication::{FitnessInputs, LinkMonitor};
 
 use crate::harness::{GroupHarness, MERGER, peer};
@@ -24,14 +24,12 @@ fn settle(first_region: usize, round_trips_ms: [Option<u64>; 3]) -> (usize, u64)
             links[to].on_ping(now, voters[from], ping);
         }
         for from in all.iter().copied().filter(|_| millisecond % 100 == 0) {
-            let mut effects = Vec::new();
-            links[from].heartbeat(now, &mut effects);
+            let pings = links[from].heartbeat(now);
             // Until the first pings are back, nothing is known either way.
             if millisecond > 500 {
                 rig.replicas[from].group.update_fitness(&links[from], FitnessInputs::default());
             }
-            for effect in effects {
-                let Effect::Send { to, message: Message::Ping(ping) } = effect else { panic!() };
+            for (to, ping) in pings {
                 let to = voters.iter().position(|voter| *voter == to).unwrap();
                 let (here, there) = (from / 3, to / 3);
                 let trip = if here == there { Some(2) } else { round_trips_ms[here + there - 1] };
