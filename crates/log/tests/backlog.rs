@@ -41,8 +41,16 @@ impl MergerHarness {
         let mut blocks = Tape::open(TapeId::Folds, &empty, 0);
         blocks.extend((0..BLOCKS).map(block), &mut DiskQueue::default());
         let (health, ready_for) = (RegionHealth::Open, vec![BlockNumber(0); 3]);
-        let (reach, queue, borrowed_queue, log_end) = Default::default();
-        let report = Readiness { health, ready: ready_for, reach, queue, borrowed_queue, log_end };
+        let (reach, queue, borrowed_queue, index_queue, log_end) = Default::default();
+        let report = Readiness {
+            health,
+            ready: ready_for,
+            reach,
+            queue,
+            borrowed_queue,
+            index_queue,
+            log_end,
+        };
         let reports = std::array::from_fn(|_| Some(report.clone()));
         let (backlogs, (folded, now)) = (BacklogLimiter::new(3, 9), Default::default());
         let mut leader = Self { backlogs, blocks, reports, folded, now };
@@ -134,6 +142,15 @@ fn it_gathers_speed_while_there_is_no_queue_and_never_goes_slower_than_it_was_wr
     assert!(leader.speed_after(6) > 2.0, "one whose queue has stood for long is passed over");
     leader.set_reports(3..4, |report| report.queue = Duration::from_secs(1));
     assert_eq!(leader.speed_after(1), 1.25);
+}
+
+#[test]
+fn it_yields_to_the_indexes_unless_one_region_has_an_index_that_keeps_up() {
+    let mut leader = MergerHarness::after_partition(60, BLOCKS);
+    leader.set_reports(0..WEST.start, |report| report.index_queue = Duration::from_secs(1));
+    assert_eq!(leader.speed_after(10), 1.25);
+    leader.set_reports(EAST, |report| report.index_queue = Duration::ZERO);
+    assert!(leader.speed_after(3) > 2.0);
 }
 
 #[test]

@@ -14,8 +14,18 @@ fn even(share: f64) -> [f64; 3] {
 }
 
 fn run(usual: [f64; 3], during: [f64; 3], seconds: u64, hiccup: Option<Hiccup>) -> OverloadResult {
+    run_with_text(0, usual, during, seconds, hiccup)
+}
+
+fn run_with_text(
+    words: usize,
+    usual: [f64; 3],
+    during: [f64; 3],
+    seconds: u64,
+    hiccup: Option<Hiccup>,
+) -> OverloadResult {
     let length = Duration::from_secs(seconds);
-    let result = overload(1, Overload { usual, during, length, hiccup }).unwrap();
+    let result = overload(1, Overload { usual, during, length, hiccup, words }).unwrap();
     let OverloadResult { acked, refused, latencies, longest_afterwards, .. } = &result;
     println!(
         "{during:.2?} {hiccup:?}: acked {acked:.2?}, {refused} refused; transactions {:.0?}; \
@@ -46,12 +56,29 @@ fn a_region_with_slow_stores_is_not_shed_and_slows_no_other() {
     assert!(result.refused == 0 && result.acked.iter().all(|share| *share > 0.25));
 }
 
-// Known issue: index-falls-behind.
+/// As many as a light write may have.
+const WORDS: usize = 200;
+
 #[test]
-#[should_panic(expected = "the writes stopped a search")]
 fn writes_that_every_index_is_too_slow_for_stop_no_search() {
-    let waited = run(even(0.1), even(0.8), 4, Some(Hiccup::SlowIndexes)).search.unwrap();
+    let waited =
+        run_with_text(WORDS, even(0.1), even(0.8), 4, Some(Hiccup::SlowIndexes)).search.unwrap();
+    println!("the search took {waited:?}");
     assert!(waited < Duration::from_secs(1), "the writes stopped a search for {waited:?}");
+}
+
+#[test]
+fn slow_indexes_hold_up_no_write_that_has_little_or_no_text() {
+    for words in [0, 5] {
+        let result = run_with_text(words, even(0.1), even(0.8), 4, Some(Hiccup::SlowIndexes));
+        assert!(result.refused == 0 && result.acked.iter().sum::<f64>() > 0.75);
+    }
+}
+
+#[test]
+fn one_slow_index_holds_up_no_text() {
+    let result = run_with_text(WORDS, even(0.1), even(0.8), 4, Some(Hiccup::SlowIndex(Region(0))));
+    assert!(result.refused == 0 && result.acked.iter().sum::<f64>() > 0.75);
 }
 
 #[test]

@@ -50,6 +50,7 @@ pub(super) struct RegionState {
     pub(super) round_trip: Duration,
     /// See [`CertifierProgress::queue`]. Any hub's will do.
     pub(super) queue: Duration,
+    pub(super) index_queue: Duration,
     sequencer: Option<LeaderHint>,
     stripes: Vec<Option<LeaderHint>>,
 }
@@ -67,6 +68,7 @@ impl RegionState {
             has_snapshot: false,
             round_trip: Duration::ZERO,
             queue: Duration::ZERO,
+            index_queue: Duration::ZERO,
             sequencer: None,
             stripes: vec![None; cluster.stripes().len()],
         }
@@ -145,6 +147,7 @@ impl RegionState {
     /// Returns whether the head has moved.
     pub(super) fn on_progress(&mut self, now: Instant, progress: CertifierProgress) -> bool {
         self.queue = progress.queue;
+        self.index_queue = Duration::from_millis(progress.index_queue_ms.into());
         let has_moved = progress.head.fold > self.progress.0.head.fold;
         if has_moved {
             // A new leader's first fold repeats the old time, however long the election took.

@@ -45,6 +45,7 @@ pub(super) struct GatewaySubscriptions {
     lanes: u32,
     /// See [`CertifierProgress::queue`].
     pub(super) queue: Duration,
+    pub(super) index_queue: Duration,
     metadata: Option<RegionMetadata>,
     pub(super) revision: (BootId, u64),
     pub(super) wake_at: Instant,
@@ -149,6 +150,7 @@ impl GatewaySubscriptions {
                     closed: certifier.layout.closed.clone(),
                     generations: certifier.layout.generations.clone(),
                     queue: self.queue,
+                    index_queue_ms: self.index_queue.as_millis().try_into().unwrap_or(u16::MAX),
                     verdicts: std::mem::take(&mut subscriber.verdicts),
                 };
                 effects.send(gateway, Message::Progress(progress));

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_model::{Buckets, Cluster, FoldNumber, Index, Instant, Peer, StoreKind};
+use meridian_model::{Buckets, Cluster, FoldNumber, Index, Instant, Peer, Shard, StoreKind};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::timing::{BEAT, HEARTBEAT};
 use meridian_protocol::{Effect, TapeMessage};
@@ -68,6 +68,14 @@ impl Feed {
     pub(super) fn queue(&self) -> Option<Duration> {
         let counts = |store: Peer| is_urgent(store) && self.cluster.postgres(store).is_none();
         self.publisher.queues().filter(|(store, _)| counts(*store)).map(|(_, queue)| queue).max()
+    }
+
+    pub(super) fn index_queues(&self) -> Box<[(Shard, Duration)]> {
+        let of_index = |(store, queue)| match store {
+            Peer::Store { kind: StoreKind::Index, shard, .. } => Some((shard, queue)),
+            _ => None,
+        };
+        self.publisher.queues().filter_map(of_index).collect()
     }
 }
 

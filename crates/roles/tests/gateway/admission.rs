@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use meridian_model::api::{Ack, Code};
+use meridian_model::api::{Ack, Call, Code};
 use meridian_model::query::EntityState;
 use meridian_model::*;
 use meridian_protocol::records::{Command, Proposal};
-use meridian_protocol::{AppendResult, CertifierProgress, Message, WriteAck};
+use meridian_protocol::{
+    AppendResult, CertifierProgress, Message, RegionHealth, RegionMetadata, WriteAck,
+};
 
 use crate::harness::*;
 
@@ -17,6 +19,8 @@ const LONG_QUEUE: Duration = Duration::from_millis(300);
 struct AdmissionHarness {
     gateway: TestGateway,
     queue: Duration,
+    index_queue_ms: u16,
+    health: RegionHealth,
     /// The entities of the writes that it has sent.
     sent: Vec<Key>,
     proposals: Vec<Proposal>,
@@ -30,7 +34,16 @@ impl AdmissionHarness {
     fn with_queue(queue: Duration) -> Self {
         let gateway = TestGateway::new(cluster(1, 1, 1));
         let (sent, proposals, queries, hints) = Default::default();
-        let mut rig = Self { gateway, queue, sent, proposals, queries, hints };
+        let mut rig = Self {
+            gateway,
+            queue,
+            index_queue_ms: 0,
+            health: RegionHealth::Open,
+            sent,
+            proposals,
+            queries,
+            hints,
+        };
         rig.pass(200);
         rig
     }
@@ -38,6 +51,18 @@ impl AdmissionHarness {
     fn write(&mut self, session: u64, entity: &str) {
         self.gateway.caller.session = Some(session);
         self.gateway.call(write(entity, 1, Ack::Global));
+    }
+
+    fn describe(&mut self, session: u64, entity: &str, words: usize) {
+        let text = "fish ".repeat(words);
+        let changes = [("description", Some(ValueRef::String(&text)))].into_iter().collect();
+        let (entity, ack) = (entity.into(), Ack::Regional);
+        self.gateway.caller.session = Some(session);
+        self.gateway.call(Call::Write { idempotency_key: None, entity, changes, ack });
+    }
+
+    fn count(&self, entity: &str) -> usize {
+        self.sent.iter().filter(|sent| **sent == entity).count()
     }
 
     /// Sends it once from each of so many sessions.
@@ -49,11 +74,13 @@ impl AdmissionHarness {
     }
 
     fn pass(&mut self, ms: u64) {
-        let Self { gateway, queue, .. } = self;
+        let Self { ref mut gateway, queue, index_queue_ms, health, .. } = *self;
         for _ in 0..ms / 10 {
             gateway.wait(10);
-            gateway
-                .hear_hub(CertifierProgress { queue: *queue, ..progress(1, 1) }, metadata(Some(1)));
+            gateway.hear_hub(
+                CertifierProgress { queue, index_queue_ms, ..progress(1, 1) },
+                RegionMetadata { health, ..metadata(Some(1)) },
+            );
             let sent = gateway.tick();
             self.proposals.extend(sent.proposals);
             self.queries.extend(sent.queries);
@@ -228,4 +255,46 @@ fn a_transaction_waits_for_a_slot_after_its_pre_read_and_does_not_read_again() {
     assert_eq!(rig.hints.len(), 5_000, "the rest are refused, and not left in doubt");
     let distinct: std::collections::BTreeSet<_> = rig.hints.iter().collect();
     assert!(distinct.len() > 2_500, "they all come back at {} moments", distinct.len());
+}
+
+#[test]
+fn a_burst_of_text_is_let_in_slowly_before_any_index_has_had_time_to_complain() {
+    let mut rig = AdmissionHarness::with_queue(Duration::ZERO);
+    (0..4_000).for_each(|_| rig.describe(1, "bulk", 200));
+    rig.pass(400);
+    assert!((100..500).contains(&rig.count("bulk")), "{} were sent", rig.count("bulk"));
+    rig.pass(2_000);
+    assert!(rig.count("bulk") > 3_000, "credit grows while the indexes keep up");
+}
+
+#[test]
+fn while_the_indexes_are_behind_only_those_who_write_much_text_wait() {
+    let mut rig = AdmissionHarness::with_queue(Duration::ZERO);
+    rig.index_queue_ms = 2_000;
+    rig.pass(200);
+    (0..1_000).for_each(|_| rig.describe(1, "bulk", 200));
+    (0..5).for_each(|_| rig.describe(2, "huge", 100_000));
+    let note = |words| [("description".into(), Edit::Set("fish ".repeat(words).as_str().into()))];
+    let transaction =
+        |words| Transaction { writes: vec![edit("e", note(words))], ..Transaction::default() };
+    (0..100).for_each(|_| rig.transact(1, &transaction(200)));
+    rig.describe(3, "occasional", 200);
+    for session in 4..104 {
+        rig.describe(session, "short", 5);
+        rig.write(session, "plain");
+    }
+    rig.transact(100, &transaction(5));
+    rig.pass(300);
+    assert_eq!(["plain", "short", "occasional", "huge"].map(|it| rig.count(it)), [100, 100, 1, 1]);
+    assert!(rig.count("bulk") < 10 && (100..110).contains(&rig.proposals.len()));
+}
+
+#[test]
+fn a_region_that_is_cut_off_takes_text_no_faster_than_at_first() {
+    let mut rig = AdmissionHarness::with_queue(Duration::ZERO);
+    rig.health = RegionHealth::CutOff;
+    rig.pass(200);
+    (0..4_000).for_each(|_| rig.describe(1, "bulk", 200));
+    rig.pass(2_000);
+    assert!((300..800).contains(&rig.count("bulk")), "{} were sent", rig.count("bulk"));
 }

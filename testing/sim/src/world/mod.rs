@@ -48,6 +48,7 @@ const MAX_EVENTS: u32 = 20_000_000;
 /// A process, by its place in [`World::processes`].
 type Pid = usize;
 
+#[allow(clippy::large_enum_variant, reason = "most events are arrivals")]
 enum SimEvent {
     Arrive(Pid, ProcessInput),
     /// The process gets a core, and takes in whatever has arrived.

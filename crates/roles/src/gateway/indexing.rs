@@ -1,0 +1,148 @@
+//! What a call gives the indexes to do, and the credit for that.
+//!
+//! An index takes new words far more slowly than the log takes their bytes, and a search waits for
+//! all that came before it. So a call that changes searchable attributes first pays for its terms,
+//! with credit that follows the indexes' queue. Other calls never wait for an index.
+//!
+//! Unlike other credit this is never unlimited: in the time that news of a queue takes, a gateway
+//! could let in many seconds of work. It starts at a rate that any index can take, and grows.
+
+use std::time::Duration;
+
+use meridian_model::api::Call;
+use meridian_model::{Attributes, Cluster, Edit, Instant, Peer, StoreKind, ValueRef};
+use meridian_protocol::credit::{self, Credit};
+
+/// Calls of one kind and size, which share a queue and a credit.
+struct IndexClass {
+    window: Duration,
+    /// In terms, for the whole cluster and each index shard. It is granted whatever the queue.
+    least_per_s: f64,
+}
+
+/// Light transactions, light writes, and calls of at least [`BULK_TERMS`] and [`HUGE_TERMS`].
+///
+/// The light ones are always granted more than a shard is planned for. So an index that lags for
+/// some other reason, as when it catches up, does not slow them.
+const CLASSES: [IndexClass; 4] = [
+    IndexClass { window: Duration::from_millis(400), least_per_s: 100e3 },
+    IndexClass { window: credit::INDEXES, least_per_s: 100e3 },
+    IndexClass { window: Duration::from_millis(120), least_per_s: 5e3 },
+    IndexClass { window: Duration::from_millis(80), least_per_s: 5e3 },
+];
+const BULK_TERMS: usize = 32;
+const HUGE_TERMS: usize = 2_048;
+
+/// Credit starts from this rate for each shard, and again after the queue has been short for `CALM`.
+/// It is divided by the root of the number of gateways, since one may have all the load.
+const START_PER_S: f64 = 60e3;
+const CALM: Duration = Duration::from_secs(5);
+/// A long value or word counts as one more term for each this many bytes.
+const TERM_BYTES: usize = 64;
+/// Text that is copied is not seen, so its words are estimated from the transaction's cost.
+const COPIED_TERMS: usize = 128;
+const COST_PER_WORD: usize = 96;
+
+/// The terms that a call adds to the indexes. Removing an attribute counts as one.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct IndexWork {
+    terms: usize,
+    copies_text: bool,
+    is_transaction: bool,
+    /// The largest class that it has been admitted to.
+    paid: Option<usize>,
+}
+
+impl IndexWork {
+    pub(super) fn of(call: &Call, attributes: &Attributes) -> Self {
+        let mut work = Self::default();
+        match call {
+            Call::Write { changes, .. } => {
+                changes.iter().for_each(|(name, value)| work.add(attributes, name, value));
+            }
+            Call::Transact { transaction, .. } => {
+                work.is_transaction = true;
+                for write in &transaction.writes {
+                    let columns = attributes.indexed.len() + attributes.text.len();
+                    work.terms += if write.remove { columns } else { 0 };
+                    for (name, edit) in &write.edits {
+                        let value = if let Edit::Set(it) = edit { Some(it.as_ref()) } else { None };
+                        work.add(attributes, name, value);
+                        work.copies_text |=
+                            matches!(edit, Edit::Copy(_)) && attributes.is_text(name);
+                    }
+                }
+            }
+            _ => {}
+        }
+        work
+    }
+
+    fn add(&mut self, attributes: &Attributes, name: &str, value: Option<ValueRef<'_>>) {
+        let is_text = attributes.is_text(name);
+        if is_text || attributes.is_indexed(name) {
+            self.terms += 1 + value.map_or(0, ValueRef::size) / TERM_BYTES;
+        }
+        if let (Some(ValueRef::String(text)), true) = (value, is_text) {
+            let words = text.split(|it: char| !it.is_alphanumeric());
+            self.terms += words.filter(|word| !word.is_empty()).skip(1).count();
+        }
+    }
+
+    /// Its class and its price, unless it has nothing to pay. `cost` is the call's, so far.
+    pub(super) fn unpaid(self, cost: usize) -> Option<(usize, usize)> {
+        let copied = if self.copies_text { COPIED_TERMS + cost / COST_PER_WORD } else { 0 };
+        let terms = self.terms + copied;
+        let class = match terms {
+            0 => return None,
+            1..BULK_TERMS => usize::from(!self.is_transaction),
+            BULK_TERMS..HUGE_TERMS => 2,
+            HUGE_TERMS.. => 3,
+        };
+        (self.paid < Some(class)).then_some((class, terms))
+    }
+
+    pub(super) fn pay(&mut self, class: usize) {
+        self.paid = Some(class);
+    }
+}
+
+/// Sets the rates of one gateway's classes.
+pub(super) struct IndexPacer {
+    shards: f64,
+    gateways: f64,
+    /// When the queue was last too long for any class.
+    congested: Option<Instant>,
+}
+
+impl IndexPacer {
+    pub(super) fn new(cluster: &Cluster) -> Self {
+        let gateways = cluster.peers().filter(|peer| matches!(peer, Peer::Gateway { .. })).count();
+        let shards = cluster.shards(StoreKind::Index).len();
+        Self { shards: shards as f64, gateways: gateways as f64, congested: None }
+    }
+
+    pub(super) fn windows() -> [Duration; CLASSES.len()] {
+        CLASSES.map(|class| class.window)
+    }
+
+    /// With no `queue`, as in a region that is cut off, credit does not grow: the indexes will be
+    /// given those writes later, all together.
+    pub(super) fn renew<'a>(
+        &mut self,
+        now: Instant,
+        queue: Option<Duration>,
+        credits: impl Iterator<Item = &'a mut Credit>,
+    ) {
+        if queue.is_some_and(|queue| CLASSES.iter().any(|class| queue > class.window)) {
+            self.congested = Some(now);
+        }
+        let is_calm = self.congested.is_none_or(|at| now - at >= CALM);
+        let start = if is_calm { START_PER_S * self.shards / self.gateways.sqrt() } else { 0.0 };
+        for (credit, class) in credits.zip(&CLASSES) {
+            let least = class.least_per_s * self.shards / self.gateways;
+            credit.renew(now, queue.unwrap_or(CALM), least);
+            credit.raise_to(least.max(start));
+        }
+    }
+}
