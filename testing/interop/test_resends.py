@@ -1,6 +1,7 @@
 """The Python client while answers are lost and nodes are killed."""
 
 import asyncio
+import base64
 import itertools
 import json
 import multiprocessing
@@ -295,7 +296,8 @@ def test_a_request_is_not_sent_again_once_its_id_may_be_forgotten(
 def test_a_request_is_not_sent_again_after_a_sleep_during_a_probe(demo, own, monkeypatch, call):
     def meddle(request, forward):
         if request.path == "/livez":
-            monkeypatch.setattr(time, "time", lambda: now() + 60 * 60)
+            if sent:
+                monkeypatch.setattr(time, "time", lambda: now() + 60 * 60)
             return forward()
         sent.append(request.path)
         return forward() and None
@@ -347,3 +349,32 @@ def test_an_error_can_be_passed_from_a_worker_to_its_parent():
     for raised in [Contended(3, Expired(7)), Unknown("lost", many("a"))]:
         passed = pickle.loads(pickle.dumps(raised))
         assert (type(passed), str(passed)) == (type(raised), str(raised))
+
+
+def test_a_write_stays_in_its_region_though_one_address_leads_to_two(demo, own):
+    def balance(request, forward):
+        if request.path != "/v1/write":
+            return forward()
+        answer = forward()
+        balancer.upstream = next(upstreams)
+        return answer if answer[0] != 200 or next(acks) else None
+
+    east, west = (demo.url(it).removeprefix("http://") for it in ["east-1", "west-1"])
+    upstreams, acks = itertools.cycle([west, east]), itertools.count()
+    with Proxy(east, balance) as balancer:
+        Client(balancer.address, timeout=30).write(update(own).set(n=1))
+    assert writes(demo.client("west"), own) == [{"n": 1}]
+
+
+def test_a_request_in_doubt_is_not_resent_with_another_holders_token():
+    def token(holder):
+        return f"h.{base64.urlsafe_b64encode(json.dumps({'sub': holder}).encode()).decode()}.s"
+
+    client = Client("https://unused:1", token=token("depot"))
+    prepared = client.prepare_write_many([update("a").set(a=1)])
+    assert scripted(prepared, Broken("reset", True), results("unauthenticated"))[0] == [1, 1]
+    client.set_token(token("another"))
+    sent, ending = scripted(prepared, results(2))
+    assert sent == [] and isinstance(ending, Unknown)
+    client.set_token(token("depot"))
+    assert scripted(prepared, results(1))[1].value == [1]

@@ -13,10 +13,19 @@ pub mod watch;
 
 use std::time::Duration;
 
-use meridian_model::api::{At, Call, Error};
+use meridian_model::api::{At, Call, Code, Error};
 use meridian_model::{Position, limits};
 
 /// Whether a send of `call` that goes unanswered may have changed anything.
+/// Every answer names its gateway's region in this header, by a number. A request may name one too.
+pub const REGION_HEADER: &str = "meridian-region";
+
+/// The refusal of a request that is for another region than its gateway's.
+pub fn in_another_region() -> Error {
+    Error::new(Code::Unavailable, "this gateway is not in the region that the request is for")
+        .retry_after(Duration::from_millis(200))
+}
+
 pub fn has_effect(call: &Call) -> bool {
     matches!(
         call,

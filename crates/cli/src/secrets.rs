@@ -49,7 +49,7 @@ pub(crate) struct TokenArgs {
     calls_per_s: Option<NonZeroU32>,
     /// The most memory that its holder's request ids may take in each dedup table [default: 16, or
     /// 64 with --admin]
-    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..=112))]
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..=96))]
     ids_mib: Option<u32>,
 }
 

@@ -34,8 +34,8 @@ pub struct Config {
 impl Config {
     /// Takes the gateways of the client's own region, each as `host:port` or as a URL.
     ///
-    /// They must all be in one region. Only the region that a plain write first went to can
-    /// recognise its retry, so otherwise the write could take effect twice.
+    /// They should all be in one region. Only the region that a plain write first went to can
+    /// recognise its retry, so the others' gateways are passed over for that.
     pub fn new<A: AsRef<str>>(gateways: impl IntoIterator<Item = A>) -> Self {
         let (label, timeout) = (Arc::default(), limits::DEFAULT_TIMEOUT);
         let access = Access::Plain;

@@ -3,10 +3,12 @@
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
-use meridian_model::api::{Call, CallRequest, IdempotencyKey};
+use meridian_api::in_another_region;
+use meridian_model::api::{Call, CallRequest, Code, Error, IdempotencyKey};
 use meridian_model::{Bookmark, Key, RequestId, limits};
 use tokio::time::Instant;
 
+use crate::link::IdScope;
 use crate::lock;
 
 /// A request with its idempotency key. However often it is [sent](crate::Client::send), it takes
@@ -27,6 +29,8 @@ pub struct PreparedRequest {
     pub(crate) may_have_run: bool,
     /// When the first such send was. The monotonic clock stops while a machine sleeps.
     pub(crate) first_sent: Option<(Instant, SystemTime)>,
+    /// Where that send's id is remembered.
+    pub(crate) scope: Option<IdScope>,
     /// How long after the timeout an answer may still arrive.
     pub(crate) transfer_time: Duration,
     pub(crate) _guard: Option<SequenceGuard>,
@@ -34,8 +38,9 @@ pub struct PreparedRequest {
 
 impl From<CallRequest> for PreparedRequest {
     fn from(request: CallRequest) -> Self {
-        let (sends, gateway, may_have_run, first_sent, transfer_time, _guard) = Default::default();
-        Self { request, sends, gateway, may_have_run, first_sent, transfer_time, _guard }
+        let (sends, gateway, may_have_run, first_sent, scope, transfer_time, _guard) =
+            Default::default();
+        Self { request, sends, gateway, may_have_run, first_sent, scope, transfer_time, _guard }
     }
 }
 
@@ -71,6 +76,24 @@ impl PreparedRequest {
         self.first_sent.is_some_and(|(monotonic, wall)| {
             monotonic.elapsed().max(wall.elapsed().unwrap_or_default()) > limits::RESEND_WINDOW
         })
+    }
+
+    pub(crate) fn is_plain_write(&self) -> bool {
+        matches!(self.request.call, Call::Write { .. } | Call::Writes { .. })
+    }
+
+    /// Fails if a send there would not be recognised as a resend. A cluster that has since been
+    /// secured does recognise it.
+    pub(crate) fn check_scope(&self, there: &IdScope) -> Result<(), Error> {
+        match &self.scope {
+            Some(first) if first.holder.is_some() && first.holder != there.holder => {
+                Err(Error::new(Code::Forbidden, "only the holder that first sent it can resend it"))
+            }
+            Some(first) if first.region != there.region && self.is_plain_write() => {
+                Err(in_another_region())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Declares that another process sent this request, no earlier than `time`, and did not learn

@@ -83,6 +83,7 @@ pub(crate) async fn deliver(
         let (bookmark, timeout) = (prepared.request.bookmark.clone(), deadline - Instant::now());
         let mut rest = PreparedRequest::from(CallRequest { call, bookmark, timeout });
         (rest.gateway, rest.first_sent) = (prepared.gateway.clone(), prepared.first_sent);
+        rest.scope = prepared.scope.clone();
         let again = match resend::deliver(routes, hedger, &mut rest).await {
             Ok(CallResponse { reply: Reply::Writes(again), bookmark })
                 if again.len() == pending.len() =>

@@ -297,3 +297,19 @@ async fn a_request_is_not_sent_again_once_its_key_may_be_forgotten() {
         client.send(&mut refused).await.expect("one that never ran may be sent at any age");
     }
 }
+
+#[tokio::test]
+async fn a_write_stays_in_its_region_though_one_list_has_gateways_of_two() {
+    let cluster = TestCluster::start().await;
+    let config = Config::new([cluster.address(EAST.end)]).prefer(cluster.address(0));
+    let client = Client::connect(config.timeout(LONG)).await.unwrap();
+    while current(&cluster, &client).await != 0 {}
+    cluster.set([0], GatewayBehaviour::PausesAfterRunning);
+    let mut prepared = client.prepare(write()).with_timeout(Duration::from_secs(2));
+    let answer = client.send(&mut prepared).await;
+    assert_eq!(regions_called(&cluster), [Region(0)].into(), "{answer:?}");
+
+    cluster.set([0], GatewayBehaviour::Healthy);
+    client.send(&mut prepared.with_timeout(LONG)).await.unwrap();
+    assert_eq!((regions_called(&cluster), cluster.log().await.len()), ([Region(0)].into(), 1));
+}

@@ -2,7 +2,7 @@
 //!
 //! A gateway computes the fingerprint once, and it is logged with the id. It covers what the
 //! request asks for, and nothing that may change between sends: not the bookmark, the timeout, the
-//! kind of ack, `settled_below`, the token's prefixes, or the order in which attributes are set.
+//! kind of ack, `settled_below`, the token, or the order in which attributes are set.
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -20,7 +20,7 @@ impl Fingerprint {
     pub fn of_write(id: &RequestId, entity: &Key, changes: &Changes) -> Self {
         let mut sorted: SmallVec<[_; 16]> = changes.iter().collect();
         sorted.sort_unstable_by_key(|(name, _)| *name);
-        Self::of(&(id, entity, &sorted[..]))
+        Self::of(&(unscoped(id), entity, &sorted[..]))
     }
 
     pub fn of_transaction(id: &RequestId, transaction: &Transaction) -> Self {
@@ -30,7 +30,7 @@ impl Fingerprint {
             sorted.sort_unstable_by_key(|(name, _)| name);
             (target, remove, sorted)
         });
-        Self::of(&(id, reads, conditions, Vec::from_iter(writes)))
+        Self::of(&(unscoped(id), reads, conditions, Vec::from_iter(writes)))
     }
 
     fn of(request: &impl Serialize) -> Self {
@@ -38,6 +38,11 @@ impl Fingerprint {
         codec::encode_into(request, &mut encoding);
         Self(*Sha256::digest(&encoding).first_chunk().expect("a digest has 32 bytes"))
     }
+}
+
+/// The same whether or not a holder's name has been put in front.
+fn unscoped(id: &RequestId) -> (Option<&str>, u64) {
+    (id.client.rsplit(RequestId::SCOPE).next(), id.sequence)
 }
 
 impl Call {

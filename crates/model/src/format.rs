@@ -53,8 +53,8 @@ impl Format {
     const fn name_and_version(self) -> (&'static str, u8) {
         match self {
             Self::Peer => ("peer", 6),
-            Self::Records => ("records", 5),
-            Self::Checkpoints => ("checkpoints", 5),
+            Self::Records => ("records", 6),
+            Self::Checkpoints => ("checkpoints", 6),
             Self::Log => ("log", 5),
             Self::Folder => ("folder", 5),
             Self::Tables => ("tables", 4),

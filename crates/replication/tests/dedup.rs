@@ -368,3 +368,38 @@ fn a_gateways_request_is_never_new_again_however_far_apart_its_sequences_lie() {
     assert!((1..20_000).all(|nth| !matches!(table.lookup(&made_up(nth)), DedupResult::New)));
     assert!(table.status().bytes < 2 << 20);
 }
+
+#[test]
+fn a_request_from_before_the_cluster_was_secured_is_recognised_with_a_token() {
+    let (mut table, minutes) = (DedupTable::default(), |n: u64| Duration::from_secs(60 * n));
+    let write = |mut key: IdempotencyKey, entity: &str| {
+        key.fingerprint = Fingerprint::of_write(&key.id, &entity.into(), &Changes::default());
+        key
+    };
+    assert!(run(&mut table, &write(from(1, key_for(0, 2, 2)), "e"), 0));
+    let with_token = |sequence| held_by(7, DEFAULT_KIB, key_for(0, sequence, 0));
+    assert!(is_seen(&table, &write(with_token(2), "e")));
+    assert_eq!(table.lookup(&write(with_token(1), "e")), DedupResult::TooOld);
+    assert_eq!(table.lookup(&write(with_token(2), "another's")), DedupResult::New);
+
+    table.touch(LogTime::ZERO + minutes(20), &write(with_token(2), "e"));
+    table.sweep(LogTime::ZERO + minutes(40));
+    assert!(is_seen(&table, &write(with_token(2), "e")));
+}
+
+// Known issue: holders-fill-the-shared-table.
+#[test]
+#[should_panic(expected = "a holder within its quota was refused")]
+fn seven_holders_at_their_quotas_leave_an_eighth_its_own() {
+    let mut table = DedupTable::default();
+    let mut fill = |holder| fill(&mut table, |it| held_by(holder, DEFAULT_KIB, key_for(it, 1, 1)));
+    let names = Vec::from_iter((0..8).map(&mut fill));
+    assert!(names[7] >= names[0], "a holder within its quota was refused");
+}
+
+#[test]
+fn no_token_has_a_quota_that_leaves_the_others_less_than_a_default_one() {
+    let mut table = DedupTable::default();
+    fill(&mut table, |client| held_by(0, u32::MAX, key_for(client, 1, 1)));
+    assert!((0..43_000).all(|it| run(&mut table, &held_by(1, DEFAULT_KIB, key_for(it, 1, 1)), 0)));
+}

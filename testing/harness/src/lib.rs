@@ -21,7 +21,7 @@ use meridian_model::{Bookmark, Cluster, ClusterId, Entry, Position, Region, Sele
 use meridian_server::front::{self, Authenticator, ClientPing, GatewayJob, Responder};
 use meridian_stores::Recipes;
 use node::{TIMEOUT, TestNode};
-pub use stub::{read_head, serve_stub, upgrade, upgrade_request};
+pub use stub::{flood, read_head, serve_stub, upgrade, upgrade_request};
 use tokio::net::TcpSocket;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
@@ -106,6 +106,7 @@ impl TestCluster {
                 }
             };
             let router = front::router(file.clone(), service, 256 << 20);
+            let router = front::in_region(router, region(gateway));
             tokio::spawn(front::serve(listener, router, Authenticator::plain(""), usize::MAX))
         });
         Self { servers: servers.collect(), file, interposer, _ports: ports }

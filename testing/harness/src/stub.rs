@@ -7,7 +7,7 @@ use meridian_model::cluster::ClusterFile;
 use meridian_model::{Cluster, ClusterId};
 use meridian_server::front::{Authenticator, Service, router, serve};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinHandle;
 
 /// Starts a front end with a memory budget of `bytes`. Returns its address and its task.
@@ -38,4 +38,15 @@ pub async fn read_head(socket: &mut (impl AsyncRead + Unpin)) -> String {
         head.push(socket.read_u8().await.expect("a response arrives").into());
     }
     head
+}
+
+/// Opens connections that send nothing, from another loopback address than the usual one.
+pub async fn flood(address: &str, count: usize) -> Vec<TcpStream> {
+    let mut flood = Vec::new();
+    for _ in 0..count {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+        flood.push(socket.connect(address.parse().unwrap()).await.unwrap());
+    }
+    flood
 }

@@ -1,6 +1,8 @@
 """What the two clients share: everything but IO."""
 
+import base64
 import copy
+import json
 import os
 import re
 import ssl
@@ -10,7 +12,7 @@ from typing import Any, Generic, Self, TypeVar
 
 import httpx
 
-from ._resend import Broken, PreparedRequest, Writes, Written
+from ._resend import REGION_HEADER, Answer, Broken, PreparedRequest, Writes, Written
 from ._session import Session, this_process
 from ._types import (
     Change,
@@ -38,6 +40,17 @@ def broken(error: Exception) -> Broken:
     unsent = isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
     timed_out = isinstance(error, httpx.TimeoutException)
     return Broken(str(error) or type(error).__name__, not unsent, timed_out)
+
+
+def answered(response: httpx.Response) -> Answer:
+    return Answer(response.status_code, response.content, response.headers.get(REGION_HEADER))
+
+
+def claimed_holder(token: str) -> str | None:
+    try:
+        return str(json.loads(base64.urlsafe_b64decode(token.split(".")[1] + "=="))["sub"])
+    except (LookupError, TypeError, ValueError):
+        return None
 
 
 def listed(given: str | Iterable[str]) -> list[str]:
@@ -78,8 +91,8 @@ class Core(Generic[Http, Permits]):
         """Connects when it is first used.
 
         Args:
-            gateways: Those of the client's own region, as URLs or `host:port`. They must all be in
-                one region, or a resent write could take effect twice.
+            gateways: Those of the client's own region, as URLs or `host:port`. A plain write is
+                resent only to those in the region that it first went to.
             other_regions: Each other region's gateways, for when those before are down or refuse.
             token: From `meridian token`. It is never sent without TLS.
             tls: The cluster's `ca.pem`, or a context. With it, `host:port` means `https`.
@@ -116,6 +129,7 @@ class Core(Generic[Http, Permits]):
         if not re.fullmatch(r"[!-~]+", token := token.strip()):
             raise ValueError("the token is malformed")
         self._state.http.headers["authorization"] = f"Bearer {token}"
+        self._session.holder = claimed_holder(token)
 
     def _connect(self, **options: Any) -> tuple[Http, Permits]:
         raise NotImplementedError
@@ -136,6 +150,7 @@ class Core(Generic[Http, Permits]):
             parent = list(self._states.values())[-1]
             state = self._new_state(parent.http.headers)
             state.session.absorb(parent.session.bookmark)
+            state.session.holder = parent.session.holder
             self._states.setdefault(process, state)
         return self._states[process]
 

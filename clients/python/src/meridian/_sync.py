@@ -8,7 +8,7 @@ from typing import Any, Self
 
 import httpx
 
-from ._core import CALLS_AT_ONCE, TRANSPORT_ERRORS, Core, broken, page_fields
+from ._core import CALLS_AT_ONCE, TRANSPORT_ERRORS, Core, answered, broken, page_fields
 from ._errors import TooOld
 from ._resend import TOO_MANY_CALLS, Answer, Broken, PreparedRequest, Send, Steps, Written
 from ._transact import BaseAttempt
@@ -194,8 +194,7 @@ class Client(Core[httpx.Client, threading.Semaphore]):
         if not self._state.permits.acquire(timeout=send.deadline - time.monotonic()):
             return TOO_MANY_CALLS
         try:
-            answer = self._state.http.request(**send.request())
-            return Answer(answer.status_code, answer.content)
+            return answered(self._state.http.request(**send.request()))
         except TRANSPORT_ERRORS as error:
             return broken(error)
         finally:

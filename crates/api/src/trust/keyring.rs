@@ -45,6 +45,8 @@ pub struct Keyring {
     /// Rises after each change of `keys`.
     revision: AtomicU64,
     expires_soon: AtomicBool,
+    /// What the other nodes say that the date is, in seconds since 1970.
+    cluster_date: AtomicU64,
 }
 
 /// What a node reports about its secrets.
@@ -86,8 +88,8 @@ pub struct CheckedToken {
 impl Keyring {
     pub fn open(secrets: Secrets, cluster: ClusterId, node: &str) -> Result<Arc<Self>> {
         let keys = ArcSwap::from_pointee(LoadedKeys::new(&secrets, node, files(&secrets, node)?)?);
-        let (revision, expires_soon) = Default::default();
-        Ok(Arc::new(Self { secrets, cluster, node: node.into(), keys, revision, expires_soon }))
+        let ((revision, expires_soon, cluster_date), node) = (Default::default(), node.into());
+        Ok(Arc::new(Self { secrets, cluster, node, keys, revision, expires_soon, cluster_date }))
     }
 
     /// Loads the files if they have changed, and returns whether they had.
@@ -150,12 +152,14 @@ impl Keyring {
         let keys = self.keys.load();
         let (claims, signer) = keys.verify(&token, self.cluster).ok_or_else(foreign)?;
         keys.tokens.confirm(&claims, &signer)?;
+        claims.check_expiry(self.cluster_date())?;
         Ok(CheckedToken { token, claims, signer, revision })
     }
 
     /// A token that is valid stays so for as long as this does not change.
     pub fn validity_period(&self) -> (u64, u64) {
-        (self.revision.load(Ordering::Acquire), unix_seconds(SystemTime::now()))
+        let date = unix_seconds(SystemTime::now()).max(self.cluster_date());
+        (self.revision.load(Ordering::Acquire), date)
     }
 
     /// Checks that a token is still valid. Unless the files have changed, that only reads the clock.
@@ -165,7 +169,16 @@ impl Keyring {
             self.keys.load().tokens.confirm(&checked.claims, &checked.signer)?;
             checked.revision.store(revision, Ordering::Relaxed);
         }
-        checked.claims.check_expiry()
+        checked.claims.check_expiry(self.cluster_date())
+    }
+
+    /// A token expires by this date or by the node's own, whichever is later.
+    pub fn set_cluster_date(&self, unix_seconds: u64) {
+        self.cluster_date.store(unix_seconds, Ordering::Relaxed);
+    }
+
+    fn cluster_date(&self) -> u64 {
+        self.cluster_date.load(Ordering::Relaxed)
     }
 
     pub async fn accept_client(&self, socket: TcpStream) -> io::Result<MaybeTlsStream> {

@@ -23,4 +23,4 @@ pub use rights::Rights;
 pub use secrets::Secrets;
 pub use stream::MaybeTlsStream;
 pub use tls::{ClientTls, host_of};
-pub use token::{Claims, Quota};
+pub use token::{Claims, Quota, claimed_holder, unix_seconds};

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
@@ -61,14 +61,14 @@ pub(crate) struct TokenRules {
 }
 
 impl TokenRules {
-    /// Checks that a token whose signature was once good is still valid. It costs next to nothing.
+    /// Checks that a token whose signature was once good has not been withdrawn. It costs next to nothing.
     pub(crate) fn confirm(&self, claims: &Claims, signer: &str) -> Result<(), Error> {
         if !self.keys.iter().any(|key| key == signer) {
             return Err(foreign());
         } else if claims.generation < self.generation(&claims.holder) {
             return Err(refusal("the token has been revoked"));
         }
-        claims.check_expiry()
+        Ok(())
     }
 
     pub(crate) fn generation(&self, holder: &str) -> u32 {
@@ -91,13 +91,26 @@ impl TokenRules {
 }
 
 impl Claims {
-    pub(crate) fn check_expiry(&self) -> Result<(), Error> {
-        let is_live = unix_seconds(SystemTime::now()) < self.expires;
-        is_live.then_some(()).ok_or_else(|| refusal("the token has expired"))
+    /// If only the other nodes' date has passed, they may be the ones who are wrong. So the caller
+    /// is told to try elsewhere.
+    pub(crate) fn check_expiry(&self, cluster_date: u64) -> Result<(), Error> {
+        if unix_seconds(SystemTime::now()) >= self.expires {
+            return Err(refusal("the token has expired"));
+        } else if cluster_date >= self.expires {
+            let why = "the token has expired by most nodes' date, though not by this one's";
+            return Err(Error::new(Code::Unavailable, why).retry_after(Duration::from_secs(1)));
+        }
+        Ok(())
     }
 }
 
-pub(crate) fn unix_seconds(time: SystemTime) -> u64 {
+/// Whose a token says that it is. Nothing is checked, so this is only for the client that has it.
+pub fn claimed_holder(token: &Token) -> Option<Key> {
+    let claims = BASE64.decode(token.reveal().split('.').nth(1)?).ok()?;
+    Some(serde_json::from_slice::<serde_json::Value>(&claims).ok()?["sub"].as_str()?.into())
+}
+
+pub fn unix_seconds(time: SystemTime) -> u64 {
     time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
 }
 

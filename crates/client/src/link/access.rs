@@ -1,8 +1,8 @@
 //! How a link authenticates: not at all, or with TLS and a token.
 
-use meridian_api::trust::{ClientTls, MaybeTlsStream};
+use meridian_api::trust::{ClientTls, MaybeTlsStream, claimed_holder};
 use meridian_model::api::{Code, Error};
-use meridian_model::{Credentials, Token};
+use meridian_model::{Credentials, Key, Token};
 use tokio::net::TcpStream;
 
 #[derive(Clone, Debug)]
@@ -39,6 +39,11 @@ impl Access {
             Self::Secured(tls, _) => tls.secure(address, socket).await,
             Self::Unusable(error) => Err(std::io::Error::other(error.clone())),
         }
+    }
+
+    pub(super) fn holder(&self) -> Option<Key> {
+        let Self::Secured(_, token) = self else { return None };
+        claimed_holder(token)
     }
 
     /// The `Authorization` line of the upgrade request, if there is a token.

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use meridian_api::frames;
 use meridian_api::proto::SESSION_REQUESTS;
+use meridian_model::Key;
 use meridian_model::api::{Call, CallRequest, CallResponse, Code, Error};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, oneshot};
 use tokio::task::AbortHandle;
@@ -59,6 +60,14 @@ pub(crate) enum LinkPhase {
     Unused,
 }
 
+/// Where the ids that are sent on a link are remembered.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct IdScope {
+    /// As the gateway names it.
+    pub region: Option<Key>,
+    pub holder: Option<Key>,
+}
+
 /// The connection is closed when the last clone is dropped.
 #[derive(Clone)]
 pub(crate) struct GatewayLink {
@@ -90,6 +99,7 @@ struct LinkShared {
 #[derive(Default)]
 struct LinkState {
     phase: LinkPhase,
+    scope: IdScope,
     why_closed: Option<Box<Error>>,
     /// Whole frames, for the driver to take.
     outgoing: Vec<u8>,
@@ -123,6 +133,11 @@ impl GatewayLink {
 
     pub(crate) fn phase(&self) -> LinkPhase {
         lock(&self.shared.state).phase
+    }
+
+    /// Known once the link is up.
+    pub(crate) fn scope(&self) -> IdScope {
+        lock(&self.shared.state).scope.clone()
     }
 
     pub(crate) fn is(&self, other: &Self) -> bool {

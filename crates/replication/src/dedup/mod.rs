@@ -21,7 +21,7 @@ use std::time::Duration;
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 use meridian_model::api::{CallerAddress, IdempotencyKey};
-use meridian_model::{Key, LogTime, limits};
+use meridian_model::{Key, LogTime, RequestId, limits};
 use meridian_protocol::DenialReason;
 use meridian_protocol::planted::Bug;
 use meridian_protocol::status::{DedupStatus, QuotaUse};
@@ -99,6 +99,20 @@ impl<T> Default for DedupTable<T> {
 
 impl<T: MemorySize> DedupTable<T> {
     pub fn lookup(&self, key: &IdempotencyKey) -> DedupResult<'_, T> {
+        self.lookup_exactly(self.before_tokens(key).as_ref().unwrap_or(key))
+    }
+
+    /// The key that a request had, if it first came before the cluster was secured.
+    fn before_tokens(&self, key: &IdempotencyKey) -> Option<IdempotencyKey> {
+        key.quota_kib.and(self.accounts.first_key_value()).filter(|(name, _)| name.is_empty())?;
+        let mut old = IdempotencyKey { quota_kib: None, ..key.clone() };
+        old.id.client = key.id.client.split_once(RequestId::SCOPE)?.1.into();
+        let is_known =
+            matches!(self.lookup_exactly(&old), DedupResult::Seen(_) | DedupResult::TooOld);
+        (is_known && matches!(self.lookup_exactly(key), DedupResult::New)).then_some(old)
+    }
+
+    fn lookup_exactly(&self, key: &IdempotencyKey) -> DedupResult<'_, T> {
         let Some(session) = self.session(key) else { return DedupResult::New };
         match session.get(key.id.sequence) {
             Some(_) if Bug::ForgetIds.is_planted() => DedupResult::New,
@@ -165,6 +179,8 @@ impl<T: MemorySize> DedupTable<T> {
     /// Counts a request that was answered from the table as its client's latest. So no sweep can
     /// make a duplicate of it look new.
     pub fn touch(&mut self, time: LogTime, key: &IdempotencyKey) {
+        let old = self.before_tokens(key);
+        let key = old.as_ref().unwrap_or(key);
         let name = DedupQuota::of(key).account;
         let clients = self.accounts.get_mut(name).map(|account| &mut account.clients);
         if let Some((at, client, session)) = clients.and_then(|it| it.get_full_mut(&key.id.client))
@@ -261,7 +277,7 @@ impl<T: MemorySize> DedupTable<T> {
         let holders = self.accounts.iter().filter(|(name, _)| *name != quota::GATEWAYS);
         holders.flat_map(|(name, account)| {
             account.usage.iter().map(|(&address, usage)| {
-                let bytes = address.map_or(account.quota, |_| quota::ADDRESS_BYTES);
+                let bytes = address.map_or(account.quota, |_| quota::MOST_BYTES);
                 (DedupQuota { account: name, address, bytes }, usage.bytes)
             })
         })

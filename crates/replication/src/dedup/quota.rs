@@ -3,7 +3,7 @@
 //! | account | its quota |
 //! |---|---|
 //! | a token's holder | what the token says; it goes through the log with each request |
-//! | every client of a cluster that has no tokens | [`ADDRESS_BYTES`] for each caller's address |
+//! | every client of a cluster that has no tokens | [`MOST_BYTES`] for each caller's address |
 //! | the gateways, for requests that came with no id | a part of their own, and they are never refused |
 //!
 //! Quotas may add up to more than the table. If holders fill what they share, each can still have
@@ -18,8 +18,9 @@ use meridian_model::api::{CallerAddress, IdempotencyKey};
 use super::session::SESSION_BYTES;
 
 pub(super) const SHARED_BYTES: usize = 112 << 20;
-/// One address may be a proxy for all the clients there are. It leaves the rest a token's worth.
-pub(super) const ADDRESS_BYTES: usize = SHARED_BYTES - (16 << 20);
+/// The largest quota, which leaves the rest a token's worth. Each address has it, since one may be a
+/// proxy for all the clients there are.
+pub(super) const MOST_BYTES: usize = SHARED_BYTES - (16 << 20);
 /// The size of the reserve, and also of the gateways' part.
 const RESERVE_BYTES: usize = 8 << 20;
 const GUARANTEED_BYTES: usize = 128 << 10;
@@ -62,12 +63,12 @@ impl<'a> DedupQuota<'a> {
                 Self { account: GATEWAYS, address: None, bytes: RESERVE_BYTES }
             }
             Some(kib) => {
-                let bytes = SHARED_BYTES.min((kib.get() as usize) << 10);
+                let bytes = MOST_BYTES.min((kib.get() as usize) << 10);
                 Self { account: key.id.holder(), address: None, bytes }
             }
             // Not `""`: that points at no memory, which makes `memcmp` a hundred times slower.
             None => {
-                let bytes = address.map_or(SHARED_BYTES, |_| ADDRESS_BYTES);
+                let bytes = address.map_or(SHARED_BYTES, |_| MOST_BYTES);
                 Self { account: &key.id.client[..0], address, bytes }
             }
         }

@@ -206,7 +206,7 @@ pub(crate) fn cpu_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
-/// Starts a thread for clients' TLS handshakes, even on a single core. The kernel then shares the
+/// Starts a thread for one port's TLS handshakes, even on a single core. The kernel then shares the
 /// core, so no role waits behind thousands of handshakes.
 pub(crate) fn handshakes() -> io::Result<Handle> {
     Ok(drive("handshakes", Builder::new_current_thread().enable_time().build()?))

@@ -12,6 +12,7 @@ use meridian_model::api::excerpt;
 use meridian_model::codec::DecodeError::Version;
 use tokio::io::{AsyncRead, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,6 +21,7 @@ use super::dial::{HANDSHAKE_TIMEOUT, SPARE_ATTEMPTS};
 use super::hello::{Channel, Hello, HelloError, mismatch};
 use super::local_node::{LinkKey, LocalNode};
 use super::{Transport, executors, most_connections, socket};
+use crate::strangers::{Stranger, Strangers};
 
 /// A dialler's first hello comes with the connection, however far away it is.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(2);
@@ -27,31 +29,51 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// A misconfigured peer retries several times a second, and must not flood the log.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
+impl Stranger for AbortHandle {
+    fn is_pending(&self) -> bool {
+        !self.is_finished()
+    }
+
+    fn close(self) {
+        self.abort();
+    }
+}
+
 impl Transport {
-    pub(crate) async fn listen(self: Arc<Self>, listener: TcpListener) -> Infallible {
+    /// Anybody can start a handshake, so they run on `runtime`, where they hold up no role.
+    pub(crate) async fn listen(
+        self: Arc<Self>,
+        listener: TcpListener,
+        runtime: Handle,
+    ) -> Infallible {
         let (mut handshakes, mut connections) = (JoinSet::new(), JoinSet::new());
         let mut open: BTreeMap<usize, VecDeque<AbortHandle>> = BTreeMap::new();
-        let mut quiet_until = Instant::now();
+        let (mut strangers, mut quiet_until) = (Strangers::default(), Instant::now());
         loop {
             tokio::select! {
-                accepted = listener.accept(), if handshakes.len() < self.handshakes => match accepted {
+                accepted = listener.accept(), if handshakes.len() <= self.handshakes => match accepted {
                     Ok((stream, address)) => {
+                        if handshakes.len() == self.handshakes {
+                            strangers.close_one();
+                        }
                         let handshake = timeout(HANDSHAKE_TIMEOUT, Arc::clone(&self).handshake(stream));
-                        handshakes.spawn(async move { (address, handshake.await) });
+                        let handshake = async move { (address, handshake.await) };
+                        let handshake = handshakes.spawn_on(handshake, &runtime);
+                        strangers.push(address.ip().into(), handshake, handshakes.len());
                     }
                     Err(error) => {
                         tracing::warn!("cannot accept a node's connection: {error}");
                         sleep(ACCEPT_PAUSE).await;
                     }
                 },
-                Some(Ok((address, result))) = handshakes.join_next() => match result {
-                    Ok(Ok(Some((stream, key, process)))) => {
+                Some(ended) = handshakes.join_next() => match ended {
+                    Ok((_, Ok(Ok(Some((stream, key, process)))))) => {
                         let serving = Arc::clone(&self).serve(stream, key, process);
                         let newest = connections.spawn_on(serving, self.local.threads.runtime(key.channel.from));
                         self.evict_oldest(open.entry(key.host).or_default(), newest, key.host);
                     }
-                    Ok(Ok(None)) | Err(_) => {}
-                    Ok(Err(error)) => {
+                    Ok((_, Ok(Ok(None)) | Err(_))) | Err(_) => {}
+                    Ok((address, Ok(Err(error)))) => {
                         self.local.traffic.refused_connections.inc();
                         if Instant::now() >= quiet_until {
                             quiet_until = Instant::now() + WARNING_INTERVAL;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use meridian_api::trust::Keyring;
 use meridian_model::Cluster;
 
+use super::date::HeardDates;
 use super::hello::{Channel, Hello};
 use super::read_buffer::BufferPool;
 use crate::executors::Executors;
@@ -19,6 +20,7 @@ pub(crate) struct LocalNode {
     /// See [`Hello::process`].
     pub(super) process: u64,
     pub(crate) keyring: Option<Arc<Keyring>>,
+    pub(super) dates: HeardDates,
     pub(crate) inboxes: Inboxes,
     pub(crate) threads: Executors,
     pub(super) receiving: BufferPool,

@@ -1,8 +1,8 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use meridian_api::trust::{Authority, Secrets};
+use meridian_api::trust::{Authority, Quota, Rights, Secrets, unix_seconds};
 use meridian_model::cluster::{ClusterFile, NodeConfig};
 use meridian_model::{ClusterId, Lane, Region};
 use meridian_protocol::SeedMessage;
@@ -10,6 +10,7 @@ use proptest::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::frame::FrameBuilder;
@@ -49,6 +50,16 @@ fn host(cluster: &Arc<Cluster>, index: usize, keyring: Option<Arc<Keyring>>) -> 
     Transport::new(Arc::clone(cluster), index, keyring, threads, queues, &Metrics::default())
 }
 
+/// A cluster whose nodes are all at `address`.
+fn secured(address: &str) -> (Arc<Cluster>, Secrets, tempfile::TempDir) {
+    let place = |node: &mut NodeConfig| (node.peer, node.api) = (address.into(), address.into());
+    let cluster = cluster(|file| file.nodes.iter_mut().for_each(place));
+    let dir = tempfile::tempdir().unwrap();
+    let secrets = Secrets::at(dir.path());
+    Authority::create(&cluster, &secrets).unwrap();
+    (cluster, secrets, dir)
+}
+
 async fn bind() -> (TcpListener, String) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
@@ -58,7 +69,7 @@ async fn bind() -> (TcpListener, String) {
 async fn start_b() -> (Arc<Transport>, String) {
     let (listener, address) = bind().await;
     let b = node(1, 1, &address);
-    tokio::spawn(Arc::clone(&b).listen(listener));
+    tokio::spawn(Arc::clone(&b).listen(listener, Handle::current()));
     (b, address)
 }
 
@@ -262,8 +273,8 @@ async fn next_for(peer: Peer, node: &Transport) {
 #[tokio::test]
 async fn a_node_shares_a_connection_only_with_the_process_that_it_dialled() {
     let ([a, b], [for_a, for_b]) = neighbours().await;
-    tokio::spawn(Arc::clone(&a).listen(for_a));
-    tokio::spawn(Arc::clone(&b).listen(for_b));
+    tokio::spawn(Arc::clone(&a).listen(for_a, Handle::current()));
+    tokio::spawn(Arc::clone(&b).listen(for_b, Handle::current()));
     let ask_as = async |process| {
         let opening =
             [Hello { process, ..a.hello() }.to_bytes(), frame_of(A, B, &Message::Subscribe)];
@@ -295,7 +306,7 @@ async fn a_node_shares_a_connection_only_with_the_process_that_it_dialled() {
 #[tokio::test]
 async fn a_node_that_answers_on_anothers_connection_still_needs_its_own() {
     let ([a, b], [for_a, for_b]) = neighbours().await;
-    tokio::spawn(Arc::clone(&b).listen(for_b));
+    tokio::spawn(Arc::clone(&b).listen(for_b, Handle::current()));
     a.send(A, B, Message::Subscribe);
     next_for(B, &b).await;
 
@@ -445,15 +456,11 @@ proptest! {
 #[tokio::test]
 async fn in_a_secured_cluster_a_node_speaks_only_as_its_certificate_says() {
     let (listener, address) = bind().await;
-    let place = |node: &mut NodeConfig| (node.peer, node.api) = (address.clone(), address.clone());
-    let cluster = cluster(|file| file.nodes.iter_mut().for_each(place));
-    let dir = tempfile::tempdir().unwrap();
-    let secrets = Secrets::at(dir.path());
-    Authority::create(&cluster, &secrets).unwrap();
+    let (cluster, secrets, _dir) = secured(&address);
     let keyring = |name| Keyring::open(secrets.clone(), cluster.id(), name).unwrap();
     let (a, b) =
         (host(&cluster, 0, Some(keyring("east-1"))), host(&cluster, 1, Some(keyring("east-2"))));
-    tokio::spawn(Arc::clone(&b).listen(listener));
+    tokio::spawn(Arc::clone(&b).listen(listener, Handle::current()));
 
     let as_a = [a.hello().to_bytes(), frame_of(A, B, &numbered(0, 100))].concat();
     // C has a certificate, and poses as A from the start, or only once it is inside.
@@ -494,5 +501,56 @@ async fn another_regions_replicas_are_dialled_before_there_is_anything_to_say() 
     while channels.len() < 2 {
         let (mut stream, _) = timeout(LONG, listener.accept()).await.expect("it dials").unwrap();
         channels.extend(Hello::read(&mut stream).await.ok().map(|hello| hello.channel.is_bulk));
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn strangers_who_say_nothing_keep_no_node_out() {
+    let (listener, address) = bind().await;
+    let mut b = node(1, 1, &address);
+    Arc::get_mut(&mut b).unwrap().handshakes = 4;
+    tokio::spawn(Arc::clone(&b).listen(listener, Handle::current()));
+    // Had these to time out four at a time, they would take most of a minute.
+    let _flood = meridian_harness::flood(&address, 100).await;
+    let a = node(0, 1, &address);
+    tokio::select! {
+        () = chatter(&a, A, B) => {}
+        _ = receive(&b, 1) => {}
+    }
+}
+
+#[tokio::test]
+async fn a_token_expires_by_the_date_of_most_nodes_though_this_one_is_behind() {
+    let (listener, address) = bind().await;
+    let (cluster, secrets, _dir) = secured(&address);
+    let keyring = |name| Keyring::open(secrets.clone(), cluster.id(), name).unwrap();
+    let (ours, hour) = (keyring("east-2"), Duration::from_secs(3_600));
+    let b = host(&cluster, 1, Some(Arc::clone(&ours)));
+    tokio::spawn(Arc::clone(&b).listen(listener, Handle::current()));
+    tokio::spawn(Arc::clone(&b).compare_dates());
+    let authority = Authority::open(&cluster, &secrets).unwrap();
+    let token = authority.token("a", Rights::default(), Quota::default(), SystemTime::now() + hour);
+    let token = ours.check(token.unwrap()).unwrap();
+
+    let mut ahead = Vec::new();
+    for (index, name) in [(0, "east-1"), (2, "east-3")] {
+        let hello = host(&cluster, index, None).hello().to_bytes();
+        let mut socket = TcpStream::connect(&address).await.unwrap();
+        socket.write_all(&hello).await.unwrap();
+        let mut stream = keyring(name).dial_node("east-2", socket).await.unwrap();
+        stream.write_all(&hello).await.unwrap();
+        ahead.push(stream);
+        let enough = if ahead.len() == 1 { Duration::from_millis(2_500) } else { LONG };
+        let began = Instant::now();
+        while ours.confirm(&token).is_ok() && began.elapsed() < enough {
+            for stream in &mut ahead {
+                let frame = FrameBuilder::new().dated(unix_seconds(SystemTime::now() + 2 * hour));
+                stream.write_all(&frame.seal()).await.unwrap();
+                stream.flush().await.unwrap();
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+        assert_eq!(ours.confirm(&token).is_ok(), ahead.len() == 1, "with {} ahead", ahead.len());
     }
 }

@@ -98,3 +98,13 @@ async fn an_error_quotes_only_the_start_of_a_key() {
     let bytes = refusal.collect().await.unwrap().to_bytes().len();
     assert!(bytes < 1_000, "it has {bytes} bytes");
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn strangers_at_one_address_do_not_evict_a_newcomer_at_another() {
+    let gateway = Secured::start(4).await;
+    let (mut newcomer, token) = (gateway.connect().await, gateway.token("a", Quota::default()));
+    let mut flood = meridian_harness::flood(&gateway.cluster.nodes()[0].api, 20).await;
+    assert!(timeout(LONG, flood[10].read_u8()).await.unwrap().is_err());
+    assert_eq!(newcomer.read(&token).await, 200);
+}

@@ -81,3 +81,31 @@ async fn an_administrators_order_is_not_taken_if_it_ends_after_its_token() {
     thief.0.write_all(b"{}\n").await.and(thief.0.flush().await).unwrap();
     assert_eq!(&read_head(&mut thief.0).await[9..12], "400");
 }
+
+#[tokio::test]
+async fn the_client_resends_a_request_in_doubt_only_as_the_holder_that_first_sent_it() {
+    let mut gateway = Secured::start(10).await;
+    let roots = gateway.secrets.credentials(None).unwrap().roots;
+    let [first, other] = ["depot", "another"].map(|holder| meridian_model::Credentials {
+        roots: roots.clone(),
+        token: gateway.token(holder, Quota::default()),
+    });
+    let config = meridian_client::Config::new([&gateway.cluster.nodes()[0].api]);
+    let client = meridian_client::Client::new(config.credentials(&first).timeout(LONG));
+    let mut prepared = client.prepare(meridian_harness::write());
+    let mut next_call = async || loop {
+        match gateway.held.recv().await.unwrap() {
+            GatewayJob::Ping(ping) => ping.answer(),
+            call => break call,
+        }
+    };
+    let _unanswered = tokio::select! {
+        call = next_call() => call,
+        answer = client.send(&mut prepared) => panic!("{answer:?}"),
+    };
+    client.set_credentials(&other);
+    tokio::select! {
+        _ = next_call() => panic!("it was sent again, as a new request"),
+        answer = client.send(&mut prepared) => assert_eq!(answer.unwrap_err().code, Code::Unknown),
+    }
+}
