@@ -34,26 +34,32 @@ The forced pattern then passed 48 runs of 48 with a second to spare. Forcing the
 leader with many broken links on 400, gave no miss in the first call after the fault. That is a sample and no proof: an
 obstacle that shows only once its leader has begun to work still costs a whole second election.
 
-### Not fixed yet
+### Catching a voter up
 
 An independent review ran 1,000 fresh seeds, and one still lost its elections. East's machines lost each other, so its hubs
 voted but their gates admitted nothing, just as west moved to 2 s from central. Central's leaders were elected at once,
-and each stepped down before west had the folds that it inherited. A new leader sends only one small message of those
-before it waits for an ack, and a rejection sends it back to probing. Forced, that pattern missed the bound in 8 runs of 8
-on a network that reorders messages, and in none of 8 on one that does not.
+and each stepped down before west had the folds that it inherited. The library sends one small message and waits for its ack,
+and a rejection sends it back to that. On a network that reorders messages, nearly every burst was rejected.
 
-Sending all the inherited folds at once left 6 misses of 8. Also keeping a leader for as long as a quorum's acks advance
-left 4. Neither mended the seed, so neither was kept. The next step is for a voter to keep appends that arrive early, and
-for a leader to ignore the rejection of its first probe once a vote has shown where that log ends.
+Sending all the inherited folds at once, and keeping a leader while acks advance, had not mended that. These together did:
+
+- A voter of the merger keeps waiting appends in the log's order. One that leaves a gap waits 25 ms for those that it overtook.
+- The merger's leader never probes for longer than until the first vote, ack or rejection. Each says where the voter's log
+  leaves its own, and it sends all the rest at once ([`streaming.rs`](../crates/replication/src/group/streaming.rs)).
+- For a round trip after that, it ignores rejections that point no further back. They answer what it sent before.
+
+This showed another fault. Where every disk took 1.5 s to sync, a leader whose syncs were merely out of step took its disk
+to have fallen behind, and handed over. A disk is now given as long as the quorum takes, up to 3 s.
 
 ## Test
 
 `testing/sim/tests/grey.rs`: `a_stripe_that_is_muted_as_every_round_trip_jumps_to_two_seconds`. The other five causes
-were found in sweeps, and have no test of their own. What is left is shown by
-`a_near_region_votes_but_accepts_no_fold_as_the_other_moves_away`, in `testing/sim/src/progress/two_regions.rs`, which is
-expected to fail.
+were found in sweeps, and have no test of their own. `testing/sim/src/progress/two_regions.rs`:
+`a_near_region_votes_but_accepts_no_fold_as_the_other_moves_away`. `crates/replication/tests/replicas/slow_disks.rs`:
+`slow_disks_elect_a_leader_and_keep_it`.
 
 ## Cost
 
 One more field between hubs, in version 5 of the `peer` format. A voter that drops appends of a leader which turns out
-to be alive is sent them again, a round trip later.
+to be alive is sent them again, a round trip later. A lost append is noticed 25 ms later, and all that followed it is sent
+again at once, up to 256 messages.

@@ -19,6 +19,8 @@ use super::{GATED_APPENDS, LogEnd, MemberState, RaftGroup, raft_id, storage};
 /// An empty replica is taken as proof that the other disks are good only after this long without a
 /// leader.
 const LAST_RESORT: Duration = Duration::from_secs(2);
+/// An append that leaves a gap waits this long for those that it may have overtaken.
+const REORDERING: Duration = Duration::from_millis(25);
 
 impl RaftGroup {
     pub fn receive(&mut self, now: Instant, from: Peer, raft: RaftEnvelope, out: &mut Vec<Effect>) {
@@ -71,6 +73,11 @@ impl RaftGroup {
             {
                 self.count_ack(now, sender, Index(message.index));
             }
+            MsgAppendResponse
+                if self.config.wide_area && message.term == self.term() && self.is_leader() =>
+            {
+                self.on_rejection(now, sender, &message);
+            }
             MsgHeartbeat => {
                 // The leader's commit index may assume records that only an earlier boot held.
                 if !for_this_boot || message.commit > self.node.last_index() {
@@ -79,7 +86,7 @@ impl RaftGroup {
                 self.node.step(message);
             }
             MsgAppend if self.tape().is_backed_up() => {}
-            MsgAppend if self.config.wide_area => self.hold_at_gate(message),
+            MsgAppend if self.config.wide_area => self.hold_at_gate(now, message),
             _ => self.node.step(message),
         }
     }
@@ -97,14 +104,20 @@ impl RaftGroup {
     }
 
     /// Passes on, in order, the appends that `gate` admits.
-    pub(super) fn admit(&mut self, gate: impl Fn(&[u8]) -> bool) {
-        while let Some(append) = self.gated.front() {
+    pub(super) fn admit(&mut self, now: Instant, gate: impl Fn(&[u8]) -> bool) {
+        while let Some((append, arrived)) = self.gated.front() {
             let last = append.entries.iter().rfind(|entry| !entry.data.is_empty());
+            // The library rejects one that leaves a gap, so that need not pass the gate.
+            let must_wait = if append.index > self.node.last_index() {
+                now - *arrived < REORDERING
+            } else {
+                last.is_some_and(|entry| !gate(&entry.data))
+            };
             // An append from an earlier term skips the gate: the library only rejects it.
-            if append.term >= self.term() && last.is_some_and(|entry| !gate(&entry.data)) {
+            if append.term >= self.term() && must_wait {
                 return;
             }
-            let append = self.gated.pop_front().expect("there is a front");
+            let (append, _) = self.gated.pop_front().expect("there is a front");
             self.node.step(self.without_committed(append));
         }
     }
@@ -121,12 +134,13 @@ impl RaftGroup {
         append
     }
 
-    fn hold_at_gate(&mut self, append: RaftMessage) {
+    fn hold_at_gate(&mut self, now: Instant, append: RaftMessage) {
         // A deposed leader's data may never come, and must not block its successor's.
-        self.gated.retain(|waiting| waiting.term >= append.term);
-        if self.gated.len() < GATED_APPENDS {
-            self.gated.push_back(append);
-        }
+        self.gated.retain(|(waiting, _)| waiting.term >= append.term);
+        let goes_first = |it: &RaftMessage| it.term > append.term || it.index <= append.index;
+        let place = self.gated.partition_point(|(waiting, _)| goes_first(waiting));
+        self.gated.insert(place, (append, now));
+        self.gated.truncate(GATED_APPENDS);
     }
 
     /// An empty replica answers every candidate, to show that it is empty. The answer is no vote.
@@ -161,7 +175,7 @@ impl RaftGroup {
             (member.grant, member.log_end) = (None, LogEnd::default());
             member.fork_check = ForkCheck::Unchecked;
             self.node.drop_messages_to(sender);
-            self.gated.retain(|append| append.from != raft_id(sender));
+            self.gated.retain(|(append, _)| append.from != raft_id(sender));
         }
         if known != Some(raft.boot) {
             self.forget_progress(now, sender);

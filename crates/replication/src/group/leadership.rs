@@ -19,6 +19,8 @@ use crate::LinkMonitor;
 const STEADY: Duration = Duration::from_millis(400);
 /// A disk that lacks what its group committed this long ago has fallen behind.
 const TRAIL: Duration = Duration::from_secs(1);
+/// If the others' disks are slow too, it is given as long as they take, up to this.
+const LONGEST_TRAIL: Duration = Duration::from_secs(3);
 /// How long followers take to route around a broken link, on top of the longer path.
 const DETOUR: Duration = Duration::from_millis(500);
 
@@ -109,9 +111,15 @@ impl RaftGroup {
         if self.node.persisted() >= self.trailing.0 {
             self.trailing = (self.node.committed(), now);
         }
+        if self.node.committed() >= self.awaited.0 {
+            self.quorum_sync_time = (now - self.awaited.1).saturating_sub(self.round_trip);
+            self.awaited = (self.node.last_index(), now);
+        }
+        // A disk that is no slower than the others trails them by up to a sync, if it is out of step.
+        let trails = now - self.trailing.1 >= self.quorum_sync_time.clamp(TRAIL, LONGEST_TRAIL);
         let fitness = &mut self.members[self.me].fitness;
         fitness.stall_rate = self.stall_detector.stall_rate();
-        fitness.obstacles.cannot_write = self.low_on_disk || now - self.trailing.1 >= TRAIL;
+        fitness.obstacles.cannot_write = self.low_on_disk || trails;
     }
 
     /// For a leader to call on every tick of the timer.

@@ -105,9 +105,14 @@ impl RaftNode {
         self.0.raft.raft_log.persisted
     }
 
-    /// Whether a log that ends at `end` is a non-empty prefix of this replica's.
-    pub(super) fn extends(&self, end: LogEnd) -> bool {
-        end.term > 0 && self.0.raft.raft_log.match_term(end.index, end.term)
+    /// The last record that a log which ends at `end` can have in common with this replica's.
+    pub(super) fn last_shared_with(&self, end: LogEnd) -> u64 {
+        self.0.raft.raft_log.find_conflict_by_term(end.index.min(self.last_index()), end.term).0
+    }
+
+    /// Whether the library sends this member one message at a time.
+    pub(super) fn is_probing(&self, member: usize) -> bool {
+        self.0.raft.prs().get(raft_id(member)).is_some_and(|it| it.state == ProgressState::Probe)
     }
 
     /// `step` does not say how it answered, so this looks at the last outgoing message.
@@ -207,12 +212,35 @@ impl RaftNode {
         }
     }
 
-    /// Streams to a member that is known to match through `index`, unless it has acked already. The
-    /// library would spend a round trip or two probing for that point.
+    /// For a message that the library is not shown.
+    pub(super) fn mark_active(&mut self, member: usize) {
+        self.progress(member).recent_active = true;
+    }
+
+    /// Sends a member all that follows `index`, as far as its window allows, unless it awaits a
+    /// snapshot. The library would send one message, and the rest only once that was acked. It must
+    /// not be shown this member's rejections, since it would go back to the start of the log.
     pub(super) fn stream_after(&mut self, member: usize, index: u64) {
+        let (last, progress) = (self.last_index(), self.progress(member));
+        if progress.state == ProgressState::Snapshot {
+            return;
+        }
+        progress.become_replicate();
+        (progress.next_idx, progress.recent_active) = (index + 1, true);
+        for _ in 0..IN_FLIGHT {
+            if self.progress(member).next_idx <= last {
+                self.0.raft.send_append(raft_id(member));
+            }
+        }
+    }
+
+    /// Streams to a member whose log is a prefix of this one, unless it has acked already. The
+    /// library would spend a round trip or two probing for that point.
+    pub(super) fn stream_if_prefix(&mut self, member: usize, LogEnd { term, index }: LogEnd) {
+        let is_prefix = self.0.raft.raft_log.match_term(index, term);
         let matched = index.min(self.committed());
         let progress = self.progress(member);
-        if progress.state == ProgressState::Probe && progress.matched == 0 {
+        if is_prefix && progress.state == ProgressState::Probe && progress.matched == 0 {
             progress.matched = matched;
             progress.become_replicate();
             progress.next_idx = index + 1;

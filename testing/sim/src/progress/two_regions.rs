@@ -81,11 +81,9 @@ fn lose_members_after_any_faults(seed: u64) {
 }
 
 /// East's machines lose each other, so its hubs still vote but accept no fold, just as west moves to
-/// 2 s from central. With messages out of order, each of central's leaders gives up before west has
-/// the folds that it inherited.
-// Known issue: far-elections.
+/// 2 s from central. Central's leader must get the folds that it inherited to west before it gives
+/// up, though messages arrive out of order.
 #[test]
-#[should_panic(expected = "stalled past")]
 fn a_near_region_votes_but_accepts_no_fold_as_the_other_moves_away() {
     for seed in 0..8 {
         let mut plan = SimPlan::demo();
