@@ -17,7 +17,7 @@ others under those numbers would use them.
   Its gateways refuse every call. So a fork between regions stops **both** sides: each has acked what the other lacks, and no rule can say which is right.
   They go on by themselves once the operator has emptied one. A single hub that differs stops only itself.
 - A stripe replica stops if most of its region's hubs differ from it. Stores are in [store-ahead-of-log](bug-store-ahead-of-log.md).
-- A block names its batches by a hash, and a fold its blocks. A stripe replica that holds other batches stops. A hub that holds other blocks copies the verdicts instead.
+- A block names its batches by a hash, and a fold its blocks. A stripe replica whose own region's batches differ stops. A mirror that differs [is cut back](bug-restored-region-misses-a-copy.md).
 - `status` says `diverged`, and [the runbook](../docs/operations/runbook.md#the-global-log-has-forked) what to do.
 
 A fork is noticed within a heartbeat of the two sides meeting; or, on an idle cluster whose links never broke, within half a second. Until then each goes on answering.
@@ -37,7 +37,7 @@ Expected to fail: `a_fork_is_noticed_even_after_one_side_has_trimmed_past_the_ot
 
 ## Cost
 
-A fork stops the whole cluster until an operator chooses a side. A stripe replica with a lost tail must be emptied by hand.
+A fork stops the whole cluster until an operator chooses a side.
 Each verdict, commit and feed batch is about 32 bytes longer, and each stripe's growth 20. A hub sends one more small message each heartbeat to each hub and local stripe replica.
 That was a ninth of all messages on a quiet cluster, and took seed 3500000000 past the simulator's limit on events. So a mark that has not changed is now repeated only twice a second, unless the link has broken.
 Blocks and compressed batches are hashed as they are used. The time that takes was not measured. New versions of the `peer`, `records`, `checkpoints` and `log` formats.

@@ -39,14 +39,10 @@ An independent review of this fix forked the log in three ways. Each time a witn
 So a cut-off region also waits if two of its machines restart, and then the third before it has rejoined. Two old disks beside a running replica that lags are still believed. That is two bad disks in a group, which no promise
 allows, and looks just like two restarts. The runbook says to stop all of a region before restoring any of it.
 
-### What is left: `restored-region-misses-a-copy`
+### What the comparison can miss
 
-Promise 19 lets one holder in each region be down, so the comparison waits only for most. If the absent one alone has records that are newer than the snapshots, the region uses their numbers again, and that holder
-comes back with the wrong ones. It must have been the only one of six to receive them: in the 400 ms that it takes to notice that it is secluded, or over links that carry pings and no records. `--restored` waits for every holder, and so is safe.
-
-The holder [notices](bug-fork-goes-unnoticed.md) once the log names those numbers: a stripe replica stops, and must be emptied by hand, and a hub copies its verdicts from others. Nothing keeps it from passing
-its tail to its neighbours first, which would then stop too. Waiting for every holder would close this, but any dead machine would then keep a region down after a power cut. The fix to make is for each `Records` message to name
-the hash of the record before it, and for a holder that differs from the origin to cut its copy back to the last fold. That has not been tried.
+Promise 19 lets one holder in each region be down, so the comparison waits only for most. [The absent one may alone have newer records](bug-restored-region-misses-a-copy.md). `--restored` waits for every holder.
+And [hubs can vouch for stripes that have lost unsealed batches](bug-vouched-stripes-ship-a-fork.md).
 
 The comparison also assumes that no message outlives a restoration. One simulated run in 1,000 broke that, with a report that was 2.6 s late and reached a hub's next boot, which TCP cannot do. The scenario's restoration now takes longer than any message.
 
@@ -54,7 +50,7 @@ The comparison also assumes that no message outlives a restoration. One simulate
 
 [`restarts.rs`](../testing/sim/src/restarts.rs) in the simulator, first `a_verdict_survives_while_the_region_that_has_it_is_away`; [`restored.rs`](../crates/replication/tests/replicas/restored.rs) and the model's
 `nine_with_a_restored_region` for the quorum; `a_region_that_restarts_while_another_is_away_waits_and_status_names_the_command` in [`restoring.rs`](../crates/cli/tests/processes/restoring.rs) on real processes.
-Seeds from 240,000,000 on [restore a region without telling it](../testing/sim/src/snapshots.rs), and catch the planted `TrustRestart`. What is left is shown by `a_restored_region_uses_no_number_again_that_an_absent_holder_has`, which is expected to fail.
+Seeds from 240,000,000 on [restore a region without telling it](../testing/sim/src/snapshots.rs), and catch the planted `TrustRestart`.
 
 These demanded progress in just this case, and were replaced:
 

@@ -1,8 +1,14 @@
 //! A stored copy of a tape that is committed elsewhere, and which others may copy in turn.
+//!
+//! A region that is restored while a holder of its log is away may use again the numbers of records
+//! that only that holder has. So **a mirror takes only records that continue its own,** and that
+//! tail neither spreads nor is built on. Two holders cannot tell which of them is right, so **only a
+//! committed fold makes a mirror drop records:** see [`Mirror::cut_back`] and [`Mirror::skip_to`].
 
 use bytes::Bytes;
 use meridian_model::{Epoch, Index, Instant, Peer};
 use meridian_protocol::disk::TapeId;
+use meridian_protocol::planted::Bug;
 use meridian_protocol::{BootId, Effect, Message, TailDigest, TapeMessage};
 
 use crate::{DiskQueue, Follower, LinkMonitor, Publisher, Tape, TapeSource};
@@ -15,6 +21,8 @@ pub struct Mirror {
     delayed: Option<(Index, Instant)>,
     /// See [`Mirror::update_sources`].
     is_secluded: bool,
+    /// A source's records did not continue the tape when it ended here.
+    disputed_head: Option<Index>,
 }
 
 impl Mirror {
@@ -26,7 +34,7 @@ impl Mirror {
         // Only the tape knows which epoch it is in.
         publisher.retarget(tape.id());
         let follower = Follower::new(tape.id(), sources);
-        Self { follower, tape, publisher, delayed: None, is_secluded: false }
+        Self { follower, tape, publisher, delayed: None, is_secluded: false, disputed_head: None }
     }
 
     /// Call it every heartbeat.
@@ -57,7 +65,12 @@ impl Mirror {
         let head = self.tape.head();
         match sent {
             TapeMessage::Records { .. } if self.tape.is_backed_up() || self.is_secluded => {}
-            TapeMessage::Records { first, records } => {
+            TapeMessage::Records { first, parent, ref records }
+                if self.conflicts_with(first, parent, records) =>
+            {
+                self.disputed_head = Some(head);
+            }
+            TapeMessage::Records { first, records, .. } => {
                 let next = self.follower.received(now, from, head, first, records);
                 self.tape.extend(next.into_iter().take_while(accepts), disk);
                 // The source would mistake any lingering for a queue at this disk, and slow down.
@@ -77,6 +90,40 @@ impl Mirror {
         }
     }
 
+    fn conflicts_with(&self, first: Index, parent: Option<u64>, records: &[Bytes]) -> bool {
+        let (TapeId::Batches(_) | TapeId::Blocks(_)) = self.tape.id() else { return false };
+        let tape = self.tape.committed();
+        let mut repeated = (first.0..=tape.head().0).map(Index).zip(records);
+        let conflicts = tape.differs(first.previous(), parent)
+            || repeated.any(|(at, theirs)| tape.get(at).is_some_and(|mine| mine != theirs));
+        conflicts && !Bug::SkipComparison.is_planted()
+    }
+
+    /// Whether it lacks the record at `index`, and has been sent another branch than its own.
+    pub fn is_stuck_before(&self, index: Index) -> bool {
+        self.disputed_head == Some(self.tape.head()) && self.tape.head() < index
+    }
+
+    /// Drops the records after `last`, to fetch them again. No fold may have relied on them.
+    pub fn cut_back(&mut self, last: Index, disk: &mut DiskQueue) {
+        self.tape.keep_through(last.max(self.tape.base()), disk);
+        self.start_again();
+    }
+
+    /// Drops every record, and goes on after `base`. Those through there must no longer be needed,
+    /// and no fold may have relied on the rest.
+    pub fn skip_to(&mut self, base: Index, fingerprint: Option<u64>, disk: &mut DiskQueue) {
+        self.tape.skip_to(base, fingerprint, disk);
+        self.start_again();
+    }
+
+    /// Forgets what has been sent and received.
+    fn start_again(&mut self) {
+        self.follower.retarget(self.tape.id());
+        self.publisher.retarget(self.tape.id());
+        self.disputed_head = None;
+    }
+
     /// Passes on the records after `last` only at `time`, or with earlier ones that are due sooner.
     pub fn delay_after(&mut self, last: Index, time: Instant) {
         let (_, due) = self.delayed.get_or_insert((last, time));
@@ -93,8 +140,7 @@ impl Mirror {
     /// Moves to a later epoch, which has the same records through `shared`.
     pub fn enter_next_epoch(&mut self, epoch: Epoch, shared: Index, disk: &mut DiskQueue) {
         self.tape.enter_next_epoch(epoch, shared, disk);
-        self.follower.retarget(self.tape.id());
-        self.publisher.retarget(self.tape.id());
+        self.start_again();
     }
 
     pub fn tick(&mut self, now: Instant, effects: &mut Vec<Effect>) {

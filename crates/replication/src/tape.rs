@@ -6,7 +6,6 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use meridian_model::codec::RawBytes;
 use meridian_model::{Epoch, Index, Peer, codec};
 use meridian_protocol::TapeOffer;
 use meridian_protocol::disk::{DiskChange, MetadataKey, RecoveredDisk, SyncId, TapeId, TapeRecord};
@@ -184,18 +183,31 @@ impl Tape {
         }
     }
 
+    /// Like [`Tape::rebase`], to a base whose fingerprint may be known.
+    pub(crate) fn skip_to(&mut self, base: Index, fingerprint: Option<u64>, disk: &mut DiskQueue) {
+        self.rebase(base, 0, None, disk);
+        self.base.fingerprint = fingerprint;
+        self.put(MetadataKey::Base, &self.base, disk);
+    }
+
     /// Moves to a later epoch, which shares this one's records through `shared` and no others. The
     /// truncation and the new epoch reach the disk in one write.
     pub(crate) fn enter_next_epoch(&mut self, epoch: Epoch, shared: Index, disk: &mut DiskQueue) {
-        let is_cut = shared < self.head && !Bug::KeepUnfoldedTail.is_planted();
         (self.id, self.base.epoch) = (self.id.in_epoch(epoch), epoch);
-        if is_cut && shared <= self.base() {
-            self.rebase(shared, 0, None, disk);
-        } else if is_cut {
+        let last = if Bug::KeepUnfoldedTail.is_planted() { self.head } else { shared };
+        self.keep_through(last, disk);
+    }
+
+    /// Drops the records after `last`.
+    pub(crate) fn keep_through(&mut self, last: Index, disk: &mut DiskQueue) {
+        if last < self.head && last <= self.base() {
+            let fingerprint = self.fingerprint(last);
+            self.skip_to(last, fingerprint, disk);
+        } else if last < self.head {
             // The disk has no truncation, so rewrite the last record that stays.
-            self.base.stretches.retain(|(last, _)| *last < shared);
+            self.base.stretches.retain(|(end, _)| *end < last);
             self.closed_bytes = self.base.stretches.iter().map(|(_, bytes)| bytes).sum();
-            self.replace_from(shared, self.records(shared, shared, 0), disk);
+            self.replace_from(last, self.records(last, last, 0), disk);
         }
         self.put(MetadataKey::Base, &self.base, disk);
         disk.expedite();
@@ -266,7 +278,7 @@ impl Tape {
         }
         let of = |at| {
             let data = self.with(Index(at), |record| record.data.clone());
-            (!data.is_empty()).then(|| codec::fingerprint(&(at, RawBytes(&data))))
+            (!data.is_empty()).then(|| codec::extend_hash(at, &data))
         };
         let at_base = if self.base() == Index::ZERO { Some(0) } else { self.base.fingerprint };
         (self.base().next().0..=index.0).rev().find_map(of).or(at_base)
@@ -389,6 +401,16 @@ impl<'a> CommittedTape<'a> {
         held.then(|| self.tape.with(index, |record| record.data.clone()))
     }
 
+    /// Tells the tape through `index` from a fork of it. `None` if that part is not held.
+    pub fn fingerprint(self, index: impl Into<Index>) -> Option<u64> {
+        Some(index.into()).filter(|it| *it <= self.head).and_then(|it| self.tape.fingerprint(it))
+    }
+
+    /// Whether the tape through `index` is known to be another than the one with this fingerprint.
+    pub fn differs(self, index: impl Into<Index>, fingerprint: Option<u64>) -> bool {
+        fingerprint.is_some_and(|theirs| self.fingerprint(index).is_some_and(|it| it != theirs))
+    }
+
     /// The records after `after`, through `through`, all of which must be held.
     pub fn between(self, after: Index, through: Index) -> impl Iterator<Item = Bytes> + 'a {
         const CHUNK_BYTES: usize = 1 << 20;
@@ -424,6 +446,11 @@ impl RecordSource for CommittedTape<'_> {
     fn read_for(&mut self, _reader: Peer, first: Index, max_bytes: usize) -> Vec<Bytes> {
         let records = self.tape.records(first, self.head, max_bytes);
         records.into_iter().map(|record| record.data).collect()
+    }
+
+    fn parent_of(&self, first: Index) -> Option<u64> {
+        let is_regional = matches!(self.tape.id, TapeId::Batches(_) | TapeId::Blocks(_));
+        is_regional.then(|| self.fingerprint(first.previous())).flatten()
     }
 
     fn checkpoint(&self) -> Option<(Index, Bytes)> {

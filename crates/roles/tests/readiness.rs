@@ -98,7 +98,10 @@ fn a_hub_is_no_longer_ready_for_batches_that_a_wiped_replica_had() {
     let tapes = vec![TapeOffer { tape, base: Index::ZERO, head: Index(1) }];
     let ping = PeerPing { sent: Instant::ZERO, echo: None };
     lone.hear(hub(REMOTE), Heartbeat { ping, leads: true, tapes, readiness: None }.into());
-    lone.hear(hub(REMOTE), Message::Tape(tape, TapeMessage::Records { first: Index(1), records }));
+    lone.hear(
+        hub(REMOTE),
+        Message::Tape(tape, TapeMessage::Records { first: Index(1), parent: None, records }),
+    );
     assert_eq!(lone.ready(), BlockNumber(1));
 
     lone.hear_report(2, 0);

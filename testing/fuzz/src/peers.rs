@@ -104,9 +104,9 @@ mod tests {
     fn a_record_that_does_not_decode_stops_the_replica_that_needs_it() {
         let mut stopped = Vec::new();
         for (to, at, from, message) in recording().samples() {
-            if let Message::Tape(tape, TapeMessage::Records { first, .. }) = *message {
+            if let Message::Tape(tape, TapeMessage::Records { first, parent, .. }) = *message {
                 let records = vec![Bytes::from_static(&[0xff; 3])];
-                let forged = Message::Tape(tape, TapeMessage::Records { first, records });
+                let forged = Message::Tape(tape, TapeMessage::Records { first, parent, records });
                 stopped.extend((!survives(to, at, from, forged)).then_some(tape));
             }
         }

@@ -44,8 +44,11 @@ pub(crate) const FEED: FuzzTarget = FuzzTarget {
                 _ => None,
             }))
             .expect("it was fed");
-            let records =
-                TapeMessage::Records { first: Index(1), records: vec![input.to_vec().into()] };
+            let records = TapeMessage::Records {
+                first: Index(1),
+                parent: None,
+                records: vec![input.to_vec().into()],
+            };
             let message = Message::Tape(TapeId::Feed, records);
             recording.replay(*me, at, vec![Stimulus::Message(from, message)]);
         }

@@ -297,11 +297,9 @@ fn a_mirror_never_passes_off_a_lost_tail_as_the_log() {
             sim.sleep(5 * NOTICING).await;
 
             assert_eq!(read(sim, CENTRAL, Some(&bookmark)).await, owner("kept"));
-            // The hub copies the verdicts that it cannot reach by itself.
             for peer in peers() {
                 let trouble = sim.world().status(peer).and_then(Status::trouble);
-                let is_stopped = has_tail(peer) && !is_hub(peer);
-                assert_eq!(trouble, is_stopped.then_some(Trouble::Diverged), "{peer}");
+                assert_eq!(trouble, None, "{peer}");
             }
         });
     }

@@ -1,5 +1,7 @@
 //! A region restarts whole. It may have lost power or come back from snapshots, and cannot tell which.
 
+mod lost_tails;
+
 use std::time::Duration;
 
 use meridian_model::api::{Ack, At, Call, CallRequest, Code, Reply};
@@ -487,19 +489,16 @@ fn gateways_that_ran_on_find_the_leaders_of_a_restored_region_though_its_terms_w
 }
 
 /// Only east's last machine may copy what west logs after its snapshots, and that machine is down
-/// when west is restored. The others are cut off from both, or else west's records never reach them.
-async fn a_holder_misses_the_comparison(sim: &Sim, is_partitioned: bool) {
+/// when west is restored. The others are cut off from both.
+async fn a_holder_misses_the_comparison(sim: &Sim) {
     let (nemesis, west) = (Nemesis::new(sim), peers(sim, WEST));
     let holder = first_node(sim, EAST) + 2;
     let mut inside = nemesis.nodes(Scope::Region, first_node(sim, WEST));
     inside.push(holder);
     let mut outside = nemesis.nodes(Scope::Everything, holder);
     outside.retain(|node| !inside.contains(node));
-    let links = if is_partitioned { both_ways(&inside, &outside) } else { Vec::new() };
-    let others = Vec::from_iter(outside.iter().flat_map(|it| nemesis.peers(Scope::Node, *it)));
+    let links = both_ways(&inside, &outside);
     sim.world().network.cut(&links);
-    let starved = (!is_partitioned).then_some(WEST);
-    others.iter().for_each(|peer| sim.world().starve(*peer, starved));
     sim.sleep(MOMENT).await;
     let snapshots = back_up(sim, &west);
     call(sim, WEST, regional(1), None).await.unwrap();
@@ -508,7 +507,6 @@ async fn a_holder_misses_the_comparison(sim: &Sim, is_partitioned: bool) {
     let holder = nemesis.peers(Scope::Node, holder);
     holder.iter().for_each(|peer| sim.world().crash(*peer));
     restart(sim, &west, snapshots).await;
-    others.iter().for_each(|peer| sim.world().starve(*peer, None));
     sim.world().network.heal(&links);
     sim.sleep(LONG).await;
     holder.iter().for_each(|peer| sim.world().restart(*peer));
@@ -516,14 +514,7 @@ async fn a_holder_misses_the_comparison(sim: &Sim, is_partitioned: bool) {
 
 #[test]
 fn a_holder_that_is_cut_off_with_a_region_keeps_no_tail_that_the_comparison_could_miss() {
-    story(SimPlan::demo, async |sim| a_holder_misses_the_comparison(sim, true).await);
-}
-
-// Known issue: restored-region-misses-a-copy.
-#[test]
-#[should_panic(expected = "one order")]
-fn a_restored_region_uses_no_number_again_that_an_absent_holder_has() {
-    story(SimPlan::demo, async |sim| a_holder_misses_the_comparison(sim, false).await);
+    story(SimPlan::demo, a_holder_misses_the_comparison);
 }
 
 #[test]

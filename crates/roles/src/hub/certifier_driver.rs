@@ -176,7 +176,7 @@ impl CertifierDriver {
         match message {
             TapeMessage::Records { .. }
                 if self.copies.iter().map(Bytes::len).sum::<usize>() > COPIES_BYTES => {}
-            TapeMessage::Records { first, records } => {
+            TapeMessage::Records { first, records, .. } => {
                 let last = self.copies.back().map(|copy| FoldSpan::of(copy).hash);
                 let mut last = last.or(self.tape.committed().mark().map(|mark| mark.hash));
                 let next = self.follower.received(now, from, have, first, records).into_iter();

@@ -3,7 +3,10 @@
 use meridian_log::Sequencer;
 use meridian_model::{BlockNumber, Cluster, Origin, Peer, Region};
 use meridian_protocol::disk::{RecoveredDisk, TapeId};
-use meridian_replication::{CommittedTape, Mirror, Publisher, RaftGroup, Tape, TapeSource};
+use meridian_protocol::records::FoldLayout;
+use meridian_replication::{
+    CommittedTape, DiskQueue, Mirror, Publisher, RaftGroup, Tape, TapeSource,
+};
 
 use crate::{RoleBudget, lanes_from};
 
@@ -55,6 +58,23 @@ impl RegionLogs {
     /// The region's log, in the epoch that this hub holds it.
     pub(super) fn origin(&self, region: Region) -> Origin {
         Origin { region, epoch: self.of(region.index()).epoch() }
+    }
+
+    /// Gives up each copy that is of another branch than the certified folds. Their verdict batches
+    /// stand in for the blocks that they name, and the gate has relied on no later block of it.
+    pub(super) fn drop_lost_tails(&mut self, certified: &FoldLayout, disk: &mut DiskQueue) {
+        let named = certified.folded.iter().zip(&certified.fingerprints);
+        for ((mirror, ready), (last, fingerprint)) in
+            self.mirrors.iter_mut().zip(&mut self.ready).zip(named)
+        {
+            let Some(mirror) = mirror else { continue };
+            let (blocks, through) = (mirror.tape.committed(), last.number.into());
+            let is_lost = mirror.is_stuck_before(through) || blocks.differs(through, *fingerprint);
+            if is_lost && blocks.epoch() == last.origin.epoch {
+                mirror.skip_to(through, *fingerprint, disk);
+                *ready = BlockNumber::ZERO;
+            }
+        }
     }
 
     pub(super) fn own_tape(&self) -> TapeId {

@@ -3,7 +3,7 @@
 //!
 //! Its disk may be newer than the hubs', and then holds folds that the log will replace. So
 //! **after a start it passes on to stores only what it has seen a hub agree with.** If most of the
-//! hubs differ from it, or the log names other batches than it holds, it stops.
+//! hubs differ from it, or the log names other batches than its own group has, it stops.
 
 use std::collections::BTreeSet;
 

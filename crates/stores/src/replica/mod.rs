@@ -242,7 +242,7 @@ impl StoreReplica {
                 self.confirmation.heard(now, from);
                 self.follower.offered(now, from, leads, &tapes);
             }
-            Message::Tape(TapeId::Feed, TapeMessage::Records { first, records }) => {
+            Message::Tape(TapeId::Feed, TapeMessage::Records { first, records, .. }) => {
                 let next = self.follower.received(now, from, self.backlog.head, first, records);
                 if self.recipient.is_none() {
                     self.backlog.extend(next);

@@ -278,7 +278,7 @@ fn a_malformed_record_is_requested_again() {
     ];
     for record in malformed.iter().map(codec::encode).chain([Bytes::from_static(b"\xff")]) {
         let mut world = following(3);
-        let message = TapeMessage::Records { first: Index(4), records: vec![record] };
+        let message = TapeMessage::Records { first: Index(4), parent: None, records: vec![record] };
         let (from, message) = (stripe(Region(0), 1), Message::Tape(TapeId::Feed, message));
         world.input(ME, Input::Message { from, message });
         world.write(2);

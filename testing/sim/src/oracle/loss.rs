@@ -37,7 +37,8 @@ impl Oracle {
         let tape_id = (TapeId::Blocks(last.origin), None);
         let is_final =
             last.number.0 == 0 || self.records.final_at(tape_id, last.number.into()).is_some();
-        assert!(is_final || self.is_off, "{hub} holds {last:?}, which its region has yet to seal");
+        let is_excused = self.is_off || self.lost_tails.contains(&(hub, last));
+        assert!(is_final || is_excused, "{hub} holds {last:?}, which its region has yet to seal");
     }
 
     /// Whatever is left of the region's log on these disks is still final. The rest never happened.
@@ -62,6 +63,30 @@ impl Oracle {
             assert!(left >= folded.into(), "the last copy is gone: {batches:?}");
             self.records.forget_after(batches, left);
             self.forget_writes(region, stripe, left);
+        }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn expect_lost_tails(&mut self, region: Region, disks: &[(Peer, RecoveredDisk)]) {
+        let origin = self.log.origin(region);
+        for (hub, disk) in disks.iter().filter(|it| matches!(it.0, Peer::Hub { .. })) {
+            let number = Tape::open(TapeId::Blocks(origin), disk, 0).head().into();
+            self.lost_tails.insert((*hub, BlockId { origin, number }));
+        }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn assert_no_lost_tails(&self, region: Region, disks: &[(Peer, RecoveredDisk)]) {
+        let origin = self.log.origin(region);
+        for (holder, disk) in disks.iter().filter(|it| it.0.region() != region) {
+            for id in [TapeId::Blocks(origin), TapeId::Batches(origin)] {
+                let (tape, id) = (Tape::open(id, disk, 0), records::global_tape_id(*holder, id));
+                for at in (tape.base().next().0..=tape.head().0).map(Index) {
+                    let is_final =
+                        self.records.final_at(id, at) == tape.committed().get(at).as_ref();
+                    assert!(is_final, "{holder} has kept a lost record {at} of {id:?}");
+                }
+            }
         }
     }
 

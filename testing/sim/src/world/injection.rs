@@ -105,7 +105,22 @@ impl World {
         self.oracle.restored(region, &self.disks());
     }
 
-    /// The same, for a region that will be told that its disks are intact.
+    /// The same, while these holders are away. What only they have is lost too, unless it is folded.
+    #[cfg(test)]
+    pub(crate) fn restored_without(&mut self, region: Region, absent: &[Peer]) {
+        let (absent, present): (Vec<_>, Vec<_>) =
+            self.disks().into_iter().partition(|it| absent.contains(&it.0));
+        self.oracle.restored(region, &present);
+        self.oracle.expect_lost_tails(region, &absent);
+    }
+
+    /// Every copy of the region's log must have only final records.
+    #[cfg(test)]
+    pub(crate) fn assert_no_lost_tails(&self, region: Region) {
+        self.oracle.assert_no_lost_tails(region, &self.disks());
+    }
+
+    /// As [`Self::restored`], for a region that will be told that its disks are intact.
     pub(crate) fn allow_fork(&mut self, region: Region) {
         let mut disks = self.disks();
         disks.retain(|(peer, _)| peer.region() == region);
