@@ -8,7 +8,7 @@ use meridian_model::api::{Ack, At, Call, CallRequest, Code, Reply};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Bookmark, Cluster, ClusterId, Outcome, Peer, Region, Selection};
 use meridian_protocol::status::Status;
-use meridian_protocol::{AdminCommand, Trouble};
+use meridian_protocol::{AdminCommand, Message, Trouble};
 
 use crate::clients::probe::{self, RequiredService};
 use crate::clients::transact;
@@ -532,6 +532,33 @@ fn stripes_that_are_restored_under_running_hubs_stall_no_other_region() {
             disaster::start_over(sim, first_node(sim, WEST)).await;
         });
     }
+}
+
+/// West's stripes ship batches that their hubs never hear of, and then lose them. So the hubs vouch
+/// for stripes that go on to use the same numbers. No promise covers that, but it must stay in west.
+#[test]
+fn hubs_that_were_out_of_touch_with_restored_stripes_ship_no_block_of_their_fork() {
+    story(SimPlan::demo, async |sim| {
+        let (hubs, mut stripes) = (hubs(sim, WEST), peers(sim, WEST));
+        stripes.retain(|peer| matches!(peer, Peer::Stripe { .. }));
+        let is_report = |it: &Message| matches!(it, Message::StripeReport(_));
+        hubs.iter().for_each(|hub| sim.world().drop_messages(*hub, is_report));
+        let snapshots = back_up(sim, &stripes);
+        crate::fork::keep_writing(sim, WEST, MOMENT).await;
+        sim.sleep(2 * MOMENT).await;
+        let links = cut_off(sim, WEST);
+        stripes.iter().for_each(|peer| sim.world().crash(*peer));
+        sim.sleep(MOMENT).await;
+        snapshots.into_iter().for_each(|(peer, disk)| sim.world().swap_disk(peer, disk));
+        sim.world().allow_fork(WEST);
+        stripes.iter().for_each(|peer| sim.world().restart(*peer));
+        hubs.iter().for_each(|hub| sim.world().drop_messages(*hub, |_| false));
+        sim.sleep(3 * MOMENT).await;
+        sim.world().network.heal(&links);
+        sim.sleep(LONG).await;
+        assert_serves(sim, &[EAST, CENTRAL], ALL).await;
+        disaster::start_over(sim, first_node(sim, WEST)).await;
+    });
 }
 
 /// Central's hubs help to commit, and are then restored. Since before the snapshots, this many

@@ -5,7 +5,9 @@
 //! forgotten one.
 //!
 //! Stripe replicas that kept running cannot vouch for hubs that have all restarted: the hubs may
-//! have gone on committing while those were out of touch.
+//! have gone on committing while those were out of touch. Hubs that kept running do vouch for
+//! stripes, since every ack rests on a block. But the stripes may have shipped batches that no block
+//! names, and lost them. So those hubs too act as if cut off until the stripes have been compared.
 
 use meridian_model::{BatchNumber, Index, Instant, Peer};
 use meridian_protocol::disk::TapeId;
@@ -18,7 +20,10 @@ impl Hub {
     /// Whether tapes may pass between this hub and `peer`.
     pub(super) fn may_talk_to(&self, peer: Peer) -> bool {
         let group = &self.logs.sequencer.group;
-        peer.region() == self.me.region() || (group.is_checked() && !group.awaits_region())
+        let may_name_a_fork =
+            || self.lane.has_unchecked_stripe() && !Bug::IgnoreForkedStripe.is_planted();
+        peer.region() == self.me.region()
+            || (group.is_checked() && !group.awaits_region() && !may_name_a_fork())
     }
 
     /// Blocks name batches only by number, so the sequencer's log is no better than the stripes'.

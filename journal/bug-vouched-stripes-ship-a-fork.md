@@ -1,0 +1,24 @@
+# Hubs that vouched for restored stripes shipped their fork
+
+## How it showed
+
+In a review of [the vouching rule](bug-restored-region-forks-log.md), in the simulator. West's stripes shipped some batches that their hubs had not heard of. West was cut off, and its stripes alone
+were put back to snapshots. When the cut ended, a block that named their new batches was folded over the old ones that the other regions held under the same numbers.
+
+## Cause
+
+A sequencer that leads vouches for its stripes, if they hold all that its blocks name. But a batch is shipped *before* it is sealed. The stripes failed their own comparison and shipped nothing, but the hubs had
+been checked long before, and shipped the blocks.
+
+## Fix
+
+Hubs act as if cut off while no replica of some stripe has been checked ([`fork_check.rs`](../crates/roles/src/hub/fork_check.rs)). So the fork stays in its region, as after an operator's wrong word.
+That region must be rebuilt, and loses the `regional` acks that it gave meanwhile. Three old disks in a group whose region's hubs run on are outside the promises, and the runbook says to stop all of a region first.
+
+## Test
+
+`hubs_that_were_out_of_touch_with_restored_stripes_ship_no_block_of_their_fork` in [`restarts.rs`](../testing/sim/src/restarts.rs).
+
+## Cost
+
+When every replica of a stripe restarts, its region's hubs stay out of the merger until it has been compared: a round trip, and a second more if a holder elsewhere is down.
