@@ -16,23 +16,23 @@ A replica that started empty now joins its group only when it is backfilled, whi
 registration. One on a disk that is known to be a copy counts in full only then. `meridian rebuild` no longer waits for
 a replica that missed the bootstrap, since that joins only once the region's log is being folded.
 
-**Two cases are left.**
+An old disk that nobody declares looks like a restart, which cannot wait for a fold: a cut-off region gets none. But a fold
+relies on two of a region's three replicas, so whatever this disk has lost, a neighbour has. So after any restart a replica
+counts in full only once it has synced as much of every log as its live neighbours had when it first heard them.
 
-- A `global` ack rests on its origin and on two disks abroad. If both of those are wiped before anybody has copied them,
-  and the origin is then destroyed, the bytes are gone, whoever votes. To survive that, an ack would need a third disk
-  abroad: every lane of one region, or both other regions. Either lets one more failure stop all commits, and three
-  wipes would then do the same.
-- An old disk that nobody declares looks like a restart, and counts in full before it is backfilled. The same rule for
-  every restart would leave a cut-off region that has lost power needing all three replicas for the rest of the cut. It
-  would save no data, since `status` already says `may still lack other regions' writes` until the next disk may go.
+**One case is left.** A `global` ack rests on its origin and on two disks abroad. If both of those are lost before anybody
+has copied them, and the origin is then destroyed, the bytes are gone, whoever votes. To survive that, an ack would need a
+third disk abroad: every lane of one region, or both other regions. Either lets one more failure stop all commits, and three
+wipes would then do the same.
 
 ## Test
 
-`testing/sim/src/progress/wipes.rs`: `a_wiped_replica_votes_only_once_it_holds_all_that_it_held` and
-`a_replica_on_a_known_copy_counts_in_full_only_once_it_holds_all_that_it_held`. The two other tests there show what is
-left, and are expected to fail.
+`testing/sim/src/progress/wipes.rs`: `a_wiped_replica_votes_only_once_it_holds_all_that_it_held`, and its twins for a
+known copy and an undeclared old disk. `an_ack_outlives_its_region_and_both_its_copies_abroad` shows what is left, and is
+expected to fail.
 
 ## Cost
 
 In a cut-off region, a wiped replica has no vote until the cut ends. So the loss of a second replica meanwhile stops
 that stripe's `regional` writes.
+A restarted replica counts in full a little later: once it has caught up with its neighbours, or they have fallen silent.

@@ -9,14 +9,18 @@
 //! [`meridian_protocol::records::StripeLength::control_records`].
 //!
 //! Until then it counts as its group's one bad disk. If that disk was empty it has no vote, and if
-//! it is a known copy, no full one. After any other restart it does: its group's own log is complete,
-//! and a cut-off region, which gets no folds, must go on taking writes after a power cut.
+//! it is a known copy, no full one. Any other restart cannot wait for a fold: a cut-off region gets
+//! none, and must go on taking writes. That replica counts in full once it is [level](Neighbours)
+//! with the rest of its group.
+
+use std::collections::BTreeMap;
 
 use meridian_log::StripeLog;
-use meridian_model::BatchNumber;
-use meridian_protocol::ReplicaState;
-use meridian_protocol::disk::SyncId;
+use meridian_model::{BatchNumber, Index, Instant, Peer};
+use meridian_protocol::disk::{SyncId, TapeId};
 use meridian_protocol::planted::Bug;
+use meridian_protocol::timing::FAILURE_TIMEOUT;
+use meridian_protocol::{ReplicaState, TapeOffer};
 use meridian_replication::DiskQueue;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -27,6 +31,45 @@ enum Awaited {
     CommitBatch(BatchNumber),
     Sync(SyncId),
     Nothing,
+}
+
+/// What the other replicas of its group held when this one started. A fold relies on most of the
+/// group, so whatever one relied on this disk for, a neighbour has too.
+#[derive(Debug)]
+pub(super) struct Neighbours(BTreeMap<Peer, Neighbour>);
+
+#[derive(Debug)]
+struct Neighbour {
+    heard: Instant,
+    /// The least that it has offered of each tape.
+    held: Option<BTreeMap<TapeId, Index>>,
+}
+
+impl Neighbours {
+    pub(super) fn new(now: Instant, peers: impl Iterator<Item = Peer>) -> Self {
+        Self(peers.map(|peer| (peer, Neighbour { heard: now, held: None })).collect())
+    }
+
+    pub(super) fn offered(&mut self, now: Instant, from: Peer, offers: &[TapeOffer]) {
+        let Some(Neighbour { heard, held }) = self.0.get_mut(&from) else { return };
+        let earlier = held.take().unwrap_or_default();
+        let least = |it: &TapeOffer| {
+            (it.tape, earlier.get(&it.tape).map_or(it.head, |was| it.head.min(*was)))
+        };
+        (*heard, *held) = (now, Some(offers.iter().map(least).collect()));
+    }
+
+    /// Whether these tapes are as long as on each neighbour that is still there to copy from.
+    pub(super) fn are_matched_by(
+        &self,
+        now: Instant,
+        own: impl Iterator<Item = (TapeId, Index)> + Clone,
+    ) -> bool {
+        let is_matched =
+            |held: &BTreeMap<_, _>| own.clone().all(|(tape, head)| held.get(&tape) <= Some(&head));
+        let mut live = self.0.values().filter(|it| now - it.heard < FAILURE_TIMEOUT);
+        live.all(|it| it.held.as_ref().is_some_and(is_matched))
+    }
 }
 
 #[derive(Debug, Default)]

@@ -62,9 +62,7 @@ fn a_replica_on_a_known_copy_counts_in_full_only_once_it_holds_all_that_it_held(
 }
 
 /// Nothing tells such a disk from one that has only lost power.
-// Known issue: second-wipe.
 #[test]
-#[should_panic(expected = "the last copy is gone")]
 fn a_replica_on_an_undeclared_old_disk_counts_in_full_only_once_it_holds_all_that_it_held() {
     lose_both_copies(|sim, peer| sim.world().back_up(peer), true);
 }
