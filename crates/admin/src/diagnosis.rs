@@ -22,6 +22,7 @@ pub(crate) enum Cause {
     Damaged,
     Forked,
     OldCopies,
+    MostlyEmpty,
     Superseded,
     Restored,
     Uncompared,
@@ -149,12 +150,20 @@ impl Cause {
             Self::Leaderless
             | Self::UndecidedTransactions
             | Self::UndecidedWrites
-            | Self::Backlog => &[Self::Destroyed, Self::Forked, Self::OldCopies, Self::CutOff],
-            Self::Recovering => &[Self::Destroyed, Self::Forked, Self::OldCopies, Self::Uncompared],
+            | Self::Backlog => {
+                &[Self::Destroyed, Self::Forked, Self::OldCopies, Self::MostlyEmpty, Self::CutOff]
+            }
+            Self::Recovering => &[
+                Self::Destroyed,
+                Self::Forked,
+                Self::OldCopies,
+                Self::MostlyEmpty,
+                Self::Uncompared,
+            ],
             Self::OldCopies => &[Self::Forked],
             Self::Restored => &[Self::Forked, Self::OldCopies],
             Self::Uncompared => &[Self::Destroyed, Self::Forked, Self::OldCopies, Self::Restored],
-            Self::CutOff => &[Self::Destroyed],
+            Self::CutOff | Self::MostlyEmpty => &[Self::Destroyed],
             _ => &[],
         }
     }
@@ -167,6 +176,7 @@ impl Cause {
             Self::Destroyed
                 | Self::Forked
                 | Self::OldCopies
+                | Self::MostlyEmpty
                 | Self::Unconfirmed
                 | Self::UndecidedTransactions
                 | Self::UndecidedWrites
@@ -212,6 +222,14 @@ impl Cause {
                 "If a whole group stays so, its disks are old copies: stop {region}, empty its \
                  folders, start it, and run `meridian rebuild {region}`.",
                 "a-disk-is-damaged-lost-or-restored-from-a-backup",
+            ),
+            Self::MostlyEmpty => remedy(
+                "Most of a group's disks are empty, on {who}",
+                "The group can elect no leader, and waiting will not mend that. If the disks still \
+                 exist, put them back. Otherwise stop {region}, copy and then empty its folders, \
+                 start it, and run `meridian rebuild {region}`, which needs another region and \
+                 gives up the regional acks that were not merged.",
+                "a-group-has-no-leader",
             ),
             Self::Superseded => remedy(
                 "Two processes have run as {who}",
@@ -359,6 +377,7 @@ mod tests {
         let mild = [OtherRoles, Stuck, Backlog, Held, Recovering, Lagging, IdsFull, Certificate];
         for cause in severe.into_iter().chain(stalls).chain(mild).chain([
             Damaged,
+            MostlyEmpty,
             Diverged,
             Unconfirmed,
             Uncompared,

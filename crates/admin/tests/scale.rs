@@ -280,3 +280,27 @@ async fn a_replica_that_lagged_when_the_power_failed_is_no_reason_to_rebuild() {
     assert_eq!(names(advice_with_short_logs::<1, true>().await), [false, false]);
     assert_eq!(names(advice_with_short_logs::<3, true>().await), [false, true]);
 }
+
+async fn advice_with_empty_disks<const REPLICAS: u8>() -> String {
+    let fake = FakeCluster::altered(&[], 1, |node| {
+        let is_empty = node.roles[0].peer.lane().is_some_and(|lane| lane.0 < REPLICAS);
+        if let Some(Status::Stripe(StripeStatus { group, .. })) = &mut node.roles[0].status {
+            group.leader = None;
+            if is_empty {
+                group.replica_state = ReplicaState::Empty;
+            }
+        }
+    });
+    let cluster = fake.await.cluster;
+    let findings =
+        meridian_admin::diagnose(&cluster, ClusterStatus::take(&cluster).await.symptoms());
+    findings.into_iter().map(|finding| finding.advice).collect()
+}
+
+#[tokio::test]
+async fn nobody_is_told_to_wait_for_a_group_whose_disks_are_mostly_empty() {
+    let names = |advice: String| ["Wait, ", "rebuild east"].map(|it| advice.contains(it));
+    assert_eq!(names(advice_with_empty_disks::<1>().await), [true, false]);
+    assert_eq!(names(advice_with_empty_disks::<2>().await), [false, true]);
+    assert_eq!(names(advice_with_empty_disks::<3>().await), [false, true]);
+}
