@@ -15,6 +15,10 @@ The earlier disk counts for nothing, and the other two are no quorum while one o
 that restarted has an old disk, and has lost a record that it committed with the successor. To go on there overwrites an acked write. Only the operator knows whether the successor's disk still exists.
 Counting the earlier disk when it is known to be a copy would not do either, since a replaced machine can be on a copy too.
 
+The other story is not two bad disks among the members' own: the successor's is good, and merely out of reach. Nor does anybody else hold evidence. The lost record may have given a `regional` ack in a cut-off region,
+so no mirror has it. The member that ran on may have heard nothing in either story, and only a clock could say that this was too short for an election. The sequencer knows what a *stripe* has acked, but
+nobody is sure to know what a sequencer has: the one stripe replica that it told may have restarted.
+
 A lost write is worse than a wait, so the fix that caused this stays. `status` used to advise emptying the folder outright, which in the second story loses that write. It now says to start the node
 from its newest disk, and to empty the folder only if that is gone.
 
@@ -22,8 +26,10 @@ from its newest disk, and to empty the folder only if that is gone.
 
 [`crates/replication/tests/replicas/replaced.rs`](../crates/replication/tests/replicas/replaced.rs). Expected to fail: `a_group_goes_on_with_one_members_earlier_disk_while_another_restarts`.
 `the_earlier_disk_says_why_and_the_group_goes_on_once_it_is_emptied` shows the way out, and `a_replaced_machine_has_no_vote_after_a_restart_either` is the other story.
+`a_group_that_must_wait_has_the_same_disks_as_one_that_need_not` tells both, and finds the three disks equal, byte for byte.
 
-The simulator's operator (`Nemesis::empty_if_refused`) empties such a disk only while another member of the same group is up and unregistered. Otherwise the group must take it in by itself.
+The simulator's operator (`Nemesis::empty_if_refused`) empties such a disk only if its group can never have a leader again: all three are up, and another is unregistered. A merger that spans regions is never excused.
+Otherwise the group must take it in by itself.
 
 ## Cost
 

@@ -12,7 +12,16 @@ Hubs commit transactions without their stripes. So a stripe replica knows how fa
 ## Not fixed yet
 
 The fork is closed: stripe replicas no longer vouch for hubs. But now three hubs that restart together wait like a whole region, which goes beyond promise 19's one exception. A right answer comes first.
-To let them go on, a hub would have to stop voting whenever its stripes no longer hear it. That has not been tried.
+
+These ways to let them go on were worked through, and none was built:
+
+- *A lease:* a hub stops voting when its stripes have not heard it lately. It can still vote between the last message that they heard and the end of the lease, and be put back to before that.
+- *A reservation:* stripes are told in advance how far the hubs may go. An intact disk ends short of that just as an old one does.
+- *The region that is in reach* cannot speak for the hubs, which may have committed with the absent one.
+- *Witnessing only elections* is enough for the merger if its leader is in reach and has not restarted, but not for the sequencer, whose newest blocks may be only in the absent region.
+
+So a witness must hear of each block and each vote *after it is synced and before it counts*. That is safe, but it puts a round trip to most of a stripe into every commit twice, adds messages to every fold, and
+stops transactions whenever that stripe is down.
 
 ## Test
 

@@ -16,7 +16,8 @@ it counts for nothing, and unlike an empty replica it proves nothing. That lasts
 propose one, and count the old machine towards it. It is heard only while its successor is silent.
 
 **No fix is possible** if the successor is a clone of the whole disk, and was not started with `--restored`. The old machine then has the same disk id, and sends exactly what the successor would
-after being put back to a snapshot. The group must count that one, to get through a power cut with one old disk.
+after being put back to a snapshot. The group must count that one, to get through a power cut with one old disk. Refusing every disk that is older than its member's last
+registration would close this, but would stop a group for [any old disk beside a restart](bug-earlier-disk-stops-its-group.md). And a machine's own identity is no help: a clone has the same `machine-id`, and a container a new one at each start.
 
 ## Test
 

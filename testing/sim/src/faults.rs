@@ -370,16 +370,18 @@ impl Nemesis {
     }
 
     /// A group cannot tell such a disk from a replaced machine's, and takes it in only if both other
-    /// members are registered. Only if one is not does the operator empty it, as `status` says.
+    /// members are registered. The operator empties it, as `status` says, only if a group can never
+    /// have a leader again: all three are up, one is refused, and another is unregistered. A merger
+    /// that spans regions has other voters, and so has no such excuse.
     // Known issue: earlier-disk-stops-its-group.
     async fn empty_if_refused(&self, peer: Peer) {
-        use ReplicaState::{Superseded, Unregistered, Vouched};
+        use ReplicaState::{Registered, Superseded, Unregistered};
         let is_refused = |world: &World| {
             let mut groups = world.status(peer).into_iter().flat_map(Status::groups);
             groups.any(|group| group.replica_state == Superseded)
         };
         let is_taken_in = |world: &World| {
-            let is_registered = |it: &GroupStatus| it.replica_state == ReplicaState::Registered;
+            let is_registered = |it: &GroupStatus| it.replica_state == Registered;
             world.status(peer).is_some_and(|status| status.groups().all(is_registered))
         };
         loop {
@@ -389,15 +391,14 @@ impl Nemesis {
             }
             self.sim.sleep(Duration::from_secs(5)).await;
             let mut world = self.sim.world();
-            let states = |peer| {
-                let groups = world.status(peer).into_iter().flat_map(Status::groups);
-                groups.map(|group| group.replica_state)
+            let is_stuck = |nth| {
+                let state = |peer| Some(world.status(peer)?.groups().nth(nth)?.replica_state);
+                let states = self.cluster().lanes().map(|lane| state(peer.in_lane(lane)));
+                let states: Option<Vec<_>> = states.collect();
+                state(peer) == Some(Superseded)
+                    && states.is_some_and(|it| it.contains(&Unregistered))
             };
-            let waits_for_it = |lane| {
-                let mut pairs = states(peer).zip(states(peer.in_lane(lane)));
-                pairs.any(|pair| matches!(pair, (Superseded, Unregistered | Vouched)))
-            };
-            if self.cluster().lanes().any(waits_for_it) {
+            if is_stuck(0) || (self.cluster().regions().len() == 1 && is_stuck(1)) {
                 world.crash(peer);
                 world.swap_disk(peer, Backup::default());
                 world.restart(peer);

@@ -24,6 +24,11 @@ pub(crate) struct TestImage {
 }
 
 impl TestImage {
+    pub(crate) fn is_same_as(&self, other: &Self) -> bool {
+        (&self.records, &self.notes, self.identity.id)
+            == (&other.records, &other.notes, other.identity.id)
+    }
+
     /// The same, on a disk that its host can tell from the original.
     pub(crate) fn copied(mut self) -> Self {
         self.identity.id += 1;
