@@ -59,7 +59,7 @@ impl Format {
             Self::Folder => ("folder", 5),
             Self::Tables => ("tables", 4),
             Self::Store(StoreKind::Kv) => ("kv", 5),
-            Self::Store(StoreKind::Index) => ("index", 5),
+            Self::Store(StoreKind::Index) => ("index", 6),
             Self::Store(StoreKind::Archive) => ("archive", 5),
             Self::Store(StoreKind::Stream) => ("stream", 5),
             Self::Postgres => ("postgres", 5),

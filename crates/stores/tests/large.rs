@@ -207,7 +207,6 @@ fn one_fold_of_distinct_words_is_indexed_in_little_memory() {
 
 /// A stripe refuses writes once 32 MiB wait for a block, and one fold takes them all.
 #[test]
-#[ignore = "it takes minutes"]
 fn the_largest_possible_fold_of_distinct_words_is_indexed_in_little_memory() {
     index_new_words(215);
 }
@@ -216,13 +215,34 @@ fn the_largest_possible_fold_of_distinct_words_is_indexed_in_little_memory() {
 fn index_new_words(entities: u32) {
     let (_guard, folder) = (ONE_AT_A_TIME.lock(), tempfile::tempdir().unwrap());
     let store = open_as(StoreKind::Index, folder.path());
-    let write = |entity: u32| {
-        let text =
-            String::from_iter((0..25_000).map(|nth| format!("{:x} ", 25_000 * entity + nth)));
-        vec![common::set(&entity.to_string(), "description", ValueRef::String(&text))]
-    };
-    fold(&*store, (0..entities).map(write));
+    fold(&*store, (0..entities).map(new_words));
     assert_eq!(["0", "abcde", "ffffff"].map(|word| hits(&*store, word)), [1, 1, 0]);
+}
+
+fn new_words(entity: u32) -> Vec<Write> {
+    let text = String::from_iter((0..25_000).map(|nth| format!("{:x} ", 25_000 * entity + nth)));
+    vec![common::set(&entity.to_string(), "description", ValueRef::String(&text))]
+}
+
+#[test]
+fn a_search_is_paged_all_through_a_fold_that_is_larger_than_memory() {
+    let (_guard, folder) = (ONE_AT_A_TIME.lock(), tempfile::tempdir().unwrap());
+    let spec = common::spec(StoreKind::Index, Tuning::within(16 << 20));
+    let store = meridian_stores::open(&spec, Medium::Folder(folder.path())).unwrap();
+    fold(&*store, [describe(0, "fish")]);
+    let (search, after) = (common::by_text("fish"), Some("e000007".into()));
+    let query = Query::Search { search, after, limit: 5 };
+    let expected = store.answer(Position(1), &query);
+    assert!(matches!(expected, Ok(QueryAnswer::Hits { more: true, .. })));
+    std::thread::scope(|scope| {
+        let entries = [describe(0, "crab")].into_iter().chain((0..48).map(new_words));
+        let writer = scope.spawn(|| fold(&*store, entries));
+        while !writer.is_finished() {
+            assert_eq!(store.answer(Position(1), &query), expected);
+        }
+    });
+    assert_eq!(store.answer(Position(1), &query), expected);
+    assert_eq!(["fish", "crab", "abcde"].map(|word| hits(&*store, word)), [0, 1_000, 1]);
 }
 
 #[test]

@@ -37,7 +37,7 @@ pub(super) type Postings = VecDeque<Posting>;
 
 #[derive(Default)]
 pub(super) struct Lexicon {
-    /// In order of first use, whatever the hasher's seed.
+    /// Their order does not depend on the hasher's seed.
     terms: IndexMap<Box<[u8]>, Postings, foldhash::fast::RandomState>,
     bytes: usize,
     /// The postings that are not inserted yet, each with its term's hash and range in `term_bytes`.
@@ -102,16 +102,16 @@ impl Lexicon {
         term_bytes.clear();
     }
 
-    /// Drops each term's leading postings that are `forgotten`.
-    pub(super) fn prune(&mut self, forgotten: impl Fn(&Posting) -> bool) {
-        self.terms.retain(|_, postings| {
-            postings.drain(..postings.partition_point(&forgotten));
-            postings.shrink_to(2 * postings.len());
-            !postings.is_empty()
-        });
-        let bytes = |(term, postings): (&[u8], &Postings)| {
-            TERM_BYTES + term.len() + postings.len() * size_of::<Posting>()
-        };
-        self.bytes = (0..).map_while(|nth| self.nth(nth)).map(bytes).sum();
+    /// Drops one term's leading postings that are `forgotten`. If none is left, the last term takes
+    /// its place.
+    pub(super) fn prune(&mut self, nth: usize, forgotten: impl Fn(&Posting) -> bool) {
+        let Some((term, postings)) = self.terms.get_index_mut(nth) else { return };
+        let count = postings.drain(..postings.partition_point(forgotten)).len();
+        postings.shrink_to(2 * postings.len());
+        self.bytes -= count * size_of::<Posting>();
+        if postings.is_empty() {
+            self.bytes -= TERM_BYTES + term.len();
+            self.terms.swap_remove_index(nth);
+        }
     }
 }

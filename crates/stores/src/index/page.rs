@@ -21,6 +21,19 @@ pub(super) struct PostingList {
     pub(super) offsets: Vec<ZoneOffset>,
 }
 
+impl PostingList {
+    /// One for each column of a term's sorted postings.
+    pub(super) fn by_column(
+        term: &[u8],
+        postings: &[(ColumnId, ZoneOffset)],
+    ) -> impl Iterator<Item = Self> {
+        postings.chunk_by(|a, b| a.0 == b.0).map(|same| {
+            let offsets = same.iter().map(|(_, offset)| *offset).collect();
+            Self { term: term.to_vec(), column: same[0].0, offsets }
+        })
+    }
+}
+
 /// A [`PostingList`] as it is stored.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PackedList<'a> {

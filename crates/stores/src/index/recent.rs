@@ -44,6 +44,8 @@ pub(super) struct RecentChanges {
     /// By column: the end of each entity's chain.
     latest: Vec<UnorderedMap<DocId, ChangeNumber>>,
     lexicon: Lexicon,
+    /// The pages include every change through here, so any of those that are still held are ignored.
+    pub(super) flushed: Position,
 }
 
 impl RecentChanges {
@@ -54,11 +56,6 @@ impl RecentChanges {
     /// Roughly the memory it takes.
     pub(super) fn bytes(&self) -> usize {
         self.len * (size_of::<ColumnChange>() + LATEST_BYTES) + self.lexicon.bytes()
-    }
-
-    /// The position of the `nth` change that is held.
-    pub(super) fn position(&self, nth: usize) -> Position {
-        self.change(nth).position
     }
 
     /// Adds changes, in log order.
@@ -101,11 +98,16 @@ impl RecentChanges {
     }
 
     pub(super) fn as_of(&self, position: Position) -> AsOf<'_> {
+        let len = self.count_through(position);
+        AsOf { recent: self, from: self.count_through(self.flushed).min(len), len }
+    }
+
+    fn count_through(&self, position: Position) -> usize {
         let is_included = |change: &ColumnChange| change.position <= position;
         let whole =
             self.chunks.partition_point(|chunk| chunk.get(CHUNK - 1).is_some_and(is_included));
         let part = self.chunks.get(whole).map_or(0, |chunk| chunk.partition_point(is_included));
-        AsOf { recent: self, len: (whole * CHUNK + part).saturating_sub(self.skipped) }
+        (whole * CHUNK + part).saturating_sub(self.skipped)
     }
 
     /// Drops the oldest changes. Their postings are ignored, and stay until `prune`.
@@ -125,9 +127,14 @@ impl RecentChanges {
         }
     }
 
-    pub(super) fn prune(&mut self) {
-        let first = self.first();
-        self.lexicon.prune(|posting| rank(posting.change, first) < 0);
+    /// Prunes up to `count` of the first `terms` terms, from the last. Returns how many are left.
+    pub(super) fn prune(&mut self, terms: usize, count: usize) -> usize {
+        let (first, terms) = (self.first(), terms.min(self.lexicon.len()));
+        let left = terms.saturating_sub(count);
+        for nth in (left..terms).rev() {
+            self.lexicon.prune(nth, |posting| rank(posting.change, first) < 0);
+        }
+        left
     }
 
     fn first(&self) -> ChangeNumber {
@@ -149,6 +156,8 @@ fn rank(change: ChangeNumber, first: ChangeNumber) -> isize {
 #[derive(Clone, Copy)]
 pub(super) struct AsOf<'a> {
     recent: &'a RecentChanges,
+    /// The changes before this one are flushed.
+    from: usize,
     len: usize,
 }
 
@@ -184,7 +193,7 @@ impl<'a> AsOf<'a> {
     pub(super) fn visible(self, postings: &Postings) -> impl Iterator<Item = Posting> {
         let first = self.recent.first();
         let edge = |nth: usize| postings.partition_point(|p| rank(p.change, first) < nth as isize);
-        postings.range(edge(0)..edge(self.len)).copied()
+        postings.range(edge(self.from)..edge(self.len)).copied()
     }
 
     /// The column of a posting that is `visible`, unless a later change has superseded it.
@@ -194,16 +203,24 @@ impl<'a> AsOf<'a> {
         (next == 0 || nth + next as usize >= self.len).then_some(column)
     }
 
-    /// Whether the entity's column has the term; `None` if only the flushed pages can tell.
+    /// Whether the column's last change gave it the term; `None` if it has no change here.
     pub(super) fn has(self, postings: &Postings, entity: DocId, column: ColumnId) -> Option<bool> {
-        let first = self.recent.first();
+        let (first, nth) = (self.recent.first(), self.last(entity, column)?);
+        Some(postings.binary_search_by_key(&(nth as isize), |p| rank(p.change, first)).is_ok())
+    }
+
+    pub(super) fn last_change(self, entity: DocId, column: ColumnId) -> Option<Position> {
+        self.last(entity, column).map(|nth| self.recent.change(nth).position)
+    }
+
+    fn last(self, entity: DocId, column: ColumnId) -> Option<usize> {
         let latest = self.recent.latest.get(column as usize)?.get(&entity)?;
-        let mut nth = rank(*latest, first) as usize;
+        let mut nth = rank(*latest, self.recent.first()) as usize;
         while nth >= self.len {
             let back = self.recent.change(nth).previous as usize;
             nth = nth.checked_sub(back).filter(|_| back != 0)?;
         }
-        Some(postings.binary_search_by_key(&(nth as isize), |p| rank(p.change, first)).is_ok())
+        (nth >= self.from).then_some(nth)
     }
 
     /// Spends some `effort` on building a zone's delta, and returns whether it is complete.
@@ -233,15 +250,13 @@ impl<'a> AsOf<'a> {
                 found.extend(offset.and_then(|offset| Some((self.current(posting)?, offset))));
             });
             found.sort_unstable();
-            for same in found.chunk_by(|a, b| a.0 == b.0) {
-                let offsets = same.iter().map(|(_, offset)| *offset).collect();
-                let list = PostingList { term: term.to_vec(), column: same[0].0, offsets };
+            for list in PostingList::by_column(term, &found) {
                 // A term nearly always has a page to itself.
                 added.entry(layout.hash(term)).or_insert_with(|| Vec::with_capacity(1)).push(list);
             }
             *effort = effort.saturating_sub(postings.len() + (found.len() + 1) * COPY_EFFORT);
         }
-        while *changes > 0 && *effort > 0 {
+        while *changes > self.from && *effort > 0 {
             let (change, mut cost) = (self.recent.change(*changes - 1), 1);
             if let Some(offset) = offset_of(change.entity) {
                 let bitmap = superseded.entry(change.column).or_insert_with(|| Bitmap::new(layout));
@@ -250,7 +265,7 @@ impl<'a> AsOf<'a> {
             }
             (*changes, *effort) = (*changes - 1, effort.saturating_sub(cost));
         }
-        (*terms, *changes) == (0, 0)
+        *terms == 0 && *changes <= self.from
     }
 }
 
@@ -276,7 +291,7 @@ mod tests {
             recent.record(&records, &IndexColumns::new(&attributes));
             assert!((0..steps).all(|_| !gather(&recent, &mut delta, 1)));
             recent.forget(5);
-            recent.prune();
+            recent.prune(usize::MAX, usize::MAX);
             let more = (1..).find(|_| gather(&recent, &mut delta, 1)).unwrap();
             assert!((25..=35).contains(&(steps + more)), "{steps} steps and then {more}");
             for (offset, word) in (0..).zip(&words) {

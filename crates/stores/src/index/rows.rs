@@ -1,5 +1,7 @@
 //! The keys of the index's rows, and the parameters of their layout.
 
+use std::iter::Peekable;
+
 use meridian_storage::engine::{Engine, Rows, prefix_end};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -60,6 +62,10 @@ pub(super) enum RowTable {
     KeyPages,
     /// By zone, and then by the hash of the terms on the page.
     Pages,
+    /// By zone, and then by entity and column. See [`super::overflow`].
+    OverflowChanges,
+    /// As pages are.
+    OverflowPostings,
     /// By the last position in the row. These keys are append-only, so they must sort last.
     ChangeLog,
 }
@@ -88,6 +94,11 @@ pub(super) fn group_in(key: &[u8]) -> Result<u32> {
 pub(super) fn number_in(key: &[u8]) -> Result<u64> {
     let number = key.last_chunk().ok_or_else(|| damaged("a row's key is too short"))?;
     Ok(u64::from_be_bytes(*number))
+}
+
+/// That of the next row, if there is one.
+pub(super) fn peek_number(rows: &mut Peekable<Rows>) -> Result<Option<u64>> {
+    rows.peek().map(|row| number_in(&row.as_ref().map_err(Clone::clone)?.key)).transpose()
 }
 
 pub(super) fn damaged(what: &str) -> StoreError {

@@ -7,14 +7,16 @@
 //! The writer waits while a search reads the recent changes, so a long search yields between steps.
 
 use std::cell::OnceCell;
+use std::collections::BTreeMap;
 
 use meridian_model::query::{Ordinal, QueryAnswer, QueryBudget, QueryError};
-use meridian_model::{Key, KeyScope, limits};
+use meridian_model::{Key, KeyScope, Position, limits};
 use meridian_protocol::planted::Bug;
 use meridian_storage::engine::Engine;
 
 use super::key_page::KeyReader;
 use super::lexicon::{Posting, Postings};
+use super::overflow::{Cell, Overflow};
 use super::page::{self, Bitmap, PackedList};
 use super::page_cache::PageCache;
 use super::recent::AsOf;
@@ -77,6 +79,7 @@ pub(super) struct Searcher<'a> {
     pub(super) layout: RowLayout,
     pub(super) zones: Zone,
     pub(super) recent: AsOf<'a>,
+    pub(super) overflow: Option<Overflow<'a>>,
     pub(super) meter: &'a QueryMeter,
 }
 
@@ -90,6 +93,8 @@ struct Clause<'a> {
     size: usize,
     /// For each column, the candidates of that zone that the page has, in order.
     flushed: Vec<(ColumnId, Vec<ZoneOffset>)>,
+    /// For each column of those candidates, the last change in the overflow that gave it the term.
+    overflowed: BTreeMap<Cell, Position>,
 }
 
 impl Searcher<'_> {
@@ -111,7 +116,7 @@ impl Searcher<'_> {
             for offset in self.eliminate(zone, proposed, &mut clauses[1..], &mut marks)? {
                 let entity = self.layout.join(zone, offset);
                 self.meter.spend(ITEM_WORK * clauses.len())?;
-                if clauses.iter().all(|clause| self.contains(clause, entity)) {
+                if self.is_hit(&clauses, entity)? {
                     self.meter.spend(if keys.has(entity) { 0 } else { LOOKUP_WORK / 2 })?;
                     if !hits.offer(entity, keys.get(entity)?, self.meter)? {
                         return Ok(Some(hits.answer(true)));
@@ -137,8 +142,10 @@ impl Searcher<'_> {
         columns: &'a [ColumnId],
     ) -> AnswerResult<Clause<'a>> {
         let (postings, by_zone) = (self.recent.postings(term), OnceCell::new());
-        let mut clause = Clause { term, columns, postings, by_zone, size: 0, flushed: Vec::new() };
+        let (size, flushed, overflowed) = Default::default();
+        let mut clause = Clause { term, columns, postings, by_zone, size, flushed, overflowed };
         self.read(zone, &mut clause, |_| Vec::new())?;
+        self.read_overflow(zone, &mut clause, usize::MAX, |_| false)?;
         Ok(clause)
     }
 
@@ -164,6 +171,39 @@ impl Searcher<'_> {
         Ok(())
     }
 
+    /// Likewise for the overflow, taking about the first `most` of the entities that are wanted.
+    /// Returns where the rest of them begin, if any do.
+    fn read_overflow(
+        &self,
+        zone: Zone,
+        clause: &mut Clause<'_>,
+        most: usize,
+        is_wanted: impl Fn(ZoneOffset) -> bool,
+    ) -> AnswerResult<Option<ZoneOffset>> {
+        let (Clause { term, columns, size, overflowed, .. }, mut rest) = (clause, None);
+        let Some(overflow) = self.overflow else { return Ok(None) };
+        overflowed.clear();
+        overflow.postings(
+            zone,
+            term.as_bytes(),
+            self.meter,
+            |cell @ (offset, column), position| {
+                *size += 1;
+                if is_wanted(offset)
+                    && rest.is_none_or(|it| offset < it)
+                    && columns.contains(&column)
+                {
+                    let last = overflowed.entry(cell).or_default();
+                    *last = position.max(*last);
+                    if overflowed.len().saturating_sub(columns.len()) > most {
+                        rest = overflowed.pop_last().map(|((offset, _), _)| offset);
+                    }
+                }
+            },
+        )?;
+        Ok(rest)
+    }
+
     /// The next candidates of the zone, in order; and where the rest of them begin, if any do.
     fn propose(
         &self,
@@ -180,15 +220,16 @@ impl Searcher<'_> {
             offsets.truncate(most + 1);
             offsets
         })?;
-        let mut candidates: Vec<ZoneOffset> = rarest.flushed().collect();
+        let unread = self.read_overflow(zone, rarest, most, |offset| offset >= from)?;
+        let mut candidates: Vec<ZoneOffset> = rarest.on_disk().collect();
         // A busy entity has had every term at some time, so only current postings count.
         let is_current = |posting: &&Posting| self.recent.current(**posting).is_some();
         let recent = self.recent_in(zone, rarest)?.iter().filter(is_current);
         let offsets = recent.map(|posting| self.layout.split(posting.entity).1);
         candidates.extend(offsets.filter(|offset| *offset >= from));
         let mut candidates = distinct(candidates);
-        let rest = candidates.get(most).copied();
-        candidates.truncate(most);
+        let rest = candidates.get(most).copied().into_iter().chain(unread).min();
+        candidates.retain(|offset| rest.is_none_or(|rest| *offset < rest));
         Ok((candidates, rest))
     }
 
@@ -208,16 +249,19 @@ impl Searcher<'_> {
             self.meter.spend(POSTING_WORK * candidates.len())?;
             candidates.iter().for_each(|offset| marks.insert(*offset));
             self.read(zone, clause, |list| list.among(&candidates, marks))?;
-            let mut left: Vec<ZoneOffset> = clause.flushed().collect();
+            self.read_overflow(zone, clause, usize::MAX, |offset| marks.contains(offset))?;
+            let mut left: Vec<ZoneOffset> = clause.on_disk().collect();
             if clause.postings.len() < candidates.len() * CHECK_COST * self.zones as usize {
                 let offset = |posting: &Posting| self.layout.split(posting.entity).1;
                 let recent = self.recent_in(zone, clause)?.iter().map(offset);
                 left.extend(recent.filter(|offset| marks.contains(*offset)));
             } else {
                 self.meter.spend(POSTING_WORK * CHECK_COST * candidates.len())?;
-                let contains =
-                    |offset: &&ZoneOffset| self.contains(clause, self.layout.join(zone, **offset));
-                left.extend(candidates.iter().filter(contains));
+                left.extend(candidates.iter().filter(|offset| {
+                    let entity = self.layout.join(zone, **offset);
+                    let has = |column: &_| self.recent.has(clause.postings, entity, *column);
+                    clause.columns.iter().any(|column| has(column) == Some(true))
+                }));
             }
             marks.clear(&candidates);
             candidates = distinct(left);
@@ -240,20 +284,37 @@ impl Searcher<'_> {
     }
 
     /// The exact check, for a candidate of the zone whose page was read last.
-    fn contains(&self, clause: &Clause<'_>, entity: DocId) -> bool {
-        let offset = self.layout.split(entity).1;
-        clause.columns.iter().any(|&column| {
-            let has =
-                |(its, list): &(_, Vec<_>)| *its == column && list.binary_search(&offset).is_ok();
-            let flushed = || clause.flushed.iter().any(has);
-            self.recent.has(clause.postings, entity, column).unwrap_or_else(flushed)
-        })
+    fn is_hit(&self, clauses: &[Clause<'_>], entity: DocId) -> AnswerResult<bool> {
+        'clauses: for clause in clauses {
+            for column in clause.columns {
+                if self.has(clause, entity, *column)? {
+                    continue 'clauses;
+                }
+            }
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
+    fn has(&self, clause: &Clause<'_>, entity: DocId, column: ColumnId) -> AnswerResult<bool> {
+        let (zone, offset) = self.layout.split(entity);
+        let has = |(its, list): &(_, Vec<_>)| *its == column && list.binary_search(&offset).is_ok();
+        let flushed = || clause.flushed.iter().any(has);
+        let otherwise = self.recent.has(clause.postings, entity, column).unwrap_or_else(flushed);
+        let posted = clause.overflowed.get(&(offset, column)).copied();
+        let Some(overflow) = self.overflow.filter(|_| otherwise || posted.is_some()) else {
+            return Ok(otherwise);
+        };
+        self.meter.spend(LOOKUP_WORK / 2)?;
+        let last = overflow.last_change(zone, (offset, column))?;
+        Ok(if last > self.recent.last_change(entity, column) { last == posted } else { otherwise })
     }
 }
 
 impl Clause<'_> {
-    fn flushed(&self) -> impl Iterator<Item = ZoneOffset> {
-        self.flushed.iter().flat_map(|(_, offsets)| offsets).copied()
+    fn on_disk(&self) -> impl Iterator<Item = ZoneOffset> {
+        let overflowed = self.overflowed.keys().map(|(offset, _)| offset);
+        self.flushed.iter().flat_map(|(_, offsets)| offsets).chain(overflowed).copied()
     }
 }
 

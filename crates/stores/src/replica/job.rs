@@ -370,8 +370,8 @@ mod tests {
     #[test]
     fn an_index_that_crashes_in_the_middle_of_a_fold_takes_the_rest_of_it() {
         let mut tuning = Tuning::tiny();
-        // So that some of the fold is flushed into pages before each save.
-        tuning.index.recent_bytes = 1 << 10;
+        // So that the fold overflows, and each part of it is saved.
+        (tuning.index.recent_bytes, tuning.save_bytes) = (1 << 10, 64);
         let spec = common::spec(StoreKind::Index, tuning);
         let open = |disk: &MemoryDisk| crate::open(&spec, Medium::Memory(disk)).unwrap();
         let (fold, importer) = ([large_fold()], Importer::new(Recipes::default(), Buckets::ALL));

@@ -133,16 +133,20 @@ fn pages_match_the_model_whichever_copy_gives_them() {
 }
 
 #[test]
-fn short_of_memory_it_refuses_old_positions_and_is_right_about_the_rest() {
+fn short_of_memory_it_keeps_its_history_and_is_right_about_all_of_it() {
     let squeezed = [4, 20, 40].map(|kb| tuned(|index| index.recent_bytes = kb << 10));
     for seed in 0..6 {
-        assert!(churn(seed, squeezed, world::FOLD) > 100, "memory never ran short");
+        churn(seed, squeezed, Tuning::tiny().retention);
+    }
+    // Slow flushes overlap more of everything else.
+    let slow = [0, 20, 40]
+        .map(|kb| tuned(|index| (index.recent_bytes, index.flush_effort) = (kb << 10, 8 + kb)));
+    for seed in 6..12 {
+        churn(seed, slow, Tuning::tiny().retention);
     }
 }
 
-// Known issue: text-cuts-search-history.
 #[test]
-#[should_panic(expected = "TooOld")]
 fn a_search_can_be_paged_for_as_long_as_promised_whatever_text_others_write() {
     // The smallest index, which has 32 MiB for its recent changes.
     let store = open(&spec(Tuning::within(16 << 20)), Medium::Memory(&MemoryDisk::default()));
@@ -171,7 +175,12 @@ fn its_own_shorter_retention_holds_across_restarts() {
 
 #[test]
 fn steady_churn_takes_steady_disk() {
-    let (mut world, copy) = (IndexWorld::new(1, 100), IndexCopy::new(Tuning::tiny()));
+    take_steady_disk(Tuning::tiny());
+    take_steady_disk(tuned(|index| index.recent_bytes = 20 << 10));
+}
+
+fn take_steady_disk(tuning: Tuning) {
+    let (mut world, copy) = (IndexWorld::new(1, 100), IndexCopy::new(tuning));
     let mut used_after = |folds| {
         for _ in 0..folds {
             world.grow();
@@ -186,11 +195,21 @@ fn steady_churn_takes_steady_disk() {
 
 #[test]
 fn on_a_real_disk_readers_race_with_flushes_and_saves() {
+    race(Tuning::tiny().index.recent_bytes);
+}
+
+#[test]
+fn and_with_changes_that_overflow_memory() {
+    race(30 << 10);
+}
+
+fn race(recent_bytes: usize) {
     let mut world = IndexWorld::new(7, 700);
     (0..600).for_each(|_| world.grow());
     let log = std::mem::take(&mut world.log);
     let folder = tempfile::tempdir().unwrap();
-    let tuning = tuned(|index| index.retention = Duration::from_millis(500));
+    let retention = Duration::from_millis(500);
+    let tuning = tuned(|index| (index.retention, index.recent_bytes) = (retention, recent_bytes));
     let store = open(&spec(tuning), Medium::Folder(folder.path())).unwrap();
     world.feed(&*store).unwrap();
     let (reference, searches) = (world.reference.clone(), [(); 50].map(|()| world.search()));

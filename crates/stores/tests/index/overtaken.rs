@@ -1,16 +1,17 @@
-//! A digest holds no lock while it reads, so a posting flush can pass it.
+//! A digest holds no lock while it reads, so a posting flush can pass it. And a flush is paced.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
-use meridian_model::Position;
 use meridian_model::query::QueryError;
+use meridian_model::{LogTime, Position, ValueRef};
 use meridian_storage::engine::{
     CompactionFilterFactory, Engine, LookupLimits, Row, Rows, Slice, VersionVisitor,
 };
 use meridian_stores::{EngineStore, Index, Medium, MemoryDisk, StoreError, Tuning};
 
-use crate::tuned;
-use crate::world::{IndexWorld, digest, spec};
+use crate::world::{FOLD, IndexWorld, digest, spec};
+use crate::{common, tuned};
 
 type ReadHook = Box<dyn FnOnce() + Send>;
 
@@ -21,13 +22,20 @@ enum HookPoint {
     Reading,
 }
 
-/// An engine that runs a hook at one point of a digest.
+/// An engine that runs a hook at one point of a digest, and counts the rows that it scans.
 struct HookedEngine {
+    scanned: Arc<AtomicUsize>,
     engine: Arc<dyn Engine>,
     hook: Mutex<Option<(HookPoint, ReadHook)>>,
 }
 
 impl HookedEngine {
+    fn open(tuning: Tuning) -> (Arc<Self>, Arc<EngineStore<Index>>) {
+        let engine = Medium::Memory(&MemoryDisk::default()).engine(&tuning).unwrap();
+        let engine = Arc::new(Self { scanned: Arc::default(), engine, hook: Mutex::default() });
+        (engine.clone(), Arc::new(EngineStore::open(engine, &spec(tuning)).unwrap()))
+    }
+
     fn reach(&self, moment: &HookPoint) {
         let hook = self.hook.lock().unwrap().take_if(|(when, _)| when == moment);
         hook.into_iter().for_each(|(_, run)| run());
@@ -45,7 +53,12 @@ macro_rules! forward {
 impl Engine for HookedEngine {
     fn range(&self, start: &[u8], end: &[u8]) -> Rows {
         self.reach(&HookPoint::Snapshot);
-        self.engine.range(start, end)
+        let scanned = self.scanned.clone();
+        Box::new(
+            self.engine
+                .range(start, end)
+                .inspect(move |_| _ = scanned.fetch_add(1, Ordering::Relaxed)),
+        )
     }
 
     fn versions_within(
@@ -79,9 +92,7 @@ impl Engine for HookedEngine {
 /// A digest of the newest position, and the right one, if `folds` are applied at `moment`.
 fn digest_during(moment: HookPoint, folds: usize) -> (Result<u64, QueryError>, u64) {
     let tuning = tuned(|index| index.layout = Tuning::default().index.layout);
-    let engine = Medium::Memory(&MemoryDisk::default()).engine(&tuning).unwrap();
-    let engine = Arc::new(HookedEngine { engine, hook: Mutex::default() });
-    let store = Arc::new(EngineStore::<Index>::open(engine.clone(), &spec(tuning)).unwrap());
+    let (engine, store) = HookedEngine::open(tuning);
     let run = |world: &mut IndexWorld, store: &EngineStore<Index>, folds| {
         for _ in 0..folds {
             world.grow();
@@ -114,4 +125,19 @@ fn a_digest_that_a_flush_passes_is_refused() {
 fn a_digest_that_has_begun_to_read_outlasts_its_position() {
     let (found, expected) = digest_during(HookPoint::Reading, 100);
     assert_eq!(found, Ok(expected));
+}
+
+#[test]
+fn new_words_cost_the_same_however_many_came_before() {
+    const WORDS: usize = 1_000;
+    let mut tuning = Tuning::within(16 << 20);
+    (tuning.index.recent_bytes, tuning.index.retention) = (1 << 20, 5 * FOLD);
+    let (engine, store) = HookedEngine::open(tuning);
+    for fold in 0..100 {
+        let text = String::from_iter((0..WORDS).map(|word| format!("{fold}x{word} ")));
+        let note = vec![common::set(&fold.to_string(), "notes", ValueRef::String(&text))];
+        common::apply(&*store, LogTime::ZERO + FOLD * fold, [note]).unwrap();
+        let scanned = engine.scanned.swap(0, Ordering::Relaxed);
+        assert!(scanned < 15 * WORDS, "fold {fold} scanned {scanned} rows");
+    }
 }
