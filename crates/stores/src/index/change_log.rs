@@ -68,7 +68,7 @@ impl ChangeLog {
             self.flush(engine);
         }
         let step = record.position.0.wrapping_sub(self.last.0);
-        for number in [step, record.entity.into(), record.column.into()] {
+        for number in [step, record.entity, record.column.into()] {
             varint::put(number, &mut self.heads);
         }
         codec::encode_into(&record.value, &mut self.values);
@@ -96,8 +96,10 @@ fn decode(mut values: &[u8]) -> Result<Vec<LoggedChange<'_>>, DecodeError> {
     let (mut records, mut position) = (Vec::new(), Position::ZERO);
     while !heads.is_empty() {
         position.0 = position.0.wrapping_add(varint::take(&mut heads)?);
-        let mut narrow = || varint::take(&mut heads)?.try_into().or(Err(DecodeError::Malformed));
+        let mut narrow =
+            || u32::try_from(varint::take(&mut heads)?).or(Err(DecodeError::Malformed));
         let (entity, column, value) = (narrow()?, narrow()?, codec::take(&mut values)?);
+        let entity = DocId::from(entity);
         records.push(LoggedChange { position, entity, column, value });
     }
     Ok(records)

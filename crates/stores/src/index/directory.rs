@@ -9,14 +9,17 @@ use std::hint::black_box;
 use std::sync::Arc;
 
 use meridian_model::Key;
-use meridian_storage::engine::Engine;
+use meridian_storage::engine::{Engine, Rows};
 
 use super::key_page::{self, KEYS_PER_PAGE, KeyReader, slot_of};
-use super::rows::{DocId, RowLayout, RowTable, damaged, group_in};
+use super::rows::{DocId, RowLayout, RowTable, damaged, group_in, number_in};
 use crate::{Result, StoreError};
 
-/// Two bytes of a key's hash, and its doc id.
-pub(super) type DirectoryEntry = [u8; 6];
+/// Two bytes of a key's hash, and six of its doc id.
+pub(super) type DirectoryEntry = [u8; 8];
+
+/// Their entries alone would take two petabytes.
+const MAX_KEYS: DocId = 1 << 48;
 
 /// A key's bucket, and its fingerprint there.
 pub(super) type BucketSlot = (u16, [u8; 2]);
@@ -27,8 +30,7 @@ pub(super) fn locate(layout: RowLayout, key: &str) -> BucketSlot {
 }
 
 pub(super) fn entry([a, b]: [u8; 2], entity: DocId) -> DirectoryEntry {
-    let [c, d, e, f] = entity.to_le_bytes();
-    [a, b, c, d, e, f]
+    (entity << 16 | u64::from(u16::from_le_bytes([a, b]))).to_le_bytes()
 }
 
 fn rank(entry: &DirectoryEntry) -> u16 {
@@ -51,13 +53,13 @@ fn seek(bucket: &[u8], fingerprint: [u8; 2]) -> usize {
 fn matches(bucket: &[u8], fingerprint: [u8; 2]) -> impl Iterator<Item = DocId> {
     let rest: &[DirectoryEntry] = &bucket.as_chunks().0[seek(bucket, fingerprint)..];
     let matching = rest.iter().take_while(move |entry| entry[..2] == fingerprint);
-    matching.map(|&[_, _, a, b, c, d]| DocId::from_le_bytes([a, b, c, d]))
+    matching.map(|entry| DocId::from_le_bytes(*entry) >> 16)
 }
 
 pub(super) struct EntityDirectory {
     engine: Arc<dyn Engine>,
     layout: RowLayout,
-    entities: u32,
+    entities: DocId,
     /// Each bucket is sorted by fingerprint.
     buckets: DirectoryCache,
     key_pages: DirectoryCache,
@@ -71,7 +73,7 @@ impl EntityDirectory {
     pub(super) fn open(
         engine: Arc<dyn Engine>,
         layout: RowLayout,
-        entities: u32,
+        entities: DocId,
         cache_bytes: usize,
     ) -> Result<Self> {
         let mut keys = KeyReader::new(&*engine);
@@ -79,12 +81,14 @@ impl EntityDirectory {
         let open_page = open_page.collect::<Result<_, _>>()?;
         let (mut buckets, mut key_pages) =
             (DirectoryCache::new(cache_bytes / 2), DirectoryCache::new(cache_bytes / 2));
-        buckets.fill(&*engine, RowTable::Buckets, u32::from(u16::MAX) + 1, sorted)?;
-        key_pages.fill(&*engine, RowTable::KeyPages, slot_of(entities).0, |page| page)?;
+        let rows = engine.range(&RowTable::Buckets.key(0, 0), &RowTable::Buckets.key(u32::MAX, 0));
+        buckets.fill(rows, |key| group_in(key).map(u64::from), sorted)?;
+        let rows = engine.range(&key_page::row_key(0), &key_page::row_key(entities));
+        key_pages.fill(rows, number_in, |page| page)?;
         Ok(Self { engine, layout, entities, buckets, key_pages, open_page, is_dirty: false })
     }
 
-    pub(super) fn entities(&self) -> u32 {
+    pub(super) fn entities(&self) -> DocId {
         self.entities
     }
 
@@ -98,7 +102,7 @@ impl EntityDirectory {
         let first =
             |&(bucket, fingerprint): &(_, _)| matches(bucket, fingerprint).next().map(slot_of);
         let slots: Vec<_> = buckets.iter().filter_map(first).collect();
-        let page = |&(number, slot): &(u32, _)| (self.key_pages.peek(number as usize), slot);
+        let page = |&(number, slot): &(u64, _)| (self.key_pages.peek(number), slot);
         let pages: Vec<_> = slots.iter().map(page).collect();
         prefetch(pages.iter().flat_map(|(page, slot)| key_page::prefetch_targets(page, *slot)));
         located
@@ -119,8 +123,7 @@ impl EntityDirectory {
             let found = if number == slot_of(self.entities).0 {
                 self.open_page.get(slot).is_some_and(|open| open == key)
             } else {
-                let page =
-                    self.key_pages.get(number as usize, || key_page::read(engine, number))?;
+                let page = self.key_pages.get(number, || key_page::read(engine, number))?;
                 let (prefix, suffix) = key_page::key_at(page, slot)?;
                 key.as_bytes().strip_prefix(prefix) == Some(suffix)
             };
@@ -136,7 +139,7 @@ impl EntityDirectory {
         let entity = self.entities;
         self.entities = one_more(entity)?;
         let entry = entry(fingerprint, entity);
-        self.engine.put(&RowTable::Buckets.key(bucket.into(), entity.into()), &entry);
+        self.engine.put(&RowTable::Buckets.key(bucket.into(), entity), &entry);
         self.buckets.insert(bucket.into(), &entry, |held| {
             seek(held, fingerprint) * size_of::<DirectoryEntry>()
         });
@@ -158,9 +161,9 @@ impl EntityDirectory {
     }
 }
 
-pub(super) fn one_more(entities: u32) -> Result<u32> {
-    let full = || StoreError::Disk("an index shard is full at 2^32 keys; use more shards".into());
-    entities.checked_add(1).ok_or_else(full)
+pub(super) fn one_more(entities: DocId) -> Result<DocId> {
+    let full = || StoreError::Disk("an index shard is full at 2^48 keys".into());
+    (entities < MAX_KEYS).then(|| entities + 1).ok_or_else(full)
 }
 
 fn prefetch<'a>(bytes: impl Iterator<Item = Option<&'a u8>>) {
@@ -184,7 +187,9 @@ fn read_bucket(engine: &dyn Engine, bucket: u16) -> Result<Vec<u8>> {
 /// A cache of byte strings by number. Each string covers dozens of unrelated entities, so none is
 /// much hotter than another, and eviction is round-robin.
 struct DirectoryCache {
-    slots: Vec<Option<Vec<u8>>>,
+    /// Each string with its number, at that number modulo `max_slots`.
+    slots: Vec<Option<(u64, Vec<u8>)>>,
+    max_slots: u64,
     next_victim: usize,
     bytes: usize,
     limit: usize,
@@ -192,59 +197,118 @@ struct DirectoryCache {
 
 impl DirectoryCache {
     fn new(limit: usize) -> Self {
-        Self { slots: Vec::new(), next_victim: 0, bytes: 0, limit }
+        // There is one for each bucket, and for each key page that could fit.
+        let max_slots =
+            (limit as u64 / (2 * KEYS_PER_PAGE)).max(1 << u16::BITS).next_power_of_two();
+        Self { slots: Vec::new(), max_slots, next_victim: 0, bytes: 0, limit }
     }
 
-    /// Loads the table's groups below `count`, each with its rows concatenated, until the cache is
-    /// full.
+    fn slot(&self, number: u64) -> usize {
+        (number & (self.max_slots - 1)) as usize
+    }
+
+    /// Loads the rows, concatenating those with one number, until the cache is full.
     fn fill(
         &mut self,
-        engine: &dyn Engine,
-        table: RowTable,
-        count: u32,
+        rows: Rows,
+        number_of: impl Fn(&[u8]) -> Result<u64>,
         finish: impl Fn(Vec<u8>) -> Vec<u8>,
     ) -> Result<()> {
         let mut joined = Vec::new();
-        for row in engine.range(&table.key(0, 0), &table.key(count, 0)) {
+        for row in rows {
             let row = row?;
-            // The last group is left out. It and any later ones are read on demand.
-            while self.slots.len() < group_in(&row.key)? as usize {
-                if self.bytes > self.limit {
+            // The last number is left out. It and any later ones are read on demand.
+            while let next = self.slots.len() as u64
+                && next < number_of(&row.key)?
+            {
+                if self.bytes > self.limit || next == self.max_slots {
                     return Ok(());
                 }
                 self.bytes += joined.len();
-                self.slots.push(Some(finish(std::mem::take(&mut joined))));
+                self.slots.push(Some((next, finish(std::mem::take(&mut joined)))));
             }
             joined.extend_from_slice(&row.value);
         }
         Ok(())
     }
 
-    fn get(&mut self, number: usize, read: impl FnOnce() -> Result<Vec<u8>>) -> Result<&[u8]> {
-        if number >= self.slots.len() {
-            self.slots.resize(number + 1, None);
+    fn get(&mut self, number: u64, read: impl FnOnce() -> Result<Vec<u8>>) -> Result<&[u8]> {
+        let slot = self.slot(number);
+        if slot >= self.slots.len() {
+            self.slots.resize(slot + 1, None);
         }
         while self.bytes > self.limit {
             self.next_victim = (self.next_victim + 1) % self.slots.len();
-            self.bytes -= self.slots[self.next_victim].take().map_or(0, |bytes| bytes.len());
+            self.bytes -= self.slots[self.next_victim].take().map_or(0, |(_, bytes)| bytes.len());
         }
-        match &mut self.slots[number] {
-            Some(bytes) => Ok(bytes),
-            empty => Ok(empty.insert(read().inspect(|bytes| self.bytes += bytes.len())?)),
+        let other = self.slots[slot].take_if(|(its, _)| *its != number);
+        self.bytes -= other.map_or(0, |(_, bytes)| bytes.len());
+        match &mut self.slots[slot] {
+            Some((_, bytes)) => Ok(bytes),
+            empty => {
+                let bytes = read().inspect(|bytes| self.bytes += bytes.len())?;
+                Ok(&empty.insert((number, bytes)).1)
+            }
         }
     }
 
     /// Empty unless that string is cached.
-    fn peek(&self, number: usize) -> &[u8] {
-        self.slots.get(number).and_then(Option::as_deref).unwrap_or_default()
+    fn peek(&self, number: u64) -> &[u8] {
+        match self.slots.get(self.slot(number)) {
+            Some(Some((its, bytes))) if *its == number => bytes,
+            _ => &[],
+        }
     }
 
     /// Does nothing unless that string is cached.
-    fn insert(&mut self, number: usize, more: &[u8], offset_of: impl FnOnce(&[u8]) -> usize) {
-        if let Some(Some(bytes)) = self.slots.get_mut(number) {
+    fn insert(&mut self, number: u64, more: &[u8], offset_of: impl FnOnce(&[u8]) -> usize) {
+        let slot = self.slot(number);
+        if let Some(Some((its, bytes))) = self.slots.get_mut(slot)
+            && *its == number
+        {
             let offset = offset_of(bytes);
             bytes.splice(offset..offset, more.iter().copied());
             self.bytes += more.len();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::query::{Query, QueryAnswer};
+    use meridian_model::{LogTime, Position, StoreKind, ValueRef, codec};
+
+    use super::*;
+    use crate::index::Index;
+    use crate::{EngineStore, Medium, MemoryDisk, Store, Tuning, common};
+
+    #[test]
+    fn a_shard_goes_on_past_four_billion_keys() {
+        let mut tuning = Tuning::tiny();
+        (tuning.index.layout, tuning.index.flush_effort) = (RowLayout::DEFAULT, 1 << 20);
+        let (spec, disk) = (common::spec(StoreKind::Index, tuning), MemoryDisk::default());
+        let engine = Medium::Memory(&disk).engine(&tuning).unwrap();
+        let store = EngineStore::<Index>::open(engine.clone(), &spec).unwrap();
+        let counts = ((1u64 << 32) - 64, Position::ZERO, Position::ZERO);
+        engine.put(&RowTable::Layout.key(0, 0), &codec::encode(&(RowLayout::DEFAULT, counts)));
+        store.save().unwrap();
+
+        let keys = Vec::from_iter((0..200).map(|nth| Key::from(format!("e{nth:03}"))));
+        for (round, word) in (0..).zip(["fish", "crab", "fish"]) {
+            let store = crate::open(&spec, Medium::Memory(&disk)).unwrap();
+            for (key, nth) in keys.iter().zip(200 * round..) {
+                let write = common::set(key, "description", ValueRef::String(word));
+                let time = LogTime::from_micros(nth * 30_000);
+                common::apply(&*store, time, [vec![write]]).unwrap();
+            }
+            store.save().unwrap();
+            let found = ["fish", "crab"].map(|it| {
+                let query = Query::Search { search: common::by_text(it), after: None, limit: 999 };
+                let answer = store.answer(store.applied().position, &query);
+                let Ok(QueryAnswer::Hits { hits, .. }) = answer else { panic!("{answer:?}") };
+                Vec::from_iter(hits.into_iter().map(|(_, key)| key))
+            });
+            assert_eq!(found, ["fish", "crab"].map(|it| if it == word { &keys[..] } else { &[] }));
         }
     }
 }

@@ -13,7 +13,7 @@ use super::columns::IndexColumns;
 use super::directory::{self, DirectoryEntry};
 use super::key_page::{self, KEYS_PER_PAGE};
 use super::page::{self, PostingList, Superseded};
-use super::rows::{ColumnId, RowLayout, RowTable, ZoneOffset};
+use super::rows::{ColumnId, DocId, RowLayout, RowTable, ZoneOffset};
 use crate::{Result, Term};
 
 /// A posting list's memory beyond its term and its offsets.
@@ -25,7 +25,7 @@ pub(super) struct IndexBuilder<'a> {
     columns: &'a IndexColumns,
     /// Lists, key pages and buckets are each written out when they take this much memory.
     limit: usize,
-    entities: u32,
+    entities: DocId,
     /// By column.
     lists: Vec<IndexMap<Term, Vec<ZoneOffset>, foldhash::fast::RandomState>>,
     lists_bytes: usize,
@@ -85,7 +85,7 @@ impl<'a> IndexBuilder<'a> {
     }
 
     /// Returns the number of doc ids assigned.
-    pub(super) fn finish(mut self) -> Result<u32> {
+    pub(super) fn finish(mut self) -> Result<DocId> {
         self.write_lists()?;
         self.write_buckets()?;
         self.close_key_page()?;
@@ -137,10 +137,8 @@ impl<'a> IndexBuilder<'a> {
     }
 
     fn write_buckets(&mut self) -> Result<()> {
-        let first = u64::from(self.entities) - self.entries.len() as u64;
-        self.entries.sort_unstable_by_key(|&(bucket, [a, b, c, d, e, f])| {
-            u64::from(bucket) << 48 | u64::from_be_bytes([0, 0, a, b, c, d, e, f])
-        });
+        let first = self.entities - self.entries.len() as u64;
+        self.entries.sort_unstable_by_key(|&(bucket, entry)| (bucket, u64::from_be_bytes(entry)));
         let mut load = BulkLoad::new(self.engine, self.limit);
         for same in self.entries.chunk_by(|a, b| a.0 == b.0) {
             let row: Vec<u8> = same.iter().flat_map(|(_, entry)| *entry).collect();

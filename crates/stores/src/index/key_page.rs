@@ -10,17 +10,17 @@ use meridian_storage::engine::Engine;
 use super::rows::{DocId, RowTable, damaged};
 use crate::Result;
 
-pub(super) const KEYS_PER_PAGE: u32 = 64;
+pub(super) const KEYS_PER_PAGE: u64 = 64;
 
 const ENDS_BYTES: usize = 2 * (1 + KEYS_PER_PAGE as usize);
 
 /// An entity's key page, and its slot in that page.
-pub(super) fn slot_of(entity: DocId) -> (u32, usize) {
+pub(super) fn slot_of(entity: DocId) -> (u64, usize) {
     (entity / KEYS_PER_PAGE, (entity % KEYS_PER_PAGE) as usize)
 }
 
 pub(super) fn row_key(entity: DocId) -> [u8; 13] {
-    RowTable::KeyPages.key(slot_of(entity).0, 0)
+    RowTable::KeyPages.key(0, slot_of(entity).0)
 }
 
 /// `keys` must not be empty. Unused slots have an end offset of 0.
@@ -39,8 +39,8 @@ pub(super) fn write(keys: &[Key]) -> Vec<u8> {
     page
 }
 
-pub(super) fn read(engine: &dyn Engine, page: u32) -> Result<Vec<u8>> {
-    let row = engine.get(&RowTable::KeyPages.key(page, 0))?;
+pub(super) fn read(engine: &dyn Engine, page: u64) -> Result<Vec<u8>> {
+    let row = engine.get(&RowTable::KeyPages.key(0, page))?;
     Ok(row.ok_or_else(|| damaged("a key page is missing"))?.to_vec())
 }
 
@@ -60,7 +60,7 @@ pub(super) fn prefetch_targets(page: &[u8], slot: usize) -> [Option<&u8>; 4] {
 /// Reads keys by doc id. It is fastest if the ids ascend.
 pub(super) struct KeyReader<'a> {
     engine: &'a dyn Engine,
-    held: Option<u32>,
+    held: Option<u64>,
     page: Vec<u8>,
 }
 

@@ -13,7 +13,7 @@ use std::ops::Range;
 use indexmap::IndexMap;
 use indexmap::map::RawEntryApiV1;
 
-use super::rows::DocId;
+use super::rows::ShortDocId;
 use crate::Term;
 
 /// A term's memory beyond its bytes: half here, and half while it is being flushed.
@@ -28,7 +28,7 @@ pub(super) type ChangeNumber = u32;
 /// Records that a change gave its entity some term.
 #[derive(Clone, Copy)]
 pub(super) struct Posting {
-    pub(super) entity: DocId,
+    pub(super) entity: ShortDocId,
     pub(super) change: ChangeNumber,
 }
 

@@ -12,7 +12,7 @@ use super::change_log::LoggedChange;
 use super::columns::IndexColumns;
 use super::lexicon::{ChangeNumber, Lexicon, Posting, Postings};
 use super::page::{Bitmap, PostingList, Superseded};
-use super::rows::{ColumnId, DocId, RowLayout, Zone};
+use super::rows::{ColumnId, DocId, RowLayout, ShortDocId, Zone};
 use crate::Term;
 
 /// Changes are stored in chunks of this many, so that growth never copies them.
@@ -26,7 +26,7 @@ const LATEST_BYTES: usize = 8;
 
 struct ColumnChange {
     position: Position,
-    entity: DocId,
+    entity: ShortDocId,
     column: ColumnId,
     /// The distances to the previous and the next change in the chain; 0 if there is none.
     previous: u32,
@@ -42,7 +42,7 @@ pub(super) struct RecentChanges {
     skipped: usize,
     len: usize,
     /// By column: the end of each entity's chain.
-    latest: Vec<UnorderedMap<DocId, ChangeNumber>>,
+    latest: Vec<UnorderedMap<ShortDocId, ChangeNumber>>,
     lexicon: Lexicon,
     /// The pages include every change through here, so any of those that are still held are ignored.
     pub(super) flushed: Position,
@@ -58,7 +58,7 @@ impl RecentChanges {
         self.len * (size_of::<ColumnChange>() + LATEST_BYTES) + self.lexicon.bytes()
     }
 
-    /// Adds changes, in log order.
+    /// Adds changes, in log order. Their doc ids must be [short](ShortDocId).
     ///
     /// Nearly every step here misses the CPU cache. So each step is a short loop over all the
     /// records, in which the misses overlap.
@@ -67,13 +67,15 @@ impl RecentChanges {
         let numbers = (start..).map(|nth| first.wrapping_add(nth as u32));
         self.latest.resize_with(columns.len(), UnorderedMap::default);
         let link = |(record, number): (&LoggedChange<'_>, ChangeNumber)| {
-            let before = self.latest[record.column as usize].insert(record.entity, number);
+            let before =
+                self.latest[record.column as usize].insert(record.entity as ShortDocId, number);
             number.wrapping_sub(before.unwrap_or(number))
         };
         let links: Vec<u32> = records.iter().zip(numbers.clone()).map(link).collect();
         for (&LoggedChange { position, entity, column, .. }, &previous) in
             records.iter().zip(&links)
         {
+            let entity = entity as ShortDocId;
             self.push(ColumnChange { position, entity, column, previous, next: 0 });
         }
         for (slot, &back) in (self.skipped + start..).zip(&links).filter(|(_, back)| **back != 0) {
@@ -83,6 +85,7 @@ impl RecentChanges {
 
         let mut scratch = Term::default();
         for (&LoggedChange { entity, column, value, .. }, change) in records.iter().zip(numbers) {
+            let entity = entity as ShortDocId;
             let add = |term: &Term| self.lexicon.add(term, Posting { entity, change });
             columns.terms(column, value, &mut scratch, add);
         }
@@ -214,7 +217,7 @@ impl<'a> AsOf<'a> {
     }
 
     fn last(self, entity: DocId, column: ColumnId) -> Option<usize> {
-        let latest = self.recent.latest.get(column as usize)?.get(&entity)?;
+        let latest = self.recent.latest.get(column as usize)?.get(&entity.try_into().ok()?)?;
         let mut nth = rank(*latest, self.recent.first()) as usize;
         while nth >= self.len {
             let back = self.recent.change(nth).previous as usize;
@@ -238,8 +241,9 @@ impl<'a> AsOf<'a> {
     ) -> bool {
         let ZoneDelta { superseded, added, terms, changes } = delta;
         (*terms, *changes) = (self.recent.lexicon.len().min(*terms), self.len.min(*changes));
-        let offset_of =
-            |entity| Some(layout.split(entity)).filter(|at| at.0 == zone).map(|at| at.1);
+        let offset_of = |entity: ShortDocId| {
+            Some(layout.split(entity.into())).filter(|at| at.0 == zone).map(|at| at.1)
+        };
         let mut found = Vec::new();
         while *terms > 0 && *effort > 0 {
             *terms -= 1;
@@ -280,7 +284,7 @@ mod tests {
         let attributes = Attributes { text: ["notes".into()].into(), ..Attributes::default() };
         let words = Vec::from_iter((0..20).map(|nth| format!("word{nth}")));
         let records = Vec::from_iter((0..).zip(&words).map(|(entity, word)| {
-            let (position, value) = (Position(u64::from(entity) + 1), Some(ValueRef::String(word)));
+            let (position, value) = (Position(entity + 1), Some(ValueRef::String(word)));
             LoggedChange { position, entity, column: 0, value }
         }));
         let gather = |recent: &RecentChanges, delta: &mut ZoneDelta, mut effort| {

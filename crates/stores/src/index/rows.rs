@@ -9,7 +9,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{Result, StoreError};
 
 /// An entity's dense number in this shard, which is its `Ordinal` in search results.
-pub(super) type DocId = u32;
+pub(super) type DocId = u64;
+/// A doc id in the recent changes. To save memory, the changes of any larger one always overflow.
+pub(super) type ShortDocId = u32;
 /// A searchable attribute's number.
 pub(super) type ColumnId = u32;
 /// A range of doc ids with its own posting lists, like a Roaring container.
@@ -34,16 +36,16 @@ impl RowLayout {
         1 << self.zone_bits
     }
 
-    pub(super) fn zones(self, entities: u32) -> Zone {
-        entities.div_ceil(1 << self.zone_bits)
+    pub(super) fn zones(self, entities: DocId) -> Zone {
+        entities.div_ceil(1 << self.zone_bits) as Zone
     }
 
     pub(super) fn split(self, entity: DocId) -> (Zone, ZoneOffset) {
-        (entity >> self.zone_bits, entity & ((1 << self.zone_bits) - 1))
+        ((entity >> self.zone_bits) as Zone, (entity & ((1 << self.zone_bits) - 1)) as ZoneOffset)
     }
 
     pub(super) fn join(self, zone: Zone, offset: ZoneOffset) -> DocId {
-        zone << self.zone_bits | offset
+        DocId::from(zone) << self.zone_bits | DocId::from(offset)
     }
 
     /// Keys and terms may collide, so a match must always be confirmed.
@@ -58,7 +60,7 @@ pub(super) enum RowTable {
     Layout = 1,
     /// By bucket, and then by the first doc id in the row.
     Buckets,
-    /// By key page.
+    /// All in one group, by key page.
     KeyPages,
     /// By zone, and then by the hash of the terms on the page.
     Pages,

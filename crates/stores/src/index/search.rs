@@ -63,7 +63,7 @@ impl<'a> HitPage<'a> {
         }
         self.bytes += HIT_OVERHEAD + key.len();
         meter.hold(self.bytes)?;
-        self.found.push((Ordinal(entity.into()), key));
+        self.found.push((Ordinal(entity), key));
         Ok(true)
     }
 
@@ -104,6 +104,7 @@ impl Searcher<'_> {
         terms: &[(Term, &[ColumnId])],
         hits: &mut HitPage<'_>,
     ) -> AnswerResult<Option<QueryAnswer>> {
+        hits.next = hits.next.min(self.layout.join(self.zones, 0));
         let (began, first) = (self.meter.spent(), self.layout.split(hits.next).0);
         let clauses = terms.iter().map(|(term, columns)| self.clause(first, term, columns));
         let mut clauses = clauses.collect::<Result<Vec<_>, _>>()?;
@@ -225,7 +226,7 @@ impl Searcher<'_> {
         // A busy entity has had every term at some time, so only current postings count.
         let is_current = |posting: &&Posting| self.recent.current(**posting).is_some();
         let recent = self.recent_in(zone, rarest)?.iter().filter(is_current);
-        let offsets = recent.map(|posting| self.layout.split(posting.entity).1);
+        let offsets = recent.map(|posting| self.layout.split(posting.entity.into()).1);
         candidates.extend(offsets.filter(|offset| *offset >= from));
         let mut candidates = distinct(candidates);
         let rest = candidates.get(most).copied().into_iter().chain(unread).min();
@@ -252,7 +253,7 @@ impl Searcher<'_> {
             self.read_overflow(zone, clause, usize::MAX, |offset| marks.contains(offset))?;
             let mut left: Vec<ZoneOffset> = clause.on_disk().collect();
             if clause.postings.len() < candidates.len() * CHECK_COST * self.zones as usize {
-                let offset = |posting: &Posting| self.layout.split(posting.entity).1;
+                let offset = |posting: &Posting| self.layout.split(posting.entity.into()).1;
                 let recent = self.recent_in(zone, clause)?.iter().map(offset);
                 left.extend(recent.filter(|offset| marks.contains(*offset)));
             } else {
@@ -276,7 +277,7 @@ impl Searcher<'_> {
             let usual = clause.postings.len() / self.zones as usize;
             let mut by_zone = Vec::from_iter((0..self.zones).map(|_| Vec::with_capacity(usual)));
             self.recent.visible(clause.postings).for_each(|posting| {
-                by_zone[self.layout.split(posting.entity).0 as usize].push(posting);
+                by_zone[self.layout.split(posting.entity.into()).0 as usize].push(posting);
             });
             by_zone
         });
