@@ -55,7 +55,7 @@ impl Format {
             Self::Peer => ("peer", 6),
             Self::Records => ("records", 6),
             Self::Checkpoints => ("checkpoints", 6),
-            Self::Log => ("log", 5),
+            Self::Log => ("log", 6),
             Self::Folder => ("folder", 5),
             Self::Tables => ("tables", 4),
             Self::Store(StoreKind::Kv) => ("kv", 5),

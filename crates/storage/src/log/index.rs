@@ -7,13 +7,22 @@ use meridian_protocol::disk::{MetadataKey, TapeId};
 
 use super::item::{ItemHeader, ItemLocation, WRITES_AT};
 
+/// Stands for a record that recovery has yet to meet, since it was moved past later ones. No file
+/// has this number.
+const GAP: ItemLocation = ItemLocation { file: 0, offset: 0, length: 1 };
+
 #[derive(Default)]
 pub(super) struct LogIndex {
     pub(super) tapes: BTreeMap<TapeId, RecordLocations>,
     pub(super) metadata: BTreeMap<(TapeId, MetadataKey), ItemLocation>,
     /// The files that are still needed.
     pub(super) files: BTreeMap<u64, FileExtent>,
+    live: LiveBytes,
 }
+
+/// For each file that holds a live record, the size of all that it holds.
+#[derive(Default)]
+struct LiveBytes(BTreeMap<u64, u64>);
 
 /// Where a file's writes end, and the salt of their checksums.
 #[derive(Clone, Copy, Default)]
@@ -40,9 +49,16 @@ impl LogIndex {
         match *header {
             ItemHeader::Start { .. } => {}
             ItemHeader::Record { tape, index, .. } => {
-                self.tapes.entry(tape).or_default().replace_from(index, location);
+                let tape = self.tapes.entry(tape).or_default();
+                tape.truncate(index, &mut self.live);
+                tape.put(index, location, &mut self.live);
             }
-            ItemHeader::Trim { tape, through } => self.tapes.entry(tape).or_default().trim(through),
+            ItemHeader::Moved { tape, index, .. } => {
+                self.tapes.entry(tape).or_default().put(index, location, &mut self.live);
+            }
+            ItemHeader::Trim { tape, through } => {
+                self.tapes.entry(tape).or_default().trim(through, &mut self.live);
+            }
             ItemHeader::Metadata { tape, key } => drop(self.metadata.insert((tape, key), location)),
             ItemHeader::Commit { oldest, .. } => {
                 while self.files.first_key_value().is_some_and(|(file, _)| *file < oldest) {
@@ -55,7 +71,37 @@ impl LogIndex {
 
     /// The first file that holds a live record.
     pub(super) fn oldest_record(&self) -> Option<u64> {
-        self.tapes.values().filter_map(|tape| Some(tape.locations.front()?.file)).min()
+        self.live.0.keys().next().copied()
+    }
+
+    /// Only in the middle of recovery may a tape have a gap.
+    pub(super) fn has_gap(&self) -> bool {
+        self.oldest_record() == Some(GAP.file)
+    }
+
+    /// The size of a file's live records and metadata values.
+    pub(super) fn live_bytes(&self, file: u64) -> u64 {
+        let metadata = self.metadata.values().filter(|location| location.file == file);
+        let records = self.live.0.get(&file).copied().unwrap_or_default();
+        records + metadata.map(|location| u64::from(location.length)).sum::<u64>()
+    }
+
+    pub(super) fn location_of(&self, tape: TapeId, index: Index) -> Option<ItemLocation> {
+        self.tapes.get(&tape)?.from(index).next()
+    }
+}
+
+impl LiveBytes {
+    fn add(&mut self, location: ItemLocation) {
+        *self.0.entry(location.file).or_default() += u64::from(location.length);
+    }
+
+    fn remove(&mut self, location: ItemLocation) {
+        let bytes = self.0.get_mut(&location.file).expect("it was added");
+        *bytes -= u64::from(location.length);
+        if *bytes == 0 {
+            self.0.remove(&location.file);
+        }
     }
 }
 
@@ -70,19 +116,37 @@ impl RecordLocations {
         self.locations.range(self.locations.len().min(skipped as usize)..).copied()
     }
 
-    fn replace_from(&mut self, index: Index, location: ItemLocation) {
-        self.locations.truncate((index - self.first) as usize);
+    /// Drops the records from `index` on.
+    fn truncate(&mut self, index: Index, live: &mut LiveBytes) {
+        let kept = self.locations.len().min((index - self.first) as usize);
+        self.locations.drain(kept..).for_each(|location| live.remove(location));
+    }
+
+    fn put(&mut self, index: Index, location: ItemLocation, live: &mut LiveBytes) {
         if self.locations.is_empty() {
             self.first = index;
         }
-        assert_eq!(self.first + self.locations.len() as u64, index, "a tape has no gaps");
-        self.locations.push_back(location);
+        while index < self.first {
+            self.locations.push_front(GAP);
+            self.first = self.first.previous();
+            live.add(GAP);
+        }
+        let at = (index - self.first) as usize;
+        while self.locations.len() < at {
+            self.locations.push_back(GAP);
+            live.add(GAP);
+        }
+        live.add(location);
+        match self.locations.get_mut(at) {
+            Some(old) => live.remove(std::mem::replace(old, location)),
+            None => self.locations.push_back(location),
+        }
     }
 
-    fn trim(&mut self, through: Index) {
+    fn trim(&mut self, through: Index, live: &mut LiveBytes) {
         let count = through.0.saturating_add(1).saturating_sub(self.first.0);
         let count = count.min(self.locations.len() as u64);
-        self.locations.drain(..count as usize);
+        self.locations.drain(..count as usize).for_each(|location| live.remove(location));
         self.first += count;
         self.locations.shrink_to(2 * self.locations.len());
     }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! file  = start start write*                           each start has a slot of two blocks
-//! write = (record | trim | metadata)* commit
+//! write = (record | moved | trim | metadata)* commit
 //! item  = checksum:u32 length:u32 header payload       the checksum covers the rest
 //! ```
 //!
@@ -60,6 +60,13 @@ pub(super) enum ItemHeader {
     Commit {
         began: u32,
         oldest: u64,
+    },
+    /// A [copy](super::compaction) of a live record, which leaves the tape's others as they are.
+    Moved {
+        tape: TapeId,
+        index: Index,
+        term: u64,
+        context: Bytes,
     },
 }
 

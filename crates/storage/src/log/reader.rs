@@ -69,15 +69,23 @@ impl LogReader {
         max_bytes: usize,
     ) -> Result<Vec<TapeRecord>, RoleFailure> {
         let first = *range.start();
-        let locations = self.locations(tape.slot(), range, max_bytes);
-        if locations.is_empty() {
-            return Err(RoleFailure::Damaged(format!("record {first} of {tape:?} is missing")));
-        }
         let record = |(header, data)| match header {
-            ItemHeader::Record { term, context, .. } => TapeRecord { term, context, data },
+            ItemHeader::Record { term, context, .. } | ItemHeader::Moved { term, context, .. } => {
+                TapeRecord { term, context, data }
+            }
             _ => unreachable!("the index says that it is a record"),
         };
-        Ok(self.fetch(&locations)?.into_iter().map(record).collect())
+        loop {
+            let locations = self.locations(tape.slot(), range.clone(), max_bytes);
+            let Some(&was) = locations.first() else {
+                return Err(RoleFailure::Damaged(format!("record {first} of {tape:?} is missing")));
+            };
+            match self.fetch(&locations) {
+                // The records have been moved meanwhile, and their file may have been recycled.
+                Err(_) if self.index().location_of(tape.slot(), first) != Some(was) => {}
+                items => return Ok(items?.into_iter().map(record).collect()),
+            }
+        }
     }
 
     /// Verifies every file, unless the `oldest` has been trimmed since the last scrub. Such a log
@@ -95,7 +103,11 @@ impl LogReader {
         for (file, FileExtent { salt, end }) in files {
             let mut offset = WRITES_AT;
             while offset < end {
-                let checked = self.check(ItemLocation { file, offset, length: end - offset }, salt);
+                let checked = self.check(
+                    ItemLocation { file, offset, length: end - offset },
+                    salt,
+                    |_, _| (),
+                );
                 // The file may have been recycled meanwhile.
                 if !self.index().files.contains_key(&file)
                     || !throttle(*checked.as_ref().unwrap_or(&0) as usize)
@@ -108,8 +120,13 @@ impl LogReader {
         Ok(())
     }
 
-    /// Verifies some of the items at the start of `span`, and returns their total length.
-    fn check(&self, span: ItemLocation, salt: u32) -> Result<u32, RoleFailure> {
+    /// Verifies and visits some of the items at the start of `span`, and returns their total length.
+    pub(super) fn check(
+        &self,
+        span: ItemLocation,
+        salt: u32,
+        mut visit: impl FnMut(LogItem<'_>, ItemLocation),
+    ) -> Result<u32, RoleFailure> {
         let ItemLocation { file, offset, .. } = span;
         let mut bytes =
             self.bytes(ItemLocation { length: span.length.min(SCRUBBED_BYTES), ..span })?;
@@ -118,7 +135,9 @@ impl LogReader {
         }
         let mut checked = 0;
         while let Some(item) = LogItem::read(&bytes[checked as usize..], (salt, offset + checked)) {
+            let location = ItemLocation { file, offset: offset + checked, length: item.length };
             checked += item.length;
+            visit(item, location);
         }
         if checked == 0 { Err(corrupt_at(file, offset)) } else { Ok(checked) }
     }
@@ -135,11 +154,15 @@ impl LogReader {
         let Some(held) = index.tapes.get(&tape) else { return Vec::new() };
         let mut locations = held.from(*range.start()).take(count as usize);
         let Some(first) = locations.next() else { return Vec::new() };
-        let mut bytes = first.length as usize;
+        let (mut bytes, mut last) = (first.length as usize, first);
         let fits = |location: &ItemLocation| {
             bytes += location.length as usize;
+            let follows = location.offset > std::mem::replace(&mut last, *location).offset;
             let span = || (location.end() - first.offset) as usize;
-            location.file == first.file && bytes <= max_bytes && span() / SPARSENESS <= max_bytes
+            location.file == first.file
+                && follows
+                && bytes <= max_bytes
+                && span() / SPARSENESS <= max_bytes
         };
         [first].into_iter().chain(locations.take_while(fits)).collect()
     }

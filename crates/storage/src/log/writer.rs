@@ -1,7 +1,7 @@
 //! Turns changes into atomic, synced writes, and recycles the files that are no longer needed.
 //!
-//! A tape is trimmed only from its front, so files die oldest first and no record is ever copied. A
-//! metadata value is copied forward when nothing else keeps its file alive.
+//! Files are freed oldest first. A metadata value is copied forward when nothing else keeps its file
+//! alive, and a record only if it keeps [too many dead ones](super::compaction).
 //!
 //! A write waits for space instead of failing, so a role sees a full disk as a very slow one.
 
@@ -15,7 +15,9 @@ use meridian_model::Index;
 use meridian_protocol::disk::{DiskChange, TapeRecord};
 
 use super::appender::DirectAppender;
+use super::compaction;
 use super::directory::LogDirectory;
+use super::index::FileExtent;
 use super::item::{ItemHeader, ItemLocation, LogItem, SLOTS, WRITES_AT};
 use super::reader::LogReader;
 use crate::failure::{RoleFailure, spawn_thread};
@@ -25,6 +27,8 @@ use crate::volume::BLOCK_BYTES;
 /// A file is full at about this size, or at `1 / FILES_PER_DISK` of a small disk.
 const FILE_BYTES: u64 = 16 << 20;
 const FILES_PER_DISK: u64 = 256;
+/// How much of an old file is compacted in one write.
+const STEP_BYTES: u32 = 1 << 20;
 /// A log is trimmed more often than this, so a file that stays unused for this long is surplus.
 const SPARE_FOR: Duration = Duration::from_secs(30);
 /// Freeing gigabytes at once can hold up every sync on the disk for minutes.
@@ -39,6 +43,8 @@ pub(super) struct LogWriter {
     /// The first file that is needed, as of the last commit.
     oldest: u64,
     spares: RecycledFiles,
+    /// The file and offset before which no record is live.
+    compacted: (u64, u32),
     /// No other replica has what recovery may drop as torn. So a write is
     /// [confirmed](Self::confirm) durably before it counts.
     pub(super) is_only_copy: bool,
@@ -78,8 +84,18 @@ impl LogWriter {
         let mut spares = RecycledFiles { files, freed_at: now };
         let current = ActiveFile::start(newest + 1, end, &reader.dir, &space, &mut spares)?;
         let oldest = reader.index().files.keys().next().copied().unwrap_or(current.number);
-        let (staged, items) = Default::default();
-        Ok(Self { reader, space, current, staged, items, oldest, spares, is_only_copy: false })
+        let (staged, items, compacted) = Default::default();
+        Ok(Self {
+            reader,
+            space,
+            current,
+            staged,
+            items,
+            oldest,
+            spares,
+            compacted,
+            is_only_copy: false,
+        })
     }
 
     pub(super) fn stage(&mut self, change: DiskChange) {
@@ -126,6 +142,7 @@ impl LogWriter {
         let mut index = self.reader.index();
         index.add_file(self.current.number, self.current.salt);
         self.items.drain(..).for_each(|(header, location)| index.insert(&header, location));
+        assert!(!index.has_gap(), "a tape has no gaps");
         let dead = std::mem::replace(&mut self.oldest, oldest)..oldest;
         self.spares.files.extend(dead.map(|file| (file, Instant::now())));
         let bytes = self.staged.len();
@@ -172,6 +189,44 @@ impl LogWriter {
         Ok(())
     }
 
+    /// Stages copies of some of the oldest records, if that is worth while, and returns how much of
+    /// their file it has gone through. Must precede any newer staged change, and a commit.
+    pub(super) fn carry_records_forward(&mut self) -> Result<u32, RoleFailure> {
+        let reader = Arc::clone(&self.reader);
+        let index = reader.index();
+        let (current, disk) = (self.current.number, self.space.status());
+        if !compaction::is_due(&index, current, file_bytes(&self.space), disk) {
+            return Ok(0);
+        }
+        let file = index.oldest_record().expect("a record is to be moved");
+        let FileExtent { salt, end } = index.files[&file];
+        drop(index);
+        self.carry_metadata_forward()?;
+        let (_, start) = self.compacted.max((file, WRITES_AT));
+        // A recycled file keeps its length, so the new one is not filled much past its size.
+        let room = self.current.full_at.saturating_sub(self.current.appender.end());
+        let most = self.staged.len().max(room.min(STEP_BYTES as usize));
+        let mut offset = start;
+        while offset < end && offset - start < STEP_BYTES && self.staged.len() <= most {
+            let rest = ItemLocation { file, offset, length: end - offset };
+            reader.check(rest, salt, |item, location| {
+                if self.staged.len() > most {
+                    return;
+                }
+                offset = location.end();
+                if let ItemHeader::Record { tape, index, term, context }
+                | ItemHeader::Moved { tape, index, term, context } = item.header
+                    && reader.index().location_of(tape, index) == Some(location)
+                {
+                    let moved = ItemHeader::Moved { tape, index, term, context };
+                    self.add(moved, &Bytes::copy_from_slice(item.payload));
+                }
+            })?;
+        }
+        self.compacted = (file, offset);
+        Ok(offset - start)
+    }
+
     /// Deletes trimmed files if the disk is low on space. That takes up to two more commits, which
     /// an idle log might not otherwise make. Must directly follow a commit.
     pub(super) fn free_space(&mut self) -> io::Result<()> {
@@ -203,6 +258,10 @@ impl LogWriter {
     }
 }
 
+fn file_bytes(space: &SpaceMonitor) -> u64 {
+    FILE_BYTES.min(space.bytes() / FILES_PER_DISK)
+}
+
 impl ActiveFile {
     fn start(
         number: u64,
@@ -222,7 +281,7 @@ impl ActiveFile {
         })?;
         // Its name shows that the file before it must exist.
         dir.volume.sync_parent(&path)?;
-        let usual = FILE_BYTES.min(space.bytes() / FILES_PER_DISK) as f64;
+        let usual = file_bytes(space) as f64;
         let full_at = WRITES_AT as usize + (usual * rand::random_range(0.75..1.25)) as usize;
         Ok(Self {
             number,

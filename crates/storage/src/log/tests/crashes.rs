@@ -4,7 +4,6 @@
 //! Each time it must recover, uncorrupted, with every write that it reported as synced, and all or
 //! none of the write in progress. Whatever recovery then shows the role must never be lost.
 
-use std::cell::RefCell;
 use std::ops::Range;
 
 use super::*;
@@ -29,6 +28,8 @@ struct CrashScenario {
     volume: SimVolume,
     space: Arc<SpaceMonitor>,
     promises: RefCell<Vec<DurableState>>,
+    /// A second tape grows now and then, and is never trimmed, so its records are moved.
+    has_backlog: bool,
 }
 
 impl CrashScenario {
@@ -43,6 +44,7 @@ impl CrashScenario {
             volume: SimVolume::new(state, failing),
             space: SpaceMonitor::fixed(DISK_BYTES, if has_space { DISK_BYTES } else { 0 }),
             promises: vec![DurableState { model: found, pending: 0..0 }].into(),
+            has_backlog: false,
         }
     }
 
@@ -50,8 +52,12 @@ impl CrashScenario {
     fn play(has_space: bool, failing: Option<usize>) -> Self {
         let scenario =
             Self::new(VolumeState::default(), ReferenceLog::default(), has_space, failing);
-        let _ = (0..BOOTS).try_for_each(|_| scenario.run(scenario.open()?.1, WRITES_PER_BOOT));
-        scenario
+        scenario.boot_repeatedly()
+    }
+
+    fn boot_repeatedly(self) -> Self {
+        let _ = (0..BOOTS).try_for_each(|_| self.run(self.open()?.1, WRITES_PER_BOOT));
+        self
     }
 
     fn open(&self) -> Result<(Arc<LogReader>, LogWriter), RoleFailure> {
@@ -88,6 +94,10 @@ impl CrashScenario {
         ];
         if last == 0 || rng.random_ratio(1, 8) {
             changes.push(super::put(vec![rng.random::<u8>(); 3]));
+        }
+        if self.has_backlog && (last == 0 || rng.random_ratio(1, 3)) {
+            let next = model.span(TAPES[2]).map_or(1, |(_, last)| last + 1);
+            changes.push(append(TAPES[2], next, 2, rng.random(), 100));
         }
         changes.iter().for_each(|change| model.apply(change.clone()));
         promises.push(DurableState { model, pending: self.volume.steps()..usize::MAX });
@@ -167,6 +177,12 @@ fn it_may_be_killed_or_lose_power_at_any_step_while_files_are_used_again() {
 #[test]
 fn it_may_be_killed_or_lose_power_at_any_step_while_files_are_deleted() {
     CrashScenario::play(false, None).check_every_crash();
+}
+
+#[test]
+fn it_may_be_killed_or_lose_power_at_any_step_while_records_are_moved() {
+    let scenario = CrashScenario::new(VolumeState::default(), ReferenceLog::default(), false, None);
+    CrashScenario { has_backlog: true, ..scenario }.boot_repeatedly().check_every_crash();
 }
 
 #[test]

@@ -1,5 +1,7 @@
+mod compaction;
 mod crashes;
 
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
@@ -110,10 +112,20 @@ fn log_files(dir: &Path) -> Vec<PathBuf> {
 
 #[test]
 fn it_agrees_with_the_model_through_overwrites_clears_new_files_and_restarts() {
+    agrees_with_the_model(&space());
+}
+
+/// On so small a disk, records are moved whenever a file holds anything dead.
+#[test]
+fn it_agrees_with_the_model_while_records_are_moved() {
+    agrees_with_the_model(&SpaceMonitor::fixed(1 << 10, 0));
+}
+
+fn agrees_with_the_model(space: &Arc<SpaceMonitor>) {
     let dir = tempfile::tempdir().unwrap();
     let (mut rng, mut model) = (Pcg64Mcg::seed_from_u64(1), ReferenceLog::default());
     for _restart in 0..25 {
-        let (reader, mut writer) = open(dir.path());
+        let (reader, mut writer) = LogReader::open(real(dir.path()), space).unwrap();
         assert_eq!(model.read_back(&reader).unwrap(), model);
         for _change in 0..60 {
             let tape = TAPES[rng.random_range(0..TAPES.len())];
@@ -137,7 +149,9 @@ fn it_agrees_with_the_model_through_overwrites_clears_new_files_and_restarts() {
                 if rng.random_ratio(1, 4) {
                     writer.start_file().unwrap();
                 }
-                writer.carry_metadata_forward().unwrap();
+                if writer.carry_records_forward().unwrap() == 0 {
+                    writer.carry_metadata_forward().unwrap();
+                }
             }
         }
         writer.commit().unwrap();

@@ -1,0 +1,78 @@
+//! Records that stay at the front of the log must not keep the dead files behind them.
+
+use super::*;
+use crate::space::size_of_folder;
+
+const DISK_BYTES: u64 = 64 << 20;
+const RECORD_BYTES: usize = 64 << 10;
+const PINNED: TapeId = TAPES[2];
+
+/// Appends `pinned` records that stay, and then twice the disk's size of others that do not.
+/// Returns the most that the log's folder has held, and what was written in all.
+fn turn_over(pinned: u64, free: u64) -> (u64, u64) {
+    let (dir, space) = (tempfile::tempdir().unwrap(), SpaceMonitor::fixed(DISK_BYTES, free));
+    let (reader, writer) = LogReader::open(real(dir.path()), &space).unwrap();
+    let (tape, mut model) = (TapeId::Folds, ReferenceLog::default());
+    let backlog = (1..=pinned).map(|at| vec![append(PINNED, at, 1, at as u8, RECORD_BYTES)]);
+    let passing = (1..=2 * DISK_BYTES / RECORD_BYTES as u64).map(|at| {
+        let trim = DiskChange::Trim { tape, through: Index(at.saturating_sub(8)) };
+        vec![append(tape, at, 1, 0, RECORD_BYTES), trim]
+    });
+    let writes = Vec::from_iter(backlog.chain(passing));
+    writes.iter().flatten().for_each(|change| model.apply(change.clone()));
+
+    // Each write is sent as the last is reported, so the writer is never idle.
+    let (sender, queue) = tokio::sync::mpsc::channel(1);
+    sender.try_send((Vec::new(), Some(SyncId(0)))).unwrap();
+    let (sender, most) = (RefCell::new(Some(sender)), Cell::new(0));
+    let report = |synced: Result<SyncId, RoleFailure>| {
+        let SyncId(done) = synced.unwrap();
+        most.set(size_of_folder(dir.path()).max(most.get()));
+        if let Some((open, changes)) = sender.take().zip(writes.get(done as usize)) {
+            open.try_send((changes.clone(), Some(SyncId(done + 1)))).unwrap();
+            sender.replace(Some(open));
+        }
+    };
+    let metrics = DiskMetrics::default();
+    write(writer, queue, &metrics, report).unwrap();
+    assert_eq!(model.read_back(&reader).unwrap(), model);
+    assert_eq!(model.read_back(&open(dir.path()).0).unwrap(), model);
+    (most.get(), metrics.written_bytes.get())
+}
+
+/// A cut-off region's own backlog, while the other regions' are merged and trimmed.
+#[test]
+fn a_backlog_at_the_front_does_not_fill_the_disk() {
+    let (most, _) = turn_over(DISK_BYTES / 3 / RECORD_BYTES as u64, DISK_BYTES / 8);
+    assert!(most < DISK_BYTES * 2 / 3, "the log took {most} bytes");
+}
+
+/// The last batch of a region that has gone is neither folded nor trimmed until it returns.
+#[test]
+fn one_record_at_the_front_keeps_few_files_and_costs_little() {
+    let (most, written) = turn_over(1, DISK_BYTES);
+    assert!(most < DISK_BYTES / 8, "the log took {most} bytes");
+    assert!(written < 2 * DISK_BYTES * 11 / 10, "{written} bytes were written");
+}
+
+#[test]
+fn a_record_can_be_read_while_it_is_moved() {
+    let (dir, space) = (tempfile::tempdir().unwrap(), SpaceMonitor::fixed(1 << 20, 0));
+    let (reader, mut writer) = LogReader::open(real(dir.path()), &space).unwrap();
+    writer.stage(append(PINNED, 1, 1, 7, 100));
+    writer.commit().unwrap();
+    let (sender, queue) = tokio::sync::mpsc::channel(1);
+    std::thread::scope(|scope| {
+        let writing = scope.spawn(|| write(writer, queue, &DiskMetrics::default(), |_| ()));
+        scope.spawn(move || {
+            for at in 1..=1_000 {
+                let trim = DiskChange::Trim { tape: TapeId::Folds, through: Index(at) };
+                let changes = vec![append(TapeId::Folds, at, 1, 0, RECORD_BYTES), trim];
+                sender.blocking_send((changes, None)).unwrap();
+            }
+        });
+        while !writing.is_finished() {
+            assert_eq!(reader.read(PINNED, Index(1)..=Index(1), 0).unwrap()[0].term, 7);
+        }
+    });
+}
