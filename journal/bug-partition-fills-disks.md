@@ -1,4 +1,4 @@
-# Three full backlogs fill every disk when the network returns
+# Three full backlogs filled every disk when the network returned
 
 ## How it showed
 
@@ -7,24 +7,38 @@ log's disk filled to the last byte, and the cluster stayed down until the disks 
 
 ## Cause
 
-A log refuses writes at 55% of its share of the disk, which leaves room for one backlog and what the others kept. Every
-stripe replica then mirrors the two other backlogs, with no regard to its own room. Hubs share those disks, so no fold
-is synced, and nothing can be trimmed.
+A log refuses writes at 55% of its share of the disk, which left room for one backlog and what the others kept. Every
+stripe replica then mirrored the two other backlogs, with no regard to its own room. And files were freed only from the
+front, where a region's own backlog lies, so what was trimmed behind it stayed on the disk. Hubs share those disks, so no
+fold was synced, and nothing could be trimmed.
 
-## Not fixed yet
+The second cause had a sibling. A batch that had crossed just before its region went away was neither folded nor
+trimmed, and kept every later file of a healthy region until that one returned.
 
-An independent review tried refusing writes at 30%. The cluster then recovered, but a cut-off region could hold little
-more than half the backlog, and five regions would still not fit.
+## Fix
 
-The design has two parts. A mirror fetches no more than a window of unfolded records while its log is over budget. And
-since a log's files are freed only from the front, where a region's own backlog lies, each region's tape needs files of
-its own, or else the backlogs must be merged one at a time.
+- **Live records are [moved forward](../crates/storage/src/log/compaction.rs)** when they keep dead files: always if that
+  frees four times what it copies, and on a disk that is three quarters full if it frees an eighth. A copy is one more
+  item of an ordinary atomic write, and a file is freed only by a later write, so a crash leaves one copy or both.
+- **A replica that is past half of its budget [takes backlogs in parts](../crates/roles/src/intake.rs).** It fetches only
+  a window ahead of the folds, and stops at 88% of its share until it has trimmed. Hubs tell it what a proposed fold
+  needs, and that it takes in any case: log time must go on for anything to be trimmed.
+- **The merger waits for that** even when every region has a backlog. A leader that is cut off proposes no more of its
+  own region's, nor does one in the tick of its election, which used to skip the limit.
+
+Refusing writes at 30% would have halved the backlog, and not fitted five regions. Merging one backlog at a time needs
+110%. Separate files for each tape would give up the one atomic write that roles rely on.
+
+A disk must still hold its own backlog and two of the certifier's windows of the others' live traffic.
 
 ## Test
 
-`testing/sim/src/progress/backlogs.rs`: `three_backlogs_fit_on_the_disks_that_merge_them`, which is expected to fail.
-The simulator's disks have no end, so it checks the logs' size.
+`testing/sim/src/progress/backlogs.rs`: `three_backlogs_fit_on_the_disks_that_merge_them`, `five_backlogs_fit_too` and
+`three_backlogs_fit_while_machines_crash_in_turn`. `crates/storage/src/log/tests`: `compaction.rs`, and
+`it_may_be_killed_or_lose_power_at_any_step_while_records_are_moved`.
 
 ## Cost
 
-None yet.
+The `log` and `peer` formats have new versions. Where backlogs do not fit at once, each part waits about 22 s to be
+trimmed, so three full ones take three parts. On a disk that is short of room, up to eight bytes are copied for each that
+is written, and writes wait for that. A pause drops up to 4 MiB that was on its way.

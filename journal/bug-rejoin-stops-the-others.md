@@ -1,4 +1,4 @@
-# On small disks, a merging backlog makes the healthy regions refuse writes
+# On small disks, a merging backlog made the healthy regions refuse writes
 
 ## How it showed
 
@@ -7,20 +7,19 @@ plain write for 13 to 17 s.
 
 ## Cause
 
-The backlog is shipped and folded with no regard to the receivers' budgets, and the last two of the certifier's windows,
-20 s, cannot be trimmed. So a backlog that merges within that time is all on their disks at once.
+The backlog was shipped and folded with no regard to the receivers' budgets, and the last two of the certifier's windows,
+20 s, cannot be trimmed. So a backlog that merged within that time was all on their disks at once.
 
-## Not fixed yet
+## Fix
 
-No fix has been tried. Mirrors should fetch only a window ahead of the folds, as for
-[partition-fills-disks](bug-partition-fills-disks.md), and the backlog's credit should yield while a healthy replica is
-over `retain_bytes`.
+As for [partition-fills-disks](bug-partition-fills-disks.md). A healthy region [holds](../crates/roles/src/intake.rs) a
+backlog halfway between the size at which it leaves slow readers behind and that at which it refuses writes, until it
+has trimmed some. A sixteenth of the budget or so is let in every 20 s whatever the room, so the merge always ends.
 
 ## Test
 
-`testing/sim/src/progress/backlogs.rs`: `a_full_backlog_leaves_the_other_regions_room_for_their_writes`, which is
-expected to fail.
+`testing/sim/src/progress/backlogs.rs`: `a_full_backlog_leaves_the_other_regions_room_for_their_writes`.
 
 ## Cost
 
-None yet.
+On such disks the rejoining region stays closed about 22 s longer for each part of its backlog.

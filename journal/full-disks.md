@@ -15,9 +15,8 @@ The disk is the file system's size, or `disk_gb` if that is less (`node/allowanc
 | the other stores, compaction, re-seeding and the reserve | the rest | |
 
 A node's logs refuse when together they hold 55% of their part, and leave slow readers behind at 40%. The gap to 100% is not
-caution. A cut-off region's backlog lies in its oldest log files, and files are freed only from the
-front. So on its return it must write all that the others kept for it before it can free one byte:
-55 + 40 has to fit. For the same reason a group refuses when *any* live replica is over its budget,
+caution. On its return a cut-off region must take in the others' logs before its own backlog can be folded and
+trimmed. It used to need room for all of that, and [now takes a part at a time](bug-partition-fills-disks.md). For the same reason a group refuses when *any* live replica is over its budget,
 and not when most are.
 
 Each log used to have a fixed share, a quarter for the hub and the rest for the stripes, so one hot stripe was refused on a disk that was nearly empty.
@@ -62,9 +61,6 @@ in steady state costs nothing.
 to the last byte, then two, then all three before they start, and runs a cut-off region up to its
 budget. Where it may not mount, it says so and tests only `disk_gb`.
 
-- If one region's nodes have far smaller disks than the others', the others may keep more for it than
-  it can take in. It then waits, and says that its disk is full, until it is given room.
-- The same can happen if the regions put different stripes together on their nodes, and two hot ones share a node only in the region that is cut off.
 - A log that is kept for a stalled store takes from the same pool, so its neighbours leave their own slow readers behind sooner than they would alone.
 - The logs do not borrow what the stores leave empty, so beside stores they refuse at 31% of the disk.
 - Key-value, index and archive data has no budget: when it outgrows the disk, writes are refused.

@@ -41,7 +41,8 @@ impl MergerHarness {
         let mut blocks = Tape::open(TapeId::Folds, &empty, 0);
         blocks.extend((0..BLOCKS).map(block), &mut DiskQueue::default());
         let (health, ready_for) = (RegionHealth::Open, vec![BlockNumber(0); 3]);
-        let (reach, queue, borrowed_queue, index_queue, log_end) = Default::default();
+        let (reach, queue, borrowed_queue, index_queue, is_short_of_room, log_end) =
+            Default::default();
         let report = Readiness {
             health,
             ready: ready_for,
@@ -49,6 +50,7 @@ impl MergerHarness {
             queue,
             borrowed_queue,
             index_queue,
+            is_short_of_room,
             log_end,
         };
         let reports = std::array::from_fn(|_| Some(report.clone()));

@@ -27,7 +27,7 @@ pub use message::{
     DiskClaim, DiskPressure, ForkCheck, Heartbeat, LastWrite, LeaderHint, Message, PeerPing,
     ProbeResults, QueryRequest, RaftEnvelope, Readiness, RegionHealth, RegionMetadata, RelayHop,
     ReplicaState, ScreenRequest, ScreenResponse, SeedMessage, StripeReport, Submission, SyncNotice,
-    TailDigest, TapeMessage, TapeOffer, TimeCheck, WriteAck,
+    TailDigest, TapeDemand, TapeMessage, TapeOffer, TimeCheck, WriteAck,
 };
 pub use role::{AdminCommand, BootId, Effect, Input, Role, SendTo};
 pub use trouble::Trouble;

@@ -23,6 +23,7 @@ pub struct Mirror {
     is_secluded: bool,
     /// A source's records did not continue the tape when it ended here.
     disputed_head: Option<Index>,
+    is_paused: bool,
 }
 
 impl Mirror {
@@ -34,7 +35,8 @@ impl Mirror {
         // Only the tape knows which epoch it is in.
         publisher.retarget(tape.id());
         let follower = Follower::new(tape.id(), sources);
-        Self { follower, tape, publisher, delayed: None, is_secluded: false, disputed_head: None }
+        let (delayed, is_secluded, disputed_head, is_paused) = Default::default();
+        Self { follower, tape, publisher, delayed, is_secluded, disputed_head, is_paused }
     }
 
     /// Call it every heartbeat.
@@ -47,6 +49,22 @@ impl Mirror {
         if let TapeId::Blocks(origin) | TapeId::Batches(origin) = self.tape.id() {
             self.is_secluded = links.reaches_only(origin.region, self.follower.sources());
         }
+    }
+
+    /// A paused mirror drops the records that it is sent, so its source stops after a window of them.
+    pub fn set_paused(&mut self, is_paused: bool) {
+        if std::mem::replace(&mut self.is_paused, is_paused) && !is_paused {
+            self.follower.request_rewind();
+        }
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.is_paused
+    }
+
+    /// Whether a source had records a moment ago that this mirror still lacks.
+    pub fn lacks_records(&self) -> bool {
+        self.follower.recent_head() > self.tape.head()
     }
 
     pub fn receive(&mut self, now: Instant, from: Peer, sent: TapeMessage, disk: &mut DiskQueue) {
@@ -70,6 +88,7 @@ impl Mirror {
             {
                 self.disputed_head = Some(head);
             }
+            TapeMessage::Records { .. } if self.is_paused => {}
             TapeMessage::Records { first, records, .. } => {
                 let next = self.follower.received(now, from, head, first, records);
                 self.tape.extend(next.into_iter().take_while(accepts), disk);
@@ -149,6 +168,8 @@ impl Mirror {
 
     /// Fetches no more than a window ahead of `used`.
     pub fn tick_after(&mut self, now: Instant, used: Index, effects: &mut Vec<Effect>) {
+        // A follower that had finished with everything would blame its source for the pause.
+        let used = if self.is_paused { used.min(self.tape.head().previous()) } else { used };
         self.follower.tick(now, self.tape.head(), used, effects);
         self.delayed.take_if(|(_, due)| now >= *due);
         let last = self.delayed.map_or(self.tape.head(), |(last, _)| last);

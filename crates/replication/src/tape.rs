@@ -108,6 +108,18 @@ impl Tape {
         self.closed_bytes + self.open_bytes
     }
 
+    /// Roughly what the records after `index` take.
+    pub fn bytes_after(&self, index: Index) -> u64 {
+        let (mut after, mut bytes) = (self.base(), 0);
+        let stretches = self.base.stretches.iter().copied();
+        for (last, size) in stretches.chain([(self.head, self.open_bytes)]) {
+            let (records, wanted) = (last - after, last - after.max(index));
+            bytes += if wanted == records { size } else { size / records * wanted };
+            after = last;
+        }
+        bytes
+    }
+
     /// Whether the disk is so far behind that the tape should accept no more records.
     pub fn is_backed_up(&self) -> bool {
         self.synced < self.head && self.tail_bytes > self.tail_limit.saturating_add(UNSYNCED_BYTES)

@@ -59,7 +59,7 @@ impl LoneHub {
             ..StripeReport::default()
         };
         let replica = Peer::Stripe { region: HOME, stripe: Stripe(0), lane: Lane(0) };
-        self.hear(replica, Message::StripeReport(report));
+        self.hear(replica, Message::StripeReport(Box::new(report)));
     }
 
     /// Runs it for a second. Returns how much of the remote log it last said that it was ready for.

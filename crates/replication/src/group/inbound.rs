@@ -21,6 +21,8 @@ use super::{GATED_APPENDS, LogEnd, MemberState, RaftGroup, raft_id, storage};
 const LAST_RESORT: Duration = Duration::from_secs(2);
 /// An append that leaves a gap waits this long for those that it may have overtaken.
 const REORDERING: Duration = Duration::from_millis(25);
+/// In appends. A replica that is catching up has far more waiting than it needs the data for yet.
+const NEAR_THE_GATE: usize = 64;
 
 impl RaftGroup {
     pub fn receive(&mut self, now: Instant, from: Peer, raft: RaftEnvelope, out: &mut Vec<Effect>) {
@@ -120,6 +122,13 @@ impl RaftGroup {
             let (append, _) = self.gated.pop_front().expect("there is a front");
             self.node.step(self.without_committed(append));
         }
+    }
+
+    /// A late one of the records that wait at the gate. It may never commit.
+    pub fn gated_record(&self) -> Option<&[u8]> {
+        let mut entries =
+            self.gated.iter().take(NEAR_THE_GATE).flat_map(|(it, _)| it.entries.iter());
+        entries.rfind(|entry| !entry.data.is_empty()).map(|entry| &entry.data[..])
     }
 
     /// The library would drop the whole of an append that starts among committed records, and the

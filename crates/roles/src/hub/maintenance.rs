@@ -32,7 +32,7 @@ impl Hub {
         self.budget.disk_pressure(self.disk_bytes(), self.low_on_disk)
     }
 
-    fn disk_bytes(&self) -> u64 {
+    pub(super) fn disk_bytes(&self) -> u64 {
         let global = [self.merger.group.committed(), self.certifier.verdict_batches()];
         let tapes = self.logs.all().chain(global);
         self.budget.weigh(self.log_bytes(), tapes.map(CommittedTape::count).sum())

@@ -86,6 +86,16 @@ impl TrimPoints {
         }
     }
 
+    pub(super) fn fed(&self, region: Region) -> BatchNumber {
+        self.batches[region.index()]
+    }
+
+    /// The region's batches that would be trimmed, if all through `fold` might be.
+    pub(super) fn through(&self, fold: FoldNumber, region: Region) -> BatchNumber {
+        let passed = &self.passed[..self.passed.partition_point(|point| point.fold <= fold)];
+        passed.last().map_or(BatchNumber::ZERO, |point| point.batches[region.index()])
+    }
+
     /// Drops a region's runs before the last `kept`, as far as they lie within `settled` batches.
     fn forget_runs(&mut self, region: Region, settled: BatchNumber, kept: usize) {
         let last = self.last_runs.entry(region).or_default();
@@ -128,7 +138,7 @@ impl StripeReplica {
         self.budget.disk_pressure(self.disk_bytes(), self.low_on_disk)
     }
 
-    fn disk_bytes(&self) -> u64 {
+    pub(super) fn disk_bytes(&self) -> u64 {
         let tapes = self.batches.all().chain([self.commit_batches.tape.committed()]);
         self.budget.weigh(self.log_bytes(), tapes.map(CommittedTape::count).sum())
     }
@@ -136,6 +146,9 @@ impl StripeReplica {
     /// Call it on every tick. Returns whether it has left work for the next.
     pub(super) fn maintenance(&mut self, now: Instant, effects: &mut Vec<Effect>) -> bool {
         let (log, checkpoint) = (self.disk_bytes(), self.checkpoint_bytes);
+        // A backlog that is held waits for a checkpoint, as writes do that are refused.
+        let log =
+            if self.intake.holds_backlog { log.max(self.budget.refuse_bytes + 1) } else { log };
         if self.trim_points.trimming.is_none()
             && self.checkpoint_schedule.is_due(now, &self.budget, log, checkpoint)
         {
@@ -190,7 +203,7 @@ impl StripeReplica {
     /// Stores save when they like until the space is needed. Then none may retain more of the log
     /// than the screen does.
     fn ask_for_saves(&self, effects: &mut Vec<Effect>) {
-        if self.low_on_disk || self.disk_bytes() > self.budget.refuse_bytes / 2 {
+        if self.is_short_of_room() {
             let fold = self.screening.keeps_after;
             for (store, _) in self.saved.iter().filter(|(_, saved)| **saved < fold) {
                 effects.send(*store, Message::Save(fold));

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use meridian_model::api::Ack;
-use meridian_protocol::DiskPressure;
 use meridian_protocol::status::Status;
+use meridian_protocol::{DiskPressure, RegionHealth};
 
 use super::*;
 use crate::flood::Flood;
@@ -48,6 +48,27 @@ async fn throughout(sim: &Sim, span: Duration, check: impl Fn(&World)) {
     }
 }
 
+/// Logs may have fourteen sixteenths of a disk, and refuse writes at 55% of that.
+fn assert_fits(sim: &Sim, world: &World, peer: Peer) {
+    let disk = sim.plan.budget_in(peer.region()).refuse_bytes * 20 / 11 * 16 / 14;
+    assert!(world.log_bytes(peer) <= disk, "{peer} has outgrown its disk");
+}
+
+/// Every region opens within `span`, and no stripe replica outgrows its disk meanwhile.
+async fn merge_within(sim: &Sim, span: Duration) {
+    let is_open = |region| {
+        let world = sim.world();
+        let status = world.status(hub(region, 0));
+        matches!(status, Some(Status::Hub(hub)) if hub.health == RegionHealth::Open)
+    };
+    let (began, replicas) = (sim.now(), peers(sim, is_replica));
+    while !sim.plan.cluster.regions().all(is_open) {
+        assert!(sim.now() - began < span, "a region is still closed");
+        replicas.iter().for_each(|peer| assert_fits(sim, &sim.world(), *peer));
+        sim.sleep(Duration::from_millis(500)).await;
+    }
+}
+
 /// Nobody else writes to that stripe, so nothing shows that west cannot keep up.
 #[test]
 fn a_backlog_is_merged_while_a_stripe_of_the_third_region_is_down() {
@@ -65,9 +86,7 @@ fn a_backlog_is_merged_while_a_stripe_of_the_third_region_is_down() {
 }
 
 /// The simulator's disks have no end. A real one that is full syncs no fold, and so frees nothing.
-// Known issue: partition-fills-disks.
 #[test]
-#[should_panic(expected = "has outgrown its disk")]
 fn three_backlogs_fit_on_the_disks_that_merge_them() {
     tell(1, small_disks(), async |sim| {
         // Logs may have fourteen sixteenths of a disk, and refuse writes at 55% of that.
@@ -80,9 +99,49 @@ fn three_backlogs_fit_on_the_disks_that_merge_them() {
     });
 }
 
-// Known issue: rejoin-stops-the-others.
 #[test]
-#[should_panic(expected = "refuses writes")]
+fn five_backlogs_fit_too() {
+    tell(1, SimPlan::five_regions().with_scenario(Scenario::Flood(Flood::Writes)), async |sim| {
+        fill_backlogs(sim, SteadyLoad::new(sim), &Vec::from_iter(sim.plan.cluster.regions())).await;
+        merge_within(sim, 5 * CONVERGENCE).await;
+    });
+}
+
+#[test]
+fn three_backlogs_fit_while_machines_crash_in_turn() {
+    tell(1, small_disks(), async |sim| {
+        fill_backlogs(sim, SteadyLoad::new(sim), &[EAST, CENTRAL, WEST]).await;
+        let merging = sim.clone();
+        let merged = sim.spawn(async move { merge_within(&merging, 4 * CONVERGENCE).await });
+        for machine in nodes(sim, is_replica) {
+            sim.sleep(Duration::from_secs(3)).await;
+            let down = crash(sim, |it| sim.plan.cluster.host(it) == Some(machine));
+            sim.sleep(Duration::from_secs(1)).await;
+            restart(sim, &down);
+        }
+        sim.join(&[merged]).await;
+    });
+}
+
+/// The others have kept more for it than its disks can hold, and its own backlog is in the way.
+#[test]
+fn a_region_with_smaller_disks_rejoins() {
+    let mut plan = small_disks();
+    plan.small_region = Some(WEST);
+    tell(1, plan, async |sim| {
+        let (links, load) = (links_abroad(sim, WEST), SteadyLoad::new(sim));
+        sim.world().network.cut(&links);
+        sim.spawn(load.clone().write(WEST, 400, Ack::Regional));
+        sim.spawn(load.clone().write(EAST, 500, Ack::Global));
+        sim.sleep(Duration::from_secs(80)).await;
+        load.stop();
+        assert!(is_over_budget(&sim.world(), replica(WEST, 0)));
+        sim.world().network.heal(&links);
+        merge_within(sim, 2 * CONVERGENCE).await;
+    });
+}
+
+#[test]
 fn a_full_backlog_leaves_the_other_regions_room_for_their_writes() {
     tell(1, small_disks(), async |sim| {
         let load = SteadyLoad::new(sim);

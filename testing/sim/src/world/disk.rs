@@ -186,6 +186,13 @@ impl SimDisk {
         self.land(at.map_or(0, |at| at + 1))
     }
 
+    #[cfg(test)]
+    pub(super) fn durable_bytes(&self) -> u64 {
+        let media = self.media.lock();
+        let records = media.durable.0.values().flat_map(|tape| &tape.records);
+        records.map(|record| record.data.len() as u64).sum()
+    }
+
     pub(super) fn unsynced(&self) -> usize {
         self.unsynced.len()
     }

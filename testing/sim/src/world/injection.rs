@@ -135,12 +135,7 @@ impl World {
     /// What a hub's or a stripe replica's tapes take on its disk.
     #[cfg(test)]
     pub(crate) fn log_bytes(&self, peer: Peer) -> u64 {
-        let disk = self.processes[self.pid(peer)].tapes.recover();
-        let open = |tape| meridian_replication::Tape::open(tape, &disk, 0);
-        let bytes = |tape: meridian_replication::Tape| -> usize {
-            tape.committed().between(tape.base(), tape.head()).map(|record| record.len()).sum()
-        };
-        disk.tapes.keys().map(|tape| bytes(open(*tape)) as u64).sum()
+        self.processes[self.pid(peer)].tapes.durable_bytes()
     }
 
     pub(crate) fn leap_clock(&mut self, peer: Peer, span: Duration) {

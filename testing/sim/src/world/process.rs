@@ -150,7 +150,8 @@ impl SimProcess {
         boot: BootId,
         now: Instant,
     ) -> Result<SimRole, StoreError> {
-        let (cluster, me, budget) = (plan.cluster.clone(), self.peer, plan.budget());
+        let (cluster, me, budget) =
+            (plan.cluster.clone(), self.peer, plan.budget_in(self.peer.region()));
         let disk = self.tapes.recover();
         Ok(match me {
             Peer::Hub { .. } => {

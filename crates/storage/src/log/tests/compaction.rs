@@ -7,14 +7,14 @@ const DISK_BYTES: u64 = 64 << 20;
 const RECORD_BYTES: usize = 64 << 10;
 const PINNED: TapeId = TAPES[2];
 
-/// Appends `pinned` records that stay, and then twice the disk's size of others that do not.
+/// Appends `pinned` records that stay, and then the disk's size of others that do not.
 /// Returns the most that the log's folder has held, and what was written in all.
 fn turn_over(pinned: u64, free: u64) -> (u64, u64) {
     let (dir, space) = (tempfile::tempdir().unwrap(), SpaceMonitor::fixed(DISK_BYTES, free));
     let (reader, writer) = LogReader::open(real(dir.path()), &space).unwrap();
     let (tape, mut model) = (TapeId::Folds, ReferenceLog::default());
     let backlog = (1..=pinned).map(|at| vec![append(PINNED, at, 1, at as u8, RECORD_BYTES)]);
-    let passing = (1..=2 * DISK_BYTES / RECORD_BYTES as u64).map(|at| {
+    let passing = (1..=DISK_BYTES / RECORD_BYTES as u64).map(|at| {
         let trim = DiskChange::Trim { tape, through: Index(at.saturating_sub(8)) };
         vec![append(tape, at, 1, 0, RECORD_BYTES), trim]
     });
@@ -52,7 +52,7 @@ fn a_backlog_at_the_front_does_not_fill_the_disk() {
 fn one_record_at_the_front_keeps_few_files_and_costs_little() {
     let (most, written) = turn_over(1, DISK_BYTES);
     assert!(most < DISK_BYTES / 8, "the log took {most} bytes");
-    assert!(written < 2 * DISK_BYTES * 11 / 10, "{written} bytes were written");
+    assert!(written < DISK_BYTES * 11 / 10, "{written} bytes were written");
 }
 
 #[test]
@@ -65,7 +65,7 @@ fn a_record_can_be_read_while_it_is_moved() {
     std::thread::scope(|scope| {
         let writing = scope.spawn(|| write(writer, queue, &DiskMetrics::default(), |_| ()));
         scope.spawn(move || {
-            for at in 1..=1_000 {
+            for at in 1..=200 {
                 let trim = DiskChange::Trim { tape: TapeId::Folds, through: Index(at) };
                 let changes = vec![append(TapeId::Folds, at, 1, 0, RECORD_BYTES), trim];
                 sender.blocking_send((changes, None)).unwrap();

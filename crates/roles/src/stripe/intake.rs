@@ -1,0 +1,71 @@
+//! Applies [`crate::intake`] to a stripe replica's mirrors. Only hubs know which regions have
+//! backlogs, and which batches a fold names before it has committed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meridian_model::{Index, Instant, Peer, Region};
+use meridian_protocol::TapeDemand;
+
+use super::StripeReplica;
+use crate::intake::MirrorUse;
+
+const DEMAND_LIFE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Intake {
+    /// What each hub last said of each region's tape, and when.
+    demands: BTreeMap<Peer, (Instant, Vec<TapeDemand>)>,
+    /// A backlog is waiting for this replica to trim.
+    pub(super) holds_backlog: bool,
+}
+
+impl Intake {
+    pub(super) fn on_demands(&mut self, now: Instant, hub: Peer, demands: Vec<TapeDemand>) {
+        self.demands.insert(hub, (now, demands));
+    }
+
+    /// The most that any hub asks for. A hub with no link abroad sees backlogs everywhere.
+    fn demand(&self, now: Instant, region: Region) -> Option<TapeDemand> {
+        let recent = self.demands.values().filter(|(heard, _)| now < *heard + DEMAND_LIFE);
+        recent.filter_map(|(_, all)| all.get(region.index()).copied()).reduce(|a, b| TapeDemand {
+            has_backlog: a.has_backlog && b.has_backlog,
+            proposed: a.proposed.max(b.proposed),
+            next: a.next.max(b.next),
+        })
+    }
+}
+
+impl StripeReplica {
+    pub(super) fn is_short_of_room(&self) -> bool {
+        self.budget.is_short(self.disk_bytes(), self.low_on_disk)
+    }
+
+    /// Call it on every tick.
+    pub(super) fn pause_mirrors(&mut self, now: Instant) {
+        if !self.is_short_of_room() {
+            self.batches.mirrors.iter_mut().flatten().for_each(|it| it.set_paused(false));
+            self.intake.holds_backlog = false;
+            return;
+        }
+        // Until a hub has spoken, every mirror keeps to its window.
+        let own = self.intake.demand(now, self.me.region());
+        let own_backlog = own.map_or(Some(0), |own| {
+            let group = &self.batches.log.group;
+            own.has_backlog.then(|| self.budget.weigh(group.bytes(), group.committed().count()))
+        });
+        let (log_bytes, mut mirrors) = (self.disk_bytes(), Vec::new());
+        for (region, mirror) in self.cluster.regions().zip(&mut self.batches.mirrors) {
+            let Some(mirror) = mirror else { continue };
+            let mut demand = self.intake.demand(now, region).unwrap_or_default();
+            let runs = self.next.iter().flat_map(|commit_batch| &commit_batch.runs);
+            let named = runs.filter(|run| run.origin.region == region);
+            demand.proposed =
+                named.map(|run| run.growth.to.batches.into()).fold(demand.proposed, Index::max);
+            let folded = self.trim_points.fed(region).into();
+            let expired = self.trim_points.through(self.screening.keeps_after, region).into();
+            mirrors.push(MirrorUse { mirror, demand, folded, expired });
+        }
+        self.intake.holds_backlog = self.budget.pause_mirrors(log_bytes, own_backlog, mirrors);
+    }
+}
