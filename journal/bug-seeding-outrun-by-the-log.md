@@ -10,23 +10,34 @@ away, finished again, threw 893 MiB away, and so on.
 A checkpoint is fixed when its transfer begins. If the log passes its budget meanwhile, it is trimmed past that
 checkpoint, so the finished copy is stranded again. Every seeding starts from nothing, and an archive only grows.
 
-## Not fixed yet
+A copy that had merely lagged also deleted its data when the first chunk arrived, though the donor might then die.
 
-No fix was tried. The design:
+## Fix
 
-- Seed the archive incrementally. The first pull names the last position that the recipient has. The donor sends only
-  later objects, and cuts the one that spans that position; the recipient numbers their row groups and builds their
-  postings itself. Each round is then shorter than the last, whenever the link is faster than the writes. A copy that
-  merely lagged would also keep its data.
-- The other stores have no such order. Their recipient should spool the feed to its own disk from the checkpoint's fold
-  on, and apply it afterwards.
-- Trim only as far as the budget needs, and not all the way to the next reader.
+**An archive is seeded incrementally** (`archive/transfer.rs`). The first pull names the position that the recipient has
+saved. The donor sends only later objects, and cuts the one that spans that position. Each object carries the watermark
+of its save, and the recipient indexes and commits it at once. So a restart, or another donor, loses at most one object,
+and each transfer is shorter than the last whenever the link is faster than the writes. Nothing is deleted. A checksum of
+the writes so far, which does not depend on where objects end, shows that both have the same history; a copy that differs
+stops, unchanged, as `diverged`.
+
+**The other stores spool** (`replica/spooler.rs`). The checkpoint goes to the local disk, and the store is touched only
+when all of it is there. The feed is spooled beside it from the checkpoint's fold on, and applied afterwards, so the log
+need not be kept at all. After a restart the transfer, the restore or the replay goes on from the spool.
+
+A spool leaves the disk twice its reserve, and room for the restore. If the checkpoint does not fit, the recipient reads
+it to its end without keeping it, to see that the donor's copy is sound, and then has it sent again straight into the store.
 
 ## Test
 
-`crates/stores/tests/replica/seeding.rs`: `catches_up_though_the_log_is_kept_for_less_time_than_a_seeding_takes`, which
-is expected to fail.
+`crates/stores/tests/replica/seeding.rs`: `catches_up_though_the_log_is_kept_for_less_time_than_a_seeding_takes`, and the
+tests after it; `goes_on_after_its_own_crash`.
 
 ## Cost
 
-None so far.
+- A key-value, index or stream checkpoint is written to disk twice. The disk must hold the writes of a seeding that
+  outlasts the log, or that seeding is still repeated.
+- Their transfers still start again if the donor restarts or changes, since no two copies have the same rows. So does an
+  archive's, until it is past the objects of an import. The recipient keeps its own data meanwhile.
+- An archive hashes each write when it saves. A recipient decodes each object, and holds one in memory.
+- The `archive` and `peer` formats are 6.

@@ -28,6 +28,9 @@ pub enum StoreError {
     /// The store is intact. Restore again from chunk 0.
     #[error("the checkpoint is malformed")]
     BadCheckpoint,
+    /// The store is intact, but a sibling has other writes at its positions. Leave it as it is.
+    #[error("the store's history differs from its sibling's")]
+    Diverged,
     /// The store is intact. Only a reader that asked not to block gets this error.
     #[error("a read would have to wait for the disk")]
     WouldBlock,

@@ -51,7 +51,7 @@ impl From<StoreError> for RoleFailure {
             StoreError::Import(why) => Self::Import(why),
             StoreError::Damaged(why) => Self::Damaged(why),
             StoreError::BadCheckpoint => Self::Damaged(error.to_string()),
-            StoreError::WouldBlock => Self::Disk(error.to_string()),
+            StoreError::WouldBlock | StoreError::Diverged => Self::Disk(error.to_string()),
         }
     }
 }

@@ -1,6 +1,5 @@
 //! Describes this crate's formats, for the golden-file tests.
 
-use bytes::Bytes;
 use meridian_model::{Format, FormatRegistry, Region, RequestId, StoreKind, Write};
 
 use crate::{archive, engine_store, index, kv, replica, stream};
@@ -8,7 +7,8 @@ use crate::{archive, engine_store, index, kv, replica, stream};
 pub fn describe_formats(formats: &mut impl FormatRegistry) {
     let [kv, index, stream] =
         [StoreKind::Kv, StoreKind::Index, StoreKind::Stream].map(Format::Store);
-    formats.shape::<(replica::donor::CheckpointId, Bytes)>(Format::Peer, "chunk");
+    formats.shape::<replica::donor::SentChunk>(Format::Peer, "chunk");
+    formats.shape::<replica::spool::SegmentBody>(Format::Peer, "spool segment");
 
     for format in [kv, index, stream] {
         formats.shape::<engine_store::transfer::CheckpointChunk<'_>>(format, "chunk");

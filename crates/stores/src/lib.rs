@@ -34,7 +34,9 @@ pub use kv::{answers, exchange};
 pub use meridian_storage::engine::MemoryDisk;
 pub use meridian_storage::{Result, ScrubThrottle, StoreError};
 pub use query_meter::{ITEM_WORK, LOOKUP_WORK, QueryMeter};
-pub use replica::{JobClass, JobDone, REPLICA_BYTES, SEEDING_CHUNKS, StoreJob, StoreReplica};
+pub use replica::{
+    JobClass, JobDone, REPLICA_BYTES, SEEDING_CHUNKS, Spool, StoreJob, StoreReplica,
+};
 pub use spec::{StoreSpec, Tuning};
 pub use store::{AnswerError, AnswerResult, Checkpoint, Chunk, SaveUrgency, Store, assert_follows};
 pub use terms::Term;

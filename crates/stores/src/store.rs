@@ -61,9 +61,15 @@ pub trait Store: Send + Sync {
     /// importing or restoring.
     fn checkpoint(&self) -> Result<Option<Box<dyn Checkpoint>>>;
 
+    /// The same, for a sibling that has saved through `after`. An archive leaves that much out, and
+    /// the sibling then saves each part as it comes.
+    fn checkpoint_after(&self, _after: Position) -> Result<Option<Box<dyn Checkpoint>>> {
+        self.checkpoint()
+    }
+
     /// Takes the next chunk of a sibling's checkpoint; number 0 starts over. After the last, the
     /// store is saved at the checkpoint's watermark. Until then it may be `Unavailable`, and a
-    /// crash leaves it either empty or as it was.
+    /// crash leaves it either empty or as it was; or, if it is an archive, at a watermark between.
     fn restore(&self, chunk: &Chunk) -> Result<()>;
 
     /// Verifies the checksums of every saved file, to find corruption that no query has met.

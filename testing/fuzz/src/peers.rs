@@ -44,7 +44,8 @@ fn rare_variants(message: &Message) -> Option<Message> {
             Message::Tape(*tape, TapeMessage::Rebase { base: Index(90), checkpoint })
         }
         Message::Queries(_) => {
-            Message::Seeding(SeedMessage::Pull { transfer: 1, chunk: 0, at_least: FoldNumber(1) })
+            let (at_least, after) = (FoldNumber(1), meridian_model::Position(1));
+            Message::Seeding(SeedMessage::Pull { transfer: 1, chunk: 0, at_least, after })
         }
         _ => return None,
     })

@@ -16,7 +16,7 @@ use meridian_protocol::disk::{DiskChange, RecoveredDisk, TapeId};
 use meridian_protocol::{AdminCommand, BootId, Effect, Input, Message, Role, TapeMessage};
 use meridian_roles::gateway::{CallId, Gateway};
 use meridian_roles::{Hub, RoleBudget, StripeReplica};
-use meridian_stores::{Medium, MemoryDisk, Recipes, Store, StoreReplica, StoreSpec, Tuning};
+use meridian_stores::{Medium, MemoryDisk, Recipes, Spool, Store, StoreReplica, StoreSpec, Tuning};
 
 pub(crate) const GATEWAY: Peer = Peer::Gateway { region: Region(0), number: 0 };
 pub(crate) const CALLS: &[(Endpoint, &str)] = &[
@@ -222,7 +222,9 @@ impl ReplayedRole {
                 let store = store.expect("an empty store opens");
                 // A mutated recipe is imported too, so that what follows it is reached.
                 let recipes = Recipes::new(|_| Ok::<_, String>(BTreeMap::new()));
-                let replica = StoreReplica::new(&cluster, me, boot, &*store, recipes, now);
+                let spool = Spool::open(Medium::Memory(&MemoryDisk::default()), || u64::MAX);
+                let spool = spool.expect("an empty spool opens");
+                let replica = StoreReplica::new(&cluster, me, boot, &*store, spool, recipes, now);
                 Replayable::Store(Box::new(replica), store)
             }
         };

@@ -13,8 +13,10 @@ use meridian_model::{Instant, Peer, Position, StoreKind};
 use meridian_protocol::{BootId, Role};
 use meridian_storage::failure::RoleFailure;
 use meridian_storage::space::SpaceLevel;
-use meridian_stores::JobClass::{Apply, Checkpoint, Costly, Digest, Disk, Query, Save, Urgent};
-use meridian_stores::{Medium, StoreError, StoreJob, StoreReplica, StoreSpec};
+use meridian_stores::JobClass::{
+    Apply, Checkpoint, Costly, Digest, Disk, Query, Save, Spool, Urgent,
+};
+use meridian_stores::{Medium, MemoryDisk, StoreError, StoreJob, StoreReplica, StoreSpec};
 use tokio::runtime::Handle;
 
 use super::role::{HostedRole, RoleHost};
@@ -59,9 +61,9 @@ impl HostedRole for HostedStore {
             (None, Some(shard)) => shard.open(&spec, boot, &host.dir.with_extension("landing"))?,
             (None, None) => meridian_stores::open(&spec, Medium::Folder(&host.dir))?,
         };
-        let recipes = host.recipes.clone();
-        let role =
-            StoreReplica::new(&host.cluster, host.me, boot, &*store, recipes, host.clock.now());
+        let (spool, recipes, now) =
+            (open_spool(host, kind)?, host.recipes.clone(), host.clock.now());
+        let role = StoreReplica::new(&host.cluster, host.me, boot, &*store, spool, recipes, now);
         let (_open, closed) = mpsc::channel();
         let scrubbed = Arc::clone(&store);
         Ok(Self {
@@ -114,6 +116,8 @@ impl HostedRole for HostedStore {
                 // a store that fell behind on a busy machine would never catch up.
                 Apply => is_past_import,
                 Save | Costly(_) | Digest | Checkpoint => false,
+                // The log is not kept for a spool that falls behind.
+                Spool => true,
             };
             let pool = if is_foreground { Handle::current() } else { host.background.clone() };
             let context = Arc::clone(&self.context);
@@ -129,6 +133,17 @@ impl HostedRole for HostedStore {
         drop((self.role, self.context));
         let _ = self.closed.recv();
     }
+}
+
+/// It leaves the disk twice its reserve. An archive spools nothing, and may have no folder.
+fn open_spool(host: &RoleHost, kind: StoreKind) -> Result<meridian_stores::Spool, StoreError> {
+    let (space, unused) = (Arc::clone(&host.space), MemoryDisk::default());
+    let room = move || space.status().free_bytes.saturating_sub(2 * space.reserve());
+    let is_local = host.postgres.is_none();
+    let folder = if is_local { host.dir.join("spool") } else { host.dir.with_extension("spool") };
+    let medium =
+        if kind == StoreKind::Archive { Medium::Memory(&unused) } else { Medium::Folder(&folder) };
+    meridian_stores::Spool::open(medium, room)
 }
 
 impl JobContext {

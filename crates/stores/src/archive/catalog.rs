@@ -17,7 +17,7 @@ use super::file::FileRef;
 use super::names::AttributeBits;
 use super::object::ObjectMeta;
 use super::object_writer::ObjectWriter;
-use super::postings::{FAN_IN, GroupNumber, PostingRun, RunHeader, RunMerge};
+use super::postings::{FAN_IN, GroupNumber, GroupPosting, PostingRun, RunHeader, RunMerge};
 use super::write_buffer::WriteBuffer;
 use crate::{Result, StoreError, Tuning};
 
@@ -189,6 +189,17 @@ impl Catalog {
             return Ok(());
         };
         let (object, postings) = writer.write(&mut self.names)?;
+        self.add(blobs, sizes, ObjectMeta { saved: (self.mark, self.time), ..object }, postings)
+    }
+
+    /// Lists and indexes an object that is durable.
+    pub(super) fn add(
+        &mut self,
+        blobs: &dyn BlobStore,
+        sizes: ArchiveSizes,
+        object: ObjectMeta,
+        postings: Vec<GroupPosting>,
+    ) -> Result<()> {
         if object.is_imported() {
             self.objects.push(object.into());
             return Ok(());
@@ -233,12 +244,6 @@ impl Catalog {
 
     pub(super) fn imported(&self) -> &[Arc<ObjectMeta>] {
         &self.objects[..self.objects.partition_point(|object| object.is_imported())]
-    }
-
-    /// The first row group that is neither imported nor covered by a run.
-    pub(super) fn indexed(&self) -> GroupNumber {
-        let imported = self.imported().last().map(|object| object.groups.end);
-        self.runs.last().map(|run| run.header.groups.end).or(imported).unwrap_or_default()
     }
 
     pub(super) fn files(&self) -> impl Iterator<Item = &FileRef> {

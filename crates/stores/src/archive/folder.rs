@@ -12,7 +12,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use meridian_storage::volume::{ThrottledWriter, Volume, WritePriority};
+use meridian_storage::volume::{FileSystem, ThrottledWriter, Volume, WritePriority};
 
 use super::blob_store::{BlobStore, Upload, damaged};
 use super::{FOLDERS, object};
@@ -21,7 +21,7 @@ use crate::{Result, StoreError};
 /// The suffix of a temporary file, so that no outside reader takes one for an object.
 const TEMPORARY: &str = "#draft";
 
-pub(super) struct LocalBlobStore {
+pub(crate) struct LocalBlobStore {
     volume: Arc<dyn Volume>,
     root: PathBuf,
     keeps_up: Arc<AtomicBool>,
@@ -33,8 +33,22 @@ impl LocalBlobStore {
         root: &Path,
         keeps_up: Arc<AtomicBool>,
     ) -> Result<Self> {
+        Self::with_folders(volume, root, &FOLDERS, keeps_up)
+    }
+
+    /// One that has no folders inside it.
+    pub(crate) fn flat(root: &Path) -> Result<Self> {
+        Self::with_folders(Arc::new(FileSystem), root, &[], Arc::default())
+    }
+
+    fn with_folders(
+        volume: Arc<dyn Volume>,
+        root: &Path,
+        folders: &[&str],
+        keeps_up: Arc<AtomicBool>,
+    ) -> Result<Self> {
         volume.create_folder(root)?;
-        for folder in FOLDERS {
+        for folder in folders {
             volume.create_folder(&root.join(folder))?;
         }
         volume.sync_folder(root)?;

@@ -10,7 +10,7 @@
 //! - An object is immutable and never compacted, so the objects hold each write exactly once.
 //! - Every file is durable before the manifest lists it, and no name is reused for other contents.
 //! - A file is deleted only when neither the manifest nor any reader here refers to it. For an
-//!   object, that means that its save crashed, or that the whole copy is being seeded again.
+//!   object, that means that its save crashed, or that the whole copy is being replaced.
 //! - Nothing is decoded before its checksum has been verified.
 
 mod blob_store;
@@ -37,11 +37,12 @@ use std::sync::{Arc, Mutex, Weak};
 pub use blob_store::{BlobStore, Upload};
 pub use catalog::MANIFEST;
 use catalog::{ArchiveSizes, Catalog};
-use folder::LocalBlobStore;
+pub(crate) use folder::LocalBlobStore;
 use meridian_model::query::{Query, QueryAnswer, QueryError};
 use meridian_model::{FoldNumber, Format, FormatRegistry, LogTime, Position, StoreKind, Write};
 use meridian_protocol::records::{FeedBatch, Watermark};
 use meridian_storage::volume::FileSystem;
+use object::WritesChecksum;
 use postings::RunMerge;
 use snapshot::ArchiveSnapshot;
 use transfer::{ArchiveExport, ArchiveRestore, ChunkBody};
@@ -184,6 +185,42 @@ impl Archive {
         *lock(&self.live) = ArchiveState::new(writer.publish(catalog), serving);
         writer.remove_all_orphans(&*self.blobs)
     }
+
+    fn export(&self) -> Option<ArchiveExport> {
+        let live = lock(&self.live);
+        let saved = live.current.is_some().then(|| Arc::clone(&live.saved))?;
+        drop(live);
+        Some(ArchiveExport::whole(&self.blobs, saved, self.spec.tuning.chunk_bytes))
+    }
+
+    /// `prefix` is what the donor has left out.
+    fn begin_restore(
+        &self,
+        writer: &mut ArchiveWriter,
+        prefix: Option<(Position, WritesChecksum)>,
+    ) -> Result<ArchiveRestore> {
+        let saved = Arc::clone(&lock(&self.live).saved);
+        let own: WritesChecksum = saved.objects.iter().map(|object| object.writes).sum();
+        match prefix {
+            Some((position, _)) if position != saved.mark.position => {
+                Err(StoreError::BadCheckpoint)
+            }
+            None | Some((Position::ZERO, _)) => {
+                self.replace(writer, Catalog::default(), false)?;
+                Ok(ArchiveRestore::onto(Catalog::default(), prefix.is_some()))
+            }
+            Some((_, checksum)) if checksum != own => Err(StoreError::Diverged),
+            Some(_) => Ok(ArchiveRestore::onto(Catalog::clone(&saved), true)),
+        }
+    }
+
+    /// Commits a catalog that a seeding has added an object to, in place of any unsaved writes.
+    fn extend(&self, writer: &mut ArchiveWriter, catalog: &mut Catalog) -> Result<()> {
+        self.keeps_up.store(false, Ordering::Relaxed);
+        catalog.commit(&*self.blobs, self.sizes)?;
+        *lock(&self.live) = ArchiveState::new(writer.publish(catalog.clone()), true);
+        writer.remove_orphans(&*self.blobs, &[postings::FOLDER])
+    }
 }
 
 impl Store for Archive {
@@ -282,25 +319,34 @@ impl Store for Archive {
     }
 
     fn checkpoint(&self) -> Result<Option<Box<dyn Checkpoint>>> {
-        let live = lock(&self.live);
-        let (blobs, chunk_bytes) = (Arc::clone(&self.blobs), self.spec.tuning.chunk_bytes);
-        let saved = live.current.is_some().then(|| Arc::clone(&live.saved));
-        Ok(saved.map(|saved| Box::new(ArchiveExport::new(blobs, saved, chunk_bytes)) as _))
+        Ok(self.export().map(|export| Box::new(export) as _))
+    }
+
+    fn checkpoint_after(&self, after: Position) -> Result<Option<Box<dyn Checkpoint>>> {
+        let export = self.export().filter(|export| export.mark().position >= after);
+        export.map(|export| Ok(Box::new(export.after(after, self.sizes)?) as _)).transpose()
     }
 
     fn restore(&self, chunk: &Chunk) -> Result<()> {
-        let mut writer = lock(&self.writer);
-        let (mut incoming, piece) = (writer.incoming.take(), ChunkBody::unpack(chunk)?);
-        if chunk.number == 0 {
-            incoming = Some(ArchiveRestore::default());
-            self.replace(&mut writer, Catalog::default(), false)?;
-        }
-        let incoming = incoming.filter(|incoming| incoming.chunks == chunk.number);
-        let mut incoming = incoming.ok_or(StoreError::BadCheckpoint)?;
-        if let Some(catalog) = incoming.take(&*self.blobs, piece)? {
-            return self.replace(&mut writer, catalog, true);
-        }
-        writer.incoming = Some(incoming);
+        let (mut writer, blobs) = (lock(&self.writer), &*self.blobs);
+        let incoming = writer.incoming.take().filter(|incoming| incoming.chunks == chunk.number);
+        let incoming = incoming.ok_or(StoreError::BadCheckpoint);
+        writer.incoming = Some(match ChunkBody::unpack(chunk)? {
+            ChunkBody::Begin(prefix) => self.begin_restore(&mut writer, prefix)?,
+            ChunkBody::Of(object, piece) => {
+                let (mut incoming, object) = (incoming?, Arc::unwrap_or_clone(object));
+                if incoming.receive(blobs, self.sizes, object, &piece)? {
+                    incoming.catalog.merge(blobs, self.sizes, &mut writer.merges)?;
+                    if incoming.is_incremental {
+                        self.extend(&mut writer, &mut incoming.catalog)?;
+                    }
+                }
+                incoming
+            }
+            ChunkBody::End(mark, time) => {
+                return self.replace(&mut writer, incoming?.end(mark, time)?, true);
+            }
+        });
         Ok(())
     }
 

@@ -4,9 +4,11 @@
 //! each row group's offset and checksum, so a lookup need not parse the footer, and verifies all
 //! that it decodes.
 
+use std::num::Wrapping;
 use std::ops::Range;
 
-use meridian_model::{Key, Position};
+use meridian_model::{Key, LogTime, Position};
+use meridian_protocol::records::Watermark;
 use serde::{Deserialize, Serialize};
 
 use super::blob_store::{BlobStore, damaged};
@@ -16,6 +18,9 @@ use super::postings::GroupNumber;
 use crate::Result;
 
 pub(super) const FOLDER: &str = "objects";
+
+/// A sum of the hashes of some writes, which does not depend on how they are divided into objects.
+pub(super) type WritesChecksum = Wrapping<u64>;
 
 /// An object's entry in the manifest.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +35,9 @@ pub(super) struct ObjectMeta {
     pub(super) directory_hash: PartChecksum,
     /// A hash of everything that determines the object's bytes.
     pub(super) source: u64,
+    pub(super) writes: WritesChecksum,
+    /// The watermark and log time of the save that made it.
+    pub(super) saved: (Watermark, LogTime),
 }
 
 /// A row group's entry in its object's directory.

@@ -42,6 +42,7 @@ impl<'a> ObjectWriter<'a> {
         let groups = first..first;
         let mut object =
             ObjectMeta { first_position, last_position, groups, source, ..ObjectMeta::default() };
+        object.writes = writes.checksum();
         object.file.path = blobs.unused_path(object.path());
         Ok(Some(Self {
             writes,

@@ -1,87 +1,143 @@
-//! A checkpoint of the archive: its saved objects and runs, byte for byte, and then its watermark.
+//! A checkpoint of the archive: its saved objects after some position, and then its watermark.
+//!
+//! Copies end their objects at different positions, so the donor cuts the one that spans the
+//! recipient's. The rest go byte for byte, and the recipient numbers and indexes their row groups.
+//! Each object carries the watermark of its save, so the recipient is a sound, lagging copy after
+//! each one. Any sibling can go on from there.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meridian_model::{LogTime, codec};
+use meridian_model::{LogTime, Position, codec};
 use meridian_protocol::records::Watermark;
 use serde::{Deserialize, Serialize};
 
 use super::FORMAT;
 use super::blob_store::{BlobStore, Upload};
-use super::catalog::Catalog;
+use super::catalog::{ArchiveSizes, Catalog};
+use super::columns::ArchiveRow;
 use super::file::FileRef;
-use super::names::AttributeBits;
-use super::object::ObjectMeta;
-use super::postings::{PostingRun, RunHeader};
+use super::names::AttributeMask;
+use super::object::{ObjectMeta, WritesChecksum};
+use super::postings::{GroupPosting, PostingHash};
+use super::write_buffer::{SpareSegments, WriteBuffer};
 use crate::StoreError::BadCheckpoint;
-use crate::{Checkpoint, Chunk, Result};
+use crate::{Checkpoint, Chunk, MemoryDisk, Result};
+
+/// An object is held in memory while it is indexed. No save is nearly this large.
+const OBJECT_BYTES: u64 = 1 << 30;
 
 /// A chunk's contents, after its number.
 #[derive(Serialize, Deserialize)]
 pub(super) enum ChunkBody {
-    /// The next bytes of a file.
-    Of(TransferFile, Bytes),
-    End(Watermark, LogTime, AttributeBits),
+    /// What the recipient must already have. `None` replaces all that it has.
+    Begin(Option<(Position, WritesChecksum)>),
+    /// The next bytes of an object.
+    Of(Arc<ObjectMeta>, Bytes),
+    End(Watermark, LogTime),
 }
 
 impl ChunkBody {
     pub(super) fn unpack(chunk: &Chunk) -> Result<Self> {
         let (number, piece): (u64, Self) =
             codec::unseal(FORMAT, &chunk.data).map_err(|_| BadCheckpoint)?;
-        let agrees = number == chunk.number && chunk.last == matches!(piece, Self::End(..));
+        let agrees = number == chunk.number
+            && (number == 0) == matches!(piece, Self::Begin(_))
+            && chunk.last == matches!(piece, Self::End(..));
         agrees.then_some(piece).ok_or(BadCheckpoint)
     }
 }
 
-#[derive(Serialize, Deserialize)]
-pub(super) enum TransferFile {
-    Object(Arc<ObjectMeta>),
-    Run(RunHeader),
-}
-
-impl TransferFile {
-    fn file(&self) -> &FileRef {
-        match self {
-            Self::Object(object) => &object.file,
-            Self::Run(run) => &run.file,
-        }
+/// Visits every row of an object that is in memory, with the index of its row group. Returns the
+/// number of groups.
+fn scan(
+    object: &ObjectMeta,
+    bytes: Bytes,
+    mut visit: impl FnMut(usize, ArchiveRow<'_>),
+) -> Result<usize> {
+    let memory = MemoryDisk::default();
+    memory.set_file(&object.file.path, Some(bytes))?;
+    let groups = object.directory(&memory)?;
+    for (nth, group) in groups.iter().enumerate() {
+        object.scan(&memory, group, "", None, |row| visit(nth, row))?;
     }
+    Ok(groups.len())
 }
 
 pub(super) struct ArchiveExport {
-    blobs: Arc<dyn BlobStore>,
     /// Holding the catalog keeps its files from being deleted.
     catalog: Arc<Catalog>,
+    begin: Option<ChunkBody>,
+    unsent: VecDeque<(Arc<ObjectMeta>, Arc<dyn BlobStore>)>,
     chunk_bytes: usize,
     chunks: u64,
-    parts: usize,
-    /// The size and checksum of what has been sent of the current file.
+    /// The size and checksum of what has been sent of the current object.
     sent: FileRef,
 }
 
 impl ArchiveExport {
-    pub(super) fn new(
-        blobs: Arc<dyn BlobStore>,
+    pub(super) fn whole(
+        blobs: &Arc<dyn BlobStore>,
         catalog: Arc<Catalog>,
         chunk_bytes: usize,
     ) -> Self {
-        Self { blobs, catalog, chunk_bytes, chunks: 0, parts: 0, sent: FileRef::default() }
+        let unsent = catalog.objects.iter().map(|it| (Arc::clone(it), Arc::clone(blobs))).collect();
+        let (begin, sent) = (Some(ChunkBody::Begin(None)), FileRef::default());
+        Self { catalog, begin, unsent, chunk_bytes, chunks: 0, sent }
+    }
+
+    /// Leaves out the writes through `after`, unless that is 0: an import may yet be undone there.
+    pub(super) fn after(mut self, after: Position, sizes: ArchiveSizes) -> Result<Self> {
+        let mut skipped = WritesChecksum::default();
+        while after > Position::ZERO
+            && let Some((object, blobs)) =
+                self.unsent.pop_front_if(|(object, _)| object.first_position <= after)
+        {
+            skipped += object.writes;
+            if object.last_position > after {
+                let rest = cut(&object, &*blobs, after, sizes)?;
+                skipped -= rest.0.writes;
+                self.unsent.push_front(rest);
+            }
+        }
+        Ok(Self { begin: Some(ChunkBody::Begin(Some((after, skipped)))), ..self })
     }
 
     fn next_piece(&mut self) -> Result<ChunkBody> {
-        let Catalog { mark, time, names, objects, runs, .. } = &*self.catalog;
-        let part = match self.parts.checked_sub(objects.len()).map(|run| runs.get(run)) {
-            None => TransferFile::Object(Arc::clone(&objects[self.parts])),
-            Some(Some(run)) => TransferFile::Run(run.header.clone()),
-            Some(None) => return Ok(ChunkBody::End(*mark, *time, names.clone())),
-        };
-        let bytes = part.file().read_next(&*self.blobs, &mut self.sent, self.chunk_bytes)?;
-        if self.sent.bytes == part.file().bytes {
-            (self.parts, self.sent) = (self.parts + 1, FileRef::default());
+        if let Some(begin) = self.begin.take() {
+            return Ok(begin);
         }
-        Ok(ChunkBody::Of(part, bytes))
+        let Some((object, blobs)) = self.unsent.front().cloned() else {
+            return Ok(ChunkBody::End(self.catalog.mark, self.catalog.time));
+        };
+        let bytes = object.file.read_next(&*blobs, &mut self.sent, self.chunk_bytes)?;
+        if self.sent.bytes == object.file.bytes {
+            self.unsent.pop_front();
+            self.sent = FileRef::default();
+        }
+        Ok(ChunkBody::Of(object, bytes))
     }
+}
+
+/// An object in memory, of the writes that `object` has after a position.
+fn cut(
+    object: &ObjectMeta,
+    blobs: &dyn BlobStore,
+    after: Position,
+    sizes: ArchiveSizes,
+) -> Result<(Arc<ObjectMeta>, Arc<dyn BlobStore>)> {
+    let (mut later, mut spares) = (WriteBuffer::default(), SpareSegments::default());
+    let bytes = object.file.read_next(blobs, &mut FileRef::default(), usize::MAX)?;
+    scan(object, bytes, |_, row| {
+        if row.position > after {
+            later.extend([(row.position, &row.to_write())].into_iter(), &mut spares);
+        }
+    })?;
+    let (mut catalog, memory) = (Catalog::default(), MemoryDisk::default());
+    (catalog.mark, catalog.time) = object.saved;
+    catalog.append(&memory, sizes, &later)?;
+    Ok((catalog.objects.pop().expect("its last write is later"), Arc::new(memory)))
 }
 
 impl Checkpoint for ArchiveExport {
@@ -97,70 +153,104 @@ impl Checkpoint for ArchiveExport {
     }
 }
 
-#[derive(Default)]
 pub(super) struct ArchiveRestore {
     pub(super) chunks: u64,
-    catalog: Catalog,
-    /// The file that is arriving, and its size and checksum so far.
-    file: Option<(Box<dyn Upload>, FileRef)>,
+    /// Whether each object is to be committed as it arrives.
+    pub(super) is_incremental: bool,
+    pub(super) catalog: Catalog,
+    arriving: Option<ArrivingObject>,
+}
+
+struct ArrivingObject {
+    upload: Box<dyn Upload>,
+    /// Its size and checksum so far.
+    file: FileRef,
+    bytes: Vec<u8>,
 }
 
 impl ArchiveRestore {
-    /// Returns the catalog, not yet committed, if this was the last piece.
-    pub(super) fn take(
-        &mut self,
-        blobs: &dyn BlobStore,
-        piece: ChunkBody,
-    ) -> Result<Option<Catalog>> {
-        self.chunks += 1;
-        let is_whole = self.file.is_none() && self.catalog.indexed() == self.catalog.groups();
-        match piece {
-            ChunkBody::Of(part, bytes) => self.receive(blobs, part, &bytes).map(|()| None),
-            ChunkBody::End(..) if !is_whole => Err(BadCheckpoint),
-            ChunkBody::End(mark, time, names) => {
-                let mut catalog = std::mem::take(&mut self.catalog);
-                (catalog.mark, catalog.time, catalog.names) = (mark, time, names);
-                Ok(Some(catalog))
-            }
-        }
+    pub(super) fn onto(catalog: Catalog, is_incremental: bool) -> Self {
+        Self { chunks: 1, is_incremental, catalog, arriving: None }
     }
 
-    fn receive(&mut self, blobs: &dyn BlobStore, part: TransferFile, bytes: &[u8]) -> Result<()> {
-        // The path is recomputed here, so that a chunk cannot choose where it is written.
-        let (path, groups, next) = match &part {
-            TransferFile::Object(object) => (object.path(), &object.groups, self.catalog.groups()),
-            TransferFile::Run(run) => (run.path(), &run.groups, self.catalog.indexed()),
-        };
-        if groups.start != next || groups.is_empty() {
+    pub(super) fn end(mut self, mark: Watermark, time: LogTime) -> Result<Catalog> {
+        if self.arriving.is_some() {
             return Err(BadCheckpoint);
         }
-        let (mut upload, mut arrived) = match self.file.take() {
+        self.advance(mark, time).map(|()| self.catalog)
+    }
+
+    fn advance(&mut self, mark: Watermark, time: LogTime) -> Result<()> {
+        if mark.fold < self.catalog.mark.fold || mark.position < self.catalog.mark.position {
+            return Err(BadCheckpoint);
+        }
+        (self.catalog.mark, self.catalog.time) = (mark, time);
+        Ok(())
+    }
+
+    /// Returns whether the catalog has reached a later watermark.
+    pub(super) fn receive(
+        &mut self,
+        blobs: &dyn BlobStore,
+        sizes: ArchiveSizes,
+        mut object: ObjectMeta,
+        piece: &[u8],
+    ) -> Result<bool> {
+        self.chunks += 1;
+        object.groups = self.catalog.groups()..self.catalog.groups();
+        let mut arriving = match self.arriving.take() {
             Some(begun) => begun,
             None => {
-                let path = blobs.unused_path(path);
-                (blobs.upload(&path)?, FileRef { path, ..FileRef::default() })
+                // The path is recomputed here, so that a chunk cannot choose where it is written.
+                let file = FileRef { path: blobs.unused_path(object.path()), ..FileRef::default() };
+                ArrivingObject { upload: blobs.upload(&file.path)?, file, bytes: Vec::new() }
             }
         };
-        upload.write(bytes)?;
-        arrived.extend(bytes);
-        if arrived.bytes < part.file().bytes {
-            self.file = Some((upload, arrived));
-            return Ok(());
+        arriving.upload.write(piece)?;
+        arriving.file.extend(piece);
+        arriving.bytes.extend_from_slice(piece);
+        if arriving.file.bytes < object.file.bytes.min(OBJECT_BYTES) {
+            self.arriving = Some(arriving);
+            return Ok(false);
         }
-        if (arrived.bytes, arrived.crc32c) != (part.file().bytes, part.file().crc32c) {
+        let ArrivingObject { upload, file, bytes } = arriving;
+        if (file.bytes, file.crc32c) != (object.file.bytes, object.file.crc32c) {
             return Err(BadCheckpoint);
         }
-        upload.finish()?;
-        match part {
-            TransferFile::Object(object) => {
-                let object = ObjectMeta { file: arrived, ..Arc::unwrap_or_clone(object) };
-                self.catalog.objects.push(object.into());
-            }
-            TransferFile::Run(mut run) => {
-                run.file = arrived;
-                self.catalog.runs.push(PostingRun::open(blobs, run)?.into());
-            }
+        object.file = file;
+        let postings = self.index(&mut object, bytes.into())?;
+        let has_advanced = !object.is_imported();
+        if has_advanced {
+            self.advance(object.saved.0, object.saved.1)?;
         }
-        Ok(())
+        upload.finish()?;
+        self.catalog.add(blobs, sizes, object, postings).map(|()| has_advanced)
+    }
+
+    /// Checks that an object follows the catalog, numbers its row groups, and returns its postings.
+    fn index(&mut self, object: &mut ObjectMeta, bytes: Bytes) -> Result<Vec<GroupPosting>> {
+        let (reached, positions) =
+            (self.catalog.mark.position, object.first_position..=object.last_position);
+        let mut follows = if object.is_imported() {
+            reached == Position::ZERO
+        } else {
+            reached < object.first_position && object.last_position <= object.saved.0.position
+        };
+        let (names, mut postings) = (&mut self.catalog.names, Vec::<GroupPosting>::new());
+        let groups = scan(object, bytes, |nth, row| {
+            follows &= positions.contains(&row.position);
+            let mut touched =
+                if row.removed { AttributeMask::REMOVAL } else { AttributeMask::NOTHING };
+            row.changes.iter().for_each(|(name, _)| touched.add(names.learn(name)));
+            let (key, group) =
+                (PostingHash::of(row.entity.as_bytes()), object.groups.start.plus(nth));
+            match postings.last_mut().filter(|last| (last.key, last.group) == (key, group)) {
+                Some(last) => last.touched.add(touched),
+                None => postings.push(GroupPosting { key, group, touched }),
+            }
+        });
+        let groups = groups.ok().filter(|groups| follows && *groups > 0).ok_or(BadCheckpoint)?;
+        object.groups.end = object.groups.start.plus(groups);
+        Ok(postings)
     }
 }

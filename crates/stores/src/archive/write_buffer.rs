@@ -3,18 +3,21 @@
 //! Writes outnumber reads by thousands to one, so there is no index: a lookup scans a list of key
 //! hashes. A clone is a cheap snapshot.
 
+use std::num::Wrapping;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meridian_model::{Changes, Key, Position, Write};
+use meridian_model::{Changes, Key, Position, Write, codec};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+
+use super::object::WritesChecksum;
 
 const SEGMENT_BYTES: usize = 128 << 10;
 
 /// A write's memory beyond its bytes: its hash, its end offset, and its sort key.
 const WRITE_OVERHEAD: usize = 8 + size_of::<SortKey>();
 
-/// In order of position.
+/// Each entity's writes are in order of position.
 #[derive(Clone, Default)]
 pub(super) struct WriteBuffer(Vec<Arc<Segment>>);
 
@@ -190,7 +193,19 @@ impl WriteBuffer {
 
     /// The first and the last; `None` if there are no writes.
     pub(super) fn positions(&self) -> Option<(Position, Position)> {
-        Some((self.packed().next()?.position(), self.packed().next_back()?.position()))
+        let positions = || self.packed().map(BufferedWrite::position);
+        positions().min().zip(positions().max())
+    }
+
+    pub(super) fn checksum(&self) -> WritesChecksum {
+        let mut bytes = Vec::new();
+        let hash = |write: BufferedWrite<'_>| {
+            // The changes are encoded again, as those that are read back from an object would be.
+            write.0[..write.0.len() - write.changes().len()].clone_into(&mut bytes);
+            Changes::unpack(write.changes()).for_each(|it| codec::encode_into(&it, &mut bytes));
+            Wrapping(xxh3_64(&bytes))
+        };
+        self.packed().map(hash).sum()
     }
 
     /// A hash of all the writes.

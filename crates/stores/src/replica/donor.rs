@@ -7,7 +7,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use meridian_model::{FoldNumber, Instant, Peer, codec};
+use bytes::Bytes;
+use meridian_model::{FoldNumber, Instant, Peer, Position, codec};
+use meridian_protocol::records::Watermark;
 use meridian_protocol::{BootId, Effect, Message, SeedMessage, SendTo};
 
 use super::job::{JobKind, StoreJob};
@@ -23,12 +25,22 @@ const LEASE: Duration = Duration::from_secs(30);
 /// Unique among all checkpoints.
 pub(crate) type CheckpointId = (BootId, u64);
 
+/// The data of a chunk, as it is sent.
+pub(crate) type SentChunk = (CheckpointId, Watermark, Bytes);
+
+/// The checkpoint that a recipient can use. See [`SeedMessage::Pull`].
+#[derive(Clone, Copy)]
+pub(super) struct SeedRequest {
+    pub(super) at_least: FoldNumber,
+    pub(super) after: Position,
+}
+
 /// The recipient, and the transfer number that it chose.
 type TransferKey = (Peer, u64);
 
 struct SeedTransfer {
     id: CheckpointId,
-    at_least: FoldNumber,
+    request: SeedRequest,
     /// `None` before the first job, during any, and after the last.
     checkpoint: Option<Box<dyn Checkpoint>>,
     /// How many chunks have been read, and how many asked for.
@@ -54,7 +66,7 @@ pub(super) struct Donor {
 /// The job of reading one more chunk.
 pub(super) struct ChunkJob {
     id: CheckpointId,
-    at_least: FoldNumber,
+    request: SeedRequest,
     checkpoint: Option<Box<dyn Checkpoint>>,
 }
 
@@ -67,13 +79,14 @@ pub(super) struct ChunkResult {
 
 impl ChunkJob {
     pub(super) fn run(self, store: &dyn Store) -> Result<ChunkResult> {
-        let Self { id, at_least, checkpoint } = self;
-        let checkpoint = if checkpoint.is_some() { checkpoint } else { store.checkpoint()? };
+        let Self { id, request: SeedRequest { at_least, after }, checkpoint } = self;
+        let checkpoint =
+            if checkpoint.is_some() { checkpoint } else { store.checkpoint_after(after)? };
         let Some(mut checkpoint) = checkpoint.filter(|it| it.mark().fold >= at_least) else {
             return Ok(ChunkResult { id, chunk: None, checkpoint: None });
         };
         let mut chunk = checkpoint.next_chunk()?;
-        chunk.data = codec::encode(&(id, chunk.data));
+        chunk.data = codec::encode(&(id, checkpoint.mark(), chunk.data));
         let checkpoint = (!chunk.last).then_some(checkpoint);
         Ok(ChunkResult { id, chunk: Some(chunk), checkpoint })
     }
@@ -84,17 +97,17 @@ impl Donor {
         Self { last_id: (boot, 0), transfers: BTreeMap::new(), is_reading: false }
     }
 
-    /// `at_least` is `None` if this copy cannot start a transfer now.
+    /// `request` is `None` if this copy cannot start a transfer now.
     pub(super) fn pulled(
         &mut self,
         now: Instant,
         name: TransferKey,
         number: u64,
-        at_least: Option<FoldNumber>,
+        request: Option<SeedRequest>,
         effects: &mut Vec<Effect>,
     ) {
-        if let Some(at_least) = at_least.filter(|_| number == 0) {
-            self.start(now, name, at_least);
+        if let Some(request) = request.filter(|_| number == 0) {
+            self.start(now, name, request);
         }
         let Some(transfer) = self.transfers.get_mut(&name) else { return decline(name, effects) };
         transfer.pulled = now;
@@ -118,7 +131,7 @@ impl Donor {
         effects.send(to, Message::Seeding(SeedMessage::Probed { transfer, sent, unread }));
     }
 
-    fn start(&mut self, now: Instant, name: TransferKey, at_least: FoldNumber) {
+    fn start(&mut self, now: Instant, name: TransferKey, request: SeedRequest) {
         if self.transfers.contains_key(&name) {
             return;
         }
@@ -131,7 +144,7 @@ impl Donor {
         self.last_id.1 += 1;
         let transfer = SeedTransfer {
             id: self.last_id,
-            at_least,
+            request,
             checkpoint: None,
             read: 0,
             wanted: 0,
@@ -148,11 +161,10 @@ impl Donor {
         }
         let unfinished =
             self.transfers.values_mut().filter(|it| it.read < it.wanted && !it.is_all_read());
-        let SeedTransfer { id, at_least, checkpoint, .. } =
-            unfinished.min_by_key(|it| it.pulled)?;
+        let SeedTransfer { id, request, checkpoint, .. } = unfinished.min_by_key(|it| it.pulled)?;
         self.is_reading = true;
-        let (id, at_least, checkpoint) = (*id, *at_least, checkpoint.take());
-        Some(StoreJob(JobKind::ReadChunk(ChunkJob { id, at_least, checkpoint })))
+        let (id, request, checkpoint) = (*id, *request, checkpoint.take());
+        Some(StoreJob(JobKind::ReadChunk(ChunkJob { id, request, checkpoint })))
     }
 
     pub(super) fn chunk_read(&mut self, read: ChunkResult, effects: &mut Vec<Effect>) {

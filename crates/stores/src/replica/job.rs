@@ -15,6 +15,8 @@ use super::donor::{ChunkJob, ChunkResult};
 use super::feed;
 use super::queries::WaitingQuery;
 use super::recipient::RestoreProgress;
+use super::spool::{Segment, Spool, TransferHeader};
+use super::spooler::{SpoolJob, SpoolOutcome};
 use crate::engine_store::parts;
 use crate::{
     AnswerError, AnswerResult, Chunk, QueryMeter, Recipes, Result, SaveUrgency, Store, StoreError,
@@ -42,10 +44,12 @@ pub enum JobClass {
     Digest,
     /// Reads a checkpoint's chunks for a sibling.
     Checkpoint,
+    /// Writes and reads the spool of a copy that is being seeded.
+    Spool,
 }
 
 impl JobClass {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Apply,
         Self::Save,
         Self::Urgent,
@@ -56,6 +60,7 @@ impl JobClass {
         Self::Costly(QueryBudget::Unlimited),
         Self::Digest,
         Self::Checkpoint,
+        Self::Spool,
     ];
 
     /// The most jobs that ever run at once, and so the most threads worth having.
@@ -65,7 +70,7 @@ impl JobClass {
             Self::Disk => 32,
             Self::Urgent => 4,
             Self::Query | Self::Costly(QueryBudget::Medium) | Self::Digest => 2,
-            Self::Apply | Self::Save | Self::Costly(_) | Self::Checkpoint => 1,
+            Self::Apply | Self::Save | Self::Costly(_) | Self::Checkpoint | Self::Spool => 1,
         }
     }
 }
@@ -98,8 +103,32 @@ pub(super) enum JobKind {
     ReadChunk(ChunkJob),
     Restore {
         transfer: u64,
-        chunk: Chunk,
+        source: RestoreSource,
     },
+    Spool(Box<SpoolJob>),
+}
+
+pub(super) enum RestoreSource {
+    Arrived(Chunk),
+    Spool(Arc<Spool>, Vec<Segment>, Box<TransferHeader>),
+}
+
+impl RestoreSource {
+    /// Returns whether the restore is complete.
+    fn restore(self, store: &dyn Store) -> Result<bool> {
+        let restore = |chunk: &Chunk| store.restore(chunk).map(|()| chunk.last);
+        match self {
+            Self::Arrived(chunk) => restore(&chunk),
+            Self::Spool(spool, segments, header) => {
+                segments.iter().try_fold(false, |_, segment| {
+                    spool
+                        .chunks(segment, *header)?
+                        .iter()
+                        .try_fold(false, |_, chunk| restore(chunk))
+                })
+            }
+        }
+    }
 }
 
 pub(super) struct QueuedQuery {
@@ -136,6 +165,7 @@ pub(super) enum JobOutcome {
     AnsweredCostly(Arc<QueryMeter>),
     Digested(Arc<QueryMeter>, QueryResponse),
     ChunkRead(ChunkResult),
+    Spooled(SpoolOutcome),
     Restored {
         transfer: u64,
         progress: RestoreProgress,
@@ -163,6 +193,7 @@ impl StoreJob {
             JobKind::AnswerCostly { request, .. } => JobClass::Costly(request.budget),
             JobKind::Digest { .. } => JobClass::Digest,
             JobKind::ReadChunk(_) => JobClass::Checkpoint,
+            JobKind::Spool(_) => JobClass::Spool,
         }
     }
 
@@ -226,10 +257,12 @@ impl StoreJob {
                 JobOutcome::Digested(meter, response)
             }
             JobKind::ReadChunk(job) => JobOutcome::ChunkRead(job.run(store)?),
-            JobKind::Restore { transfer, chunk } => {
-                let progress = match store.restore(&chunk) {
-                    Ok(()) if chunk.last => RestoreProgress::Finished,
-                    Ok(()) => RestoreProgress::Taken,
+            JobKind::Spool(job) => JobOutcome::Spooled(job.run()?),
+            JobKind::Restore { transfer, source } => {
+                let progress = match source.restore(store) {
+                    Ok(true) => RestoreProgress::Finished,
+                    Ok(false) => RestoreProgress::Taken,
+                    Err(StoreError::Diverged) => RestoreProgress::Diverged,
                     Err(StoreError::BadCheckpoint) => RestoreProgress::Refused,
                     Err(failure) => return Err(failure),
                 };

@@ -17,13 +17,15 @@ mod feed;
 mod job;
 mod queries;
 mod recipient;
+pub(crate) mod spool;
+mod spooler;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_model::{Cluster, FoldNumber, Index, Instant, Lane, LogId, Peer, StoreKind};
+use meridian_model::{Cluster, FoldNumber, Index, Instant, Lane, LogId, Peer, Position, StoreKind};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::Watermark;
 use meridian_protocol::status::{LogCheck, Status, StoreActivity, StoreStatus};
@@ -35,11 +37,13 @@ use meridian_replication::{EARLY_BYTES, Follower, TapeSource};
 
 use crate::{Recipes, SaveUrgency, Store};
 use confirmation::Confirmation;
-use donor::Donor;
+use donor::{Donor, SeedRequest};
 use job::{Importer, JobKind, JobOutcome};
 pub use job::{JobClass, JobDone, StoreJob};
 use queries::QueryScheduler;
-use recipient::Recipient;
+use recipient::{Destination, Recipient, RestoreProgress};
+pub use spool::Spool;
+use spooler::Spooler;
 
 /// How often the saved watermark is sent to the stripe, which trims by it.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -82,6 +86,9 @@ pub struct StoreReplica {
     low_on_disk: bool,
     stranded_since: Option<Instant>,
     recipient: Option<Recipient>,
+    spooler: Spooler,
+    /// A sibling has other writes at this copy's positions.
+    differs_from_sibling: bool,
     /// The number of the next transfer that this replica asks for.
     transfer: u64,
     seedings: u64,
@@ -120,13 +127,21 @@ impl ApplyQueue {
         }
     }
 
+    /// The index of the first record.
+    fn first(&self) -> Index {
+        Index(self.head.next().0 - self.records.len() as u64)
+    }
+
+    fn pop(&mut self) -> Option<Bytes> {
+        self.records.pop_front().inspect(|record| self.bytes -= Self::weight(record))
+    }
+
     fn take(&mut self) -> Vec<Bytes> {
         let (mut taken, before) = (Vec::new(), self.bytes);
         while before - self.bytes < APPLY_BYTES
             && taken.len() < APPLY_RECORDS
-            && let Some(record) = self.records.pop_front()
+            && let Some(record) = self.pop()
         {
-            self.bytes -= Self::weight(&record);
             taken.push(record);
         }
         taken
@@ -140,6 +155,7 @@ impl StoreReplica {
         me: Peer,
         boot: BootId,
         store: &dyn Store,
+        spool: Spool,
         recipes: Recipes,
         now: Instant,
     ) -> Self {
@@ -183,6 +199,8 @@ impl StoreReplica {
             low_on_disk: false,
             stranded_since: None,
             recipient: None,
+            spooler: Spooler::new(spool, store.applied()),
+            differs_from_sibling: false,
             transfer: boot.0,
             seedings: 0,
             donor: Donor::new(boot),
@@ -205,8 +223,14 @@ impl StoreReplica {
         done.replies().for_each(|(to, message)| self.outbox.send(to, message));
         match done.outcome {
             JobOutcome::Applied { mark, complete, is_foreign, urgency } => {
+                // The log may have been put back since that was spooled.
+                if self.spooler.holds(self.applied.fold.next()) {
+                    self.confirmation.restart(mark);
+                    self.confirmation.ask(now, mark, &mut self.outbox);
+                }
                 (self.applying, self.applied, self.urgency) = (false, mark, urgency);
                 if !complete {
+                    self.spooler.clear();
                     self.backlog = ApplyQueue::after(mark);
                 }
                 if is_foreign {
@@ -221,15 +245,20 @@ impl StoreReplica {
             JobOutcome::AnsweredCostly(meter) => self.queries.answered_costly(&meter),
             JobOutcome::Digested(meter, answer) => self.queries.digests.finished(&meter, answer),
             JobOutcome::ChunkRead(result) => self.donor.chunk_read(result, &mut self.outbox),
+            JobOutcome::Spooled(outcome) => self.spooler.done(outcome, &mut self.backlog),
             JobOutcome::Restored { transfer, progress, applied, saved } => {
-                (self.applying, self.applied, self.saved) = (false, applied, saved);
-                let recipient = self.recipient.as_mut().expect("it stays while a restore is out");
-                if recipient.restored(now, transfer, progress) {
-                    self.stop_seeding();
+                if applied != self.applied {
                     self.backlog = ApplyQueue::after(applied);
                     self.confirmation.restart(applied);
+                }
+                (self.applying, self.applied, self.saved) = (false, applied, saved);
+                self.differs_from_sibling |= matches!(progress, RestoreProgress::Diverged);
+                let recipient = self.recipient.as_mut().expect("it stays while a restore is out");
+                if recipient.restored(now, transfer, progress) || self.differs_from_sibling {
+                    self.stop_seeding();
+                    self.spooler.drop_chunks();
                     self.confirmation.ask(now, applied, &mut self.outbox);
-                    self.seedings += 1;
+                    self.seedings += u64::from(!self.differs_from_sibling);
                     self.urgency = SaveUrgency::NotNeeded;
                 }
             }
@@ -243,8 +272,11 @@ impl StoreReplica {
                 self.follower.offered(now, from, leads, &tapes);
             }
             Message::Tape(TapeId::Feed, TapeMessage::Records { first, records, .. }) => {
-                let next = self.follower.received(now, from, self.backlog.head, first, records);
-                if self.recipient.is_none() {
+                let head = self.spooler.head().unwrap_or(self.backlog.head);
+                let next = self.follower.received(now, from, head, first, records);
+                if self.spooler.head().is_some() {
+                    self.spooler.extend(next);
+                } else if self.recipient.is_none() {
                     self.backlog.extend(next);
                 }
             }
@@ -259,11 +291,11 @@ impl StoreReplica {
             }
             Message::Cancel(ids) => self.queries.cancel(from, &ids),
             Message::Seeding(seeding) if self.siblings.contains(&from) => match seeding {
-                SeedMessage::Pull { transfer, chunk, at_least } => {
+                SeedMessage::Pull { transfer, chunk, at_least, after } => {
                     let is_sound = self.recipient.is_none() && self.is_confirmed();
                     let fit = is_sound && self.applied.fold >= at_least;
-                    let at_least = fit.then_some(at_least);
-                    self.donor.pulled(now, (from, transfer), chunk, at_least, &mut self.outbox);
+                    let request = fit.then_some(SeedRequest { at_least, after });
+                    self.donor.pulled(now, (from, transfer), chunk, request, &mut self.outbox);
                 }
                 SeedMessage::Probe { transfer, sent } => {
                     self.donor.probed(now, (from, transfer), sent, &mut self.outbox);
@@ -277,17 +309,21 @@ impl StoreReplica {
     fn tick(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         effects.append(&mut self.outbox);
         self.check_stranded(now);
-        let may_restore = !self.is_stopped();
+        let may_restore = !self.applying && !self.is_stopped();
         if let Some(recipient) = &mut self.recipient {
-            self.follower.pause(now, effects);
             self.queries.refuse_all();
-            recipient.tick(now, &self.siblings, effects);
-            if !self.applying && may_restore {
-                self.jobs.extend(recipient.job().inspect(|_| self.applying = true));
+            let has_data = self.applied.position > Position::ZERO;
+            self.jobs.extend(recipient.spool(now, &mut self.spooler, has_data));
+            if may_restore {
+                let job = recipient.restore_job(&mut self.spooler);
+                self.jobs.extend(job.inspect(|_| self.applying = true));
             }
+            recipient.tick(now, &self.siblings, self.saved.position, effects);
         } else {
-            self.follow(now, effects);
+            self.jobs.extend(self.spooler.following_job(now, &mut self.backlog, self.saved.fold));
+            self.follow();
         }
+        self.fetch(now, effects);
         if now >= self.beat_at {
             self.beat_at = now.next_beat(HEARTBEAT);
             self.confirmation.ask(now, self.applied, effects);
@@ -307,12 +343,20 @@ impl StoreReplica {
         }
     }
 
-    fn follow(&mut self, now: Instant, effects: &mut Vec<Effect>) {
-        if self.is_stopped() {
-            self.follower.pause(now, effects);
+    /// Keeps the feed coming, for the spool or for the store.
+    fn fetch(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        let (wants_records, head, done) = match self.spooler.head() {
+            Some(head) => (self.spooler.wants_records(), head, head),
+            None => (self.recipient.is_none(), self.backlog.head, self.applied.fold.into()),
+        };
+        if wants_records && !self.is_stopped() {
+            self.follower.tick(now, head, done, effects);
         } else {
-            self.follower.tick(now, self.backlog.head, self.applied.fold.into(), effects);
+            self.follower.pause(now, effects);
         }
+    }
+
+    fn follow(&mut self) {
         if let Some(is_disputed) = self.confirmation.is_disputed(self.applied)
             && self.is_disputed == Some(!is_disputed)
             && !self.applying
@@ -357,18 +401,28 @@ impl StoreReplica {
         let is_sure = self.stranded_since.is_some_and(|since| now - since >= 2 * FAILURE_TIMEOUT);
         let is_idle =
             !self.applying && !self.saving && !self.is_stopped() && self.backlog.bytes == 0;
+        let has_data = self.applied.position > Position::ZERO;
         let is_offered = || self.follower.offered_head(now).is_some();
         match (&mut self.recipient, base) {
+            (None, Some(_)) if self.spooler.head().is_some() => {}
             (None, Some(base)) if is_sure && is_idle => {
-                self.recipient = Some(Recipient::new(now, base, self.transfer));
+                let is_archive = self.kind == StoreKind::Archive;
+                let to = if is_archive { Destination::Archive } else { Destination::Spool };
+                self.recipient = Some(Recipient::new(now, base, self.transfer, to, &self.spooler));
             }
             (Some(recipient), Some(base)) => recipient.need(base),
-            (Some(it), None) if !it.has_touched_store() && is_offered() => self.stop_seeding(),
+            (Some(it), None) if !self.applying && it.may_stop(has_data) && is_offered() => {
+                self.stop_seeding();
+                self.spooler.clear();
+            }
             _ => {}
         }
     }
 
     fn log_check(&self) -> LogCheck {
+        if self.differs_from_sibling {
+            return LogCheck::Diverged;
+        }
         self.confirmation.log_check(self.applied)
     }
 
@@ -410,7 +464,9 @@ impl Role for StoreReplica {
             Some((done, of)) => StoreActivity::Importing { done, of },
             None if self.low_on_disk => StoreActivity::LowOnDisk,
             None if self.held => StoreActivity::Held,
-            None if self.recipient.is_some() => StoreActivity::Seeding,
+            None if self.recipient.is_some() || self.spooler.head().is_some() => {
+                StoreActivity::Seeding
+            }
             None => StoreActivity::Following,
         };
         let Self { applied, saved, seedings, .. } = *self;

@@ -14,7 +14,7 @@ use meridian_protocol::{
     BootId, CorrelationId, Effect, Input, Message, QueryRequest, Role, TapeOffer,
 };
 use meridian_replication::{Publisher, RecordSource};
-use meridian_stores::{Medium, MemoryDisk, Recipes, StoreReplica, StoreSpec, Tuning};
+use meridian_stores::{Medium, MemoryDisk, Recipes, Spool, StoreReplica, StoreSpec, Tuning};
 
 use crate::common::by_text;
 use crate::world::{GATEWAY, stripe};
@@ -48,7 +48,9 @@ fn run(search_every: u64) -> (u64, usize) {
     let spec = StoreSpec::new(&cluster, StoreKind::Index, Shard(0), Tuning::default());
     let store = meridian_stores::open(&spec, Medium::Memory(&MemoryDisk::default())).unwrap();
     let recipes = Recipes::default();
-    let mut replica = StoreReplica::new(&cluster, ME, BootId(1), &*store, recipes, Instant::ZERO);
+    let spool = Spool::open(Medium::Memory(&MemoryDisk::default()), || 0).unwrap();
+    let mut replica =
+        StoreReplica::new(&cluster, ME, BootId(1), &*store, spool, recipes, Instant::ZERO);
     let (source, mut publisher) = (stripe(Region(0), 0), Publisher::new(TapeId::Feed));
     let (mut sent, mut longest, mut feeds) = (Vec::new(), 0, 0);
     for tick in 1..=1_000 {

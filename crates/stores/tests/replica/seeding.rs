@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use meridian_model::query::QueryError;
-use meridian_model::{Index, Peer};
-use meridian_protocol::status::StoreActivity;
+use meridian_model::query::{Query, QueryError};
+use meridian_model::{Index, Peer, StoreKind};
+use meridian_protocol::status::{LogCheck, StoreActivity};
 use meridian_protocol::{Input, Message, SeedMessage};
 use meridian_stores::JobClass;
 
 use crate::get;
-use crate::world::{FAR, ME, NEAR, ReplicaWorld, is_chunk};
+use crate::world::{FAR, ME, NEAR, ReplicaWorld, is_chunk, of_kind};
 
 /// `ME` starts empty, behind a feed that has been trimmed. A checkpoint is over 100 chunks.
 fn stranded(seed: u64, siblings: &[Peer]) -> ReplicaWorld {
@@ -96,7 +96,7 @@ fn a_link_that_slows_down_or_drops_out_late_in_a_transfer_loses_none_of_it() {
 fn a_recipient_that_is_slow_to_restore_keeps_its_lease() {
     let (needed, mut world) = (checkpoint_chunks(), stranded(0, &[NEAR]));
     world.until(|world| chunks_from(world, NEAR) > 40);
-    world.stuck = vec![JobClass::Apply];
+    world.stuck = vec![JobClass::Apply, JobClass::Spool];
     world.run_for(100_000);
     world.stuck.clear();
     assert_reseeded_like(&mut world, NEAR);
@@ -139,8 +139,22 @@ fn outlives_a_donor_that_dies_on_a_bad_network() {
 }
 
 #[test]
-fn starts_again_after_its_own_crash() {
+fn goes_on_after_its_own_crash() {
+    let (needed, mut world) = (checkpoint_chunks(), stranded(0, &[NEAR]));
+    for crash in 1..6 {
+        world.until(|world| chunks_from(world, NEAR) > needed * crash / 8);
+        world.start(ME);
+        assert_eq!(world.status(ME).applied, Default::default());
+    }
+    assert_reseeded_like(&mut world, NEAR);
+    assert!(chunks_from(&world, NEAR) <= needed + 5 * 16, "only a window is sent again");
+}
+
+#[test]
+fn starts_again_after_its_own_crash_if_it_has_no_room_to_spool() {
     let mut world = stranded(0, &[NEAR]);
+    world.room = 0;
+    world.start(ME);
     for crash in 1..6 {
         world.until(|world| chunks_from(world, NEAR) > 50 * crash);
         world.start(ME);
@@ -190,9 +204,7 @@ fn follows_again_if_the_feed_comes_back() {
     assert_eq!(world.status(ME).seedings, 0);
 }
 
-// Known issue: seeding-outrun-by-the-log.
 #[test]
-#[should_panic(expected = "it never caught up")]
 fn catches_up_though_the_log_is_kept_for_less_time_than_a_seeding_takes() {
     let mut world = stranded(0, &FAR);
     // The link carries some fifty times as much as is written, and the log is kept for 3 s.
@@ -206,4 +218,159 @@ fn catches_up_though_the_log_is_kept_for_less_time_than_a_seeding_takes() {
         }
     }
     panic!("it never caught up, in {} whole seedings", world.status(ME).seedings);
+}
+
+/// A copy in `ME`'s place has saved 20 folds, and was down for many more, which are now trimmed.
+/// Returns it and its two siblings, which are far away and end their objects at different folds.
+fn lagging(kind: StoreKind, room: u64) -> (ReplicaWorld, Peer, [Peer; 2]) {
+    let (me, far) = (of_kind(kind, ME), FAR.map(|far| of_kind(kind, far)));
+    let mut world = ReplicaWorld::new(0, &[me, far[0], far[1]]);
+    world.fold(Some("200"), Vec::new());
+    for fold in 2..=400 {
+        world.write(1);
+        world.run_for(5);
+        let savers = [(me, 20), (far[0], 7), (far[1], 11)];
+        for (copy, _) in savers.into_iter().filter(|(_, every)| fold % every == 0) {
+            world.catch_up();
+            world.copies.get(&copy).inspect(|it| it.store.save().unwrap());
+        }
+        if fold == 20 {
+            world.copies.remove(&me);
+        }
+    }
+    world.catch_up();
+    far.iter().for_each(|copy| world.copies[copy].store.save().unwrap());
+    world.trim();
+    world.write(1);
+    (world.room, world.chunk_time) = (room, Duration::from_millis(200));
+    world.start(me);
+    (world, me, far)
+}
+
+/// One second of a load that never stops, with a log that is kept for 3 s.
+fn load(world: &mut ReplicaWorld) {
+    world.write(2);
+    world.feed.base = world.feed.base.max(Index(world.feed.records.len() as u64 - 6));
+    world.run_for(1_000);
+}
+
+fn load_until(world: &mut ReplicaWorld, condition: impl Fn(&ReplicaWorld) -> bool) {
+    for _ in 0..200 {
+        load(world);
+        if condition(world) {
+            return;
+        }
+    }
+    panic!("it never happened");
+}
+
+fn assert_catches_up(world: &mut ReplicaWorld, me: Peer, sibling: Peer) {
+    load_until(world, |world| world.status(me).applied.position == world.feed.position);
+    assert_eq!(world.digest(me), world.digest(sibling), "{me}");
+    assert_eq!(world.status(me).log_check, LogCheck::Confirmed);
+    (0..3).for_each(|_| load(world));
+    let files = world.disks[&me].files();
+    assert!(!files.keys().any(|it| it.ends_with(".chunks") || it.ends_with(".feed")), "{files:?}");
+}
+
+#[test]
+fn every_kind_catches_up_under_load_though_it_and_its_donors_restart() {
+    for kind in StoreKind::ALL {
+        let (mut world, me, far) = lagging(kind, u64::MAX);
+        for restarted in [far[0], me, far[1], me] {
+            let chunks = |world: &ReplicaWorld| far.iter().map(|it| chunks_from(world, *it)).sum();
+            let before: usize = chunks(&world);
+            let is_done = |it: &ReplicaWorld| it.status(me).applied.position == it.feed.position;
+            load_until(&mut world, |world| chunks(world) > before + 3 || is_done(world));
+            world.start(restarted);
+        }
+        assert_catches_up(&mut world, me, far[0]);
+    }
+}
+
+#[test]
+fn a_copy_that_lagged_keeps_its_data_if_its_donors_die() {
+    for (kind, room) in StoreKind::ALL.into_iter().flat_map(|it| [(it, u64::MAX), (it, 2_000)]) {
+        let (mut world, me, far) = lagging(kind, room);
+        let had = world.status(me).saved;
+        let digest = |world: &ReplicaWorld| {
+            world.copies[&me].store.answer(had.position, &Query::digest(had.position)).unwrap()
+        };
+        let before = digest(&world);
+        world.until(|world| chunks_from(world, far[0]) > 8);
+        world.copies.retain(|copy, _| *copy == me);
+        world.run_for(10_000);
+        world.start(me);
+        assert_eq!(digest(&world), before, "{me}");
+        world.start(far[1]);
+        world.catch_up();
+        assert_eq!(world.digest(me), world.digest(far[1]), "{me}");
+    }
+}
+
+#[test]
+fn a_restore_that_crashes_at_any_step_needs_no_donor_once_the_store_is_emptied() {
+    for step in (0..).step_by(3) {
+        let (mut world, me, far) = lagging(StoreKind::Kv, u64::MAX);
+        world.chunk_time = Duration::ZERO;
+        world.until(|world| world.status(me).applied == Default::default());
+        let expected = world.digest(far[0]);
+        world.copies.retain(|copy, _| *copy == me);
+        world.run_for(step);
+        let was_done = world.status(me).seedings > 0;
+        world.start(me);
+        world.catch_up();
+        assert_eq!(world.digest(me), expected);
+        if was_done {
+            return;
+        }
+    }
+}
+
+#[test]
+fn a_damaged_spool_is_fetched_again() {
+    for suffix in [".chunks", ".feed"] {
+        let (mut world, me, far) = lagging(StoreKind::Kv, u64::MAX);
+        load_until(&mut world, |world| chunks_from(world, far[0]) > 20);
+        let files = world.disks[&me].files();
+        let (path, bytes) = files.iter().find(|(path, _)| path.ends_with(suffix)).unwrap();
+        world.disks[&me].set_file(path, Some(bytes.slice(1..))).unwrap();
+        assert_catches_up(&mut world, me, far[0]);
+    }
+}
+
+#[test]
+fn an_archive_is_sent_no_write_twice_though_it_restarts_and_its_donor_changes() {
+    let (mut world, me, far) = lagging(StoreKind::Archive, 0);
+    let mut reached = world.status(me).saved.position;
+    for (step, donor) in [(60, far[0]), (120, far[1]), (180, far[0])] {
+        world.copies.retain(|copy, _| *copy == me);
+        world.start(donor);
+        world.until(|world| world.status(me).saved.position.0 > step);
+        assert!(std::mem::replace(&mut reached, world.status(me).saved.position).0 <= step);
+        world.start(me);
+        assert_eq!(world.status(me).saved.position, reached);
+    }
+    assert_catches_up(&mut world, me, far[0]);
+    for position in 2..=world.feed.position.0 {
+        let entity = format!("entity/{position}").as_str().into();
+        let query = Query::History { entity, after: None, limit: 10 };
+        let history = |copy| world.copies[&copy].store.answer(world.feed.position, &query).unwrap();
+        assert_eq!(history(me), history(far[0]));
+    }
+}
+
+#[test]
+fn an_archive_is_not_extended_with_the_writes_of_another_history() {
+    let (mut world, me, _) = lagging(StoreKind::Archive, 0);
+    let mut other = ReplicaWorld::new(0, &[me]);
+    other.fold(Some("200"), Vec::new());
+    (2..=20).for_each(|_| other.write_to("elsewhere"));
+    other.catch_up();
+    other.copies[&me].store.save().unwrap();
+    world.disks.insert(me, other.disks[&me].copy());
+    world.start(me);
+    world.until(|world| world.status(me).log_check == LogCheck::Diverged);
+    world.run_for(10_000);
+    assert_eq!(world.disks[&me].files(), other.disks[&me].files());
 }

@@ -1,4 +1,4 @@
-//! Real replicas of one key-value shard, in three regions, fed by a fake stripe.
+//! Real replicas of one shard, in three regions, fed by a fake stripe.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,8 +20,8 @@ use meridian_protocol::{
 };
 use meridian_replication::{DiskQueue, Publisher, RecordSource, Tape};
 use meridian_stores::{
-    JobClass, Medium, MemoryDisk, Recipes, Store, StoreError, StoreJob, StoreReplica, StoreSpec,
-    Tuning,
+    JobClass, Medium, MemoryDisk, Recipes, Spool, Store, StoreError, StoreJob, StoreReplica,
+    StoreSpec, Tuning,
 };
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -35,6 +35,11 @@ pub(crate) const FAR: [Peer; 2] = [copy(1, 0), copy(2, 0)];
 
 const fn copy(region: u8, copy: u8) -> Peer {
     Peer::Store { region: Region(region), kind: StoreKind::Kv, shard: Shard(0), copy }
+}
+
+/// The copy of another kind of store, in the same place.
+pub(crate) fn of_kind(kind: StoreKind, peer: Peer) -> Peer {
+    Peer::Store { region: peer.region(), kind, shard: Shard(0), copy: 0 }
 }
 
 pub(crate) fn stripe(region: Region, lane: u8) -> Peer {
@@ -112,8 +117,10 @@ pub(crate) struct ReplicaWorld {
     pub(crate) stuck: Vec<JobClass>,
     /// The chance that a message is lost, and that one is repeated; it also turns on reordering.
     pub(crate) fault_rate: f64,
-    /// How long a chunk takes to cross between regions. All that goes to `ME` queues behind it.
+    /// How long a chunk takes to cross between regions. All that goes to `ME`'s region queues behind it.
     pub(crate) chunk_time: Duration,
+    /// What the disk of a copy that is started can spare for its spool.
+    pub(crate) room: u64,
     link_free_at: Instant,
     /// Everything that was sent: from, to, and what.
     pub(crate) sent: Vec<(Peer, Peer, Message)>,
@@ -138,6 +145,7 @@ impl ReplicaWorld {
             stuck: Vec::new(),
             fault_rate: 0.0,
             chunk_time: Duration::ZERO,
+            room: u64::MAX,
             link_free_at: Instant::ZERO,
             sent: Vec::new(),
             failed_import: None,
@@ -153,7 +161,8 @@ impl ReplicaWorld {
 
     /// If it is running, it crashes first. A recipe is a number of entities.
     pub(crate) fn start(&mut self, me: Peer) {
-        let spec = StoreSpec::new(&self.cluster, StoreKind::Kv, Shard(0), Tuning::tiny());
+        let Peer::Store { kind, .. } = me else { panic!("{me} is not a store") };
+        let spec = StoreSpec::new(&self.cluster, kind, Shard(0), Tuning::tiny());
         let disk = Medium::Memory(self.disks.entry(me).or_default());
         let store = meridian_stores::open(&spec, disk).unwrap();
         let recipes = Recipes::new(|recipe| {
@@ -161,7 +170,9 @@ impl ReplicaWorld {
             recipe.parse().map(|count| (0..count).map(entity).collect::<BTreeMap<_, _>>())
         });
         let boot = BootId(self.rng.random());
-        let replica = StoreReplica::new(&self.cluster, me, boot, &*store, recipes, self.now);
+        let room = self.room;
+        let spool = Spool::open(disk, move || room).unwrap();
+        let replica = StoreReplica::new(&self.cluster, me, boot, &*store, spool, recipes, self.now);
         self.copies.insert(me, TestCopy { replica, store, jobs: Vec::new() });
     }
 
@@ -258,6 +269,7 @@ impl ReplicaWorld {
         (0..millis).for_each(|_| self.millisecond());
     }
 
+    #[track_caller]
     pub(crate) fn until(&mut self, condition: impl Fn(&Self) -> bool) -> Duration {
         let start = self.now;
         while !condition(self) {
@@ -297,8 +309,8 @@ impl ReplicaWorld {
         if self.now.as_micros().is_multiple_of(100_000) {
             let (base, head) = self.feed.extent();
             let tapes = vec![TapeOffer { tape: TapeId::Feed, base, head }];
-            for copy in self.cluster.copies(me.region(), StoreKind::Kv, Shard(0)) {
-                effects.send(copy, Message::Offers { leads: false, tapes: tapes.clone() });
+            for copy in self.copies.keys().filter(|copy| copy.region() == me.region()) {
+                effects.send(*copy, Message::Offers { leads: false, tapes: tapes.clone() });
             }
         }
         self.post(me, effects);
@@ -333,7 +345,7 @@ impl ReplicaWorld {
                 let distance = if from.region() == to.region() { 1 } else { 60 };
                 let jitter = self.rng.random_range(0..=(self.fault_rate * 300.0) as u64);
                 let mut departure = self.now;
-                if to == ME && from.region() != to.region() {
+                if to.region() == ME.region() && from.region() != to.region() {
                     let busy = self.chunk_time * u32::from(is_chunk(&message));
                     self.link_free_at = self.link_free_at.max(self.now) + busy;
                     departure = self.link_free_at;

@@ -46,6 +46,7 @@ impl Store for CostlyStore<'_> {
         save_urgency() -> SaveUrgency;
         save() -> Result<(), StoreError>;
         checkpoint() -> Result<Option<Box<dyn Checkpoint>>, StoreError>;
+        checkpoint_after(after: Position) -> Result<Option<Box<dyn Checkpoint>>, StoreError>;
         restore(chunk: &Chunk) -> Result<(), StoreError>;
         scrub(interval: ScrubThrottle<'_>) -> Result<(), StoreError>;
     }

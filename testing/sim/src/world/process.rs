@@ -12,7 +12,7 @@ use meridian_protocol::{BootId, Input, Message, Role, TapeMessage};
 use meridian_roles::gateway::{CallId, Gateway};
 use meridian_roles::{Hub, StripeReplica};
 use meridian_stores::{
-    JobDone, Medium, MemoryDisk, Recipes, Store, StoreError, StoreReplica, StoreSpec,
+    JobDone, Medium, MemoryDisk, Recipes, Spool, Store, StoreError, StoreReplica, StoreSpec,
 };
 
 use super::NodeIndex;
@@ -170,7 +170,9 @@ impl SimProcess {
                 }
                 let store = meridian_stores::open(&spec, Medium::Memory(&self.rows))?;
                 let recipes = Recipes::new(|it| imported(it).ok_or("it is not a seed"));
-                let replica = StoreReplica::new(&cluster, me, boot, &*store, recipes, now);
+                let room = if boot.0.is_multiple_of(5) { 4 << 10 } else { u64::MAX };
+                let spool = Spool::open(Medium::Memory(&self.rows), move || room)?;
+                let replica = StoreReplica::new(&cluster, me, boot, &*store, spool, recipes, now);
                 SimRole::Store(Box::new(replica), store)
             }
         })
