@@ -3,13 +3,14 @@
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import threading
 
 import httpx
 import pytest
-from meridian import update
+from meridian import Refused, Unknown, update
 
 from harness import (
     BINARY,
@@ -48,6 +49,33 @@ def is_trimmed(cluster):
     nodes = (httpx.get(f"{cluster.url(node)}/admin/status").json() for node in cluster.nodes)
     statuses = [role["status"] or {} for node in nodes for role in node["roles"]]
     return all(it["group"]["base"] > 0 for it in statuses if it.get("role") == "stripe")
+
+
+def start_with_a_sibling(node, url):
+    """Starts a lone node as one of a cluster in which another, which is down, has an archive too."""
+    [(name, own)] = node.nodes.items()
+    sibling = {"name": "sibling", "region": own["region"], "roles": ["archive/0"]}
+    sibling |= {"peer": "127.0.0.1:1", "api": "127.0.0.1:2"}
+    lines = ["", "[[nodes]]", *(f"{key} = {json.dumps(value)}" for key, value in sibling.items())]
+    node.file.write_text(node.file.read_text() + "\n".join(lines))
+    words = ["--cluster", node.file, "--node", name, "--dir", node.dir, "--archive", url]
+    node.command = [BINARY, "start", *words]
+    Process.start(node)
+
+
+def save_an_import(node, s3, own):
+    """Gives the history of an entity, the manifest's key, and an object's."""
+    node.load(1_000)
+    eventually("the import is saved", lambda: has_saved(s3, own, 1, 1))
+    before = history(node.client(), "shipment/1")
+    node.kill()
+    [(key, manifest)] = manifests(s3, own).items()
+    return before, key, key.replace("manifest.json", manifest["objects"][0]["file"]["path"])
+
+
+def saved_files(s3, own):
+    """A manifest's white space changes whenever its copy is opened."""
+    return {key: s3.get(key).rstrip() for key in s3.list(own)}
 
 
 def test_archives_resume_exactly_whatever_is_killed(s3, url, own, tmp_path):
@@ -149,7 +177,8 @@ def test_a_copy_that_is_damaged_is_set_aside_and_a_late_manifest_is_refused(s3, 
             [(key, manifest)] = manifests(s3, own).items()
             victim = key.replace("manifest.json", manifest["objects"][0]["file"]["path"])
             s3.put(victim, s3.get(victim)[:100])
-            node.restart()
+            node.kill()
+            start_with_a_sibling(node, url)
             assert history(client, "shipment/1") == before != []
             assert key.removesuffix("/manifest.json") in node.until_logged("starts empty")
             assert len(s3.get(victim)) == 100
@@ -166,20 +195,62 @@ def test_a_copy_that_was_repaired_before_it_could_be_set_aside_is_kept(s3, url, 
     with Proxy(s3.url, refuse_the_marker) as proxy:
         env = s3.env | {"AWS_ENDPOINT": f"http://{proxy.address}"}
         with Cluster.alone(tmp_path, "--archive", url, env=env) as node:
-            node.load(1_000)
-            eventually("the import is saved", lambda: has_saved(s3, own, 1, 1))
-            before = history(node.client(), "shipment/1")
-            node.kill()
-            [(key, manifest)] = manifests(s3, own).items()
-            victim = key.replace("manifest.json", manifest["objects"][0]["file"]["path"])
+            before, _, victim = save_an_import(node, s3, own)
             sound = s3.get(victim)
             s3.put(victim, sound[:100])
-            Process.start(node)
+            start_with_a_sibling(node, url)
             assert refused.wait(PATIENCE)
             # As another machine might, while this one is cut off.
             s3.put(victim, sound)
             assert history(node.client(), "shipment/1") == before != []
             assert not node.logged("starts empty")
+
+
+def test_the_only_copy_stops_when_it_is_damaged_and_can_be_mended(s3, url, own, tmp_path):
+    with Cluster.alone(tmp_path, "--archive", url, env=s3.env) as node:
+        before, key, victim = save_an_import(node, s3, own)
+        sound = s3.get(victim)
+        s3.put(victim, sound[:100])
+        damaged = saved_files(s3, own)
+        Process.start(node)
+        said = node.until_logged("is damaged")
+        assert "nothing was changed" in said and key.removesuffix("/1/manifest.json") in said
+        assert saved_files(s3, own) == damaged
+
+        s3.put(victim, sound)
+        assert history(node.restart().client(), "shipment/1") == before != []
+
+        # The runbook's way to have it refilled from the log.
+        s3.put(victim, sound[:100])
+        s3.put(key.replace("1/manifest.json", "damaged-1"), b"")
+        assert history(node.restart().client(), "shipment/1") == before
+
+
+@pytest.mark.parametrize("later_writes", [0, 5])
+def test_an_archive_that_is_newer_than_its_log_is_kept_and_not_read(
+    s3, url, own, tmp_path, later_writes
+):
+    with Cluster.alone(tmp_path, "--archive", url, env=s3.env) as node:
+        node.kill()
+        shutil.copytree(node.dir, tmp_path / "backup")
+        before, *_ = save_an_import(node.start(), s3, own)
+        saved = saved_files(s3, own)
+        node.dir.rename(tmp_path / "newest")
+        (tmp_path / "backup").rename(node.dir)
+        Process.start(node)
+        client = node.client()
+        for n in range(later_writes):
+            settled(client, lambda n=n: client.write(update("shipment/1").set(n=n)))
+        for _ in range(2):
+            with pytest.raises((Refused, Unknown)):
+                list(node.client(timeout=2).history("shipment/1"))
+        assert node.until_logged("archive/0")
+        assert saved_files(s3, own) == saved
+
+        node.kill()
+        shutil.rmtree(node.dir)
+        (tmp_path / "newest").rename(node.dir)
+        assert history(node.start().client(), "shipment/1") == before != []
 
 
 def test_a_node_refuses_an_archive_that_is_another_clusters(s3, url, own, tmp_path):

@@ -157,6 +157,8 @@ pub enum StoreActivity {
         of: u64,
     },
     Seeding,
+    /// The log has been trimmed past it, and there is no other copy to seed it from.
+    Stranded,
     /// An operator told it to stop applying.
     Held,
     /// It applies nothing until its disk has room.
@@ -311,6 +313,7 @@ impl Status {
                 StoreActivity::Following => in_log,
                 StoreActivity::Importing { .. } => Some(Trouble::Importing),
                 StoreActivity::Seeding => Some(Trouble::Seeding),
+                StoreActivity::Stranded => Some(Trouble::Damaged),
                 StoreActivity::Held => Some(Trouble::Held),
                 StoreActivity::LowOnDisk => Some(Trouble::Halted),
             },

@@ -112,12 +112,13 @@ ALTER TABLE shards ENABLE ALWAYS TRIGGER foreign_write;
 -- The trigger may have been missing until now.
 UPDATE shards SET boot = NULL, position = 0;
 
--- Ties a boot to this very version of the trigger, so a lease also ends if the table is replaced,
--- or the trigger is turned off for a moment.
+-- Ties a boot to this very version of both triggers, so a lease also ends if a table is replaced,
+-- or a trigger is turned off for a moment.
 CREATE OR REPLACE FUNCTION fencing_token(boot bigint) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN (SELECT boot # (oid::bigint << 32) # xmin::text::bigint FROM pg_trigger
-        WHERE tgrelid = to_regclass('versions') AND tgname = 'foreign_write' AND tgenabled = 'A');
+    RETURN (SELECT boot # bit_xor(hashtextextended(oid || '/' || xmin, 0)) FROM pg_trigger
+        WHERE tgrelid IN (to_regclass('versions'), to_regclass('shards'))
+        AND tgname = 'foreign_write' AND tgenabled = 'A' HAVING count(*) = 2);
 END $$;
 
 -- Position 0 is left out, since one shard may have its part of an import before another.

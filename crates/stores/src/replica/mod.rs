@@ -330,7 +330,7 @@ impl StoreReplica {
             self.queries.heartbeat(now);
             self.donor.expire(now);
         }
-        if !self.is_confirmed() {
+        if !self.is_confirmed() || self.stranded_since.is_some() {
             self.queries.refuse_all();
         }
         self.queries.tick(now, self.applied.position, &mut self.jobs, effects);
@@ -459,18 +459,24 @@ impl Role for StoreReplica {
         self.applied.hash.log
     }
 
-    fn status(&self, _: Instant) -> Status {
+    fn status(&self, now: Instant) -> Status {
+        // An empty copy agrees with any log, but has yet to learn whether it can follow this one.
+        let is_unfed =
+            self.applied == Watermark::default() && self.follower.offered_head(now).is_none();
+        let log_check = if is_unfed { LogCheck::Unconfirmed } else { self.log_check() };
+        let needs_seeding = self.recipient.is_some()
+            || (log_check == LogCheck::Confirmed
+                && self.follower.stranded_below(now, self.backlog.head).is_some());
         let activity = match self.importer.progress() {
             Some((done, of)) => StoreActivity::Importing { done, of },
             None if self.low_on_disk => StoreActivity::LowOnDisk,
             None if self.held => StoreActivity::Held,
-            None if self.recipient.is_some() || self.spooler.head().is_some() => {
-                StoreActivity::Seeding
-            }
+            None if needs_seeding && self.siblings.is_empty() => StoreActivity::Stranded,
+            None if needs_seeding || self.spooler.head().is_some() => StoreActivity::Seeding,
             None => StoreActivity::Following,
         };
         let Self { applied, saved, seedings, .. } = *self;
-        let (waiting, log_check) = (self.queries.waiting() as u64, self.log_check());
+        let waiting = self.queries.waiting() as u64;
         Status::Store(StoreStatus { applied, saved, activity, waiting, seedings, log_check })
     }
 }

@@ -112,6 +112,57 @@ fn sql_shows_no_position_that_another_user_has_set() {
 }
 
 #[test]
+fn a_running_copy_notices_that_either_trigger_was_turned_off_or_dropped() {
+    for table in ["versions", "shards"] {
+        let [off, on] = ["DISABLE", "ENABLE"].map(|how| format!("ALTER TABLE {table} {how}"));
+        for meddling in [
+            format!("{off} TRIGGER ALL; {on} TRIGGER ALL"),
+            format!("{off} TRIGGER ALL; {on} ALWAYS TRIGGER foreign_write"),
+            format!("DROP TRIGGER foreign_write ON {table}"),
+        ] {
+            let (mut harness, disk, store) = running();
+            disk.sql(&meddling);
+            assert_fenced(&mut harness, &*store);
+            drop(store);
+            assert_eq!(recover(&mut harness, &disk), 30, "{meddling}");
+        }
+    }
+}
+
+/// An entity that passes the 256 MiB that a `jsonb` can hold, and a small one. The server copies one
+/// attribute's row, which is far quicker than applying as many writes.
+fn with_a_huge_entity() -> StoreDisk {
+    let (disk, value) = (StoreDisk::real(), "x".repeat(1 << 20));
+    let store = disk.open(&common::spec(StoreKind::Kv, Tuning::default())).unwrap();
+    let huge = common::set("huge", "0", ValueRef::String(&value));
+    let small = common::set("small", "n", ValueRef::Integer(1));
+    common::apply(&*store, LogTime::ZERO, [vec![huge, small]]).unwrap();
+    disk.sql(&format!(
+        "{UNSEEN}; INSERT INTO versions (since, until, bucket, key, name, split_at, attributes, state)
+        SELECT since, until, bucket, key, n, split_at, jsonb_build_object(n, attributes->'0'), ''
+        FROM versions, generate_series(1, 256) AS n WHERE name = '0'"
+    ));
+    disk
+}
+
+// Known issue: pg-entity-too-large.
+#[test]
+#[should_panic(expected = "exceeds the maximum")]
+fn sql_reads_an_entity_of_any_size() {
+    assert_eq!(with_a_huge_entity().sql("SELECT count(attributes->'7') FROM entities"), "1");
+}
+
+#[test]
+fn a_huge_entity_fails_no_query_that_does_not_put_it_together() {
+    let disk = with_a_huge_entity();
+    assert_eq!(disk.sql("SELECT count(*) FROM entities"), "2");
+    assert_eq!(disk.sql("SELECT attributes->>'n' FROM entities WHERE key LIKE 's%'"), "1");
+    let by_attribute = "SELECT length(coalesce(attributes, unindexed)->>name) FROM versions
+        WHERE key = 'huge' AND name = '7' AND since <= whole_position() AND whole_position() < until";
+    assert_eq!(disk.sql(by_attribute), (1 << 20).to_string());
+}
+
+#[test]
 fn unseen_damage_is_not_served_before_a_scrub_finds_it() {
     let disk = StoreDisk::real();
     let store = disk.open(&common::spec(StoreKind::Kv, Tuning::default())).unwrap();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meridian_model::query::{Query, QueryError};
 use meridian_model::{Index, Peer, StoreKind};
-use meridian_protocol::status::{LogCheck, StoreActivity};
+use meridian_protocol::status::{LogCheck, Status, StoreActivity};
 use meridian_protocol::{Input, Message, SeedMessage};
 use meridian_stores::JobClass;
 
@@ -297,7 +297,7 @@ fn a_copy_that_lagged_keeps_its_data_if_its_donors_die() {
             world.copies[&me].store.answer(had.position, &Query::digest(had.position)).unwrap()
         };
         let before = digest(&world);
-        world.until(|world| chunks_from(world, far[0]) > 8);
+        world.until(|world| chunks_from(world, far[0]) + chunks_from(world, far[1]) > 2);
         world.copies.retain(|copy, _| *copy == me);
         world.run_for(10_000);
         world.start(me);
@@ -373,4 +373,13 @@ fn an_archive_is_not_extended_with_the_writes_of_another_history() {
     world.until(|world| world.status(me).log_check == LogCheck::Diverged);
     world.run_for(10_000);
     assert_eq!(world.disks[&me].files(), other.disks[&me].files());
+}
+
+#[test]
+fn an_empty_copy_behind_a_trimmed_log_is_never_said_to_be_well() {
+    let mut world = stranded(0, &[]);
+    for _ in 0..3_000 {
+        assert!(Status::Store(world.status(ME)).trouble().is_some(), "at {:?}", world.now);
+        world.run_for(1);
+    }
 }
