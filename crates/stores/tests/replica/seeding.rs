@@ -297,7 +297,7 @@ fn a_copy_that_lagged_keeps_its_data_if_its_donors_die() {
             world.copies[&me].store.answer(had.position, &Query::digest(had.position)).unwrap()
         };
         let before = digest(&world);
-        world.until(|world| chunks_from(world, far[0]) + chunks_from(world, far[1]) > 2);
+        world.until(|world| chunks_from(world, far[0]) + chunks_from(world, far[1]) > 6);
         world.copies.retain(|copy, _| *copy == me);
         world.run_for(10_000);
         world.start(me);

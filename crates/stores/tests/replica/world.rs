@@ -8,8 +8,8 @@ use bytes::Bytes;
 use meridian_model::cluster::{ClusterFile, NodeConfig, Shards};
 use meridian_model::query::{Query, QueryAnswer, QueryBudget, QueryError};
 use meridian_model::{
-    Changes, Cluster, ClusterId, Entry, Index, Instant, Key, Lane, LogTime, Peer, Position, Region,
-    Shard, StoreKind, Stripe, ValueRef, codec,
+    Attributes, Changes, Cluster, ClusterId, Entry, Index, Instant, Key, Lane, LogTime, Peer,
+    Position, Region, Shard, StoreKind, Stripe, ValueRef, codec,
 };
 use meridian_protocol::disk::{RecoveredDisk, TapeId};
 use meridian_protocol::records::{FeedBatch, LogHash};
@@ -62,7 +62,8 @@ fn cluster() -> Cluster {
         ..NodeConfig::default()
     };
     let nodes = places.chain([("east", "kv/0")]).enumerate().map(node).collect();
-    let (id, shards, attributes) = (ClusterId(1), Shards::each(1), Default::default());
+    let attributes = Attributes { indexed: ["n".into()].into(), ..Attributes::default() };
+    let (id, shards) = (ClusterId(1), Shards::each(1));
     let (replicas, stripes, secure) = (3, 1, false);
     let file = ClusterFile { id, regions, replicas, stripes, shards, attributes, nodes, secure };
     Cluster::new(file).unwrap()
