@@ -52,7 +52,7 @@ def is_trimmed(cluster):
 
 
 def start_with_a_sibling(node, url):
-    """Starts a lone node as one of a cluster in which another, which is down, has an archive too."""
+    """Starts a lone node in a cluster with one more, which is down, and has an archive too."""
     [(name, own)] = node.nodes.items()
     sibling = {"name": "sibling", "region": own["region"], "roles": ["archive/0"]}
     sibling |= {"peer": "127.0.0.1:1", "api": "127.0.0.1:2"}
@@ -244,7 +244,9 @@ def test_an_archive_that_is_newer_than_its_log_is_kept_and_not_read(
         for _ in range(2):
             with pytest.raises((Refused, Unknown)):
                 list(node.client(timeout=2).history("shipment/1"))
-        assert node.until_logged("archive/0")
+        if later_writes:
+            status = f"{node.url()}/admin/status"
+            eventually("it says why", lambda: '"diverged"' in httpx.get(status).text)
         assert saved_files(s3, own) == saved
 
         node.kill()
