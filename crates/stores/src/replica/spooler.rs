@@ -42,6 +42,7 @@ pub(super) struct Spooler {
     garbage: Vec<Segment>,
     in_flight: InFlight,
     write_at: Instant,
+    wrote_feed_last: bool,
     /// The last write found no room.
     is_full: bool,
 }
@@ -116,6 +117,7 @@ impl Spooler {
             garbage,
             in_flight: InFlight::Nothing,
             write_at: Instant::ZERO,
+            wrote_feed_last: false,
             is_full: false,
         };
         if found.is_none() && !spooler.feed.is_empty() {
@@ -200,12 +202,17 @@ impl Spooler {
 
     /// The next job while the store is being seeded. `arrived` follow the chunks that are here.
     pub(super) fn seeding_job(&mut self, now: Instant, arrived: &[Chunk]) -> Option<StoreJob> {
-        self.job(now, |spooler| {
-            let transfer = Some((spooler.transfer?, arrived.last()?.last));
+        let chunks = self.transfer.zip(arrived.last()).map(|(header, last)| {
             let items = arrived.iter().map(|chunk| chunk.data.clone()).collect();
-            let body = SegmentBody { transfer, first: arrived[0].number, items };
-            Some(SpoolWork::Write(body, spooler.chunk_bytes))
-        })
+            let transfer = Some((header, last.last));
+            SpoolWork::Write(
+                SegmentBody { transfer, first: arrived[0].number, items },
+                self.chunk_bytes,
+            )
+        });
+        // They take turns, since on a slow disk either may always be due.
+        let waits = !self.wrote_feed_last && self.is_feed_due(now);
+        self.job(now, chunks.filter(|_| !waits))
     }
 
     /// The next job while the store follows. Once the `backlog` has had all that was spooled, the
@@ -232,19 +239,18 @@ impl Spooler {
             self.garbage.push(segment);
         }
         let wants_more = backlog.bytes < SEGMENT_BYTES && self.unwritten.is_some();
-        self.job(now, |it| it.holder(next).filter(|_| wants_more).cloned().map(SpoolWork::Read))
+        let read = self.holder(next).filter(|_| wants_more).cloned().map(SpoolWork::Read);
+        self.job(now, read)
     }
 
-    fn job(
-        &mut self,
-        now: Instant,
-        otherwise: impl FnOnce(&Self) -> Option<SpoolWork>,
-    ) -> Option<StoreJob> {
+    /// `work` goes before a write of the feed.
+    fn job(&mut self, now: Instant, work: Option<SpoolWork>) -> Option<StoreJob> {
         if self.in_flight != InFlight::Nothing {
             return None;
         }
         let work = if self.garbage.is_empty() {
-            self.feed_write(now).or_else(|| otherwise(self))?
+            self.wrote_feed_last = work.is_none();
+            work.or_else(|| self.feed_write(now))?
         } else {
             SpoolWork::Delete(std::mem::take(&mut self.garbage))
         };
@@ -252,11 +258,13 @@ impl Spooler {
         Some(StoreJob(JobKind::Spool(Box::new(SpoolJob(Arc::clone(&self.spool), work)))))
     }
 
+    fn is_feed_due(&self, now: Instant) -> bool {
+        let bytes = self.unwritten.as_ref().map_or(0, |unwritten| unwritten.bytes);
+        bytes > 0 && (now >= self.write_at || (bytes >= SEGMENT_BYTES && !self.is_full))
+    }
+
     fn feed_write(&mut self, now: Instant) -> Option<SpoolWork> {
-        let unwritten = self.unwritten.as_ref().filter(|it| !it.records.is_empty())?;
-        if now < self.write_at && (self.is_full || unwritten.bytes < SEGMENT_BYTES) {
-            return None;
-        }
+        let unwritten = self.unwritten.as_ref().filter(|_| self.is_feed_due(now))?;
         self.write_at = now + WRITE_EVERY;
         let items = unwritten.records.iter().cloned().collect();
         let body = SegmentBody { transfer: None, first: unwritten.first().0, items };

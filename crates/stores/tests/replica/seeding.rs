@@ -383,3 +383,22 @@ fn an_empty_copy_behind_a_trimmed_log_is_never_said_to_be_well() {
         world.run_for(1);
     }
 }
+
+#[test]
+fn a_spool_on_a_slow_disk_takes_both_the_chunks_and_the_feed() {
+    let (mut world, me, far) = lagging(StoreKind::Kv, u64::MAX);
+    // Each of its jobs takes two seconds.
+    for _ in 0..100 {
+        world.stuck = vec![JobClass::Spool];
+        for _ in 0..2 {
+            world.write(2);
+            world.run_for(1_000);
+        }
+        world.stuck.clear();
+        world.run_for(1);
+        if world.status(me).applied.position == world.feed.position {
+            return assert_catches_up(&mut world, me, far[0]);
+        }
+    }
+    panic!("it never caught up");
+}
