@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::bystander::BystanderRecord;
-use crate::kinds::{Behaviour, Plan, RequestContext};
+use crate::kinds::{Behaviour, Caller, Plan, RequestContext};
 use crate::monitor::ProcessMonitor;
 use crate::subjects::Subject;
 use crate::wire::{ANSWERED, GatewayEndpoint, HUNG_UP, Pace, RequestOutcome, Wire, WireRequests};
@@ -56,9 +56,10 @@ impl fmt::Display for OutcomeCounts {
 #[derive(Clone)]
 pub(crate) struct RequestSender {
     pub cluster: ClusterId,
-    /// Every gateway: with the token for extreme requests, and with the operator's.
+    /// Every gateway: with the token for extreme requests, with the operator's, and with a forged one.
     pub gateways: Vec<GatewayEndpoint>,
     pub as_admin: Vec<GatewayEndpoint>,
+    pub as_forger: Vec<GatewayEndpoint>,
     pub bystanders: Arc<BystanderRecord>,
     pub monitor: Arc<ProcessMonitor>,
     /// See [`RequestContext::grown`].
@@ -110,7 +111,11 @@ impl RequestSender {
         let (encoded, mut counts) = (self.encode(plan, 0..1, timeout)?, OutcomeCounts::default());
         let pace = pace(plan, Instant::now() + timeout);
         let outcomes = send(&encoded, self.gateway(plan, 0), pace, timeout).await?;
-        if ["unknown", "forbidden", "unauthenticated", HUNG_UP].contains(&outcomes[0]) {
+        let is_wrong = match plan.caller {
+            Caller::Forger => outcomes[0] != "unauthenticated",
+            _ => ["unknown", "forbidden", "unauthenticated", HUNG_UP].contains(&outcomes[0]),
+        };
+        if is_wrong {
             bail!("the request was {}", outcomes[0]);
         }
         counts.extend(outcomes);
@@ -150,7 +155,11 @@ impl RequestSender {
     }
 
     fn gateway(&self, plan: &Plan, nth: usize) -> &GatewayEndpoint {
-        let all = if plan.is_for_admin { &self.as_admin } else { &self.gateways };
+        let all = match plan.caller {
+            Caller::Holder => &self.gateways,
+            Caller::Admin => &self.as_admin,
+            Caller::Forger => &self.as_forger,
+        };
         &all[(plan.first_gateway + nth % plan.gateways) % all.len()]
     }
 
@@ -166,8 +175,8 @@ impl RequestSender {
         let (head, grown, cluster) = (self.bystanders.head(), self.grown, self.cluster);
         let context =
             |nth| RequestContext { nth: if plan.is_alike { 0 } else { nth }, head, grown, cluster };
-        plan.protocol
-            .encode(&Vec::from_iter(numbers.map(|nth| plan.request(context(nth), timeout))))
+        let requests = Vec::from_iter(numbers.map(|nth| plan.request(context(nth), timeout)));
+        Ok(plan.protocol.encode(&requests)?.with_repeated_headers(plan.repeated_headers))
     }
 }
 

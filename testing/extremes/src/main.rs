@@ -75,9 +75,10 @@ impl ExtremesArgs {
             |place: u64| [Security::Plain, Security::Tokens][((seed ^ place) % 2) as usize];
         let mut trials = Vec::new();
         for security in [Security::Plain, Security::Tokens] {
-            let here = (0..)
-                .zip(KINDS)
-                .filter(|(at, _)| self.cluster.unwrap_or(alternate(*at)) == security);
+            let here = (0..).zip(KINDS).filter(|(at, kind)| match kind.needs_tokens {
+                true => security == Security::Tokens,
+                false => self.cluster.unwrap_or(alternate(*at)) == security,
+            });
             let kinds: Vec<&RequestKind> = here.map(|(_, kind)| kind).filter(is_chosen).collect();
             trials.extend(kinds.chunks(if self.apart { 1 } else { KINDS.len() }).map(|kinds| {
                 let &Self { seconds, cores, bystander_bytes, .. } = self;

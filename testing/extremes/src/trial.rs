@@ -117,6 +117,7 @@ impl Trial {
             cluster: local.cluster().id(),
             gateways: gateways(&local, token(&local, "extreme", kinds::prefixes())?),
             as_admin: gateways(&local, local.cluster().credentials().cloned()),
+            as_forger: gateways(&local, local.cluster().credentials().map(forged).transpose()?),
             bystanders: Arc::clone(&monitored.bystanders.record),
             monitor: Arc::clone(&monitored.monitor),
             grown: Position::ZERO,
@@ -140,9 +141,11 @@ impl Trial {
                 monitored.step(step, Some(GAIN_BYTES), sender.send_one(plan)).await?;
             }
         }
-        for (kind, plans) in &drawn {
-            *step = TrialStep::of(format!("{kind}, in a flood"), kind, plans);
-            monitored.step(step, None, sender.send_many(plans, self.seconds)).await?;
+        for ((name, plans), kind) in drawn.iter().zip(&self.kinds) {
+            *step = TrialStep::of(format!("{name}, in a flood"), name, plans);
+            monitored
+                .step(step, None, sender.send_many(plans, self.seconds * kind.stretch))
+                .await?;
         }
         *step = TrialStep { name: "the restart".into(), ..TrialStep::default() };
         drop(sender);
@@ -319,6 +322,11 @@ fn gateways(local: &LocalCluster, credentials: Option<Credentials>) -> Vec<Gatew
         credentials: credentials.clone(),
     };
     local.cluster().nodes().iter().map(endpoint).collect()
+}
+
+/// Well formed, so that its signature has to be checked.
+fn forged(real: &Credentials) -> Result<Credentials> {
+    Ok(Credentials { token: format!("A{}", real.token.reveal()).parse()?, ..real.clone() })
 }
 
 /// With the quota that `meridian token` gives by default. `None` if the cluster has no tokens.

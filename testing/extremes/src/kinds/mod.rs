@@ -2,7 +2,7 @@
 //!
 //! A shape has one count that is left open, such as how many reads a transaction has.
 //! [`Plan::fit`] lowers it until the gateway's own decoder and checks accept the request. So
-//! every request is valid, and near a limit, whatever the limits become.
+//! every request is valid, unless it is meant not to be, and near a limit, whatever the limits become.
 
 mod connections;
 mod queries;
@@ -36,10 +36,18 @@ pub(crate) struct RequestKind {
     shapes: usize,
     /// It takes minutes, and is run only when it is named.
     pub is_slow: bool,
+    /// Its harm builds up, so its flood lasts this many times as long as others.
+    pub stretch: f64,
+    pub needs_tokens: bool,
 }
 
 const fn kind(name: &'static str, draw: fn(&mut EdgeRng) -> Plan) -> RequestKind {
-    RequestKind { name, draw, shapes: 1, is_slow: false }
+    RequestKind { name, draw, shapes: 1, is_slow: false, stretch: 1.0, needs_tokens: false }
+}
+
+/// One that has stopped a cluster in the past.
+const fn attack(name: &'static str, draw: fn(&mut EdgeRng) -> Plan) -> RequestKind {
+    RequestKind { shapes: 2, stretch: 4.0, ..kind(name, draw) }
 }
 
 pub(crate) const KINDS: &[RequestKind] = &[
@@ -77,6 +85,12 @@ pub(crate) const KINDS: &[RequestKind] = &[
     RequestKind { shapes: MIXED, ..kind("mixture", mixture) },
     kind("many-writes", writes::many),
     RequestKind { is_slow: true, shapes: MIXED, ..kind("archived-reads", queries::archived_reads) },
+    attack("beside-large-writes", transactions::beside_large_writes),
+    attack("forged-bookmarks", transactions::forged_bookmarks),
+    attack("light-words", |rng| barely_light(rng, &[writes::words])),
+    attack("huge-errors", connections::huge_errors),
+    attack("repeated-headers", connections::repeated_headers),
+    RequestKind { needs_tokens: true, ..attack("forged-tokens", connections::forged_tokens) },
 ];
 
 impl RequestKind {
@@ -158,6 +172,14 @@ pub(crate) enum Behaviour {
     WaitsAtGateway,
 }
 
+/// Whose token is shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Caller {
+    Holder,
+    Admin,
+    Forger,
+}
+
 type RequestShape = dyn Fn(usize, RequestContext) -> Call + Send + Sync;
 
 pub(crate) struct Plan {
@@ -176,7 +198,11 @@ pub(crate) struct Plan {
     pub behaviour: Behaviour,
     /// One request is made, and sent again and again.
     pub is_alike: bool,
-    pub is_for_admin: bool,
+    /// It passes a limit, and is sent as it was drawn.
+    is_invalid: bool,
+    /// How many times one header is repeated, over HTTP/2.
+    pub repeated_headers: usize,
+    pub caller: Caller,
     pub in_flight: usize,
     /// They are spread over this many gateways, from this one on.
     pub gateways: usize,
@@ -201,7 +227,9 @@ impl Plan {
             page: None,
             behaviour: Behaviour::Prompt,
             is_alike: false,
-            is_for_admin: false,
+            is_invalid: false,
+            repeated_headers: 0,
+            caller: Caller::Holder,
             in_flight: HEAVY,
             gateways: 1,
             first_gateway: 0,
@@ -237,7 +265,9 @@ impl Plan {
     fn fit(mut self) -> Self {
         let nth = if self.is_alike { 0 } else { RequestContext::LAST.nth };
         let context = RequestContext { nth, ..RequestContext::LAST };
-        while let Err(error) = check(self.protocol, &self.request(context, limits::DEFAULT_TIMEOUT))
+        while !self.is_invalid
+            && let Err(error) =
+                check(self.protocol, &self.request(context, limits::DEFAULT_TIMEOUT))
         {
             assert!(self.count > 1, "no request is valid with {}: {error}", self.about);
             self.count = self.count * 4 / 5;

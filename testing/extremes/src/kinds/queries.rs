@@ -4,7 +4,7 @@ use meridian_model::api::{At, Call};
 use meridian_model::query::{KeyFilter, Search};
 use meridian_model::{Buckets, Position, Selection, limits};
 
-use super::{Behaviour, HEAVY, LIGHT, Plan, RequestContext};
+use super::{Behaviour, Caller, HEAVY, LIGHT, Plan, RequestContext};
 use crate::rng::{EdgeRng, Filling, PREFIX, key, name};
 use crate::subjects::{LARGE, Subject, WIDE, common_words, plain_write};
 
@@ -137,5 +137,5 @@ pub(super) fn verify(rng: &mut EdgeRng) -> Plan {
     let subject = rng.pick(&[Subject::Huge, WIDE[2], Subject::Hot]);
     let about = format!("verify, with {subject:?}");
     let plan = Plan::new(about, 1, |_, _| Call::Verify { resume: None });
-    Plan { is_for_admin: true, ..plan.on(subject).alike() }
+    Plan { caller: Caller::Admin, ..plan.on(subject).alike() }
 }

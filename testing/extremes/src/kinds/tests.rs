@@ -6,7 +6,7 @@ const TURN: RequestContext = RequestContext { nth: 0, ..RequestContext::LAST };
 #[test]
 fn every_kind_arrives_valid_and_as_it_was_drawn() {
     for kind in KINDS {
-        for plan in kind.plans(1) {
+        for plan in kind.plans(1).into_iter().filter(|plan| !plan.is_invalid) {
             let mut request = plan.request(TURN, limits::DEFAULT_TIMEOUT);
             let arrived = plan.protocol.round_trip(&request).unwrap();
             // A read in JSON has each entity once, however often it is named.

@@ -6,8 +6,8 @@ use meridian_model::{
     WriteTarget, limits,
 };
 
-use super::{IdPattern, Plan, RequestContext};
-use crate::rng::{EdgeRng, key, name};
+use super::{Behaviour, IdPattern, Plan, RequestContext};
+use crate::rng::{EdgeRng, Filling, key, name};
 use crate::subjects::{POINTER, SOURCE_BYTES, Subject, WIDE};
 
 /// Adds one list to a transaction. It is given a count of at most [`limits::ENTITIES`].
@@ -220,6 +220,51 @@ pub(super) fn contention(rng: &mut EdgeRng) -> Plan {
         Call::Transact { idempotency_key: None, transaction }
     });
     Plan { in_flight: 1_024, ..plan }
+}
+
+/// Tiny transactions that read or test one entity, while large ones overtake them there: with very
+/// many attributes, or with one long value. The tiny ones name what was written, or something else.
+pub(super) fn beside_large_writes(rng: &mut EdgeRng) -> Plan {
+    let (is_wide, is_overtaken, is_tested) = (rng.flip(), rng.flip(), rng.flip());
+    let (one_in, entity) = (rng.pick(&[256, 2_048]), key('b', rng.below(1 << 20), 1));
+    let about = format!(
+        "tiny transactions, and one in {one_in} of size {{}}; wide: {is_wide}, \
+         overtaken: {is_overtaken}, by a condition: {is_tested}"
+    );
+    let most = if is_wide { limits::PARTS } else { limits::VALUE_BYTES };
+    let plan = Plan::new(about, most, move |count, context| {
+        let (mut transaction, target) = (Transaction::default(), WriteTarget::Key(entity.clone()));
+        let names = if is_wide { count } else { 1 };
+        if context.nth % one_in == 0 {
+            let value = if is_wide { true.into() } else { Filling::OneWord.value(count, 0) };
+            let edits =
+                Vec::from_iter((0..names).map(|at| (name(at, 1), Edit::Set(value.clone()))));
+            let intents = edits.chunks(limits::ATTRIBUTES);
+            transaction.writes.extend(intents.map(|it| intent(target.clone(), it.iter().cloned())));
+        } else {
+            let first = if is_overtaken { names.saturating_sub(4) } else { names };
+            let (named, entity) = ((first..first + 4).map(|at| name(at, 1)), entity.clone());
+            if is_tested {
+                let test = |name| Condition::Test(Field::new(entity.clone(), name), Test::Absent);
+                transaction.conditions.extend(named.map(test));
+            } else {
+                let (attributes, position) = (Selection::Only(named.collect()), context.head);
+                transaction.reads.push(Read { entity, attributes, position });
+            }
+            let own = [(name(0, 1), Edit::Set(true.into()))].into_iter();
+            transaction.writes.push(intent(WriteTarget::Key(key('B', context.nth, 1)), own));
+        }
+        Call::Transact { idempotency_key: None, transaction }
+    });
+    Plan { in_flight: 8_192, ..plan }
+}
+
+/// Of every size, since each size has its own share of a gateway.
+pub(super) fn forged_bookmarks(rng: &mut EdgeRng) -> Plan {
+    let behaviour = rng.pick(&[Behaviour::WaitsAtStore, Behaviour::WaitsAtGateway]);
+    let mut plan = plan(vec![additions(rng)], rng);
+    plan.about += &format!("; with a bookmark that {behaviour:?}");
+    Plan { behaviour, divisor: 1 << rng.below(10), in_flight: 1_024, ..plan }
 }
 
 pub(super) fn any(rng: &mut EdgeRng) -> Plan {

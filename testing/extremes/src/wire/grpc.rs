@@ -93,6 +93,7 @@ pub(super) async fn exchange(
     let calls = encoded.messages.iter().map(async |(path, body)| {
         let request = to.request(encoded.method, &format!("http://{}{path}", to.address));
         let request = request.header("content-type", "application/grpc").header("te", "trailers");
+        let request = (0..encoded.repeated_headers).fold(request, |it, _| it.header("x", ""));
         let response = sender.clone().send_request(request.body(pace.body(body))?).await?;
         pace.before_reading().await;
         let (mut failure, mut answers) = (failure_in(response.headers()), BytesMut::new());

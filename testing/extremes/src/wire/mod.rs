@@ -63,6 +63,7 @@ pub(crate) struct WireRequests {
     messages: Vec<(String, Bytes)>,
     pub requests: usize,
     is_watch: bool,
+    repeated_headers: usize,
 }
 
 /// What came of a request: one of the following, or an error's code.
@@ -106,17 +107,35 @@ impl Wire {
         let is_watch = matches!(self, Self::Json | Self::Grpc)
             && matches!(requests[0].call, Call::Events { .. } | Call::Scan { .. });
         let method = if is_watch && self == Self::Json { "GET" } else { "POST" };
-        Ok(WireRequests { protocol: self, method, messages, requests: requests.len(), is_watch })
+        Ok(WireRequests {
+            protocol: self,
+            method,
+            messages,
+            requests: requests.len(),
+            is_watch,
+            repeated_headers: 0,
+        })
     }
 
     /// Requests for a page that is no call. Only [`Self::Json`] and [`Self::Grpc`] can make them.
     pub(crate) fn get(self, path: &str, requests: usize) -> WireRequests {
         let messages = vec![(path.into(), Bytes::new()); requests];
-        WireRequests { protocol: self, method: "GET", messages, requests, is_watch: false }
+        WireRequests {
+            protocol: self,
+            method: "GET",
+            messages,
+            requests,
+            is_watch: false,
+            repeated_headers: 0,
+        }
     }
 }
 
 impl WireRequests {
+    pub(crate) fn with_repeated_headers(self, repeated_headers: usize) -> Self {
+        Self { repeated_headers, ..self }
+    }
+
     pub(crate) fn bytes(&self) -> usize {
         self.messages.iter().map(|(_, body)| body.len()).sum()
     }
