@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use crate::shell::{installs, succeeds, target};
+use crate::shell::{installs, skip, succeeds, target};
 use crate::tests;
 
 /// These wait for conditions, with long timeouts. The `progress` check is the one that times stalls.
@@ -14,7 +14,7 @@ const HAS_PORCUPINE: &str = "cd testing/audit/porcupine && go list iter && go mo
 
 pub(crate) fn passes() -> bool {
     if !cfg!(target_os = "linux") {
-        eprintln!("NOT RUN: the audit needs Linux");
+        skip("the audit needs Linux");
         return true;
     }
     let temporary = tempfile::tempdir().expect("there is a temporary folder");
@@ -40,7 +40,7 @@ fn has_porcupine() -> bool {
     let output = shell.args(["-c", HAS_PORCUPINE]).current_dir(crate::shell::root()).output();
     let has = output.is_ok_and(|it| it.status.success());
     if !has {
-        eprintln!("NOT RUN: Porcupine needs Go 1.23, and its module");
+        skip("Porcupine needs Go 1.23, and its module");
     }
     has
 }

@@ -16,7 +16,7 @@ use std::{env, thread};
 
 use serde_json::Value;
 
-use crate::shell::{cargo, cores, in_background, root, succeeds, target};
+use crate::shell::{NOT_RUN, cargo, cores, in_background, root, succeeds, target};
 
 type Check = (&'static str, fn() -> bool);
 
@@ -92,6 +92,9 @@ fn passes<'a>(stages: impl Iterator<Item = &'a [Check]>) -> bool {
     for (name, passed, took) in results {
         eprintln!("== {name} {} in {took:.0?}", if passed { "passed" } else { "FAILED" });
     }
+    for why in NOT_RUN.lock().expect("every check has ended").iter() {
+        eprintln!("== NOT RUN: {why}");
+    }
     passed
 }
 
@@ -152,8 +155,8 @@ fn passes_bench() -> bool {
 /// Its nine nodes plan on a core each. With fewer, it would time the machine and not the cluster.
 fn withstands_extremes() -> bool {
     if !cfg!(target_os = "linux") || cores() < 10 {
-        eprintln!("NOT RUN: the extreme requests need Linux and ten cores");
-        return true;
+        eprintln!("the extreme requests need Linux and ten cores");
+        return false;
     }
     let mut extremes = cargo("run --locked -p meridian-extremes -- --binary");
     succeeds(&mut cargo("build --release --locked"))

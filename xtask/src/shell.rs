@@ -4,6 +4,7 @@ use std::env;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Mutex;
 use std::thread::available_parallelism;
 use std::time::Instant;
 
@@ -63,4 +64,11 @@ pub(crate) fn installs(is_there: &str, packages: &str) -> bool {
     let mut shell = Command::new("sh");
     shell.args(["-c", &format!("({is_there}) >/dev/null 2>&1 || ({install})")]);
     succeeds(shell.env("DEBIAN_FRONTEND", "noninteractive"))
+}
+
+/// The checks that this machine could not run. The summary ends with them.
+pub(crate) static NOT_RUN: Mutex<Vec<&str>> = Mutex::new(Vec::new());
+
+pub(crate) fn skip(why: &'static str) {
+    NOT_RUN.lock().expect("nothing panics under this lock").push(why);
 }
