@@ -11,6 +11,7 @@ import random
 import ssl
 import time
 from multiprocessing.pool import ThreadPool
+from urllib.parse import parse_qs, urlsplit
 
 import pytest
 from meridian import (
@@ -378,3 +379,16 @@ def test_a_request_in_doubt_is_not_resent_with_another_holders_token():
     assert sent == [] and isinstance(ending, Unknown)
     client.set_token(token("depot"))
     assert scripted(prepared, results(1))[1].value == [1]
+
+
+def test_a_snapshot_whose_pages_take_seconds_is_given_longer_each_time(demo, own):
+    def needs_five_seconds(request, _):
+        allowed.append(int(parse_qs(urlsplit(request.path).query)["timeout_ms"][0]))
+        if allowed[-1] >= 5000 or len(allowed) > 5:
+            return error(400, "invalid")
+        return error(503, "refused")
+
+    allowed = []
+    with Proxy(demo.url(), needs_five_seconds) as proxy, pytest.raises(Invalid):
+        next(Client(proxy.address).watch(prefix=own, snapshot=True))
+    assert allowed[-1] >= 5000, allowed

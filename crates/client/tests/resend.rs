@@ -313,3 +313,25 @@ async fn a_write_stays_in_its_region_though_one_list_has_gateways_of_two() {
     client.send(&mut prepared.with_timeout(LONG)).await.unwrap();
     assert_eq!((regions_called(&cluster), cluster.log().await.len()), ([Region(0)].into(), 1));
 }
+
+#[tokio::test]
+async fn a_watch_leaves_a_gateway_whose_stores_never_answer_in_time() {
+    let (cluster, client) = start().await;
+    cluster.set([current(&cluster, &client).await], GatewayBehaviour::Slow);
+    let refuse_at_deadlines = async {
+        for _ in 0..4 {
+            let held = loop {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+                let Some(held) = cluster.state().held.pop() else { continue };
+                break held;
+            };
+            tokio::time::sleep(held.request.timeout).await;
+            held.responder.send(Err(api::Error::new(Code::Unavailable, "no store answered")));
+        }
+    };
+    let mut watch = client.watch(Default::default(), meridian_client::Start::Now);
+    tokio::select! {
+        event = watch.next() => drop(event.unwrap()),
+        () = refuse_at_deadlines => panic!("it keeps asking the same gateway"),
+    }
+}

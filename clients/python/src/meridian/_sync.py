@@ -14,7 +14,7 @@ from ._resend import TOO_MANY_CALLS, Answer, Broken, PreparedRequest, Send, Step
 from ._transact import BaseAttempt
 from ._types import Change, Event, Outcome, Page, Snapshot, T, Transacted, Value
 from ._updates import Condition, Update
-from ._watch import READ_TIMEOUT, Cursor
+from ._watch import Cursor
 
 
 class Client(Core[httpx.Client, threading.Semaphore]):
@@ -168,7 +168,9 @@ class Client(Core[httpx.Client, threading.Semaphore]):
         cursor = Cursor(self._session, after, snapshot, entity, prefix, share)
         while True:
             url, params = cursor.open()
-            request = self._state.http.stream("GET", url, params=params, timeout=READ_TIMEOUT)
+            request = self._state.http.stream(
+                "GET", url, params=params, timeout=cursor.read_timeout
+            )
             with suppress(*TRANSPORT_ERRORS), request as stream:
                 if stream.status_code != 200:
                     cursor.refused(Answer(stream.status_code, stream.read()))

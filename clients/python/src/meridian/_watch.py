@@ -13,6 +13,8 @@ REFUSALS_MS = 2000
 """How long a gateway may wait out refusals before it ends the stream."""
 READ_TIMEOUT = 5.0
 """The read timeout. A healthy gateway sends something about every second."""
+SNAPSHOT_DOUBLINGS = 5
+"""A snapshot that is cut short starts over, so both of those then double, this often at most."""
 
 
 class Cursor:
@@ -30,13 +32,23 @@ class Cursor:
         self._session, self._after, self._snapshot = session, after, snapshot
         self._filter = given(entity=entity, prefix=prefix, share=share and f"{share[0]}/{share[1]}")
         self._failover, self._failures = session.failover(), 0
+        self._snapshots = 0
+
+    @property
+    def read_timeout(self) -> float:
+        return READ_TIMEOUT * self._patience
+
+    @property
+    def _patience(self) -> int:
+        is_scanning = self._snapshot and self._after is None
+        return 1 << min(self._snapshots, SNAPSHOT_DOUBLINGS) if is_scanning else 1
 
     def open(self) -> tuple[str, Json]:
         """The URL and the parameters of the next stream."""
         self._route, self._bookmark = self._failover.route(), self._session.bookmark
         self._gateway, self._is_first, self._unread = self._route.gateways[0], True, bytearray()
         start = {"snapshot": self._snapshot} if self._after is None else {"after": self._after}
-        options = {"bookmark": self._bookmark, "timeout_ms": REFUSALS_MS}
+        options = {"bookmark": self._bookmark, "timeout_ms": REFUSALS_MS * self._patience}
         return f"{self._gateway}/v1/watch", self._filter | start | options
 
     def refused(self, answer: Answer) -> None:
@@ -49,6 +61,7 @@ class Cursor:
         """How long to wait before the next stream."""
         self._failover.failed(self._route, self._gateway, silent=False)
         self._failures += 1
+        self._snapshots += 1
         return pause(self._failures - 1)
 
     def feed(self, chunk: bytes) -> Iterator[Event]:
