@@ -17,22 +17,22 @@ check for old disks all knew records only by number.
 - **Only a committed fold makes a mirror drop records,** since no holder, not even the origin, can tell which branch is right. A stripe replica cuts back to the start of the first run that it does not
   hold as named. A hub goes on from its last verdict batch, which stands in for the blocks before it. Both then fetch the rest, with no operator, even while the origin is away.
 - A group that has been checked and has gone on no longer stands down because a lone holder offers more. At a later restart, such a holder is waited for, and not taken as proof of a fork.
-
-**What is left.** The holder may return after the comparison, but before any of the region's new records has reached its neighbours. That is a moment, unless the region is cut off just then. They have nothing to
-refuse the old tail by, so it is folded. The region has then forked, must be rebuilt, and loses the `regional` acks that it gave since it was restored. Holders cannot be made to refuse: they cannot tell that from
-a region that has died, whose last records they must share. The region could instead hold its acks until its first new block has been folded, if its comparison lacked a holder. That has not been built.
+- The holder may return before any of the region's new records has reached its neighbours. They cannot refuse its tail then, since the region may as well have died, and so the *old* branch is folded. So
+  **after a comparison that lacked a holder, a region gives no `regional` ack until a new block of its own, or for a stripe a new batch, has been folded.** If the old branch wins, the region must be rebuilt, as if the holder had answered
+  in time, and no ack is lost.
 
 The gate still counts *batches* by number. So until a returning stripe replica has been fed the first fold of the new branch, it may be counted as a copy of batches that it lacks.
 
 ## Test
 
-[`restarts/lost_tails.rs`](../testing/sim/src/restarts/lost_tails.rs), with tails that are shorter and longer than what replaces them; and `a_mirror_never_passes_off_a_lost_tail_as_the_log` in
-[`divergence.rs`](../testing/sim/src/divergence.rs), which used to expect the replica to stop. Expected to fail: `nor_does_a_tail_spread_that_returns_before_any_new_record_has_left_the_region`.
+[`restarts/lost_tails.rs`](../testing/sim/src/restarts/lost_tails.rs), with tails that are shorter and longer than what replaces them, and with either branch winning; and `a_mirror_never_passes_off_a_lost_tail_as_the_log` in
+[`divergence.rs`](../testing/sim/src/divergence.rs), which used to expect the replica to stop.
 
 These replace `a_restored_region_uses_no_number_again_that_an_absent_holder_has`, which demanded what promise 19 forbids: that the region wait for a machine that is down. The oracle is now told which holder was away.
 It still requires that nothing folded is lost and that no other holder ever writes a lost record, and in the end that every disk has only final ones.
 
 ## Cost
 
+After a power cut, while a hub or stripe replica elsewhere is down, a region's `regional` acks wait for its first new records to be folded, and so for any backlog. If it is cut off in that moment it waits on, and `status` names `meridian vouch`.
 One record is hashed for each `Records` message, and one block of each region for each fold that a hub takes; the time was not measured. A fold and a verdict batch are about 30 bytes longer.
 New versions of the `peer`, `records` and `checkpoints` formats.

@@ -264,7 +264,9 @@ impl Status {
             (ReplicaState::Superseded, _) => Some(Trouble::Superseded),
             (_, None) if group.outrun => Some(Trouble::OldCopies),
             (ReplicaState::Restored, _) => Some(Trouble::Restored),
-            _ if group.fork_check == ForkCheck::Unchecked => Some(Trouble::Uncompared),
+            _ if matches!(group.fork_check, ForkCheck::Unchecked | ForkCheck::Provisional) => {
+                Some(Trouble::Uncompared)
+            }
             (ReplicaState::Unregistered | ReplicaState::Vouched, _) => Some(Trouble::Unregistered),
             (ReplicaState::Registered, None) => Some(Trouble::Leaderless),
             (ReplicaState::Registered, Some(_)) => None,

@@ -35,6 +35,19 @@ impl Hub {
         let remote = hubs(&self.cluster).filter(|hub| hub.region() != self.me.region());
         let may_conclude = self.lane.are_checked() || Bug::IgnoreForkedStripe.is_planted();
         self.logs.sequencer.group.compare_tails(now, remote, may_conclude, effects);
+        if self.logs.sequencer.group.is_provisional() && self.has_folded_a_new_block() {
+            self.logs.sequencer.group.confirm();
+        }
+    }
+
+    /// Whether the global log has a block that this region has sealed since this hub started.
+    fn has_folded_a_new_block(&self) -> bool {
+        let (sequencer, certified) = (&self.logs.sequencer, &self.certifier.layout);
+        let last = certified.generations.last(sequencer.origin());
+        last.is_some_and(|it| {
+            sequencer.group.is_newer_than_boot(it.number.into())
+                && sequencer.generations().contains(it)
+        })
     }
 
     /// How far the blocks say that a stripe replica's own tape goes.

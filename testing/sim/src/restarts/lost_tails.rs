@@ -2,6 +2,7 @@
 //! that one, or a dead machine would keep it down after a power cut. So it uses their numbers again.
 
 use super::*;
+use crate::world::World;
 
 fn machine(sim: &Sim, region: Region, nth: usize) -> Vec<Peer> {
     Nemesis::new(sim).peers(Scope::Node, first_node(sim, region) + nth)
@@ -24,9 +25,19 @@ async fn write(sim: &Sim, first: i64, count: i64) {
     }
 }
 
-/// West loses this many writes. Returns the machine that has them, which is down.
-async fn lose_a_tail(sim: &Sim, writes: i64) -> Vec<Peer> {
-    let (west, holder) = (peers(sim, WEST), machine(sim, EAST, 2));
+/// West loses this many writes. Returns the machine that has them, which is down. `tell` says
+/// to the oracle which branch is to win.
+async fn lose_a_tail(sim: &Sim, writes: i64, tell: fn(&mut World, &[Peer])) -> Vec<Peer> {
+    lose_a_tail_to(sim, machine(sim, EAST, 2), writes, tell).await
+}
+
+async fn lose_a_tail_to(
+    sim: &Sim,
+    holder: Vec<Peer>,
+    writes: i64,
+    tell: fn(&mut World, &[Peer]),
+) -> Vec<Peer> {
+    let west = peers(sim, WEST);
     starve_all_but(sim, &holder);
     sim.sleep(MOMENT).await;
     let snapshots = back_up(sim, &west);
@@ -35,7 +46,7 @@ async fn lose_a_tail(sim: &Sim, writes: i64) -> Vec<Peer> {
     holder.iter().chain(&west).for_each(|peer| sim.world().crash(*peer));
     sim.sleep(MOMENT).await;
     snapshots.into_iter().for_each(|(peer, disk)| sim.world().swap_disk(peer, disk));
-    sim.world().restored_without(WEST, &holder);
+    tell(&mut sim.world(), &holder);
     west.iter().for_each(|peer| sim.world().restart(*peer));
     holder
 }
@@ -44,7 +55,7 @@ async fn lose_a_tail(sim: &Sim, writes: i64) -> Vec<Peer> {
 fn each_tail(then: impl AsyncFnOnce(&Sim, &[Peer]) + Copy + 'static) {
     for (lost, kept) in [(1, 0), (60, 0), (60, 5), (1, 60)] {
         story(SimPlan::demo, async move |sim| {
-            let holder = lose_a_tail(sim, lost).await;
+            let holder = lose_a_tail(sim, lost, |world, it| world.restored_without(WEST, it)).await;
             feed_all(sim);
             sim.sleep(LONG).await;
             write(sim, 200, kept).await;
@@ -96,19 +107,78 @@ fn its_tail_is_not_taken_for_a_fork_at_the_regions_next_restart() {
 }
 
 /// No other holder has any record of the new branch, by which it would refuse the old.
-// Known issue: restored-region-misses-a-copy.
 #[test]
-#[should_panic(expected = "one order")]
-fn nor_does_a_tail_spread_that_returns_before_any_new_record_has_left_the_region() {
+fn a_region_acks_nothing_while_an_absent_holders_tail_could_yet_be_folded_instead() {
+    for lost in [1, 60] {
+        story(SimPlan::demo, async move |sim| {
+            let holder = lose_a_tail(sim, lost, |world, _| world.allow_fork(WEST)).await;
+            let ack = sim.ask(sim.plan.cluster.gateways(WEST)[0], regional(200), LONG).await;
+            assert_eq!(ack, None, "an ack on a branch that may lose");
+            let links = cut_off(sim, WEST);
+            sim.sleep(MOMENT).await;
+            feed_all(sim);
+            holder.iter().for_each(|peer| sim.world().restart(*peer));
+            sim.sleep(LONG).await;
+            sim.world().network.heal(&links);
+            assert_serves(sim, &[EAST, CENTRAL], ALL).await;
+            sim.sleep(3 * MOMENT).await;
+            for hub in hubs(sim, WEST) {
+                let trouble = sim.world().status(hub).and_then(Status::trouble);
+                assert!(
+                    matches!(trouble, Some(Trouble::Forked | Trouble::OldCopies)),
+                    "{trouble:?}"
+                );
+            }
+            disaster::start_over(sim, first_node(sim, WEST)).await;
+        });
+    }
+}
+
+#[test]
+fn nor_while_a_stripe_replicas_tail_could_keep_out_its_new_batches() {
     story(SimPlan::demo, async |sim| {
-        let holder = lose_a_tail(sim, 1).await;
-        sim.sleep(LONG).await;
-        write(sim, 200, 1).await;
+        let is_stripe = |peer: &Peer| matches!(peer, Peer::Stripe { .. });
+        let holder = machine(sim, EAST, 2).into_iter().filter(is_stripe).collect();
+        let holder = lose_a_tail_to(sim, holder, 1, |world, _| {
+            world.restored(WEST);
+            world.allow_fork(WEST);
+        })
+        .await;
+        starve_all_but(sim, &[hubs(sim, EAST), hubs(sim, CENTRAL)].concat());
+        let ack = sim.ask(sim.plan.cluster.gateways(WEST)[0], regional(200), LONG).await;
+        assert_eq!(ack, None, "an ack that may never be merged");
         let links = cut_off(sim, WEST);
         sim.sleep(MOMENT).await;
         feed_all(sim);
         holder.iter().for_each(|peer| sim.world().restart(*peer));
         sim.sleep(LONG).await;
+        sim.world().network.heal(&links);
+        assert_serves(sim, &[EAST, CENTRAL], ALL).await;
+        sim.sleep(3 * MOMENT).await;
+        let trouble = |peer| sim.world().status(peer).and_then(Status::trouble);
+        assert!(peers(sim, WEST).into_iter().any(|it| trouble(it) == Some(Trouble::OldCopies)));
+        disaster::start_over(sim, first_node(sim, WEST)).await;
+    });
+}
+
+#[test]
+fn if_it_has_only_lost_power_it_says_that_it_waits_and_goes_on_at_the_operators_word() {
+    story(SimPlan::demo, async |sim| {
+        let down = machine(sim, EAST, 2);
+        down.iter().for_each(|peer| sim.world().crash(*peer));
+        starve_all_but(sim, &[]);
+        restart(sim, &peers(sim, WEST), Vec::new()).await;
+        sim.sleep(3 * MOMENT).await;
+        let links = cut_off(sim, WEST);
+        sim.sleep(MOMENT).await;
+        for hub in hubs(sim, WEST) {
+            let trouble = sim.world().status(hub).and_then(Status::trouble);
+            assert_eq!(trouble, Some(Trouble::Uncompared), "{hub}");
+        }
+        vouch(sim, WEST);
+        assert_serves(sim, &[WEST], REGIONAL).await;
+        feed_all(sim);
+        down.iter().for_each(|peer| sim.world().restart(*peer));
         sim.world().network.heal(&links);
     });
 }
