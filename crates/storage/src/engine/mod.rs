@@ -117,6 +117,10 @@ pub trait Engine: Send + Sync {
     /// Roughly the memory taken by what was written since the last seal.
     fn unsealed_bytes(&self) -> usize;
 
+    /// Pauses a writer that has just added `bytes`, the longer the nearer saves are to stalling.
+    /// One that can outrun compaction calls this, so as to slow down and not stop for seconds.
+    fn pace(&self, _bytes: usize) {}
+
     /// Freezes everything written so far, with `metadata`, for the next save. Does no IO.
     fn seal(&self, metadata: &[u8]);
 

@@ -56,6 +56,10 @@ const TABLES_FOLDER: &str = "tables";
 /// How long a commit waits for the readers of the old [`LsmVersion`] to finish.
 const READER_GRACE_MS: usize = 10;
 
+/// A paced writer may add this much a second at the highest pressure, and pauses this long at most.
+const PACED_BYTES_PER_S: f64 = 16e6;
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+
 pub struct DiskEngine {
     shared: Arc<EngineShared>,
     recovered_metadata: Option<Vec<u8>>,
@@ -286,6 +290,11 @@ impl Engine for DiskEngine {
 
     fn unsealed_bytes(&self) -> usize {
         self.shared.version().active.bytes()
+    }
+
+    fn pace(&self, bytes: usize) {
+        let seconds = self.shared.picker().pressure() * bytes as f64 / PACED_BYTES_PER_S;
+        thread::sleep(Duration::from_secs_f64(seconds).min(LONGEST_PAUSE));
     }
 
     fn seal(&self, metadata: &[u8]) {

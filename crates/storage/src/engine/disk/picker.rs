@@ -68,6 +68,16 @@ impl CompactionPicker {
         self.runs.len() >= MAX_RUNS / 4 * 3 || self.debt() >= slack / 2 * 3
     }
 
+    /// From 0 when compaction [is behind](Self::is_behind), to 1 when there is no more room.
+    pub(super) fn pressure(&self) -> f64 {
+        let between = |low: u64, value: u64, high: u64| {
+            value.saturating_sub(low) as f64 / (high - low).max(1) as f64
+        };
+        let oldest = self.oldest().max(MIN_OLDEST_TABLES * self.table_bytes);
+        let runs = between(MAX_RUNS as u64 / 4 * 3, self.runs.len() as u64, MAX_RUNS as u64);
+        between(self.slack(oldest) / 2 * 3, self.debt(), MAX_DEBT * oldest).max(runs).min(1.0)
+    }
+
     fn oldest(&self) -> u64 {
         self.runs.first().map_or(0, |(_, bytes)| *bytes)
     }
@@ -122,6 +132,18 @@ mod tests {
         assert_eq!(choice(&sizes, 3, 0), None);
         assert_eq!(choice(&sizes, 4, 0), Some((vec![3, 2, 1, 0], CompactionScope::Oldest)));
         assert_eq!(choice(&sizes, 4, 4), None, "they are being merged already");
+    }
+
+    #[test]
+    fn pressure_rises_from_when_compaction_is_behind_until_there_is_no_room() {
+        let states = [300, 384, 448, 513].map(|debt| {
+            let runs = vec![(0, 256), (1, debt)];
+            let picker = CompactionPicker { runs, eligible: 2, table_bytes: 32 };
+            (picker.is_behind(), picker.pressure(), picker.has_room())
+        });
+        let expected =
+            [(false, 0.0, true), (true, 0.0, true), (true, 0.5, true), (true, 1.0, false)];
+        assert_eq!(states, expected);
     }
 
     #[test]
