@@ -18,6 +18,9 @@ struct IndexClass {
     window: Duration,
     /// In terms, for the whole cluster and each index shard. It is granted whatever the queue.
     least_per_s: f64,
+    /// An index can go faster, but not while it flushes or compacts, and what had been let in
+    /// would then hold searches for seconds. It is shared as [`START_PER_S`] is.
+    most_per_s: f64,
 }
 
 /// Light transactions, light writes, and calls of at least [`BULK_TERMS`] and [`HUGE_TERMS`].
@@ -25,10 +28,10 @@ struct IndexClass {
 /// The light ones are always granted more than a shard is planned for. So an index that lags for
 /// some other reason, as when it catches up, does not slow them.
 const CLASSES: [IndexClass; 4] = [
-    IndexClass { window: Duration::from_millis(400), least_per_s: 100e3 },
-    IndexClass { window: credit::INDEXES, least_per_s: 100e3 },
-    IndexClass { window: Duration::from_millis(120), least_per_s: 5e3 },
-    IndexClass { window: Duration::from_millis(80), least_per_s: 5e3 },
+    IndexClass { window: Duration::from_millis(400), least_per_s: 100e3, most_per_s: 500e3 },
+    IndexClass { window: credit::INDEXES, least_per_s: 100e3, most_per_s: 500e3 },
+    IndexClass { window: Duration::from_millis(120), least_per_s: 5e3, most_per_s: 300e3 },
+    IndexClass { window: Duration::from_millis(80), least_per_s: 5e3, most_per_s: 300e3 },
 ];
 const BULK_TERMS: usize = 32;
 const HUGE_TERMS: usize = 2_048;
@@ -138,11 +141,13 @@ impl IndexPacer {
             self.congested = Some(now);
         }
         let is_calm = self.congested.is_none_or(|at| now - at >= CALM);
-        let start = if is_calm { START_PER_S * self.shards / self.gateways.sqrt() } else { 0.0 };
+        let share = self.shards / self.gateways.sqrt();
+        let start = if is_calm { START_PER_S * share } else { 0.0 };
         for (credit, class) in credits.zip(&CLASSES) {
             let least = class.least_per_s * self.shards / self.gateways;
             credit.renew(now, queue.unwrap_or(CALM), least);
             credit.raise_to(least.max(start));
+            credit.lower_to(class.most_per_s * share);
         }
     }
 }

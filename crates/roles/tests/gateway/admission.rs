@@ -264,7 +264,7 @@ fn a_burst_of_text_is_let_in_slowly_before_any_index_has_had_time_to_complain() 
     rig.pass(400);
     assert!((100..500).contains(&rig.count("bulk")), "{} were sent", rig.count("bulk"));
     rig.pass(2_000);
-    assert!(rig.count("bulk") > 3_000, "credit grows while the indexes keep up");
+    assert!((2_500..3_600).contains(&rig.count("bulk")), "it grows, up to a limit");
 }
 
 #[test]

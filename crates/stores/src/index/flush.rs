@@ -25,7 +25,7 @@ use crate::{Result, read, write};
 /// The effort, in bytes, charged for visiting a page, dropping a change and pruning a term.
 const PAGE_EFFORT: usize = 256;
 const CHANGE_EFFORT: usize = 16;
-const TERM_EFFORT: usize = 64;
+const TERM_EFFORT: usize = 128;
 
 /// What brings one zone's pages to a position, from memory and from the overflow. It is gathered in
 /// steps, because doing that at once would block the writer or the searches.

@@ -20,6 +20,8 @@ const CHUNK: usize = 4_096;
 
 /// Examining a change or a posting costs one byte of effort, and copying one costs this many.
 const COPY_EFFORT: usize = 16;
+/// Starting a posting list costs this many.
+const LIST_EFFORT: usize = 256;
 
 /// What a change takes in `latest`, on average.
 const LATEST_BYTES: usize = 8;
@@ -257,6 +259,7 @@ impl<'a> AsOf<'a> {
             for list in PostingList::by_column(term, &found) {
                 // A term nearly always has a page to itself.
                 added.entry(layout.hash(term)).or_insert_with(|| Vec::with_capacity(1)).push(list);
+                *effort = effort.saturating_sub(LIST_EFFORT);
             }
             *effort = effort.saturating_sub(postings.len() + (found.len() + 1) * COPY_EFFORT);
         }
