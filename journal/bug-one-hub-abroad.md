@@ -10,20 +10,14 @@ committed for as long as the links stayed broken.
 That hub needs a neighbour's vote, and the neighbours refuse it to a shorter log. They reach no quorum themselves. Only
 a leader sends folds, so nothing levels the logs. This is Raft's known limit.
 
-## Not fixed yet
+## Fix
 
-No fix has been tried. Either of these would do:
-
-- A hub with no leader takes the missing records from a neighbour whose log ends later. They are a prefix of what one
-  term's leader wrote, so that is an ordinary append on its behalf. Hubs with no leader now tell each other where their
-  logs end.
-- Raft's messages are relayed through a neighbour, which would also mend [one-link](bug-one-link.md).
+That hub [relays](bug-one-link.md) its neighbours' messages, so the one with the longest log reaches a quorum. Elections are unchanged.
 
 ## Test
 
-`testing/sim/src/progress/two_regions.rs`: `the_only_hub_that_reaches_abroad_has_the_shorter_log`, which is expected to
-fail.
+`testing/sim/src/progress/two_regions.rs`: `the_only_hub_that_reaches_abroad_has_the_shorter_log`.
 
 ## Cost
 
-None yet.
+That of [relaying](bug-one-link.md#cost).

@@ -7,20 +7,31 @@ whose stripe replicas had no link to each other, though every other link worked.
 
 ## Cause
 
-A quorum needs two hubs of each region in direct touch with the leader, and a stripe's batches cross only between that
-stripe's replicas. Only gateways can relay.
+A quorum needs two hubs of each region in touch with the leader, and a stripe's batches cross only between that
+stripe's replicas. Only gateways could relay.
 
-## Not fixed yet
+## Fix
 
-No fix has been tried. The design is to relay Raft's messages, tapes and pings through a neighbour on each side, with
-the state of the links in the pings. A relayed vote must name the boot that it is for, or it could reach a machine that
-has been replaced.
+A [router](../crates/replication/src/router.rs) sits below each role's protocols, which do not know of it. Every ping says how far its
+sender is from each region's hubs. When a link between regions is broken, either way, or far slower than a detour, its messages follow those
+distances. Pings take the detour too, so a peer counts as reachable, at the detour's round trip, if it answers by it. Machines that share no log exchange no pings,
+so they try their link only when the usual ones have failed.
+
+- **Nothing goes through a third region.** Tapes and leadership already go round such a cut, and `status` should go on calling it one.
+- **A relay is one more place where a message can wait.** So a relayed message names its receiver's boot and echoes its clock, and is dropped by a later boot, or after 4 s.
+  It carries its sender's founding too.
+- **A relay is believed about who sent a message,** but only while the receiver's own link to that sender is broken or slow, and for 4 s more.
+- `status` names each link that has been relayed for 2 s. The node stays ready.
+
+Links inside a region are not relayed, since promise 19 asks for a quorum of machines that all reach each other. Gateways keep their own relay, as they ping nobody.
 
 ## Test
 
-`testing/sim/src/progress/two_regions.rs`: `one_link_joins_the_two_regions` and `no_link_joins_a_stripe_to_its_twin`,
-which are expected to fail.
+`testing/sim/src/progress/two_regions.rs`: `one_link_joins_the_two_regions` and `no_link_joins_a_stripe_to_its_twin`. `testing/sim/tests/grey.rs`:
+`one_good_link_between_two_regions`. `crates/replication/tests/router.rs` has what must not be delivered. The simulator and the audit now owe progress wherever one link joins two quorums.
 
 ## Cost
 
-None yet. Relaying would add two local hops, and take batches through a hub.
+A ping is some 20 to 45 bytes longer, and the peer protocol has a new version. While a replica is down, its peers abroad ping it by a detour twice a second.
+While a region is away, machines ping more of its machines. Each machine keeps idle connections to those, and hubs a second one to each other.
+A detour adds a few local hops, and may take batches through a hub.

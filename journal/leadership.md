@@ -115,7 +115,7 @@ None of this has been timed on real machines.
 - A voter whose log ended in folds that no quorum could take once stopped two regions. That is [mended](bug-fold-without-its-batch.md).
 - A hub's obstacle that no link shows is found only by the blocks that go unfolded, which takes a round trip and a half second. That is within an election, so
   a starved successor stands aside in time, but only just.
-- "Reaches another region" is taken to mean that two hubs of each reach two of the other, and that each stripe has one link to its twin. One working link in all is not enough.
+- One working link between two regions was once not enough. Messages between regions are [now relayed](bug-one-link.md).
 - A region that cannot do without a slow link of its own, or a slow disk, goes on, but a call crosses those more than five times. So it misses the bound. The simulator allows it 20 such round trips, of up
   to 1 s, and 10 such syncs.
 - **A link seed may still miss the bound,** though that is now rarer, and [rarer again](bug-far-elections.md). The forced patterns that do have regions 1.5 to 2 s apart and dozens of broken links. In them the first winner

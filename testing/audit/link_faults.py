@@ -44,10 +44,11 @@ class FaultSet:
         return node in self.demo.gateways and held(near) == held(self.demo.machines())
 
     def must_progress(self, region):
-        remote = [quorum for other in others(region) for quorum in self.quorums(other)]
+        """One link between two regions' quorums is enough."""
+        remote = {node for it in others(region) for quorum in self.quorums(it) for node in quorum}
         return any(
             any(map(self.reaches_every_shard, quorum))
-            and any(self.are_joined(quorum | it) for it in remote)
+            and any(self.are_joined({near, far}) for near in quorum for far in remote)
             for quorum in self.quorums(region)
         )
 

@@ -36,6 +36,7 @@ pub(crate) enum Cause {
     UndecidedWrites,
     Stuck,
     Unconfirmed,
+    Relayed,
     Backlog,
     Held,
     Recovering,
@@ -303,6 +304,11 @@ impl Cause {
                 "A role is starting or stuck on {who}",
                 "Opening a large disk takes a while. If this lasts, read the node's log.",
                 "a-node-is-slow-or-stuck",
+            ),
+            Self::Relayed => remedy(
+                "Links to other regions are broken or slow on {who}",
+                "Other machines relay its messages, so calls are answered. Repair the network.",
+                "a-link-between-regions-is-broken",
             ),
             Self::Backlog => remedy(
                 "{region} is catching up",

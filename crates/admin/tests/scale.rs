@@ -118,10 +118,12 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
             certified: mark,
             backlog: 0,
             round_trips: Vec::new(),
+            relayed: Vec::new(),
             disk_pressure,
             hottest: Vec::new(),
         }),
         Peer::Stripe { .. } => Status::Stripe(StripeStatus {
+            relayed: Vec::new(),
             log_check: LogCheck::Confirmed,
             ids: Default::default(),
             group,

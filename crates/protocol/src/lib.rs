@@ -23,11 +23,11 @@ pub mod turns;
 pub use fitness::{Advantage, Fitness, Obstacles};
 pub use intervals::{PeerCounts, SendIntervals};
 pub use message::{
-    Agreement, AppendResult, CertifierProgress, ConflictProbe, CorrelationId, DenialReason,
-    DiskClaim, DiskPressure, ForkCheck, Heartbeat, LastWrite, LeaderHint, Message, PeerPing,
-    ProbeResults, QueryRequest, RaftEnvelope, Readiness, RegionHealth, RegionMetadata, RelayHop,
-    ReplicaState, ScreenRequest, ScreenResponse, SeedMessage, StripeReport, Submission, SyncNotice,
-    TailDigest, TapeDemand, TapeMessage, TapeOffer, TimeCheck, WriteAck,
+    Agreement, AppendResult, CertifierProgress, ConflictProbe, CorrelationId, DenialReason, Detour,
+    DiskClaim, DiskPressure, Distance, ForkCheck, Heartbeat, LastWrite, LeaderHint, Message,
+    PeerPing, ProbeResults, QueryRequest, RaftEnvelope, Readiness, RegionHealth, RegionMetadata,
+    RelayHop, ReplicaState, ScreenRequest, ScreenResponse, SeedMessage, StripeReport, Submission,
+    SyncNotice, TailDigest, TapeDemand, TapeMessage, TapeOffer, TimeCheck, WriteAck,
 };
 pub use role::{AdminCommand, BootId, Effect, Input, Role, SendTo};
 pub use trouble::Trouble;

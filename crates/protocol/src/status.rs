@@ -58,6 +58,8 @@ pub struct HubStatus {
     pub backlog: u64,
     /// To each region; `None` if it cannot be reached.
     pub round_trips: Vec<Option<Duration>>,
+    /// The peers abroad that it reaches through other replicas, since its link is broken or slow.
+    pub relayed: Vec<Peer>,
     pub disk_pressure: DiskPressure,
     pub hottest: Vec<Hotspot>,
     pub ids: DedupStatus,
@@ -118,6 +120,8 @@ pub struct StripeStatus {
     pub fed: Watermark,
     /// Since it started, it has refetched every remote batch that its disk may have held before.
     pub backfilled: bool,
+    /// See [`HubStatus::relayed`].
+    pub relayed: Vec<Peer>,
     pub log_check: LogCheck,
     /// Writes that it has accepted and not yet answered.
     pub waiting: u64,
@@ -217,6 +221,15 @@ impl Status {
             Self::Store(_) | Self::Gateway(_) => [None, None],
         };
         groups.into_iter().flatten()
+    }
+
+    pub fn relayed(&self) -> &[Peer] {
+        match self {
+            Self::Hub(HubStatus { relayed, .. }) | Self::Stripe(StripeStatus { relayed, .. }) => {
+                relayed
+            }
+            Self::Store(_) | Self::Gateway(_) => &[],
+        }
     }
 
     pub fn ids(&self) -> Option<&DedupStatus> {

@@ -48,9 +48,11 @@ fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
             certified: mark,
             backlog: 0,
             round_trips: Vec::new(),
+            relayed: Vec::new(),
             disk_pressure,
         }),
         Peer::Stripe { .. } => Status::Stripe(StripeStatus {
+            relayed: Vec::new(),
             log_check: LogCheck::Confirmed,
             ids: Default::default(),
             group: group(None),

@@ -19,6 +19,7 @@ mod mirror;
 mod publisher;
 mod read_ahead;
 mod retention;
+mod router;
 mod tape;
 
 pub use catch_up::CatchUpCredit;
@@ -34,6 +35,7 @@ pub use links::LinkMonitor;
 pub use mirror::Mirror;
 pub use publisher::{Publisher, RecordSource};
 pub use retention::Retention;
+pub use router::{Router, spares};
 pub use tape::{CommittedTape, Tape};
 
 /// A follower that lacks more of a regional log than this is seconds behind: it has a backlog.

@@ -19,7 +19,7 @@ const SAMPLES: usize = 4;
 const LONGEST: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
-struct PeerLink {
+pub(crate) struct PeerLink {
     /// When the latest ping from the other end was sent, by its clock; and when it came.
     ping: Option<(Instant, Instant)>,
     /// Since the link was last broken.
@@ -27,6 +27,8 @@ struct PeerLink {
     echoed: Instant,
     /// As of the last heartbeat.
     round_trip: Option<Duration>,
+    /// The round trip of the [detour](crate::Router) that is used in its place.
+    detour: Option<Duration>,
 }
 
 #[derive(Debug)]
@@ -42,35 +44,41 @@ impl LinkMonitor {
         Self { me, links: others.map(|peer| (peer, PeerLink::default())).collect() }
     }
 
-    pub fn on_ping(&mut self, now: Instant, from: Peer, ping: PeerPing) {
-        let Some(link) = self.links.get_mut(&from) else { return };
-        if link.fresh_ping(now).is_some_and(|(sent, _)| ping.sent <= sent) {
-            return;
-        }
-        link.ping = Some((ping.sent, now));
-        if let Some(echo) = ping.echo {
-            link.samples.truncate(if now - link.echoed < BROKEN { SAMPLES - 1 } else { 0 });
-            link.samples.push_front((now - echo).min(LONGEST));
-            link.echoed = now;
-        }
+    /// Returns whether it is the latest from that peer.
+    pub fn on_ping(&mut self, now: Instant, from: Peer, ping: &PeerPing) -> bool {
+        self.links.get_mut(&from).is_some_and(|link| link.on_ping(now, ping))
     }
 
     /// Returns the ping that each peer must now be sent.
     pub fn heartbeat(&mut self, now: Instant) -> Vec<(Peer, PeerPing)> {
         let mut pings = Vec::with_capacity(self.links.len());
         for (peer, link) in &mut self.links {
-            // A lone echo may have been delayed since before a break.
-            let is_working = now - link.echoed < BROKEN && link.samples.len() > 1;
-            link.round_trip = link.samples.iter().copied().min().filter(|_| is_working);
-            let echo = link.fresh_ping(now).map(|(sent, came)| sent + (now - came));
-            pings.push((*peer, PeerPing { sent: now, echo }));
+            link.round_trip = link.measure(now);
+            pings.push((*peer, link.ping(now)));
         }
         pings
     }
 
-    /// `None` if the link is broken, or there is none.
+    /// By the way that messages take. `None` if there is none that works.
     pub fn round_trip(&self, peer: Peer) -> Option<Duration> {
-        if peer == self.me { Some(Duration::ZERO) } else { self.links.get(&peer)?.round_trip }
+        let by_link = || self.links.get(&peer).and_then(|link| link.detour.or(link.round_trip));
+        if peer == self.me { Some(Duration::ZERO) } else { by_link() }
+    }
+
+    pub(crate) fn direct(&self, peer: Peer) -> Option<Duration> {
+        self.links.get(&peer)?.round_trip
+    }
+
+    pub(crate) fn set_detour(&mut self, peer: Peer, round_trip: Option<Duration>) {
+        self.links.entry(peer).and_modify(|link| link.detour = round_trip);
+    }
+
+    pub(crate) fn me(&self) -> Peer {
+        self.me
+    }
+
+    pub(crate) fn peers(&self) -> impl Iterator<Item = Peer> {
+        self.links.keys().copied()
     }
 
     /// How long it takes to hear back from a majority of `peers`, if one can be reached.
@@ -95,6 +103,37 @@ impl LinkMonitor {
 }
 
 impl PeerLink {
+    /// Returns whether it is the latest.
+    pub(crate) fn on_ping(&mut self, now: Instant, ping: &PeerPing) -> bool {
+        if self.fresh_ping(now).is_some_and(|(sent, _)| ping.sent <= sent) {
+            return false;
+        }
+        self.ping = Some((ping.sent, now));
+        if let Some(echo) = ping.echo {
+            self.samples.truncate(if now - self.echoed < BROKEN { SAMPLES - 1 } else { 0 });
+            self.samples.push_front((now - echo).min(LONGEST));
+            self.echoed = now;
+        }
+        true
+    }
+
+    pub(crate) fn ping(&self, now: Instant) -> PeerPing {
+        let echo = self.fresh_ping(now).map(|(sent, came)| sent + (now - came));
+        PeerPing { sent: now, echo, ..PeerPing::default() }
+    }
+
+    /// The round trip, unless the link is broken.
+    pub(crate) fn measure(&self, now: Instant) -> Option<Duration> {
+        // A lone echo may have been delayed since before a break.
+        let is_working = now - self.echoed < BROKEN && self.samples.len() > 1;
+        self.samples.iter().copied().min().filter(|_| is_working)
+    }
+
+    /// Whether pings are arriving, with or without an echo.
+    pub(crate) fn is_heard(&self, now: Instant) -> bool {
+        self.ping.is_some_and(|(_, came)| now - came < BROKEN)
+    }
+
     fn fresh_ping(&self, now: Instant) -> Option<(Instant, Instant)> {
         self.ping.filter(|(_, came)| now - *came < HEARTBEAT * 3 / 2)
     }

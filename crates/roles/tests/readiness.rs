@@ -96,7 +96,7 @@ fn a_hub_is_no_longer_ready_for_batches_that_a_wiped_replica_had() {
     let growth = vec![StripeGrowth { stripe: Stripe(0), from: StripeLength::default(), to }];
     let records = vec![codec::encode(&Block { growth, ..Block::default() })];
     let tapes = vec![TapeOffer { tape, base: Index::ZERO, head: Index(1) }];
-    let ping = PeerPing { sent: Instant::ZERO, echo: None };
+    let ping = PeerPing::default();
     lone.hear(hub(REMOTE), Heartbeat { ping, leads: true, tapes, readiness: None }.into());
     lone.hear(
         hub(REMOTE),

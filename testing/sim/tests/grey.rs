@@ -1,5 +1,7 @@
 //! Promise 19 under broken and slow links: the patterns that once stalled, and some drawn at random.
 
+use std::time::Duration;
+
 use meridian_sim::{GREY, Incident, assert_sweep, incident};
 
 fn rides_out(pattern: Incident) {
@@ -64,6 +66,13 @@ fn a_distant_merger_whose_leader_pauses_while_the_next_in_line_is_starved() {
 #[test]
 fn a_stripe_that_is_muted_as_every_round_trip_jumps_to_two_seconds() {
     (0..8).for_each(|seed| incident(seed, Incident::AllDistantAndStripeMuted).unwrap());
+}
+
+#[test]
+fn one_good_link_between_two_regions() {
+    for (seed, ms) in (0..8).zip([40, 400].into_iter().cycle()) {
+        incident(seed, Incident::OneLink { round_trip: Duration::from_millis(ms) }).unwrap();
+    }
 }
 
 #[test]

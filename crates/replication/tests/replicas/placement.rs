@@ -21,7 +21,7 @@ fn settle(first_region: usize, round_trips_ms: [Option<u64>; 3]) -> (usize, u64)
     for millisecond in 1..3_000 {
         let now = Instant::ZERO + Duration::from_millis(millisecond);
         for (_, from, to, ping) in in_flight.extract_if(.., |(due, ..)| *due <= millisecond) {
-            links[to].on_ping(now, voters[from], ping);
+            links[to].on_ping(now, voters[from], &ping);
         }
         for from in all.iter().copied().filter(|_| millisecond % 100 == 0) {
             let pings = links[from].heartbeat(now);

@@ -7,8 +7,7 @@
 //! Where the words leave room, or the system is known to miss them, they are read so:
 //! - A machine that is paused or down is in no clique. One whose disk is full, or that is starved
 //!   of records, holds no part of a quorum and no copy. Its gateway must serve like any other.
-//! - One region reaches another if each has a clique, their hubs all reach each other, and each
-//!   stripe has one link to the same stripe there.
+//! - One region reaches another if each has a clique, and there is one link between those.
 //! - Slow links and disks cost only time, and only to the calls that cannot do without them.
 //! - Regional writes need no other region (promise 5).
 
@@ -122,7 +121,7 @@ impl Connectivity<'_> {
             .map(|(home, own)| {
                 let remote = cliques.iter().enumerate().filter(|(region, _)| *region != home);
                 let remote = remote.flat_map(|(_, cliques)| cliques);
-                let reaches = |own: &Clique| remote.clone().any(|it| self.are_paired(own, it));
+                let reaches = |own: &Clique| remote.clone().any(|it| self.are_linked(own, it));
                 own.iter().filter(|own| cliques.len() == 1 || reaches(own)).collect()
             })
             .collect();
@@ -167,12 +166,8 @@ impl Connectivity<'_> {
         cliques
     }
 
-    fn are_paired(&self, one: &Clique, other: &Clique) -> bool {
-        let has_link = |ours: &[NodeIndex], theirs: &[NodeIndex]| {
-            ours.iter().any(|one| theirs.iter().any(|other| self.reaches(*one, *other)))
-        };
-        self.all_reach(&one[0], &other[0])
-            && one.iter().zip(other).all(|(ours, theirs)| has_link(ours, theirs))
+    fn are_linked(&self, one: &Clique, other: &Clique) -> bool {
+        one.iter().flatten().any(|one| other.iter().flatten().any(|it| self.reaches(*one, *it)))
     }
 
     /// Whether it reaches, of every key-value shard, a copy that a connected clique can feed.

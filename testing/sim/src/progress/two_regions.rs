@@ -124,9 +124,7 @@ fn a_resend_is_answered_at_a_gateway_that_cannot_hear_its_leader() {
 }
 
 /// The only hub of the leader's region that still reaches the other has missed the last few folds.
-// Known issue: one-hub-abroad.
 #[test]
-#[should_panic(expected = "stalled past")]
 fn the_only_hub_that_reaches_abroad_has_the_shorter_log() {
     tell(1, spread_out(), async |sim| {
         let ((lane, [home, partner, away]), load) = (leader(sim), SteadyLoad::new(sim));
@@ -173,16 +171,12 @@ fn one_link_joins_a_stripe_to_its_twin() {
     });
 }
 
-// Known issue: one-link.
 #[test]
-#[should_panic(expected = "stalled past")]
 fn no_link_joins_a_stripe_to_its_twin() {
     go_on_without_links(spread_out(), |east, west| is_replica(east) && is_replica(west));
 }
 
-// Known issue: one-link.
 #[test]
-#[should_panic(expected = "stalled past")]
 fn one_link_joins_the_two_regions() {
     go_on_without_links(SimPlan::demo(), |east, west| {
         [east, west].map(|it| matches!(it, Peer::Hub { .. })) == [true; 2]

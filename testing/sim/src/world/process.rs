@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::api::CallRequest;
-use meridian_model::{Index, Instant, LogId, Peer, Region};
+use meridian_model::{Index, Instant, LogId, Peer, Region, codec};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::status::Status;
 use meridian_protocol::{BootId, Input, Message, Role, TapeMessage};
@@ -128,6 +128,10 @@ impl SimProcess {
 
     /// Whether a fault keeps this message from it.
     pub(super) fn misses(&self, message: &Message) -> bool {
+        if let Message::Detour(detour) = message {
+            let body = || codec::decode(&detour.body).expect("it was encoded by a role");
+            return detour.to == self.peer && self.misses(&body());
+        }
         let is_starved = matches!(message,
             Message::Tape(TapeId::Batches(log) | TapeId::Blocks(log), TapeMessage::Records { .. })
                 if self.starved_of == Some(log.region));

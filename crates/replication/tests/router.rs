@@ -1,0 +1,196 @@
+//! What a relay may and may not deliver. The simulator checks that regions make progress by them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use meridian_model::cluster::ClusterFile;
+use meridian_model::{Cluster, ClusterId, Instant, Lane, LogId, Peer, Region};
+use meridian_protocol::timing::HEARTBEAT;
+use meridian_protocol::{BootId, Effect, Message};
+use meridian_replication::{Dissenters, LinkMonitor, Router};
+
+const LOG: Option<LogId> = Some(LogId(7));
+const SENDER: Peer = hub(0, 1);
+const RECEIVER: Peer = hub(1, 2);
+/// The ends of the link that is left.
+const BRIDGE: [Peer; 2] = [hub(0, 0), hub(1, 0)];
+
+const fn hub(region: u8, lane: u8) -> Peer {
+    Peer::Hub { region: Region(region), lane: Lane(lane) }
+}
+
+/// From, to, and what.
+type Packet = (Peer, Peer, Message);
+
+/// Nine hubs that do nothing but route, on a network with no delay.
+struct Network {
+    cluster: Cluster,
+    now: Instant,
+    hubs: BTreeMap<Peer, (LinkMonitor, Router)>,
+    broken: BTreeSet<(Peer, Peer)>,
+    /// Every detour that has been sent, hop by hop.
+    detours: Vec<Packet>,
+}
+
+impl Network {
+    fn new() -> Self {
+        let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
+        let (hubs, broken, detours) = Default::default();
+        let cluster = Cluster::new(file).unwrap();
+        let mut network = Self { cluster, now: Instant::ZERO, hubs, broken, detours };
+        all_hubs().for_each(|hub| network.boot(hub, BootId(1)));
+        network.run_for(5);
+        network
+    }
+
+    /// Of the links between the first two regions, only [`BRIDGE`] works. The third has all of its.
+    fn with_one_link() -> Self {
+        let mut network = Self::new();
+        for (near, far) in (0..9).map(|it| (hub(0, it / 3), hub(1, it % 3))) {
+            if [near, far] != BRIDGE {
+                network.broken.extend([(near, far), (far, near)]);
+            }
+        }
+        network.run_for(3);
+        network
+    }
+
+    fn boot(&mut self, me: Peer, boot: BootId) {
+        let links = LinkMonitor::new(me, all_hubs());
+        let router = Router::new(&self.cluster, &links, boot, self.now);
+        self.hubs.insert(me, (links, router));
+    }
+
+    fn run_for(&mut self, seconds: u32) {
+        for _ in 0..10 * seconds {
+            self.now = self.now + HEARTBEAT;
+            for me in all_hubs() {
+                let (links, router) = self.hubs.get_mut(&me).unwrap();
+                let ping = |(to, ping)| Effect::Send { to, message: Message::Ping(ping) };
+                let mut effects = links.heartbeat(self.now).into_iter().map(ping).collect();
+                router.heartbeat(self.now, links, &mut effects);
+                router.send(self.now, LOG, &mut effects, 0);
+                self.carry(packets(me, effects));
+            }
+        }
+    }
+
+    /// Returns what was delivered, apart from pings.
+    fn carry(&mut self, packets_sent: Vec<Packet>) -> Vec<(Peer, Peer, Option<LogId>)> {
+        let (mut in_flight, mut delivered) = (VecDeque::from(packets_sent), Vec::new());
+        while let Some((from, to, message)) = in_flight.pop_front() {
+            if matches!(message, Message::Detour(_)) {
+                self.detours.push((from, to, message.clone()));
+            }
+            if self.broken.contains(&(from, to)) {
+                continue;
+            }
+            let ((links, router), mut effects) = (self.hubs.get_mut(&to).unwrap(), Vec::new());
+            match router.receive(self.now, (from, message), &Dissenters::default(), &mut effects) {
+                Some((from, _, Message::Ping(ping))) => {
+                    router.on_ping(self.now, from, &ping, links)
+                }
+                Some((from, log, _)) => delivered.push((from, to, log)),
+                None => {}
+            }
+            in_flight.extend(packets(to, effects));
+        }
+        delivered
+    }
+
+    /// The first hop of a message from [`SENDER`] to [`RECEIVER`].
+    fn post(&mut self) -> Vec<Packet> {
+        let mut effects = vec![Effect::Send { to: RECEIVER, message: Message::Expedite }];
+        self.hubs.get_mut(&SENDER).unwrap().1.send(self.now, LOG, &mut effects, 0);
+        packets(SENDER, effects)
+    }
+
+    fn relayed(&self) -> Vec<Peer> {
+        self.hubs[&SENDER].1.relayed(self.now)
+    }
+}
+
+fn all_hubs() -> impl Iterator<Item = Peer> {
+    (0..9).map(|it| hub(it / 3, it % 3))
+}
+
+fn packets(from: Peer, effects: Vec<Effect>) -> Vec<Packet> {
+    let packet = |effect| match effect {
+        Effect::Send { to, message } => (from, to, message),
+        other => panic!("a router did {other:?}"),
+    };
+    effects.into_iter().map(packet).collect()
+}
+
+#[test]
+fn a_message_crosses_by_the_one_link_with_its_sender_and_its_log() {
+    let mut network = Network::with_one_link();
+    let posted = network.post();
+    network.detours.clear();
+    assert_eq!(network.carry(posted), [(SENDER, RECEIVER, LOG)]);
+    let hops = network.detours.iter().map(|(_, to, _)| *to);
+    assert!(hops.eq([BRIDGE[0], BRIDGE[1], RECEIVER]));
+    assert!(network.hubs[&SENDER].0.round_trip(RECEIVER).is_some());
+    assert_eq!(network.relayed(), [0, 1, 2].map(|lane| hub(1, lane)));
+}
+
+#[test]
+fn nothing_is_relayed_once_every_link_works() {
+    let mut network = Network::with_one_link();
+    network.broken.clear();
+    network.run_for(1);
+    network.detours.clear();
+    network.run_for(5);
+    assert_eq!((network.relayed(), network.detours), (vec![], vec![]));
+}
+
+#[test]
+fn nothing_goes_through_a_third_region_or_round_in_circles() {
+    let mut network = Network::with_one_link();
+    network.broken.extend([(BRIDGE[0], BRIDGE[1]), (BRIDGE[1], BRIDGE[0])]);
+    network.run_for(2);
+    assert!(network.detours.iter().all(|(_, to, _)| to.region() != Region(2)));
+    network.detours.clear();
+    network.run_for(2);
+    assert_eq!(network.hubs[&SENDER].0.round_trip(RECEIVER), None);
+    assert_eq!(network.detours, []);
+}
+
+#[test]
+fn a_later_boot_gets_nothing_that_was_meant_for_an_earlier_one() {
+    let mut network = Network::with_one_link();
+    let held = network.post();
+    network.boot(RECEIVER, BootId(2));
+    network.run_for(2);
+    assert_eq!(network.carry(held), []);
+    let posted = network.post();
+    assert_eq!(network.carry(posted).len(), 1);
+}
+
+#[test]
+fn what_a_paused_relay_has_held_is_dropped() {
+    let mut network = Network::with_one_link();
+    let held = network.post();
+    network.run_for(5);
+    assert_eq!(network.carry(held), []);
+}
+
+#[test]
+fn nobody_speaks_for_a_peer_whose_own_link_works() {
+    let mut network = Network::with_one_link();
+    let mut forged = network.post();
+    network.broken.clear();
+    network.run_for(5);
+    let Message::Detour(detour) = &mut forged[0].2 else { panic!() };
+    detour.stamp = Some((BootId(1), network.now + Duration::from_secs(1)));
+    assert_eq!(network.carry(forged), []);
+}
+
+#[test]
+fn a_gateway_cannot_pass_for_a_relay() {
+    let mut network = Network::with_one_link();
+    let (_, _, Message::Detour(mut detour)) = network.post().remove(0) else { panic!() };
+    let gateway = Peer::Gateway { region: RECEIVER.region(), number: 0 };
+    detour.path.push(gateway);
+    assert_eq!(network.carry(vec![(gateway, RECEIVER, Message::Detour(detour))]), []);
+}
