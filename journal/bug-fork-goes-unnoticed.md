@@ -22,18 +22,34 @@ others under those numbers would use them.
 
 A fork is noticed within a heartbeat of the two sides meeting; or, on an idle cluster whose links never broke, within half a second. Until then each goes on answering.
 
-**Not fixed yet:** two hubs compare at a fold that both still hold. If one side has trimmed past the other's head, which it does only when its log is over budget, the other
-is rebased onto it like any region that has been away too long. The answers agree from then on, but nobody is told that acks were lost. The design would be PostgreSQL's timeline history:
-keep the mark of each term's first fold beyond trimming, pass those on with a checkpoint, and compare them before a rebase.
+That left two holes. Two hubs could compare only at a fold that both still held, so a region that the others had trimmed past was refilled in silence. And a bookmark named only a position, so one
+from a branch that was given up was honoured once the log was as long again. Both are closed by **timelines** ([`history.rs`](../crates/model/src/history.rs)):
 
-**Nor is this:** a bookmark names only a position and a founding. One from a branch that was given up, or from after the backup that a whole cluster was put back to, is honoured once the log
-is as long again, though its write is gone. With that history, a bookmark could name its fold's term, and a gateway refuse one whose term had ended before its position. That has not been built.
+- Each leader of the merger draws a random number for its term, since a restored cluster uses its terms again. A position belongs to the timeline of the fold that assigned it.
+- Hubs and stripe replicas keep where each timeline began, in their checkpoints. A mark that has been trimmed is compared with that.
+- Nobody is rebased onto a history that lacks its last position. A stripe replica also asks before it drops a mirror's batches, which may be the last copy.
+- A bookmark and a page token name their timeline. Joined bookmarks keep a point of each, so a later answer cannot hide a lost one. A [gateway](../crates/roles/src/gateway/branch.rs) answers `invalid` to a point that is not in its history.
+- A call whose bookmark is ahead of the gateway waits. After a heartbeat it asks for a barrier, and is `invalid` if the log is still shorter then. In a region that is cut off or behind, a `regional` write and
+  a read at a position that the region has do not wait: their bookmark keeps the point, to be checked later.
+- A gateway that runs on through a restore starts afresh once most hubs contradict it.
+- In both client libraries, a transaction or a watch keeps its last bookmark, even if another task has the client forget its own.
+
+**No fix is possible for a position that comes with no bookmark.** Positions are dense, and a restored cluster cannot know how many it has lost, so it must use them again. A read at the lost position 5 and one
+at the new position 5 are then the same request, and one of them has to be served. Only a bookmark tells them apart. `Last-Event-ID` is such a position.
+
+Nor can a timeline tell a leader that was resumed from a snapshot of its memory from the process that it was. Only the running hash shows that fork, while both sides still hold a common fold.
 
 ## Test
 
 [`testing/sim/src/divergence.rs`](../testing/sim/src/divergence.rs): `a_fork_between_regions_stops_both_sides_until_one_is_emptied` and `a_mirror_never_passes_off_a_lost_tail_as_the_log`. The first
 makes its fork by putting the whole cluster back, so it needs no flaw in the quorum rules. In `crates/log/src/layout.rs`: `a_fold_is_laid_out_only_over_the_blocks_that_its_leader_had`.
-Expected to fail: `a_fork_is_noticed_even_after_one_side_has_trimmed_past_the_other` and `a_bookmark_of_a_branch_that_was_given_up_is_refused`.
+
+For timelines: `a_fork_is_noticed_even_after_one_side_has_trimmed_past_the_other`, `nor_does_a_rebase_that_comes_before_the_marks_hide_it`, `a_bookmark_of_a_branch_that_was_given_up_is_refused`,
+`so_is_every_call_that_goes_on_from_that_branch_however_long_the_log_is` and `a_bookmark_is_honoured_on_just_those_branches_that_have_its_write`. In every seed, the simulator's oracle checks that each answer's bookmark
+names its position's timeline, and no false one. That found pages of events, and rejections held for a turn, which went past what their bookmark named.
+In the clients: `a_transaction_and_a_watch_name_their_branch_even_once_the_bookmark_is_forgotten`, in `crates/client/tests/calls.rs` and `testing/interop/test_client.py`.
+
+Expected to fail: `so_is_a_position_from_that_branch_that_comes_with_no_bookmark`.
 
 ## Cost
 
@@ -41,3 +57,9 @@ A fork stops the whole cluster until an operator chooses a side.
 Each verdict, commit and feed batch is about 32 bytes longer, and each stripe's growth 20. A hub sends one more small message each heartbeat to each hub and local stripe replica.
 That was a ninth of all messages on a quiet cluster, and took seed 3500000000 past the simulator's limit on events. So a mark that has not changed is now repeated only twice a second, unless the link has broken.
 Blocks and compressed batches are hashed as they are used. The time that takes was not measured. New versions of the `peer`, `records`, `checkpoints` and `log` formats.
+
+A call with a bookmark from another gateway now waits until its own has heard of that position: up to a beat within a region. Writes did not wait for that before, and reads waited at the store.
+In a region that is behind, such a read waits for the hubs, where it used to go to another region's stores. Timelines add about 10 bytes to each bookmark, page token, verdict, commit and feed batch, and progress message.
+
+The last 4,096 timelines that took a position are remembered, in about 40 KB. An older bookmark or mark is taken on trust, so that no good one is ever refused.
+They raised the versions of the `peer`, `records`, `checkpoints`, `bookmark` and `page-token` formats, and of every store's.

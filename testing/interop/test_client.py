@@ -21,6 +21,7 @@ from meridian import (
     update_from,
     when,
 )
+from meridian._watch import Cursor
 
 
 class Blocking:
@@ -196,6 +197,34 @@ def test_a_function_that_does_not_commit_writes_nothing(client, demo, own):
         with pytest.raises(error):
             client.transact(body)
     assert client.transact(lambda attempt: attempt.read(own)[own]).value == {"count": 3}
+
+
+def test_a_transaction_and_a_watch_name_their_branch_even_once_the_bookmark_is_forgotten(
+    demo, own, monkeypatch
+):
+    """Another task may forget the bookmark, on finding that the log has lost what it covers."""
+    client = demo.client("east", timeout=60)
+    session, sent_with = client._session, []
+    absorb = session.absorb
+
+    def note(answered, sent=""):
+        sent_with.append(sent)
+        absorb(answered, sent=sent)
+
+    def take(attempt):
+        attempt.get(own)
+        client.forget_bookmark()
+        attempt.write(update(own).set(n=1))
+
+    monkeypatch.setattr(session, "absorb", note)
+    client.transact(take)
+    assert sent_with[-1], "the commit named no branch"
+
+    cursor = Cursor(session, 0, False, own, None, None)
+    cursor.open()
+    assert list(cursor.feed(b'event: progress\nid: 1\ndata: {"position":1,"bookmark":"b"}\n\n'))
+    client.forget_bookmark()
+    assert cursor.open()[1]["bookmark"] == "b"
 
 
 def test_a_watch_gives_a_snapshot_and_then_what_follows(client, own):

@@ -30,6 +30,8 @@ pub struct Client {
     shared: Arc<ClientShared>,
     pub(crate) timeout: Duration,
     pub(crate) attempts: u32,
+    /// See [`Client::anchored`].
+    anchor: Option<Arc<Mutex<Option<Bookmark>>>>,
 }
 
 struct ClientShared {
@@ -53,7 +55,8 @@ impl Client {
         let (hedger, bookmark) = Default::default();
         let process = std::process::id();
         let shared = Arc::new(ClientShared { routes, hedger, ids, bookmark, process });
-        Self { shared, timeout: config.timeout.min(limits::TIMEOUT), attempts: config.attempts }
+        let timeout = config.timeout.min(limits::TIMEOUT);
+        Self { shared, timeout, attempts: config.attempts, anchor: None }
     }
 
     /// Makes a client, and waits until it is [ready](Client::ready).
@@ -82,6 +85,13 @@ impl Client {
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout: timeout.min(limits::TIMEOUT), ..self.clone() }
+    }
+
+    /// A clone for calls that go on from each other's positions. It keeps the bookmark of its last
+    /// answer even if the client [forgets](Client::forget_bookmark) its own, since only a bookmark
+    /// says which branch of the log a position is on.
+    pub(crate) fn anchored(&self) -> Self {
+        Self { anchor: Some(Arc::default()), ..self.clone() }
     }
 
     /// Reconnects with a new token or a new `ca.pem`. Calls in progress finish on the old
@@ -117,7 +127,8 @@ impl Client {
     /// Drops the bookmark, and with it the guarantee of reading earlier writes.
     ///
     /// Use this when the cluster refuses the bookmark: for example, if it covers regional writes
-    /// that were lost with their region.
+    /// that were lost with their region. A transaction or a watch that has already seen lost writes
+    /// still fails.
     pub fn forget_bookmark(&self) {
         *lock(&self.shared.bookmark) = None;
     }
@@ -135,7 +146,15 @@ impl Client {
             }
             _ => None,
         };
-        let request = CallRequest { call, bookmark: self.bookmark(), timeout: self.timeout };
+        let bookmark = match (self.anchor.as_ref().and_then(|it| lock(it).clone()), self.bookmark())
+        {
+            (Some(anchor), Some(mut own)) if own.can_join(&anchor) => {
+                own.join(&anchor);
+                Some(own)
+            }
+            (anchor, own) => anchor.or(own),
+        };
+        let request = CallRequest { call, bookmark, timeout: self.timeout };
         PreparedRequest { _guard, ..request.into() }
     }
 
@@ -157,6 +176,9 @@ impl Client {
             _ => resend::deliver(routes, hedger, prepared).await?,
         };
         self.absorb(prepared.request.bookmark.as_ref(), &response.bookmark);
+        if let Some(anchor) = &self.anchor {
+            *lock(anchor) = Some(Bookmark { unmerged: Vec::new(), ..response.bookmark.clone() });
+        }
         Ok(response)
     }
 
@@ -180,13 +202,15 @@ impl Client {
     }
 
     /// Joins a response's bookmark into the client's. `answered` covers all that was `sent`, so a
-    /// block that it no longer lists has been merged. That block is dropped, so that the bookmark
+    /// block or a point that it no longer lists is in the log. That is dropped, so that the bookmark
     /// stays small.
     fn absorb(&self, sent: Option<&Bookmark>, answered: &Bookmark) {
         match &mut *lock(&self.shared.bookmark) {
             Some(own) if own.can_join(answered) => {
-                own.unmerged
-                    .retain(|block| !sent.is_some_and(|sent| sent.unmerged.contains(block)));
+                if let Some(sent) = sent {
+                    own.unmerged.retain(|block| !sent.unmerged.contains(block));
+                    own.points.retain(|point| !sent.points.contains(point));
+                }
                 own.join(answered);
             }
             Some(_) => {}

@@ -179,7 +179,7 @@ impl Attempt {
 
     fn new(client: &Client) -> Self {
         Self {
-            client: client.clone(),
+            client: client.anchored(),
             deadline: Instant::now() + client.timeout,
             snapshot: None,
             known: Vec::new(),

@@ -39,6 +39,9 @@ pub enum Event {
 impl Event {
     /// The position to save once this event has been handled, and to give [`Start::After`] after a
     /// restart. `None` in the middle of a snapshot, which cannot be resumed.
+    ///
+    /// Save the client's [bookmark](Client::bookmark) with it, and [join](Client::join_bookmark) that
+    /// first. The watch then fails, and skips nothing, if the cluster has since been put back.
     pub fn resume_after(&self) -> Option<Position> {
         match self {
             Self::Snapshot { position, more, .. } => (!more).then_some(*position),
@@ -81,7 +84,8 @@ impl Client {
     /// # }
     /// ```
     pub fn watch(&self, filter: KeyFilter, start: Start) -> Watch {
-        let (client, cursor, now) = (self.clone(), WatchCursor::new(filter, start), Instant::now());
+        let (client, cursor, now) =
+            (self.anchored(), WatchCursor::new(filter, start), Instant::now());
         let (ready, last_call) = Default::default();
         Watch { client, cursor, ready, next_call: now, next_progress: now, last_call }
     }

@@ -8,7 +8,7 @@ use meridian_client::{Client, Config, Error, Event, Start, remove, update, when}
 use meridian_harness::{GatewayBehaviour, HeldCall, TestCluster, too_old};
 use meridian_model::api::{At, Call, Code, Reply};
 use meridian_model::query::{KeyFilter, Search};
-use meridian_model::{Bookmark, ClusterId, Outcome, Position, Region, Selection, Value};
+use meridian_model::{Bookmark, ClusterId, LogPoint, Outcome, Position, Region, Selection, Value};
 use tokio::task::JoinSet;
 
 fn client(cluster: &TestCluster, region: u8) -> Client {
@@ -37,8 +37,33 @@ async fn bookmarks_are_carried_handed_over_and_pruned() {
     assert_eq!(cluster.state().calls[1].1.bookmark, Some(handed));
     let bookmark = reader.bookmark().unwrap();
     let log = Some(bookmark.log.expect("it names its founding"));
-    assert_eq!(bookmark, Bookmark { log, ..Bookmark::at(cluster.file.id(), Position(1)) });
+    let points = vec![LogPoint { position: Position(1), ..bookmark.points[0] }];
+    assert_eq!(bookmark, Bookmark { log, points, ..Bookmark::at(cluster.file.id(), Position(1)) });
     assert!(reader.join_bookmark(&Bookmark::at(ClusterId(8), Position(1))).is_err());
+}
+
+/// Another task may forget the bookmark, on finding that the log has lost what it covers.
+#[tokio::test]
+async fn a_transaction_and_a_watch_name_their_branch_even_once_the_bookmark_is_forgotten() {
+    let (cluster, client, _) = start().await;
+    client.write(update("e").set("n", 1)).await.unwrap();
+    let is_last_named = || {
+        let sent = cluster.state().calls.last().unwrap().1.bookmark.clone();
+        sent.is_some_and(|bookmark| !bookmark.points.is_empty())
+    };
+    let mut watch = client.watch(KeyFilter::default(), Start::After(Position::ZERO));
+    watch.next().await.unwrap();
+    let committed = client.transact(async |attempt| {
+        attempt.get("e", "n").await?;
+        client.forget_bookmark();
+        attempt.write(update("e").set("n", 2));
+        Ok(())
+    });
+    committed.await.unwrap();
+    assert!(is_last_named(), "the commit named no branch");
+    client.forget_bookmark();
+    watch.next().await.unwrap();
+    assert!(is_last_named(), "the watch named no branch");
 }
 
 #[tokio::test]

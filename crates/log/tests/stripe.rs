@@ -86,9 +86,9 @@ impl StripeHarness {
 
     fn answers(&mut self) -> Vec<Result<WriteAck, DenialReason>> {
         let mut effects = Vec::new();
-        self.log.send_acks(&mut effects);
+        self.log.send_acks(Default::default(), &mut effects);
         let answers = effects.into_iter().flat_map(|effect| match effect {
-            Effect::Send { message: Message::Appended(answers), .. } => answers,
+            Effect::Send { message: Message::Appended(answers, _), .. } => answers,
             other => panic!("{other:?} is not an answer"),
         });
         answers.map(|answer| answer.result).collect()

@@ -8,10 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::Error;
 use crate::codec::DecodeError;
-use crate::{BlockNumber, ClusterId, Format, Origin, Position, SealedBlock, codec};
+use crate::{BlockNumber, ClusterId, Format, LogPoint, Origin, Position, SealedBlock, codec};
 
 /// Far more regional logs than a real bookmark names. It bounds the cost of a forged one.
 const MAX_LOGS: usize = 64;
+/// The same for timelines. Only bookmarks that are joined, and not sent, gather more than a few.
+const MAX_POINTS: usize = 64;
 
 /// Tells one founding of a cluster from another, which may have the same cluster file. The
 /// merger's first leader draws it.
@@ -47,18 +49,31 @@ pub struct Bookmark {
     /// `None` until a gateway that knows it has answered.
     pub log: Option<LogId>,
     pub position: Position,
+    /// Which branch of the log that is on. There is at most one point of each timeline, so a later
+    /// answer cannot hide a lost one. A gateway drops those that it finds in the log.
+    pub points: Vec<LogPoint>,
     /// At most one block of each generation of each regional log.
     pub unmerged: Vec<SealedBlock>,
 }
 
 impl Bookmark {
     pub fn at(cluster: ClusterId, position: Position) -> Self {
-        Self { cluster, log: None, position, unmerged: Vec::new() }
+        Self { cluster, log: None, position, points: Vec::new(), unmerged: Vec::new() }
     }
 
     /// Whether it is small enough to have come from an answer.
     pub fn is_plausible(&self) -> bool {
-        self.unmerged.len() <= MAX_LOGS
+        self.unmerged.len() <= MAX_LOGS && self.points.len() <= MAX_POINTS
+    }
+
+    /// Holds good only in a log that has `point`.
+    pub fn depend_on(&mut self, point: LogPoint) {
+        match self.points.iter_mut().find(|known| known.timeline == point.timeline) {
+            Some(known) => *known = point.max(*known),
+            None => self.points.push(point),
+        }
+        self.points.sort_unstable();
+        self.points.drain(..self.points.len().saturating_sub(MAX_POINTS));
     }
 
     /// Also covers `block`, and the blocks before it.
@@ -82,6 +97,7 @@ impl Bookmark {
     pub fn join(&mut self, other: &Self) {
         self.log = self.log.or(other.log);
         self.position = self.position.max(other.position);
+        other.points.iter().for_each(|point| self.depend_on(*point));
         other.unmerged.iter().for_each(|block| self.cover(*block));
     }
 }

@@ -58,13 +58,13 @@ impl Format {
             Self::Log => ("log", 6),
             Self::Folder => ("folder", 5),
             Self::Tables => ("tables", 4),
-            Self::Store(StoreKind::Kv) => ("kv", 5),
+            Self::Store(StoreKind::Kv) => ("kv", 6),
             Self::Store(StoreKind::Index) => ("index", 6),
             Self::Store(StoreKind::Archive) => ("archive", 6),
-            Self::Store(StoreKind::Stream) => ("stream", 5),
+            Self::Store(StoreKind::Stream) => ("stream", 6),
             Self::Postgres => ("postgres", 6),
-            Self::Bookmark => ("bookmark", 5),
-            Self::PageToken => ("page-token", 5),
+            Self::Bookmark => ("bookmark", 6),
+            Self::PageToken => ("page-token", 6),
             Self::Session => ("session", 6),
         }
     }

@@ -34,7 +34,7 @@ pub trait Role {
     fn hears(&self, log: Option<LogId>, message: &Message) -> bool {
         use Message::{LogMark, MarkChecked, Progress, Subscribe};
         // These let each side find out which founding most of the cluster is in.
-        matches!(message, LogMark { .. } | MarkChecked(..) | Subscribe | Progress(_))
+        matches!(message, LogMark { .. } | MarkChecked(..) | Subscribe(_) | Progress(_))
             || !LogId::conflict(self.log(), log)
     }
 }

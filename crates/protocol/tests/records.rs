@@ -2,7 +2,7 @@
 
 use meridian_model::api::IdempotencyKey;
 use meridian_model::{
-    Fingerprint, FoldNumber, LogId, LogTime, Position, RequestId, ValueRef, codec,
+    Fingerprint, FoldNumber, LogId, LogTime, Position, RequestId, Timeline, ValueRef, codec,
 };
 use meridian_protocol::records::*;
 
@@ -44,7 +44,8 @@ fn leading_fields_are_read_as_they_were_written() {
 
 #[test]
 fn every_record_of_a_fold_starts_with_its_span() {
-    let [parent, hash] = [5, 6].map(|value| LogHash { log: Some(LogId(7)), value });
+    let [parent, hash] =
+        [5, 6].map(|value| LogHash { log: Some(LogId(7)), timeline: Timeline(8), value });
     let (after, through) = (Position(1), Position(2));
     let layout = FoldLayout { after, through, parent, hash, ..FoldLayout::default() };
     let records = [

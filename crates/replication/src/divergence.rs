@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use meridian_model::{FoldNumber, Index, LogId, Peer, Region, codec};
+use meridian_model::{FoldNumber, Index, LogHistory, LogId, Peer, Region, codec};
 use meridian_protocol::Agreement;
 use meridian_protocol::disk::{DiskChange, MetadataKey, RecoveredDisk, TapeId};
 use meridian_protocol::records::{self, FoldSpan, LogHash, Watermark};
@@ -40,6 +40,20 @@ impl CommittedTape<'_> {
             return if is_trimmed { Agreement::Trimmed } else { Agreement::Ahead };
         };
         if is_same { Agreement::Same } else { Agreement::Different }
+    }
+
+    /// The same, but what has been trimmed is compared by `history`, which reaches past the base. A
+    /// mark that is then still `Trimmed` has no position that this log lacks, as far as it remembers.
+    pub fn compare_with(self, history: &LogHistory, mark: Watermark) -> Agreement {
+        match self.compare(mark) {
+            Agreement::Trimmed if history.lacks(mark.point()) => Agreement::Different,
+            agreement => agreement,
+        }
+    }
+
+    /// Whether a rebase onto a log with this history would lose some of this tape's positions.
+    pub fn is_forked_from(self, history: &LogHistory) -> bool {
+        self.mark().is_some_and(|mark| history.lacks(mark.point()))
     }
 
     fn span(self, fold: FoldNumber) -> Option<FoldSpan> {

@@ -77,7 +77,7 @@ impl RelayRouter {
         }
         for effect in effects {
             if let Effect::Send { to, message } = effect
-                && let Message::Appended(_) | Message::BarrierPassed(..) | Message::Refused(..) =
+                && let Message::Appended(..) | Message::BarrierPassed(..) | Message::Refused(..) =
                     message
                 && let Some(lane) = self.detours.get(to)
             {

@@ -6,10 +6,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_model::api::{Ack, At, Call, CallRequest, CallResponse, Code, Error, Reply};
+use meridian_model::api::{
+    Ack, At, Call, CallRequest, CallResponse, Code, Error, PageToken, Reply,
+};
 use meridian_model::cluster::ClusterFile;
+use meridian_model::query::KeyFilter;
 use meridian_model::{
-    Bookmark, ClusterId, Lane, Peer, Region, Selection, StoreKind, Value, ValueRef,
+    Bookmark, ClusterId, Edit, Lane, Outcome, Peer, Position, Read, Region, Selection, StoreKind,
+    Transaction, Value, ValueRef, WriteIntent, WriteTarget,
 };
 use meridian_protocol::status::Status;
 use meridian_protocol::{Message, Trouble};
@@ -20,7 +24,7 @@ use crate::fork::keep_writing;
 use crate::oracle::CallContext;
 use crate::plan::{SimPlan, complete};
 use crate::rng::SimRng;
-use crate::scenario::{CONVERGENCE, bootstrap};
+use crate::scenario::{CONVERGENCE, bootstrap, vouch};
 use crate::tasks::Sim;
 use crate::world::{Backup, Link, World, regions_of_nodes};
 
@@ -305,29 +309,71 @@ fn a_mirror_never_passes_off_a_lost_tail_as_the_log() {
     }
 }
 
-// Known issue: fork-goes-unnoticed.
+async fn lose_marks(sim: &Sim, to: fn(Peer) -> bool, span: Duration) {
+    let peers = || sim.plan.cluster.peers().filter(|peer| to(*peer));
+    let is_mark = |it: &Message| matches!(it, Message::LogMark { .. } | Message::MarkChecked(..));
+    peers().for_each(|peer| sim.world().drop_messages(peer, is_mark));
+    sim.sleep(span).await;
+    peers().for_each(|peer| sim.world().drop_messages(peer, |_| false));
+}
+
 #[test]
-#[should_panic(expected = "the fork went unnoticed")]
 fn a_fork_is_noticed_even_after_one_side_has_trimmed_past_the_other() {
-    run(demo(true), async |sim| {
+    meet_after_trimming(Duration::ZERO, async |sim, before| {
+        put_back(sim, before).await;
+        claim(sim, "second").await;
+        isolate(sim, CENTRAL)
+    });
+}
+
+/// Central's regional log has not forked, so nothing else keeps it from a rebase.
+#[test]
+fn nor_does_a_rebase_that_comes_before_the_marks_hide_it() {
+    meet_after_trimming(5 * NOTICING, async |sim, before| {
+        let links = isolate(sim, CENTRAL);
+        put_back(sim, before).await;
+        sim.sleep(NOTICING).await;
+        sim.plan.cluster.regions().filter(|it| *it != CENTRAL).for_each(|it| vouch(sim, it));
+        claim(sim, "second").await;
+        links
+    });
+}
+
+/// Central alone has a write. The side that has it keeps it, and both stop until one is emptied.
+fn meet_after_trimming(
+    marks_lost_for: Duration,
+    fork: impl AsyncFnOnce(&Sim, Vec<(Peer, Backup)>) -> Vec<Link> + 'static,
+) {
+    run(demo(true), async move |sim| {
         let before = back_up(sim, |_| true);
         claim(sim, "first").await;
         sim.sleep(NOTICING).await;
         let first_branch = back_up(sim, |peer| peer.region() == CENTRAL);
-        put_back(sim, before).await;
-        claim(sim, "second").await;
-        let links = isolate(sim, CENTRAL);
+        let links = fork(sim, before).await;
         keep_writing(sim, EAST, 20 * NOTICING).await;
         put_back(sim, first_branch).await;
         sim.world().network.heal(&links);
+        lose_marks(sim, is_hub, marks_lost_for).await;
         sim.sleep(3 * NOTICING).await;
         assert!(all_say(&sim.world(), sim, is_hub, Trouble::Diverged), "the fork went unnoticed");
+
+        let in_central = |peer: Peer| peer.region() == CENTRAL;
+        for peer in sim.plan.cluster.peers().filter(|peer| in_central(*peer)) {
+            let position = match sim.world().status(peer) {
+                Some(Status::Hub(hub)) => hub.certified.position,
+                Some(Status::Stripe(stripe)) => stripe.fed.position,
+                Some(Status::Store(store)) => store.applied.position,
+                _ => continue,
+            };
+            assert_eq!(position, Position(1), "{peer} has not kept its branch");
+        }
+        put_back(sim, empty_disks(sim, in_central)).await;
+        let third = claim(sim, "third").await;
+        assert_eq!(fate(sim, EAST, read_at(At::Recent), Some(&third)).await, Ok(()));
     });
 }
 
-// Known issue: fork-goes-unnoticed.
 #[test]
-#[should_panic(expected = "a lost bookmark was honoured")]
 fn a_bookmark_of_a_branch_that_was_given_up_is_refused() {
     run(single_node(), async |sim| {
         claim(sim, "before").await;
@@ -340,23 +386,150 @@ fn a_bookmark_of_a_branch_that_was_given_up_is_refused() {
     });
 }
 
+/// Tries until the answer is not a refusal.
+async fn fate(sim: &Sim, at: Region, what: Call, bookmark: Option<&Bookmark>) -> Result<(), Code> {
+    loop {
+        match call(sim, at, what.clone(), bookmark).await.map_err(|error| error.code) {
+            Err(Code::Unavailable | Code::Unknown) => sim.sleep(Duration::from_millis(50)).await,
+            answer => return answer.map(drop),
+        }
+    }
+}
+
+fn read_at(at: At) -> Call {
+    Call::Read { entities: vec![("slot/7".into(), Selection::All)], at }
+}
+
+fn history(page: Option<PageToken>) -> Call {
+    Call::History { entity: "slot/7".into(), limit: 1, page, at: At::Recent }
+}
+
+/// A transaction that has read the slot at `position`, and takes it.
+fn take_as_read_at(position: Position) -> Call {
+    let reads = vec![Read { entity: "slot/7".into(), attributes: Selection::All, position }];
+    let edits = [("owner".into(), Edit::Set("taker".into()))].into_iter().collect();
+    let take = WriteIntent { target: WriteTarget::Key("slot/7".into()), remove: false, edits };
+    let transaction = Transaction { reads, writes: vec![take], ..Transaction::default() };
+    Call::Transact { idempotency_key: None, transaction }
+}
+
+#[test]
+fn so_is_every_call_that_goes_on_from_that_branch_however_long_the_log_is() {
+    for (gateways_run_on, writes_since) in [(false, 0), (false, 1), (false, 4), (true, 4)] {
+        run(SimPlan::demo(), async move |sim| {
+            let kept = claim(sim, "before").await;
+            sim.sleep(NOTICING).await;
+            let runs_on = |peer| gateways_run_on && matches!(peer, Peer::Gateway { .. });
+            let before = back_up(sim, |peer| !runs_on(peer));
+            claim(sim, "first").await;
+            let lost = claim(sim, "first again").await;
+            let first_page = call(sim, EAST, history(None), Some(&lost)).await.unwrap().reply;
+            let Reply::History { next_page, .. } = first_page else { unreachable!() };
+            put_back(sim, before).await;
+            let mut both = lost.clone();
+            for _ in 0..writes_since {
+                both.join(&claim(sim, "second").await);
+            }
+
+            let (filter, after) = (KeyFilter::default(), Some(lost.position));
+            let calls = [
+                read_at(At::Recent),
+                read_at(At::Latest),
+                read_at(At::Exactly(lost.position)),
+                take_as_read_at(lost.position),
+                Call::Events { filter, after, limit: 1 },
+                write("third", Ack::Global),
+            ];
+            for region in sim.plan.cluster.regions() {
+                assert_eq!(fate(sim, region, read_at(At::Latest), Some(&kept)).await, Ok(()));
+                for call in calls.iter().chain([&write("third", Ack::Regional)]) {
+                    for bookmark in [&lost, &both] {
+                        let fate = fate(sim, region, call.clone(), Some(bookmark)).await;
+                        assert_eq!(fate, Err(Code::Invalid), "{call:?} with {bookmark:?}");
+                    }
+                }
+                let later_page = fate(sim, region, history(next_page.clone()), None).await;
+                assert_eq!(later_page, Err(Code::Invalid));
+            }
+        });
+    }
+}
+
+// Known issue: fork-goes-unnoticed.
+#[test]
+#[should_panic(expected = "a read from the lost branch was trusted")]
+fn so_is_a_position_from_that_branch_that_comes_with_no_bookmark() {
+    run(single_node(), async |sim| {
+        let before = back_up(sim, |_| true);
+        let lost = claim(sim, "first").await.position;
+        put_back(sim, before).await;
+        claim(sim, "second").await;
+        let answer = call(sim, EAST, take_as_read_at(lost), None).await.map(|it| it.reply);
+        let has_committed = matches!(answer, Ok(Reply::Transact(Outcome::Committed { .. })));
+        assert!(!has_committed, "a read from the lost branch was trusted");
+    });
+}
+
+/// The cluster is put back, or forward again, to any backup so far. Meanwhile its leaders change, its
+/// log is trimmed, and its machines are emptied, so that they have their history at second hand.
+#[test]
+fn a_bookmark_is_honoured_on_just_those_branches_that_have_its_write() {
+    run(demo(true), async |sim| {
+        let (mut given, mut held) = (Vec::new(), Vec::new());
+        let mut backups = vec![(back_up(sim, |_| true), Vec::new())];
+        for round in 0..12 {
+            for _ in 0..sim.rng().below(3) {
+                held.push(given.len());
+                given.push(claim(sim, "anyone").await);
+            }
+            if round % 4 == 1 {
+                keep_writing(sim, CENTRAL, 15 * NOTICING).await;
+                let node = sim.rng().below(9);
+                let is_there = |peer| sim.plan.cluster.host(peer) == Some(node);
+                put_back(sim, empty_disks(sim, is_there)).await;
+                sim.sleep(10 * NOTICING).await;
+            }
+            sim.sleep(NOTICING).await;
+            backups.extend([(); 2].map(|()| (back_up(sim, |_| true), held.clone())));
+            let disks;
+            (disks, held) = backups.swap_remove(sim.rng().below(backups.len()));
+            put_back(sim, disks).await;
+            for (nth, bookmark) in given.iter().enumerate() {
+                let region = Region(sim.rng().below(3) as u8);
+                let expected = if held.contains(&nth) { Ok(()) } else { Err(Code::Invalid) };
+                assert_eq!(fate(sim, region, read_at(At::Recent), Some(bookmark)).await, expected);
+            }
+            assert_nothing_has_diverged(sim);
+        }
+    });
+}
+
+fn assert_nothing_has_diverged(sim: &Sim) {
+    for peer in sim.plan.cluster.peers() {
+        let trouble = sim.world().status(peer).and_then(Status::trouble);
+        assert_ne!(trouble, Some(Trouble::Diverged), "{peer}");
+    }
+}
+
 fn is_store_in_east(peer: Peer) -> bool {
     is_store(peer) && peer.region() == EAST
 }
 
 /// East's stores alone have a write, and the log is trimmed past them before they restart.
-fn outlive_a_trimmed_log(were_compared: bool) {
+fn outlive_a_trimmed_log(were_compared: bool, marks_lost_for: Duration) {
     run(demo(true), async move |sim| {
         let mut disks = back_up(sim, |peer| !is_store_in_east(peer));
         claim(sim, "first").await;
         sim.sleep(SAVING).await;
         disks.extend(back_up(sim, is_store_in_east));
         put_back(sim, disks).await;
-        let stores = sim.plan.cluster.peers().filter(|it| is_store_in_east(*it));
-        stores.filter(|_| !were_compared).for_each(|store| sim.world().crash(store));
+        let stores = || sim.plan.cluster.peers().filter(|it| is_store_in_east(*it));
+        stores().filter(|_| !were_compared).for_each(|store| sim.world().crash(store));
         sim.sleep(2 * SAVING).await;
         keep_writing(sim, EAST, 20 * NOTICING).await;
+        stores().filter(|_| !were_compared).for_each(|store| sim.world().restart(store));
         put_back(sim, back_up(sim, |peer| peer.region() == EAST)).await;
+        lose_marks(sim, is_store_in_east, marks_lost_for).await;
         sim.sleep(10 * NOTICING).await;
         let are_kept = all_say(&sim.world(), sim, is_store_in_east, Trouble::Diverged);
         assert!(are_kept, "the last copy was overwritten");
@@ -369,14 +542,17 @@ fn outlive_a_trimmed_log(were_compared: bool) {
 
 #[test]
 fn a_store_that_has_diverged_is_not_re_seeded_once_the_log_is_trimmed_past_it() {
-    outlive_a_trimmed_log(true);
+    outlive_a_trimmed_log(true, Duration::ZERO);
 }
 
-// Known issue: store-ahead-of-log.
 #[test]
-#[should_panic(expected = "the last copy was overwritten")]
 fn nor_is_one_that_was_down_until_then() {
-    outlive_a_trimmed_log(false);
+    outlive_a_trimmed_log(false, Duration::ZERO);
+}
+
+#[test]
+fn nor_is_one_that_has_yet_to_be_compared() {
+    outlive_a_trimmed_log(false, 10 * NOTICING);
 }
 
 /// A store runs on while the log is put back, and `deafen` keeps it from hearing of that.
@@ -416,9 +592,7 @@ fn nor_on_any_once_all_have_been_silent_for_five_seconds() {
     hear_only_queries_for(Duration::from_secs(5));
 }
 
-// Known issue: store-ahead-of-log.
 #[test]
-#[should_panic(expected = "it was believed")]
 fn nor_if_the_log_is_put_back_sooner_than_that() {
     hear_only_queries_for(Duration::ZERO);
 }

@@ -15,7 +15,7 @@ from typing import Any
 
 from ._core import Core, given, listed
 from ._errors import Contended, DeclinedError, TooOld
-from ._resend import Steps
+from ._resend import PreparedRequest, Steps
 from ._types import Committed, Conflict, Declined, Rejected, Snapshot, T, Transacted, Value
 from ._updates import Condition, Update
 
@@ -52,6 +52,7 @@ class BaseAttempt:
         self._client = client
         self._deadline = time.monotonic() + client._timeout
         self._runs = 1
+        self._anchor = ""
         self._start(None, {})
 
     def require(self, condition: Condition) -> None:
@@ -74,6 +75,13 @@ class BaseAttempt:
     def _is_exhausted(self) -> bool:
         return self._runs >= self._client._attempts or self._time_left() <= 0
 
+    def _deliver(self, prepared: PreparedRequest[T]) -> Steps[T]:
+        prepared._anchor = self._anchor
+        result = yield from prepared._deliver(self._time_left())
+        assert prepared._answer is not None
+        self._anchor = prepared._answer["bookmark"]
+        return result
+
     def _read(
         self, entities: str | Iterable[str], attributes: str | Iterable[str] | None
     ) -> Steps[Snapshot]:
@@ -82,7 +90,7 @@ class BaseAttempt:
         # The first read to be answered chooses the snapshot. One that raced it is asked again.
         while unknown or self._snapshot is None:
             prepared = self._client._read(unknown, names, given(at=self._snapshot))
-            found = yield from prepared._deliver(self._time_left())
+            found = yield from self._deliver(prepared)
             if self._snapshot in (None, found.position):
                 self._snapshot, unknown = found.position, []
                 for key, values in found.entities.items():
@@ -110,7 +118,7 @@ class BaseAttempt:
             for key, view in self._seen.items()
         ]
         prepared = self._client._commit(reads, self._conditions, self._updates)
-        outcome = yield from prepared._deliver(self._time_left())
+        outcome = yield from self._deliver(prepared)
         if isinstance(outcome, Committed):
             return Transacted(value, outcome.position, self._runs)
         if isinstance(outcome, Declined):

@@ -32,6 +32,7 @@ class Cursor:
         self._session, self._after, self._snapshot = session, after, snapshot
         self._filter = given(entity=entity, prefix=prefix, share=share and f"{share[0]}/{share[1]}")
         self._failover, self._failures = session.failover(), 0
+        self._anchor = ""
         self._snapshots = 0
 
     @property
@@ -45,7 +46,8 @@ class Cursor:
 
     def open(self) -> tuple[str, Json]:
         """The URL and the parameters of the next stream."""
-        self._route, self._bookmark = self._failover.route(), self._session.bookmark
+        self._route = self._failover.route()
+        self._bookmark = self._session.bookmark_with(self._anchor)
         self._gateway, self._is_first, self._unread = self._route.gateways[0], True, bytearray()
         start = {"snapshot": self._snapshot} if self._after is None else {"after": self._after}
         options = {"bookmark": self._bookmark, "timeout_ms": REFUSALS_MS * self._patience}
@@ -90,7 +92,7 @@ class Cursor:
             self._session.absorb(data["bookmark"], sent=self._bookmark)
             self._bookmark = data["bookmark"]
         if b"id" in fields:
-            self._after = int(fields[b"id"])
+            self._after, self._anchor = int(fields[b"id"]), data["bookmark"]
         position = data["position"]
         match kind:
             case None:

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::api::Ack;
-use meridian_model::{Peer, SealedBlock, StripeOffset};
+use meridian_model::{LogPoint, Peer, SealedBlock, StripeOffset};
 use meridian_protocol::records::BatchRun;
 use meridian_protocol::{
     AppendResult, CorrelationId, DenialReason, Effect, Message, SendTo, WriteAck,
@@ -75,9 +75,9 @@ impl PendingAcks {
         self.outbox.entry(gateway).or_default().push(AppendResult { correlation_id, result });
     }
 
-    pub(super) fn send(&mut self, effects: &mut Vec<Effect>) {
+    pub(super) fn send(&mut self, end: LogPoint, effects: &mut Vec<Effect>) {
         for (gateway, answers) in std::mem::take(&mut self.outbox) {
-            effects.send(gateway, Message::Appended(answers));
+            effects.send(gateway, Message::Appended(answers, end));
         }
     }
 }

@@ -7,13 +7,15 @@
 use meridian_model::api::{At, Call, Error, PageToken};
 use meridian_model::codec::DecodeError;
 use meridian_model::query::{Search, VerifyId};
-use meridian_model::{ClusterId, Format, Key, LogId, Position, Shard, codec, limits};
+use meridian_model::{ClusterId, Format, Key, LogId, LogPoint, Position, Shard, codec, limits};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PageCursor {
     cluster: ClusterId,
     pub log: Option<LogId>,
+    /// Which branch of that log `at` is on.
+    pub point: Option<LogPoint>,
     /// A hash of the query, so that a token cannot continue another.
     question: u64,
     /// The first page was asked for with `latest`, so later ones may repeat that.
@@ -59,7 +61,7 @@ impl PageCursor {
     /// For the pages that follow the answer to `call`, which is at `at`. They start at `after`.
     pub(crate) fn next(
         call: &Call,
-        (cluster, log): (ClusterId, Option<LogId>),
+        (cluster, log, point): (ClusterId, Option<LogId>, Option<LogPoint>),
         at: Position,
         after: ResumePoint,
     ) -> Self {
@@ -67,7 +69,7 @@ impl PageCursor {
             Ok(Some(page)) => page.was_latest,
             _ => snapshot_of(call) == At::Latest,
         };
-        Self { cluster, log, question: query_hash(call), was_latest, at, after }
+        Self { cluster, log, point, question: query_hash(call), was_latest, at, after }
     }
 
     pub(crate) fn token(self) -> PageToken {

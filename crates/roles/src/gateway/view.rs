@@ -11,6 +11,7 @@ use meridian_model::{
 use meridian_protocol::planted::Bug;
 use meridian_protocol::{BootId, CertifierProgress, LeaderHint, RegionHealth, RegionMetadata};
 
+use super::branch::Branch;
 use super::unavailable;
 
 /// A hub's report of the region's health is valid for this long.
@@ -37,14 +38,15 @@ pub(super) struct RegionState {
     home: Origin,
     /// The furthest that any certifier has come, and when its log time was first heard.
     progress: (CertifierProgress, Instant),
+    pub(super) branch: Branch,
     /// The head before each recent update, and when that update came.
     trail: VecDeque<(Instant, Position)>,
     /// The latest position given to any caller.
     acked: Position,
     pub(super) health: RegionHealth,
     hubs: Vec<Option<HubReport>>,
-    /// The founding that each hub's last progress was from.
-    logs: Vec<Option<LogId>>,
+    /// Whether each hub's last progress was from another log.
+    dissent: Vec<bool>,
     /// Some hub has said that its position is not an old one.
     has_snapshot: bool,
     pub(super) round_trip: Duration,
@@ -60,11 +62,12 @@ impl RegionState {
         Self {
             home: Origin::first(home),
             progress: Default::default(),
+            branch: Branch::default(),
             trail: VecDeque::new(),
             acked: Position::ZERO,
             health: RegionHealth::Starting,
             hubs: vec![None; cluster.lanes().len()],
-            logs: vec![None; cluster.lanes().len()],
+            dissent: vec![false; cluster.lanes().len()],
             has_snapshot: false,
             round_trip: Duration::ZERO,
             queue: Duration::ZERO,
@@ -89,10 +92,18 @@ impl RegionState {
         self.progress.0.head.hash.log
     }
 
-    /// Returns whether most hubs now report this founding.
-    pub(super) fn note_log(&mut self, lane: Lane, log: Option<LogId>) -> bool {
-        self.logs[lane.index()] = log;
-        2 * self.logs.iter().filter(|it| **it == log).count() > self.logs.len()
+    /// Returns whether a hub's progress is from this founding, and this branch of its log.
+    pub(super) fn note_log(&mut self, lane: Lane, progress: &CertifierProgress) -> bool {
+        let (own, theirs) = (self.progress.0.head, progress.head);
+        let differs = LogId::conflict(own.hash.log, theirs.hash.log)
+            || (theirs.fold > own.fold && theirs.position < own.position)
+            || self.branch.differs_from(&progress.history);
+        self.dissent[lane.index()] = differs;
+        !differs
+    }
+
+    pub(super) fn is_outvoted(&self) -> bool {
+        2 * self.dissent.iter().filter(|differs| **differs).count() > self.dissent.len()
     }
 
     /// Refuses a bookmark or a page token whose positions are those of another log.
@@ -221,6 +232,7 @@ impl RegionState {
         if bookmark.unmerged.extract_if(.., |block| self.is_folded(*block)).count() > 0 {
             bookmark.position = bookmark.position.max(self.progress.0.head.position);
         }
+        self.branch.settle(bookmark);
     }
 
     pub(super) fn is_folded(&self, block: SealedBlock) -> bool {

@@ -134,7 +134,8 @@ impl CertifierDriver {
             checkpoint_step_bytes: budget.checkpoint_step_bytes,
             cluster,
         };
-        driver.recover();
+        let core = driver.tape.checkpoint().map(|(_, state)| Certifier::restore(state));
+        driver.recover(core.unwrap_or_default());
         driver
     }
 
@@ -182,10 +183,14 @@ impl CertifierDriver {
                 let next = self.follower.received(now, from, have, first, records).into_iter();
                 self.copies.extend(next.take_while(|it| FoldSpan::of(it).continues(&mut last)));
             }
-            TapeMessage::Rebase { base, checkpoint: checkpoint @ Some(_) } => {
-                if self.follower.must_rebase(now, from, have, base) {
-                    self.tape.rebase(base, 0, checkpoint, disk);
-                    self.recover();
+            TapeMessage::Rebase { base, checkpoint: Some(checkpoint) } => {
+                // A fork is left for the marks to show. A rebase would wipe out the evidence.
+                if self.follower.must_rebase(now, from, have, base)
+                    && let core = Certifier::restore(&checkpoint.1)
+                    && !self.verdict_batches().is_forked_from(core.history())
+                {
+                    self.tape.rebase(base, 0, Some(checkpoint), disk);
+                    self.recover(core);
                 }
             }
             TapeMessage::RebaseSent { base } => self.follower.on_rebase_sent(from, have, base),
@@ -403,13 +408,13 @@ impl CertifierDriver {
         }
     }
 
-    /// Rebuilds the certifier from the tape's checkpoint and the verdict batches around it.
-    fn recover(&mut self) {
+    /// Rebuilds the certifier from `core`, which is the tape's checkpoint, and the verdict batches
+    /// around that.
+    fn recover(&mut self, core: Certifier) {
         self.pending.clear();
         self.copies.clear();
         self.window = ConflictWindow::new(self.window_size);
-        self.core =
-            self.tape.checkpoint().map(|(_, state)| Certifier::restore(state)).unwrap_or_default();
+        self.core = core;
         let read = |it: &Self, fold| it.verdict_batches().get(fold).map(|it| records::read(&it));
         let Some(last): Option<VerdictBatch> = read(self, self.head().fold) else { return };
         let after = last.horizon.fold.min(self.checkpointed().into()).max(self.tape.base().into());

@@ -143,7 +143,7 @@ mod tests {
         let growth = StripeGrowth { stripe: Stripe(1), from, to };
         let run = BatchRun { origin: Origin::first(Region(0)), growth, first: Position(2) };
         let (after, through) = (Position(1), Position(400));
-        let [parent, hash] = [5, 6].map(|value| LogHash { log: None, value });
+        let [parent, hash] = [5, 6].map(|value| LogHash { value, ..LogHash::default() });
         let batch = VerdictBatch {
             layout: FoldLayout {
                 after,

@@ -59,7 +59,7 @@ impl Hub {
         wants_answer: bool,
         effects: &mut Vec<Effect>,
     ) {
-        let agreement = self.certifier.verdict_batches().compare(mark);
+        let agreement = self.compare(mark);
         if wants_answer || agreement == Agreement::Different {
             effects.send(from, Message::MarkChecked(mark, agreement));
         }
@@ -68,9 +68,13 @@ impl Hub {
 
     pub(super) fn on_mark_checked(&mut self, from: Peer, mark: Watermark, agreement: Agreement) {
         // The mark may be from before this hub's folder was emptied.
-        if self.certifier.verdict_batches().compare(mark) == Agreement::Same {
+        if self.compare(mark) == Agreement::Same {
             self.note_agreement(from, agreement);
         }
+    }
+
+    fn compare(&self, mark: Watermark) -> Agreement {
+        self.certifier.verdict_batches().compare_with(self.certifier.core.history(), mark)
     }
 
     fn note_agreement(&mut self, peer: Peer, agreement: Agreement) {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use meridian_model::{Cluster, Instant, Outcome, Peer, Region};
+use meridian_model::{Cluster, Instant, Outcome, Peer, Position, Region};
 use meridian_protocol::records::{Verdict, Watermark};
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{
@@ -27,6 +27,8 @@ const STAGGER: Duration = Duration::from_millis(4);
 #[derive(Debug, Default)]
 struct GatewaySubscription {
     heard: Instant,
+    /// How far it has the log's history.
+    known: Position,
     verdicts: Vec<(CorrelationId, Result<Outcome, DenialReason>)>,
     last_verdict: Option<Instant>,
     last_sent: (Watermark, Instant),
@@ -79,8 +81,9 @@ impl GatewaySubscriptions {
         })
     }
 
-    pub(super) fn renew(&mut self, now: Instant, gateway: u16) {
-        self.gateways.entry(gateway).or_default().heard = now;
+    pub(super) fn renew(&mut self, now: Instant, gateway: u16, known: Position) {
+        let subscriber = self.gateways.entry(gateway).or_default();
+        (subscriber.heard, subscriber.known) = (now, known);
     }
 
     pub(super) fn learn(&mut self, verdicts: Vec<Verdict>) {
@@ -131,7 +134,9 @@ impl GatewaySubscriptions {
             let gateway = Peer::Gateway { region: self.region, number: *number };
             let is_due = has_changed || now >= subscriber.next_metadata;
             let (last_sent, sent_at) = subscriber.last_sent;
-            let send_at = match subscriber.verdicts.is_empty() {
+            // A gateway takes no store's word for a timeline that it has not heard of.
+            let is_same_timeline = last_sent.hash.timeline == head.hash.timeline;
+            let send_at = match subscriber.verdicts.is_empty() && is_same_timeline {
                 true if last_sent == head => Instant::NEVER,
                 true => (sent_at + beat).next_beat_at(beat * lanes, beat * lane),
                 false => now,
@@ -143,6 +148,7 @@ impl GatewaySubscriptions {
                 }
                 let progress = CertifierProgress {
                     head,
+                    history: certifier.core.history().since(subscriber.known, head.position).into(),
                     time: certifier.layout.time,
                     fresh_from: certifier.fresh_from(),
                     is_imported: certifier.core.is_imported(),

@@ -18,7 +18,7 @@ impl Hub {
         for (number, signals) in by_gateway {
             if self.subscribers.has(number) {
                 let gateway = Peer::Gateway { region: self.me.region(), number };
-                effects.send(gateway, Message::TurnSignals(signals));
+                effects.send(gateway, Message::TurnSignals(signals, self.certifier.head().point()));
             }
         }
     }

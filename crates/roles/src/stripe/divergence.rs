@@ -3,20 +3,25 @@
 //!
 //! Its disk may be newer than the hubs', and then holds folds that the log will replace. So
 //! **after a start it passes on to stores only what it has seen a hub agree with.** If most of the
-//! hubs differ from it, or the log names other batches than its own group has, it stops.
+//! hubs differ from it, or the log names other batches than its own group has, it stops. Nor does
+//! it drop what it holds to follow a replica that is on another branch.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use meridian_model::{FoldNumber, Instant, LogId, Peer};
+use meridian_model::{FoldNumber, Instant, LogId, Peer, Position};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{FoldSpan, Watermark};
 use meridian_protocol::status::LogCheck;
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{Agreement, Effect, Message, SendTo, TapeMessage};
-use meridian_replication::{CommittedTape, Dissenters};
+use meridian_protocol::{Agreement, Effect, Message, SendTo, TapeMessage, TapeOffer};
+use meridian_replication::{CommittedTape, Dissenters, Mirror};
 
 use super::StripeReplica;
 use crate::hubs_of;
+
+/// How long another replica's word is good for a rebase. It is asked again at each heartbeat.
+const AGREEMENT_LIFE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(super) struct LogComparison {
@@ -30,12 +35,21 @@ pub(super) struct LogComparison {
     /// The log names batches under whose numbers it holds others.
     pub(super) has_other_batches: bool,
     confirmed_stores: BTreeSet<Peer>,
+    /// When each of these replicas last said that its log has what this one has fed.
+    agreeing_sources: BTreeMap<Peer, Instant>,
 }
 
 impl LogComparison {
     pub(super) fn of(commit_batches: CommittedTape<'_>) -> Self {
         let in_doubt = commit_batches.mark().filter(|mark| mark.fold > FoldNumber::ZERO);
         Self { log: in_doubt.and_then(|mark| mark.hash.log), in_doubt, ..Self::default() }
+    }
+
+    pub(super) fn on_source_checked(&mut self, now: Instant, source: Peer, agreement: Agreement) {
+        match agreement {
+            Agreement::Same | Agreement::Trimmed => self.agreeing_sources.insert(source, now),
+            Agreement::Different | Agreement::Ahead => self.agreeing_sources.remove(&source),
+        };
     }
 }
 
@@ -72,12 +86,44 @@ impl StripeReplica {
             continues
         });
         if !continues {
-            self.comparison.in_doubt = self.commit_batches.tape.committed().mark();
+            self.doubt();
         }
     }
 
+    /// A rebase drops a mirror's batches, which may be the last copy of a branch that `source` has lost.
+    pub(super) fn may_rebase(&self, now: Instant, source: Peer) -> bool {
+        let agreed = self.comparison.agreeing_sources.get(&source);
+        let has_fed = self.fed.position > Position::ZERO
+            && self.fed.fold > self.commit_batches.tape.base().into();
+        !has_fed || agreed.is_some_and(|at| now - *at < AGREEMENT_LIFE)
+    }
+
+    /// Asks a replica that has trimmed past a mirror, so that the answer comes ahead of the rebase.
+    pub(super) fn ask_before_rebase(
+        &self,
+        source: Peer,
+        offers: &[TapeOffer],
+        effects: &mut Vec<Effect>,
+    ) {
+        let is_outrun = |Mirror { tape, .. }: &Mirror| {
+            offers.iter().any(|offer| offer.tape == tape.id() && offer.base > tape.head())
+        };
+        if matches!(source, Peer::Stripe { .. })
+            && !self.unfinished
+            && self.batches.mirrors.iter().flatten().any(is_outrun)
+        {
+            effects.send(source, Message::LogMark { mark: self.fed, wants_answer: true });
+        }
+    }
+
+    /// Has the hubs confirm its commit batches again.
+    pub(super) fn doubt(&mut self) {
+        self.comparison.in_doubt = self.commit_batches.tape.committed().mark();
+    }
+
     pub(super) fn on_mark(&mut self, from: Peer, mark: Watermark, effects: &mut Vec<Effect>) {
-        let agreement = self.commit_batches.tape.committed().compare(mark);
+        let own = self.commit_batches.tape.committed();
+        let agreement = own.compare_with(&self.trim_points.history, mark);
         let may_vouch = match self.log_check() {
             LogCheck::Confirmed => true,
             LogCheck::Unconfirmed => mark.fold <= self.comparison.agreed,
@@ -85,6 +131,7 @@ impl StripeReplica {
         };
         match from {
             Peer::Hub { .. } => self.note_agreement(from, mark, agreement),
+            Peer::Stripe { .. } => effects.send(from, Message::MarkChecked(mark, agreement)),
             Peer::Store { .. } if may_vouch => {
                 if self.diverged_stores.note(from, agreement) {
                     self.diverged_stores.save(TapeId::CommitBatches, &mut self.disk);

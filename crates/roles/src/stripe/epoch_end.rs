@@ -65,7 +65,7 @@ impl StripeReplica {
             batches.publisher.retarget(batches.own_tape());
             self.backfill.start_again();
             // The feed so far names batches that are now gone.
-            self.commit_batches.tape.trim(self.fed.fold.into(), &mut self.disk);
+            self.trim_points.cut(self.fed.fold, &mut self.commit_batches.tape, &mut self.disk);
             let runs = self.trim_points.runs(self.fed.fold, log.region);
             runs.for_each(|run| batches.log.on_placed(run));
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use meridian_model::{BatchNumber, FoldNumber, Instant, Peer, Region, codec};
+use meridian_model::{BatchNumber, FoldNumber, Instant, LogHistory, Peer, Region, codec};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, BatchRun, CommitBatch, Watermark};
 use meridian_protocol::{DiskPressure, Effect, Message, SendTo};
@@ -22,7 +22,7 @@ const UNSNAPSHOTTED_RUNS: usize = 8_192;
 type LastRuns = VecDeque<(FoldNumber, BatchRun)>;
 
 /// The checkpoint of the commit batches' tape.
-pub(crate) type StripeCheckpoint = (Vec<TrimPoint>, BTreeMap<Region, LastRuns>);
+pub(crate) type StripeCheckpoint = (Vec<TrimPoint>, BTreeMap<Region, LastRuns>, LogHistory);
 
 /// A point at which all the tapes can be cut together.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,24 +39,38 @@ pub(super) struct TrimPoints {
     /// For each region, the batches that have been fed.
     batches: Vec<BatchNumber>,
     last_runs: BTreeMap<Region, LastRuns>,
+    /// Through what has been fed. As saved, it reaches past the base of the commit batches.
+    pub(super) history: LogHistory,
     /// Where the tapes are to be cut, once the dedup snapshots reach that far.
     trimming: Option<TrimPoint>,
 }
 
 impl TrimPoints {
     pub(super) fn recover(commit_batches: &Tape, regions: usize) -> Self {
-        let (passed, last_runs): StripeCheckpoint =
+        let (passed, last_runs, history): StripeCheckpoint =
             commit_batches.checkpoint().map(|(_, state)| records::read(state)).unwrap_or_default();
         let batches = passed.last().map(|last| last.batches.clone());
         let batches = batches.unwrap_or_else(|| vec![BatchNumber::ZERO; regions]);
-        Self { passed, batches, last_runs, trimming: None }
+        Self { passed, batches, last_runs, history, trimming: None }
     }
 
-    /// Takes the last runs from the checkpoint that came with a rebase.
-    pub(super) fn install(&mut self, checkpoint: &[u8], tape: &mut Tape, disk: &mut DiskQueue) {
-        let decoded = codec::decode::<StripeCheckpoint>(checkpoint);
-        self.last_runs = decoded.map(|(_, last_runs)| last_runs).unwrap_or_default();
+    /// Takes the last runs and the history from the checkpoint that came with a rebase.
+    pub(super) fn install(
+        &mut self,
+        sent: StripeCheckpoint,
+        tape: &mut Tape,
+        disk: &mut DiskQueue,
+    ) {
+        (_, self.last_runs, self.history) = sent;
         self.save(tape, disk);
+    }
+
+    /// Trims the commit batches alone, through a fold that has been fed but is no trim point.
+    pub(super) fn cut(&self, through: FoldNumber, tape: &mut Tape, disk: &mut DiskQueue) {
+        if through > tape.base().into() {
+            self.save(tape, disk);
+            tape.trim(through.into(), disk);
+        }
     }
 
     /// One region's remembered runs through `base`, whose commit batches may be gone.
@@ -75,6 +89,7 @@ impl TrimPoints {
     }
 
     pub(super) fn pass(&mut self, fold: FoldNumber, commit_batch: &CommitBatch) {
+        self.history.push(commit_batch.hash.at(commit_batch.through));
         for run in &commit_batch.runs {
             let batches = &mut self.batches[run.origin.region.index()];
             *batches = run.growth.to.batches.max(*batches);
@@ -117,7 +132,7 @@ impl TrimPoints {
 
     fn save(&self, commit_batches: &mut Tape, disk: &mut DiskQueue) {
         let fold = self.passed.last().map(|last| last.fold).unwrap_or_default();
-        let state = codec::encode(&(&self.passed, &self.last_runs));
+        let state = codec::encode(&(&self.passed, &self.last_runs, &self.history));
         commit_batches.set_checkpoint(fold.into(), state, disk);
     }
 }

@@ -12,7 +12,7 @@ use meridian_protocol::records::{Batch, BatchRun, BatchedWriteRef, LogHash, Wate
 use serde::{Deserialize, Serialize};
 
 /// What the start of a record takes at most, besides its import; and each piece, besides its strings.
-const START_BYTES: usize = 72;
+const START_BYTES: usize = 82;
 const FRAMING_BYTES: usize = 40;
 
 /// A `CommitBatch` that borrows from its encoding. The fields must stay in the same order.
@@ -143,8 +143,8 @@ mod tests {
         let commit_batch = CommitBatch {
             after: Position(9),
             through: Position(31),
-            parent: LogHash { log: None, value: 5 },
-            hash: LogHash { log: None, value: 6 },
+            parent: LogHash { value: 5, ..LogHash::default() },
+            hash: LogHash { value: 6, ..LogHash::default() },
             runs: [10, 21].map(|first| BatchRun { origin, growth, first: Position(first) }).into(),
             entries: [20, 31].map(|n| entry(n, (n * 10..n * 10 + 6).map(write).collect())).into(),
             import: Some("recipe".into()),

@@ -89,8 +89,10 @@ impl AdmissionHarness {
                 for (correlation_id, _, write) in writes {
                     self.sent.push(write.entity);
                     let result = Ok(WriteAck::Global(Position(1)));
-                    gateway
-                        .hear(to, Message::Appended(vec![AppendResult { correlation_id, result }]));
+                    gateway.hear(
+                        to,
+                        Message::Appended(vec![AppendResult { correlation_id, result }], point(0)),
+                    );
                 }
             }
             for error in gateway.role.finished().filter_map(|(_, result)| result.err()) {

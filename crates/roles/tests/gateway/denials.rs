@@ -45,7 +45,7 @@ impl Unanswered {
     /// What the caller is told, if anything, once the stripe has said this.
     fn after(&mut self, result: Result<WriteAck, DenialReason>) -> Option<Option<Code>> {
         let answer = AppendResult { correlation_id: self.1, result };
-        self.0.hear(LEADER, Message::Appended(vec![answer]));
+        self.0.hear(LEADER, Message::Appended(vec![answer], point(0)));
         self.0.ended().pop().map(|(_, error)| error)
     }
 }

@@ -63,7 +63,7 @@ impl TestGateway {
     /// The store says that it has applied the log through `applied`.
     pub(crate) fn answer(&mut self, (store, query): &Asked, applied: u64, answer: Answer) {
         let answers = vec![(query.correlation_id, answer)];
-        self.hear(*store, Message::Answers { applied: Position(applied), answers });
+        self.hear(*store, Message::Answers { applied: point(applied), answers });
     }
 
     pub(crate) fn tick(&mut self) -> Sent {
@@ -109,6 +109,10 @@ pub(crate) struct Sent {
 
 pub(crate) fn cluster(regions: usize, lanes: u8, stripes: u16) -> ClusterFile {
     ClusterFile::example(ClusterId(1), &["east", "central", "west"][..regions], lanes, stripes)
+}
+
+pub(crate) fn point(position: u64) -> LogPoint {
+    LogPoint { position: Position(position), ..LogPoint::default() }
 }
 
 pub(crate) fn progress(fold: u64, position: u64) -> CertifierProgress {

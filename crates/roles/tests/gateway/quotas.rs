@@ -25,7 +25,7 @@ fn told_after(terms: &[u64]) -> Code {
         correlation_id: copies[0].1,
         result: Err(DenialReason::OverQuota { retry_after_s: 1 }),
     };
-    gateway.hear(leader, Message::Appended(vec![denial]));
+    gateway.hear(leader, Message::Appended(vec![denial], point(0)));
     gateway.result().unwrap().unwrap_err().code
 }
 

@@ -74,7 +74,7 @@ impl TurnHarness {
     }
 
     fn signal(&mut self, id: CorrelationId, signal: TurnSignal) {
-        self.hear(Message::TurnSignals(vec![(id, signal)]));
+        self.hear(Message::TurnSignals(vec![(id, signal)], point(0)));
     }
 
     fn reject(&mut self, id: CorrelationId) {

@@ -49,11 +49,12 @@ impl Repair {
     pub(super) fn observe(&mut self, item: &InboxItem) {
         let InboxItem::Message { from, message, .. } = item else { return };
         let Message::Answers { applied, answers } = message else { return };
+        let applied = applied.position;
         if self.siblings.first() != Some(from) {
             return;
         }
         let (id, changes_after) = (rand::random(), Position::ZERO);
-        let read = *self.read.get_or_insert(SiblingRead { id, at: *applied, changes_after });
+        let read = *self.read.get_or_insert(SiblingRead { id, at: applied, changes_after });
         for (_, answer) in answers.iter().filter(|(id, _)| id.0 == read.id) {
             // A stream has dropped its oldest events, and will drop more while it reads the rest.
             if let Err(QueryError::TooOld { oldest, .. }) = *answer
@@ -64,8 +65,8 @@ impl Repair {
             }
             // A copy that moves on is following the log, so it is not stale.
             let is_whole = matches!(answer, Ok(QueryAnswer::Digest(_)));
-            self.is_sibling_sound |= is_whole && *applied > read.at;
-            if *applied > read.at && answer.is_ok() {
+            self.is_sibling_sound |= is_whole && applied > read.at;
+            if applied > read.at && answer.is_ok() {
                 self.fruitless_checks = 0;
             }
         }
@@ -152,6 +153,7 @@ mod tests {
                 Query::Digest { .. } => Err(QueryError::TooOld { oldest, newest: applied }),
                 _ => Err(QueryError::Unsupported),
             };
+            let applied = meridian_model::LogPoint { position: applied, ..Default::default() };
             let message =
                 Message::Answers { applied, answers: vec![(asked[0].correlation_id, answer)] };
             repair.observe(&InboxItem::Message { from, log: None, message });

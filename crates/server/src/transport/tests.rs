@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use meridian_api::trust::{Authority, Quota, Rights, Secrets, unix_seconds};
 use meridian_model::cluster::{ClusterFile, NodeConfig};
-use meridian_model::{ClusterId, Lane, Region};
+use meridian_model::{ClusterId, Lane, Position, Region};
 use meridian_protocol::SeedMessage;
 use proptest::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -96,7 +96,7 @@ async fn receive(b: &Transport, count: usize) -> Vec<Message> {
 /// Sends for ever, ten times in each receipt interval.
 async fn chatter(node: &Transport, from: Peer, to: Peer) {
     loop {
-        node.send(from, to, Message::Subscribe);
+        node.send(from, to, Message::Subscribe(Position::ZERO));
         sleep(connection::RECEIPT_INTERVAL / 10).await;
     }
 }
@@ -139,8 +139,8 @@ async fn a_verdict_overtakes_bulk() {
     let (b, address) = start_b().await;
     let a = node(0, 1, &address);
     (0..30).for_each(|n| a.send(A, B, numbered(n, 1 << 20)));
-    a.send(A, B, Message::Subscribe);
-    assert_ne!(receive(&b, 31).await.last(), Some(&Message::Subscribe));
+    a.send(A, B, Message::Subscribe(Position::ZERO));
+    assert_ne!(receive(&b, 31).await.last(), Some(&Message::Subscribe(Position::ZERO)));
 }
 
 #[tokio::test]
@@ -177,7 +177,7 @@ async fn a_connection_that_goes_silent_is_replaced() {
         }
     });
     let a = node(0, 1, &address);
-    a.send(A, B, Message::Subscribe);
+    a.send(A, B, Message::Subscribe(Position::ZERO));
     receive(&b, 1).await;
 
     silenced.notify_one();
@@ -229,7 +229,7 @@ async fn a_connection_opens_over_a_round_trip_of_two_seconds_and_is_kept() {
     let a = node(0, 1, &far_away(behind, Arc::new(1_000.into())).await);
     let chatter = async {
         loop {
-            a.send(A, B, Message::Subscribe);
+            a.send(A, B, Message::Subscribe(Position::ZERO));
             sleep(Duration::from_millis(100)).await;
         }
     };
@@ -276,11 +276,13 @@ async fn a_node_shares_a_connection_only_with_the_process_that_it_dialled() {
     tokio::spawn(Arc::clone(&a).listen(for_a, Handle::current()));
     tokio::spawn(Arc::clone(&b).listen(for_b, Handle::current()));
     let ask_as = async |process| {
-        let opening =
-            [Hello { process, ..a.hello() }.to_bytes(), frame_of(A, B, &Message::Subscribe)];
+        let opening = [
+            Hello { process, ..a.hello() }.to_bytes(),
+            frame_of(A, B, &Message::Subscribe(Position::ZERO)),
+        ];
         let stream = greet(b.local.address(1), &opening.concat()).await;
         next_for(B, &b).await;
-        b.send(B, A, Message::Subscribe);
+        b.send(B, A, Message::Subscribe(Position::ZERO));
         stream
     };
     // A receipt is an empty frame, and the last thing that the other process of that name is sent.
@@ -307,7 +309,7 @@ async fn a_node_shares_a_connection_only_with_the_process_that_it_dialled() {
 async fn a_node_that_answers_on_anothers_connection_still_needs_its_own() {
     let ([a, b], [for_a, for_b]) = neighbours().await;
     tokio::spawn(Arc::clone(&b).listen(for_b, Handle::current()));
-    a.send(A, B, Message::Subscribe);
+    a.send(A, B, Message::Subscribe(Position::ZERO));
     next_for(B, &b).await;
 
     let greet_and_fall_silent = async {
@@ -341,7 +343,7 @@ async fn nodes_that_disagree_about_their_cores_still_talk() {
             file.nodes[1].peer = address;
             [file.nodes[0].cores, file.nodes[1].cores] = cores;
         });
-        host(&cluster, 0, None).send(A, B, Message::Subscribe);
+        host(&cluster, 0, None).send(A, B, Message::Subscribe(Position::ZERO));
         next_for(B, &b).await;
     }
 }
@@ -370,8 +372,8 @@ async fn a_bad_handshake_or_frame_closes_only_its_own_connection() {
         let _reset =
             timeout(LONG, stream.read_to_end(&mut Vec::new())).await.expect("it is closed");
     }
-    a.send(A, B, Message::Subscribe);
-    assert_eq!(receive(&b, 1).await, [Message::Subscribe]);
+    a.send(A, B, Message::Subscribe(Position::ZERO));
+    assert_eq!(receive(&b, 1).await, [Message::Subscribe(Position::ZERO)]);
 }
 
 #[tokio::test]
@@ -393,8 +395,8 @@ async fn a_peer_that_differs_in_any_format_is_told_our_versions_and_is_not_heard
         let _reset = stream.write_all(&frame_of(A, B, &numbered(0, 100))).await;
         assert!(timeout(LONG, stream.read_u8()).await.expect("it is closed").is_err());
     }
-    a.send(A, B, Message::Subscribe);
-    assert_eq!(receive(&b, 1).await, [Message::Subscribe]);
+    a.send(A, B, Message::Subscribe(Position::ZERO));
+    assert_eq!(receive(&b, 1).await, [Message::Subscribe(Position::ZERO)]);
 }
 
 #[tokio::test]
@@ -406,7 +408,7 @@ async fn all_links_together_are_bounded_and_each_still_takes_a_heartbeat() {
     }
     let (queued, dropped) = (a.queued_bytes(), a.local.traffic.dropped_messages.get());
     assert!((POOL..POOL + (2 << 20)).contains(&queued));
-    a.send(A, B, Message::Subscribe);
+    a.send(A, B, Message::Subscribe(Position::ZERO));
     assert_eq!(a.local.traffic.dropped_messages.get(), dropped);
 }
 
@@ -419,8 +421,8 @@ async fn a_node_that_dials_too_often_loses_its_oldest_connections() {
         streams.push(greet(&address, &hello).await);
     }
     let _reset = timeout(LONG, streams[0].read_u8()).await.expect("the oldest is closed");
-    streams[1].write_all(&frame_of(A, B, &Message::Subscribe)).await.unwrap();
-    assert_eq!(receive(&b, 1).await, [Message::Subscribe]);
+    streams[1].write_all(&frame_of(A, B, &Message::Subscribe(Position::ZERO))).await.unwrap();
+    assert_eq!(receive(&b, 1).await, [Message::Subscribe(Position::ZERO)]);
 }
 
 #[tokio::test]

@@ -28,13 +28,15 @@ pub(super) struct Confirmation {
     vouching: BTreeMap<Peer, Instant>,
     /// Those whose log differs, or ends before the mark.
     disputing: BTreeSet<Peer>,
+    /// Those that have trimmed past the mark, and whose history has it.
+    outrunning: BTreeSet<Peer>,
     dissenters: Dissenters,
 }
 
 impl Confirmation {
     pub(super) fn new(replicas: Vec<Peer>, start: Watermark) -> Self {
-        let (vouching, disputing, dissenters) = Default::default();
-        Self { replicas, start, vouching, disputing, dissenters }
+        let (vouching, disputing, outrunning, dissenters) = Default::default();
+        Self { replicas, start, vouching, disputing, outrunning, dissenters }
     }
 
     /// The store's contents have been replaced.
@@ -50,6 +52,12 @@ impl Confirmation {
         } else {
             LogCheck::Confirmed
         }
+    }
+
+    /// Whether the store is known to hold nothing that the log has lost, and so may be re-seeded.
+    pub(super) fn may_replace(&self, applied: Watermark) -> bool {
+        let agreeing = self.vouching.keys().chain(&self.outrunning).collect::<BTreeSet<_>>();
+        applied == Watermark::default() || agreeing.len() > self.disputing.len()
     }
 
     /// `None` while no replica has said either.
@@ -98,10 +106,11 @@ impl Confirmation {
         if is_current && self.replicas.contains(&from) {
             self.dissenters.note(from, agreement);
             self.disputing.remove(&from);
+            self.outrunning.remove(&from);
             match agreement {
                 Agreement::Same => self.vouching.insert(from, now).is_none(),
                 Agreement::Different | Agreement::Ahead => self.disputing.insert(from),
-                Agreement::Trimmed => false,
+                Agreement::Trimmed => self.outrunning.insert(from),
             };
         }
     }

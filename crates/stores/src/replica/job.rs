@@ -247,7 +247,7 @@ impl StoreJob {
                 let response = for_client(store.answer_under(&meter, at, &query))?;
                 let answers = vec![(id, response)];
                 if !meter.is_abandoned() {
-                    let applied = store.applied().position;
+                    let applied = store.applied().point();
                     replies.push((from, Message::Answers { applied, answers }));
                 }
                 JobOutcome::AnsweredCostly(meter)
@@ -329,7 +329,7 @@ fn answer(
 ) -> Result<Vec<(Peer, Message)>> {
     let mut replies = Vec::new();
     let mut gathered = BTreeMap::<Peer, (Vec<_>, usize)>::new();
-    let message = |answers| Message::Answers { applied: store.applied().position, answers };
+    let message = |answers| Message::Answers { applied: store.applied().point(), answers };
     for waiting in requests {
         let QueuedQuery { from, id, at, budget, ref query } = waiting.request;
         let meter = QueryMeter::new(budget);

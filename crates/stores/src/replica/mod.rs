@@ -333,7 +333,7 @@ impl StoreReplica {
         if !self.is_confirmed() || self.stranded_since.is_some() {
             self.queries.refuse_all();
         }
-        self.queries.tick(now, self.applied.position, &mut self.jobs, effects);
+        self.queries.tick(now, self.applied.point(), &mut self.jobs, effects);
         self.expedite(effects);
         self.jobs.extend(self.donor.job());
         let saved = if self.is_confirmed() { self.saved } else { Watermark::default() };
@@ -405,7 +405,9 @@ impl StoreReplica {
         let is_offered = || self.follower.offered_head(now).is_some();
         match (&mut self.recipient, base) {
             (None, Some(_)) if self.spooler.head().is_some() => {}
-            (None, Some(base)) if is_sure && is_idle => {
+            (None, Some(base))
+                if is_sure && is_idle && self.confirmation.may_replace(self.applied) =>
+            {
                 let is_archive = self.kind == StoreKind::Archive;
                 let to = if is_archive { Destination::Archive } else { Destination::Spool };
                 self.recipient = Some(Recipient::new(now, base, self.transfer, to, &self.spooler));

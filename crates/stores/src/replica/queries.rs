@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use meridian_model::query::{Query, QueryBudget, QueryError};
-use meridian_model::{Instant, Peer, Position, limits};
+use meridian_model::{Instant, LogPoint, Peer, Position, limits};
 use meridian_protocol::{CorrelationId, Effect, Message, QueryRequest, SendTo};
 
 use super::digests::DigestJobs;
@@ -122,11 +122,13 @@ impl QueryScheduler {
     pub(super) fn tick(
         &mut self,
         now: Instant,
-        applied: Position,
+        applied: LogPoint,
         jobs: &mut Vec<StoreJob>,
         effects: &mut Vec<Effect>,
     ) {
-        while let Some(first) = self.parked.first_entry().filter(|first| first.key().0 <= applied) {
+        while let Some(first) = self.parked.first_entry()
+            && first.key().0 <= applied.position
+        {
             let waiting = first.remove();
             self.parked_bytes -= waiting.weight;
             self.enqueue(now, waiting);

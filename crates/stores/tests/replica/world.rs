@@ -194,7 +194,7 @@ impl ReplicaWorld {
         let (after, through) = (self.feed.position, self.feed.position.next());
         let (time, import) = (LogTime::from_micros(self.now.as_micros()), import.map(Into::into));
         let parent = self.feed.hash;
-        let hash = LogHash { log: None, value: codec::fingerprint(&(parent, &entries)) };
+        let hash = LogHash { value: codec::fingerprint(&(parent, &entries)), ..LogHash::default() };
         let batch = FeedBatch { after, through, parent, hash, time, import, entries };
         self.feed.records.push(codec::encode(&batch));
         (self.feed.position, self.feed.hash) = (through, hash);

@@ -22,6 +22,7 @@ impl Oracle {
         let (call, is_operation) = (&open.call, OperationId::of_call(&open.call).is_some());
         assert!(answer.is_err() || !open.context.invalid, "bad input was accepted: {call:?}");
         let is_lost = self.covers_a_loss(answer.as_ref().ok().map(|response| &response.bookmark));
+        answer.iter().for_each(|response| self.check_points(response));
         let answer = answer.clone().map(|response| response.reply);
         match (call, &answer) {
             (Call::Write { ack: Ack::Regional, .. }, Ok(Reply::Write { position: None })) => {
@@ -46,6 +47,15 @@ impl Oracle {
             }
         }
         self.held.push_back((id, open, answer));
+    }
+
+    /// A point that is not in the log would have a good bookmark refused. With none as late as the
+    /// answer, the bookmark would be honoured even if the log lost that.
+    fn check_points(&self, CallResponse { reply, bookmark }: &CallResponse) {
+        let is_true = bookmark.points.iter().all(|point| self.log.has(*point));
+        assert!(is_true, "not durable: {bookmark:?} names a point that is not in the log");
+        let named = bookmark.points.iter().map(|point| point.position).max().unwrap_or_default();
+        assert!(named >= position_in(reply), "{bookmark:?} names no branch for {reply:?}");
     }
 
     pub(super) fn check_held_answers(&mut self) {

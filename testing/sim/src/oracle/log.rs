@@ -5,7 +5,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use meridian_model::{BlockId, BlockNumber, Index, LogTime, Origin, Position, Region, Stripe};
+use meridian_model::{
+    BlockId, BlockNumber, Index, LogPoint, LogTime, Origin, Position, Region, Stripe, Timeline,
+};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{
     Batch, BatchedWrite, Block, Fold, Proposal, StripeGrowth, StripeLength,
@@ -32,6 +34,8 @@ pub(super) struct GlobalLog {
     pub(super) head: Position,
     /// The folds that no certifier has yet written a verdict batch for.
     pub(super) uncertified: VecDeque<FoldSpan>,
+    /// That of each position.
+    timelines: Vec<Timeline>,
     fold: Index,
     time: LogTime,
     /// For each region, the last block that is folded.
@@ -48,6 +52,10 @@ impl GlobalLog {
             lanes,
             ..Self::default()
         }
+    }
+
+    pub(super) fn has(&self, LogPoint { position, timeline }: LogPoint) -> bool {
+        self.timelines.get(position.previous().0 as usize) == Some(&timeline)
     }
 
     /// The region's open log.
@@ -95,6 +103,7 @@ impl GlobalLog {
             }
         }
         self.head += items.len() as u64;
+        self.timelines.resize(self.head.0 as usize, fold.timeline);
         self.uncertified.push_back(FoldSpan { time: self.time, items });
         closed
     }

@@ -1,0 +1,141 @@
+//! Tells a position from the same position on another branch of the global log.
+//!
+//! A cluster that is put back to older disks uses its last positions again, and its Raft terms too.
+//! It cannot know whether it has. So each of the merger's leaders begins a **timeline**, under a
+//! number drawn at random, and each position belongs to the timeline of the fold that assigned it. A
+//! leader only appends, so **two logs that have the same timeline at a position are the same
+//! through it.** The list of timelines outlives trimming, like PostgreSQL's timeline history.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Position;
+
+/// How many timelines are remembered, at about ten bytes each. One that takes no position is not
+/// counted.
+const REMEMBERED: usize = 4_096;
+
+/// The folds of one leader in one term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Timeline(pub u32);
+
+/// A position on one branch of the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogPoint {
+    pub position: Position,
+    pub timeline: Timeline,
+}
+
+/// The timelines of a log, or of the last part of one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogHistory {
+    /// The first position of each, in order.
+    starts: Vec<LogPoint>,
+    end: Position,
+}
+
+impl LogHistory {
+    pub fn end(&self) -> LogPoint {
+        LogPoint { position: self.end, ..self.starts.last().copied().unwrap_or_default() }
+    }
+
+    /// Notes where the next fold ends. One that is already known changes nothing.
+    pub fn push(&mut self, end: LogPoint) {
+        if end.position > self.end {
+            if self.starts.last().is_none_or(|last| last.timeline != end.timeline) {
+                self.starts.push(LogPoint { position: self.end.next(), ..end });
+                self.starts.drain(..self.starts.len().saturating_sub(REMEMBERED));
+            }
+            self.end = end.position;
+        }
+    }
+
+    /// `None` if the position is yet to come, or is before the timelines that are remembered.
+    pub fn point(&self, position: Position) -> Option<LogPoint> {
+        let start = self.starts[..self.begun_by(position)].last()?;
+        (position <= self.end).then_some(LogPoint { position, ..*start })
+    }
+
+    /// Whether the point's position is known to be on another timeline.
+    pub fn contradicts(&self, point: LogPoint) -> bool {
+        self.point(point.position).is_some_and(|own| own != point)
+    }
+
+    /// Whether a point that this log should have passed by now is not in it.
+    pub fn lacks(&self, point: LogPoint) -> bool {
+        point.position > self.end || self.contradicts(point)
+    }
+
+    /// The part that ends at `end`, for one who has the log through `known`. It overlaps that.
+    pub fn since(&self, known: Position, end: Position) -> Self {
+        let end = end.min(self.end);
+        let first = self.begun_by(known.min(end)).saturating_sub(1);
+        Self { starts: self.starts[first..self.begun_by(end)].to_vec(), end }
+    }
+
+    /// Takes what is new in a part of the same log. Fails if that would leave out timelines which its
+    /// sender remembers.
+    #[must_use]
+    pub fn extend(&mut self, part: &Self) -> bool {
+        if part.starts.first().is_some_and(|first| first.position > self.end.next()) {
+            if part.starts.len() != REMEMBERED {
+                return false;
+            }
+            self.clone_from(part);
+        }
+        for pair in part.starts.windows(2) {
+            self.push(LogPoint { position: pair[1].position.previous(), ..pair[0] });
+        }
+        self.push(part.end());
+        true
+    }
+
+    fn begun_by(&self, position: Position) -> usize {
+        self.starts.partition_point(|start| start.position <= position)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn point(position: u64, timeline: u32) -> LogPoint {
+        LogPoint { position: Position(position), timeline: Timeline(timeline) }
+    }
+
+    fn history(ends: impl IntoIterator<Item = LogPoint>) -> LogHistory {
+        let mut history = LogHistory::default();
+        ends.into_iter().for_each(|end| history.push(end));
+        history
+    }
+
+    #[test]
+    fn a_point_is_in_the_log_only_as_far_as_its_timeline_went() {
+        let log = history([point(2, 7), point(5, 7), point(5, 8), point(9, 3), point(4, 7)]);
+        let held = [LogPoint::default(), point(1, 7), point(5, 7), point(6, 3), point(9, 3)];
+        assert!(held.into_iter().all(|point| !log.lacks(point)));
+        assert!([point(6, 7), point(5, 8), point(5, 3)].into_iter().all(|it| log.contradicts(it)));
+        assert!(log.lacks(point(10, 3)) && !log.contradicts(point(10, 3)));
+    }
+
+    #[test]
+    fn a_part_extends_a_history_that_it_reaches_and_no_other() {
+        let log = history([point(5, 7), point(6, 8), point(9, 3), point(12, 4)]);
+        for (known, end) in (0..=12).flat_map(|end| (0..=end).map(move |known| (known, end))) {
+            let (known, end) = (Position(known), Position(end));
+            let mut own = log.since(Position::ZERO, known);
+            assert!(own.extend(&log.since(known, end)));
+            assert_eq!(own, log.since(Position::ZERO, end));
+        }
+        assert!(!LogHistory::default().extend(&log.since(Position(6), Position(12))));
+    }
+
+    #[test]
+    fn a_timeline_that_is_forgotten_is_never_taken_for_lost() {
+        let log = history((1..=REMEMBERED as u32 + 2).map(|it| point(it.into(), it)));
+        assert_eq!(log.starts.len(), REMEMBERED);
+        assert!(!log.lacks(point(1, 1)) && log.lacks(point(3, 1)));
+        let mut own = history([point(1, 1)]);
+        assert!(own.extend(&log.since(Position(1), log.end)));
+        assert_eq!(own, log);
+    }
+}
