@@ -31,12 +31,13 @@ it to its end without keeping it, to see that the donor's copy is sound, and the
 ## Test
 
 `crates/stores/tests/replica/seeding.rs`: `catches_up_though_the_log_is_kept_for_less_time_than_a_seeding_takes`, and the
-tests after it; `goes_on_after_its_own_crash`.
+tests after it; `goes_on_after_its_own_crash`. The review's archive now catches up, in 140 s.
 
 ## Cost
 
-- A key-value, index or stream checkpoint is written to disk twice. The disk must hold the writes of a seeding that
-  outlasts the log, or that seeding is still repeated.
+- A key-value, index or stream checkpoint is written to disk twice. With every sync taking 0.7 s, 60 MiB took 194 s, and
+  93 s before (one run each).
+- The disk must hold the writes of a seeding that outlasts the log, or that seeding is still repeated.
 - Their transfers still start again if the donor restarts or changes, since no two copies have the same rows. So does an
   archive's, until it is past the objects of an import. The recipient keeps its own data meanwhile.
 - An archive hashes each write when it saves. A recipient decodes each object, and holds one in memory.
