@@ -1,4 +1,4 @@
-# One client's regional writes can outrun the link, and close its region
+# One client's regional writes could outrun the link, and close its region
 
 ## How it showed
 
@@ -7,20 +7,25 @@ With west 300 ms from the others, one client's `regional` writes left everybody 
 ## Cause
 
 Such writes are acked faster than a stripe can ship them. Credit leaves out the links between regions, and a batch that
-wants a regional ack is not held back, so every later block waits for it. The region is then behind, and refuses
-transactions, while it goes on taking the writes that cause this.
+wants a regional ack is not held back, so every later block waited for it. The region was then behind, and refused
+transactions, while it went on taking the writes that caused this.
 
-## Not fixed yet
+## Fix
 
-No fix has been tried. While a region is not cut off, the age of a stripe's oldest unshipped batch should count in the
-credit for plain writes. It must not count while a backlog is being merged, or a rejoining region would stop taking
-them.
+Each gateway keeps a [congestion window](../crates/roles/src/gateway/regional_window.rs) of the `regional` writes that it
+has acked and that are not yet folded: what was folded in the last 400 ms and one and a half round trips. Beyond it they
+are paced slower than they are folded, and wait in a queue of their own, which is fair to tokens and sessions. No other
+call waits there. Once none has been folded for a second or so there is no limit, so a cut-off region takes them as before.
+
+A first form lifted the limit after a second in congestion too. A full link delivers in lumps that are further apart than
+that, and each gap let in more than the window had saved. In congestion the pace now holds for five seconds.
 
 ## Test
 
-`testing/sim/src/progress/backlogs.rs`: `regional_writes_that_outrun_the_link_hold_up_no_transaction`, which is expected
-to fail.
+`testing/sim/src/progress/backlogs.rs`: `regional_writes_that_outrun_the_link_hold_up_no_transaction`.
 
 ## Cost
 
-None yet.
+`regional` writes can now wait at the gateway, or be refused as overload. After a quiet spell the window is 512 KiB, so a
+larger burst waits for a few folds. A region whose folds are late for some other reason than its links has its bulk
+`regional` writers slowed too.

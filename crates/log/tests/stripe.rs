@@ -27,6 +27,8 @@ struct StripeHarness {
 /// What goes with the next write. Its sequence and correlation id are one more than these.
 #[derive(Default)]
 struct NextWrite {
+    /// Goes before the client's number.
+    scope: String,
     client: u32,
     sequence: u64,
     settled_below: u64,
@@ -57,8 +59,8 @@ impl StripeHarness {
     fn write(&mut self, ack: Ack, bytes: usize) {
         self.next.sequence += 1;
         self.next.correlation_id += 1;
-        let id =
-            RequestId { client: self.next.client.to_string().into(), sequence: self.next.sequence };
+        let client = format!("{}{}", self.next.scope, self.next.client).into();
+        let id = RequestId { client, sequence: self.next.sequence };
         let entity = "shipment/1".into();
         let changes = [("scan", Some(ValueRef::Bytes(&vec![0; bytes])))].into_iter().collect();
         let fingerprint = Fingerprint::of_write(&id, &entity, &changes);
@@ -238,6 +240,27 @@ fn a_stripe_filled_by_clients_that_each_came_once_has_room_again_when_they_are_f
             leader.commit();
         }
         assert_eq!(newcomer_is_refused(&mut leader), is_refused);
+    }
+}
+
+/// Promise 5. No clock abroad confirms that time has passed, so no id grows old.
+// Known issue: cut-off-region-runs-out-of-ids.
+#[test]
+#[should_panic(expected = "a new client is refused")]
+fn a_cut_off_region_forgets_the_ids_of_clients_that_have_gone() {
+    let mut leader = StripeHarness::elected();
+    let replica = |it| Peer::Stripe { region: Region(it), stripe: Stripe(0), lane: Lane(0) };
+    leader.log.clock_quorum = ClockQuorum::among((0..3).map(replica), replica(0));
+    leader.next.scope = format!("depot{}", RequestId::SCOPE);
+    leader.next.quota_kib = NonZeroU32::new(4);
+    for _ in 0..100 {
+        leader.next.client += 1;
+        leader.write(Ack::Regional, 0);
+        assert_eq!(leader.answers(), [], "a new client is refused");
+        for _ in 0..10 * 60 {
+            leader.now = leader.now + Duration::from_millis(950);
+            leader.commit();
+        }
     }
 }
 

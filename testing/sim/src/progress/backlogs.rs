@@ -177,9 +177,7 @@ fn a_machine_with_no_link_abroad_trims_its_logs() {
 }
 
 /// Promise 23. One client writes twice what the links can carry.
-// Known issue: regional-writes-close-the-region.
 #[test]
-#[should_panic(expected = "stalled past")]
 fn regional_writes_that_outrun_the_link_hold_up_no_transaction() {
     tell(1, SimPlan::demo(), async |sim| {
         let (links, load) = (links_abroad(sim, WEST), SteadyLoad::new(sim));
@@ -190,5 +188,44 @@ fn regional_writes_that_outrun_the_link_hold_up_no_transaction() {
         held_to(sim.clone(), gateway, RequiredService::Transactions, bound(sim), end).await;
         load.stop();
         sim.world().network.limit_bandwidth(&links, None);
+    });
+}
+
+/// The same client goes on through a cut and after it. It is slowed, and never stopped.
+#[test]
+fn a_rejoin_ends_under_regional_writes_that_outrun_the_link() {
+    tell(1, SimPlan::demo(), async |sim| {
+        let (links, load) = (links_abroad(sim, WEST), SteadyLoad::new(sim));
+        sim.world().network.limit_bandwidth(&links, Some(1_000_000));
+        sim.world().network.cut(&links);
+        sim.spawn(load.clone().write(WEST, 20_000, Ack::Regional));
+        let writes = RequiredService::Writes(Ack::Regional);
+        let gateway = sim.plan.cluster.gateways(WEST)[1];
+        let end = sim.now() + CONVERGENCE;
+        let probe = sim.spawn(held_to(sim.clone(), gateway, writes, bound(sim), end));
+        sim.sleep(Duration::from_secs(5)).await;
+        sim.world().network.heal(&links);
+        merge_within(sim, 2 * CONVERGENCE).await;
+        sim.join(&[probe]).await;
+        go_on(sim, &[WEST]).await;
+        load.stop();
+        sim.world().network.limit_bandwidth(&links, None);
+    });
+}
+
+/// Promise 5. Each batch takes a place in the log's index, which is in memory.
+// Known issue: cut-off-region-runs-out-of-records.
+#[test]
+#[should_panic(expected = "refuses writes")]
+fn a_trickle_of_writes_in_a_cut_off_region_is_limited_only_by_its_disks() {
+    let mut plan = SimPlan::demo();
+    plan.most_records = Some(500);
+    tell(1, plan, async |sim| {
+        sim.world().network.cut(&links_abroad(sim, WEST));
+        sim.spawn(SteadyLoad::new(sim).write(WEST, 8, Ack::Regional));
+        throughout(sim, CONVERGENCE, |world| {
+            assert!(!is_over_budget(world, replica(WEST, 0)), "west refuses writes");
+        })
+        .await;
     });
 }
