@@ -3,29 +3,51 @@
 ## How it showed
 
 An independent review wrote light writes of varied text for a few seconds. All were acked, and every search in every
-region was refused for minutes.
+region was refused for minutes. The test of the largest fold of new words took minutes too, and was ignored.
 
 ## Cause
 
-Only the key-value stores' queues give [credit](flow-control.md), so nothing slows writers when every copy of an index
-is behind. The first KiB of each write's text is free, and a flush reads every page of its zone, so new words make the
-index slower for good.
+Only the key-value stores' queues gave [credit](flow-control.md), so nothing slowed writers when every copy of an index
+was behind. And an index whose memory was full flushed at once, reading every page of its zone, so new words made it
+slower for good.
+
+## Fix
+
+- **The indexes' queue is reported apart:** the best copy of each shard, the worst shard of each region, and the lower
+  median of the regions. So one slow copy slows nobody, unless it is the only one.
+- **A call [pays for its terms](../crates/roles/src/gateway/indexing.rs)** before its usual credit, from the first word.
+  That includes transactions, copies and `indexed` values. There are four classes by size, and the largest yields first.
+  Calls of under 32 terms always have 100,000 a second for each shard, where the peak needs about 60,000. Load that
+  favours one shard gets one shard's rates.
+- **This credit starts low and has a cap.** Without the cap an index took a million words a second, until a flush or a
+  compaction cut that to a fraction; what had been let in then held searches for 2 to 4 s.
+- In a region that is cut off the credit does not grow, and a backlog's folding yields to the same queue.
+- **No apply waits for a flush.** What does not fit in memory [overflows to disk](bug-text-cuts-search-history.md), and a
+  flush does a bounded amount of work for each change. An overflowing index slows down before its saves would stall.
+
+On one node, the review's flood for 150 s left a bystander's longest search at 0.16 s. On the demo, with all nine gateways
+flooded, it was 0.6 s, and 0.8 s with texts of a megabyte. Writers of no text, or of a paragraph, waited 0.3 s at most.
 
 ## Not fixed yet
 
-The review tried counting the index in the existing queue. No search was then refused, but that would slow every writer
-whenever an index lags by 25 ms, and with one region it would let one slow copy slow everybody (promise 20). So it was
-not kept. The design:
-
-- Report the indexes' queue apart from the stores', and take the median over the lanes, as for the rest.
-- Give writes to `text` and `indexed` attributes a second credit, with a window of about 500 ms on that queue, priced by
-  their words from the first byte.
-- Make a flush cost what has changed, and not the size of its zone.
+Each gateway lets one call in on an overdraft, however large. Nine texts of 200,000 new words, sent together, held a search
+for 0.68 s, so a dozen or more gateways can pass the second. Delaying such a call by its gateway's rank was considered: to
+spread the burst, it would make a lone large write wait for seconds. A whole fix would have the shard's stripe leaders,
+which see every gateway's calls, admit them by their terms.
 
 ## Test
 
-`testing/sim/tests/overload.rs`: `writes_that_every_index_is_too_slow_for_stop_no_search`, which is expected to fail.
+- `testing/sim/tests/overload.rs`: `writes_that_every_index_is_too_slow_for_stop_no_search`. Its writes had nothing to
+  index, and such writers must not be slowed, so they now have 200 words. Its limit, rates and seed are the same. The old
+  load is in `slow_indexes_hold_up_no_write_that_has_little_or_no_text`. Also `one_slow_index_holds_up_no_text`.
+- `crates/roles/tests/gateway/admission.rs`: `while_the_indexes_are_behind_only_those_who_write_much_text_wait` and its
+  neighbours. `the_largest_texts_are_not_all_let_in_at_once_by_many_gateways` is expected to fail.
+- `crates/log/tests/backlog.rs`: `it_yields_to_the_indexes_unless_one_region_has_an_index_that_keeps_up`.
+- `crates/stores/tests/index/overtaken.rs`: `new_words_cost_the_same_however_many_came_before`.
+- `crates/stores/tests/large.rs`: `the_largest_possible_fold_of_distinct_words_is_indexed_in_little_memory` now runs.
 
 ## Cost
 
-None so far.
+Bulk text is limited to 300,000 words (about 2 MB) a second for each shard, divided by the root of the number of gateways
+at each. Short writes are limited likewise to 500,000 terms. Where a shard has only one copy, that copy's lag slows bulk
+text. The peer protocol has three more fields. The peak at a fiftieth of its scale had nothing refused; it was not run whole.

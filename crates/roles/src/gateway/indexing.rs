@@ -10,7 +10,9 @@
 use std::time::Duration;
 
 use meridian_model::api::Call;
-use meridian_model::{Attributes, Cluster, Edit, Instant, Peer, StoreKind, ValueRef};
+use meridian_model::{
+    Attributes, Cluster, Edit, Instant, Peer, Shard, StoreKind, ValueRef, WriteTarget,
+};
 use meridian_protocol::credit::{self, Credit};
 
 /// Calls of one kind and size, which share a queue and a credit.
@@ -40,6 +42,8 @@ const HUGE_TERMS: usize = 2_048;
 /// It is divided by the root of the number of gateways, since one may have all the load.
 const START_PER_S: f64 = 60e3;
 const CALM: Duration = Duration::from_secs(5);
+/// Each shard's recent terms fade by this factor at each heartbeat.
+const FADING: f64 = 0.8;
 /// A long value or word counts as one more term for each this many bytes.
 const TERM_BYTES: usize = 64;
 /// Text that is copied is not seen, so its words are estimated from the transaction's cost.
@@ -52,20 +56,27 @@ pub(super) struct IndexWork {
     terms: usize,
     copies_text: bool,
     is_transaction: bool,
+    /// Where most of them go, as far as that is known.
+    shard: Shard,
     /// The largest class that it has been admitted to.
     paid: Option<usize>,
 }
 
 impl IndexWork {
-    pub(super) fn of(call: &Call, attributes: &Attributes) -> Self {
-        let mut work = Self::default();
+    pub(super) fn of(call: &Call, cluster: &Cluster) -> Self {
+        let (mut work, attributes) = (Self::default(), cluster.attributes());
         match call {
-            Call::Write { changes, .. } => {
+            Call::Write { entity, changes, .. } => {
                 changes.iter().for_each(|(name, value)| work.add(attributes, name, value));
+                if work.terms > 0 {
+                    work.shard = cluster.shard_of(StoreKind::Index, entity);
+                }
             }
             Call::Transact { transaction, .. } => {
                 work.is_transaction = true;
+                let mut most = 0;
                 for write in &transaction.writes {
+                    let before = work.terms;
                     let columns = attributes.indexed.len() + attributes.text.len();
                     work.terms += if write.remove { columns } else { 0 };
                     for (name, edit) in &write.edits {
@@ -73,6 +84,12 @@ impl IndexWork {
                         work.add(attributes, name, value);
                         work.copies_text |=
                             matches!(edit, Edit::Copy(_)) && attributes.is_text(name);
+                    }
+                    if let (WriteTarget::Key(key), true) =
+                        (&write.target, work.terms - before > most)
+                    {
+                        (work.shard, most) =
+                            (cluster.shard_of(StoreKind::Index, key), work.terms - before);
                     }
                 }
             }
@@ -104,15 +121,12 @@ impl IndexWork {
         };
         (self.paid < Some(class)).then_some((class, terms))
     }
-
-    pub(super) fn pay(&mut self, class: usize) {
-        self.paid = Some(class);
-    }
 }
 
 /// Sets the rates of one gateway's classes.
 pub(super) struct IndexPacer {
-    shards: f64,
+    /// By class and shard, the terms admitted lately. Load that favours one shard gets one shard's rates.
+    recent: [Vec<f64>; CLASSES.len()],
     gateways: f64,
     /// When the queue was last too long for any class.
     congested: Option<Instant>,
@@ -122,11 +136,20 @@ impl IndexPacer {
     pub(super) fn new(cluster: &Cluster) -> Self {
         let gateways = cluster.peers().filter(|peer| matches!(peer, Peer::Gateway { .. })).count();
         let shards = cluster.shards(StoreKind::Index).len();
-        Self { shards: shards as f64, gateways: gateways as f64, congested: None }
+        Self {
+            recent: CLASSES.map(|_| vec![0.0; shards]),
+            gateways: gateways as f64,
+            congested: None,
+        }
     }
 
     pub(super) fn windows() -> [Duration; CLASSES.len()] {
         CLASSES.map(|class| class.window)
+    }
+
+    pub(super) fn admit(&mut self, work: &mut IndexWork, class: usize, price: usize) {
+        work.paid = Some(class);
+        self.recent[class][work.shard.index()] += price as f64;
     }
 
     /// With no `queue`, as in a region that is cut off, credit does not grow: the indexes will be
@@ -141,10 +164,12 @@ impl IndexPacer {
             self.congested = Some(now);
         }
         let is_calm = self.congested.is_none_or(|at| now - at >= CALM);
-        let share = self.shards / self.gateways.sqrt();
-        let start = if is_calm { START_PER_S * share } else { 0.0 };
-        for (credit, class) in credits.zip(&CLASSES) {
-            let least = class.least_per_s * self.shards / self.gateways;
+        for ((credit, class), recent) in credits.zip(&CLASSES).zip(&mut self.recent) {
+            recent.iter_mut().for_each(|terms| *terms = *terms * FADING + 1.0);
+            let shards = recent.iter().sum::<f64>() / recent.iter().copied().fold(1.0, f64::max);
+            let share = shards / self.gateways.sqrt();
+            let start = if is_calm { START_PER_S * share } else { 0.0 };
+            let least = class.least_per_s * shards / self.gateways;
             credit.renew(now, queue.unwrap_or(CALM), least);
             credit.raise_to(least.max(start));
             credit.lower_to(class.most_per_s * share);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use meridian_model::api::{Ack, Call, Code};
+use meridian_model::cluster::ClusterFile;
 use meridian_model::query::EntityState;
 use meridian_model::*;
 use meridian_protocol::records::{Command, Proposal};
@@ -32,7 +33,11 @@ struct AdmissionHarness {
 
 impl AdmissionHarness {
     fn with_queue(queue: Duration) -> Self {
-        let gateway = TestGateway::new(cluster(1, 1, 1));
+        Self::in_cluster(cluster(1, 1, 1), queue)
+    }
+
+    fn in_cluster(file: ClusterFile, queue: Duration) -> Self {
+        let gateway = TestGateway::new(file);
         let (sent, proposals, queries, hints) = Default::default();
         let mut rig = Self {
             gateway,
@@ -299,4 +304,50 @@ fn a_region_that_is_cut_off_takes_text_no_faster_than_at_first() {
     (0..4_000).for_each(|_| rig.describe(1, "bulk", 200));
     rig.pass(2_000);
     assert!((300..800).contains(&rig.count("bulk")), "{} were sent", rig.count("bulk"));
+}
+
+/// How many of 500,000 words in short texts, to so many entities, pass eight lagging shards in 1 s.
+fn short_texts_sent(entities: usize) -> usize {
+    let mut file = cluster(1, 1, 1);
+    file.shards.index = 8;
+    file.nodes[0]
+        .roles
+        .extend((1..8).map(|it| cluster::RoleName::Store(StoreKind::Index, Shard(it))));
+    let mut rig = AdmissionHarness::in_cluster(file, Duration::ZERO);
+    rig.index_queue_ms = 2_000;
+    for tick in 0..100 {
+        for nth in 200 * tick..200 * (tick + 1) {
+            rig.describe(1, &(nth % entities).to_string(), 25);
+        }
+        rig.pass(10);
+    }
+    rig.sent.len()
+}
+
+#[test]
+fn short_texts_are_paced_only_beyond_what_their_shards_are_planned_for() {
+    assert_eq!(short_texts_sent(usize::MAX), 20_000);
+    assert!(short_texts_sent(1) < 8_000);
+}
+
+// Known issue: index-falls-behind.
+#[test]
+#[should_panic(expected = "more than a second of an index's work")]
+fn the_largest_texts_are_not_all_let_in_at_once_by_many_gateways() {
+    const WORDS: usize = 200_000;
+    let mut file = cluster(1, 1, 1);
+    let (first, roles) = (file.nodes[0].clone(), vec![cluster::RoleName::Gateway]);
+    file.nodes.extend((1..30).map(|nth| cluster::NodeConfig {
+        name: format!("gateway-{nth}"),
+        roles: roles.clone(),
+        ..first.clone()
+    }));
+    let sent_by_one = |_| {
+        let mut rig = AdmissionHarness::in_cluster(file.clone(), Duration::ZERO);
+        rig.describe(1, "huge", WORDS);
+        rig.pass(100);
+        WORDS * rig.count("huge")
+    };
+    let words: usize = (0..30).map(sent_by_one).sum();
+    assert!(words <= 3_000_000, "{words} words are more than a second of an index's work");
 }
