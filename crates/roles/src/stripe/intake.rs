@@ -55,6 +55,7 @@ impl StripeReplica {
             own.has_backlog.then(|| self.budget.weigh(group.bytes(), group.committed().count()))
         });
         let (log_bytes, mut mirrors) = (self.disk_bytes(), Vec::new());
+        let base = self.commit_batches.tape.base().into();
         for (region, mirror) in self.cluster.regions().zip(&mut self.batches.mirrors) {
             let Some(mirror) = mirror else { continue };
             let mut demand = self.intake.demand(now, region).unwrap_or_default();
@@ -63,7 +64,7 @@ impl StripeReplica {
             demand.proposed =
                 named.map(|run| run.growth.to.batches.into()).fold(demand.proposed, Index::max);
             let folded = self.trim_points.fed(region).into();
-            let expired = self.trim_points.through(self.screening.keeps_after, region).into();
+            let expired = self.trim_points.through(base, self.screening.keeps_after, region).into();
             mirrors.push(MirrorUse { mirror, demand, folded, expired });
         }
         self.intake.holds_backlog = self.budget.pause_mirrors(log_bytes, own_backlog, mirrors);

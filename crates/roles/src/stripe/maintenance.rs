@@ -105,10 +105,17 @@ impl TrimPoints {
         self.batches[region.index()]
     }
 
-    /// The region's batches that would be trimmed, if all through `fold` might be.
-    pub(super) fn through(&self, fold: FoldNumber, region: Region) -> BatchNumber {
+    /// The region's batches that would be trimmed, if the commit batches after `base` might be
+    /// through `fold`. A point that they have skipped is never used, so nothing may wait for that.
+    pub(super) fn through(
+        &self,
+        base: FoldNumber,
+        fold: FoldNumber,
+        region: Region,
+    ) -> BatchNumber {
         let passed = &self.passed[..self.passed.partition_point(|point| point.fold <= fold)];
-        passed.last().map_or(BatchNumber::ZERO, |point| point.batches[region.index()])
+        let usable = passed.last().filter(|point| point.fold > base);
+        usable.map_or(BatchNumber::ZERO, |point| point.batches[region.index()])
     }
 
     /// Drops a region's runs before the last `kept`, as far as they lie within `settled` batches.

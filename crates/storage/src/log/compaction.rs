@@ -16,12 +16,18 @@ const LEAST_FREED: u64 = 4;
 const SHORT_AT: u64 = 4;
 /// Less than this many files' worth is not worth freeing.
 const LEAST_FILES: u64 = 4;
+/// A file with no more than this alive costs about as much as any other write.
+const SMALL_BYTES: u64 = 64 << 10;
 
 /// Whether some of the oldest files, all before `current`, hold enough that is dead.
 pub(super) fn is_due(index: &LogIndex, current: u64, file_bytes: u64, disk: DiskStatus) -> bool {
     let Some(oldest) = index.oldest_record().filter(|oldest| *oldest < current) else {
         return false;
     };
+    // A copy that ran out of room would hold up the very writes that trim the log.
+    if index.live_bytes(oldest) > SMALL_BYTES.max(disk.free_bytes / 2) {
+        return false;
+    }
     let is_short = disk.free_bytes < disk.bytes / SHORT_AT;
     let (mut all, mut live) = (0, 0);
     index.files.range(oldest..current).any(|(file, extent)| {

@@ -56,6 +56,19 @@ fn one_record_at_the_front_keeps_few_files_and_costs_little() {
 }
 
 #[test]
+fn records_are_not_moved_without_room_for_them() {
+    for (free, is_moved) in [(8 * RECORD_BYTES, true), (RECORD_BYTES, false)] {
+        let (dir, space) =
+            (tempfile::tempdir().unwrap(), SpaceMonitor::fixed(4 << 20, free as u64));
+        let (_, mut writer) = LogReader::open(real(dir.path()), &space).unwrap();
+        writer.stage(append(PINNED, 1, 2, 7, RECORD_BYTES));
+        fill_six_files(&mut writer, RECORD_BYTES);
+        writer.commit().unwrap();
+        assert_eq!(writer.carry_records_forward().unwrap() > 0, is_moved);
+    }
+}
+
+#[test]
 fn a_record_can_be_read_while_it_is_moved() {
     let (dir, space) = (tempfile::tempdir().unwrap(), SpaceMonitor::fixed(1 << 20, 0));
     let (reader, mut writer) = LogReader::open(real(dir.path()), &space).unwrap();
