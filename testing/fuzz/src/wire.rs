@@ -41,7 +41,8 @@ pub(crate) const FRAME: FuzzTarget = FuzzTarget {
     run: |input| {
         let length = |bytes: &[u8]| (bytes.len() as u32).to_le_bytes();
         let opens = |envelopes: &[u8]| {
-            let body = [&[Format::Peer.version()], envelopes].concat();
+            let date = 7u64.to_le_bytes();
+            let body = [&[Format::Peer.version()][..], &date, envelopes].concat();
             let frame = [&length(&body)[..], &crc32c::crc32c(&body).to_le_bytes(), &body].concat();
             open_frame(&frame, &mut Vec::new()).is_ok()
         };
