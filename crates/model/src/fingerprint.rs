@@ -41,8 +41,8 @@ impl Fingerprint {
 }
 
 /// The same whether or not a holder's name has been put in front.
-fn unscoped(id: &RequestId) -> (Option<&str>, u64) {
-    (id.client.rsplit(RequestId::SCOPE).next(), id.sequence)
+fn unscoped(id: &RequestId) -> (&str, u64) {
+    (id.client.rsplit(RequestId::SCOPE).next().unwrap_or_default(), id.sequence)
 }
 
 impl Call {
