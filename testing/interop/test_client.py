@@ -212,7 +212,7 @@ def test_a_transaction_and_a_watch_name_their_branch_even_once_the_bookmark_is_f
         absorb(answered, sent=sent)
 
     def take(attempt):
-        attempt.get(own)
+        attempt.get(own, "n")
         client.forget_bookmark()
         attempt.write(update(own).set(n=1))
 
