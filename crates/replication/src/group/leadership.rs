@@ -192,6 +192,10 @@ impl RaftGroup {
             // about four round trips.
             Advantage::FewerObstacles => (round_trip.unwrap_or_default() / 2)
                 .saturating_add(fitness.latency.saturating_sub(self.fitness().latency) / 4),
+            // Its report may be from before it noticed that all the region's links have slowed.
+            Advantage::LessLatency if !self.config.wide_area => {
+                fitness.latency.max(round_trip.unwrap_or_default())
+            }
             // A transfer takes round trips, so at a distance it is seldom worthwhile.
             Advantage::LessLatency | Advantage::FewerStalls => fitness.latency,
         };

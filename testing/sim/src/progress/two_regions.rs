@@ -184,15 +184,32 @@ fn one_link_joins_the_two_regions() {
     });
 }
 
+/// Every link inside east takes this much longer each way. Its leaders must stay.
+fn go_on_over_slow_links(seed: u64, millis: u64) {
+    tell(seed, spread_out(), async move |sim| {
+        let (east, by) = (nodes(sim, |it| it.region() == EAST), Duration::from_millis(millis));
+        let links = between(&east, &east);
+        let term = |peer| sim.world().status(peer).and_then(|it| Some(it.groups().next()?.term));
+        let terms = || [hub(EAST, 0), replica(EAST, 0)].map(term);
+        let before = terms();
+        links.iter().for_each(|(from, to)| sim.world().network.slow(*from, *to, by));
+        go_on(sim, &[EAST]).await;
+        assert_eq!(terms(), before, "there was an election at {millis} ms");
+        links.iter().for_each(|(from, to)| sim.world().network.speed_up(*from, *to, by));
+    });
+}
+
+#[test]
+fn every_link_inside_a_region_is_slow() {
+    for seed in 1..=3 {
+        [300, 450].into_iter().for_each(|millis| go_on_over_slow_links(seed, millis));
+    }
+}
+
+/// A regional ack crosses six of them, even with no election.
 // Known issue: slow-links-inside-a-region.
 #[test]
 #[should_panic(expected = "stalled past")]
-fn every_link_inside_a_region_is_slow() {
-    tell(1, spread_out(), async |sim| {
-        let (east, by) = (nodes(sim, |it| it.region() == EAST), Duration::from_millis(450));
-        let links = between(&east, &east);
-        links.iter().for_each(|(from, to)| sim.world().network.slow(*from, *to, by));
-        go_on(sim, &[EAST]).await;
-        links.iter().for_each(|(from, to)| sim.world().network.speed_up(*from, *to, by));
-    });
+fn every_link_inside_a_region_takes_most_of_a_second() {
+    go_on_over_slow_links(1, 900);
 }
