@@ -18,10 +18,12 @@ common (as `Estrange` and `Amnesia` are), and do not pin its seed.
   copies, layout, latencies, budgets, and a few of the kinds of fault and of call.
 - **Three scenarios.** In a *storm* (12 runs in 16) faults overlap, and only safety is promised until
   they end. With a *single* fault of five seconds (3 in 16), every region that it spares must answer
-  within four, and a cut-off region must take regional writes, serve reads and refuse the rest. In a
+  within promise 19's bound, and a cut-off region must take regional writes, serve reads and refuse the rest. In a
   *calm* run nothing may stall or expire, and a read that is a minute old must commit.
 - **Every run must converge** once it is mended: each unknown outcome settled, each ack in the log,
   each role at the log's end, and `verify` agreeing from every region.
+- **Links may have a bandwidth,** in the seeds from 600000000. From 650000000 a steady load also goes on until every role has
+  recovered from a storm or a rebuild, since a transfer that the log outruns would finish once the clients had stopped.
 - **Clients and faults are `async` stories** on a one-thread executor, so that "read, think, commit,
   resend elsewhere" reads in that order. The roles stay plain state machines.
 - **The oracle watches disks as well as clients.** It keeps every record from the moment that some
@@ -51,6 +53,10 @@ Seeds 0 to 2,000 are 5.6 simulated hours and 325 million events. They took 11 mi
 on 14 threads of a shared machine. They reached 10,800 elections, 1,280 Raft snapshots, 2,280
 rebases, 560 re-seeded stores, 2,450 recoveries from an old or empty disk, 780 stores dying while
 they saved, 31,900 rejections, 24,000 repeated verdicts and 720 expiries.
+
+The longest runs are those whose clocks race, and no role spins in them. A replica whose clock runs ten times as fast sends ten times
+the heartbeats, for over three minutes, and to more peers in a larger layout. Sending each peer one heartbeat in place of two or three
+messages took the longest from 19.95 million events to 15.3, of the 20 allowed.
 
 ## Planted bugs
 

@@ -41,11 +41,14 @@ const QUICK: &[Check] =
     &[("format", is_formatted), ("lint", passes_lints), ("tests", tests::quick)];
 const CORES_OF_A_LARGE_MACHINE: usize = 16;
 
-/// Mixed faults, replacements, snapshots, links, disasters, crowds, and two kinds of racing clocks.
+/// Mixed faults, replacements, snapshots, narrow links, recovery under load, broken links,
+/// disasters, crowds, and two kinds of racing clocks.
 const SWEEPS: &[&str] = &[
     "0..2000",
     "200000000..200000100",
     "240000000..240000300",
+    "600000000..600000200",
+    "650000000..650000100",
     "750000000..750000400",
     "1000000000..1000000400",
     "2000000000..2000000200",

@@ -116,10 +116,11 @@ impl Fault {
     /// The faults that promises 19 and 20 say this cluster rides out, one at a time.
     pub(crate) fn survivable(cluster: &Cluster) -> Vec<Self> {
         let kinds = [Self::Crash, Self::Pause, Self::Isolate, Self::OneWay];
-        let mut faults = vec![Self::HoldStore];
+        let mut faults = vec![Self::HoldStore, Self::ClockLeap, Self::Resign];
         if cluster.lanes().len() > 1 {
             faults.extend(kinds.map(|kind| kind(Scope::Node)));
             faults.extend([Self::EmptyDisk, Self::OldDisk, Self::NodeLink, Self::CutRoles]);
+            faults.extend([Self::SlowDisk(Scope::Node), Self::FullDisk(Scope::Node)]);
         }
         if cluster.regions().len() > 1 {
             faults.extend(kinds.map(|kind| kind(Scope::Region)));

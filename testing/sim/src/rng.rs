@@ -59,9 +59,9 @@ impl SimRng {
         options[self.below(options.len())].clone()
     }
 
-    /// Each option with this probability, but at least one.
+    /// Each option with this probability, but at least one if there is any.
     pub(crate) fn some<T: Clone>(&mut self, options: &[T], probability: f64) -> Vec<T> {
-        let sure = self.below(options.len());
+        let sure = self.below(options.len().max(1));
         let chosen = (0..options.len()).filter(|at| *at == sure || self.chance(probability));
         chosen.map(|at| options[at].clone()).collect()
     }

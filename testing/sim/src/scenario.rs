@@ -12,7 +12,7 @@ use crate::faults::{Fault, Nemesis, Scope};
 use crate::plan::{NetworkConditions, Scenario};
 use crate::tasks::{Sim, TaskHandle};
 use crate::world::{World, regions_of_nodes};
-use crate::{disaster, fast_clocks, flood, fork, grey, rollback, snapshots};
+use crate::{busy_recovery, disaster, fast_clocks, flood, fork, grey, rollback, snapshots};
 
 /// What a cluster with nothing broken is given to settle down, however badly it was broken before.
 pub(crate) const CONVERGENCE: Duration = Duration::from_secs(30);
@@ -28,6 +28,9 @@ pub(crate) async fn run(sim: &Sim) {
         Scenario::Calm => calm(sim),
         Scenario::Single(fault) => single(sim, fault).await,
         Scenario::Storm { faults, gap, length } => storm(sim, &faults, gap, length).await,
+        Scenario::BusyRecovery { faults, write_bytes } => {
+            busy_recovery::run(sim, &faults, write_bytes).await
+        }
         Scenario::Measurement => unreachable!("a measurement brings its own script"),
         Scenario::Flood(flood) => return flood::run(sim, flood).await,
         Scenario::Disaster { faults } => disaster::run(sim, &faults).await,
@@ -127,7 +130,12 @@ async fn single(sim: &Sim, fault: Fault) -> Vec<TaskHandle> {
     tasks
 }
 
-async fn storm(sim: &Sim, faults: &[Fault], gap: Duration, length: Duration) -> Vec<TaskHandle> {
+pub(crate) async fn storm(
+    sim: &Sim,
+    faults: &[Fault],
+    gap: Duration,
+    length: Duration,
+) -> Vec<TaskHandle> {
     let (nemesis, mut rng, end) = (Nemesis::new(sim), sim.rng(), sim.now() + length);
     sim.world()
         .await_within("the clients to finish, and bad disks to catch up", length + CONVERGENCE);
@@ -157,6 +165,6 @@ fn has_converged(sim: &Sim, world: &World) -> bool {
     world.oracle.unmerged().is_none() && all(sim, world, is_done)
 }
 
-fn all(sim: &Sim, world: &World, holds: impl Fn(&Status) -> bool) -> bool {
+pub(crate) fn all(sim: &Sim, world: &World, holds: impl Fn(&Status) -> bool) -> bool {
     sim.plan.cluster.peers().all(|peer| world.status(peer).is_some_and(&holds))
 }

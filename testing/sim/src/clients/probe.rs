@@ -12,8 +12,6 @@ use meridian_model::{
 use super::{SimClient, TrackedBookmark, data};
 use crate::tasks::Sim;
 
-/// The longest that one fault may keep a region that it spares from a final answer.
-const STALL: Duration = Duration::from_secs(4);
 /// By this long after a cut, the region knows of it.
 const NOTICE: Duration = Duration::from_secs(2);
 pub(crate) const LONG_THINK_TIME: Duration = Duration::from_secs(60);
@@ -172,7 +170,10 @@ impl SimClient {
         loop {
             let answer = self.attempt(call.clone()).await;
             let (region, waited) = (self.region, self.sim.now() - start);
-            assert!(waited <= STALL, "r{region} stalled for {waited:?}: {call:?} got {answer:?}");
+            assert!(
+                waited <= self.sim.plan.longest_stall(),
+                "r{region} stalled for {waited:?}: {call:?} got {answer:?}"
+            );
             match answer {
                 Ok(reply) => return reply,
                 Err(_) => self.sim.sleep(INTERVAL / 3).await,

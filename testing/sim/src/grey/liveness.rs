@@ -8,7 +8,8 @@
 //! - A machine that is paused or down is in no clique. One whose disk is full, or that is starved
 //!   of records, holds no part of a quorum and no copy. Its gateway must serve like any other.
 //! - One region reaches another if each has a clique, and there is one link between those.
-//! - Slow links and disks cost only time, and only to the calls that cannot do without them.
+//! - Slow links cost only time, and only to the calls that cannot do without them. A slow disk counts
+//!   as working.
 //! - Regional writes need no other region (promise 5).
 
 use std::collections::BTreeSet;
@@ -21,15 +22,11 @@ use super::GreyPattern;
 use super::pattern::{FURTHEST, NodeFault};
 use crate::clients::probe::RequiredService;
 use crate::plan::SimPlan;
-use crate::world::{NodeIndex, SLOW_DISK, regions_of_nodes};
+use crate::world::{NodeIndex, regions_of_nodes};
 
-/// Promise 19 allows a stall of this long, and so many round trips between regions.
+/// Promise 19 allows a stall of this long, and so many round trips.
 pub(super) const STALL: Duration = Duration::from_secs(3);
 const ROUND_TRIPS: u32 = 5;
-/// That is missed with slow links inside a region, or slow disks. An election, a hand-over and
-/// then a call can take nearly this many such round trips, and this many syncs.
-const LOCAL_ROUND_TRIPS: u32 = 20;
-const SYNCS: u32 = 10;
 /// Any slower, and a transaction's read would leave the certifier's window before it was certified.
 const FURTHEST_LOCAL: Duration = Duration::from_secs(1);
 
@@ -48,12 +45,12 @@ struct HealthyLimits {
     remote: Duration,
     /// What is added to a round trip inside one.
     local: Duration,
-    sync: Duration,
 }
 
 impl HealthyLimits {
     fn stall(self) -> Duration {
-        STALL + ROUND_TRIPS * self.remote + LOCAL_ROUND_TRIPS * self.local + SYNCS * self.sync
+        // Known issue: slow-links-inside-a-region. The promise has no term for those.
+        STALL + ROUND_TRIPS * (self.remote + self.local)
     }
 }
 
@@ -94,10 +91,8 @@ fn healthy_limits(plan: &SimPlan, pattern: &GreyPattern, regions: &[Region]) -> 
         }
     }
     let mut all = Vec::new();
-    for sync in [Duration::ZERO, SLOW_DISK] {
-        for &local in &local {
-            all.extend(remote.iter().map(|&remote| HealthyLimits { remote, local, sync }));
-        }
+    for &local in &local {
+        all.extend(remote.iter().map(|&remote| HealthyLimits { remote, local }));
     }
     all.sort_by_key(|limits| limits.stall());
     all
@@ -203,7 +198,7 @@ impl Connectivity<'_> {
 
     fn can_write(&self, node: NodeIndex) -> bool {
         let fault = self.pattern.node_faults.get(&node);
-        fault.is_none_or(|it| *it == NodeFault::SlowDisk && self.limits.sync >= SLOW_DISK)
+        fault.is_none_or(|it| *it == NodeFault::SlowDisk)
     }
 
     fn host(&self, peer: Peer) -> NodeIndex {

@@ -28,9 +28,9 @@ impl Oracle {
             (Call::Write { ack: Ack::Regional, .. }, Ok(Reply::Write { position: None })) => {
                 // Unless its log is doomed, or it was on its way while that was being closed.
                 let log = Origin { region: open.region, epoch: open.epoch };
-                if self.forks.logs.contains(&log) {
-                    self.forks.doomed.extend(OperationId::of_call(call));
-                } else if !is_lost || open.epoch == self.log.origin(open.region).epoch {
+                if !self.forks.logs.contains(&log)
+                    && (!is_lost || open.epoch == self.log.origin(open.region).epoch)
+                {
                     self.check_regional_ack(&open);
                 }
                 return;
@@ -173,7 +173,8 @@ impl Oracle {
                 idempotency_key_of(&open.call).is_some_and(|it| self.may_be_forgotten(op, &it.id))
             }
             (Code::TooOld, None) => error.kept.is_some_and(|(oldest, _)| {
-                self.named_position(open).is_none_or(|position| position < oldest)
+                may_be_too_old(open)
+                    && self.named_position(open).is_some_and(|position| position < oldest)
             }),
             (Code::Overloaded | Code::Unavailable | Code::Unknown, _) => true,
         };
@@ -337,4 +338,15 @@ fn check_entity(key: &str, at: Position, got: &EntityState, model: &EntityState)
     let right = got.cells.iter().eq(model.cells.iter().filter(is_told))
         && got.removed_at.is_none_or(|removal| Some(removal) == model.removed_at);
     assert!(right, "wrong state of {key} at {at}: {got:?}, not {model:?}");
+}
+
+/// Reads and histories are kept for ever, and a call that fixes no position can be given a later one.
+fn may_be_too_old(open: &OpenCall) -> bool {
+    match open.call {
+        Call::Search { at, .. } | Call::Scan { at, .. } => {
+            matches!(at, At::Exactly(_)) || open.context.continues.is_some()
+        }
+        Call::Events { after, .. } => after.is_some(),
+        _ => false,
+    }
 }

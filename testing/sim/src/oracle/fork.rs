@@ -13,7 +13,7 @@ use meridian_protocol::disk::{RecoveredDisk, TapeId};
 use meridian_protocol::records::Block;
 
 use super::records::{self, GlobalTapeId};
-use super::{OpenCall, OperationId, Oracle};
+use super::{OpenCall, Oracle};
 
 #[derive(Debug, Default)]
 pub(super) struct Forks {
@@ -23,8 +23,6 @@ pub(super) struct Forks {
     tapes: BTreeSet<GlobalTapeId>,
     /// The blocks that their hubs no longer had.
     forgotten: BTreeSet<SealedBlock>,
-    /// The writes that were given a regional ack meanwhile.
-    pub(super) doomed: BTreeSet<OperationId>,
 }
 
 impl Oracle {

@@ -2,8 +2,8 @@
 
 use meridian_model::api::{Call, IdempotencyKey};
 use meridian_model::{
-    BatchNumber, Changes, Edit, Outcome, Position, Region, RequestId, Stripe, Transaction, Value,
-    ValueRef,
+    BatchNumber, Changes, Edit, LogTime, Outcome, Position, Region, RequestId, Stripe, Transaction,
+    Value, ValueRef,
 };
 use meridian_protocol::records::BatchedWrite;
 
@@ -96,6 +96,8 @@ pub(super) struct SendAttempt {
     pub(super) region: Region,
     /// The latest position that had been acked anywhere.
     pub(super) acked: Position,
+    /// The log's time, as far as the gateway had heard.
+    pub(super) time: LogTime,
     /// How many regional acks its region had given.
     pub(super) regional_acks: usize,
     /// The gateway said that this send had no effect.

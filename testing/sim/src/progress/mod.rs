@@ -1,8 +1,7 @@
 //! Promises 19 and 22, as stories that no seed is likely to draw.
 //!
-//! [`crate::grey`] strikes a healthy cluster all at once, and every scenario stops its clients
-//! before it waits for recovery. Here the logs have a history, the load stays on, and links may
-//! have a bandwidth.
+//! [`crate::grey`] strikes a healthy cluster all at once. Here the logs have a history, the load
+//! stays on, and links may have a bandwidth.
 
 mod backlogs;
 mod recovery;
@@ -43,7 +42,7 @@ fn tell(seed: u64, plan: SimPlan, story: impl AsyncFnOnce(&Sim) + 'static) {
 
 /// The longest stall that promise 19 allows.
 fn bound(sim: &Sim) -> Duration {
-    Duration::from_secs(3) + 5 * sim.plan.longest_round_trip()
+    sim.plan.longest_stall()
 }
 
 /// For as long as the bound, no call that these regions are sent takes longer than that.

@@ -21,7 +21,7 @@ use crate::trace::headline;
 /// The most that a runnable process waits for a core. Whatever arrives meanwhile joins its batch.
 const SCHEDULING: Duration = Duration::from_micros(800);
 /// The most that a sync or a save takes on a slow disk.
-pub(crate) const SLOW_DISK: Duration = Duration::from_millis(800);
+const SLOW_DISK: Duration = Duration::from_millis(800);
 /// The fraction of messages that are encoded and decoded on their way.
 const ENCODED: f64 = 0.1;
 
@@ -130,7 +130,13 @@ impl World {
                     if self.oracle.has_logged(&request.call) {
                         self.coverage.note("client: write resent after it was logged");
                     }
-                    self.oracle.called(id, me.region(), &request, context);
+                    self.oracle.called(
+                        id,
+                        me.region(),
+                        volatile.status.position(),
+                        &request,
+                        context,
+                    );
                     volatile.calls.insert(id.0, now + request.timeout);
                     gateway.call(now, id, request);
                 }

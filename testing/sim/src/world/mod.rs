@@ -20,7 +20,6 @@ use std::time::Duration;
 
 pub(crate) use disk::SimDisk;
 pub(crate) use event_queue::EventQueue;
-pub(crate) use hosting::SLOW_DISK;
 pub(crate) use injection::Backup;
 use meridian_model::Peer;
 use meridian_model::api::{CallRequest, CallResponse, Code, Error};

@@ -41,8 +41,11 @@ pub(crate) struct SimNetwork {
 impl SimNetwork {
     pub(super) fn new(plan: &SimPlan, rng: SimRng) -> Self {
         let regions = regions_of_nodes(&plan.cluster);
-        let link =
-            |from, to| SimLink { latency: plan.round_trip(from, to) / 2, ..SimLink::default() };
+        let link = |from, to| SimLink {
+            latency: plan.round_trip(from, to) / 2,
+            bytes_per_s: plan.bandwidth(from, to),
+            ..SimLink::default()
+        };
         let links = regions.iter().map(|from| regions.iter().map(|to| link(*from, *to)).collect());
         Self { links: links.collect(), conditions: plan.conditions, rng }
     }
@@ -79,7 +82,9 @@ impl SimNetwork {
     /// Queues a message on its connection, and returns how long it takes to leave.
     pub(super) fn transmit(&mut self, now: Duration, (from, to): Link, it: &Message) -> Duration {
         let link = &mut self.links[from][to];
-        let Some(bytes_per_s) = link.bytes_per_s else { return Duration::ZERO };
+        let Some(bytes_per_s) = link.bytes_per_s.filter(|_| from != to) else {
+            return Duration::ZERO;
+        };
         let busy_until = &mut link.busy_until[usize::from(it.is_bulk())];
         let length = Duration::from_secs(codec::encode(it).len() as u64) / bytes_per_s;
         *busy_until = now.max(*busy_until) + length;
