@@ -14,11 +14,11 @@ use std::pin::pin;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use meridian_model::api::{Call, CallRequest};
+use meridian_model::api::{Call, CallRequest, Error};
 use meridian_model::cost;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::link::{GatewayLink, PingResult};
+use crate::link::{GatewayAnswer, GatewayLink, PingResult};
 use crate::lock;
 use crate::routes::RegionRoutes;
 
@@ -29,9 +29,11 @@ const MARGIN: Duration = Duration::from_millis(2);
 const GRACE_READS: u32 = 3;
 const MIN_GRACE: Duration = Duration::from_millis(10);
 const MAX_GRACE: Duration = Duration::from_millis(50);
-/// The budget for hedging, so that it cannot feed an overload: one dial for this many answered
-/// calls.
+/// The budget for hedging, so that it cannot feed an overload: one dial for this many calls that
+/// have been served. A refusal earns nothing.
 const CALLS_PER_DIAL: u32 = 50;
+/// A move sends again all that the stalled gateway has yet to answer, so each of those costs this many.
+const CALLS_PER_RESEND: u32 = 10;
 /// The budget starts with this many dials, and never holds more.
 const MAX_SAVED_DIALS: u32 = 3;
 
@@ -66,20 +68,20 @@ pub(crate) struct Hedger(Mutex<HedgerState>);
 struct HedgerState {
     /// Indexed by [`HedgeKind`].
     latencies: [RecentLatencies; 3],
-    /// The calls that must yet be answered to pay for past dials.
+    /// The calls that must yet be served to pay for past dials and moves.
     debt: u32,
 }
 
 impl Hedger {
     /// Waits for the answer to a request that has just been sent on `link`. `None` means that the
     /// client has moved to another gateway, and should send it there.
-    pub(crate) async fn wait<T>(
+    pub(crate) async fn wait(
         &self,
         routes: &RegionRoutes,
         link: &GatewayLink,
         (kind, request): (HedgeKind, &CallRequest),
-        answer: impl Future<Output = T>,
-    ) -> Option<T> {
+        answer: impl Future<Output = Result<GatewayAnswer, Error>>,
+    ) -> Option<Result<GatewayAnswer, Error>> {
         let (sent, hedge_after) = (Instant::now(), self.timeout(kind));
         let mut answer = pin!(answer);
         let answer = match timeout(hedge_after, &mut answer).await {
@@ -95,7 +97,7 @@ impl Hedger {
         };
         let mut state = lock(&self.0);
         state.latencies[kind as usize].record(sent.elapsed());
-        state.debt = state.debt.saturating_sub(1);
+        state.debt = state.debt.saturating_sub(matches!(answer, Ok(Ok(_))).into());
         Some(answer)
     }
 
@@ -138,6 +140,9 @@ impl Hedger {
             };
             if spare.reserve().await.is_ok() {
                 routes.switch(stalled, spare);
+                // The dial has paid for a few.
+                let resends = CALLS_PER_RESEND * stalled.unanswered() as u32;
+                lock(&self.0).debt += resends.saturating_sub(CALLS_PER_DIAL);
             }
         }
         stalled.abandon();

@@ -9,6 +9,7 @@ use std::time::Duration;
 use meridian_client::{Client, Config, update};
 use meridian_harness::{EAST, GatewayBehaviour, TestCluster};
 use meridian_model::Region;
+use meridian_model::api::{Code, Error};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, advance, pause, sleep};
 
@@ -116,6 +117,42 @@ async fn clients_leave_a_gateway_that_keeps_freezing_and_spread_over_the_others(
     let calls_at = |gateway| cluster.state().calls.iter().filter(|(at, _)| *at == gateway).count();
     let [frozen, second, third] = [0, 1, 2].map(calls_at);
     assert!(frozen * 50 < second + third && second > 0 && third > 0, "{frozen} {second} {third}");
+}
+
+/// Overloaded gateways all seem to stall. If it moved each time, no call would stay to be answered.
+#[tokio::test]
+async fn a_client_with_many_calls_in_progress_does_not_move_again_soon() {
+    let (cluster, config) = start().await;
+    let client = Client::new(config);
+    for moves in [true, false] {
+        let stalled = current(&cluster, &client).await;
+        cluster.set([stalled], GatewayBehaviour::Frozen);
+        let reads = JoinSet::from_iter((0..50).map(|_| client.clone()).map(|client| async move {
+            client.get("e").await.unwrap();
+        }));
+        tokio::join!(reads.join_all(), async {
+            sleep(ms(100)).await;
+            cluster.thaw(stalled);
+        });
+        assert_eq!(current(&cluster, &client).await != stalled, moves);
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_that_has_said_that_it_is_overloaded_is_not_soon_given_up_for_its_silence() {
+    let (cluster, config) = start().await;
+    let client = Client::new(config);
+    let busy = current(&cluster, &client).await;
+    let refusal = Error::new(Code::Overloaded, "busy").retry_after(ms(60_000));
+    cluster.set([busy], GatewayBehaviour::Refusing(refusal));
+    client.get("e").await.unwrap_err();
+    cluster.set([busy], GatewayBehaviour::Frozen);
+    let (written, ()) = tokio::join!(client.write(update("e").set("n", 1)), async {
+        sleep(ms(1_000)).await;
+        cluster.thaw(busy);
+    });
+    written.unwrap();
+    assert_eq!(current(&cluster, &client).await, busy);
 }
 
 #[tokio::test]

@@ -20,6 +20,7 @@ use meridian_model::Key;
 use meridian_model::api::{Call, CallRequest, CallResponse, Code, Error};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, oneshot};
 use tokio::task::AbortHandle;
+use tokio::time::Instant;
 
 pub(crate) use self::access::Access;
 pub(crate) use self::probe::PingResult;
@@ -83,7 +84,7 @@ impl Drop for AbortOnDrop {
     }
 }
 
-type GatewayAnswer = Result<CallResponse, Error>;
+pub(crate) type GatewayAnswer = Result<CallResponse, Error>;
 
 /// What callers and the driver's task both use.
 struct LinkShared {
@@ -110,6 +111,8 @@ struct LinkState {
     /// By tag. A request stays here until it is answered, even if its caller stops waiting.
     unanswered: BTreeMap<u64, oneshot::Sender<GatewayAnswer>>,
     probe: PingState,
+    /// When the gateway last refused a call for overload.
+    overloaded: Option<Instant>,
     driver: Option<Waker>,
 }
 
@@ -138,6 +141,10 @@ impl GatewayLink {
     /// Known once the link is up.
     pub(crate) fn scope(&self) -> IdScope {
         lock(&self.shared.state).scope.clone()
+    }
+
+    pub(crate) fn unanswered(&self) -> usize {
+        lock(&self.shared.state).unanswered.len()
     }
 
     pub(crate) fn is(&self, other: &Self) -> bool {
@@ -198,8 +205,12 @@ impl LinkShared {
     fn answer(&self, tag: u64, body: &[u8]) {
         let Some(caller) = lock(&self.state).unanswered.remove(&tag) else { return };
         self.permits.add_permits(1);
+        let answer = frames::read_answer(body);
+        if answer.as_ref().is_err_and(|error| error.code == Code::Overloaded) {
+            lock(&self.state).overloaded = Some(Instant::now());
+        }
         // The caller may have stopped waiting.
-        let _ = caller.send(frames::read_answer(body));
+        let _ = caller.send(answer);
     }
 
     fn close(&self, phase: LinkPhase, why: &str) {
