@@ -16,21 +16,21 @@ A turn lasts at least two round trips to the furthest region that can be reached
 until the turn has a verdict or times out, and its gateway is told so. A region that has nobody in the queue is not held to the short wait that
 follows an overflow.
 
-A rejection is still held for 4 s at most. At round trips of a second or more, a round of turns can take longer, and callers lose their places. Over
-a minute every region committed in each of eight seeds, but within 17 s one had as few as 2 commits of 43.
+That left the distant region only 5 or 6 commits of about 58 at 2 s, short of the tenth that the test asks. Its newcomers waited out its own turns, and
+so came to the log together, a round trip after its last place had lapsed. Until then the near regions had every turn. Now, once a region's own attempt has a head
+start of 300 ms, its newcomers follow it, and are in the queue when that turn ends. And one long turn raises the estimate of a turn's length only
+a little, since near callers were being refused by it.
 
-**Not wholly fixed.** The test first asked for a tenth of the commits in 20 s, and the fix lowered that to a twentieth, over a longer run. An
-independent review put the first limit back. In each of 12 seeds it is met at 300 ms, 600 ms and 1 s, and missed at 2 s, where the distant region has
-5 or 6 commits of about 58. Its callers take turns one at a time, so it cannot have more than 8. To reach a tenth, the near regions would have to be
-held back further between its turns.
+In each of 8 seeds the distant region then had 7 commits of 43 to 46 at 2 s, of a possible 8; and 16 of 43 at 1 s. Keeping a lapsed place for its region, and ordering the queue
+round robin by region, were tried too. The first made it worse, and the second cost the near regions most of their commits.
 
 ## Test
 
-`testing/sim/tests/rivals.rs`, `a_distant_region_has_time_for_its_turns` and `the_most_distant_region_has_a_twentieth_of_the_commits_in_the_long_run`.
-`the_most_distant_region_has_time_for_its_turns` is expected to fail.
+`testing/sim/tests/rivals.rs`: `a_distant_region_has_time_for_its_turns`, `the_most_distant_region_has_time_for_its_turns` and
+`the_most_distant_region_has_a_twentieth_of_the_commits_in_the_long_run`.
 
 ## Cost
 
-Each of a distant region's turns keeps the attribute for a round trip. At 2 s, the near regions together fell from 220 commits in 17 s to about 53.
+Each of a distant region's turns keeps the attribute for a round trip. At 2 s, the near regions together fell from 220 commits in 17 s to about 38, and at 1 s to 27.
 With such a region, a turn that is abandoned lapses later. At the demo's distances these limits are unchanged. There is one new signal in the `peer`
 format.

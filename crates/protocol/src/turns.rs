@@ -24,13 +24,14 @@ impl WaitQueueId {
     }
 }
 
-/// A gateway sends this before it logs a transaction that reads and writes a hot field.
+/// A gateway sends this before it logs a transaction that writes a hot field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TurnRequest {
     pub correlation_id: CorrelationId,
     pub wait_queue: WaitQueueId,
-    /// Where the transaction read the field.
-    pub read: Position,
+    /// Where the transaction read the field. One that did not is never rejected for it, but can
+    /// beat a turn.
+    pub read: Option<Position>,
     pub idempotency_key: Option<IdempotencyKey>,
     /// How long its caller can wait.
     pub timeout: Duration,

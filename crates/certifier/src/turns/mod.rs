@@ -8,6 +8,9 @@
 //! Callers who read a whole entity reject each other whichever attributes they write. So conflicts
 //! are counted for each entity too, as for a field named [`WHOLE_ENTITY`].
 //!
+//! A transaction that writes a hot field without reading it takes no turn. But a stream of those would
+//! beat every turn, so they are delayed while one that has been beaten is tried again.
+//!
 //! Turns are advisory. They never change a verdict, and nothing here is saved.
 
 mod decaying_count;
@@ -24,13 +27,17 @@ use meridian_protocol::status::Hotspot;
 use meridian_protocol::turns::{TurnRequest, TurnSignal, WHOLE_ENTITY, WaitQueueId};
 
 use self::decaying_count::DecayingCount;
-use self::wait_queue::{HubTime, WaitQueue};
+use self::wait_queue::{ENTRY_LIMIT, HubTime, WaitQueue};
 use crate::Certifier;
 
 /// How many fields are tracked. Each review keeps the hotter half; while the table is full, new
 /// fields are ignored.
 const MAX_TRACKED: usize = 2_048;
-pub const TURNS_BYTES: usize = MAX_TRACKED * wait_queue::BYTES;
+/// How many blind writers are delayed, for all fields. Any more go at once.
+const MAX_DELAYED: usize = 4_096;
+#[expect(clippy::disallowed_methods, reason = "it only goes into the sum of a node's memory")]
+pub const TURNS_BYTES: usize =
+    MAX_TRACKED * wait_queue::BYTES + MAX_DELAYED * size_of::<DelayedWriter>();
 /// How many hot fields are sent to gateways.
 const HOT_FIELDS: usize = 512;
 /// How many conflicts of one rejection are counted.
@@ -59,6 +66,8 @@ struct ContendedField {
     commits: DecayingCount,
     refusals: DecayingCount,
     is_hot: bool,
+    /// When its delayed writers go. They go together, or the stream would only be late and have no gap.
+    writers_due: Instant,
     queue: WaitQueue,
 }
 
@@ -66,7 +75,16 @@ impl ContendedField {
     fn new(field: Field, region: Region) -> Self {
         let [conflicts, contests, commits, refusals] = [DecayingCount::default(); 4];
         let queue = WaitQueue::new(region);
-        Self { field, conflicts, contests, commits, refusals, is_hot: false, queue }
+        Self {
+            field,
+            conflicts,
+            contests,
+            commits,
+            refusals,
+            is_hot: false,
+            writers_due: Instant::ZERO,
+            queue,
+        }
     }
 
     /// Turns keep conflicts down, so refused requests count as contention too.
@@ -91,6 +109,14 @@ impl ContendedField {
     }
 }
 
+#[derive(Debug)]
+struct DelayedWriter {
+    wait_queue: WaitQueueId,
+    gateway: u16,
+    correlation_id: CorrelationId,
+    until: Instant,
+}
+
 #[derive(Debug, Default)]
 pub struct TurnScheduler {
     region: Region,
@@ -100,6 +126,7 @@ pub struct TurnScheduler {
     reviewed: LogTime,
     hottest: Vec<Hotspot>,
     round_trip: Duration,
+    delayed: Vec<DelayedWriter>,
     signals: TurnSignals,
     wake_at: Instant,
 }
@@ -133,6 +160,7 @@ impl TurnScheduler {
                 self.wake_at = self.wake_at.min(queue.wake_at());
             }
         }
+        self.admit_writers(now);
     }
 
     pub fn request_turn(
@@ -145,9 +173,23 @@ impl TurnScheduler {
         let (at, key) = (self.time(now), request.idempotency_key.as_ref());
         // A resend must get its first outcome, however long the queue is.
         let is_resend = key.is_some_and(|key| certifier.first_outcome(key).is_some());
-        let Some(entry) = self.fields.get_mut(&request.wait_queue).filter(|_| !is_resend) else {
-            return self.signals.push((gateway, request.correlation_id, TurnSignal::Enter(None)));
+        let TurnRequest { correlation_id, wait_queue, read, timeout, .. } = request;
+        let has_room = self.delayed.len() < MAX_DELAYED;
+        let must_wait = |it: &&mut ContendedField| {
+            !is_resend && (read.is_some() || it.queue.is_beaten() && has_room)
         };
+        let Some(entry) = self.fields.get_mut(&wait_queue).filter(must_wait) else {
+            return self.signals.push((gateway, correlation_id, TurnSignal::Enter(None)));
+        };
+        if read.is_none() {
+            let until = now + ENTRY_LIMIT.min(timeout / 3);
+            if now >= entry.writers_due {
+                entry.writers_due = until;
+            }
+            let until = until.min(entry.writers_due);
+            self.wake_at = self.wake_at.min(until);
+            return self.delayed.push(DelayedWriter { wait_queue, gateway, correlation_id, until });
+        }
         if !entry.queue.request_turn(at, gateway, request, &mut self.signals) {
             entry.refusals.add();
         }
@@ -163,6 +205,7 @@ impl TurnScheduler {
                 entry.queue.advance(at, self.round_trip, &mut self.signals);
                 self.wake_at = self.wake_at.min(entry.queue.wake_at());
             }
+            self.admit_writers(now);
         }
         std::mem::take(&mut self.signals)
     }
@@ -215,6 +258,21 @@ impl TurnScheduler {
 
     fn time(&self, now: Instant) -> HubTime {
         HubTime { now, logged: self.logged }
+    }
+
+    /// Lets in the delayed writers that need wait no longer.
+    fn admit_writers(&mut self, now: Instant) {
+        self.delayed.retain(|writer| {
+            let is_beaten = |field: &ContendedField| field.queue.is_beaten();
+            let waits =
+                now < writer.until && self.fields.get(&writer.wait_queue).is_some_and(is_beaten);
+            if waits {
+                self.wake_at = self.wake_at.min(writer.until);
+            } else {
+                self.signals.push((writer.gateway, writer.correlation_id, TurnSignal::Enter(None)));
+            }
+            waits
+        });
     }
 
     fn count_conflicts(&mut self, verdict: &Verdict, certifier: &Certifier) {

@@ -39,7 +39,7 @@ const MAX_ATTEMPTS: u8 = 3;
 const MAX_TIMEOUTS: u8 = 2;
 /// The longest that a newcomer waits in the entry queue, or is then expected to take to reach the
 /// log. Its wait may be extended once, where regions are far apart.
-const ENTRY_LIMIT: Duration = Duration::from_millis(300);
+pub(super) const ENTRY_LIMIT: Duration = Duration::from_millis(300);
 /// Bounds on the retry delay that is suggested to a refused caller.
 const MIN_RETRY_AFTER: Duration = Duration::from_millis(150);
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(10);
@@ -102,6 +102,8 @@ pub(super) struct WaitQueue {
     turn: Option<Turn>,
     /// How often the front caller has been rejected during its turn.
     losses: u8,
+    /// The last attempt with a turn was rejected, whoever made it.
+    has_lost: bool,
     timeouts: u8,
     /// The last turn was taken under another client name. Some callers use a new name for each
     /// request.
@@ -126,6 +128,11 @@ impl WaitQueue {
 
     pub(super) fn is_idle(&self) -> bool {
         self.queued.is_empty() && self.entry_queue.is_empty()
+    }
+
+    /// Whether callers wait, and the last attempt with a turn was rejected.
+    pub(super) fn is_beaten(&self) -> bool {
+        self.has_lost && !self.queued.is_empty()
     }
 
     pub(super) fn on_written(&mut self, position: Position) {
@@ -165,10 +172,13 @@ impl WaitQueue {
         (0..ahead).for_each(|_| self.pop_front(signals));
         if let Some(turn) = self.turn.filter(|_| is_committed) {
             // In log time, because to a hub that is catching up, turns would seem to take no time.
-            self.interval = (self.interval * 7 + (at.logged - turn.since.logged).min(MAX_TURN)) / 8;
+            let took = at.logged - turn.since.logged;
+            // A distant region's turn must not make the others' seem long, and so have them refused.
+            let most = (2 * self.interval).clamp(MIN_TURN, MAX_TURN);
+            self.interval = (self.interval * 7 + took.min(most)) / 8;
         }
         let losses = self.losses + 1;
-        self.timeouts = 0;
+        (self.timeouts, self.has_lost) = (0, caller.is_some());
         self.pop_front(signals);
         match caller {
             Some(caller) if losses < MAX_ATTEMPTS => {
@@ -291,13 +301,13 @@ impl WaitQueue {
     fn may_take_turn(&self, now: Instant, newcomer: &PendingEntry) -> bool {
         let Some((front, turn)) = self.open_turn() else { return false };
         let PendingEntry { ref request, client, .. } = *newcomer;
-        if request.read >= self.written {
+        if request.read >= Some(self.written) {
             let is_anyones =
                 self.names_change || now >= turn.since.now + GRACE || !self.is_guarded();
             client == front.client || is_anyones
         } else {
-            let is_named = client.is_some() && request.read > front.position;
-            client == front.client && (is_named || request.read == front.position)
+            let is_named = client.is_some() && request.read > Some(front.position);
+            client == front.client && (is_named || request.read == Some(front.position))
         }
     }
 
@@ -319,8 +329,10 @@ impl WaitQueue {
 
     fn admit_entries(&mut self, now: Instant, signals: &mut TurnSignals) {
         for mut newcomer in std::mem::take(&mut self.entry_queue) {
-            let could_spoil = newcomer.request.read >= self.written && self.is_guarded();
-            let long_turn = self.turn.filter(Turn::is_long);
+            let could_spoil = newcomer.request.read >= Some(self.written) && self.is_guarded();
+            // Once this region's attempt has that head start, a newcomer follows it to the log. So a
+            // distant region has its next caller in the queue by the time that the turn ends.
+            let long_turn = self.turn.filter(|turn| turn.is_long() && !turn.is_taken);
             let end_of_long_turn = long_turn.map(|turn| turn.since.now + self.turn_limit());
             let is_first_wait = newcomer.until == newcomer.since + ENTRY_LIMIT;
             if self.may_take_turn(now, &newcomer) {

@@ -13,7 +13,7 @@ use meridian_model::{
     Field, Instant, Key, Name, Outcome, Peer, Position, Selection, Transaction, UnorderedMap,
     WriteIntent, WriteTarget,
 };
-use meridian_protocol::turns::{TurnClaim, TurnRequest, TurnSignal, WaitQueueId};
+use meridian_protocol::turns::{TurnClaim, TurnRequest, TurnSignal, WHOLE_ENTITY, WaitQueueId};
 use meridian_protocol::{CorrelationId, Effect, LeaderHint, Message, SendTo};
 
 use super::view::REGION_METADATA_LIFE;
@@ -52,7 +52,7 @@ pub(super) struct TurnWait {
     answer: Option<Result<Outcome, Error>>,
 }
 
-/// Its hot fields. One may stand for [all of it](meridian_protocol::turns::WHOLE_ENTITY).
+/// Its hot fields. One may stand for [all of it](WHOLE_ENTITY).
 struct HotEntity {
     hottest: Name,
     names: BTreeSet<Name>,
@@ -100,8 +100,12 @@ impl TurnClient {
     /// The first hot field, by name, that the transaction both reads and writes, and where it read it. Those
     /// that only read a field, or only write it, do not reject each other. But all that read a whole entity
     /// and write any of it do, so they join the queue of its hottest field even if they do not write
-    /// that.
-    fn contested(&self, now: Instant, transaction: &Transaction) -> Option<(Field, Position)> {
+    /// that. Failing such a field, it is one that the transaction writes blindly.
+    fn contested(
+        &self,
+        now: Instant,
+        transaction: &Transaction,
+    ) -> Option<(Field, Option<Position>)> {
         if now - self.heard >= REGION_METADATA_LIFE {
             return None;
         }
@@ -115,9 +119,17 @@ impl TurnClient {
                 }
                 Selection::Only(read) => read.iter().filter(|name| names.contains(name)).min(),
             };
-            Some((&read.entity, first?, read.position))
+            Some((&read.entity, first?, Some(read.position)))
         });
-        contested.min().map(|(entity, name, read)| (Field::new(&**entity, &**name), read))
+        let mut blind = written.iter().filter_map(|(entity, names)| {
+            let hottest = &self.hot.get(*entity)?.hottest;
+            let is_written = names.contains(hottest) || *hottest == WHOLE_ENTITY;
+            Some((*entity, if is_written { hottest } else { names.first()? }, None))
+        });
+        contested
+            .min()
+            .or_else(|| blind.next())
+            .map(|(entity, name, read)| (Field::new(&**entity, &**name), read))
     }
 
     /// The hot attributes that a transaction writes by name, or by removing their entity.
