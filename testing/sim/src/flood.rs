@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use meridian_model::api::{Ack, Call};
-use meridian_model::{Peer, Region, Value, WriteTarget};
+use meridian_model::api::{Ack, At, Call, Reply};
+use meridian_model::{Key, Outcome, Peer, Read, Region, Selection, Value, WriteTarget};
 use meridian_protocol::DiskPressure;
 use meridian_protocol::status::Status;
 use meridian_roles::{RoleBudget, WindowSize};
@@ -26,6 +26,8 @@ pub enum Flood {
     Writes,
     /// They fill a window in two seconds, which is far sooner than stores save by the clock.
     HeavyWrites,
+    /// They fill it in one, which is half the longest round trip.
+    HeavierWrites,
     Transactions,
 }
 
@@ -35,6 +37,7 @@ impl Flood {
         let (seconds, window_size) = match self {
             // A hub has each value twice: in a block, and in a verdict batch.
             Self::Writes | Self::Transactions => (25, usual),
+            Self::HeavierWrites => (25, WindowSize { weight: BYTES_PER_S, ..usual }),
             Self::HeavyWrites => (7, WindowSize { weight: 2 * BYTES_PER_S, ..usual }),
         };
         // A tape measures itself in quarters of its tail, which must be as small as the disk is.
@@ -54,14 +57,39 @@ impl Flood {
 }
 
 pub(crate) async fn run(sim: &Sim, flood: Flood) {
+    let check = || sim.plan.cluster.peers().for_each(|peer| assert_no_disk_pressure(sim, peer));
+    offer(sim, flood, LENGTH, check).await;
+}
+
+/// Gives the outcome of a cold transaction from the last region, in the middle of a flood or none.
+pub(crate) async fn commit_far_away(sim: &Sim, flood: Option<Flood>) -> Outcome {
+    let (length, writer) = (Duration::from_secs(12), sim.clone());
+    let writes = flood.map(|it| sim.spawn(async move { offer(&writer, it, length, || {}).await }));
+    sim.world().await_within("the transaction to end", length + CONVERGENCE);
+    sim.sleep(length / 2).await;
+    let (gateway, entity) = (sim.plan.cluster.gateways(Region(2))[0], Key::from("shipment/cold"));
+    let get = Call::Read { entities: vec![(entity.clone(), Selection::All)], at: At::Recent };
+    let Some(Reply::Read { position, .. }) = sim.ask(gateway, get, length).await else {
+        panic!("the read failed")
+    };
+    let reads = vec![Read { entity: entity.clone(), attributes: Selection::All, position }];
+    let call = transact(None, reads, vec![set_serial(entity, 1 << 20)]);
+    let Some(Reply::Transact(outcome)) = sim.ask(gateway, call, length).await else {
+        panic!("there was no verdict")
+    };
+    sim.join(&Vec::from_iter(writes)).await;
+    outcome
+}
+
+async fn offer(sim: &Sim, flood: Flood, length: Duration, check: impl Fn()) {
     let (cluster, mut rng) = (&sim.plan.cluster, sim.rng());
-    sim.world().await_within("the flood to end", LENGTH + CONVERGENCE);
-    for serial in 0..LENGTH.as_secs() as i64 * i64::from(VALUES_PER_S) {
+    sim.world().await_within("the flood to end", length + CONVERGENCE);
+    for serial in 0..length.as_secs() as i64 * i64::from(VALUES_PER_S) {
         let call = flood.call(serial, (0..VALUE_BYTES).map(|_| rng.any() as u8).collect());
         let gateway = cluster.gateways(Region((serial % 3) as u8))[0];
         sim.fire(gateway, call, TIMEOUT);
         sim.sleep(Duration::from_secs(1) / VALUES_PER_S).await;
-        cluster.peers().for_each(|peer| assert_no_disk_pressure(sim, peer));
+        check();
     }
 }
 

@@ -5,18 +5,22 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use meridian_model::api::{At, Call, CallRequest, IdempotencyKey, Reply};
-use meridian_model::{Key, Read, Region, RequestId, Selection, WriteTarget, limits};
+use meridian_model::api::{Ack, At, Call, CallRequest, IdempotencyKey, Reply};
+use meridian_model::{Key, Read, Region, RequestId, Selection, ValueRef, WriteTarget, limits};
 
 use crate::clients::{set, transact};
 use crate::load::set_serial;
-use crate::oracle::CallContext;
+use crate::oracle::{CallContext, SERIAL};
 use crate::scenario::CONVERGENCE;
 use crate::tasks::Sim;
 
 const CALLERS_PER_REGION: usize = 4;
 /// Until then, the entity may not yet be known to be hot.
 const WARM_UP: Duration = Duration::from_secs(3);
+const STREAM_GAP: Duration = Duration::from_millis(5);
+/// It stands in for the `holder`, which no plain write may set.
+const PLAIN: &str = "status";
+const ENTITY: &str = "trailer/1";
 const BACKOFF: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug)]
@@ -26,12 +30,22 @@ pub struct Rivals {
     /// The round trip from the last region to both others, if not the demo's.
     pub distance: Option<Duration>,
     pub length: Duration,
+    pub stream: Option<Stream>,
+}
+
+/// The `holder` is also set 200 times a second, from all regions, by callers who do not read it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stream {
+    Transactions,
+    PlainWrites,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Claim {
     /// Reads the `holder`, and sets it.
     Holder,
+    /// Reads the `holder`, and sets an attribute that is the caller's own.
+    Onlooker,
     /// Reads the whole entity, and sets the `holder`.
     HolderOfWhole,
     /// Reads the whole entity, and sets an attribute that is the caller's own.
@@ -49,22 +63,54 @@ pub(crate) async fn run(sim: &Sim, rivals: Rivals) -> [u64; 3] {
         let (commits, serial) = (Rc::clone(&commits), Rc::clone(&serial));
         sim.spawn(compete(sim.clone(), (Region(region), nth), rivals, commits, serial))
     }));
+    if let Some(stream) = rivals.stream {
+        overwrite(sim, stream, rivals.length, &serial).await;
+    }
     sim.join(&tasks).await;
     commits.take()
+}
+
+async fn overwrite(sim: &Sim, stream: Stream, length: Duration, serial: &Cell<u64>) {
+    let end = sim.now() + length;
+    while sim.now() < end {
+        let sequence = serial.replace(serial.get() + 1) + 1;
+        let call = match stream {
+            Stream::Transactions => {
+                let holder = set(WriteTarget::Key(ENTITY.into()), "holder", Some("stream".into()));
+                let receipt = set_serial(format!("receipt/{sequence}").into(), sequence as i64);
+                transact(None, Vec::new(), vec![holder, receipt])
+            }
+            Stream::PlainWrites => {
+                let changes = [
+                    (PLAIN, Some(ValueRef::String("stream"))),
+                    (SERIAL, Some(ValueRef::Integer(sequence as i64))),
+                ];
+                let (entity, changes) = (ENTITY.into(), changes.into_iter().collect());
+                Call::Write { idempotency_key: None, entity, changes, ack: Ack::Global }
+            }
+        };
+        let gateways = sim.plan.cluster.gateways(Region((sequence % 3) as u8));
+        sim.fire(gateways[0], call, limits::DEFAULT_TIMEOUT);
+        sim.sleep(STREAM_GAP).await;
+    }
 }
 
 async fn compete(
     sim: Sim,
     (region, nth): (Region, usize),
-    Rivals { claims, length, .. }: Rivals,
+    Rivals { claims, length, stream, .. }: Rivals,
     commits: Rc<RefCell<[u64; 3]>>,
     serial: Rc<Cell<u64>>,
 ) {
     let (start, gateways) = (sim.now(), sim.plan.cluster.gateways(region));
     let claim = claims[region.index()];
-    let (entity, name) = (Key::from("trailer/1"), format!("r{region}-desk-{nth}"));
-    let attributes =
-        if claim == Claim::Holder { Selection::only(["holder"]) } else { Selection::All };
+    let (entity, name) = (Key::from(ENTITY), format!("r{region}-desk-{nth}"));
+    let holder = if stream == Some(Stream::PlainWrites) { PLAIN } else { "holder" };
+    let attributes = if matches!(claim, Claim::Holder | Claim::Onlooker) {
+        Selection::only([holder])
+    } else {
+        Selection::All
+    };
     let mut bookmark = None;
     let mut ask = async |call| {
         let timeout = limits::DEFAULT_TIMEOUT;
@@ -86,8 +132,8 @@ async fn compete(
         let Some(Reply::Read { position, .. }) = read else { continue };
         let sequence = serial.replace(serial.get() + 1) + 1;
         let attribute = match claim {
-            Claim::Holder | Claim::HolderOfWhole => "holder".into(),
-            Claim::OwnAttribute => name.clone(),
+            Claim::Holder | Claim::HolderOfWhole => holder.into(),
+            Claim::Onlooker | Claim::OwnAttribute => name.clone(),
             Claim::NewAttribute => format!("pallet-{sequence}"),
         };
         let reads = vec![Read { entity: entity.clone(), attributes: attributes.clone(), position }];

@@ -1,6 +1,6 @@
 //! A log refuses writes only when what it must keep fills its budget.
 
-use meridian_sim::{Flood, flood};
+use meridian_sim::{Flood, commit_far_away, flood};
 
 #[test]
 fn a_stripe_is_trimmed_as_fast_as_it_grows() {
@@ -15,4 +15,13 @@ fn a_hub_is_trimmed_as_fast_as_it_grows() {
 #[test]
 fn stores_save_when_the_space_is_wanted() {
     flood(1, Flood::HeavyWrites).unwrap();
+}
+
+// Known issue: distant-transactions-expire.
+#[test]
+#[should_panic(expected = "it did not commit: Expired")]
+fn distant_transactions_commit_however_fast_the_window_fills() {
+    assert!(commit_far_away(1, false).unwrap().is_committed());
+    let outcome = commit_far_away(1, true).unwrap();
+    assert!(outcome.is_committed(), "it did not commit: {outcome:?}");
 }

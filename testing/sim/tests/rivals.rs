@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use meridian_sim::{Claim, ContentionResult, Rivals, rivals};
+use meridian_sim::{Claim, ContentionResult, Rivals, Stream, rivals};
 
 fn setup(claims: [Claim; 3], distance_ms: Option<u64>) -> Rivals {
     let distance = distance_ms.map(Duration::from_millis);
-    Rivals { claims, distance, length: Duration::from_secs(20) }
+    Rivals { claims, distance, length: Duration::from_secs(20), stream: None }
 }
 
 fn assert_shares(least: f64, claims: [Claim; 3], distance_ms: Option<u64>) {
@@ -41,9 +41,7 @@ fn a_distant_region_has_time_for_its_turns() {
     }
 }
 
-// Known issue: far-region-loses-every-turn.
 #[test]
-#[should_panic(expected = "a region starved")]
 fn the_most_distant_region_has_time_for_its_turns() {
     (1..=4).for_each(|seed| assert_run_shares(0.1, seed, setup([Claim::Holder; 3], Some(2_000))));
 }
@@ -57,4 +55,33 @@ fn the_most_distant_region_has_a_twentieth_of_the_commits_in_the_long_run() {
         let setup = Rivals { length, ..setup([Claim::Holder; 3], Some(distance_ms)) };
         assert_run_shares(0.05, 1, setup);
     }
+}
+
+/// Each region must commit about once in two seconds.
+fn assert_commits_beside(stream: Stream, claim: Claim) {
+    let setup =
+        Rivals { stream: Some(stream), length: Duration::from_secs(11), ..setup([claim; 3], None) };
+    let commits = rivals(1, setup).unwrap();
+    println!("{setup:?}: {commits:?}");
+    assert!(commits.iter().all(|count| *count >= 4), "the stream starved its readers: {commits:?}");
+}
+
+#[test]
+fn transactions_that_only_write_an_attribute_make_way_for_those_who_read_it_first() {
+    assert_commits_beside(Stream::Transactions, Claim::Holder);
+    assert_commits_beside(Stream::Transactions, Claim::HolderOfWhole);
+}
+
+// Known issue: writes-starve-readers.
+#[test]
+#[should_panic(expected = "the stream starved its readers")]
+fn so_do_plain_writes() {
+    assert_commits_beside(Stream::PlainWrites, Claim::Holder);
+}
+
+// Known issue: writes-starve-readers.
+#[test]
+#[should_panic(expected = "the stream starved its readers")]
+fn a_transaction_that_only_reads_a_busy_attribute_commits_in_the_end() {
+    assert_commits_beside(Stream::PlainWrites, Claim::Onlooker);
 }
