@@ -2,33 +2,54 @@
 
 ## How it showed
 At two to three times a cluster's capacity, commits fell from 6,900 a second to almost none, and could stay low for a minute after the load had dropped.
+A first fix gave each gateway a fixed number of queries at each shard. With that, conditional transactions still fell from 6,200 a second to 600, and gets from 20,000 to 300; neither had recovered 5 s later.
 
 ## Cause
-Nothing limited how many light queries a gateway had at the stores, and their queues were in no signal. A get that was late was sent again to copy after copy, so the stores worked on duplicates
-and on queries whose callers had given up. Reads that did return were old, and so needed a pre-read from the same queue.
+There were several, found by measuring after each change. In all of them, work that waits makes more work.
 
-## Fixed in part
-- A gateway has at most 256 light reads and 256 pre-reads at a key-value shard, and 64 queries at an index or archive shard (`gateway/slots.rs`). The rest wait at the gateway, where tokens take turns, and within
-  a token the newest goes first. A shard that is down holds up no other, and a query whose position no copy has reached gives up its slot after a second.
-- While a shard's slots are exhausted, a query stays for up to 2 s with a copy that is answering others. Without this, duplicates still filled the stores' queues.
-- Reads that a working key-value shard cannot take wait in admission, and are refused with hints that spread them out. Without this, they all waited out their timeouts.
+1. **Waiting calls took the processor.** Every 20 ms a gateway visited all of its calls to find those that had timed out. With 100,000 waiting in the cluster, such scans were about 40% of a profile.
+2. **Nothing held pre-reads back.** And reads were let through all at once whenever a store had been silent for 200 ms, which overload itself brings about.
+3. **Too much was in the log.** A cluster could have 24,000 transactions there, whatever its speed. Past 800 ms each was sent again, and so were late gets.
+4. **A store got 64 gets done in each round of its thread,** while a gateway on that thread read for 4 ms.
+5. **Requests can wait in sockets,** where no timeout runs, and the gateway then serves callers who have given up. A test shows that; its part in the fall was not measured.
+6. **The Rust client fled.** A busy gateway looks stalled, so the client moved, and sent all its calls again. Refusals paid for the next move. Gateways reported 5,000 commits a second while their callers saw 200.
 
-The stores' queues now stayed under 7,000, where they had reached 17,000. **But commits still fall far under a flood.** Nine nodes shared two cores of a busy machine:
+## Fix
+1. Timeouts are kept in order.
+2. Each shard has a queue for reads and one for pre-reads (`gateway/shard_queues.rs`), in which tokens and sessions take turns. One that is down or behind has none, so it holds up no other.
+   Any queue that has begun to refuse keeps only a quarter of a second of work, and refuses the rest at once (`call_queue.rs`).
+3. The slots at a key-value shard and in the log follow the measured delay (`limit.rs`). Nothing is resent to a leader that is still answering earlier requests.
+4. A store's jobs grow with its queue, and large ones have a thread of their own.
+5. A session that is being refused, and is 300 ms behind, refuses its requests undecoded until it has caught up.
+6. A move costs ten served calls for each one that it sends again. A gateway that has said that it is overloaded has 2 s to answer a ping.
 
-| offered a second | commits before the flood | during it | afterwards, of 3,000 |
-|---|---|---|---|
-| 21,000 | 4,318 | 1,342 | 2,180 |
-| 15,000 | 3,501 | 100 | 1,152 |
+While plain writes are being refused, their credit ignores the gateway's own lateness and half of the stores' queue, since refusing causes some of both.
 
-In two more runs nothing committed during the flood, but the generator was 5 s late, and the nodes nearly idle. Why it was late is not known.
+## Measured
+The aim: at three times capacity, over 70% of it is served, and all is normal within 5 s of the burst's end. Nine nodes of a release build shared two cores, and `meridian bench` had three others, with up to six threads.
+The rest of the machine was busy. Capacity is what was served in the seconds before the burst, at about the most that could be. Each line is one run, with a burst of 12 s.
 
-## Not fixed yet
-In the second run above each gateway had up to 14,000 calls in progress, and few of them in admission. Most likely, reads that take over 2 s need a pre-read, and nothing holds those back: they wait for slots until they time out.
-Transactions that need a pre-read should wait in admission as reads do, without holding up those that need none. And the number of slots should follow the stores' latency, since a fixed one is too large for a starved store, or for many gateways.
+| a second | capacity | offered | served | in the worst second | the last call to fail was due, after the burst |
+|---|---|---|---|---|---|
+| read-then-commit transactions | 5,900 | 18,000 | 6,200 (104%) | 4,500 | within 4 s |
+| conditional transactions | 6,600 | 18,000 | 5,500 (84%) | 2,900 | within 5 s |
+| gets | 42,000 | 130,000 | 29,000 (69%) | 23,900 | within 3 s |
+| plain writes | 14,500 | 45,000 | 12,500 (86%) | 8,500 | within 7 s |
+
+**So gets and plain writes each miss the aim narrowly.** To refuse a get costs nearly a third of serving it, and 135,000 a second were refused, retries included.
+Latencies took about 3 s longer than failures to settle, while the benchmark resent the calls whose outcomes were unknown. Regions' shares were uneven, at times by over five to one.
+These were the last runs of several, and the constants were tuned between them; the stores' target was 500 ms in the first three lines, and has since been cut to 400.
+An earlier run of conditional transactions, with a target of 150 ms, served 88% but had failures for 9 s.
 
 ## Test
-`crates/roles/tests/gateway/overload.rs`: `reads_and_pre_reads_go_on_at_the_stores_capacity_however_many_are_offered` and `reads_that_the_stores_cannot_take_are_refused_and_told_to_spread_out`.
-`transactions_whose_pre_reads_the_stores_cannot_take_are_refused_likewise` is expected to fail. No deterministic test shows the fall itself, which needs stores that lose their processor to the gateways.
+- `crates/roles/tests/gateway/overload.rs`: `a_small_store_or_log_stays_useful_under_a_flood_and_is_normal_soon_after` has the fall itself. Also `transactions_whose_pre_reads_the_stores_cannot_take_are_refused_likewise` and `a_session_that_floods_is_refused_at_once_and_keeps_out_no_other`.
+- `crates/stores/tests/replica/main.rs`: `a_backlog_of_gets_is_answered_in_a_few_rounds`.
+- `crates/server/tests/frames.rs`: `an_overloaded_session_that_falls_behind_catches_up_by_refusing_requests_unread`.
+- `crates/client/tests/hedge.rs`: `a_client_with_many_calls_in_progress_does_not_move_again_soon`, and `a_gateway_that_has_said_that_it_is_overloaded_is_not_soon_given_up_for_its_silence`.
+
+No test shows the first cause, which is only processor time, or the change to write credit.
 
 ## Cost
-One gateway gets at most 256 answers from one shard in each round trip: 3,200 a second while it must use a copy that is 80 ms away. One overloaded key-value shard slows all of a gateway's reads.
+One gateway gets at most 256 answers from one shard in each round trip: 3,200 a second while it must use a copy that is 80 ms away. While verdicts are slow for any reason but distance, it may have as few as 150 transactions in the log.
+A lost message may be resent 300 ms after the last earlier answer, and so later than before. A client that has just been refused, or has just moved many calls, takes longer to leave a gateway that has really stopped.
+While writes are refused, the stores' queue may settle at twice what it did. Requests that are refused undecoded are in no metric.

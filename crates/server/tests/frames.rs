@@ -3,11 +3,14 @@
 #![allow(clippy::disallowed_methods, reason = "these tests do IO")]
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use meridian_api::frames::{self, Deframer, PING};
 use meridian_api::proto::SESSION_REQUESTS;
 use meridian_harness::{GatewayBehaviour, TestCluster, serve_stub, upgrade, write};
-use meridian_model::api::{Call, CallRequest, Code};
+use meridian_model::api::{Call, CallRequest, Code, Error};
 use meridian_model::limits;
 use meridian_server::front::GatewayJob;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -92,8 +95,31 @@ async fn a_client_that_never_pings_gets_no_pong() {
     upgrade(&mut socket, "").await;
     for piece in sent.chunks(sent.len() / 4) {
         socket.write_all(piece).await.unwrap();
-        tokio::time::sleep(std::time::Duration::from_millis(150)).await;
+        tokio::time::sleep(Duration::from_millis(150)).await;
     }
     let (_length, tag) = (socket.read_u32_le().await.unwrap(), socket.read_u64_le().await.unwrap());
     assert_eq!(tag, 1);
+}
+
+/// Or a flood would wait in the socket, and only calls whose callers had given up would be served.
+#[tokio::test]
+async fn an_overloaded_session_that_falls_behind_catches_up_by_refusing_requests_unread() {
+    const CALLS: u64 = 500;
+    let request = meridian_harness::request(Call::Import { recipe: "x".repeat(1 << 10) });
+    let mut sent = Vec::new();
+    (1..=CALLS)
+        .for_each(|tag| frames::put_request(tag, &request, limits::TIMEOUT, &mut sent).unwrap());
+    for code in [Code::Overloaded, Code::Unavailable] {
+        let read = Arc::new(AtomicU64::new(0));
+        let counter = Arc::clone(&read);
+        let gateway = move |job| {
+            let GatewayJob::Call(_, caller) = job else { return };
+            counter.fetch_add(1, Ordering::Relaxed);
+            std::thread::sleep(Duration::from_millis(2));
+            caller.send(Err(Error::new(code, "no").retry_after(Duration::from_secs(1))));
+        };
+        let answers = session(&serve_stub(gateway, 64 << 20).await.0, &sent).await;
+        assert_eq!(answers, (1..=CALLS).map(|tag| (tag, vec![Some(code)])).collect());
+        assert_eq!(read.load(Ordering::Relaxed) < CALLS, code == Code::Overloaded, "{code:?}");
+    }
 }

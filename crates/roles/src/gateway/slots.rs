@@ -14,6 +14,15 @@ use meridian_model::{Instant, Key, StoreKind};
 use meridian_protocol::CorrelationId;
 
 use super::copies::ShardId;
+use super::limit::ConcurrencyLimit;
+
+/// A key-value shard has fewer slots, down to this many, while every answer takes over the target.
+/// A fixed number would be too large for a starved store, or for many gateways.
+const FEWEST_SLOTS: usize = 32;
+/// Short of when a query is repeated, and over what a busy machine adds to any answer.
+const ANSWER_TARGET: Duration = Duration::from_millis(400);
+/// Slots are freed and granted in turn, so a shard counts as overloaded for this long after they ran out.
+const OVERLOADED_FOR: Duration = Duration::from_millis(500);
 
 /// Once the oldest has waited this long, the newest goes first (adaptive LIFO). So one that comes
 /// after a flood does not wait for all of it, and it is the flood that times out.
@@ -22,6 +31,8 @@ const BACKLOGGED_AFTER: Duration = Duration::from_millis(200);
 /// The most that the answers to costly queries take while they are on their way to one gateway.
 pub const SLOTS_BYTES: usize =
     bytes(QueryBudget::Medium) + bytes(QueryBudget::Heavy) + bytes(QueryBudget::Unlimited);
+
+const UNLIMITED: SlotClass = SlotClass::Costly(QueryBudget::Unlimited);
 
 const fn bytes(budget: QueryBudget) -> usize {
     SlotClass::Costly(budget).slots() * budget.bytes()
@@ -50,7 +61,9 @@ impl SlotClass {
             Self::Light((StoreKind::Kv, _)) | Self::PreRead(_) => 256,
             Self::Light(_) => 64,
             Self::Costly(QueryBudget::Light | QueryBudget::Medium) => 16,
-            Self::Costly(QueryBudget::Heavy | QueryBudget::Unlimited) => 1,
+            Self::Costly(QueryBudget::Heavy) => 1,
+            // Such a query may run for minutes, so a holder has only one of these.
+            Self::Costly(QueryBudget::Unlimited) => 2,
         }
     }
 }
@@ -71,6 +84,12 @@ pub(super) struct QuerySlots {
     taken: BTreeMap<SlotClass, BTreeSet<CorrelationId>>,
     /// Only for the classes in which some query waits.
     queues: BTreeMap<SlotClass, SlotQueue>,
+    /// Whose each query with no limit is, while it has its slot.
+    unlimited: BTreeMap<CorrelationId, Option<Key>>,
+    /// Only for key-value shards.
+    limits: BTreeMap<SlotClass, ConcurrencyLimit>,
+    /// When a query last had to wait.
+    exhausted: BTreeMap<SlotClass, Instant>,
 }
 
 #[derive(Default)]
@@ -89,9 +108,13 @@ impl QuerySlots {
             .entry(holder)
             .or_default()
             .insert((since, id));
+        if self.is_exhausted(class) {
+            self.exhausted.insert(class, since);
+        }
     }
 
     pub(super) fn leave(&mut self, claim: &SlotClaim) {
+        self.unlimited.remove(&claim.id);
         if !self.taken.get_mut(&claim.class).is_some_and(|taken| taken.remove(&claim.id)) {
             self.stop_waiting(claim);
         }
@@ -99,17 +122,21 @@ impl QuerySlots {
 
     /// Gives a free slot to a query that waits for it.
     pub(super) fn grant(&mut self, now: Instant) -> Option<CorrelationId> {
-        let is_free =
-            |class: &SlotClass| self.taken.get(class).map_or(0, BTreeSet::len) < class.slots();
-        let (&class, SlotQueue { waiting, last_served }) =
-            self.queues.iter_mut().find(|(class, _)| is_free(class))?;
-        let later = waiting.range((Bound::Excluded(&*last_served), Bound::Unbounded));
-        let (holder, queries) = later.chain(&*waiting).next()?;
+        let mut free =
+            self.queues.iter().filter(|(class, _)| self.taken(**class) < self.limit(**class));
+        let (class, (holder, queries)) =
+            free.find_map(|(&class, SlotQueue { waiting, last_served })| {
+                let later = waiting.range((Bound::Excluded(last_served), Bound::Unbounded));
+                let has_share =
+                    |holder| class == UNLIMITED && self.unlimited.values().any(|it| it == holder);
+                Some((class, later.chain(waiting).find(|(holder, _)| !has_share(*holder))?))
+            })?;
         let is_backlogged = now - queries.first()?.0 >= BACKLOGGED_AFTER;
         let &(since, id) = if is_backlogged { queries.last() } else { queries.first() }?;
         let claim = SlotClaim { class, holder: holder.clone(), since, id };
-        last_served.clone_from(&claim.holder);
+        self.queues.get_mut(&class)?.last_served.clone_from(&claim.holder);
         self.stop_waiting(&claim);
+        self.unlimited.extend((class == UNLIMITED).then_some((id, claim.holder)));
         self.taken.entry(class).or_default().insert(id);
         Some(id)
     }
@@ -117,16 +144,37 @@ impl QuerySlots {
     /// Whether more queries want a slot than there are.
     pub(super) fn is_exhausted(&self, class: SlotClass) -> bool {
         let waiting = self.queues.get(&class).into_iter().flat_map(|it| it.waiting.values());
-        let taken = self.taken.get(&class).map_or(0, BTreeSet::len);
-        taken + waiting.map(BTreeSet::len).sum::<usize>() > class.slots()
+        self.taken(class) + waiting.map(BTreeSet::len).sum::<usize>() > self.limit(class)
     }
 
-    pub(super) fn exhausted(&self) -> impl Iterator<Item = SlotClass> {
-        self.queues.keys().copied().filter(|class| self.is_exhausted(*class))
+    pub(super) fn was_exhausted(&self, now: Instant, class: SlotClass) -> bool {
+        self.is_exhausted(class)
+            || self.exhausted.get(&class).is_some_and(|at| now - *at < OVERLOADED_FOR)
+    }
+
+    /// A query has been answered so long after it got its slot.
+    pub(super) fn record(&mut self, now: Instant, class: SlotClass, took: Duration) {
+        if let Some((StoreKind::Kv, _)) = class.shard() {
+            let new = || ConcurrencyLimit::new(FEWEST_SLOTS..=class.slots());
+            self.limits.entry(class).or_insert_with(new).record(now, took);
+        }
+    }
+
+    pub(super) fn renew(&mut self, now: Instant, explained: Duration) {
+        let target = explained.saturating_add(ANSWER_TARGET);
+        self.limits.values_mut().for_each(|limit| limit.renew(now, target, 0.0));
+    }
+
+    fn taken(&self, class: SlotClass) -> usize {
+        self.taken.get(&class).map_or(0, BTreeSet::len)
+    }
+
+    fn limit(&self, class: SlotClass) -> usize {
+        self.limits.get(&class).map_or(class.slots(), ConcurrencyLimit::get)
     }
 
     pub(super) fn costly(&self) -> impl Iterator<Item = CorrelationId> {
-        let costly = ..=SlotClass::Costly(QueryBudget::Unlimited);
+        let costly = ..=UNLIMITED;
         let waiting = self.queues.range(costly).flat_map(|(_, queue)| queue.waiting.values());
         let taken = self.taken.range(costly).flat_map(|(_, ids)| ids);
         taken.chain(waiting.flatten().map(|(_, id)| id)).copied()

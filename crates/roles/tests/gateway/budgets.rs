@@ -105,6 +105,18 @@ fn a_costly_read_stays_with_one_copy_for_as_long_as_that_makes_progress() {
 }
 
 #[test]
+fn one_tokens_endless_queries_stop_no_other_tokens() {
+    let mut rig = BudgetHarness::new();
+    let [first, second] = ["greedy", "modest"].map(|holder| {
+        rig.gateway.caller.holder = Some(holder.into());
+        let asked = rig.costly(3, QueryBudget::Unlimited);
+        assert_eq!(asked.len(), 1, "of {holder}'s");
+        asked[0].1.holder
+    });
+    assert_ne!(first, second, "the stores must tell them apart too");
+}
+
+#[test]
 fn the_store_is_told_to_stop_when_the_caller_has_gone_or_timed_out() {
     let mut rig = BudgetHarness::new();
     let first = &rig.costly(3, QueryBudget::Heavy)[0];

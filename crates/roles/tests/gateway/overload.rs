@@ -1,4 +1,4 @@
-//! More light queries than the stores can answer.
+//! More light queries than the stores can answer, and more transactions than the log can decide.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -7,6 +7,7 @@ use meridian_model::api::{At, Call};
 use meridian_model::query::{EntityState, Query, QueryAnswer, Search};
 use meridian_model::*;
 use meridian_protocol::CertifierProgress;
+use meridian_protocol::records::Proposal;
 
 use crate::harness::*;
 
@@ -15,6 +16,9 @@ struct OverloadHarness {
     gateway: TestGateway,
     capacity: usize,
     queues: BTreeMap<Peer, VecDeque<Asked>>,
+    /// The log decides so many proposals in 10 ms, resends included.
+    log_capacity: usize,
+    log: VecDeque<Proposal>,
     longest_hint: Duration,
 }
 
@@ -24,19 +28,26 @@ impl OverloadHarness {
             gateway: TestGateway::new(cluster(regions, 1, 1)),
             capacity,
             queues: BTreeMap::new(),
+            log_capacity: usize::MAX,
+            log: VecDeque::new(),
             longest_hint: Duration::ZERO,
         }
     }
 
-    /// Offers three times a store's capacity for a second. Returns the calls that were answered, or
+    /// Offers three times the capacity for a second. Returns the calls that were answered, or
     /// got as far as the log.
     fn flood(&mut self, call: &Call) -> Vec<u64> {
-        let Self { gateway, capacity, queues, longest_hint } = self;
+        self.offer(call, 3 * self.capacity.min(self.log_capacity))
+    }
+
+    /// The same, with so many calls in each 10 ms.
+    fn offer(&mut self, call: &Call, calls: usize) -> Vec<u64> {
+        let Self { gateway, capacity, queues, log_capacity, log, longest_hint } = self;
         let mut served = Vec::new();
         for _ in 0..100 {
             gateway.wait(10);
             gateway.hear_hub(progress(1, 1), metadata(Some(1)));
-            (0..3 * *capacity).for_each(|_| gateway.call(call.clone()));
+            (0..calls).for_each(|_| gateway.call(call.clone()));
             let sent = gateway.tick();
             sent.queries.into_iter().for_each(|it| queues.entry(it.0).or_default().push_back(it));
             for asked in queues.values_mut().flat_map(|it| it.drain(..it.len().min(*capacity))) {
@@ -46,12 +57,15 @@ impl OverloadHarness {
                 };
                 gateway.answer(&asked, 1, answer);
             }
-            let verdicts = commit(sent.proposals.into_iter(), Position(1));
+            log.extend(sent.proposals);
+            let verdicts = commit(log.drain(..log.len().min(*log_capacity)), Position(1));
             gateway.hear_hub(CertifierProgress { verdicts, ..progress(1, 1) }, metadata(Some(1)));
             for (id, result) in gateway.role.finished() {
                 match result {
                     Ok(_) => served.push(id.0),
-                    Err(error) => *longest_hint = error.retry_after.unwrap().max(*longest_hint),
+                    Err(error) => {
+                        *longest_hint = error.retry_after.unwrap_or_default().max(*longest_hint)
+                    }
                 }
             }
         }
@@ -82,13 +96,53 @@ fn reads_that_the_stores_cannot_take_are_refused_and_told_to_spread_out() {
     assert!(rig.longest_hint > Duration::from_secs(5), "{:?}", rig.longest_hint);
 }
 
-// Known issue: commits-collapse.
 #[test]
-#[should_panic(expected = "pre-reads pile up until they time out")]
 fn transactions_whose_pre_reads_the_stores_cannot_take_are_refused_likewise() {
     let mut rig = OverloadHarness::new(1, 60);
     (0..3).for_each(|_| drop(rig.flood(&guarded())));
     assert!(rig.longest_hint > Duration::from_secs(5), "pre-reads pile up until they time out");
+}
+
+/// With fixed limits the queue outlasted the wait for a resend, and nearly all work was on duplicates
+/// or for callers who had given up.
+#[test]
+fn a_small_store_or_log_stays_useful_under_a_flood_and_is_normal_soon_after() {
+    let cases = [
+        (1, usize::MAX, read(["e"])),
+        (1, usize::MAX, guarded()),
+        (60, 10, guarded()),
+        (60, 10, transact(set(1))),
+    ];
+    for (capacity, log_capacity, call) in cases {
+        let mut rig = OverloadHarness { log_capacity, ..OverloadHarness::new(1, capacity) };
+        let per_s = 100 * capacity.min(log_capacity);
+        let served = [(); 12].map(|()| rig.flood(&call).len());
+        assert!(served.iter().all(|it| *it > per_s * 7 / 10), "{served:?} of {per_s} a second");
+
+        (0..4).for_each(|_| drop(rig.offer(&call, per_s / 200)));
+        let first = rig.gateway.calls + 1;
+        let served = rig.offer(&call, per_s / 100);
+        let prompt = served.iter().filter(|call| **call >= first).count();
+        assert!(prompt >= per_s * 98 / 100, "{prompt} of {per_s} afterwards");
+    }
+}
+
+#[test]
+fn a_session_that_floods_is_refused_at_once_and_keeps_out_no_other() {
+    let mut rig = OverloadHarness::new(1, 10);
+    rig.gateway.caller.session = Some(1);
+    (0..8).for_each(|_| drop(rig.flood(&guarded())));
+    (0..100).for_each(|_| rig.gateway.call(guarded()));
+    assert!(rig.gateway.ended().len() > 50);
+
+    let others = [(Some(2), guarded()), (Some(1), transact(set(1))), (Some(1), read(["e"]))];
+    let others = others.map(|(session, call)| {
+        rig.gateway.caller.session = session;
+        rig.gateway.call(call);
+        rig.gateway.calls
+    });
+    let served = rig.flood(&guarded());
+    assert!(others.iter().all(|call| served.contains(call)));
 }
 
 #[test]

@@ -124,7 +124,8 @@ impl Repair {
         };
         let (correlation_id, timeout) = (CorrelationId(id), limits::TIMEOUT);
         let budget = QueryBudget::Light;
-        let request = QueryRequest { correlation_id, at, once: at, timeout, budget, query };
+        let request =
+            QueryRequest { correlation_id, at, once: at, timeout, budget, holder: 0, query };
         effects.send(*sibling, Message::Queries(vec![request]));
     }
 }

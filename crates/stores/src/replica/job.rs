@@ -25,6 +25,7 @@ use crate::{
 /// Answers to one gateway share a message until it is this large.
 const MESSAGE_BYTES: usize = 1 << 20;
 const SMALL_APPLY_BYTES: usize = 192 << 10;
+const SMALL_ANSWER_QUERIES: usize = 32;
 
 /// Each class has its own threads: its jobs must never wait for those of another class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,7 +70,9 @@ impl JobClass {
             // Enough to keep a solid-state disk busy.
             Self::Disk => 32,
             Self::Urgent => 4,
-            Self::Query | Self::Costly(QueryBudget::Medium) | Self::Digest => 2,
+            Self::Query
+            | Self::Costly(QueryBudget::Medium | QueryBudget::Unlimited)
+            | Self::Digest => 2,
             Self::Apply | Self::Save | Self::Costly(_) | Self::Checkpoint | Self::Spool => 1,
         }
     }
@@ -136,6 +139,7 @@ pub(super) struct QueuedQuery {
     pub(super) id: CorrelationId,
     pub(super) at: Position,
     pub(super) budget: QueryBudget,
+    pub(super) holder: u32,
     pub(super) query: Query,
 }
 
@@ -197,13 +201,15 @@ impl StoreJob {
         }
     }
 
-    /// Whether the job is only urgent queries, or a few records to apply.
+    /// Whether the job is only a few urgent queries, or a few records to apply.
     pub fn is_small(&self) -> bool {
         match &self.0 {
             JobKind::Apply { records, .. } => {
                 records.iter().map(Bytes::len).sum::<usize>() <= SMALL_APPLY_BYTES
             }
-            JobKind::Answer { class, .. } => *class == JobClass::Urgent,
+            JobKind::Answer { class, requests } => {
+                *class == JobClass::Urgent && requests.len() <= SMALL_ANSWER_QUERIES
+            }
             _ => false,
         }
     }
@@ -331,7 +337,7 @@ fn answer(
     let mut gathered = BTreeMap::<Peer, (Vec<_>, usize)>::new();
     let message = |answers| Message::Answers { applied: store.applied().point(), answers };
     for waiting in requests {
-        let QueuedQuery { from, id, at, budget, ref query } = waiting.request;
+        let QueuedQuery { from, id, at, budget, ref query, .. } = waiting.request;
         let meter = QueryMeter::new(budget);
         let meter = if class == JobClass::Urgent { meter.without_waiting() } else { meter };
         let result = match for_client(store.answer_under(&meter, at, query)) {

@@ -22,8 +22,10 @@ use crate::QueryMeter;
 /// What one queue may hold: some 25,000 small gets. Queries past it are refused.
 pub(super) const QUEUE_BYTES: usize = 8 << 20;
 
-/// Urgent queries share a job up to about 16 small gets. More would save few hand-offs.
-const URGENT_JOB_BYTES: usize = 5 << 10;
+/// Urgent queries share a job up to about 16 small gets, or 256 if more wait than the jobs can hold.
+/// A store gets one round of jobs for each round of its thread's other work. With small jobs, a
+/// gateway on that thread that was refusing a flood would leave it almost no time.
+const URGENT_JOB_BYTES: (usize, usize) = (5 << 10, 80 << 10);
 
 pub(super) struct WaitingQuery {
     pub(super) request: QueuedQuery,
@@ -34,6 +36,7 @@ pub(super) struct WaitingQuery {
 /// A costly query that a job is running.
 struct RunningQuery {
     caller: (Peer, CorrelationId),
+    holder: u32,
     until: Instant,
     meter: Arc<QueryMeter>,
     /// The work spent as of the last heartbeat.
@@ -77,9 +80,9 @@ impl QueryScheduler {
         asked: Vec<QueryRequest>,
         applied: Position,
     ) {
-        for QueryRequest { correlation_id: id, at, once, timeout, budget, query } in asked {
+        for QueryRequest { correlation_id: id, at, once, timeout, budget, holder, query } in asked {
             let weight = size_of::<WaitingQuery>() + query.cost();
-            let request = QueuedQuery { from, id, at, budget, query };
+            let request = QueuedQuery { from, id, at, budget, holder, query };
             let waiting =
                 WaitingQuery { request, until: now + timeout.min(limits::TIMEOUT), weight };
             if once.max(at) <= applied {
@@ -234,23 +237,41 @@ impl JobQueue {
         if self.in_flight == class.width() {
             return None;
         }
-        let first = self.pop(now)?;
+        let first = match class {
+            JobClass::Costly(QueryBudget::Unlimited) => self.pop_for_idle_holder(now)?,
+            _ => self.pop(now)?,
+        };
         self.in_flight += 1;
         if let JobClass::Costly(budget) = class {
             let WaitingQuery { request, until, .. } = first;
             let (caller, meter) = ((request.from, request.id), Arc::new(QueryMeter::new(budget)));
-            self.running.push(RunningQuery { caller, until, meter: meter.clone(), spent: None });
+            self.running.push(RunningQuery {
+                caller,
+                holder: request.holder,
+                until,
+                meter: meter.clone(),
+                spent: None,
+            });
             return Some(StoreJob(JobKind::AnswerCostly { request, meter }));
         }
         let (mut bytes, mut requests) = (first.weight, vec![first]);
+        let share = self.bytes / (class.width() - self.in_flight + 1);
         while class == JobClass::Urgent
-            && bytes < URGENT_JOB_BYTES
+            && bytes < share.clamp(URGENT_JOB_BYTES.0, URGENT_JOB_BYTES.1)
             && let Some(next) = self.pop(now)
         {
             bytes += next.weight;
             requests.push(next);
         }
         Some(StoreJob(JobKind::Answer { class, requests }))
+    }
+
+    /// A query with no limit may run for minutes, so its holder leaves the other threads to others.
+    fn pop_for_idle_holder(&mut self, now: Instant) -> Option<WaitingQuery> {
+        let is_idle = |holder| self.running.iter().all(|it| it.holder != holder);
+        let at =
+            self.waiting.iter().position(|it| it.until >= now && is_idle(it.request.holder))?;
+        self.waiting.remove(at).inspect(|waiting| self.bytes -= waiting.weight)
     }
 
     /// The first query that has not expired.

@@ -65,7 +65,8 @@ fn run(search_every: u64) -> (u64, usize) {
                 (Position(tick), Duration::from_secs(1), QueryBudget::Light);
             let query = Query::Search { search: by_text("fish"), after: None, limit: 1 };
             let correlation_id = CorrelationId(tick);
-            let asked = QueryRequest { correlation_id, at, once: at, timeout, budget, query };
+            let asked =
+                QueryRequest { correlation_id, at, once: at, timeout, budget, holder: 0, query };
             inbox.push((GATEWAY, Message::Queries(vec![asked])));
         }
         for effect in sent {

@@ -162,6 +162,30 @@ fn a_costly_query_is_reported_on_only_while_its_job_class_moves_and_is_stopped_w
 }
 
 #[test]
+fn one_tokens_endless_queries_leave_a_thread_for_another_tokens() {
+    let (mut world, class) = (following(3), JobClass::Costly(QueryBudget::Unlimited));
+    world.stuck = vec![class];
+    for holder in 1..=2 {
+        world.holder = holder;
+        let ids = (0..3).map(|nth| u64::from(10 * holder + nth));
+        world.ask_within(QueryBudget::Unlimited, ids, 3, &get("entity/1"));
+        world.run_for(2);
+        assert_eq!(world.running(class), holder as usize);
+    }
+    world.stuck.clear();
+    world.until(|world| world.replies().filter(|(_, answer)| answer.is_ok()).count() == 6);
+}
+
+/// Its thread may be busy with other work between rounds.
+#[test]
+fn a_backlog_of_gets_is_answered_in_a_few_rounds() {
+    let mut world = following(3);
+    world.ask(0..1_000, 3, &get("entity/1"));
+    world.run_for(5);
+    assert_eq!(world.answers().len(), 1_000);
+}
+
+#[test]
 fn queries_for_a_far_position_give_way_to_one_for_the_next() {
     let mut world = following(3);
     world.ask(100_000..200_000, 1 << 40, &get("a"));

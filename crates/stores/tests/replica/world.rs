@@ -116,6 +116,8 @@ pub(crate) struct ReplicaWorld {
     pub(crate) copies: BTreeMap<Peer, TestCopy>,
     /// Jobs of these classes do not finish.
     pub(crate) stuck: Vec<JobClass>,
+    /// For the next queries.
+    pub(crate) holder: u32,
     /// The chance that a message is lost, and that one is repeated; it also turns on reordering.
     pub(crate) fault_rate: f64,
     /// How long a chunk takes to cross between regions. All that goes to `ME`'s region queues behind it.
@@ -144,6 +146,7 @@ impl ReplicaWorld {
             feed: FakeFeed::default(),
             copies: BTreeMap::new(),
             stuck: Vec::new(),
+            holder: 0,
             fault_rate: 0.0,
             chunk_time: Duration::ZERO,
             room: u64::MAX,
@@ -230,6 +233,7 @@ impl ReplicaWorld {
             once: at,
             timeout,
             budget,
+            holder: self.holder,
             query: query.clone(),
         };
         let message = Message::Queries(ids.into_iter().map(ask).collect());
@@ -243,6 +247,11 @@ impl ReplicaWorld {
             _ => &[],
         });
         answers.map(|(id, result)| (id.0, result))
+    }
+
+    /// How many jobs of this class the copy has been given, and has yet to finish.
+    pub(crate) fn running(&self, class: JobClass) -> usize {
+        self.copies[&ME].jobs.iter().filter(|job| job.job_class() == class).count()
     }
 
     pub(crate) fn answers(&self) -> BTreeMap<u64, &Result<QueryAnswer, QueryError>> {

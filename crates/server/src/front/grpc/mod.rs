@@ -160,7 +160,10 @@ impl GrpcSession {
             && reader.poll_ready(context).is_ready()
         {
             if waiting.requests.len() == 0 {
-                let Poll::Ready(message) = incoming.poll_next_unpin(context)? else { break };
+                let Poll::Ready(message) = incoming.poll_next_unpin(context)? else {
+                    reader.has_caught_up();
+                    break;
+                };
                 let Some(message) = message else {
                     self.incoming = None;
                     break;
@@ -174,10 +177,12 @@ impl GrpcSession {
                 waiting.requests = requests.into_iter();
                 reader.has_read(WAITING_BYTES + waiting.bytes);
             }
+            let refusal = session.shedding(reader);
             while session.has_room()
                 && let Some((tag, request)) = waiting.requests.next()
             {
-                session.start(tag, request.len(), proto::decode_request(&request));
+                let decoded = refusal.clone().map_or_else(|| proto::decode_request(&request), Err);
+                session.start(tag, request.len(), decoded);
             }
             if waiting.requests.len() > 0 {
                 if waiting.bytes > FREE_BYTES && waiting.charge.is_none() {

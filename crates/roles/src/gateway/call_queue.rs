@@ -1,0 +1,129 @@
+//! Calls that wait for the same thing: their order, how long they may wait, and when those that are
+//! refused should come back.
+//!
+//! They are served round robin: by token, and within a token by session. A call is refused only once
+//! it has waited too long, so a short stall or burst refuses nothing. From then on the queue is
+//! *shedding*: it refuses at once what it could not serve soon, which costs far less than to keep it.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::time::Duration;
+
+use meridian_model::api::Error;
+use meridian_model::{Instant, Key, limits};
+
+use super::fair_queue::{FairQueue, FlowId};
+use super::limit::RateMeter;
+use super::{RETRY_HINT, Task, TaskId, overloaded};
+
+/// How long a light call may wait: at first, and once its queue has been non-empty for
+/// `STANDING_QUEUE`. As in CoDel, a queue that does not drain gains nothing by being long.
+const TIMEOUT: (Duration, Duration) = (Duration::from_millis(1_600), Duration::from_millis(250));
+const STANDING_QUEUE: Duration = Duration::from_secs(7);
+/// A queue stops shedding when it has refused nothing for this long.
+const SHEDDING_FOR: Duration = Duration::from_secs(1);
+const LONGEST_HINT: Duration = Duration::from_secs(10);
+/// Each token may queue one call in each queue for this much of the gateway's memory for calls.
+const BYTES_PER_QUEUED_CALL: usize = 8 << 10;
+
+#[derive(Default)]
+pub(super) struct CallQueue {
+    /// For each token's holder that has a call waiting.
+    holders: BTreeMap<Option<Key>, WaitingCalls>,
+    last_served: Option<Key>,
+    /// When a call last found nobody waiting, and the queue not shedding.
+    was_empty: Instant,
+    sheds_until: Instant,
+    served: RateMeter,
+}
+
+#[derive(Default)]
+struct WaitingCalls {
+    calls: FairQueue,
+    /// When the calls refused so far will all have been served, if they retry as told.
+    booked_until: Instant,
+}
+
+pub(super) fn flow_of(task: &mut Task) -> FlowId {
+    let client = task.call.idempotency_key_mut().map(|key| FlowId::Client(key.id.client.clone()));
+    task.from.session.map(FlowId::Session).or(client).unwrap_or(FlowId::Alone(task.id))
+}
+
+impl CallQueue {
+    pub(super) fn is_empty(&self) -> bool {
+        self.holders.is_empty()
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.holders.values().map(|it| it.calls.len()).sum()
+    }
+
+    /// For a gateway with so much `memory` for its calls. A flood cannot keep out a flow that has
+    /// nothing queued.
+    pub(super) fn is_full(&self, flow: &FlowId, task: &Task, memory: usize) -> bool {
+        let limit = (memory / BYTES_PER_QUEUED_CALL).min(limits::QUEUED_CALLS);
+        let holder = self.holders.get(&task.from.holder);
+        holder.is_some_and(|it| it.calls.len() >= limit && it.calls.has(flow))
+    }
+
+    pub(super) fn is_shedding(&self, now: Instant) -> bool {
+        now < self.sheds_until && !self.is_empty()
+    }
+
+    /// Whether a light call is to be refused at once. As above, a flow may always queue one.
+    pub(super) fn sheds(&self, now: Instant, flow: &FlowId, task: &Task) -> bool {
+        let Some(holder) = self.holders.get(&task.from.holder) else { return false };
+        let share = || self.served.per_s(now) * TIMEOUT.1.as_secs_f64() / self.holders.len() as f64;
+        self.is_shedding(now) && holder.calls.len() as f64 > share() && holder.calls.has(flow)
+    }
+
+    /// Returns how long the call may wait, if it is light.
+    pub(super) fn push(&mut self, now: Instant, flow: FlowId, task: &Task) -> Duration {
+        if self.is_empty() && now >= self.sheds_until {
+            self.was_empty = now;
+        }
+        self.holders.entry(task.from.holder.clone()).or_default().calls.push(flow, task.id);
+        let persistence = (now - self.was_empty).div_duration_f64(STANDING_QUEUE).min(1.0);
+        TIMEOUT.0 - (TIMEOUT.0 - TIMEOUT.1).mul_f64(persistence)
+    }
+
+    pub(super) fn pop(&mut self, now: Instant) -> Option<TaskId> {
+        let later = self.holders.range((Bound::Excluded(&self.last_served), Bound::Unbounded));
+        let holder = later.chain(&self.holders).next()?.0.clone();
+        let task = self.take(&holder, FairQueue::pop)??;
+        self.last_served = holder;
+        self.served.add(now, 1);
+        Some(task)
+    }
+
+    pub(super) fn remove(&mut self, flow: &FlowId, task: &Task) {
+        self.take(&task.from.holder, |calls| calls.remove(flow, task.id));
+    }
+
+    /// The retry hint comes after all of the token's calls that are queued or were refused earlier,
+    /// if the queue serves so many a second.
+    pub(super) fn refuse(&mut self, now: Instant, task: &Task, per_s: f64) -> Error {
+        self.sheds_until = now + SHEDDING_FOR;
+        let each = Duration::from_secs_f64(self.holders.len() as f64 / per_s);
+        let Some(WaitingCalls { calls, booked_until }) = self.holders.get_mut(&task.from.holder)
+        else {
+            return overloaded();
+        };
+        let ahead = (each * calls.len() as u32).max(*booked_until - now).max(RETRY_HINT) + each;
+        // Hints wrap around. If a whole flood got the longest, the gateway would be idle until
+        // then.
+        *booked_until =
+            now + Duration::from_secs_f64(ahead.as_secs_f64() % LONGEST_HINT.as_secs_f64());
+        overloaded().retry_after(RETRY_HINT.max(*booked_until - now))
+    }
+
+    /// Takes from a holder's calls, and forgets the holder if none is left.
+    fn take<T>(&mut self, holder: &Option<Key>, take: impl Fn(&mut FairQueue) -> T) -> Option<T> {
+        let calls = &mut self.holders.get_mut(holder)?.calls;
+        let taken = take(calls);
+        if calls.is_empty() {
+            self.holders.remove(holder);
+        }
+        Some(taken)
+    }
+}
