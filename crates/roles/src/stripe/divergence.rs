@@ -58,7 +58,7 @@ impl StripeReplica {
         self.comparison.has_other_batches || self.is_outvoted()
     }
 
-    fn is_outvoted(&self) -> bool {
+    pub(super) fn is_outvoted(&self) -> bool {
         self.comparison.dissenters.outvote(self.cluster.lanes().len())
     }
 

@@ -64,6 +64,7 @@ impl StripeReplica {
             batches.log.enter_next_epoch(log.next().epoch, now, &mut self.disk);
             batches.publisher.retarget(batches.own_tape());
             self.backfill.start_again();
+            self.comparison.has_other_batches = false;
             // The feed so far names batches that are now gone.
             self.trim_points.cut(self.fed.fold, &mut self.commit_batches.tape, &mut self.disk);
             let runs = self.trim_points.runs(self.fed.fold, log.region);
