@@ -12,7 +12,7 @@ stripe replica then mirrored the two other backlogs, with no regard to its own r
 front, where a region's own backlog lies, so what was trimmed behind it stayed on the disk. Hubs share those disks, so no
 fold was synced, and nothing could be trimmed.
 
-The second cause had a sibling. A batch that had crossed just before its region went away was neither folded nor
+The second cause had a sibling, found by reading. A batch that had crossed just before its region went away was neither folded nor
 trimmed, and kept every later file of a healthy region until that one returned.
 
 ## Fix
@@ -40,5 +40,6 @@ A disk must still hold its own backlog and two of the certifier's windows of the
 ## Cost
 
 The `log` and `peer` formats have new versions. Where backlogs do not fit at once, each part waits about 22 s to be
-trimmed, so three full ones take three parts. On a disk that is short of room, up to eight bytes are copied for each that
+trimmed. Three full ones, on disks of 256 MiB, kept the regions closed for 67 s.
+On a disk that is short of room, up to eight bytes are copied for each that
 is written, and writes wait for that. A pause drops up to 4 MiB that was on its way.

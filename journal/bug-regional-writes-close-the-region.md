@@ -28,4 +28,4 @@ that, and each gap let in more than the window had saved. In congestion the pace
 
 `regional` writes can now wait at the gateway, or be refused as overload. After a quiet spell the window is 512 KiB, so a
 larger burst waits for a few folds. A region whose folds are late for some other reason than its links has its bulk
-`regional` writers slowed too.
+`regional` writers slowed too. At 300 ms, on a shared machine, the flood that showed the bug was acked at 8.5 MiB a second; the link carries 13.
