@@ -49,7 +49,7 @@ For timelines: `a_fork_is_noticed_even_after_one_side_has_trimmed_past_the_other
 names its position's timeline, and no false one. That found pages of events, and rejections held for a turn, which went past what their bookmark named.
 In the clients: `a_transaction_and_a_watch_name_their_branch_even_once_the_bookmark_is_forgotten`, in `crates/client/tests/calls.rs` and `testing/interop/test_client.py`.
 
-Expected to fail: `so_is_a_position_from_that_branch_that_comes_with_no_bookmark`.
+Expected to fail: `so_is_a_position_from_that_branch_that_comes_with_no_bookmark`; and, for the limit below, `a_lost_point_is_known_for_lost_at_any_age` in `history.rs`.
 
 ## Cost
 

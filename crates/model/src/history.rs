@@ -138,4 +138,12 @@ mod tests {
         assert!(own.extend(&log.since(Position(1), log.end)));
         assert_eq!(own, log);
     }
+
+    // Known issue: fork-goes-unnoticed.
+    #[test]
+    #[should_panic(expected = "a lost point was trusted")]
+    fn a_lost_point_is_known_for_lost_at_any_age() {
+        let log = history((1..=REMEMBERED as u32 + 1).map(|it| point(it.into(), it)));
+        assert!(log.lacks(point(1, 0)), "a lost point was trusted");
+    }
 }
