@@ -15,7 +15,7 @@ stripe's replicas. Only gateways could relay.
 A [router](../crates/replication/src/router.rs) sits below each role's protocols, which do not know of it. Every ping says how far its
 sender is from each region's hubs. When a link between regions is broken, either way, or far slower than a detour, its messages follow those
 distances. Pings take the detour too, so a peer counts as reachable, at the detour's round trip, if it answers by it. Machines that share no log exchange no pings,
-so they try their link only when the usual ones have failed.
+so they try their link only when the usual ones have failed. One that runs only gateways or stores does so when a hub starts to ping it.
 
 - **Nothing goes through a third region.** Tapes and leadership already go round such a cut, and `status` should go on calling it one.
 - **A relay is one more place where a message can wait.** So a relayed message names its receiver's boot and echoes its clock, and is dropped by a later boot, or after 4 s.

@@ -35,7 +35,7 @@ pub use links::LinkMonitor;
 pub use mirror::Mirror;
 pub use publisher::{Publisher, RecordSource};
 pub use retention::Retention;
-pub use router::{Router, spares};
+pub use router::{Router, StandbyRouter, spares};
 pub use tape::{CommittedTape, Tape};
 
 /// A follower that lacks more of a regional log than this is seconds behind: it has a backlog.

@@ -6,6 +6,7 @@
 //! receiver's region, and leaves that route at the first replica that reaches the receiver. If some
 //! machines there all reach each other and hold a quorum of each group, every hub of the core is one
 //! of them or next to one. So one working link between two regions joins all such machines.
+//! When none of those links works, [`spares`] are tried, so it may be between any two machines.
 //!
 //! - A message crosses between regions once, and never through a third. It visits no replica twice.
 //! - A relay keeps nothing: it sends a message on at once, or drops it.
@@ -18,7 +19,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meridian_model::{Cluster, Instant, LogId, Peer, Region, codec};
-use meridian_protocol::{BootId, Detour, Distance, Effect, Message, PeerPing, SendTo};
+use meridian_protocol::timing::HEARTBEAT;
+use meridian_protocol::{BootId, Detour, Distance, Effect, Input, Message, PeerPing, SendTo};
 
 use crate::links::PeerLink;
 use crate::{Dissenters, LinkMonitor};
@@ -41,8 +43,8 @@ const BYTE_TIME: Duration = Duration::from_micros(4);
 const RETRY: Duration = Duration::from_millis(500);
 /// A detour is reported once it has been in use for this long.
 const LASTING: Duration = Duration::from_secs(2);
-/// Of a region's machines, about the most that one machine tries as spares.
-const MOST_SPARES: usize = 16;
+/// About the most of a region's machines that one machine tries as spares; and the most standbys.
+const MOST_SPARES: usize = 24;
 
 /// The way to a region's core.
 #[derive(Clone, Copy, Debug)]
@@ -59,14 +61,14 @@ struct SpareSearch {
     until: Instant,
 }
 
-/// A replica that this one pings.
+/// A role that this one pings.
 #[derive(Debug, Default)]
 struct Neighbour {
     /// Of the direct link, as of the last heartbeat.
     round_trip: Option<Duration>,
     /// From its last ping.
     distances: Vec<Distance>,
-    /// For a machine abroad that shares no log with this one. It is pinged only as a last resort.
+    /// If it is one of this role's [`spares`].
     spare: Option<PeerLink>,
     clock: Option<RemoteClock>,
     /// The pings that go by a detour, both ways.
@@ -151,10 +153,8 @@ impl Router {
                 distance: Distance { region, round_trip, hops: 0 },
             });
             self.routes[region.index()] = at_core.or_else(|| self.best_route(region));
-            if region != self.me.region() {
-                self.ping_spares(now, region, effects);
-            }
         }
+        self.ping_spares(now, effects);
         for (peer, neighbour) in &mut self.neighbours {
             if peer.region() != self.me.region() && neighbour.spare.is_none() {
                 let route = self.routes[peer.region().index()].filter(|it| it.next != Some(*peer));
@@ -277,9 +277,29 @@ impl Router {
         distances.filter(|it| peer.region() == home || it.region == home).collect()
     }
 
-    /// It tries every spare in a region as soon as its usual links there fail, and for as long as it
+    fn ping_spares(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        let home = self.me.region();
+        let mut wanted = BTreeSet::new();
+        if is_standby(self.me) {
+            let is_heard = |it: &Neighbour| it.spare.as_ref().is_some_and(|it| it.is_heard(now));
+            let hubs = self.neighbours.iter().filter(|(peer, _)| peer.region() == home);
+            wanted.extend(hubs.filter(|(_, it)| is_heard(it)).map(|(hub, _)| *hub));
+            if wanted.is_empty() {
+                return;
+            }
+        }
+        for region in (0..self.routes.len() as u8).map(Region).filter(|it| *it != home) {
+            self.choose_spares(now, region, &mut wanted);
+        }
+        for peer in wanted {
+            let ping = self.neighbours[&peer].spare.as_ref().map(|link| link.ping(now));
+            ping.into_iter().for_each(|ping| effects.send(peer, Message::Ping(ping)));
+        }
+    }
+
+    /// It tries every spare for a region as soon as its usual links there fail, and for as long as it
     /// has no route. It goes on with the quick ones that answer, until a usual link will do.
-    fn ping_spares(&mut self, now: Instant, region: Region, effects: &mut Vec<Effect>) {
+    fn choose_spares(&mut self, now: Instant, region: Region, wanted: &mut BTreeSet<Peer>) {
         let route = self.routes[region.index()];
         let abroad = || self.neighbours.iter().filter(|(peer, _)| peer.region() == region);
         let will_do = |(peer, it): (&Peer, &Neighbour)| {
@@ -293,11 +313,12 @@ impl Router {
             search.until = now + SETTLING;
         }
         let is_searching = now < search.until;
-        for (peer, neighbour) in abroad() {
+        let standbys = self.neighbours.iter().filter(|(peer, _)| peer.region() == self.me.region());
+        for (peer, neighbour) in abroad().chain(standbys.filter(|(peer, _)| is_standby(**peer))) {
             let Some(link) = &neighbour.spare else { continue };
             let is_useful = neighbour.round_trip.is_none() || will_do((peer, neighbour));
             if is_searching || (!is_served && is_useful && link.is_heard(now)) {
-                effects.send(*peer, Message::Ping(link.ping(now)));
+                wanted.insert(*peer);
             }
         }
         self.searches[region.index()] = search;
@@ -352,6 +373,43 @@ impl Router {
         let reached = untried.filter_map(|hub| Some((self.neighbours.get(hub)?.round_trip?, *hub)));
         // Round trips that differ a little must not make the choice flap, which would reorder.
         reached.min_by_key(|(round_trip, _)| *round_trip > SLOW).map(|(_, hub)| hub)
+    }
+}
+
+/// The router of a gateway or a store, whose machine may have the last link abroad. It does nothing
+/// unless a hub is pinging it.
+#[derive(Debug)]
+pub struct StandbyRouter {
+    links: LinkMonitor,
+    router: Router,
+    next_heartbeat: Instant,
+}
+
+impl StandbyRouter {
+    pub fn new(cluster: &Cluster, me: Peer, boot: BootId, now: Instant) -> Self {
+        let links = LinkMonitor::new(me, std::iter::empty());
+        Self { router: Router::new(cluster, &links, boot, now), links, next_heartbeat: now }
+    }
+
+    /// Sees every input first, and returns any that is for its role. That must tick every heartbeat.
+    pub fn step(&mut self, now: Instant, input: Input, effects: &mut Vec<Effect>) -> Option<Input> {
+        match input {
+            Input::Message { from, message: Message::Ping(ping) } => {
+                self.router.on_ping(now, from, &ping, &mut self.links);
+            }
+            Input::Message { from, message: message @ Message::Detour(_) } => {
+                self.router.receive(now, (from, message), &Dissenters::default(), effects);
+            }
+            Input::Tick if now >= self.next_heartbeat => {
+                let first = effects.len();
+                self.next_heartbeat = now.next_beat(HEARTBEAT);
+                self.router.heartbeat(now, &mut self.links, effects);
+                self.router.send(now, None, effects, first);
+                return Some(input);
+            }
+            input => return Some(input),
+        }
+        None
     }
 }
 
@@ -413,25 +471,49 @@ fn is_slow(round_trip: Duration, route: Route) -> bool {
     round_trip > detour.saturating_add(detour / 8).saturating_add(SLOW)
 }
 
-/// One replica on each machine abroad with which this one's machine shares no log, and so no pings.
-/// A machine's first replica speaks for it. Each of two replicas is the other's spare, or neither is.
+/// The roles that `me` pings only as a last resort. Each of two is the other's spare, or neither is.
+///
+/// They are one on each machine abroad with which its own shares no log; and within a region, the hubs
+/// and one role on each machine that has no replica. A machine's first role speaks for it.
 pub fn spares(cluster: &Cluster, me: Peer) -> Vec<Peer> {
-    let mut machines = BTreeMap::<_, Vec<Peer>>::new();
-    for replica in cluster.peers().filter(|peer| peer.lane().is_some()) {
-        machines.entry(cluster.host(replica)).or_default().push(replica);
-    }
-    let machines = Vec::from_iter(machines.into_values());
-    let Some(mine) = machines.iter().position(|replicas| replicas[0] == me) else {
+    let mut hosted = BTreeMap::<_, Vec<Peer>>::new();
+    cluster.peers().for_each(|peer| hosted.entry(cluster.host(peer)).or_default().push(peer));
+    let mut standbys = vec![0; cluster.regions().len()];
+    let mut machines = Vec::from_iter(hosted.into_values());
+    machines.retain(|roles| {
+        let count = &mut standbys[roles[0].region().index()];
+        *count += usize::from(is_standby(roles[0]));
+        *count <= MOST_SPARES || !is_standby(roles[0])
+    });
+    let Some(mine) = machines.iter().position(|roles| roles[0] == me) else {
         return Vec::new();
     };
-    let log =
-        |peer: &Peer| if let Peer::Stripe { stripe, .. } = peer { Some(*stripe) } else { None };
-    let logs = BTreeSet::from_iter(machines[mine].iter().map(log));
-    let step = machines.len().div_ceil(MOST_SPARES * cluster.regions().len());
-    let is_spare = |(at, replicas): &(usize, &Vec<Peer>)| {
-        replicas[0].region() != me.region()
-            && (at + mine).is_multiple_of(step)
-            && !replicas.iter().any(|replica| logs.contains(&log(replica)))
+    let log = |peer: &Peer| match *peer {
+        Peer::Hub { .. } => Some(None),
+        Peer::Stripe { stripe, .. } => Some(Some(stripe)),
+        Peer::Store { .. } | Peer::Gateway { .. } => None,
     };
-    machines.iter().enumerate().filter(is_spare).map(|(_, replicas)| replicas[0]).collect()
+    let logs = BTreeSet::from_iter(machines[mine].iter().filter_map(log));
+    let step = machines.len().div_ceil(MOST_SPARES * cluster.regions().len());
+    let is_hub = |peer| matches!(peer, Peer::Hub { .. });
+    let is_spare = |(at, roles): &(usize, &Vec<Peer>)| {
+        let other = roles[0];
+        if other.region() == me.region() {
+            (is_hub(me) && is_standby(other)) || (is_standby(me) && is_hub(other))
+        } else {
+            (at + mine).is_multiple_of(step)
+                && !roles.iter().filter_map(log).any(|it| logs.contains(&it))
+        }
+    };
+    let is_alone = cluster.regions().len() == 1;
+    machines
+        .iter()
+        .enumerate()
+        .filter(|it| !is_alone && is_spare(it))
+        .map(|(_, roles)| roles[0])
+        .collect()
+}
+
+fn is_standby(peer: Peer) -> bool {
+    peer.lane().is_none()
 }

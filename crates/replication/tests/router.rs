@@ -187,7 +187,7 @@ fn nobody_speaks_for_a_peer_whose_own_link_works() {
 }
 
 #[test]
-fn a_gateway_cannot_pass_for_a_relay() {
+fn a_role_that_is_no_router_cannot_pass_for_a_relay() {
     let mut network = Network::with_one_link();
     let (_, _, Message::Detour(mut detour)) = network.post().remove(0) else { panic!() };
     let gateway = Peer::Gateway { region: RECEIVER.region(), number: 0 };

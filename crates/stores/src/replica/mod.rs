@@ -33,7 +33,7 @@ use meridian_protocol::timing::{FAILURE_TIMEOUT, HEARTBEAT};
 use meridian_protocol::{
     AdminCommand, BootId, Effect, Input, Message, Role, SeedMessage, SendTo, TapeMessage,
 };
-use meridian_replication::{EARLY_BYTES, Follower, TapeSource};
+use meridian_replication::{EARLY_BYTES, Follower, StandbyRouter, TapeSource};
 
 use crate::{Recipes, SaveUrgency, Store};
 use confirmation::Confirmation;
@@ -99,6 +99,7 @@ pub struct StoreReplica {
     report_at: Instant,
     reported: Watermark,
     beat_at: Instant,
+    standby: StandbyRouter,
 }
 
 /// Feed records that have arrived, and are not in a job yet.
@@ -210,6 +211,7 @@ impl StoreReplica {
             report_at: now,
             reported: Watermark::default(),
             beat_at: now,
+            standby: StandbyRouter::new(cluster, me, boot, now),
         }
     }
 
@@ -444,6 +446,7 @@ impl StoreReplica {
 
 impl Role for StoreReplica {
     fn step(&mut self, now: Instant, input: Input, effects: &mut Vec<Effect>) {
+        let Some(input) = self.standby.step(now, input, effects) else { return };
         match input {
             Input::Message { from, message } => self.receive(now, from, message),
             Input::Admin(AdminCommand::Hold(held)) => self.held = held,

@@ -7,9 +7,10 @@
 //! Where the words leave room, or the system is known to miss them, they are read so:
 //! - A machine that is paused or down is in no clique. One whose disk is full, or that is starved
 //!   of records, holds no part of a quorum and no copy. Its gateway must serve like any other.
-//! - One region reaches another if each has a clique, and there is one link between those.
 //! - Slow links cost only time, and only to the calls that cannot do without them. A slow disk counts
 //!   as working.
+//! - One region reaches another if each has a clique, and one link joins two machines that are in
+//!   those, or could be.
 //! - Regional writes need no other region (promise 5).
 
 use std::collections::BTreeSet;
@@ -116,7 +117,9 @@ impl Connectivity<'_> {
             .map(|(home, own)| {
                 let remote = cliques.iter().enumerate().filter(|(region, _)| *region != home);
                 let remote = remote.flat_map(|(_, cliques)| cliques);
-                let reaches = |own: &Clique| remote.clone().any(|it| self.are_linked(own, it));
+                let remote = BTreeSet::from_iter(remote.flat_map(|it| self.joiners(it)));
+                let is_linked = |near| remote.iter().any(|far| self.reaches(near, *far));
+                let reaches = |own: &Clique| self.joiners(own).into_iter().any(is_linked);
                 own.iter().filter(|own| cliques.len() == 1 || reaches(own)).collect()
             })
             .collect();
@@ -161,8 +164,12 @@ impl Connectivity<'_> {
         cliques
     }
 
-    fn are_linked(&self, one: &Clique, other: &Clique) -> bool {
-        one.iter().flatten().any(|one| other.iter().flatten().any(|it| self.reaches(*one, *it)))
+    /// The machines of its region that could join it.
+    fn joiners(&self, clique: &Clique) -> Vec<NodeIndex> {
+        let members = clique.concat();
+        let local =
+            (0..self.regions.len()).filter(|it| self.regions[*it] == self.regions[members[0]]);
+        local.filter(|node| self.all_reach(&[*node], &members)).collect()
     }
 
     /// Whether it reaches, of every key-value shard, a copy that a connected clique can feed.
