@@ -18,17 +18,28 @@ distances. Pings take the detour too, so a peer counts as reachable, at the deto
 so they try their link only when the usual ones have failed. One that runs only gateways or stores does so when a hub starts to ping it.
 
 - **Nothing goes through a third region.** Tapes and leadership already go round such a cut, and `status` should go on calling it one.
-- **A relay is one more place where a message can wait.** So a relayed message names its receiver's boot and echoes its clock, and is dropped by a later boot, or after 4 s.
+- **A relay is one more place where a message can wait.** So a relayed message names the boots of both ends, and echoes its receiver's clock. It is dropped if either has restarted, or if
+  nothing shows that its sender was running 4 s ago. A limit on its own age would have dropped all that queued on a narrow link.
   It carries its sender's founding too.
 - **A relay is believed about who sent a message,** but only while the receiver's own link to that sender is broken or slow, and for 4 s more.
 - `status` names each link that has been relayed for 2 s. The node stays ready.
 
 Links inside a region are not relayed, since promise 19 asks for a quorum of machines that all reach each other. Gateways keep their own relay, as they ping nobody.
 
+## What is left
+
+- **Links that each work only one way.** A route needs one link that works both ways, as a TCP connection does. If one link carries only east's messages and another only west's, nothing commits.
+  A firewall that lets only one end dial would do that. Each region would have to be told, by the other link, which of its messages arrive.
+- **Time, at the greatest distances.** Finding the last link takes up to two round trips, and an election may follow. At 2 s a few such patterns in the simulator passed the bound.
+- The machines at the link's ends must reach their own region's hubs, or a replica of their stripe that does. Beyond 24 machines in a region, only some of the links that carry no pings are tried.
+
 ## Test
 
 `testing/sim/src/progress/two_regions.rs`: `one_link_joins_the_two_regions` and `no_link_joins_a_stripe_to_its_twin`. `testing/sim/tests/grey.rs`:
-`one_good_link_between_two_regions`. `crates/replication/tests/router.rs` has what must not be delivered. The simulator and the audit now owe progress wherever one link joins two quorums.
+`one_good_link_between_two_regions`. `crates/cli/tests/processes/faults.rs`: `with_one_link_between_two_regions_both_commit_and_the_rest_are_reported`.
+`crates/replication/tests/router.rs` has what must not be delivered. The simulator and the audit now owe progress wherever one link joins two quorums.
+
+`one_link_carries_each_way`, in `two_regions.rs`, is expected to fail.
 
 ## Cost
 

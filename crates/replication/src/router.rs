@@ -10,8 +10,8 @@
 //!
 //! - A message crosses between regions once, and never through a third. It visits no replica twice.
 //! - A relay keeps nothing: it sends a message on at once, or drops it.
-//! - A message is for one boot of its receiver, and for a few seconds. So a relay that was paused
-//!   cannot hand over what a region wrote before it was restored.
+//! - A message is for one boot of its receiver, and outlives its sender by a few seconds at most. So
+//!   a relay that was paused cannot hand over what a region wrote before it was restored.
 //! - A relay's word for who sent a message is taken only while that sender's own link is in doubt.
 //! - While every link works, nothing is sent but the distances.
 
@@ -37,8 +37,6 @@ const SLOW: Duration = Duration::from_millis(100);
 const SETTLING: Duration = Duration::from_secs(4);
 /// After a start, links to nearby regions are known within this.
 const FIRST_ECHOES: Duration = Duration::from_millis(600);
-/// A relayed message may be late by [`SETTLING`], and by this for each of its bytes.
-const BYTE_TIME: Duration = Duration::from_micros(4);
 /// A peer that no detour has reached is probably down, and is pinged by one only this often.
 const RETRY: Duration = Duration::from_millis(500);
 /// A detour is reported once it has been in use for this long.
@@ -71,6 +69,8 @@ struct Neighbour {
     /// If it is one of this role's [`spares`].
     spare: Option<PeerLink>,
     clock: Option<RemoteClock>,
+    /// Its last boot to be heard from by a detour, and a time by our clock when that was running.
+    alive: Option<(BootId, Instant)>,
     /// The pings that go by a detour, both ways.
     relayed: PeerLink,
     carriage: Carriage,
@@ -225,6 +225,7 @@ impl Router {
             let Some(copy) = neighbour.relayed_copy(now, message) else { continue };
             let detour = Message::Detour(Box::new(Detour {
                 path: vec![self.me],
+                boot: self.boot,
                 to: *to,
                 log,
                 stamp: neighbour.clock.map(|it| (it.boot, it.read(now))),
@@ -334,12 +335,17 @@ impl Router {
             && to.region().index() < self.routes.len()
     }
 
-    fn unwrap(&self, now: Instant, detour: Detour) -> Option<(Peer, Option<LogId>, Message)> {
+    fn unwrap(&mut self, now: Instant, detour: Detour) -> Option<(Peer, Option<LogId>, Message)> {
         let origin = detour.path[0];
-        let sender = self.neighbours.get(&origin).filter(|it| it.spare.is_none())?;
-        let allowed = SETTLING + BYTE_TIME * u32::try_from(detour.body.len()).ok()?;
-        let is_current =
-            detour.stamp.is_some_and(|(boot, time)| boot == self.boot && now - time <= allowed);
+        let sender = self.neighbours.get_mut(&origin).filter(|it| it.spare.is_none())?;
+        // Bulk data may queue for long. It is not too late while pings show that its sender runs on.
+        let is_current = detour.stamp.is_some_and(|(boot, time)| {
+            if boot == self.boot && sender.alive.is_none_or(|(_, latest)| latest < time.min(now)) {
+                sender.alive = Some((detour.boot, time.min(now)));
+            }
+            let runs_on = |(its, latest)| its == detour.boot && now - latest <= SETTLING;
+            boot == self.boot && sender.alive.is_some_and(runs_on)
+        });
         let mut message: Message = codec::decode(&detour.body).ok()?;
         message.ping_mut().into_iter().for_each(|ping| ping.is_relayed = true);
         // Pings are how a sender learns of this boot, and of its clock.

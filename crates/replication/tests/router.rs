@@ -168,11 +168,30 @@ fn a_later_boot_gets_nothing_that_was_meant_for_an_earlier_one() {
 }
 
 #[test]
-fn what_a_paused_relay_has_held_is_dropped() {
+fn what_a_paused_relay_has_held_is_dropped_if_its_sender_has_gone() {
     let mut network = Network::with_one_link();
     let held = network.post();
+    network.broken.extend(all_hubs().map(|hub| (SENDER, hub)));
     network.run_for(5);
     assert_eq!(network.carry(held), []);
+}
+
+#[test]
+fn or_has_restarted() {
+    let mut network = Network::with_one_link();
+    let held = network.post();
+    network.boot(SENDER, BootId(2));
+    network.run_for(2);
+    assert_eq!(network.carry(held), []);
+}
+
+/// Otherwise a link that was full of resends would never deliver anything again.
+#[test]
+fn a_message_that_has_queued_for_long_is_delivered_while_its_sender_runs() {
+    let mut network = Network::with_one_link();
+    let queued = network.post();
+    network.run_for(30);
+    assert_eq!(network.carry(queued).len(), 1);
 }
 
 #[test]

@@ -131,6 +131,27 @@ async fn with_any_one_link_cut_everyone_commits() {
 }
 
 #[tokio::test]
+async fn with_one_link_between_two_regions_both_commit_and_the_rest_are_reported() {
+    let demo = DemoProcess::start();
+    let load = BackgroundLoad::new(&demo);
+    let scenario = async {
+        load.more_acks(50).await;
+        let away = demo.fault("cut west");
+        for link in ["east-2:central", "east-3:central", "east-1:central-2", "east-1:central-3"] {
+            demo.fault(&format!("cut_link {link}"));
+        }
+        others_commit(&demo, &away).await;
+        let is_named = |it: &String| it.starts_with("east-3 has no good link to central-2");
+        let reported = async || demo.problems().await.iter().any(is_named).then_some(());
+        eventually("a broken link is reported", reported).await;
+        others_commit(&demo, &away).await;
+        demo.heal().await;
+    };
+    load.during(scenario).await;
+    load.check(&demo).await;
+}
+
+#[tokio::test]
 async fn a_region_that_is_cut_off_one_way_stops_only_itself() {
     let demo = DemoProcess::start();
     let [.., west] = demo.gateways();

@@ -184,6 +184,50 @@ fn one_link_joins_the_two_regions() {
     });
 }
 
+/// Every link between east and west, one way, but those from `near` to `far`.
+fn all_links_but(sim: &Sim, [near, far]: [Peer; 2]) -> Vec<Link> {
+    let [from, to] = [near, far].map(|end| nodes(sim, |it| it.region() == end.region()));
+    let kept = between(&nodes(sim, |it| it == near), &nodes(sim, |it| it == far));
+    between(&from, &to).into_iter().filter(|link| !kept.contains(link)).collect()
+}
+
+/// Central is down. East reaches west only between one pair, and west reaches east between another.
+fn go_on_with_links(seed: u64, plan: SimPlan, ends: fn(&Sim) -> [[Peer; 2]; 2]) {
+    tell(seed, plan, async move |sim| {
+        let down = crash(sim, |it| it.region() == CENTRAL);
+        let broken = ends(sim).map(|ends| all_links_but(sim, ends)).concat();
+        sim.world().network.cut(&broken);
+        go_on(sim, &[EAST, WEST]).await;
+        sim.world().network.heal(&broken);
+        restart(sim, &down);
+    });
+}
+
+fn between_gateways(sim: &Sim) -> [[Peer; 2]; 2] {
+    [[EAST, WEST], [WEST, EAST]].map(|ends| ends.map(|region| gateway(sim, region)))
+}
+
+#[test]
+fn one_link_joins_two_machines_that_run_only_gateways() {
+    go_on_with_links(1, spread_out(), between_gateways);
+}
+
+// Known issue: one-link.
+#[test]
+#[should_panic(expected = "stalled past")]
+fn one_link_carries_each_way() {
+    go_on_with_links(1, SimPlan::demo(), |_| {
+        [[hub(EAST, 0), hub(WEST, 0)], [hub(WEST, 1), hub(EAST, 1)]]
+    });
+}
+
+#[test]
+fn one_link_is_left_between_distant_regions() {
+    let mut plan = spread_out();
+    plan.round_trips.1 = [40, 2_000, 2_000].map(Duration::from_millis);
+    go_on_with_links(1, plan, between_gateways);
+}
+
 /// Every link inside east takes this much longer each way. Its leaders must stay.
 fn go_on_over_slow_links(seed: u64, millis: u64) {
     tell(seed, spread_out(), async move |sim| {
