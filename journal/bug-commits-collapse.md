@@ -41,6 +41,8 @@ Latencies took about 3 s longer than failures to settle, while the benchmark res
 These were the last runs of several, and the constants were tuned between them; the stores' target was 500 ms in the first three lines, and has since been cut to 400.
 An earlier run of conditional transactions, with a target of 150 ms, served 88% but had failures for 9 s.
 
+The first reproduction, with the same build as those three lines, now passes. But it has more data and a burst of 20 s, and **in the last 12 it served only 62%**: 4,358 a second of 21,000 offered, against 7,050 before.
+
 ## Test
 - `crates/roles/tests/gateway/overload.rs`: `a_small_store_or_log_stays_useful_under_a_flood_and_is_normal_soon_after` has the fall itself. Also `transactions_whose_pre_reads_the_stores_cannot_take_are_refused_likewise` and `a_session_that_floods_is_refused_at_once_and_keeps_out_no_other`.
 - `crates/stores/tests/replica/main.rs`: `a_backlog_of_gets_is_answered_in_a_few_rounds`.
