@@ -51,12 +51,19 @@ Sending all the inherited folds at once, and keeping a leader while acks advance
 This showed another fault. Where every disk took 1.5 s to sync, a leader whose syncs were merely out of step took its disk
 to have fallen behind, and handed over. A disk is now given as long as the quorum takes, up to 3 s.
 
+### Not fixed yet
+
+With regions 2 s apart, one region lost, and all but one link between the others lost at the same moment, 2 runs of 48 missed the bound by about a second.
+[Finding the detour](bug-one-link.md) takes 5 s of the 13, and a pre-vote, a vote and a commit take 6. In both runs the first candidate then seems to have
+stood aside for a fitter voter, which costs 3 s more, though its obstacle was only that its stripes had yet to find their own detours. No fix has been tried.
+A winner should keep its win if its obstacle is no older than the route by which it was elected; or the detour should be found a round trip sooner.
+
 ## Test
 
 `testing/sim/tests/grey.rs`: `a_stripe_that_is_muted_as_every_round_trip_jumps_to_two_seconds`. The other five causes
 were found in sweeps, and have no test of their own. `testing/sim/src/progress/two_regions.rs`:
 `a_near_region_votes_but_accepts_no_fold_as_the_other_moves_away`. `crates/replication/tests/replicas/slow_disks.rs`:
-`slow_disks_elect_a_leader_and_keep_it`.
+`slow_disks_elect_a_leader_and_keep_it`. What is left is shown by `one_good_link_between_two_distant_regions`, in `grey.rs`, which is expected to fail.
 
 ## Cost
 

@@ -1,5 +1,7 @@
 //! Promise 19 under broken and slow links: the patterns that once stalled, and some drawn at random.
 
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use meridian_sim::{GREY, Incident, assert_sweep, incident};
@@ -73,6 +75,26 @@ fn one_good_link_between_two_regions() {
     for (seed, ms) in (0..8).zip([40, 400].into_iter().cycle()) {
         incident(seed, Incident::OneLink { round_trip: Duration::from_millis(ms) }).unwrap();
     }
+}
+
+/// Finding the detour takes 5 s of the 13, and an election with its first commit takes 6. In about one
+/// run in 24 the winner stands aside for an obstacle that soon passes. No story forces that yet, so
+/// this tries seeds until one shows it.
+// Known issue: far-elections.
+#[test]
+#[should_panic(expected = "stalled past")]
+fn one_good_link_between_two_distant_regions() {
+    let (next_seed, failure) = (AtomicU64::new(0), OnceLock::new());
+    let one_link = Incident::OneLink { round_trip: Duration::from_secs(2) };
+    let search = || {
+        let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
+        for seed in seeds.take_while(|seed| *seed < 500 && failure.get().is_none()) {
+            _ = incident(seed, one_link).map_err(|it| failure.set(it));
+        }
+    };
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(search))));
+    assert_eq!(failure.get(), None);
 }
 
 #[test]
