@@ -43,6 +43,7 @@ on a cluster of one stripe. A window is now 128 MiB for each stripe, up to the o
 
 The index has a price. On the smallest node with every role, a log holds two million records. By arithmetic, at the quickest
 paces, a store is then left behind after half an hour, and a cut-off region refuses writes after four hours. Both grow with memory.
+[A sparse index](bug-cut-off-region-runs-out-of-records.md) has since removed this limit.
 
 **What is weak.** This is arithmetic on limits; we did not drive a node to all of them and measure it. It still leaves out:
 

@@ -42,10 +42,7 @@ impl RoleBudget {
         own_backlog: Option<u64>,
         mirrors: Vec<MirrorUse<'_>>,
     ) -> bool {
-        let size_after = |mirror: &Mirror, index: Index| {
-            let tape = &mirror.tape;
-            self.weigh(tape.bytes_after(index), tape.head() - index.max(tape.base()))
-        };
+        let size_after = |mirror: &Mirror, index: Index| mirror.tape.bytes_after(index);
         let size = |it: &MirrorUse<'_>| size_after(it.mirror, Index::ZERO);
         let window = self.refuse_bytes / WINDOW_PARTS / mirrors.len().max(1) as u64;
         // Others' backlogs must not make a healthy region refuse writes. One with a backlog of its

@@ -7,11 +7,12 @@ use meridian_protocol::records::{self, Fold};
 use meridian_protocol::{Effect, Message, SendTo, TapeDemand};
 
 use super::{Hub, READY_BLOCKS};
+use crate::LogRole;
 use crate::intake::MirrorUse;
 
 impl Hub {
     pub(super) fn is_short_of_room(&self) -> bool {
-        self.budget.is_short(self.disk_bytes(), self.low_on_disk)
+        self.budget.is_short(self.log_bytes(), self.low_on_disk)
     }
 
     /// Call it on every tick.
@@ -19,11 +20,9 @@ impl Hub {
         if !self.is_short_of_room() {
             return self.logs.mirrors.iter_mut().flatten().for_each(|it| it.set_paused(false));
         }
-        let (log_bytes, demands) = (self.disk_bytes(), self.block_demands());
-        let own = &self.logs.sequencer.group;
-        let own_backlog = demands[self.me.region().index()]
-            .has_backlog
-            .then(|| self.budget.weigh(own.bytes(), own.committed().count()));
+        let (log_bytes, demands) = (self.log_bytes(), self.block_demands());
+        let has_backlog = demands[self.me.region().index()].has_backlog;
+        let own_backlog = has_backlog.then(|| self.logs.sequencer.group.bytes());
         let mirrors = self.logs.mirrors.iter_mut().zip(demands).filter_map(|(mirror, demand)| {
             let (folded, expired) = (demand.next.previous(), Index::ZERO);
             Some(MirrorUse { mirror: mirror.as_mut()?, demand, folded, expired })

@@ -7,7 +7,7 @@ use meridian_model::{FoldNumber, Instant};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, VerdictBatch};
 use meridian_protocol::{DiskPressure, Effect, Message, SendTo};
-use meridian_replication::{CommittedTape, RaftGroup};
+use meridian_replication::RaftGroup;
 
 use super::{Hub, hubs, replicas_of};
 use crate::{LogRole, RoleBudget, neighbours};
@@ -29,17 +29,11 @@ impl LogRole for Hub {
 
 impl Hub {
     pub(super) fn disk_pressure(&self) -> DiskPressure {
-        self.budget.disk_pressure(self.disk_bytes(), self.low_on_disk)
-    }
-
-    pub(super) fn disk_bytes(&self) -> u64 {
-        let global = [self.merger.group.committed(), self.certifier.verdict_batches()];
-        let tapes = self.logs.all().chain(global);
-        self.budget.weigh(self.log_bytes(), tapes.map(CommittedTape::count).sum())
+        self.budget.disk_pressure(self.log_bytes(), self.low_on_disk)
     }
 
     pub(super) fn maintenance(&mut self, now: Instant, effects: &mut Vec<Effect>) {
-        let (log, checkpoint) = (self.disk_bytes(), self.certifier.checkpoint_bytes());
+        let (log, checkpoint) = (self.log_bytes(), self.certifier.checkpoint_bytes());
         let is_due = match self.resume_checkpoint_at {
             Some(at) => now >= at,
             None => self.checkpoint_schedule.is_due(now, &self.budget, log, checkpoint),
@@ -60,7 +54,7 @@ impl Hub {
         }
         // A neighbour's word is older than a reader's, so it is taken only when the space is needed.
         let second_hand = std::mem::take(&mut self.trimmable);
-        let through = if self.low_on_disk || self.disk_bytes() > self.budget.retain_bytes {
+        let through = if self.low_on_disk || self.log_bytes() > self.budget.retain_bytes {
             self.retention.expendable(base.next()).min(passed_on.max(second_hand))
         } else {
             self.retention.unneeded(now, base).min(passed_on)

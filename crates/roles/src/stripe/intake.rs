@@ -8,6 +8,7 @@ use meridian_model::{Index, Instant, Peer, Region};
 use meridian_protocol::TapeDemand;
 
 use super::StripeReplica;
+use crate::LogRole;
 use crate::intake::MirrorUse;
 
 const DEMAND_LIFE: Duration = Duration::from_secs(1);
@@ -38,7 +39,7 @@ impl Intake {
 
 impl StripeReplica {
     pub(super) fn is_short_of_room(&self) -> bool {
-        self.budget.is_short(self.disk_bytes(), self.low_on_disk)
+        self.budget.is_short(self.log_bytes(), self.low_on_disk)
     }
 
     /// Call it on every tick.
@@ -50,11 +51,9 @@ impl StripeReplica {
         }
         // Until a hub has spoken, every mirror keeps to its window.
         let own = self.intake.demand(now, self.me.region());
-        let own_backlog = own.map_or(Some(0), |own| {
-            let group = &self.batches.log.group;
-            own.has_backlog.then(|| self.budget.weigh(group.bytes(), group.committed().count()))
-        });
-        let (log_bytes, mut mirrors) = (self.disk_bytes(), Vec::new());
+        let own_bytes = self.batches.log.group.bytes();
+        let own_backlog = own.map_or(Some(0), |own| own.has_backlog.then_some(own_bytes));
+        let (log_bytes, mut mirrors) = (self.log_bytes(), Vec::new());
         let base = self.commit_batches.tape.base().into();
         for (region, mirror) in self.cluster.regions().zip(&mut self.batches.mirrors) {
             let Some(mirror) = mirror else { continue };

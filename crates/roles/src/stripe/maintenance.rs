@@ -157,17 +157,12 @@ impl LogRole for StripeReplica {
 
 impl StripeReplica {
     pub(super) fn disk_pressure(&self) -> DiskPressure {
-        self.budget.disk_pressure(self.disk_bytes(), self.low_on_disk)
-    }
-
-    pub(super) fn disk_bytes(&self) -> u64 {
-        let tapes = self.batches.all().chain([self.commit_batches.tape.committed()]);
-        self.budget.weigh(self.log_bytes(), tapes.map(CommittedTape::count).sum())
+        self.budget.disk_pressure(self.log_bytes(), self.low_on_disk)
     }
 
     /// Call it on every tick. Returns whether it has left work for the next.
     pub(super) fn maintenance(&mut self, now: Instant, effects: &mut Vec<Effect>) -> bool {
-        let (log, checkpoint) = (self.disk_bytes(), self.checkpoint_bytes);
+        let (log, checkpoint) = (self.log_bytes(), self.checkpoint_bytes);
         // A backlog that is held waits for a checkpoint, as writes do that are refused.
         let log =
             if self.intake.holds_backlog { log.max(self.budget.refuse_bytes + 1) } else { log };
@@ -185,7 +180,7 @@ impl StripeReplica {
 
     fn checkpoint(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         self.drop_old_runs();
-        self.feed.is_pressed = self.low_on_disk || self.disk_bytes() > self.budget.retain_bytes;
+        self.feed.is_pressed = self.low_on_disk || self.log_bytes() > self.budget.retain_bytes;
         self.trim_points.add(self.fed.fold, &mut self.commit_batches.tape, &mut self.disk);
         let dedup_snapshot = self.batches.log.checkpoint(&mut self.disk);
         self.checkpoint_bytes = dedup_snapshot.len();

@@ -28,11 +28,6 @@ const STREAMS: [u64; 2] = [1, 7];
 const STREAMS_BESIDE_OTHERS: u64 = 1 << 30;
 /// All the stripes together hold about this many times what the hub does.
 const STRIPES_PER_HUB: u64 = 3;
-/// Thirty-seconds of the memory for the indexes of logs: beside stores, and alone.
-const LOG_INDEXES: [u64; 2] = [1, 4];
-/// The least that a log's index holds. At the shortest send intervals, that is half an hour of a
-/// stripe's log for a store that lags.
-const FEWEST_RECORDS: u64 = 2 << 20;
 /// Besides what any store takes, an index keeps its recent changes and its directory in memory.
 const INDEX_EXTRA_SHARES: u64 = 3;
 /// Each kind of queue gets the memory divided by this.
@@ -81,9 +76,7 @@ impl NodeResources {
         };
         let mine = |all: u64| all / self.roles.iter().map(weight).sum::<u64>() * weight(&me);
         let alone = usize::from(self.count(is_store) == 0);
-        let index = self.memory / 32 * LOG_INDEXES[alone] / self.count(|role| weight(role) > 0);
         RoleBudget {
-            most_records: (index / log::INDEX_BYTES).max(FEWEST_RECORDS),
             window_size: WindowSize::for_stripes(self.stripes),
             ..RoleBudget::within(mine(self.disk / 16 * LOGS[alone]))
         }
@@ -121,11 +114,10 @@ impl NodeResources {
 
     fn besides_stores(&self) -> u64 {
         let QueueLimits { inbox, sending, receiving, calls, clients, .. } = self.queues();
-        let of_log =
-            |role| self.budget(role).most_records * log::INDEX_BYTES + log::WRITER_BYTES as u64;
+        let of_log = (log::INDEX_BYTES + log::WRITER_BYTES) as u64;
         let of_role = |&role: &Peer| match role {
-            Peer::Hub { .. } => self.budget(role).hub_memory(self.regions) + of_log(role),
-            Peer::Stripe { .. } => self.budget(role).stripe_memory(self.regions) + of_log(role),
+            Peer::Hub { .. } => self.budget(role).hub_memory(self.regions) + of_log,
+            Peer::Stripe { .. } => self.budget(role).stripe_memory(self.regions) + of_log,
             Peer::Store { .. } => {
                 (REPLICA_BYTES + SEEDING_CHUNKS * Tuning::default().chunk_bytes) as u64
             }

@@ -1,26 +1,34 @@
-//! The location of each live record and metadata value. The log keeps nothing else in memory.
+//! Where the live records and metadata values are. The log keeps nothing else in memory.
+//!
+//! The index is sparse: it has one entry for each *run* of a tape's records, which a read scans. Runs
+//! get longer as the index grows, so that it stays small however many records the disk holds.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use meridian_model::Index;
 use meridian_protocol::disk::{MetadataKey, TapeId};
 
 use super::item::{ItemHeader, ItemLocation, WRITES_AT};
+use crate::volume::BLOCK_BYTES;
 
-/// Stands for a record that recovery has yet to meet, since it was moved past later ones. No file
-/// has this number.
-const GAP: ItemLocation = ItemLocation { file: 0, offset: 0, length: 1 };
+/// Up to this many runs, each spans no more than a block, which a read of one record costs anyway.
+const SHORT_RUNS: usize = 1 << 18;
+/// Each further run lets new ones span this much more.
+const GROWTH_BYTES: usize = 16;
+/// This many runs cover a terabyte in which five tapes are interleaved.
+pub(super) const MOST_RUNS: usize = 1 << 20;
 
 #[derive(Default)]
 pub(super) struct LogIndex {
-    pub(super) tapes: BTreeMap<TapeId, RecordLocations>,
+    pub(super) tapes: BTreeMap<TapeId, TapeRuns>,
     pub(super) metadata: BTreeMap<(TapeId, MetadataKey), ItemLocation>,
     /// The files that are still needed.
     pub(super) files: BTreeMap<u64, FileExtent>,
     live: LiveBytes,
 }
 
-/// For each file that holds a live record, the size of all that it holds.
+/// For each file that holds a live record, roughly the size of all that it holds.
 #[derive(Default)]
 struct LiveBytes(BTreeMap<u64, u64>);
 
@@ -31,11 +39,25 @@ pub(super) struct FileExtent {
     pub(super) end: u32,
 }
 
-/// The locations of one tape's records.
+/// Consecutive records of a tape, in one file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Run {
+    /// Has exactly one item for each of them, in order, among items that are not the run's.
+    pub(super) span: ItemLocation,
+    pub(super) count: u32,
+    /// The size of their items: an estimate, once some have been dropped.
+    pub(super) bytes: u32,
+}
+
 #[derive(Default)]
-pub(super) struct RecordLocations {
-    first: Index,
-    locations: VecDeque<ItemLocation>,
+pub(super) struct TapeRuns {
+    /// By the index of the first record of each.
+    runs: BTreeMap<Index, Run>,
+    /// How many records they hold.
+    count: u64,
+    /// The index in the tape's newest item. Only its run may grow, since any other could come to span
+    /// an item that has been replaced.
+    newest: Index,
 }
 
 impl LogIndex {
@@ -49,15 +71,11 @@ impl LogIndex {
         match *header {
             ItemHeader::Start { .. } => {}
             ItemHeader::Record { tape, index, .. } => {
-                let tape = self.tapes.entry(tape).or_default();
-                tape.truncate(index, &mut self.live);
-                tape.put(index, location, &mut self.live);
+                self.replace(tape, index..=Index(u64::MAX), location);
             }
-            ItemHeader::Moved { tape, index, .. } => {
-                self.tapes.entry(tape).or_default().put(index, location, &mut self.live);
-            }
+            ItemHeader::Moved { tape, index, .. } => self.replace(tape, index..=index, location),
             ItemHeader::Trim { tape, through } => {
-                self.tapes.entry(tape).or_default().trim(through, &mut self.live);
+                self.tapes.entry(tape).or_default().remove(Index::ZERO..=through, &mut self.live);
             }
             ItemHeader::Metadata { tape, key } => drop(self.metadata.insert((tape, key), location)),
             ItemHeader::Commit { oldest, .. } => {
@@ -74,9 +92,14 @@ impl LogIndex {
         self.live.0.keys().next().copied()
     }
 
-    /// Only in the middle of recovery may a tape have a gap.
+    /// Only in the middle of recovery may a tape have a gap, for records that were moved past later
+    /// ones.
     pub(super) fn has_gap(&self) -> bool {
-        self.oldest_record() == Some(GAP.file)
+        self.tapes.values().any(TapeRuns::has_gap)
+    }
+
+    pub(super) fn runs(&self) -> usize {
+        self.tapes.values().map(|tape| tape.runs.len()).sum()
     }
 
     /// The size of a file's live records and metadata values.
@@ -86,68 +109,100 @@ impl LogIndex {
         records + metadata.map(|location| u64::from(location.length)).sum::<u64>()
     }
 
-    pub(super) fn location_of(&self, tape: TapeId, index: Index) -> Option<ItemLocation> {
-        self.tapes.get(&tape)?.from(index).next()
+    /// The part of the log that has this record.
+    pub(super) fn span_of(&self, tape: TapeId, index: Index) -> Option<ItemLocation> {
+        Some(self.tapes.get(&tape)?.from(index).next()?.1.span)
+    }
+
+    /// Drops these records, and indexes a new item for the first of them.
+    fn replace(&mut self, tape: TapeId, records: RangeInclusive<Index>, location: ItemLocation) {
+        let longest = BLOCK_BYTES + self.runs().saturating_sub(SHORT_RUNS) * GROWTH_BYTES;
+        let (tape, index) = (self.tapes.entry(tape).or_default(), *records.start());
+        tape.remove(records, &mut self.live);
+        tape.put(index, location, longest);
+        self.live.add(location.file, location.length);
     }
 }
 
 impl LiveBytes {
-    fn add(&mut self, location: ItemLocation) {
-        *self.0.entry(location.file).or_default() += u64::from(location.length);
+    fn add(&mut self, file: u64, bytes: u32) {
+        *self.0.entry(file).or_default() += u64::from(bytes);
     }
 
-    fn remove(&mut self, location: ItemLocation) {
-        let bytes = self.0.get_mut(&location.file).expect("it was added");
-        *bytes -= u64::from(location.length);
-        if *bytes == 0 {
-            self.0.remove(&location.file);
+    fn remove(&mut self, file: u64, bytes: u32) {
+        let left = self.0.get_mut(&file).expect("it was added");
+        *left -= u64::from(bytes);
+        if *left == 0 {
+            self.0.remove(&file);
         }
     }
 }
 
-impl RecordLocations {
+impl Run {
+    /// The index of its last record.
+    pub(super) fn last(&self, first: Index) -> Index {
+        first + u64::from(self.count - 1)
+    }
+
+    /// Every item has a byte at least, so a run that has a record never has no bytes.
+    fn shortened_to(self, count: u64) -> Self {
+        let bytes = u64::from(self.bytes) * count / u64::from(self.count);
+        Self { count: count as u32, bytes: bytes as u32, ..self }
+    }
+}
+
+impl TapeRuns {
     pub(super) fn last(&self) -> Option<Index> {
-        (!self.locations.is_empty()).then(|| (self.first + self.locations.len() as u64).previous())
+        self.runs.last_key_value().map(|(first, run)| run.last(*first))
     }
 
-    /// The locations from `index` on; none if that record has been trimmed.
-    pub(super) fn from(&self, index: Index) -> impl Iterator<Item = ItemLocation> {
-        let skipped = index.0.checked_sub(self.first.0).unwrap_or(u64::MAX);
-        self.locations.range(self.locations.len().min(skipped as usize)..).copied()
+    /// The run that has `index` and those after it, each with its first index; none if no run has it.
+    pub(super) fn from(&self, index: Index) -> impl Iterator<Item = (Index, Run)> {
+        let holder = self.runs.range(..=index).next_back();
+        let holder = holder.filter(|(first, run)| run.last(**first) >= index);
+        let runs = holder.into_iter().flat_map(|(first, _)| self.runs.range(first..));
+        runs.map(|(first, run)| (*first, *run))
     }
 
-    /// Drops the records from `index` on.
-    fn truncate(&mut self, index: Index, live: &mut LiveBytes) {
-        let kept = self.locations.len().min((index - self.first) as usize);
-        self.locations.drain(kept..).for_each(|location| live.remove(location));
+    fn has_gap(&self) -> bool {
+        let ends = self.runs.keys().next().zip(self.last());
+        ends.is_some_and(|(first, last)| last - *first >= self.count)
     }
 
-    fn put(&mut self, index: Index, location: ItemLocation, live: &mut LiveBytes) {
-        if self.locations.is_empty() {
-            self.first = index;
-        }
-        while index < self.first {
-            self.locations.push_front(GAP);
-            self.first = self.first.previous();
-            live.add(GAP);
-        }
-        let at = (index - self.first) as usize;
-        while self.locations.len() < at {
-            self.locations.push_back(GAP);
-            live.add(GAP);
-        }
-        live.add(location);
-        match self.locations.get_mut(at) {
-            Some(old) => live.remove(std::mem::replace(old, location)),
-            None => self.locations.push_back(location),
+    /// The tape must not have this record.
+    fn put(&mut self, index: Index, location: ItemLocation, longest: usize) {
+        let follows = std::mem::replace(&mut self.newest, index).next() == index;
+        self.count += 1;
+        if let Some((first, run)) = self.runs.range_mut(..index).next_back()
+            && follows
+            && run.last(*first).next() == index
+            && run.span.file == location.file
+            && (location.end() - run.span.offset) as usize <= longest
+        {
+            run.span.length = location.end() - run.span.offset;
+            (run.count, run.bytes) = (run.count + 1, run.bytes + location.length);
+        } else {
+            self.runs.insert(index, Run { span: location, count: 1, bytes: location.length });
         }
     }
 
-    fn trim(&mut self, through: Index, live: &mut LiveBytes) {
-        let count = through.0.saturating_add(1).saturating_sub(self.first.0);
-        let count = count.min(self.locations.len() as u64);
-        self.locations.drain(..count as usize).for_each(|location| live.remove(location));
-        self.first += count;
-        self.locations.shrink_to(2 * self.locations.len());
+    fn remove(&mut self, records: RangeInclusive<Index>, live: &mut LiveBytes) {
+        let (from, through) = records.into_inner();
+        while let Some((&first, &run)) = self.runs.range(..=through).next_back()
+            && run.last(first) >= from
+        {
+            self.runs.remove(&first);
+            self.count -= u64::from(run.count);
+            live.remove(run.span.file, run.bytes);
+            let before = (first < from).then(|| (first, from - first));
+            let last = run.last(first);
+            let after = (last > through).then(|| (through.next(), last - through));
+            for (first, count) in before.into_iter().chain(after) {
+                let kept = run.shortened_to(count);
+                self.runs.insert(first, kept);
+                self.count += count;
+                live.add(kept.span.file, kept.bytes);
+            }
+        }
     }
 }

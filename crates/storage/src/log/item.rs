@@ -81,6 +81,10 @@ impl ItemLocation {
     pub(super) fn end(self) -> u32 {
         self.offset + self.length
     }
+
+    pub(super) fn contains(self, item: Self) -> bool {
+        self.file == item.file && (self.offset..self.end()).contains(&item.offset)
+    }
 }
 
 pub(super) struct LogItem<'a> {

@@ -10,7 +10,7 @@ use meridian_model::Index;
 use meridian_protocol::disk::{RecoveredTape, TapeId, TapeReader, TapeRecord};
 
 use super::directory::LogDirectory;
-use super::index::{FileExtent, LogIndex};
+use super::index::{FileExtent, LogIndex, Run};
 use super::item::{ItemHeader, ItemLocation, LogItem, WRITES_AT};
 use super::recovery::{RecoveredLog, corrupt_at, damaged, recover};
 use super::writer::LogWriter;
@@ -48,8 +48,8 @@ impl LogReader {
 
     pub(super) fn found(&self) -> Result<BTreeMap<TapeId, RecoveredTape>, RoleFailure> {
         let mut found = BTreeMap::<_, RecoveredTape>::new();
-        for (tape, locations) in &self.index().tapes {
-            found.entry(*tape).or_default().last = locations.last();
+        for (tape, runs) in &self.index().tapes {
+            found.entry(*tape).or_default().last = runs.last();
         }
         let metadata = self.index().metadata.clone();
         for ((tape, key), location) in metadata {
@@ -59,7 +59,10 @@ impl LogReader {
     }
 
     pub(super) fn metadata_at(&self, location: ItemLocation) -> Result<Bytes, RoleFailure> {
-        Ok(self.fetch(&[location])?.remove(0).1)
+        let (ItemLocation { file, offset, .. }, salt) = (location, self.salt(location.file));
+        let bytes = self.bytes(location)?;
+        let item = LogItem::read(&bytes, (salt, offset)).ok_or_else(|| corrupt_at(file, offset))?;
+        Ok(Bytes::copy_from_slice(item.payload))
     }
 
     pub(super) fn read(
@@ -68,22 +71,16 @@ impl LogReader {
         range: RangeInclusive<Index>,
         max_bytes: usize,
     ) -> Result<Vec<TapeRecord>, RoleFailure> {
-        let first = *range.start();
-        let record = |(header, data)| match header {
-            ItemHeader::Record { term, context, .. } | ItemHeader::Moved { term, context, .. } => {
-                TapeRecord { term, context, data }
-            }
-            _ => unreachable!("the index says that it is a record"),
-        };
+        let (slot, first) = (tape.slot(), *range.start());
         loop {
-            let locations = self.locations(tape.slot(), range.clone(), max_bytes);
-            let Some(&was) = locations.first() else {
+            let runs = self.runs(slot, range.clone(), max_bytes);
+            let Some(file) = runs.first().map(|(_, run)| run.span.file) else {
                 return Err(RoleFailure::Damaged(format!("record {first} of {tape:?} is missing")));
             };
-            match self.fetch(&locations) {
+            match self.fetch(slot, range.clone(), &runs, max_bytes) {
                 // The records have been moved meanwhile, and their file may have been recycled.
-                Err(_) if self.index().location_of(tape.slot(), first) != Some(was) => {}
-                items => return Ok(items?.into_iter().map(record).collect()),
+                Err(_) if self.index().span_of(slot, first).is_none_or(|it| it.file != file) => {}
+                records => return records,
             }
         }
     }
@@ -142,43 +139,67 @@ impl LogReader {
         if checked == 0 { Err(corrupt_at(file, offset)) } else { Ok(checked) }
     }
 
-    /// The locations of the first record in `range`, and of those that one read should take with
-    /// it.
-    fn locations(
+    /// The run of the first record in `range`, and those that one read should take with it.
+    fn runs(
         &self,
         tape: TapeId,
         range: RangeInclusive<Index>,
         max_bytes: usize,
-    ) -> Vec<ItemLocation> {
-        let (index, count) = (self.index(), range.end().next() - *range.start());
+    ) -> Vec<(Index, Run)> {
+        let index = self.index();
         let Some(held) = index.tapes.get(&tape) else { return Vec::new() };
-        let mut locations = held.from(*range.start()).take(count as usize);
-        let Some(first) = locations.next() else { return Vec::new() };
-        let (mut bytes, mut last) = (first.length as usize, first);
-        let fits = |location: &ItemLocation| {
-            bytes += location.length as usize;
-            let follows = location.offset > std::mem::replace(&mut last, *location).offset;
-            let span = || (location.end() - first.offset) as usize;
-            location.file == first.file
-                && follows
+        let mut runs = held.from(*range.start()).take_while(|(first, _)| first <= range.end());
+        let Some(first @ (_, Run { span: start, .. })) = runs.next() else { return Vec::new() };
+        let (mut bytes, mut last) = (0, start);
+        let fits = |&(_, Run { span, bytes: size, .. }): &(Index, Run)| {
+            bytes += size as usize;
+            span.file == start.file
+                && span.offset >= std::mem::replace(&mut last, span).end()
                 && bytes <= max_bytes
-                && span() / SPARSENESS <= max_bytes
+                && (span.end() - start.offset) as usize / SPARSENESS <= max_bytes
         };
-        [first].into_iter().chain(locations.take_while(fits)).collect()
+        [first].into_iter().chain(runs.take_while(fits)).collect()
     }
 
-    /// The locations must be in one file, in order.
-    fn fetch(&self, locations: &[ItemLocation]) -> Result<Vec<(ItemHeader, Bytes)>, RoleFailure> {
-        let (ItemLocation { file, offset: start, .. }, last) =
-            (locations[0], locations[locations.len() - 1]);
-        let salt = self.index().files.get(&file).map_or(0, |extent| extent.salt);
-        let bytes = self.bytes(ItemLocation { file, offset: start, length: last.end() - start })?;
-        let open = |&ItemLocation { offset, .. }: &ItemLocation| {
-            let item = LogItem::read(&bytes[(offset - start) as usize..], (salt, offset));
-            let LogItem { header, payload, .. } = item.ok_or_else(|| corrupt_at(file, offset))?;
-            Ok((header, Bytes::copy_from_slice(payload)))
-        };
-        locations.iter().map(open).collect()
+    /// The first record in `range`, and those after it in these runs while they fit. The runs must be
+    /// in one file, in order.
+    fn fetch(
+        &self,
+        tape: TapeId,
+        range: RangeInclusive<Index>,
+        runs: &[(Index, Run)],
+        max_bytes: usize,
+    ) -> Result<Vec<TapeRecord>, RoleFailure> {
+        let ItemLocation { file, offset: start, .. } = runs[0].1.span;
+        let (salt, length) = (self.salt(file), runs[runs.len() - 1].1.span.end() - start);
+        let bytes = self.bytes(ItemLocation { file, offset: start, length })?;
+        let (mut records, mut size, mut next) = (Vec::new(), 0, *range.start());
+        for (first, run) in runs {
+            let mut offset = run.span.offset;
+            while next <= run.last(*first).min(*range.end()) {
+                let rest = &bytes[(offset - start) as usize..(run.span.end() - start) as usize];
+                let LogItem { header, payload, length } =
+                    LogItem::read(rest, (salt, offset)).ok_or_else(|| corrupt_at(file, offset))?;
+                offset += length;
+                if let ItemHeader::Record { tape: on, index, term, context }
+                | ItemHeader::Moved { tape: on, index, term, context } = header
+                    && (on, index) == (tape, next)
+                {
+                    size += length as usize;
+                    if size > max_bytes && !records.is_empty() {
+                        return Ok(records);
+                    }
+                    let data = Bytes::copy_from_slice(payload);
+                    records.push(TapeRecord { term, context, data });
+                    next += 1;
+                }
+            }
+        }
+        Ok(records)
+    }
+
+    fn salt(&self, file: u64) -> u32 {
+        self.index().files.get(&file).map_or(0, |extent| extent.salt)
     }
 
     fn bytes(&self, span: ItemLocation) -> Result<Vec<u8>, RoleFailure> {

@@ -216,7 +216,7 @@ impl LogWriter {
                 offset = location.end();
                 if let ItemHeader::Record { tape, index, term, context }
                 | ItemHeader::Moved { tape, index, term, context } = item.header
-                    && reader.index().location_of(tape, index) == Some(location)
+                    && reader.index().span_of(tape, index).is_some_and(|it| it.contains(location))
                 {
                     let moved = ItemHeader::Moved { tape, index, term, context };
                     self.add(moved, &Bytes::copy_from_slice(item.payload));

@@ -213,14 +213,10 @@ fn a_rejoin_ends_under_regional_writes_that_outrun_the_link() {
     });
 }
 
-/// Promise 5. Each batch takes a place in the log's index, which is in memory.
-// Known issue: cut-off-region-runs-out-of-records.
+/// Promise 5. However many batches there are, only their size counts.
 #[test]
-#[should_panic(expected = "refuses writes")]
 fn a_trickle_of_writes_in_a_cut_off_region_is_limited_only_by_its_disks() {
-    let mut plan = SimPlan::demo();
-    plan.most_records = Some(500);
-    tell(1, plan, async |sim| {
+    tell(1, SimPlan::demo(), async |sim| {
         sim.world().network.cut(&links_abroad(sim, WEST));
         sim.spawn(SteadyLoad::new(sim).write(WEST, 8, Ack::Regional));
         throughout(sim, CONVERGENCE, |world| {

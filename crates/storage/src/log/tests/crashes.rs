@@ -55,6 +55,12 @@ impl CrashScenario {
         scenario.boot_repeatedly()
     }
 
+    fn play_with_backlog(has_space: bool, failing: Option<usize>) -> Self {
+        let scenario =
+            Self::new(VolumeState::default(), ReferenceLog::default(), has_space, failing);
+        Self { has_backlog: true, ..scenario }.boot_repeatedly()
+    }
+
     fn boot_repeatedly(self) -> Self {
         let _ = (0..BOOTS).try_for_each(|_| self.run(self.open()?.1, WRITES_PER_BOOT));
         self
@@ -181,8 +187,12 @@ fn it_may_be_killed_or_lose_power_at_any_step_while_files_are_deleted() {
 
 #[test]
 fn it_may_be_killed_or_lose_power_at_any_step_while_records_are_moved() {
-    let scenario = CrashScenario::new(VolumeState::default(), ReferenceLog::default(), false, None);
-    CrashScenario { has_backlog: true, ..scenario }.boot_repeatedly().check_every_crash();
+    CrashScenario::play_with_backlog(false, None).check_every_crash();
+}
+
+#[test]
+fn a_power_cut_may_ruin_any_block_while_records_are_moved_to_recycled_files() {
+    CrashScenario::play_with_backlog(true, None).check_every_torn_block();
 }
 
 #[test]
@@ -233,8 +243,17 @@ fn an_only_copy_never_takes_damage_to_a_reported_write_for_a_tear() {
 /// What a failed sync covered can still be read, but will never be written.
 #[test]
 fn any_step_may_fail() {
+    fail_every_step(CrashScenario::play);
+}
+
+#[test]
+fn any_step_may_fail_while_records_are_moved() {
+    fail_every_step(CrashScenario::play_with_backlog);
+}
+
+fn fail_every_step(play: fn(bool, Option<usize>) -> CrashScenario) {
     for failing in 0.. {
-        let scenario = CrashScenario::play(true, Some(failing));
+        let scenario = play(true, Some(failing));
         let steps = scenario.volume.steps();
         scenario.check_crashes_at(steps, &scenario.volume.states()[steps]);
         if steps <= failing {

@@ -1,5 +1,6 @@
 mod compaction;
 mod crashes;
+mod runs;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
