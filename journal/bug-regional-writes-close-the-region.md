@@ -20,12 +20,18 @@ call waits there. Once none has been folded for a second or so there is no limit
 A first form lifted the limit after a second in congestion too. A full link delivers in lumps that are further apart than
 that, and each gap let in more than the window had saved. In congestion the pace now holds for five seconds.
 
+An independent review found that the pace had no floor. A gateway that had taken two small writes a second during a cut was
+held to fewer while another's backlog merged. The pace is now at least 16 KiB in each target delay.
+
 ## Test
 
-`testing/sim/src/progress/backlogs.rs`: `regional_writes_that_outrun_the_link_hold_up_no_transaction`.
+`testing/sim/src/progress/backlogs.rs`: `regional_writes_that_outrun_the_link_hold_up_no_transaction`, and
+`a_gateway_that_was_quiet_in_a_cut_takes_regional_writes_while_the_backlog_merges`.
 
 ## Cost
 
 `regional` writes can now wait at the gateway, or be refused as overload. After a quiet spell the window is 512 KiB, so a
 larger burst waits for a few folds. A region whose folds are late for some other reason than its links has its bulk
 `regional` writers slowed too. At 300 ms, on a shared machine, the flood that showed the bug was acked at 8.5 MiB a second; the link carries 13.
+While a backlog merges less than three times as fast as it was written, a gateway's writers cannot go faster than they did in the
+cut, or than that floor, which is about 30 KB a second.

@@ -20,7 +20,7 @@ const QUEUE: Duration = Duration::from_millis(400);
 const MEMORY: Duration = Duration::from_secs(5);
 /// The limit is lifted after the target and this long with nothing folded: usually, and in congestion.
 const STALL: (Duration, Duration) = (Duration::from_millis(500), MEMORY);
-/// The least window, likewise.
+/// The least window, likewise. The pace is never less than the second in each target delay.
 const LEAST_BYTES: (u64, u64) = (512 << 10, 16 << 10);
 /// The pace, as a fraction of the rate of folding: while a backlog is folded at least `GAINING` times
 /// as fast as it was written, and otherwise. The first leaves alone the writers of one that is merged
@@ -143,8 +143,9 @@ impl RegionalWindow {
 
     fn next_due(&self) -> Instant {
         let (due, bytes) = self.last;
-        let pause = Duration::try_from_secs_f64(bytes as f64 / self.bytes_per_s);
-        due + pause.unwrap_or(MEMORY).min(MEMORY)
+        // Little may have been folded only because little was written through this gateway.
+        let least_per_s = LEAST_BYTES.1 as f64 / self.target().as_secs_f64();
+        due + Duration::from_secs_f64(bytes as f64 / self.bytes_per_s.max(least_per_s)).min(MEMORY)
     }
 
     fn has_room(&self) -> bool {

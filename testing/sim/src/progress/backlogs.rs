@@ -8,7 +8,7 @@ use meridian_protocol::{DiskPressure, RegionHealth};
 
 use super::*;
 use crate::flood::Flood;
-use crate::load::{SteadyLoad, TIMEOUT};
+use crate::load::{SteadyLoad, TIMEOUT, serial_write, shipment};
 use crate::plan::Scenario;
 use crate::world::World;
 
@@ -209,6 +209,38 @@ fn a_rejoin_ends_under_regional_writes_that_outrun_the_link() {
         sim.join(&[probe]).await;
         go_on(sim, &[WEST]).await;
         load.stop();
+        sim.world().network.limit_bandwidth(&links, None);
+    });
+}
+
+/// Promise 5. Its own few writes are all that a gateway sees folded, and say nothing of the link.
+#[test]
+fn a_gateway_that_was_quiet_in_a_cut_takes_regional_writes_while_the_backlog_merges() {
+    tell(1, SimPlan::demo(), async |sim| {
+        let (links, load) = (links_abroad(sim, WEST), SteadyLoad::new(sim));
+        let gateways = sim.plan.cluster.gateways(WEST);
+        let write = |bytes: usize| {
+            let filler = Vec::from_iter((0..bytes).map(|_| sim.world().rng.any() as u8));
+            let serial = load.next();
+            serial_write(shipment(serial % 64), serial, Some(&filler), Ack::Regional)
+        };
+        sim.world().network.cut(&links);
+        for _ in 0..40 {
+            sim.fire(gateways[0], write(8), TIMEOUT);
+            sim.fire(gateways[1], write(100_000), TIMEOUT);
+            sim.sleep(Duration::from_millis(500)).await;
+        }
+        sim.world().network.limit_bandwidth(&links, Some(300_000));
+        sim.world().network.heal(&links);
+        for _ in 0..300 {
+            let asked = sim.now();
+            let reply = sim.ask(gateways[0], write(400), TIMEOUT).await;
+            assert!(
+                reply.is_some() && sim.now() - asked < TIMEOUT / 8,
+                "a small write was held up"
+            );
+            sim.sleep(Duration::from_millis(25)).await;
+        }
         sim.world().network.limit_bandwidth(&links, None);
     });
 }
