@@ -249,11 +249,14 @@ fn a_gateway_that_was_quiet_in_a_cut_takes_regional_writes_while_the_backlog_mer
 #[test]
 fn a_trickle_of_writes_in_a_cut_off_region_is_limited_only_by_its_disks() {
     tell(1, SimPlan::demo(), async |sim| {
-        sim.world().network.cut(&links_abroad(sim, WEST));
-        sim.spawn(SteadyLoad::new(sim).write(WEST, 8, Ack::Regional));
+        let (links, load) = (links_abroad(sim, WEST), SteadyLoad::new(sim));
+        sim.world().network.cut(&links);
+        sim.spawn(load.clone().write(WEST, 8, Ack::Regional));
         throughout(sim, CONVERGENCE, |world| {
             assert!(!is_over_budget(world, replica(WEST, 0)), "west refuses writes");
         })
         .await;
+        load.stop();
+        sim.world().network.heal(&links);
     });
 }
