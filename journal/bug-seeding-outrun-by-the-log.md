@@ -28,10 +28,19 @@ need not be kept at all. After a restart the transfer, the restore or the replay
 A spool leaves the disk twice its reserve, and room for the restore. If the checkpoint does not fit, the recipient reads
 it to its end without keeping it, to see that the donor's copy is sound, and then has it sent again straight into the store.
 
+An independent review found three faults in the first spool:
+
+- With a checkpoint that fitted only once, the feed took the room that the store still needed, and the disk filled. That
+  feed is now given up as soon as it finds no room.
+- A store applies nothing on a full disk, so its spool kept the disk full for ever, and the logs on it. It is now deleted then.
+- A damaged segment made the copy forget that the records before it had come from the spool. If the log had lost those, the
+  copy applied them and still counted as confirmed. The segments that have been read are now kept until they are saved.
+
 ## Test
 
 `crates/stores/tests/replica/seeding.rs`: `catches_up_though_the_log_is_kept_for_less_time_than_a_seeding_takes`, and the
-tests after it; `goes_on_after_its_own_crash`. The review's archive now catches up, in 140 s.
+tests after it; `goes_on_after_its_own_crash`. `crates/stores/tests/contract/increments.rs` checks an archive against the
+model wherever a transfer stops. The review's archive now catches up, in 140 s.
 
 ## Cost
 

@@ -322,6 +322,10 @@ impl StoreReplica {
             }
             recipient.tick(now, &self.siblings, self.saved.position, effects);
         } else {
+            // The store is stopped, and would never free that room by applying it.
+            if self.low_on_disk {
+                self.spooler.drop_unread(&self.backlog);
+            }
             self.jobs.extend(self.spooler.following_job(now, &mut self.backlog, self.saved.fold));
             self.follow();
         }

@@ -156,6 +156,15 @@ impl Spooler {
         }
     }
 
+    /// Gives up all that the `backlog` has yet to be given. The rest stays until it is saved, so
+    /// that it is still [known](Self::holds) to have come from the spool.
+    pub(super) fn drop_unread(&mut self, backlog: &ApplyQueue) {
+        let read = self.feed.partition_point(|it| it.items.end <= backlog.head.next().0);
+        let read = self.feed.drain(..read).collect();
+        self.clear();
+        self.feed = read;
+    }
+
     /// The store has no more need of them.
     pub(super) fn drop_chunks(&mut self) {
         self.garbage.append(&mut self.chunks);
@@ -290,7 +299,7 @@ impl Spooler {
             SpoolOutcome::Read(Some(SegmentBody { first, mut items, .. })) => {
                 backlog.extend(items.split_off((backlog.head.next().0 - first) as usize));
             }
-            SpoolOutcome::Read(None) => self.clear(),
+            SpoolOutcome::Read(None) => self.drop_unread(backlog),
             SpoolOutcome::Deleted => {}
         }
     }

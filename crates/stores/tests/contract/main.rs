@@ -3,6 +3,7 @@
 mod compare;
 mod disk;
 mod harness;
+mod increments;
 mod model;
 mod suite;
 mod traffic;

@@ -8,6 +8,9 @@ use meridian_model::{Index, Peer, StoreKind};
 use meridian_protocol::status::{LogCheck, Status, StoreActivity};
 use meridian_protocol::{Input, Message, SeedMessage};
 use meridian_stores::JobClass;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64Mcg;
 
 use crate::get;
 use crate::world::{FAR, ME, NEAR, ReplicaWorld, is_chunk, of_kind};
@@ -401,4 +404,123 @@ fn a_spool_on_a_slow_disk_takes_both_the_chunks_and_the_feed() {
         }
     }
     panic!("it never caught up");
+}
+
+fn spooled_feed(world: &ReplicaWorld, me: Peer) -> Vec<String> {
+    world.disks[&me].files().keys().filter(|it| it.ends_with(".feed")).cloned().collect()
+}
+
+#[test]
+fn the_spooled_feed_makes_way_for_a_checkpoint_that_fits_only_once() {
+    let mut world = stranded(0, &FAR);
+    let size = world.disks[&FAR[0]].used_bytes();
+    let (capacity, reserve) = (size * 5 / 4, size / 4);
+    (world.capacity, world.chunk_time) = (Some(capacity), Duration::from_millis(200));
+    world.start(ME);
+    world.until(|world| !world.disks[&ME].files().is_empty());
+    world.until(|world| world.disks[&ME].files().is_empty());
+    let sent = chunks_from(&world, FAR[0]);
+    world.until(|world| chunks_from(world, FAR[0]) > sent + 20);
+    while world.status(ME).seedings == 0 {
+        (0..10).for_each(|_| world.write_to("busy"));
+        world.run_for(100);
+        let used = world.disks[&ME].used_bytes();
+        assert!(used < capacity + reserve, "{used} bytes for a store of {size}");
+    }
+    assert_reseeded_like(&mut world, FAR[0]);
+}
+
+/// It has just been restored, and has applied none of the feed that it spooled meanwhile.
+fn restored() -> (ReplicaWorld, Peer, [Peer; 2]) {
+    let (mut world, me, far) = lagging(StoreKind::Kv, u64::MAX);
+    while world.status(me).seedings == 0 {
+        if world.now.as_micros().is_multiple_of(500_000) {
+            world.write(1);
+        }
+        world.run_for(1);
+    }
+    world.start(me);
+    assert!(spooled_feed(&world, me).len() > 2);
+    (world, me, far)
+}
+
+/// A store applies nothing on a full disk, so it would never free that room by itself.
+#[test]
+fn a_spool_does_not_keep_a_disk_full() {
+    let (mut world, me, far) = restored();
+    world.input(me, Input::LowOnDisk(true));
+    world.run_for(1_000);
+    assert_eq!(spooled_feed(&world, me), [""; 0]);
+    world.input(me, Input::LowOnDisk(false));
+    assert_catches_up(&mut world, me, far[0]);
+}
+
+#[test]
+fn nobody_vouches_for_a_spool_that_the_log_has_lost() {
+    for is_damaged in [false, true] {
+        let (mut world, me, _) = restored();
+        world.copies.retain(|copy, _| *copy == me);
+        let mark = world.status(me).applied;
+        world.feed.records.truncate(mark.fold.0 as usize);
+        world.feed.base = Index::ZERO;
+        if is_damaged {
+            let last = spooled_feed(&world, me).pop().unwrap();
+            world.disks[&me].set_file(&last, Some("damage".into())).unwrap();
+        }
+        // The spool is read to its end while the first apply is out.
+        world.stuck = vec![JobClass::Apply];
+        world.start(me);
+        world.run_for(1_000);
+        world.stuck.clear();
+        world.until(|world| world.status(me).applied != mark);
+        for _ in 0..1_000 {
+            assert_ne!(world.status(me).log_check, LogCheck::Confirmed);
+            world.run_for(1);
+        }
+    }
+}
+
+#[test]
+fn every_kind_catches_up_after_random_crashes_damage_and_full_disks() {
+    for (seed, kind) in (0..8).zip(StoreKind::ALL.into_iter().cycle()) {
+        println!("seed {seed}");
+        let mut rng = Pcg64Mcg::seed_from_u64(seed);
+        let (mut world, me, far) = lagging(kind, u64::MAX);
+        world.chunk_time = Duration::from_millis(rng.random_range(0..40));
+        world.fault_rate = *[0.0, 0.2].choose(&mut rng).unwrap();
+        for _ in 0..150 {
+            world.write(rng.random_range(0..3));
+            let kept = rng.random_range(4..40);
+            let base = far.iter().map(|it| world.status(*it).saved.fold.0).min().unwrap();
+            world.feed.base =
+                world.feed.base.max(Index(base.min(world.feed.records.len() as u64 - kept)));
+            world.run_for(rng.random_range(1..300));
+            let files = world.disks[&me].files();
+            let is_spooled = |it: &&String| it.ends_with(".feed") || it.ends_with(".chunks");
+            match rng.random_range(0..40) {
+                0 => {
+                    world.room = *[0, 2_000, u64::MAX, u64::MAX].choose(&mut rng).unwrap();
+                    world.start(me);
+                }
+                1 => world.start(*far.choose(&mut rng).unwrap()),
+                2 | 3 => {
+                    let damage = rng.random_bool(0.5).then(|| "damage".into());
+                    if let Some(path) = files.keys().filter(is_spooled).choose(&mut rng) {
+                        world.disks[&me].set_file(path, damage).unwrap();
+                    }
+                }
+                4 => world.input(me, Input::LowOnDisk(true)),
+                5..15 => world.input(me, Input::LowOnDisk(false)),
+                15 => world.stuck = vec![*JobClass::ALL.choose(&mut rng).unwrap()],
+                16 => world.stuck = vec![JobClass::Spool],
+                17..25 => world.stuck.clear(),
+                _ => {}
+            }
+        }
+        (world.fault_rate, world.stuck) = (0.0, Vec::new());
+        world.input(me, Input::LowOnDisk(false));
+        world.catch_up();
+        assert_eq!(world.digest(me), world.digest(far[0]));
+        world.until(|world| world.status(me).log_check == LogCheck::Confirmed);
+    }
 }

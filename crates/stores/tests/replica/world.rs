@@ -124,6 +124,8 @@ pub(crate) struct ReplicaWorld {
     pub(crate) chunk_time: Duration,
     /// What the disk of a copy that is started can spare for its spool.
     pub(crate) room: u64,
+    /// And what that disk holds in all, apart from its reserve.
+    pub(crate) capacity: Option<usize>,
     link_free_at: Instant,
     /// Everything that was sent: from, to, and what.
     pub(crate) sent: Vec<(Peer, Peer, Message)>,
@@ -150,6 +152,7 @@ impl ReplicaWorld {
             fault_rate: 0.0,
             chunk_time: Duration::ZERO,
             room: u64::MAX,
+            capacity: None,
             link_free_at: Instant::ZERO,
             sent: Vec::new(),
             failed_import: None,
@@ -167,15 +170,18 @@ impl ReplicaWorld {
     pub(crate) fn start(&mut self, me: Peer) {
         let Peer::Store { kind, .. } = me else { panic!("{me} is not a store") };
         let spec = StoreSpec::new(&self.cluster, kind, Shard(0), Tuning::tiny());
-        let disk = Medium::Memory(self.disks.entry(me).or_default());
+        let memory = self.disks.entry(me).or_default().clone();
+        let disk = Medium::Memory(&memory);
         let store = meridian_stores::open(&spec, disk).unwrap();
         let recipes = Recipes::new(|recipe| {
             let entity = |number| (Key::from(format!("imported/{number}")), changes(number));
             recipe.parse().map(|count| (0..count).map(entity).collect::<BTreeMap<_, _>>())
         });
         let boot = BootId(self.rng.random());
-        let room = self.room;
-        let spool = Spool::open(disk, move || room).unwrap();
+        let (room, capacity, measured) = (self.room, self.capacity, memory.clone());
+        let room =
+            move || capacity.map_or(room, |it| it.saturating_sub(measured.used_bytes()) as u64);
+        let spool = Spool::open(disk, room).unwrap();
         let replica = StoreReplica::new(&self.cluster, me, boot, &*store, spool, recipes, self.now);
         self.copies.insert(me, TestCopy { replica, store, jobs: Vec::new() });
     }
