@@ -17,7 +17,7 @@ slower for good.
   median of the regions. So one slow copy slows nobody, unless it is the only one.
 - **A call [pays for its terms](../crates/roles/src/gateway/indexing.rs)** before its usual credit, from the first word.
   That includes transactions, copies and `indexed` values. There are four classes by size, and the largest yields first.
-  Calls of under 32 terms always have 100,000 a second for each shard, where the peak needs about 60,000. Load that
+  Calls of under 32 terms always have 100,000 a second for each shard, and the peak needs about as many. Load that
   favours one shard gets one shard's rates.
 - **This credit starts low and has a cap.** Without the cap an index took a million words a second, until a flush or a
   compaction cut that to a fraction; what had been let in then held searches for 2 to 4 s.
@@ -35,14 +35,21 @@ for 0.68 s, so a dozen or more gateways can pass the second. Delaying such a cal
 spread the burst, it would make a lone large write wait for seconds. A whole fix would have the shard's stripe leaders,
 which see every gateway's calls, admit them by their terms.
 
+Two more cases are left, in which promises 20 and 23 pull apart:
+
+- Writes with little or no text are not slowed, so indexes that are too slow even for those still hold searches up.
+- A shard's only running copy slows bulk text when it lags, and a backlog too, to 1.25 times the speed at which it was written.
+
+Both would go if a `recent` search were answered at the index's own position, and not at the gateway's head. That was not tried.
+
 ## Test
 
-- `testing/sim/tests/overload.rs`: `writes_that_every_index_is_too_slow_for_stop_no_search`. Its writes had nothing to
-  index, and such writers must not be slowed, so they now have 200 words. Its limit, rates and seed are the same. The old
-  load is in `slow_indexes_hold_up_no_write_that_has_little_or_no_text`. Also `one_slow_index_holds_up_no_text`.
+- `testing/sim/tests/overload.rs`: `text_that_every_index_is_too_slow_for_stops_no_search`, whose writes have 200 words.
+  `writes_that_every_index_is_too_slow_for_stop_no_search`, whose writes have none, is still expected to fail. Also
+  `slow_indexes_hold_up_no_write_that_has_little_or_no_text` and `one_slow_index_holds_up_no_text`.
 - `crates/roles/tests/gateway/admission.rs`: `while_the_indexes_are_behind_only_those_who_write_much_text_wait` and its
   neighbours. `the_largest_texts_are_not_all_let_in_at_once_by_many_gateways` is expected to fail.
-- `crates/log/tests/backlog.rs`: `it_yields_to_the_indexes_unless_one_region_has_an_index_that_keeps_up`.
+- `crates/log/tests/backlog.rs`: `it_yields_to_the_indexes_unless_one_region_has_an_index_that_keeps_up`. The next is expected to fail.
 - `crates/stores/tests/index/overtaken.rs`: `new_words_cost_the_same_however_many_came_before`.
 - `crates/stores/tests/large.rs`: `the_largest_possible_fold_of_distinct_words_is_indexed_in_little_memory` now runs.
 
@@ -51,3 +58,7 @@ which see every gateway's calls, admit them by their terms.
 Bulk text is limited to 300,000 words (about 2 MB) a second for each shard, divided by the root of the number of gateways
 at each. Short writes are limited likewise to 500,000 terms. Where a shard has only one copy, that copy's lag slows bulk
 text. The peer protocol has three more fields. The peak at a fiftieth of its scale had nothing refused; it was not run whole.
+
+By arithmetic, the whole peak sets 500,000 searchable values a second, a quarter of them descriptions of 3.3 words: about 790,000
+terms. On eight shards and 24 gateways the cap is 25 times that, and the starting rate three times. The floor, at 800,000 less
+some for skew, is just below it, so the peak may be slowed a little while two regions' indexes lag. A backlog's merge has no cap.

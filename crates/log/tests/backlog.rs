@@ -155,6 +155,19 @@ fn it_yields_to_the_indexes_unless_one_region_has_an_index_that_keeps_up() {
     assert!(leader.speed_after(3) > 2.0);
 }
 
+// Known issue: index-falls-behind.
+#[test]
+#[should_panic(expected = "one slow copy slowed the backlog")]
+fn nor_does_it_yield_to_the_only_index_that_is_left() {
+    let speeds = [Duration::ZERO, Duration::from_secs(1)].map(|queue| {
+        let mut leader = MergerHarness::after_partition(60, BLOCKS);
+        leader.reports[EAST.end..WEST.start].fill(None);
+        leader.set_reports(EAST, |report| report.index_queue = queue);
+        leader.speed_after(20)
+    });
+    assert_eq!(speeds[0], speeds[1], "one slow copy slowed the backlog");
+}
+
 #[test]
 fn a_voter_that_falls_silent_counts_as_a_full_queue() {
     let mut leader = MergerHarness::after_partition(60, BLOCKS);

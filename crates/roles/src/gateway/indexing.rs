@@ -27,8 +27,8 @@ struct IndexClass {
 
 /// Light transactions, light writes, and calls of at least [`BULK_TERMS`] and [`HUGE_TERMS`].
 ///
-/// The light ones are always granted more than a shard is planned for. So an index that lags for
-/// some other reason, as when it catches up, does not slow them.
+/// The light ones are always granted about what a shard is planned for. So an index that lags for
+/// some other reason, as when it catches up, hardly slows them.
 const CLASSES: [IndexClass; 4] = [
     IndexClass { window: Duration::from_millis(400), least_per_s: 100e3, most_per_s: 500e3 },
     IndexClass { window: credit::INDEXES, least_per_s: 100e3, most_per_s: 500e3 },
