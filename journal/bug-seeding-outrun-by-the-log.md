@@ -41,6 +41,7 @@ An independent review found three faults in the first spool:
 `crates/stores/tests/replica/seeding.rs`: `catches_up_though_the_log_is_kept_for_less_time_than_a_seeding_takes`, and the
 tests after it; `goes_on_after_its_own_crash`. `crates/stores/tests/contract/increments.rs` checks an archive against the
 model wherever a transfer stops. The review's archive now catches up, in 140 s.
+A lagging archive on S3 and a lagging PostgreSQL copy, both killed once on the way, caught up under load too, and `verify` agreed.
 
 ## Cost
 
