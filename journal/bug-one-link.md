@@ -24,6 +24,9 @@ so they try their link only when the usual ones have failed. One that runs only 
 - **A relay is believed about who sent a message,** but only while the receiver's own link to that sender is broken or slow, and for 4 s more.
 - `status` names each link that has been relayed for 2 s. The node stays ready.
 
+An independent review found two gaps. Only a detour told a receiver that the sender had restarted, so for 4 s the old boot's messages could follow the new
+one's direct pings. Those pings now count too. And a distance from the network became a detour's round trip with no limit, though timeouts are multiples of that. It is now capped like a link's.
+
 Links inside a region are not relayed, since promise 19 asks for a quorum of machines that all reach each other. Gateways keep their own relay, as they ping nobody.
 
 ## What is left

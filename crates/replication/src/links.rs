@@ -70,6 +70,7 @@ impl LinkMonitor {
     }
 
     pub(crate) fn set_detour(&mut self, peer: Peer, round_trip: Option<Duration>) {
+        let round_trip = round_trip.map(|it| it.min(LONGEST));
         self.links.entry(peer).and_modify(|link| link.detour = round_trip);
     }
 

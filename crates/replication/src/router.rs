@@ -69,7 +69,7 @@ struct Neighbour {
     /// If it is one of this role's [`spares`].
     spare: Option<PeerLink>,
     clock: Option<RemoteClock>,
-    /// Its last boot to be heard from by a detour, and a time by our clock when that was running.
+    /// Its last boot to be heard from, and a time by our clock when that was running.
     alive: Option<(BootId, Instant)>,
     /// The pings that go by a detour, both ways.
     relayed: PeerLink,
@@ -198,6 +198,7 @@ impl Router {
         } else if !ping.is_relayed {
             neighbour.distances.clear();
             neighbour.distances.extend(ping.distances.iter().take(self.routes.len()));
+            ping.echo.into_iter().for_each(|echo| neighbour.note_alive(ping.boot, echo.min(now)));
         }
         // A slow link gives an old reading, which would make relayed messages look late.
         let is_later = |it: &RemoteClock| it.boot == ping.boot && it.read(now) > ping.sent;
@@ -340,8 +341,8 @@ impl Router {
         let sender = self.neighbours.get_mut(&origin).filter(|it| it.spare.is_none())?;
         // Bulk data may queue for long. It is not too late while pings show that its sender runs on.
         let is_current = detour.stamp.is_some_and(|(boot, time)| {
-            if boot == self.boot && sender.alive.is_none_or(|(_, latest)| latest < time.min(now)) {
-                sender.alive = Some((detour.boot, time.min(now)));
+            if boot == self.boot {
+                sender.note_alive(detour.boot, time.min(now));
             }
             let runs_on = |(its, latest)| its == detour.boot && now - latest <= SETTLING;
             boot == self.boot && sender.alive.is_some_and(runs_on)
@@ -444,6 +445,12 @@ impl Neighbour {
         let is_likely =
             self.carriage == Carriage::Both && now < self.new_until && self.relayed.is_heard(now);
         detour.or(route.map(|it| it.distance.round_trip).filter(|_| is_likely))
+    }
+
+    fn note_alive(&mut self, boot: BootId, at: Instant) {
+        if self.alive.is_none_or(|(_, latest)| latest < at) {
+            self.alive = Some((boot, at));
+        }
     }
 
     fn is_hopeful(&self, now: Instant) -> bool {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Cluster, ClusterId, Instant, Lane, LogId, Peer, Region};
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{BootId, Effect, Message};
+use meridian_protocol::{BootId, Effect, Message, PeerPing};
 use meridian_replication::{Dissenters, LinkMonitor, Router};
 
 const LOG: Option<LogId> = Some(LogId(7));
@@ -30,6 +30,8 @@ struct Network {
     broken: BTreeSet<(Peer, Peer)>,
     /// Every detour that has been sent, hop by hop.
     detours: Vec<Packet>,
+    /// What happens to each ping on its way.
+    tamper: fn(&mut PeerPing),
 }
 
 impl Network {
@@ -37,22 +39,27 @@ impl Network {
         let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
         let (hubs, broken, detours) = Default::default();
         let cluster = Cluster::new(file).unwrap();
-        let mut network = Self { cluster, now: Instant::ZERO, hubs, broken, detours };
+        let mut network =
+            Self { cluster, now: Instant::ZERO, hubs, broken, detours, tamper: |_| {} };
         all_hubs().for_each(|hub| network.boot(hub, BootId(1)));
         network.run_for(5);
         network
     }
 
-    /// Of the links between the first two regions, only [`BRIDGE`] works. The third has all of its.
     fn with_one_link() -> Self {
         let mut network = Self::new();
-        for (near, far) in (0..9).map(|it| (hub(0, it / 3), hub(1, it % 3))) {
-            if [near, far] != BRIDGE {
-                network.broken.extend([(near, far), (far, near)]);
-            }
-        }
+        network.keep_one_link();
         network.run_for(3);
         network
+    }
+
+    /// Of the links between the first two regions, only [`BRIDGE`] works. The third has all of its.
+    fn keep_one_link(&mut self) {
+        for (near, far) in (0..9).map(|it| (hub(0, it / 3), hub(1, it % 3))) {
+            if [near, far] != BRIDGE {
+                self.broken.extend([(near, far), (far, near)]);
+            }
+        }
     }
 
     fn boot(&mut self, me: Peer, boot: BootId) {
@@ -62,16 +69,18 @@ impl Network {
     }
 
     fn run_for(&mut self, seconds: u32) {
-        for _ in 0..10 * seconds {
-            self.now = self.now + HEARTBEAT;
-            for me in all_hubs() {
-                let (links, router) = self.hubs.get_mut(&me).unwrap();
-                let ping = |(to, ping)| Effect::Send { to, message: Message::Ping(ping) };
-                let mut effects = links.heartbeat(self.now).into_iter().map(ping).collect();
-                router.heartbeat(self.now, links, &mut effects);
-                router.send(self.now, LOG, &mut effects, 0);
-                self.carry(packets(me, effects));
-            }
+        (0..10 * seconds).for_each(|_| self.heartbeat());
+    }
+
+    fn heartbeat(&mut self) {
+        self.now = self.now + HEARTBEAT;
+        for me in all_hubs() {
+            let (links, router) = self.hubs.get_mut(&me).unwrap();
+            let ping = |(to, ping)| Effect::Send { to, message: Message::Ping(ping) };
+            let mut effects = links.heartbeat(self.now).into_iter().map(ping).collect();
+            router.heartbeat(self.now, links, &mut effects);
+            router.send(self.now, LOG, &mut effects, 0);
+            self.carry(packets(me, effects));
         }
     }
 
@@ -87,8 +96,9 @@ impl Network {
             }
             let ((links, router), mut effects) = (self.hubs.get_mut(&to).unwrap(), Vec::new());
             match router.receive(self.now, (from, message), &Dissenters::default(), &mut effects) {
-                Some((from, _, Message::Ping(ping))) => {
-                    router.on_ping(self.now, from, &ping, links)
+                Some((from, _, Message::Ping(mut ping))) => {
+                    (self.tamper)(&mut ping);
+                    router.on_ping(self.now, from, &ping, links);
                 }
                 Some((from, log, _)) => delivered.push((from, to, log)),
                 None => {}
@@ -185,6 +195,17 @@ fn or_has_restarted() {
     assert_eq!(network.carry(held), []);
 }
 
+/// No detour then tells the receiver of the new boot.
+#[test]
+fn or_has_restarted_and_is_heard_directly() {
+    let mut network = Network::with_one_link();
+    let held = network.post();
+    network.broken = all_hubs().filter(|it| *it != RECEIVER).map(|it| (it, SENDER)).collect();
+    network.boot(SENDER, BootId(2));
+    network.run_for(1);
+    assert_eq!(network.carry(held), []);
+}
+
 /// Otherwise a link that was full of resends would never deliver anything again.
 #[test]
 fn a_message_that_has_queued_for_long_is_delivered_while_its_sender_runs() {
@@ -212,4 +233,31 @@ fn a_role_that_is_no_router_cannot_pass_for_a_relay() {
     let gateway = Peer::Gateway { region: RECEIVER.region(), number: 0 };
     detour.path.push(gateway);
     assert_eq!(network.carry(vec![(gateway, RECEIVER, Message::Detour(detour))]), []);
+}
+
+/// Timeouts are multiples of round trips, and would overflow.
+#[test]
+fn an_absurd_distance_gives_no_absurd_round_trip() {
+    let mut network = Network::new();
+    network.tamper = |ping| ping.distances.iter_mut().for_each(|it| it.round_trip = Duration::MAX);
+    network.keep_one_link();
+    for _ in 0..30 {
+        network.heartbeat();
+        let round_trip = network.hubs[&SENDER].0.round_trip(RECEIVER);
+        assert!(round_trip <= Some(Duration::from_secs(10)), "{round_trip:?}");
+    }
+}
+
+#[test]
+fn an_absurd_clock_stops_nobody() {
+    let mut network = Network::with_one_link();
+    network.tamper = |ping| {
+        let end = Instant::ZERO + Duration::from_micros(u64::MAX);
+        (ping.sent, ping.echo) = (end, Some(end));
+    };
+    network.run_for(2);
+    network.tamper = |_| {};
+    network.run_for(6);
+    let posted = network.post();
+    assert_eq!(network.carry(posted).len(), 1);
 }
