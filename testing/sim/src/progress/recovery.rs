@@ -5,8 +5,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use meridian_model::RequestId;
 use meridian_model::api::{Ack, IdempotencyKey};
+use meridian_model::{RequestId, Shard, StoreKind};
 use meridian_protocol::status::Status;
 
 use super::*;
@@ -127,4 +127,39 @@ fn a_wiped_hub_takes_a_checkpoint_that_is_slow_to_arrive() {
         restart(sim, &wiped);
         recover(sim, &wiped).await;
     });
+}
+
+/// West's one index loses its disk once the log is trimmed, and must be seeded from abroad.
+fn reseed_an_index(without_links_abroad: bool) {
+    let mut plan = spread_out();
+    plan.tiny = true;
+    tell(1, plan, async move |sim| {
+        let load = SteadyLoad::new(sim);
+        sim.spawn(load.clone().write(EAST, 8, Ack::Global));
+        sim.sleep(Duration::from_secs(8)).await;
+        load.stop();
+        let index = sim.plan.cluster.copies(WEST, StoreKind::Index, Shard(0))[0];
+        let (own, abroad) = (nodes(sim, |it| it == index), nodes(sim, |it| it.region() != WEST));
+        let broken = if without_links_abroad { both_ways(&own, &abroad) } else { Vec::new() };
+        sim.world().network.cut(&broken);
+        let lost = crash(sim, |it| it == index);
+        sim.world().swap_disk(index, Backup::default());
+        restart(sim, &lost);
+        let is_seeded = |it: &Status| matches!(it, Status::Store(it) if it.seedings > 0);
+        sim.world().await_within("the index to be seeded", CONVERGENCE);
+        sim.until(|world| world.status(index).is_some_and(is_seeded)).await;
+        sim.world().network.heal(&broken);
+    });
+}
+
+#[test]
+fn a_store_is_seeded_from_abroad() {
+    reseed_an_index(false);
+}
+
+// Known issue: one-link.
+#[test]
+#[should_panic(expected = "still waiting for the index to be seeded")]
+fn a_store_is_seeded_though_its_own_machine_has_no_link_abroad() {
+    reseed_an_index(true);
 }
