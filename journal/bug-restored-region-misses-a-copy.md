@@ -18,10 +18,10 @@ check for old disks all knew records only by number.
   hold as named. A hub goes on from its last verdict batch, which stands in for the blocks before it. Both then fetch the rest, with no operator, even while the origin is away.
 - A group that has been checked and has gone on no longer stands down because a lone holder offers more. At a later restart, such a holder is waited for, and not taken as proof of a fork.
 - The holder may return before any of the region's new records has reached its neighbours. They cannot refuse its tail then, since the region may as well have died, and so the *old* branch is folded. So
-  **after a comparison that lacked a holder, a region gives no `regional` ack until a new block of its own has been folded.** And since the gate counts batches by number, such a stripe has nothing sealed until most holders in some other region have a new batch. If the old branch wins, the region must be rebuilt, as if the holder had answered
+  **after a comparison that lacked a holder, a region gives no `regional` ack until a new block of its own has been folded.** Such a stripe has nothing sealed until most holders in some other region have a new batch. Its leader proposes one for the purpose: an independent review found that Raft's empty records would not do, since a branch that also began with a restart has the same ones. If the old branch wins, the region must be rebuilt, as if the holder had answered
   in time, and no ack is lost. A stripe replica of that region that has stopped, and whose folder was not emptied, used to hold up the rebuild. It now drops its batches like any other.
 
-The gate still counts *batches* by number. So until a returning stripe replica has been fed the first fold of the new branch, it may be counted as a copy of batches that it lacks.
+The gate also had to stop [counting batches by number](bug-gate-counts-by-number.md).
 
 ## Test
 

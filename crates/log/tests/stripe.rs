@@ -105,8 +105,14 @@ fn a_report_of_an_offset_acks_no_write_that_is_uncommitted() {
     leader.write(Ack::Regional, 8);
     leader.write(Ack::Global, 8);
     let (batches, writes) = (BatchNumber(2), StripeOffset(2));
-    let to =
-        StripeLength { batches, writes, bytes: 100, attributes: 2, control_records: 1, hash: 0 };
+    let to = StripeLength {
+        batches,
+        writes,
+        bytes: 100,
+        attributes: 2,
+        control_records: 1,
+        ..Default::default()
+    };
     let growth = StripeGrowth { stripe: Stripe(0), from: StripeLength::default(), to };
     let run = BatchRun { origin: Origin::default(), growth, first: Position(7) };
     let report = |leader: &mut StripeHarness| {

@@ -11,6 +11,7 @@ mod fitness;
 pub mod hop;
 mod intervals;
 mod message;
+mod outline;
 pub mod planted;
 pub mod rebuild;
 pub mod records;
@@ -29,5 +30,6 @@ pub use message::{
     RelayHop, ReplicaState, ScreenRequest, ScreenResponse, SeedMessage, StripeReport, Submission,
     SyncNotice, TailDigest, TapeDemand, TapeMessage, TapeOffer, TimeCheck, WriteAck,
 };
+pub use outline::BatchOutline;
 pub use role::{AdminCommand, BootId, Effect, Input, Role, SendTo};
 pub use trouble::Trouble;

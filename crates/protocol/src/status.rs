@@ -276,6 +276,10 @@ impl Status {
             (ReplicaState::Empty, _) => Some(Trouble::Empty),
             (ReplicaState::Superseded, _) => Some(Trouble::Superseded),
             (_, None) if group.outrun => Some(Trouble::OldCopies),
+            // A live leader would have passed on its check, so this one is known by a late message.
+            _ if group.outrun && group.fork_check == ForkCheck::Unchecked => {
+                Some(Trouble::OldCopies)
+            }
             (ReplicaState::Restored, _) => Some(Trouble::Restored),
             _ if matches!(group.fork_check, ForkCheck::Unchecked | ForkCheck::Provisional) => {
                 Some(Trouble::Uncompared)

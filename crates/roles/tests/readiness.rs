@@ -54,6 +54,7 @@ impl LoneHub {
             length,
             released: length,
             held: vec![(Epoch(0), BatchNumber(held)); 3],
+            outlines: vec![BatchOutline::folded_through(BatchNumber(held)); 3],
             is_checked: true,
             reaches_remote_region: true,
             ..StripeReport::default()

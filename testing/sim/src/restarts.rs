@@ -7,19 +7,20 @@ use std::time::Duration;
 use meridian_model::api::{Ack, At, Call, CallRequest, Code, Reply};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Bookmark, Cluster, ClusterId, Outcome, Peer, Region, Selection};
+use meridian_protocol::planted::{Bug, plant};
 use meridian_protocol::status::Status;
 use meridian_protocol::{AdminCommand, Message, Trouble};
 
 use crate::clients::probe::{self, RequiredService};
 use crate::clients::transact;
-use crate::disaster;
 use crate::faults::{Fault, Nemesis, Scope};
 use crate::load::{TIMEOUT, serial_write, set_serial, shipment};
-use crate::oracle::CallContext;
+use crate::oracle::{CallContext, OperationId};
 use crate::plan::SimPlan;
 use crate::scenario::{CONVERGENCE, vouch};
 use crate::tasks::Sim;
 use crate::world::{Backup, Link, both_ways, regions_of_nodes};
+use crate::{SimFailure, disaster};
 
 const EAST: Region = Region(0);
 const CENTRAL: Region = Region(1);
@@ -36,13 +37,20 @@ const MOMENT: Duration = Duration::from_secs(1);
 
 fn story(plan: impl Fn() -> SimPlan, body: impl AsyncFnOnce(&Sim) + Copy + 'static) {
     for seed in 0..4 {
-        let script = async move |sim: &Sim| {
-            sim.world().await_within("the story to end", 2 * CONVERGENCE);
-            sim.sleep(MOMENT).await;
-            body(sim).await;
-        };
-        crate::measure(seed, plan(), script).unwrap();
+        tell(seed, plan(), body).unwrap();
     }
+}
+
+fn tell(
+    seed: u64,
+    plan: SimPlan,
+    body: impl AsyncFnOnce(&Sim) + 'static,
+) -> Result<(), SimFailure> {
+    crate::measure(seed, plan, async move |sim: &Sim| {
+        sim.world().await_within("the story to end", 2 * CONVERGENCE);
+        sim.sleep(MOMENT).await;
+        body(sim).await;
+    })
 }
 
 fn compact(regions: &[&str], replicas: u8) -> SimPlan {
@@ -438,6 +446,35 @@ fn a_bookmark_for_an_ack_that_was_only_on_lost_disks_is_refused() {
     }
 }
 
+/// A client reads with the bookmark of a lost ack, once other blocks have taken its block's number.
+async fn read_after_a_lost_block(sim: &Sim) {
+    let (west, links) = (peers(sim, WEST), cut_off(sim, WEST));
+    sim.sleep(MOMENT).await;
+    let snapshots = back_up(sim, &west);
+    let bookmark = call(sim, WEST, regional(1), None).await.ok();
+    restart(sim, &west, snapshots).await;
+    sim.world().network.heal(&links);
+    assert_serves(sim, &[WEST], ALL).await;
+    sim.sleep(MOMENT).await;
+
+    let call = Call::Read { entities: vec![(shipment(1), Selection::All)], at: At::Recent };
+    let mut context = CallContext::default();
+    context.cover.writes.extend(OperationId::of_call(&regional(1)));
+    let request = CallRequest { call, bookmark, timeout: TIMEOUT };
+    let _ = sim.call(sim.plan.cluster.gateways(EAST)[0], request, context).await;
+}
+
+/// Too few drawn seeds reach this planted bug for a search to be sure of it.
+#[test]
+fn the_oracle_catches_a_lost_block_that_is_taken_for_another_with_its_number() {
+    story(SimPlan::demo, read_after_a_lost_block);
+    plant(Some(Bug::KeepGeneration));
+    for seed in 0..4 {
+        let failure = tell(seed, SimPlan::demo(), read_after_a_lost_block).unwrap_err();
+        assert!(failure.message.contains("read your writes"), "{failure}");
+    }
+}
+
 #[test]
 fn a_bookmark_from_before_a_power_cut_holds_up_no_regional_write() {
     story(SimPlan::demo, async |sim| {
@@ -468,6 +505,53 @@ fn hubs_that_name_batches_which_their_stripes_have_lost_stall_no_other_region() 
         }
         assert_serves(sim, &[EAST, CENTRAL], ALL).await;
         disaster::start_over(sim, first_node(sim, WEST)).await;
+    });
+}
+
+#[test]
+fn a_late_message_from_a_dead_leader_does_not_hide_that_the_disks_are_old() {
+    story(SimPlan::demo, async |sim| {
+        let (west, first) = (peers(sim, WEST), first_node(sim, WEST));
+        let snapshots = back_up(sim, &west);
+        call(sim, WEST, regional(1), None).await.unwrap();
+        sim.sleep(MOMENT).await;
+        let nodes = Nemesis::new(sim).nodes(Scope::Region, first);
+        let (links, by) = (both_ways(&nodes, &nodes), MOMENT * 5 / 4);
+        links.iter().for_each(|(a, b)| sim.world().network.slow(*a, *b, by));
+        sim.sleep(MOMENT / 6).await;
+        restart(sim, &west, snapshots).await;
+        links.iter().for_each(|(a, b)| sim.world().network.speed_up(*a, *b, by));
+        sim.sleep(2 * MOMENT).await;
+        for hub in hubs(sim, WEST) {
+            let trouble = sim.world().status(hub).and_then(Status::trouble);
+            assert_eq!(trouble, Some(Trouble::OldCopies), "{hub}");
+        }
+        disaster::start_over(sim, first).await;
+    });
+}
+
+/// One machine lacks some of what its neighbours hold, and no fold can tell it that it has caught up.
+#[test]
+fn a_cut_off_region_that_has_lost_power_can_then_lose_any_machine() {
+    story(SimPlan::demo, async |sim| {
+        let machine = |nth| Nemesis::new(sim).peers(Scope::Node, first_node(sim, WEST) + nth);
+        machine(0).iter().for_each(|peer| sim.world().crash(*peer));
+        for serial in 10..30 {
+            call(sim, EAST, regional(serial), None).await.unwrap();
+        }
+        let links = cut_off(sim, WEST);
+        restart(sim, &[machine(1), machine(2)].concat(), Vec::new()).await;
+        machine(0).iter().for_each(|peer| sim.world().restart(*peer));
+        vouch(sim, WEST);
+        for nth in [1, 2] {
+            sim.sleep(3 * MOMENT).await;
+            machine(nth).iter().for_each(|peer| sim.world().crash(*peer));
+            let gateway = sim.plan.cluster.gateways(WEST)[0];
+            sim.sleep(MOMENT).await;
+            assert!(sim.ask(gateway, regional(nth as i64), 2 * MOMENT).await.is_some());
+            machine(nth).iter().for_each(|peer| sim.world().restart(*peer));
+        }
+        sim.world().network.heal(&links);
     });
 }
 

@@ -1,17 +1,17 @@
 //! Each bug is planted in the real code, and must be caught by the check that is meant for it.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{iter, thread};
 
 use meridian_protocol::planted::{Bug, plant};
 use meridian_sim::{
     DEPOSED_LEADERS, DISASTERS, Detail, FAST_CLOCKS, LAGS, REPLACEMENTS, ROLLBACKS,
-    SCATTERED_FAST_CLOCKS, SNAPSHOTS, run,
+    SCATTERED_FAST_CLOCKS, SNAPSHOTS, erosions, run,
 };
 
 /// A small part of the sweep that every change must pass. The search stops at the first catch.
-const SEEDS: u64 = 200;
+const SEEDS: usize = 200;
 const SEARCHERS: usize = 3;
 
 fn assert_caught(bug: Bug, complaint: &str) {
@@ -19,11 +19,16 @@ fn assert_caught(bug: Bug, complaint: &str) {
 }
 
 fn assert_caught_from(first: u64, bug: Bug, complaint: &str) {
-    let (next, caught) = (AtomicU64::new(first), OnceLock::new());
+    assert_caught_among(first.., bug, complaint);
+}
+
+fn assert_caught_among(seeds: impl Iterator<Item = u64>, bug: Bug, complaint: &str) {
+    let seeds = Vec::from_iter(seeds.take(SEEDS));
+    let (next, caught) = (AtomicUsize::new(0), OnceLock::new());
     let search = || {
         plant(Some(bug));
-        let seeds = iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-        for seed in seeds.take_while(|seed| *seed < first + SEEDS && caught.get().is_none()) {
+        let untried = iter::from_fn(|| seeds.get(next.fetch_add(1, Ordering::Relaxed)));
+        for &seed in untried.take_while(|_| caught.get().is_none()) {
             if run(seed, Detail::Quiet).is_err_and(|failure| failure.message.contains(complaint)) {
                 caught.get_or_init(|| seed);
             }
@@ -31,7 +36,7 @@ fn assert_caught_from(first: u64, bug: Bug, complaint: &str) {
     };
     thread::scope(|scope| (0..SEARCHERS).for_each(|_| drop(scope.spawn(search))));
     let seed = *caught.get().unwrap_or_else(|| panic!("no run complained of {complaint:?}"));
-    println!("{bug:?} was caught after {} seeds", seed - first);
+    println!("{bug:?} was caught after {} seeds", seeds.partition_point(|it| *it < seed));
     assert_eq!(run(seed, Detail::Quiet).err(), None, "seed {seed} fails without the bug too");
 }
 
@@ -175,7 +180,7 @@ fn a_bookmark_for_lost_writes_that_is_honoured() {
 
 #[test]
 fn a_wiped_replica_called_caught_up_without_the_other_regions_batches() {
-    assert_caught_from(DISASTERS, Bug::SkipBackfilling, "the last copy is gone");
+    assert_caught_among(erosions(), Bug::SkipBackfilling, "the last copy is gone");
 }
 
 #[test]
@@ -196,11 +201,6 @@ fn a_region_that_is_known_to_be_restored_and_votes() {
 #[test]
 fn a_region_that_restarts_whole_and_is_believed() {
     assert_caught_from(SNAPSHOTS, Bug::TrustRestart, "one order");
-}
-
-#[test]
-fn a_lost_block_that_is_taken_for_another_with_its_number() {
-    assert_caught_from(SNAPSHOTS, Bug::KeepGeneration, "read your writes");
 }
 
 #[test]

@@ -60,6 +60,7 @@ impl StripeReplica {
         if let Some(mirror) = &mut batches.mirrors[log.region.index()] {
             let shared = epoch_end.length(self.stripe).batches.into();
             mirror.enter_next_epoch(log.next().epoch, shared, &mut self.disk);
+            batches.outlines[log.region.index()].rewind(mirror.tape.head().into());
         } else {
             batches.log.enter_next_epoch(log.next().epoch, now, &mut self.disk);
             batches.publisher.retarget(batches.own_tape());

@@ -1,6 +1,9 @@
 //! West is restored while the only machine that has its newest records is down. It cannot wait for
 //! that one, or a dead machine would keep it down after a power cut. So it uses their numbers again.
 
+use meridian_protocol::disk::TapeId;
+use meridian_protocol::status::LogCheck;
+
 use super::*;
 use crate::world::World;
 
@@ -180,5 +183,121 @@ fn if_it_has_only_lost_power_it_says_that_it_waits_and_goes_on_at_the_operators_
         feed_all(sim);
         down.iter().for_each(|peer| sim.world().restart(*peer));
         sim.world().network.heal(&links);
+    });
+}
+
+fn stripes(mut peers: Vec<Peer>) -> Vec<Peer> {
+    peers.retain(|peer| matches!(peer, Peer::Stripe { .. }));
+    peers
+}
+
+/// The holder hears of no fold, and so keeps its tail. One of its neighbours gets no new batch.
+#[test]
+fn a_lost_tail_is_not_counted_as_a_copy_of_the_batches_that_have_its_numbers() {
+    story(SimPlan::demo, async |sim| {
+        let holder = stripes(machine(sim, EAST, 2));
+        let holder =
+            lose_a_tail_to(sim, holder, 60, |it, all| it.restored_without(WEST, all)).await;
+        feed_all(sim);
+        sim.sleep(LONG).await;
+        let links = cut_off(sim, CENTRAL);
+        for neighbour in stripes(machine(sim, EAST, 1)) {
+            sim.world().starve(neighbour, Some(WEST));
+        }
+        for peer in &holder {
+            let is_fold = |it: &Message| matches!(it, Message::Tape(TapeId::CommitBatches, _));
+            sim.world().drop_messages(*peer, is_fold);
+            sim.world().restart(*peer);
+        }
+        sim.sleep(3 * MOMENT).await;
+        let write = serial_write(shipment(100), 200, None, Ack::Global);
+        let ack = sim.ask(sim.plan.cluster.gateways(WEST)[0], write, LONG).await;
+        assert_eq!(ack, None, "a global ack that rests on one disk abroad");
+        holder.iter().for_each(|peer| sim.world().drop_messages(*peer, |_| false));
+        assert_serves(sim, &[EAST, WEST], ALL).await;
+        feed_all(sim);
+        sim.world().network.heal(&links);
+    });
+}
+
+/// Only a hub has the tail, so the batches that it names are gone. The other regions hold newer ones.
+#[test]
+fn nor_are_new_batches_counted_as_copies_of_those_that_a_lost_block_names() {
+    story(SimPlan::demo, async |sim| {
+        let holder = lose_a_tail_to(sim, vec![hubs(sim, EAST)[2]], 1, |world, _| {
+            world.restored(WEST);
+            world.allow_fork(WEST);
+        })
+        .await;
+        starve_all_but(sim, &stripes(sim.plan.cluster.peers().collect()));
+        sim.sleep(LONG).await;
+        let links = cut_off(sim, WEST);
+        sim.sleep(MOMENT).await;
+        feed_all(sim);
+        sim.world().restart(holder[0]);
+        sim.sleep(LONG).await;
+        assert_serves(sim, &[EAST, CENTRAL], ALL).await;
+        sim.world().network.heal(&links);
+        sim.sleep(3 * MOMENT).await;
+        disaster::start_over(sim, first_node(sim, WEST)).await;
+    });
+}
+
+/// Both branches then begin with the same records, which Raft adds at any start.
+#[test]
+fn snapshots_of_a_stopped_region_lose_no_ack_that_it_gives_afterwards() {
+    story(SimPlan::demo, async |sim| {
+        let (west, holder) = (peers(sim, WEST), stripes(machine(sim, EAST, 2)));
+        sim.sleep(MOMENT).await;
+        starve_all_but(sim, &holder);
+        let snapshots = back_up(sim, &west);
+        restart(sim, &west, Vec::new()).await;
+        sim.sleep(3 * MOMENT).await;
+        write(sim, 100, 20).await;
+        sim.sleep(MOMENT).await;
+        holder.iter().chain(&west).for_each(|peer| sim.world().crash(*peer));
+        sim.sleep(MOMENT).await;
+        snapshots.into_iter().for_each(|(peer, disk)| sim.world().swap_disk(peer, disk));
+        sim.world().restored_without(WEST, &holder);
+        feed_all(sim);
+        west.iter().for_each(|peer| sim.world().restart(*peer));
+        sim.sleep(LONG).await;
+
+        let links = cut_off(sim, WEST);
+        write(sim, 200, 20).await;
+        holder.iter().for_each(|peer| sim.world().restart(*peer));
+        sim.sleep(LONG).await;
+        sim.world().network.heal(&links);
+        assert_serves(sim, &[EAST, CENTRAL, WEST], ALL).await;
+    });
+}
+
+#[test]
+fn a_replica_that_has_stopped_over_its_own_batches_and_is_not_emptied_holds_up_no_rebuild() {
+    story(SimPlan::demo, async |sim| {
+        let holder = lose_a_tail(sim, 1, |world, _| world.allow_fork(WEST)).await;
+        sim.sleep(LONG).await;
+        let links = cut_off(sim, WEST);
+        sim.sleep(MOMENT).await;
+        feed_all(sim);
+        holder.iter().for_each(|peer| sim.world().restart(*peer));
+        sim.sleep(LONG).await;
+        sim.world().network.heal(&links);
+        sim.sleep(3 * MOMENT).await;
+        let mut emptied = peers(sim, WEST);
+        let has_stopped = |peer: &Peer| {
+            let world = sim.world();
+            let Some(Status::Stripe(it)) = world.status(*peer) else { return false };
+            it.log_check == LogCheck::Diverged
+        };
+        let stopped = emptied.iter().position(has_stopped).expect("a replica has stopped");
+        emptied.remove(stopped);
+        for peer in &emptied {
+            sim.world().crash(*peer);
+            sim.world().swap_disk(*peer, Backup::default());
+        }
+        sim.world().destroyed(WEST);
+        emptied.iter().for_each(|peer| sim.world().restart(*peer));
+        disaster::rebuild(sim, WEST).await;
     });
 }
