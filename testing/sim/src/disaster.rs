@@ -168,13 +168,10 @@ pub(crate) async fn start_over(sim: &Sim, victim: NodeIndex) {
     sim.world().await_within("the clients to finish", LOAD + CONVERGENCE);
 }
 
-/// The same, for a region that has been emptied.
+/// The same, for a region that has been emptied, with commands that arrive after `lag`.
 #[cfg(test)]
-pub(crate) async fn rebuild(sim: &Sim, region: Region) {
-    let (nemesis, rng) = (Nemesis::new(sim), sim.rng());
-    let mut disaster = Disaster { sim: sim.clone(), nemesis, rng, absent: Rc::default() };
-    disaster.rebuild(region).await;
-    disaster.await_recovery().await;
+pub(crate) async fn rebuild(sim: &Sim, region: Region, lag: Duration) {
+    command(sim, region, u64::MAX, lag).await;
 }
 
 /// Nothing is promised to a group with one member down and another restarted, so when the other

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use meridian_model::{Epoch, Index, Instant};
-use meridian_protocol::{BootId, ForkCheck};
+use meridian_protocol::BootId;
 
 use super::RaftGroup;
 use super::storage::PersistentState;
@@ -49,8 +49,8 @@ impl RaftGroup {
             (boot, epoch, epoch.first_term()) == (self.config.boot, self.epoch(), self.term());
         if is_for_this_boot && !self.abandoned {
             self.join(disk);
-            self.fork_check = self.fork_check.max(ForkCheck::Vouched);
-            // A new log is no old copy, even in a group of one.
+            // A new log is no old copy, even in a group of one, and no absent holder has more of it.
+            self.vouch();
             self.set_awaits_region(false);
         }
     }

@@ -292,12 +292,29 @@ fn a_replica_that_has_stopped_over_its_own_batches_and_is_not_emptied_holds_up_n
         };
         let stopped = emptied.iter().position(has_stopped).expect("a replica has stopped");
         emptied.remove(stopped);
-        for peer in &emptied {
-            sim.world().crash(*peer);
-            sim.world().swap_disk(*peer, Backup::default());
-        }
-        sim.world().destroyed(WEST);
-        emptied.iter().for_each(|peer| sim.world().restart(*peer));
-        disaster::rebuild(sim, WEST).await;
+        rebuild_west(sim, &emptied, Duration::ZERO).await;
+    });
+}
+
+async fn rebuild_west(sim: &Sim, emptied: &[Peer], lag: Duration) {
+    for peer in emptied {
+        sim.world().crash(*peer);
+        sim.world().swap_disk(*peer, Backup::default());
+    }
+    sim.world().destroyed(WEST);
+    emptied.iter().for_each(|peer| sim.world().restart(*peer));
+    disaster::rebuild(sim, WEST, lag).await;
+    sim.sleep(3 * MOMENT).await;
+    assert_serves(sim, &[WEST], ALL).await;
+}
+
+/// Its replicas have time to compare their empty logs before they are told to begin.
+#[test]
+fn a_rebuilt_region_waits_for_no_absent_holder() {
+    story(SimPlan::demo, async |sim| {
+        let down = machine(sim, EAST, 2);
+        down.iter().for_each(|peer| sim.world().crash(*peer));
+        rebuild_west(sim, &peers(sim, WEST), 2 * MOMENT).await;
+        down.iter().for_each(|peer| sim.world().restart(*peer));
     });
 }
