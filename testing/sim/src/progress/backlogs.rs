@@ -123,12 +123,37 @@ fn three_backlogs_fit_while_machines_crash_in_turn() {
     });
 }
 
-/// The others have kept more for it than its disks can hold, and its own backlog is in the way.
 #[test]
 fn a_region_with_smaller_disks_rejoins() {
+    rejoin_with_smaller_disks(1, 3);
+}
+
+/// About three runs in four overflow.
+// Known issue: small-disks-never-rejoin.
+#[test]
+#[should_panic(expected = "has outgrown its disk")]
+fn a_region_with_a_quarter_of_the_disks_rejoins() {
+    (1..=8).for_each(|seed| rejoin_with_smaller_disks(seed, 4));
+}
+
+/// The others' backlogs are merged as fast as their own disks allow.
+// Known issue: small-disks-never-rejoin.
+#[test]
+#[should_panic(expected = "has outgrown its disk")]
+fn a_region_with_smaller_disks_rejoins_beside_two_other_backlogs() {
     let mut plan = small_disks();
-    plan.small_region = Some(WEST);
+    plan.small_region = Some((WEST, 4));
     tell(1, plan, async |sim| {
+        fill_backlogs(sim, SteadyLoad::new(sim), &[EAST, CENTRAL, WEST]).await;
+        merge_within(sim, 4 * CONVERGENCE).await;
+    });
+}
+
+/// The others have kept more for west than its disks can hold, and its own backlog is in the way.
+fn rejoin_with_smaller_disks(seed: u64, parts: u64) {
+    let mut plan = small_disks();
+    plan.small_region = Some((WEST, parts));
+    tell(seed, plan, async |sim| {
         let (links, load) = (links_abroad(sim, WEST), SteadyLoad::new(sim));
         sim.world().network.cut(&links);
         sim.spawn(load.clone().write(WEST, 400, Ack::Regional));
