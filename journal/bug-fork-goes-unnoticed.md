@@ -34,10 +34,24 @@ from a branch that was given up was honoured once the log was as long again. Bot
 - A gateway that runs on through a restore starts afresh once most hubs contradict it.
 - In both client libraries, a transaction or a watch keeps its last bookmark, even if another task has the client forget its own.
 
+An independent review of that found these, which are fixed:
+
+- **A region that was cut off could serve no read at all.** Its stripes had fetched a new leader's folds from abroad before its hubs had, so its gateways never heard of the stores' timeline. Once the region has been
+  cut off for five seconds they believe such a store, since by then it answers only on the word of a stripe replica that the hubs have not contradicted.
+- A gateway that ran on through a restore took writes under a lost bookmark, and served no read, until the log was written to. It now starts afresh when most hubs have folded a block that it has not seen, at a lower position than its own.
+- A region that was cut off honoured a bookmark that was ahead of it on a timeline that had ended. That is now `invalid`.
+- A store that had missed the restore could give a watch its lost tail. A page of events now ends at the gateway's head.
+- A call waited for the hubs' next beat if its bookmark was ahead of its gateway. The gateway now asks a hub, at most once a beat.
+
 **No fix is possible for a position that comes with no bookmark.** Positions are dense, and a restored cluster cannot know how many it has lost, so it must use them again. A read at the lost position 5 and one
 at the new position 5 are then the same request, and one of them has to be served. Only a bookmark tells them apart. `Last-Event-ID` is such a position.
 
 Nor can a timeline tell a leader that was resumed from a snapshot of its memory from the process that it was. Only the running hash shows that fork, while both sides still hold a common fold.
+
+Nor can a region that is cut off tell a lost bookmark from a good one that was given after the cut, unless it has seen that timeline end. It must take a `regional` write with the good one (promise 5).
+
+Not fixed yet: until the first write after a restore, a gateway that ran on trusts a lost position that it had from a stripe's ack and not yet from a hub. Healthy hubs may be behind an ack too, so the rule above would
+raise false alarms there. In the same interval, a store that has heard nothing for under five seconds may answer a read from its lost tail, if it no longer keeps the head. Both need the hubs to name their leader's timeline before it has a position.
 
 ## Test
 
@@ -49,7 +63,11 @@ For timelines: `a_fork_is_noticed_even_after_one_side_has_trimmed_past_the_other
 names its position's timeline, and no false one. That found pages of events, and rejections held for a turn, which went past what their bookmark named.
 In the clients: `a_transaction_and_a_watch_name_their_branch_even_once_the_bookmark_is_forgotten`, in `crates/client/tests/calls.rs` and `testing/interop/test_client.py`.
 
-Expected to fail: `so_is_a_position_from_that_branch_that_comes_with_no_bookmark`; and, for the limit below, `a_lost_point_is_known_for_lost_at_any_age` in `history.rs`.
+For the review's findings, in order: `a_cut_off_region_serves_its_snapshot_though_its_hubs_missed_an_election`, `a_gateway_that_ran_on_refuses_a_lost_bookmark_before_any_new_write`,
+`a_cut_off_region_refuses_a_bookmark_whose_timeline_has_ended_without_it`, `a_deaf_store_gives_no_watch_the_writes_that_the_log_has_lost` and `a_bookmark_from_the_next_gateway_does_not_wait_for_a_beat`.
+
+Expected to fail: `so_is_a_position_from_that_branch_that_comes_with_no_bookmark`, `a_cluster_that_is_resumed_from_a_snapshot_of_its_memory_refuses_a_lost_bookmark`,
+`and_one_that_looks_like_a_good_one_from_after_the_cut` and `even_if_it_had_only_a_stripes_word_for_the_lost_write`; and, for the limit below, `a_lost_point_is_known_for_lost_at_any_age` in `history.rs`.
 
 ## Cost
 
@@ -58,7 +76,9 @@ Each verdict, commit and feed batch is about 32 bytes longer, and each stripe's 
 That was a ninth of all messages on a quiet cluster, and took seed 3500000000 past the simulator's limit on events. So a mark that has not changed is now repeated only twice a second, unless the link has broken.
 Blocks and compressed batches are hashed as they are used. The time that takes was not measured. New versions of the `peer`, `records`, `checkpoints` and `log` formats.
 
-A call with a bookmark from another gateway now waits until its own has heard of that position: up to a beat within a region. Writes did not wait for that before, and reads waited at the store.
+A call with a bookmark from another gateway now waits until its own has heard of that position: one round trip to a hub, or up to two beats if another call has just asked. Writes did not wait for that before, and reads waited at the store.
+In the simulator, such a read took 3.5 ms at the median and 5.5 ms at the 90th percentile, against 3.1 and 4.4 with no check. Without asking, it took 3.8 and 13.6.
+A watch gets an entry only once its gateway has heard of it. A gateway that hears no hub cannot read after an election.
 In a region that is behind, such a read waits for the hubs, where it used to go to another region's stores. Timelines add about 10 bytes to each bookmark, page token, verdict, commit and feed batch, and progress message.
 
 The last 4,096 timelines that took a position are remembered, in about 40 KB. An older bookmark or mark is taken on trust, so that no good one is ever refused.

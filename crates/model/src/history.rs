@@ -60,6 +60,12 @@ impl LogHistory {
         self.point(point.position).is_some_and(|own| own != point)
     }
 
+    /// Whether a point that this log has yet to reach never will be, since its timeline is over.
+    pub fn has_ended_before(&self, point: LogPoint) -> bool {
+        let mut ended = self.starts.iter().rev().skip(1);
+        point.position > self.end && ended.any(|start| start.timeline == point.timeline)
+    }
+
     /// Whether a point that this log should have passed by now is not in it.
     pub fn lacks(&self, point: LogPoint) -> bool {
         point.position > self.end || self.contradicts(point)

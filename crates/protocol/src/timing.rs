@@ -1,4 +1,4 @@
-//! The intervals that roles share. They affect latency and liveness, never safety.
+//! The intervals that roles share. All but [`VOUCH_TIMEOUT`] affect only latency and liveness.
 
 use std::time::Duration;
 
@@ -19,3 +19,7 @@ pub const FAILURE_TIMEOUT: Duration = Duration::from_millis(230);
 
 /// A role that has seen work decided this recently ignores a [probe](crate::AdminCommand::Probe).
 pub const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A stripe replica's word for a store lapses once it has been silent for this long, since it may have
+/// been put back to an older disk.
+pub const VOUCH_TIMEOUT: Duration = Duration::from_secs(5);

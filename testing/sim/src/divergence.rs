@@ -15,6 +15,7 @@ use meridian_model::{
     Bookmark, ClusterId, Edit, Lane, Outcome, Peer, Position, Read, Region, Selection, StoreKind,
     Transaction, Value, ValueRef, WriteIntent, WriteTarget,
 };
+use meridian_protocol::disk::TapeId;
 use meridian_protocol::status::Status;
 use meridian_protocol::{Message, Trouble};
 
@@ -504,6 +505,29 @@ fn a_bookmark_is_honoured_on_just_those_branches_that_have_its_write() {
     });
 }
 
+#[test]
+fn a_bookmark_from_the_next_gateway_does_not_wait_for_a_beat() {
+    run(SimPlan::demo(), async |sim| {
+        let (gateway, mut waited) =
+            (Peer::Gateway { region: EAST, number: 1 }, [Duration::ZERO; 2]);
+        for nth in 0..400 {
+            let pause = Duration::from_micros(sim.rng().below(10_000) as u64);
+            sim.sleep(pause).await;
+            for _ in 0..8 {
+                call(sim, EAST, write("other", Ack::Regional), None).await.ok();
+            }
+            let mut bookmark = claim(sim, "first").await;
+            // With no point it has nothing to be checked for, and waits only at the store.
+            bookmark.points.truncate(nth % 2);
+            let (start, call) = (sim.now(), read_at(At::Recent));
+            let request = CallRequest { call, bookmark: Some(bookmark), timeout: NOTICING };
+            sim.call(gateway, request, CallContext::default()).await.1.unwrap();
+            waited[nth % 2] += (sim.now() - start) / 200;
+        }
+        assert!(waited[1] < waited[0] + Duration::from_millis(1), "{waited:?}");
+    });
+}
+
 fn assert_nothing_has_diverged(sim: &Sim) {
     for peer in sim.plan.cluster.peers() {
         let trouble = sim.world().status(peer).and_then(Status::trouble);
@@ -621,4 +645,161 @@ fn a_cut_off_region_serves_its_snapshot_while_its_machines_restart_in_turn() {
             }
         });
     }
+}
+
+#[test]
+fn a_gateway_that_ran_on_refuses_a_lost_bookmark_before_any_new_write() {
+    run(SimPlan::demo(), async |sim| {
+        claim(sim, "before").await;
+        sim.sleep(NOTICING).await;
+        let before = back_up(sim, |peer| !matches!(peer, Peer::Gateway { .. }));
+        let lost = claim(sim, "first").await;
+        sim.sleep(SAVING).await;
+        put_back(sim, before).await;
+        sim.sleep(5 * NOTICING).await;
+        assert_eq!(read(sim, EAST, None).await, owner("before"));
+        let write = fate(sim, EAST, write("second", Ack::Regional), Some(&lost)).await;
+        assert_eq!(write, Err(Code::Invalid));
+    });
+}
+
+// Known issue: fork-goes-unnoticed.
+#[test]
+#[should_panic(expected = "a write went on from a lost bookmark")]
+fn even_if_it_had_only_a_stripes_word_for_the_lost_write() {
+    run(SimPlan::demo(), async |sim| {
+        let gateway = Peer::Gateway { region: EAST, number: 0 };
+        sim.sleep(SAVING).await;
+        claim(sim, "before").await;
+        sim.sleep(NOTICING).await;
+        let before = back_up(sim, |peer| peer != gateway);
+        sim.world().drop_messages(gateway, |message| matches!(message, Message::Progress(_)));
+        let lost = claim(sim, "first").await;
+        put_back(sim, before).await;
+        sim.world().drop_messages(gateway, |_| false);
+        sim.sleep(5 * NOTICING).await;
+        let answer = call(sim, EAST, write("second", Ack::Regional), Some(&lost)).await;
+        assert!(answer.is_err(), "a write went on from a lost bookmark");
+    });
+}
+
+/// Its stripes fetch commit batches from abroad, so its stores get ahead of its hubs.
+#[test]
+fn a_cut_off_region_serves_its_snapshot_though_its_hubs_missed_an_election() {
+    run(SimPlan::demo(), async |sim| {
+        let hubs = || sim.plan.cluster.peers().filter(|peer| is_hub(*peer));
+        let first = claim(sim, "first").await;
+        sim.sleep(NOTICING).await;
+        let is_log = |it: &Message| {
+            matches!(
+                it,
+                Message::Raft(TapeId::Folds, _)
+                    | Message::Tape(TapeId::VerdictBatches | TapeId::Folds, _)
+            )
+        };
+        let in_central = |peer: &Peer| peer.region() == CENTRAL;
+        hubs().filter(in_central).for_each(|hub| sim.world().drop_messages(hub, is_log));
+        let mut last = first.clone();
+        while last.points[0].timeline == first.points[0].timeline {
+            for hub in hubs().filter(|hub| !in_central(hub)) {
+                put_back(sim, back_up(sim, |peer| peer == hub)).await;
+                sim.sleep(2 * NOTICING).await;
+            }
+            last = claim(sim, "second").await;
+        }
+        sim.sleep(5 * NOTICING).await;
+        isolate(sim, CENTRAL);
+        hubs().for_each(|hub| sim.world().drop_messages(hub, |_| false));
+        sim.sleep(10 * NOTICING).await;
+        for peer in sim.plan.cluster.peers().filter(in_central) {
+            match sim.world().status(peer) {
+                Some(Status::Hub(hub)) => assert_eq!(hub.certified.position, first.position),
+                Some(Status::Store(store)) => assert_eq!(store.applied.position, last.position),
+                _ => {}
+            }
+        }
+        for bookmark in [None, Some(&first), None] {
+            let answer = read(sim, CENTRAL, bookmark).await;
+            assert!([owner("first"), owner("second")].contains(&answer), "{answer:?}");
+        }
+    });
+}
+
+/// Loses two writes, makes `writes_since` others, and then cuts east off. Returns the lost bookmark.
+async fn lose_and_cut_off(sim: &Sim, writes_since: usize) -> Bookmark {
+    // Until the leader has settled, so that the kept write and the lost ones share a timeline.
+    sim.sleep(SAVING).await;
+    claim(sim, "before").await;
+    sim.sleep(NOTICING).await;
+    let before = back_up(sim, |_| true);
+    claim(sim, "first").await;
+    let lost = claim(sim, "first again").await;
+    put_back(sim, before).await;
+    for _ in 0..writes_since {
+        claim(sim, "second").await;
+    }
+    sim.sleep(5 * NOTICING).await;
+    isolate(sim, EAST);
+    sim.sleep(5 * NOTICING).await;
+    lost
+}
+
+#[test]
+fn a_cut_off_region_refuses_a_bookmark_whose_timeline_has_ended_without_it() {
+    run(SimPlan::demo(), async |sim| {
+        let lost = lose_and_cut_off(sim, 1).await;
+        for call in [read_at(At::Exactly(lost.position.previous())), write("third", Ack::Regional)]
+        {
+            assert_eq!(fate(sim, EAST, call, Some(&lost)).await, Err(Code::Invalid));
+        }
+    });
+}
+
+// Known issue: fork-goes-unnoticed.
+#[test]
+#[should_panic(expected = "a write went on from a lost bookmark")]
+fn and_one_that_looks_like_a_good_one_from_after_the_cut() {
+    run(SimPlan::demo(), async |sim| {
+        let lost = lose_and_cut_off(sim, 0).await;
+        let answer = call(sim, EAST, write("third", Ack::Regional), Some(&lost)).await;
+        assert!(answer.is_err(), "a write went on from a lost bookmark");
+    });
+}
+
+/// Two runs of one seed are the same until their stories part, as if from a snapshot of memory.
+// Known issue: fork-goes-unnoticed.
+#[test]
+#[should_panic(expected = "a lost bookmark was honoured")]
+fn a_cluster_that_is_resumed_from_a_snapshot_of_its_memory_refuses_a_lost_bookmark() {
+    let (keep, kept) = std::sync::mpsc::channel();
+    run(single_node(), async move |sim| keep.send(claim(sim, "first").await).unwrap());
+    run(single_node(), async move |sim| {
+        claim(sim, "second").await;
+        let answer = read(sim, EAST, Some(&kept.recv().unwrap())).await;
+        assert!(answer.is_err(), "a lost bookmark was honoured: {answer:?}");
+    });
+}
+
+#[test]
+fn a_deaf_store_gives_no_watch_the_writes_that_the_log_has_lost() {
+    run(SimPlan::demo(), async |sim| {
+        sim.sleep(SAVING).await;
+        let kept = claim(sim, "before").await;
+        sim.sleep(NOTICING).await;
+        let disks = back_up(sim, |peer| !is_store(peer));
+        claim(sim, "first").await;
+        sim.sleep(NOTICING).await;
+        for store in sim.plan.cluster.peers().filter(|peer| is_store(*peer)) {
+            sim.world().drop_messages(store, |message| !matches!(message, Message::Queries(_)));
+        }
+        put_back(sim, disks).await;
+        let (filter, after) = (KeyFilter::default(), Some(Position::ZERO));
+        let (end, events) = (sim.now() + 5 * NOTICING, Call::Events { filter, after, limit: 9 });
+        while sim.now() < end {
+            if let Ok(answer) = call(sim, EAST, events.clone(), None).await {
+                assert_eq!(answer.bookmark.position, kept.position, "{:?}", answer.reply);
+            }
+            sim.sleep(Duration::from_millis(50)).await;
+        }
+    });
 }

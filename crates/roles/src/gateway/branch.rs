@@ -80,6 +80,12 @@ impl Branch {
         Ok(bookmark.points.iter().any(|point| !self.has(*point)))
     }
 
+    /// All that can be said of such a point without hearing from other regions.
+    pub(super) fn require_reachable(&self, bookmark: &Bookmark) -> Result<(), Error> {
+        let is_lost = bookmark.points.iter().any(|point| self.history.has_ended_before(*point));
+        if is_lost { Err(lost()) } else { Ok(()) }
+    }
+
     /// A point from before all the timelines that are remembered is taken on trust.
     fn has(&self, point: LogPoint) -> bool {
         if self.is_ahead(point) {

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use meridian_model::api::Error;
 use meridian_model::{
-    Bookmark, Cluster, Epoch, Generations, Instant, Lane, LogId, LogTime, Origin, Position, Region,
-    SealedBlock, Stripe,
+    Bookmark, Cluster, Epoch, Generations, Instant, Lane, LogId, LogPoint, LogTime, Origin,
+    Position, Region, SealedBlock, Stripe,
 };
 use meridian_protocol::planted::Bug;
+use meridian_protocol::timing::VOUCH_TIMEOUT;
 use meridian_protocol::{BootId, CertifierProgress, LeaderHint, RegionHealth, RegionMetadata};
 
 use super::branch::Branch;
@@ -44,6 +45,7 @@ pub(super) struct RegionState {
     /// The latest position given to any caller.
     acked: Position,
     pub(super) health: RegionHealth,
+    health_since: Instant,
     hubs: Vec<Option<HubReport>>,
     /// Whether each hub's last progress was from another log.
     dissent: Vec<bool>,
@@ -66,6 +68,7 @@ impl RegionState {
             trail: VecDeque::new(),
             acked: Position::ZERO,
             health: RegionHealth::Starting,
+            health_since: Instant::ZERO,
             hubs: vec![None; cluster.lanes().len()],
             dissent: vec![false; cluster.lanes().len()],
             has_snapshot: false,
@@ -95,11 +98,26 @@ impl RegionState {
     /// Returns whether a hub's progress is from this founding, and this branch of its log.
     pub(super) fn note_log(&mut self, lane: Lane, progress: &CertifierProgress) -> bool {
         let (own, theirs) = (self.progress.0.head, progress.head);
+        // Hubs that are put back use folds' numbers again, but soon fold a new generation's block.
+        let block = progress.generations.last(self.home);
+        let is_later = theirs.fold > own.fold || block.is_some_and(|it| !self.is_folded(it));
         let differs = LogId::conflict(own.hash.log, theirs.hash.log)
-            || (theirs.fold > own.fold && theirs.position < own.position)
+            || (is_later && theirs.position < own.position)
             || self.branch.differs_from(&progress.history);
         self.dissent[lane.index()] = differs;
         !differs
+    }
+
+    /// Whether a store that has applied this far is on the gateway's branch.
+    ///
+    /// Stripes may have fetched folds from abroad that the hubs have yet to hear of, and in a region
+    /// that is cut off they never will. But a store that still answers after so long has been vouched
+    /// for by a stripe replica that these hubs have not contradicted.
+    pub(super) fn believes(&mut self, now: Instant, applied: LogPoint) -> bool {
+        self.branch.leads_to(applied)
+            || (self.health == RegionHealth::CutOff
+                && now - self.health_since > VOUCH_TIMEOUT
+                && self.branch.reach(applied))
     }
 
     pub(super) fn is_outvoted(&self) -> bool {
@@ -204,7 +222,11 @@ impl RegionState {
         self.round_trip = round_trip;
         self.has_snapshot &= !self.has_diverged();
         self.has_snapshot |= best < RegionHealth::Starting && !self.progress.0.folded.is_empty();
-        std::mem::replace(&mut self.health, best) != best
+        let has_changed = std::mem::replace(&mut self.health, best) != best;
+        if has_changed {
+            self.health_since = now;
+        }
+        has_changed
     }
 
     /// Whether most hubs last said that they had stopped. Their silence since changes nothing.

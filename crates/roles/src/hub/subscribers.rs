@@ -29,6 +29,8 @@ struct GatewaySubscription {
     heard: Instant,
     /// How far it has the log's history.
     known: Position,
+    /// It has just subscribed again, so any new position is sent without waiting for the beat.
+    has_asked: bool,
     verdicts: Vec<(CorrelationId, Result<Outcome, DenialReason>)>,
     last_verdict: Option<Instant>,
     last_sent: (Watermark, Instant),
@@ -83,7 +85,7 @@ impl GatewaySubscriptions {
 
     pub(super) fn renew(&mut self, now: Instant, gateway: u16, known: Position) {
         let subscriber = self.gateways.entry(gateway).or_default();
-        (subscriber.heard, subscriber.known) = (now, known);
+        (subscriber.heard, subscriber.known, subscriber.has_asked) = (now, known, true);
     }
 
     pub(super) fn learn(&mut self, verdicts: Vec<Verdict>) {
@@ -136,7 +138,9 @@ impl GatewaySubscriptions {
             let (last_sent, sent_at) = subscriber.last_sent;
             // A gateway takes no store's word for a timeline that it has not heard of.
             let is_same_timeline = last_sent.hash.timeline == head.hash.timeline;
-            let send_at = match subscriber.verdicts.is_empty() && is_same_timeline {
+            let is_awaited = std::mem::take(&mut subscriber.has_asked)
+                && subscriber.known.max(last_sent.position) < head.position;
+            let send_at = match subscriber.verdicts.is_empty() && is_same_timeline && !is_awaited {
                 true if last_sent == head => Instant::NEVER,
                 true => (sent_at + beat).next_beat_at(beat * lanes, beat * lane),
                 false => now,

@@ -7,17 +7,13 @@
 //! of what the log lost.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use meridian_model::{Instant, Peer};
 use meridian_protocol::records::Watermark;
 use meridian_protocol::status::LogCheck;
-use meridian_protocol::timing::FAILURE_TIMEOUT;
+use meridian_protocol::timing::{FAILURE_TIMEOUT, VOUCH_TIMEOUT};
 use meridian_protocol::{Agreement, Effect, Message, SendTo};
 use meridian_replication::Dissenters;
-
-/// A replica that has been silent for this long may have been put back to an older disk.
-const VOUCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct Confirmation {
     /// The stripe's replicas in this region.
