@@ -152,3 +152,22 @@ fn calls_that_wait_for_their_bookmarks_keep_out_no_other() {
     rig.gateway.bookmark = None;
     assert_eq!((rig.costly(1, QueryBudget::Light).len(), rig.gateway.ended()), (1, vec![]));
 }
+
+#[test]
+fn costly_reads_that_wait_for_a_remote_copy_come_home_when_their_own_recovers() {
+    let mut rig = BudgetHarness::new();
+    let at_home = rig.costly(3, QueryBudget::Light);
+    let mut abroad = rig.pass(100);
+    for spent in [QueryBudget::Light, QueryBudget::Medium] {
+        assert_eq!(abroad.len(), 3);
+        for query in &abroad {
+            assert_ne!(query.0.region(), at_home[0].0.region());
+            rig.gateway.answer(query, 0, Err(QueryError::OverBudget(spent)));
+        }
+        abroad = rig.pass(80);
+    }
+    assert_eq!(abroad.len(), 1, "the others wait for its slot");
+    rig.gateway.answer(&at_home[0], 0, Err(QueryError::OverBudget(QueryBudget::Light)));
+    rig.finish(&abroad[0], 0);
+    assert_eq!(rig.pass(0)[0].0, at_home[0].0);
+}
