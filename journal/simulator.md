@@ -24,6 +24,7 @@ common (as `Estrange` and `Amnesia` are), and do not pin its seed.
   each role at the log's end, and `verify` agreeing from every region.
 - **Links may have a bandwidth,** in the seeds from 600000000. From 650000000 a steady load also goes on until every role has
   recovered from a storm or a rebuild, since a transfer that the log outruns would finish once the clients had stopped.
+  Its stores keep their tiny tuning, but for the real size of a chunk: 16 chunks of 512 bytes in a round trip are less than the load writes.
 - **Clients and faults are `async` stories** on a one-thread executor, so that "read, think, commit,
   resend elsewhere" reads in that order. The roles stay plain state machines.
 - **The oracle watches disks as well as clients.** It keeps every record from the moment that some

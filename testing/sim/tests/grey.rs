@@ -1,6 +1,5 @@
 //! Promise 19 under broken and slow links: the patterns that once stalled, and some drawn at random.
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -84,17 +83,23 @@ fn one_good_link_between_two_regions() {
 #[test]
 #[should_panic(expected = "stalled past")]
 fn one_good_link_between_two_distant_regions() {
-    let (next_seed, failure) = (AtomicU64::new(0), OnceLock::new());
+    const SEEDS: u64 = 500;
+    let next_seed = AtomicU64::new(0);
     let one_link = Incident::OneLink { round_trip: Duration::from_secs(2) };
     let search = || {
         let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
-        for seed in seeds.take_while(|seed| *seed < 500 && failure.get().is_none()) {
-            _ = incident(seed, one_link).map_err(|it| failure.set(it));
-        }
+        let mut seeds = seeds.take_while(|seed| *seed < SEEDS);
+        let failure = seeds.find_map(|seed| incident(seed, one_link).err());
+        next_seed.store(SEEDS, Ordering::Relaxed);
+        failure
     };
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
-    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(search))));
-    assert_eq!(failure.get(), None);
+    // The lowest seed, whichever thread finishes first.
+    let failure = std::thread::scope(|scope| {
+        let searches = Vec::from_iter((0..threads).map(|_| scope.spawn(search)));
+        searches.into_iter().filter_map(|it| it.join().unwrap()).min_by_key(|it| it.seed)
+    });
+    assert_eq!(failure, None);
 }
 
 #[test]
