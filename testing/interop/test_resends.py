@@ -392,3 +392,32 @@ def test_a_snapshot_whose_pages_take_seconds_is_given_longer_each_time(demo, own
     with Proxy(demo.url(), needs_five_seconds) as proxy, pytest.raises(Invalid):
         next(Client(proxy.address).watch(prefix=own, snapshot=True))
     assert allowed[-1] >= 5000, allowed
+
+
+@pytest.mark.parametrize("regions", [["east", "west"], ["east", "central", "west"]])
+def test_a_write_gets_through_a_balancer_that_takes_the_regions_in_turn(demo, own, regions):
+    def balance(_, forward):
+        balancer.upstream = next(upstreams)
+        return forward()
+
+    upstreams = itertools.cycle(demo.url(f"{it}-1").removeprefix("http://") for it in regions)
+    with Proxy(demo.url(), balance) as balancer:
+        Client(balancer.address, timeout=30).write(update(own).set(n=1))
+    assert writes(demo.client("west"), own) == [{"n": 1}]
+
+
+def test_a_write_stays_in_its_region_though_the_balancer_passes_on_no_probe(demo, own):
+    def balance(request, forward):
+        if not request.path.startswith("/v1/"):
+            return 404, [], b""
+        answer = forward()
+        if request.path != "/v1/write":
+            return answer
+        balancer.upstream = next(upstreams)
+        return answer if answer[0] != 200 or next(acks) else None
+
+    east, west = (demo.url(it).removeprefix("http://") for it in ["east-1", "west-1"])
+    upstreams, acks = itertools.cycle([west, east]), itertools.count()
+    with Proxy(east, balance) as balancer:
+        Client(balancer.address, timeout=30).write(update(own).set(n=1))
+    assert writes(demo.client("west"), own) == [{"n": 1}]

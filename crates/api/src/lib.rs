@@ -16,7 +16,6 @@ use std::time::Duration;
 use meridian_model::api::{At, Call, Code, Error};
 use meridian_model::{Position, limits};
 
-/// Whether a send of `call` that goes unanswered may have changed anything.
 /// Every answer names its gateway's region in this header, by a number. A request may name one too.
 pub const REGION_HEADER: &str = "meridian-region";
 
@@ -26,6 +25,7 @@ pub fn in_another_region() -> Error {
         .retry_after(Duration::from_millis(200))
 }
 
+/// Whether a send of `call` that goes unanswered may have changed anything.
 pub fn has_effect(call: &Call) -> bool {
     matches!(
         call,

@@ -111,14 +111,18 @@ impl RegionRoutes {
     }
 
     /// Moves on from a gateway that refuses. False if its region has no other to try just now.
-    pub(crate) fn leave(&self, link: &GatewayLink) -> bool {
+    ///
+    /// A link that `is_misdirected` is left even if there is no other address, since that may be a
+    /// balancer's.
+    pub(crate) fn leave(&self, link: &GatewayLink, is_misdirected: bool) -> bool {
         let mut routes = lock(&self.0);
         let Some(route) = routes.iter_mut().find(|route| route.has(link.address())) else {
             return false;
         };
         match &route.link {
             Some((current, opened)) if current.is(link) => {
-                let leave = route.gateways.len() > 1 && opened.elapsed() >= MIN_LINK_AGE;
+                let has_another = route.gateways.len() > 1 || is_misdirected;
+                let leave = has_another && opened.elapsed() >= MIN_LINK_AGE;
                 if leave {
                     route.move_on();
                 }

@@ -9,6 +9,8 @@ use meridian_client::{Client, Config, Error, PreparedRequest, update};
 use meridian_harness::{EAST, GatewayBehaviour, TestCluster, region, write};
 use meridian_model::api::{self, Ack, Call, CallRequest, Code, Reply};
 use meridian_model::{Position, Region, ValueRef};
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -312,6 +314,36 @@ async fn a_write_stays_in_its_region_though_one_list_has_gateways_of_two() {
     cluster.set([0], GatewayBehaviour::Healthy);
     client.send(&mut prepared.with_timeout(LONG)).await.unwrap();
     assert_eq!((regions_called(&cluster), cluster.log().await.len()), ([Region(0)].into(), 1));
+}
+
+#[tokio::test]
+async fn a_write_finds_its_region_again_though_one_address_leads_to_two() {
+    let cluster = TestCluster::start().await;
+    let balancer = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let config = Config::new([balancer.local_addr().unwrap().to_string()]);
+    let upstreams = [0, EAST.end].map(|gateway| cluster.address(gateway).to_owned());
+    let (opened, mut connections) = tokio::sync::mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        for upstream in upstreams.iter().cycle() {
+            let (mut near, _) = balancer.accept().await.unwrap();
+            let mut far = TcpStream::connect(upstream).await.unwrap();
+            let relay = async move { copy_bidirectional(&mut near, &mut far).await };
+            opened.send(tokio::spawn(relay)).unwrap();
+        }
+    });
+    let client = Client::connect(config.timeout(LONG)).await.unwrap();
+    cluster.set([0, EAST.end], refusing(Code::Unknown, 10));
+    let mut prepared = client.prepare(write());
+    while prepared.sends() == 0 {
+        prepared = prepared.with_timeout(Duration::from_millis(500));
+        client.send(&mut prepared).await.unwrap_err();
+    }
+    cluster.set([0, EAST.end], GatewayBehaviour::Healthy);
+
+    // Its next connection is to the other region.
+    std::iter::from_fn(|| connections.try_recv().ok()).for_each(|relay| relay.abort());
+    client.send(&mut prepared.with_timeout(LONG)).await.unwrap();
+    assert_eq!(regions_called(&cluster).len(), 1);
 }
 
 #[tokio::test]
