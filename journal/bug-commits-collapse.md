@@ -25,6 +25,12 @@ There were several, found by measuring after each change. In all of them, work t
 
 While plain writes are being refused, their credit ignores the gateway's own lateness and half of the stores' queue, since refusing causes some of both.
 
+An independent review found two more:
+
+- A longer round trip was believed only with no queue, and plain writes keep one. After a rise from 40 ms to 1 s, a fifth of the transactions that the log could take got in, for as long as the writes went on.
+  Now a rise is also believed if it is over four times the queue.
+- A write with text waits for index credit first, and that queue never shed. What it held kept the writes' own queue refusing for 8 s after a burst. Now it sheds whenever the call's own queue does, as does the queue for the regional window.
+
 ## Measured
 The aim: at three times capacity, over 70% of it is served, and all is normal within 5 s of the burst's end. Nine nodes of a release build shared two cores, and `meridian bench` had three others, with up to six threads.
 The rest of the machine was busy. Capacity is what was served in the seconds before the burst, at about the most that could be. Each line is one run, with a burst of 12 s.
@@ -42,8 +48,13 @@ These were the last runs of several, and the constants were tuned between them; 
 An earlier run of conditional transactions, with a target of 150 ms, served 88% but had failures for 9 s.
 
 The first reproduction, with the same build as those three lines, now passes. But it has more data and a burst of 20 s, and **in the last 12 it served only 62%**: 4,358 a second of 21,000 offered, against 7,050 before.
+The table was not measured again after the review's two changes.
+
+## Not fixed yet
+Those two misses, and the 62%. They come from the processor time that refusals take, so no test shows them every time. To refuse for less, a gateway would have to stop reading a session that it is refusing.
 
 ## Test
+- `a_longer_round_trip_is_not_taken_for_overload_though_writers_keep_a_queue` and `writes_that_wait_for_index_credit_too_are_normal_soon_after_a_flood`, in `crates/roles/tests/gateway/`.
 - `crates/roles/tests/gateway/overload.rs`: `a_small_store_or_log_stays_useful_under_a_flood_and_is_normal_soon_after` has the fall itself. Also `transactions_whose_pre_reads_the_stores_cannot_take_are_refused_likewise` and `a_session_that_floods_is_refused_at_once_and_keeps_out_no_other`.
 - `crates/stores/tests/replica/main.rs`: `a_backlog_of_gets_is_answered_in_a_few_rounds`.
 - `crates/server/tests/frames.rs`: `an_overloaded_session_that_falls_behind_catches_up_by_refusing_requests_unread`.

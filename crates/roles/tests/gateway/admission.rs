@@ -1,5 +1,6 @@
 //! Who waits for credit, who is refused, and when they are told to come back.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use meridian_model::api::{Ack, Call, Code};
@@ -350,4 +351,29 @@ fn the_largest_texts_are_not_all_let_in_at_once_by_many_gateways() {
     };
     let words: usize = (0..30).map(sent_by_one).sum();
     assert!(words <= 3_000_000, "{words} words are more than a second of an index's work");
+}
+
+/// The stores take 2,000 a second, and index credit lets half as many again through to their queue.
+#[test]
+fn writes_that_wait_for_index_credit_too_are_normal_soon_after_a_flood() {
+    const PER_STEP: usize = 20;
+    let mut rig = AdmissionHarness::with_queue(Duration::ZERO);
+    let (mut backlog, mut reports) = (0, VecDeque::from([Duration::ZERO; 20]));
+    // Returns how many are sent in a second, and how many are refused.
+    let mut offer = |percent: usize| {
+        for _ in 0..100 {
+            let before = rig.sent.len();
+            (0..PER_STEP * percent / 100).for_each(|nth| rig.describe(nth as u64 % 8, "e", 100));
+            rig.pass(10);
+            backlog = (backlog + rig.sent.len() - before).saturating_sub(PER_STEP);
+            reports.push_back(Duration::from_millis((10 * backlog / PER_STEP) as u64));
+            rig.queue = reports.pop_front().unwrap();
+        }
+        (rig.sent.drain(..).count(), rig.hints.drain(..).count())
+    };
+    (0..4).for_each(|_| _ = offer(90));
+    let flood = [300; 12].map(&mut offer);
+    assert!(flood.iter().all(|(sent, _)| *sent > 70 * PER_STEP), "{flood:?}");
+    let after = [90; 9].map(offer);
+    assert!(after[5..].iter().all(|(_, refused)| *refused == 0), "{after:?}");
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use meridian_model::api::{At, Call};
 use meridian_model::query::{EntityState, Query, QueryAnswer, Search};
 use meridian_model::*;
-use meridian_protocol::CertifierProgress;
 use meridian_protocol::records::Proposal;
+use meridian_protocol::{CertifierProgress, RegionMetadata, credit};
 
 use crate::harness::*;
 
@@ -176,4 +176,37 @@ fn queries_that_wait_for_a_store_that_is_behind_soon_make_way_for_one_that_it_ca
         gateway.tick().queries.iter().any(|(_, query)| query.at == Position(1))
     });
     assert!(is_asked);
+}
+
+/// Offers 1,000 transactions a second to a log that takes any number, each in 1.5 round trips. The
+/// round trip is given for each second, in ms. Returns how many commit in each.
+fn commits_at_a_distance(queue: Duration, round_trips: &[u64]) -> Vec<usize> {
+    let (mut gateway, mut log) = (TestGateway::new(cluster(3, 1, 1)), VecDeque::new());
+    let second = |&ms: &u64| {
+        let round_trip = Duration::from_millis(ms);
+        let mut commits = 0;
+        for _ in 0..100 {
+            gateway.wait(10);
+            let now = gateway.now;
+            let due = std::iter::from_fn(|| log.pop_front_if(|(due, _)| *due <= now));
+            let verdicts = commit(due.map(|(_, proposal)| proposal), Position(1));
+            let progress = CertifierProgress { verdicts, queue, ..progress(1, 1) };
+            gateway.hear_hub(progress, RegionMetadata { round_trip, ..metadata(Some(1)) });
+            (0..10).for_each(|_| gateway.call(transact(set(1))));
+            let due = now + round_trip * 3 / 2;
+            log.extend(gateway.tick().proposals.into_iter().map(|it| (due, it)));
+            commits += gateway.ended().iter().filter(|(_, error)| error.is_none()).count();
+        }
+        commits
+    };
+    round_trips.iter().map(second).collect()
+}
+
+/// Plain writes may keep the queue at their window for good.
+#[test]
+fn a_longer_round_trip_is_not_taken_for_overload_though_writers_keep_a_queue() {
+    for (queue, far) in [(Duration::ZERO, 1_000), (credit::WRITES, 1_000), (credit::WRITES, 400)] {
+        let commits = commits_at_a_distance(queue, &[&[40; 3][..], &[far; 15]].concat());
+        assert!(commits[13..].iter().all(|it| *it >= 950), "{queue:?}, {far} ms: {commits:?}");
+    }
 }
