@@ -14,12 +14,15 @@ The largest budget had one slot at each gateway, and one thread at each store. T
 It has two of each, and a token's holder may use only one. A query names its holder to the store, so that one holder cannot take both threads through two gateways.
 The next budget down ends within about a quarter of a second, and tokens already took turns there.
 
-Two holders together can still keep a third's longest queries waiting, and clients of one token, or with none, wait for each other.
+## Not fixed yet
+
+Two holders together can still keep a third's longest queries waiting, and clients of one token, or with none, wait for each other. More slots would only raise that number.
+A query would have to give up its slot between pages, and the stores cannot yet resume one.
 
 ## Test
 
 `crates/roles/tests/gateway/budgets.rs`, `one_tokens_endless_queries_stop_no_other_tokens`; and `crates/stores/tests/replica/main.rs`,
-`one_tokens_endless_queries_leave_a_thread_for_another_tokens`.
+`one_tokens_endless_queries_leave_a_thread_for_another_tokens`. In the first file, `two_tokens_endless_queries_stop_no_third_tokens` is expected to fail.
 
 ## Cost
 

@@ -116,6 +116,19 @@ fn one_tokens_endless_queries_stop_no_other_tokens() {
     assert_ne!(first, second, "the stores must tell them apart too");
 }
 
+// Known issue: one-query-holds-the-slot.
+#[test]
+#[should_panic(expected = "the third token's query is not started")]
+fn two_tokens_endless_queries_stop_no_third_tokens() {
+    let mut rig = BudgetHarness::new();
+    let asked = ["greedy", "also greedy", "modest"].map(|holder| {
+        rig.gateway.caller.holder = Some(holder.into());
+        rig.costly(1, QueryBudget::Unlimited).len()
+    });
+    assert_eq!(asked[..2], [1, 1]);
+    assert_eq!(asked[2], 1, "the third token's query is not started");
+}
+
 #[test]
 fn the_store_is_told_to_stop_when_the_caller_has_gone_or_timed_out() {
     let mut rig = BudgetHarness::new();
