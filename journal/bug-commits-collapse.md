@@ -51,7 +51,7 @@ The first reproduction, with the same build as those three lines, now passes. Bu
 The table was not measured again after the review's two changes.
 
 ## Not fixed yet
-Those two misses, and the 62%. They come from the processor time that refusals take, so no test shows them every time. To refuse for less, a gateway would have to stop reading a session that it is refusing.
+Those two misses, and the 62%. The queue for index credit may have had a part in the writes'. The rest seems to be the processor time that refusals take, so no test shows it every time. To refuse for less, a gateway would have to stop reading a session that it is refusing.
 
 ## Test
 - `a_longer_round_trip_is_not_taken_for_overload_though_writers_keep_a_queue` and `writes_that_wait_for_index_credit_too_are_normal_soon_after_a_flood`, in `crates/roles/tests/gateway/`.
