@@ -210,3 +210,26 @@ fn a_longer_round_trip_is_not_taken_for_overload_though_writers_keep_a_queue() {
         assert!(commits[13..].iter().all(|it| *it >= 950), "{queue:?}, {far} ms: {commits:?}");
     }
 }
+
+// Known issue: slow-copy-holds-the-slots.
+#[test]
+#[should_panic(expected = "2000 a second: gets fail")]
+fn a_copy_that_answers_late_fails_no_get_that_another_regions_could_serve() {
+    for per_step in [5, 20] {
+        let (mut gateway, mut answers) = (TestGateway::new(cluster(3, 1, 1)), Vec::new());
+        for _ in 0..1_000 {
+            gateway.wait(10);
+            gateway.hear_hub(progress(1, 1), metadata(Some(1)));
+            (0..per_step).for_each(|_| gateway.call(read(["e"])));
+            let now = gateway.now;
+            let delay = |it: &Asked| if it.0.region() == REGION { 300 } else { 80 };
+            let due = |it| (now + Duration::from_millis(delay(&it)), it);
+            answers.extend(gateway.tick().queries.into_iter().map(due));
+            for (_, asked) in answers.extract_if(.., |(due, _)| *due <= now) {
+                gateway.answer(&asked, 1, found(&asked, &EntityState::default(), 0));
+            }
+            let have_failed = gateway.ended().iter().any(|(_, error)| error.is_some());
+            assert!(!have_failed, "{} a second: gets fail", 100 * per_step);
+        }
+    }
+}
