@@ -25,6 +25,16 @@ The whole peak, a rejoin on real processes, a single node, and PostgreSQL under 
 - A group with one member on an earlier disk [can be left with no leader](bug-earlier-disk-stops-its-group.md).
 - Damaged data with no other copy [is left as it is](bug-last-copy-is-deleted.md), so its store or node stops.
 - An outcome [cannot be settled](bug-late-settle-runs-twice.md) after 30 minutes.
+- After a power cut while a replica elsewhere is down, a region's `regional` acks [wait for a fold](bug-restored-region-misses-a-copy.md).
+- A leader that can send but not receive is [replaced 800 ms later](bug-slow-links-inside-a-region.md).
+- On small disks a backlog [merges in parts](bug-partition-fills-disks.md), about 22 s apart, and its region stays closed meanwhile.
+
+## Throughput under stress
+
+- Bulk text is [capped](bug-index-falls-behind.md) at 300,000 words a second for each shard, and bulk `regional` writes [at what the links carry](bug-regional-writes-close-the-region.md).
+- A log on a disk that is short of room [copies up to eight bytes](bug-partition-fills-disks.md) for each that is written.
+- Seeding [writes a checkpoint twice](bug-seeding-outrun-by-the-log.md): 194 s against 93 on a very slow disk.
+- With a region 2 s away, the near ones [commit far less](bug-far-region-loses-every-turn.md) on a hot attribute that it wants too.
 
 ## Formats
 
