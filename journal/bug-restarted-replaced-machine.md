@@ -27,5 +27,5 @@ Expected to fail: `nor_has_one_whose_whole_disk_was_cloned_for_a_successor_that_
 
 ## Cost
 
-A member that is started from a backup of an *earlier* disk of its own looks the same as a replaced machine. If another member restarts before it has been taken in, the group has no leader until
-that folder is emptied: see [earlier-disk-stops-its-group](bug-earlier-disk-stops-its-group.md). New versions of the `peer`, `records` and `checkpoints` formats.
+A member that is started from a snapshot of an *earlier* disk of its own looks the same as a replaced machine. If another member restarts before it has been taken in, the group has no leader until
+it is started with `--restored`: see [earlier-disk-stops-its-group](bug-earlier-disk-stops-its-group.md). New versions of the `peer`, `records` and `checkpoints` formats.
