@@ -16,7 +16,7 @@ HTTP/2 repeats a header for one byte. A connection could have 256 requests of 1,
 - A gRPC message is charged for as it arrives, and is refused if it pauses for 30 s. A connection's third and later gRPC sessions are charged for their buffers.
 - A watch's filter is validated before it is kept.
 
-An open HTTP/2 stream still costs some kilobytes that only `--connections` bounds, as [security.md](../docs/operations/security.md) says.
+An open HTTP/2 stream still costs some kilobytes, which [are now charged for](bug-http2-memory-is-uncounted.md).
 
 ## Test
 

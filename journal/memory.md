@@ -50,5 +50,5 @@ paces, a store is then left behind after half an hour, and a cut-off region refu
 - the allocator's slack, and the one message or record by which any queue may pass its limit;
 - answers that a store is working on, six at most, and the copies of a checkpoint that are on their way to the disk;
 - the filters and indexes of a store's tables, about 2% of its files, once they outgrow the quarter of its memory that is set aside;
-- up to 1,024 strangers at the port for nodes, and what an HTTP/2 client has sent ahead, which is up to 1 MiB on each connection;
+- up to 1,024 strangers at the port for nodes; what HTTP/2 connections hold [is now counted](bug-http2-memory-is-uncounted.md);
 - half of a frame that is larger than half its pool, of which two can be read at once.

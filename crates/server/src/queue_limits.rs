@@ -11,6 +11,8 @@ pub(crate) struct QueueLimits {
     pub(crate) calls: usize,
     /// Connections to the port for clients.
     pub(crate) clients: usize,
+    /// The bytes that their HTTP/2 streams may take besides.
+    pub(crate) streams: usize,
     /// Connections to the port for nodes that have yet to identify themselves.
     pub(crate) handshakes: usize,
 }

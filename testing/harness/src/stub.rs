@@ -16,7 +16,8 @@ pub async fn serve_stub(service: impl Service, bytes: usize) -> (String, JoinHan
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let routes = router(cluster.into(), service, bytes);
-    (address, tokio::spawn(serve(listener, routes, Authenticator::plain(""), usize::MAX)))
+    let authenticator = Authenticator::plain("").with_memory_for_streams(bytes);
+    (address, tokio::spawn(serve(listener, routes, authenticator, usize::MAX)))
 }
 
 /// The request that upgrades a connection to a session. Each of `headers` ends with a line break.

@@ -20,6 +20,12 @@ pub(crate) fn late_body() -> Error {
     Error::new(Code::Unavailable, "the body took too long to arrive").retry_after(Duration::ZERO)
 }
 
+/// The front end's own reason for ending a request's body, if it had one.
+pub(crate) fn why_cut_off(error: &axum::Error) -> Option<Error> {
+    let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |it| it.source());
+    causes.find_map(|cause| cause.downcast_ref().cloned())
+}
+
 pub(crate) struct HttpError(Error);
 
 impl From<Error> for HttpError {

@@ -34,10 +34,11 @@ const INDEX_EXTRA_SHARES: u64 = 3;
 const QUEUE_PARTS: u64 = 64;
 /// An inbox's least and greatest size. It holds at least two of a tape's flow-control windows.
 const INBOX_BYTES: (usize, usize) = (8 << 20, 64 << 20);
-/// Sixteenths of the memory for clients' connections: beside other roles, and alone.
+/// Sixteenths of the memory for clients' connections and streams: beside other roles, and alone.
 const CLIENTS: [u64; 2] = [1, 8];
 /// Client connections to a node with no gateway, which serves only status and metrics.
 const OPERATORS: usize = 256;
+const OPERATORS_STREAMS_BYTES: usize = 4 << 20;
 /// Connections to the port for nodes that have yet to identify themselves.
 const HANDSHAKES: usize = 1_024;
 /// The files that one role may have open.
@@ -85,9 +86,9 @@ impl NodeResources {
     pub(crate) fn queues(&self) -> QueueLimits {
         let part = (self.memory / QUEUE_PARTS) as usize;
         let for_clients = self.memory / 16 * CLIENTS[usize::from(self.roles.len() == 1)];
-        let clients = match self.count(is_gateway) {
-            0 => OPERATORS,
-            _ => for_clients as usize / crate::front::CONNECTION_BYTES,
+        let (clients, streams) = match self.count(is_gateway) {
+            0 => (OPERATORS, OPERATORS_STREAMS_BYTES),
+            _ => ((for_clients as usize - part) / crate::front::CONNECTION_BYTES, part),
         };
         let handshakes = HANDSHAKES.min(self.files_for_callers() / 4);
         QueueLimits {
@@ -96,6 +97,7 @@ impl NodeResources {
             receiving: part,
             calls: part,
             clients: clients.min(self.files_for_callers() - handshakes),
+            streams,
             handshakes,
         }
     }
@@ -113,7 +115,7 @@ impl NodeResources {
     }
 
     fn besides_stores(&self) -> u64 {
-        let QueueLimits { inbox, sending, receiving, calls, clients, .. } = self.queues();
+        let QueueLimits { inbox, sending, receiving, calls, clients, streams, .. } = self.queues();
         let of_log = (log::INDEX_BYTES + log::WRITER_BYTES) as u64;
         let of_role = |&role: &Peer| match role {
             Peer::Hub { .. } => self.budget(role).hub_memory(self.regions) + of_log,
@@ -127,7 +129,8 @@ impl NodeResources {
         let stripe = self.roles.iter().find(|role| matches!(role, Peer::Stripe { .. }));
         let screens = stripe.map_or(0, |stripe| self.budget(*stripe).screens_memory());
         let connections = self.connections * transport::CONNECTION_BYTES
-            + clients * crate::front::CONNECTION_BYTES;
+            + clients * crate::front::CONNECTION_BYTES
+            + streams;
         roles + screens + (sending + receiving + connections) as u64 + self.memory / 16 * SPARE
     }
 

@@ -45,8 +45,15 @@ fn cluster(edit: impl FnOnce(&mut ClusterFile)) -> Arc<Cluster> {
 fn host(cluster: &Arc<Cluster>, index: usize, keyring: Option<Arc<Keyring>>) -> Arc<Transport> {
     let threads = Executors::start(cluster, index, 1).unwrap();
     let (inbox, handshakes) = (64 << 20, 1_024);
-    let queues =
-        QueueLimits { inbox, sending: POOL, receiving: POOL, calls: 0, clients: 0, handshakes };
+    let queues = QueueLimits {
+        inbox,
+        sending: POOL,
+        receiving: POOL,
+        calls: 0,
+        clients: 0,
+        streams: 0,
+        handshakes,
+    };
     Transport::new(Arc::clone(cluster), index, keyring, threads, queues, &Metrics::default())
 }
 

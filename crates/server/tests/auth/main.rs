@@ -92,7 +92,8 @@ impl Secured {
         let secrets = Secrets::at(_dir.path());
         Authority::create(&cluster, &secrets).unwrap();
         let keyring = Keyring::open(secrets.clone(), cluster.id(), "east-1").unwrap();
-        let authenticator = Authenticator::secured(Arc::clone(&keyring), handshakes);
+        let authenticator = Authenticator::secured(Arc::clone(&keyring), handshakes)
+            .with_memory_for_streams(budget);
         let (hold, held) = mpsc::unbounded_channel();
         let refused = Arc::default();
         let service = StubGateway { hold, refused: Arc::clone(&refused) };

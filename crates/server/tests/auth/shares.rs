@@ -44,6 +44,27 @@ impl Secured {
 }
 
 #[tokio::test]
+async fn a_holders_http2_streams_are_refused_past_its_share_and_no_other_holders_are() {
+    let gateway = Secured::with(32, 1 << 20, Handle::current()).await;
+    let mut open = Vec::new();
+    for (holder, count, is_refused) in [("greedy", 120, true), ("modest", 30, false)] {
+        let socket = TokioIo::new(gateway.connect().await.0);
+        let mut builder = http2::Builder::new(TokioExecutor::new());
+        let (sender, connection) =
+            builder.initial_stream_window_size(0).handshake(socket).await.unwrap();
+        tokio::spawn(connection);
+        let (token, mut shared) = (gateway.token(holder, Quota::default()), Multiplexed(sender));
+        let mut refusals = 0;
+        for _ in 0..count {
+            let unread = shared.send(&token, "/v1/read", READ.into()).await.unwrap();
+            refusals += usize::from(unread.headers().contains_key("grpc-status"));
+            open.push((unread, shared.0.clone()));
+        }
+        assert_eq!(refusals > 0, is_refused, "{holder}");
+    }
+}
+
+#[tokio::test]
 async fn holders_leave_connections_for_others_whatever_their_quotas() {
     let gateway = Secured::start(32).await;
     let mut open = Vec::new();

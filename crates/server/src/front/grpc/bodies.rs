@@ -18,7 +18,7 @@ use meridian_model::Cluster;
 use tokio::time::timeout;
 use tonic::Status;
 
-use crate::front::errors::late_body;
+use crate::front::errors::{late_body, why_cut_off};
 use crate::front::http::BODY_TIMEOUT;
 use crate::front::memory::{MemoryCharge, ResponseCharge, with_charge};
 use crate::front::service::FrontEnd;
@@ -114,7 +114,10 @@ impl RequestMessages {
             // Even an empty piece may keep the connection's whole buffer.
             self.piece = Bytes::new();
             let Some(piece) = self.pieces.next().await else { return Ok(false) };
-            self.piece = piece.map_err(|error| Status::from_error(error.into_inner()))?;
+            self.piece = piece.map_err(|error| match why_cut_off(&error) {
+                Some(refusal) => status_from_error(refusal),
+                None => Status::from_error(error.into_inner()),
+            })?;
         }
         Ok(true)
     }
