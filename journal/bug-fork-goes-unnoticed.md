@@ -36,6 +36,8 @@ from a branch that was given up was honoured once the log was as long again. Bot
 
 An independent review of that found these, which are fixed:
 
+- Only the last 4,096 timelines were remembered, and an older point was taken on trust. To refuse it instead would stop a healthy cluster over a region that had been away for long. So none is forgotten
+  (`a_lost_point_is_known_for_lost_at_any_age` in `history.rs`, and `a_gateway_learns_a_long_history_before_it_answers` in `crates/roles/tests/gateway/positions.rs`).
 - **A region that was cut off could serve no read at all.** Its stripes had fetched a new leader's folds from abroad before its hubs had, so its gateways never heard of the stores' timeline. Once the region has been
   cut off for five seconds they believe such a store, since by then it answers only on the word of a stripe replica that the hubs have not contradicted.
 - A gateway that ran on through a restore took writes under a lost bookmark, and served no read, until the log was written to. It now starts afresh when most hubs have folded a block that it has not seen, at a lower position than its own.
@@ -67,7 +69,7 @@ For the review's findings, in order: `a_cut_off_region_serves_its_snapshot_thoug
 `a_cut_off_region_refuses_a_bookmark_whose_timeline_has_ended_without_it`, `a_deaf_store_gives_no_watch_the_writes_that_the_log_has_lost` and `a_bookmark_from_the_next_gateway_does_not_wait_for_a_beat`.
 
 Expected to fail: `so_is_a_position_from_that_branch_that_comes_with_no_bookmark`, `a_cluster_that_is_resumed_from_a_snapshot_of_its_memory_refuses_a_lost_bookmark`,
-`and_one_that_looks_like_a_good_one_from_after_the_cut` and `even_if_it_had_only_a_stripes_word_for_the_lost_write`; and, for the limit below, `a_lost_point_is_known_for_lost_at_any_age` in `history.rs`.
+`and_one_that_looks_like_a_good_one_from_after_the_cut` and `even_if_it_had_only_a_stripes_word_for_the_lost_write`.
 
 ## Cost
 
@@ -81,5 +83,6 @@ In the simulator, such a read took 3.5 ms at the median and 5.5 ms at the 90th p
 A watch gets an entry only once its gateway has heard of it. A gateway that hears no hub cannot read after an election.
 In a region that is behind, such a read waits for the hubs, where it used to go to another region's stores. Timelines add about 10 bytes to each bookmark, page token, verdict, commit and feed batch, and progress message.
 
-The last 4,096 timelines that took a position are remembered, in about 40 KB. An older bookmark or mark is taken on trust, so that no good one is ever refused.
+Every timeline that took a position is remembered, in about ten bytes of each checkpoint of a hub or a stripe, and 16 of memory. Nothing bounds that: an election every minute, with writes in between, adds 5 MB a year.
+A gateway that starts fetches 4,096 of them each heartbeat.
 They raised the versions of the `peer`, `records`, `checkpoints`, `bookmark` and `page-token` formats, and of every store's.

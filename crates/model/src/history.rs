@@ -5,14 +5,16 @@
 //! number drawn at random, and each position belongs to the timeline of the fold that assigned it. A
 //! leader only appends, so **two logs that have the same timeline at a position are the same
 //! through it.** The list of timelines outlives trimming, like PostgreSQL's timeline history.
+//!
+//! None is ever forgotten, since a point on it could then be neither trusted nor refused. Each takes
+//! about ten bytes, and one that takes no position is not listed.
 
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
 
-/// How many timelines are remembered, at about ten bytes each. One that takes no position is not
-/// counted.
-const REMEMBERED: usize = 4_096;
+/// The most timelines in one part of a history.
+const PAGE: usize = 4_096;
 
 /// The folds of one leader in one term.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -43,13 +45,12 @@ impl LogHistory {
         if end.position > self.end {
             if self.starts.last().is_none_or(|last| last.timeline != end.timeline) {
                 self.starts.push(LogPoint { position: self.end.next(), ..end });
-                self.starts.drain(..self.starts.len().saturating_sub(REMEMBERED));
             }
             self.end = end.position;
         }
     }
 
-    /// `None` if the position is yet to come, or is before the timelines that are remembered.
+    /// `None` if the position is yet to come, or is before this part of the history.
     pub fn point(&self, position: Position) -> Option<LogPoint> {
         let start = self.starts[..self.begun_by(position)].last()?;
         (position <= self.end).then_some(LogPoint { position, ..*start })
@@ -71,22 +72,25 @@ impl LogHistory {
         point.position > self.end || self.contradicts(point)
     }
 
-    /// The part that ends at `end`, for one who has the log through `known`. It overlaps that.
+    /// The part that ends at `end`, for one who has the log through `known`. It overlaps that, and
+    /// ends sooner if it is a [full page](Self::is_full_page).
     pub fn since(&self, known: Position, end: Position) -> Self {
         let end = end.min(self.end);
         let first = self.begun_by(known.min(end)).saturating_sub(1);
+        let end =
+            self.starts.get(first + PAGE).map_or(end, |next| end.min(next.position.previous()));
         Self { starts: self.starts[first..self.begun_by(end)].to_vec(), end }
     }
 
-    /// Takes what is new in a part of the same log. Fails if that would leave out timelines which its
-    /// sender remembers.
+    pub fn is_full_page(&self) -> bool {
+        self.starts.len() == PAGE
+    }
+
+    /// Takes what is new in a part of the same log. Fails if that would leave a gap.
     #[must_use]
     pub fn extend(&mut self, part: &Self) -> bool {
         if part.starts.first().is_some_and(|first| first.position > self.end.next()) {
-            if part.starts.len() != REMEMBERED {
-                return false;
-            }
-            self.clone_from(part);
+            return false;
         }
         for pair in part.starts.windows(2) {
             self.push(LogPoint { position: pair[1].position.previous(), ..pair[0] });
@@ -136,20 +140,22 @@ mod tests {
     }
 
     #[test]
-    fn a_timeline_that_is_forgotten_is_never_taken_for_lost() {
-        let log = history((1..=REMEMBERED as u32 + 2).map(|it| point(it.into(), it)));
-        assert_eq!(log.starts.len(), REMEMBERED);
-        assert!(!log.lacks(point(1, 1)) && log.lacks(point(3, 1)));
-        let mut own = history([point(1, 1)]);
-        assert!(own.extend(&log.since(Position(1), log.end)));
-        assert_eq!(own, log);
+    fn a_long_history_is_passed_on_whole_in_pages() {
+        let log = history((1..=3 * PAGE as u32).map(|it| point(2 * u64::from(it), it)));
+        let (mut own, mut pages) = (LogHistory::default(), 0);
+        while own != log {
+            let part = log.since(own.end, log.end);
+            assert!(own.extend(&part) && part.starts.len() <= PAGE);
+            assert_eq!(part.is_full_page(), own != log);
+            pages += 1;
+        }
+        assert_eq!(pages, 4);
     }
 
-    // Known issue: fork-goes-unnoticed.
     #[test]
-    #[should_panic(expected = "a lost point was trusted")]
     fn a_lost_point_is_known_for_lost_at_any_age() {
-        let log = history((1..=REMEMBERED as u32 + 1).map(|it| point(it.into(), it)));
+        let log = history((1..=PAGE as u32 + 2).map(|it| point(it.into(), it)));
         assert!(log.lacks(point(1, 0)), "a lost point was trusted");
+        assert!(!log.lacks(point(1, 1)), "a good point was refused");
     }
 }

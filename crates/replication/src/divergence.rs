@@ -43,7 +43,7 @@ impl CommittedTape<'_> {
     }
 
     /// The same, but what has been trimmed is compared by `history`, which reaches past the base. A
-    /// mark that is then still `Trimmed` has no position that this log lacks, as far as it remembers.
+    /// mark that is then still `Trimmed` has no position that this log lacks.
     pub fn compare_with(self, history: &LogHistory, mark: Watermark) -> Agreement {
         match self.compare(mark) {
             Agreement::Trimmed if history.lacks(mark.point()) => Agreement::Different,

@@ -86,7 +86,6 @@ impl Branch {
         if is_lost { Err(lost()) } else { Ok(()) }
     }
 
-    /// A point from before all the timelines that are remembered is taken on trust.
     fn has(&self, point: LogPoint) -> bool {
         if self.is_ahead(point) {
             point.timeline == self.tip.timeline && point.position <= self.tip.position
