@@ -16,6 +16,11 @@ Each [bug's entry](README.md#bugs) has its own cost. This is their sum, against 
 We have not found out how the 14% divides between the log's extra write for each sync, the index by attribute, the hashes and the gate's extra reports. A few smaller fixes came after a0f99ac.
 The whole peak, a rejoin on real processes, a single node, and PostgreSQL under load were not measured again.
 
+## Room
+
+- The list of the log's timelines [grows for ever](bug-fork-goes-unnoticed.md), by about ten bytes of each checkpoint for each change of leader.
+- In a cluster of one region, each table of request ids [may be 14 MiB larger](bug-lone-fast-clock.md).
+
 ## Availability
 
 - A region that restarts whole while another is away [waits](bug-restored-region-forks-log.md) for it, or for an operator. It may refuse reads meanwhile. [So do hubs](bug-restarted-hubs-wait.md) that all restart. With one replica, every restart of a hub is such a one.

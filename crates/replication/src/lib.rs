@@ -24,7 +24,8 @@ mod tape;
 
 pub use catch_up::CatchUpCredit;
 pub use dedup::{
-    DedupResult, DedupTable, MemorySize, Refusals, Reservation, Reservations, SESSIONS_BYTES,
+    DedupResult, DedupTable, Expiry, MemorySize, Refusals, Reservation, Reservations,
+    SESSIONS_BYTES,
 };
 pub use disk_queue::DiskQueue;
 pub use divergence::Dissenters;

@@ -9,7 +9,7 @@ use meridian_model::api::IdempotencyKey;
 use meridian_model::{Changes, Fingerprint, LogTime, RequestId, codec};
 use meridian_protocol::{CorrelationId, DenialReason};
 use meridian_replication::{
-    DedupResult, DedupTable, MemorySize, Refusals, Reservations, SESSIONS_BYTES,
+    DedupResult, DedupTable, Expiry, MemorySize, Refusals, Reservations, SESSIONS_BYTES,
 };
 use proptest::prelude::*;
 use serde::Serialize;
@@ -112,6 +112,42 @@ fn a_silent_client_is_kept_for_half_an_hour_and_then_dropped() {
     assert!(is_seen(&table, &key_for(0, 1, 0)));
     table.sweep(minutes(40));
     assert_eq!((table.lookup(&key_for(0, 1, 0)), table.status().bytes), (DedupResult::New, 0));
+}
+
+/// One client comes each second of the log's time, and never again. Returns the last that is dropped.
+fn come_once(clients: usize, key_of: impl Fn(usize) -> IdempotencyKey) -> Option<usize> {
+    let mut table = DedupTable::default();
+    for client in 0..clients {
+        let time = LogTime::ZERO + Duration::from_secs(client as u64);
+        table.sweep_with(time, Expiry::WhenCrowded);
+        table.insert(time, &key_of(client), TestOutcome { run: 0, weight: 0 });
+    }
+    let kept = Vec::from_iter((0..clients).map(|client| is_seen(&table, &key_of(client))));
+    assert!(kept.is_sorted(), "a client was dropped before an older one");
+    kept.iter().rposition(|is_kept| !is_kept)
+}
+
+#[test]
+fn with_no_clock_to_trust_silent_clients_go_oldest_first_and_only_to_make_room() {
+    let with_token = |kib| move |client| held_by(0, kib, key_for(client, 1, 0));
+    assert_eq!(come_once(2_700, with_token(DEFAULT_KIB)), None);
+    assert!(matches!(come_once(4_000, with_token(DEFAULT_KIB)), Some(1_200..1_300)));
+    assert!(matches!(come_once(4_000, with_token(1 << 10)), Some(1_800..1_900)), "none goes early");
+    assert_eq!(come_once(16_000, |client| from(1, key_for(client, 1, 0))), None);
+    let of_many_holders = |client| held_by(client % 100, DEFAULT_KIB, key_for(client, 1, 0));
+    let mut table = DedupTable::default();
+    (0..80_000).for_each(|client| assert!(run(&mut table, &of_many_holders(client), 0)));
+    table.sweep_with(LogTime::ZERO + Duration::from_secs(3_600), Expiry::WhenCrowded);
+    assert!((13 << 20..=14 << 20).contains(&table.status().bytes), "{:?}", table.status());
+}
+
+/// The log's time runs ten times too fast, so these clients all come within seven minutes.
+// Known issue: lone-fast-clock.
+#[test]
+#[should_panic(expected = "ids age by the one fast clock")]
+fn a_lone_replicas_fast_clock_does_not_age_the_ids_of_a_crowd() {
+    let dropped = come_once(4_000, |client| held_by(0, DEFAULT_KIB, key_for(client, 1, 0)));
+    assert_eq!(dropped, None, "ids age by the one fast clock");
 }
 
 #[test]

@@ -28,6 +28,11 @@ const INTERVAL: Duration = Duration::from_millis(100);
 const SILENT_CLIENTS: i64 = 8;
 
 pub(crate) async fn run(sim: &Sim, is_scattered: bool) {
+    let is_alone = sim.plan.cluster.regions().len() == 1;
+    race(sim, if is_alone { Scope::Node } else { Scope::Region }, is_scattered).await;
+}
+
+async fn race(sim: &Sim, scope: Scope, is_scattered: bool) {
     let (nemesis, mut rng, cluster) = (Nemesis::new(sim), sim.rng(), &sim.plan.cluster);
     let span = (limits::RESEND_HORIZON + SWEEPS) / RATE;
     sim.world().await_within("old requests to be resent", span + 2 * CONVERGENCE);
@@ -35,7 +40,7 @@ pub(crate) async fn run(sim: &Sim, is_scattered: bool) {
     let leaders_node = merger_leader(sim).and_then(|leader| cluster.host(leader));
     let victim = leaders_node.filter(|_| is_alone).unwrap_or_else(|| nemesis.choose_victim());
     let region = regions_of_nodes(cluster)[victim];
-    let mut peers = nemesis.peers(if is_alone { Scope::Node } else { Scope::Region }, victim);
+    let mut peers = nemesis.peers(scope, victim);
     send_all(sim, region).await;
 
     let is_cut_off = !is_alone && rng.chance(0.3);
@@ -84,6 +89,24 @@ async fn send_all(sim: &Sim, region: Region) {
         };
         while sim.ask(gateway, call.clone(), TIMEOUT).await.is_none() {
             sim.sleep(INTERVAL).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::cluster::ClusterFile;
+    use meridian_model::{Cluster, ClusterId};
+
+    use super::*;
+    use crate::plan::SimPlan;
+
+    #[test]
+    fn a_cluster_of_one_region_runs_nothing_twice_though_all_its_clocks_race() {
+        for replicas in [1, 3] {
+            let file = ClusterFile::compact(ClusterId(1), &["east"], replicas, 1);
+            let plan = SimPlan::quiet(Cluster::new(file).unwrap());
+            crate::measure(0, plan, async |sim| race(sim, Scope::Region, false).await).unwrap();
         }
     }
 }

@@ -143,12 +143,3 @@ fn two_good_clocks_in_each_of_two_regions_keep_the_time_going() {
         }
     }
 }
-
-// Known issue: lone-fast-clock.
-#[test]
-#[should_panic(expected = "ids age by the one fast clock")]
-fn a_lone_replicas_fast_clock_does_not_age_ids() {
-    let quorum = ClockQuorum::among([hub(0)].into_iter(), hub(0));
-    let gained = ClockHarness { quorum, ..ClockHarness::new() }.run(HOUR, [2, 1, 1], 8);
-    assert!(gained <= 3_600 * 9 / 8, "ids age by the one fast clock");
-}

@@ -3,7 +3,7 @@
 //!
 //! A request is forgotten in only two ways. Either its client settles it (by `settled_below`) or
 //! sends many later ones, after which it is [`DedupResult::TooOld`] and never runs; or its client
-//! is silent for longer than [`limits::RESEND_HORIZON`]. **A full table refuses new requests, and
+//! is silent for longer than [`limits::RESEND_HORIZON`]: see [`Expiry`]. **A full table refuses new requests, and
 //! forgets nothing more.** Each token's holder, or else each address, has its own [`quota`].
 //!
 //! The table is deterministic, so replicas that make the same calls agree.
@@ -54,6 +54,21 @@ pub enum DedupResult<'a, T> {
     TooOld,
 }
 
+/// When a client is dropped, once it has been silent for [`limits::RESEND_HORIZON`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Expiry {
+    OnTime,
+    /// Only once its room is wanted, since the log's time may be running fast.
+    WhenCrowded,
+}
+
+impl Expiry {
+    /// One region's clocks may all be fast together, and a single node has no other to go by.
+    pub fn among(regions: usize) -> Self {
+        if regions == 1 { Self::WhenCrowded } else { Self::OnTime }
+    }
+}
+
 /// The clients of one holder, or all those that have no token.
 #[derive(Debug, Serialize, Deserialize)]
 struct QuotaAccount<T> {
@@ -75,6 +90,30 @@ struct Usage {
 impl<T> QuotaAccount<T> {
     fn bytes(&self) -> usize {
         self.usage.values().map(|usage| usage.bytes).sum()
+    }
+}
+
+impl<T: MemorySize> QuotaAccount<T> {
+    /// Drops overdue clients, oldest first, while their quota is crowded. Recount afterwards.
+    fn make_room(
+        &mut self,
+        name: &str,
+        holders_bytes: &mut usize,
+        is_overdue: impl Fn(&ClientSession<T>) -> bool,
+    ) {
+        let mut overdue = Vec::from_iter(self.clients.iter().filter(|it| is_overdue(it.1)));
+        overdue.sort_by_key(|(_, session)| session.active);
+        let mut dropped_through = BTreeMap::new();
+        for (client, session @ &ClientSession { address, .. }) in overdue {
+            let bytes = address.map_or(self.quota, |_| quota::MOST_BYTES);
+            let used = &mut self.usage.get_mut(&address).expect("each client is charged").bytes;
+            if (DedupQuota { account: name, address, bytes }).is_crowded(*used, *holders_bytes) {
+                *used -= session.charge(client);
+                *holders_bytes -= session.charge(client);
+                dropped_through.insert(address, session.active);
+            }
+        }
+        self.clients.retain(|_, it| dropped_through.get(&it.address) < Some(&it.active));
     }
 }
 
@@ -194,13 +233,22 @@ impl<T: MemorySize> DedupTable<T> {
 
     /// Drops the clients that have long been silent. Call it at every step of the log.
     pub fn sweep(&mut self, time: LogTime) {
+        self.sweep_with(time, Expiry::OnTime);
+    }
+
+    pub fn sweep_with(&mut self, time: LogTime, expiry: Expiry) {
         if time - self.swept < SWEEP_EVERY {
             return;
         }
         (self.swept, self.snapshot) = (time, None);
-        for QuotaAccount { clients, .. } in self.accounts.values_mut() {
-            clients.retain(|_, session| time - session.active <= limits::RESEND_HORIZON);
-            clients.shrink_to(2 * clients.len());
+        for (name, account) in &mut self.accounts {
+            let is_overdue = |it: &ClientSession<T>| time - it.active > limits::RESEND_HORIZON;
+            if expiry == Expiry::OnTime || name == quota::GATEWAYS {
+                account.clients.retain(|_, session| !is_overdue(session));
+            } else {
+                account.make_room(name, &mut self.holders_bytes, is_overdue);
+            }
+            account.clients.shrink_to(2 * account.clients.len());
         }
         self.recount();
     }

@@ -74,6 +74,11 @@ impl<'a> DedupQuota<'a> {
         }
     }
 
+    /// Whether it is half way to being nearly full, or all holders have an eighth of the table.
+    pub(super) fn is_crowded(self, used: usize, all: usize) -> bool {
+        16 * used > self.bytes || 8 * all > SHARED_BYTES
+    }
+
     /// For an account that has `used` bytes, when all holders together have `all`.
     pub(super) fn room(self, used: usize, all: usize) -> Headroom {
         let is_gateways = self.account == GATEWAYS;
