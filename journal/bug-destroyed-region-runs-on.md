@@ -15,7 +15,7 @@ Promise 1 says that a `regional` ack does not survive its region's destruction, 
 
 ## Test
 
-None of its own. The simulator's [disasters](../testing/sim/src/disaster.rs) have parts of the old region survive, and its disks turn up later.
+`a_region_that_was_given_up_has_its_bookmarks_refused_and_drops_its_log_when_it_hears` in [`restarts.rs`](../testing/sim/src/restarts.rs) holds what can be held. The simulator's [disasters](../testing/sim/src/disaster.rs) have parts of the old region survive, and its disks turn up later.
 
 ## Cost
 

@@ -56,6 +56,12 @@ impl SteadyLoad {
         Self { latencies: Rc::default(), reads: Rc::default(), ..self.clone() }
     }
 
+    /// A load that is stopped separately.
+    #[cfg(test)]
+    pub(crate) fn another(&self) -> Self {
+        Self { is_on: Rc::new(Cell::new(true)), ..self.clone() }
+    }
+
     pub(crate) fn stop(&self) {
         self.is_on.set(false);
     }

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use meridian_model::api::{Ack, At, Call, CallRequest, Code, Reply};
 use meridian_model::cluster::ClusterFile;
-use meridian_model::{Bookmark, Cluster, ClusterId, Outcome, Peer, Region, Selection};
+use meridian_model::{
+    Bookmark, Cluster, ClusterId, Lane, Outcome, Peer, Region, Selection, Stripe,
+};
 use meridian_protocol::planted::{Bug, plant};
 use meridian_protocol::status::Status;
 use meridian_protocol::{AdminCommand, Message, Trouble};
@@ -14,9 +16,10 @@ use meridian_protocol::{AdminCommand, Message, Trouble};
 use crate::clients::probe::{self, RequiredService};
 use crate::clients::transact;
 use crate::faults::{Fault, Nemesis, Scope};
-use crate::load::{TIMEOUT, serial_write, set_serial, shipment};
+use crate::flood::Flood;
+use crate::load::{SteadyLoad, TIMEOUT, serial_write, set_serial, shipment};
 use crate::oracle::{CallContext, OperationId};
-use crate::plan::SimPlan;
+use crate::plan::{Scenario, SimPlan};
 use crate::scenario::{CONVERGENCE, vouch};
 use crate::tasks::Sim;
 use crate::world::{Backup, Link, both_ways, regions_of_nodes};
@@ -552,6 +555,69 @@ fn a_cut_off_region_that_has_lost_power_can_then_lose_any_machine() {
             machine(nth).iter().for_each(|peer| sim.world().restart(*peer));
         }
         sim.world().network.heal(&links);
+    });
+}
+
+/// Its neighbours hold more of east's backlog than it will take, since it is short of room.
+#[test]
+fn a_cut_off_region_can_lose_any_machine_after_one_that_is_short_of_room_has_restarted() {
+    let small_disks = || SimPlan::demo().with_scenario(Scenario::Flood(Flood::Writes));
+    story(small_disks, async |sim| {
+        let machine = |nth| Nemesis::new(sim).peers(Scope::Node, first_node(sim, WEST) + nth);
+        let abroad = [hubs(sim, CENTRAL), hubs(sim, WEST)].concat();
+        abroad.iter().for_each(|hub| sim.world().starve(*hub, Some(EAST)));
+        machine(0).iter().for_each(|peer| sim.world().crash(*peer));
+        let neighbour = Peer::Stripe { region: WEST, stripe: Stripe(0), lane: Lane(1) };
+        let load = SteadyLoad::new(sim);
+        let fill = async |region, fifths| {
+            let (load, bytes) = (load.another(), sim.plan.budget().refuse_bytes / 5 * fifths);
+            sim.spawn(load.clone().write(region, 12_000, Ack::Regional));
+            sim.until(|world| world.log_bytes(neighbour) > bytes).await;
+            load.stop();
+        };
+        fill(EAST, 1).await;
+        let links = cut_off(sim, WEST);
+        fill(WEST, 4).await;
+        // It gets its own region's batches first.
+        machine(0).iter().for_each(|peer| sim.world().starve(*peer, Some(EAST)));
+        machine(0).iter().for_each(|peer| sim.world().restart(*peer));
+        sim.sleep(2 * MOMENT).await;
+        machine(0).iter().for_each(|peer| sim.world().starve(*peer, None));
+        sim.sleep(LONG).await;
+        machine(1).iter().for_each(|peer| sim.world().crash(*peer));
+        assert_serves(sim, &[WEST], REGIONAL).await;
+        machine(1).iter().for_each(|peer| sim.world().restart(*peer));
+        abroad.iter().for_each(|hub| sim.world().starve(*hub, None));
+        sim.world().network.heal(&links);
+    });
+}
+
+/// West runs on out of reach, and is rebuilt elsewhere. Its old machines are then heard from again.
+#[test]
+fn a_region_that_was_given_up_has_its_bookmarks_refused_and_drops_its_log_when_it_hears() {
+    story(SimPlan::demo, async |sim| {
+        let (west, links) = (peers(sim, WEST), cut_off(sim, WEST));
+        let lost = call(sim, WEST, regional(1), None).await.unwrap();
+        sim.sleep(MOMENT).await;
+        let old = back_up(sim, &west);
+        west.iter().for_each(|peer| sim.world().crash(*peer));
+        sim.world().network.heal(&links);
+        west.iter().for_each(|peer| sim.world().swap_disk(*peer, Backup::default()));
+        sim.world().destroyed(WEST);
+        west.iter().for_each(|peer| sim.world().restart(*peer));
+        disaster::rebuild(sim, WEST, Duration::ZERO).await;
+        sim.sleep(3 * MOMENT).await;
+        let machine = Nemesis::new(sim).peers(Scope::Node, first_node(sim, WEST));
+        for (peer, disk) in old.into_iter().filter(|(peer, _)| machine.contains(peer)) {
+            sim.world().crash(peer);
+            sim.world().swap_disk(peer, disk);
+            sim.world().restart(peer);
+        }
+        sim.sleep(3 * MOMENT).await;
+        assert_serves(sim, &[EAST, CENTRAL, WEST], ALL).await;
+        for region in [EAST, WEST] {
+            assert_eq!(call(sim, region, regional(2), Some(&lost)).await, Err(Code::Invalid));
+        }
     });
 }
 

@@ -59,6 +59,12 @@ impl Neighbours {
         (*heard, *held) = (now, Some(offers.iter().map(least).collect()));
     }
 
+    /// How long a tape must be to match them all.
+    pub(super) fn longest(&self, tape: TapeId) -> Index {
+        let held = self.0.values().filter_map(|it| it.held.as_ref()?.get(&tape));
+        held.copied().max().unwrap_or_default()
+    }
+
     /// Whether these tapes are as long as on each neighbour that is still there to copy from.
     pub(super) fn are_matched_by(
         &self,

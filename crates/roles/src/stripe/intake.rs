@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meridian_model::{Index, Instant, Peer, Region};
-use meridian_protocol::TapeDemand;
+use meridian_protocol::{DiskPressure, ReplicaState, TapeDemand};
 
 use super::StripeReplica;
 use crate::LogRole;
@@ -55,6 +55,9 @@ impl StripeReplica {
         let own_backlog = own.map_or(Some(0), |own| own.has_backlog.then_some(own_bytes));
         let (log_bytes, mut mirrors) = (self.log_bytes(), Vec::new());
         let base = self.commit_batches.tape.base().into();
+        // In a cut-off region, no fold will ask for what it needs to count in full again.
+        let levels = self.batches.log.group.replica_state() == ReplicaState::Unregistered
+            && self.disk_pressure() == DiskPressure::Normal;
         for (region, mirror) in self.cluster.regions().zip(&mut self.batches.mirrors) {
             let Some(mirror) = mirror else { continue };
             let mut demand = self.intake.demand(now, region).unwrap_or_default();
@@ -62,6 +65,9 @@ impl StripeReplica {
             let named = runs.filter(|run| run.origin.region == region);
             demand.proposed =
                 named.map(|run| run.growth.to.batches.into()).fold(demand.proposed, Index::max);
+            if levels {
+                demand.proposed = demand.proposed.max(self.neighbours.longest(mirror.tape.id()));
+            }
             let folded = self.trim_points.fed(region).into();
             let expired = self.trim_points.through(base, self.screening.keeps_after, region).into();
             mirrors.push(MirrorUse { mirror, demand, folded, expired });
