@@ -45,15 +45,26 @@ An independent review of that found these, which are fixed:
 - A store that had missed the restore could give a watch its lost tail. A page of events now ends at the gateway's head.
 - A call waited for the hubs' next beat if its bookmark was ahead of its gateway. The gateway now asks a hub, at most once a beat.
 
-**No fix is possible for a position that comes with no bookmark.** Positions are dense, and a restored cluster cannot know how many it has lost, so it must use them again. A read at the lost position 5 and one
-at the new position 5 are then the same request, and one of them has to be served. Only a bookmark tells them apart. `Last-Event-ID` is such a position.
+A second review closed most of what was then left:
 
-Nor can a timeline tell a leader that was resumed from a snapshot of its memory from the process that it was. Only the running hash shows that fork, while both sides still hold a common fold.
+- **Hubs now say that a timeline is over as soon as the next leader has a fold,** though that has no position. Until the first write after a restore, a region that was then cut off used to honour a lost bookmark, a gateway that ran on
+  trusted a lost position that it had from a stripe's ack, and a store that had heard nothing could answer a read from its lost tail.
+- Such an ack may be on a timeline that the hubs never had. So a gateway also starts afresh if most hubs are behind its acks when they first fold a new generation of its region's log.
+- A hub that had just been sent a checkpoint answered a resend from it, before it had the verdicts through there. The bookmark then named no branch for that commit. Such a resend now goes through the log
+  (`a_hub_that_is_catching_up_answers_no_resend_before_it_can_name_the_branch`; seeds 175 and 321 showed it).
+- A hub whose date jumps by five seconds begins another timeline, drawn from the new date. So a cluster that is resumed from a snapshot of its memory branches as soon as its clocks are set.
 
-Nor can a region that is cut off tell a lost bookmark from a good one that was given after the cut, unless it has seen that timeline end. It must take a `regional` write with the good one (promise 5).
+## What is left
 
-Not fixed yet: until the first write after a restore, a gateway that ran on trusts a lost position that it had from a stripe's ack and not yet from a hub. Healthy hubs may be behind an ack too, so the rule above would
-raise false alarms there. In the same interval, a store that has heard nothing for under five seconds may answer a read from its lost tail, if it no longer keeps the head. Both need the hubs to name their leader's timeline before it has a position.
+**A position that comes with no bookmark.** No fix is possible. A restored cluster cannot know how many positions it has lost, or that it has lost any, so it must use them again, or else leave a gap after every power cut, and positions are promised to be dense.
+A read at the lost position 5 and one at the new position 5 are then the same request, and one of them has to be served. Only a bookmark tells them apart. `Last-Event-ID` is such a position.
+
+**A region that is cut off, or has yet to hear the first fold after the restore,** and a bookmark that is ahead of it on a timeline whose end it has not seen. No fix is possible. A good bookmark from after the cut looks the same, since the others may have
+elected a leader meanwhile, and promise 5 has the region take a `regional` write with that. Terms are used again, so they would not order the two. Dates would, but a wrong clock would then get good bookmarks refused. The answer's bookmark keeps the point, and is refused later.
+
+**The writes that a cluster takes after it is resumed from a snapshot of its memory, and before its date is set.** Until something from outside differs, the leader is the very process that it was, and gives the same timeline to the same positions. A lost
+bookmark for one of those is honoured. So is one for a lost `regional` ack: a sequencer does not begin a generation when its date jumps, since only 16 are remembered, and a bad clock would get good bookmarks refused. Two sides that meet still notice the fork, by the running hash.
+To notice it from a bookmark alone, the bookmark would have to carry that hash, and every gateway know the hash of every fold there has ever been: gigabytes a year at the least. That was not tried.
 
 ## Test
 
@@ -68,8 +79,11 @@ In the clients: `a_transaction_and_a_watch_name_their_branch_even_once_the_bookm
 For the review's findings, in order: `a_cut_off_region_serves_its_snapshot_though_its_hubs_missed_an_election`, `a_gateway_that_ran_on_refuses_a_lost_bookmark_before_any_new_write`,
 `a_cut_off_region_refuses_a_bookmark_whose_timeline_has_ended_without_it`, `a_deaf_store_gives_no_watch_the_writes_that_the_log_has_lost` and `a_bookmark_from_the_next_gateway_does_not_wait_for_a_beat`.
 
-Expected to fail: `so_is_a_position_from_that_branch_that_comes_with_no_bookmark`, `a_cluster_that_is_resumed_from_a_snapshot_of_its_memory_refuses_a_lost_bookmark`,
-`and_one_that_looks_like_a_good_one_from_after_the_cut` and `even_if_it_had_only_a_stripes_word_for_the_lost_write`.
+For the second review's: `and_one_that_looks_like_a_good_one_from_after_the_cut`, `even_if_it_had_only_a_stripes_word_for_the_lost_write`, `a_deaf_store_answers_no_read_from_the_writes_that_the_log_has_lost` and
+`a_cluster_that_is_resumed_from_a_snapshot_of_its_memory_branches_once_its_date_is_set`. Against false alarms: `but_not_a_good_one_from_after_the_cut_on_any_timeline`, and
+`no_good_bookmark_store_or_region_is_refused_however_often_timelines_change`, which ends a timeline ten times a second in drawn scenarios. It keeps six seeds; 196 of seven families were run once, and passed.
+
+Expected to fail: `so_is_a_position_from_that_branch_that_comes_with_no_bookmark`, `and_one_on_a_timeline_that_it_has_never_heard_of` and `a_cluster_that_is_resumed_from_a_snapshot_of_its_memory_refuses_a_lost_bookmark`.
 
 ## Cost
 
@@ -81,6 +95,7 @@ Blocks and compressed batches are hashed as they are used. The time that takes w
 A call with a bookmark from another gateway now waits until its own has heard of that position: one round trip to a hub, or up to two beats if another call has just asked. Writes did not wait for that before, and reads waited at the store.
 In the simulator, such a read took 3.5 ms at the median and 5.5 ms at the 90th percentile, against 3.1 and 4.4 with no check. Without asking, it took 3.8 and 13.6.
 A watch gets an entry only once its gateway has heard of it. A gateway that hears no hub cannot read after an election.
+Just after all of a region's hubs have restarted, a gateway whose acks overtake most of them may start afresh for nothing, and fail the calls that it has in progress.
 In a region that is behind, such a read waits for the hubs, where it used to go to another region's stores. Timelines add about 10 bytes to each bookmark, page token, verdict, commit and feed batch, and progress message.
 
 Every timeline that took a position is remembered, in about ten bytes of each checkpoint of a hub or a stripe, and 16 of memory. Nothing bounds that: an election every minute, with writes in between, adds 5 MB a year.

@@ -15,9 +15,12 @@ A registration also names the disk. An unregistered process says which disk it i
 it counts for nothing, and unlike an empty replica it proves nothing. That lasts until a registration of its own has *committed*, which takes both other members. A deposed leader could otherwise
 propose one, and count the old machine towards it. It is heard only while its successor is silent.
 
-**No fix is possible** if the successor is a clone of the whole disk, and was not started with `--restored`. The old machine then has the same disk id, and sends exactly what the successor would
-after being put back to a snapshot. The group must count that one, to get through a power cut with one old disk. Refusing every disk that is older than its member's last
-registration would close this, but would stop a group for [any old disk beside a restart](bug-earlier-disk-stops-its-group.md). And a machine's own identity is no help: a clone has the same `machine-id`, and a container a new one at each start.
+**No fix is possible** within the promises, if the successor is a clone of the whole disk, and was not started with `--restored`. The old machine then has the same disk id. The group sees one member that is behind its last registration,
+and another that has restarted. It sees exactly that when the first has been put back to a snapshot and the second has only lost power, which is one bad disk, and which promise 19 requires it to get through. Going on loses a record
+in the first case, and stopping breaks the promise in the second. The first has two old disks in the group's three places, which is more than is promised; so it goes on.
+
+Refusing every disk that is older than its member's last registration would make the other choice, and stop a group for [any old disk beside a restart](bug-earlier-disk-stops-its-group.md). That was not built. A machine's own identity does not
+tell the cases apart: a clone has the same `machine-id`, a container a new one at each start, and a snapshot may be put back on any machine.
 
 ## Test
 

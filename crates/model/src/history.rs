@@ -16,7 +16,7 @@ use crate::Position;
 /// The most timelines in one part of a history.
 const PAGE: usize = 4_096;
 
-/// The folds of one leader in one term.
+/// The folds of one leader in one term, or until its date was stepped.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Timeline(pub u32);
 
@@ -25,6 +25,13 @@ pub struct Timeline(pub u32);
 pub struct LogPoint {
     pub position: Position,
     pub timeline: Timeline,
+}
+
+impl LogPoint {
+    /// Whether this is further along the same timeline.
+    pub fn continues(self, earlier: Self) -> bool {
+        self.timeline == earlier.timeline && self.position > earlier.position
+    }
 }
 
 /// The timelines of a log, or of the last part of one.

@@ -51,6 +51,9 @@ pub enum Input {
     Admin(AdminCommand),
     /// Whether the disk is now so nearly full that the role should add as little as it can.
     LowOnDisk(bool),
+    /// The date has jumped to this long after 1970. That is the only sign of a machine that has been
+    /// resumed from a snapshot of its memory, and it may come late or not at all.
+    DateStepped(Duration),
     Tick,
 }
 

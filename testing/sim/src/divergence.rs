@@ -7,30 +7,33 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::api::{
-    Ack, At, Call, CallRequest, CallResponse, Code, Error, PageToken, Reply,
+    Ack, At, Call, CallRequest, CallResponse, Code, Error, IdempotencyKey, PageToken, Reply,
 };
 use meridian_model::cluster::ClusterFile;
 use meridian_model::query::KeyFilter;
 use meridian_model::{
-    Bookmark, ClusterId, Edit, Lane, Outcome, Peer, Position, Read, Region, Selection, StoreKind,
-    Transaction, Value, ValueRef, WriteIntent, WriteTarget,
+    Bookmark, ClusterId, Edit, Lane, Outcome, Peer, Position, Read, Region, RequestId, Selection,
+    StoreKind, Transaction, Value, ValueRef, WriteIntent, WriteTarget,
 };
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::status::Status;
 use meridian_protocol::{Message, Trouble};
 
-use crate::Detail;
+use crate::clients::transact;
 use crate::faults::{Fault, Nemesis, Scope};
 use crate::fork::keep_writing;
+use crate::load::{set_serial, shipment};
 use crate::oracle::CallContext;
 use crate::plan::{SimPlan, complete};
 use crate::rng::SimRng;
 use crate::scenario::{CONVERGENCE, bootstrap, vouch};
 use crate::tasks::Sim;
 use crate::world::{Backup, Link, World, regions_of_nodes};
+use crate::{DISASTERS, Detail, LAGS, ROLLBACKS, SNAPSHOTS};
 
 const EAST: Region = Region(0);
 const CENTRAL: Region = Region(1);
+const WEST: Region = Region(2);
 /// Long enough for every store to save.
 const SAVING: Duration = Duration::from_secs(25);
 const NOTICING: Duration = Duration::from_secs(1);
@@ -63,6 +66,13 @@ fn is_hub(peer: Peer) -> bool {
 
 fn is_store(peer: Peer) -> bool {
     matches!(peer, Peer::Store { .. })
+}
+
+fn is_global_log(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Raft(TapeId::Folds, _) | Message::Tape(TapeId::VerdictBatches | TapeId::Folds, _)
+    )
 }
 
 fn back_up(sim: &Sim, which: impl Fn(Peer) -> bool) -> Vec<(Peer, Backup)> {
@@ -663,24 +673,35 @@ fn a_gateway_that_ran_on_refuses_a_lost_bookmark_before_any_new_write() {
     });
 }
 
-// Known issue: fork-goes-unnoticed.
+/// Every hub begins another timeline, if it leads.
+async fn step_dates(sim: &Sim, to: u64) {
+    let peers = sim.plan.cluster.peers();
+    peers.for_each(|peer| sim.world().step_date(peer, Duration::from_secs(to)));
+    sim.sleep(Duration::from_millis(10)).await;
+}
+
 #[test]
-#[should_panic(expected = "a write went on from a lost bookmark")]
 fn even_if_it_had_only_a_stripes_word_for_the_lost_write() {
-    run(SimPlan::demo(), async |sim| {
-        let gateway = Peer::Gateway { region: EAST, number: 0 };
-        sim.sleep(SAVING).await;
-        claim(sim, "before").await;
-        sim.sleep(NOTICING).await;
-        let before = back_up(sim, |peer| peer != gateway);
-        sim.world().drop_messages(gateway, |message| matches!(message, Message::Progress(_)));
-        let lost = claim(sim, "first").await;
-        put_back(sim, before).await;
-        sim.world().drop_messages(gateway, |_| false);
-        sim.sleep(5 * NOTICING).await;
-        let answer = call(sim, EAST, write("second", Ack::Regional), Some(&lost)).await;
-        assert!(answer.is_err(), "a write went on from a lost bookmark");
-    });
+    for is_on_a_lost_timeline in [false, true] {
+        run(SimPlan::demo(), async move |sim| {
+            let gateway = Peer::Gateway { region: EAST, number: 0 };
+            sim.sleep(SAVING).await;
+            claim(sim, "before").await;
+            sim.sleep(NOTICING).await;
+            let before = back_up(sim, |peer| peer != gateway);
+            sim.world().drop_messages(gateway, |message| matches!(message, Message::Progress(_)));
+            if is_on_a_lost_timeline {
+                step_dates(sim, 1).await;
+            }
+            let lost = claim(sim, "first").await;
+            put_back(sim, before).await;
+            sim.world().drop_messages(gateway, |_| false);
+            sim.sleep(5 * NOTICING).await;
+            let answer = call(sim, EAST, write("second", Ack::Regional), Some(&lost)).await;
+            assert!(answer.is_err(), "a write went on from a lost bookmark");
+            assert_eq!(read(sim, EAST, None).await, owner("before"));
+        });
+    }
 }
 
 /// Its stripes fetch commit batches from abroad, so its stores get ahead of its hubs.
@@ -690,15 +711,8 @@ fn a_cut_off_region_serves_its_snapshot_though_its_hubs_missed_an_election() {
         let hubs = || sim.plan.cluster.peers().filter(|peer| is_hub(*peer));
         let first = claim(sim, "first").await;
         sim.sleep(NOTICING).await;
-        let is_log = |it: &Message| {
-            matches!(
-                it,
-                Message::Raft(TapeId::Folds, _)
-                    | Message::Tape(TapeId::VerdictBatches | TapeId::Folds, _)
-            )
-        };
         let in_central = |peer: &Peer| peer.region() == CENTRAL;
-        hubs().filter(in_central).for_each(|hub| sim.world().drop_messages(hub, is_log));
+        hubs().filter(in_central).for_each(|hub| sim.world().drop_messages(hub, is_global_log));
         let mut last = first.clone();
         while last.points[0].timeline == first.points[0].timeline {
             for hub in hubs().filter(|hub| !in_central(hub)) {
@@ -726,12 +740,15 @@ fn a_cut_off_region_serves_its_snapshot_though_its_hubs_missed_an_election() {
 }
 
 /// Loses two writes, makes `writes_since` others, and then cuts east off. Returns the lost bookmark.
-async fn lose_and_cut_off(sim: &Sim, writes_since: usize) -> Bookmark {
+async fn lose_and_cut_off(sim: &Sim, writes_since: usize, is_new_timeline: bool) -> Bookmark {
     // Until the leader has settled, so that the kept write and the lost ones share a timeline.
     sim.sleep(SAVING).await;
     claim(sim, "before").await;
     sim.sleep(NOTICING).await;
     let before = back_up(sim, |_| true);
+    if is_new_timeline {
+        step_dates(sim, 1).await;
+    }
     claim(sim, "first").await;
     let lost = claim(sim, "first again").await;
     put_back(sim, before).await;
@@ -747,7 +764,7 @@ async fn lose_and_cut_off(sim: &Sim, writes_since: usize) -> Bookmark {
 #[test]
 fn a_cut_off_region_refuses_a_bookmark_whose_timeline_has_ended_without_it() {
     run(SimPlan::demo(), async |sim| {
-        let lost = lose_and_cut_off(sim, 1).await;
+        let lost = lose_and_cut_off(sim, 1, false).await;
         for call in [read_at(At::Exactly(lost.position.previous())), write("third", Ack::Regional)]
         {
             assert_eq!(fate(sim, EAST, call, Some(&lost)).await, Err(Code::Invalid));
@@ -755,28 +772,103 @@ fn a_cut_off_region_refuses_a_bookmark_whose_timeline_has_ended_without_it() {
     });
 }
 
-// Known issue: fork-goes-unnoticed.
 #[test]
-#[should_panic(expected = "a write went on from a lost bookmark")]
 fn and_one_that_looks_like_a_good_one_from_after_the_cut() {
     run(SimPlan::demo(), async |sim| {
-        let lost = lose_and_cut_off(sim, 0).await;
+        let lost = lose_and_cut_off(sim, 0, false).await;
         let answer = call(sim, EAST, write("third", Ack::Regional), Some(&lost)).await;
         assert!(answer.is_err(), "a write went on from a lost bookmark");
     });
 }
 
+// Known issue: fork-goes-unnoticed.
+#[test]
+#[should_panic(expected = "a write went on from a lost bookmark")]
+fn and_one_on_a_timeline_that_it_has_never_heard_of() {
+    run(SimPlan::demo(), async |sim| {
+        let lost = lose_and_cut_off(sim, 0, true).await;
+        let answer = call(sim, EAST, write("third", Ack::Regional), Some(&lost)).await;
+        assert!(answer.is_err(), "a write went on from a lost bookmark");
+    });
+}
+
+#[test]
+fn but_not_a_good_one_from_after_the_cut_on_any_timeline() {
+    for (steps_before, steps_after) in [(0, 0), (1, 0), (0, 1), (2, 2)] {
+        run(SimPlan::demo(), async move |sim| {
+            let step = async |times| {
+                for _ in 0..times {
+                    step_dates(sim, 1).await;
+                    sim.sleep(NOTICING).await;
+                }
+            };
+            claim(sim, "before").await;
+            step(steps_before).await;
+            isolate(sim, EAST);
+            sim.sleep(5 * NOTICING).await;
+            step(steps_after).await;
+            let good = call(sim, CENTRAL, write("first", Ack::Global), None).await.unwrap();
+            let second = write("second", Ack::Regional);
+            assert_eq!(fate(sim, EAST, second, Some(&good.bookmark)).await, Ok(()));
+        });
+    }
+}
+
 /// Two runs of one seed are the same until their stories part, as if from a snapshot of memory.
+fn resume_from_a_snapshot(plan: fn() -> SimPlan, is_date_set: bool) {
+    let (keep, kept) = std::sync::mpsc::channel();
+    run(plan(), async move |sim| {
+        let before = claim(sim, "before").await;
+        keep.send((before, claim(sim, "first").await)).unwrap();
+    });
+    run(plan(), async move |sim| {
+        claim(sim, "before").await;
+        if is_date_set {
+            step_dates(sim, 3_600).await;
+        }
+        claim(sim, "second").await;
+        let (before, lost) = kept.recv().unwrap();
+        assert_eq!(fate(sim, EAST, read_at(At::Recent), Some(&before)).await, Ok(()));
+        let answer = fate(sim, EAST, read_at(At::Recent), Some(&lost)).await;
+        assert_eq!(answer, Err(Code::Invalid), "a lost bookmark was honoured");
+    });
+}
+
+#[test]
+fn a_cluster_that_is_resumed_from_a_snapshot_of_its_memory_branches_once_its_date_is_set() {
+    resume_from_a_snapshot(single_node, true);
+    resume_from_a_snapshot(SimPlan::demo, true);
+}
+
 // Known issue: fork-goes-unnoticed.
 #[test]
 #[should_panic(expected = "a lost bookmark was honoured")]
 fn a_cluster_that_is_resumed_from_a_snapshot_of_its_memory_refuses_a_lost_bookmark() {
-    let (keep, kept) = std::sync::mpsc::channel();
-    run(single_node(), async move |sim| keep.send(claim(sim, "first").await).unwrap());
-    run(single_node(), async move |sim| {
-        claim(sim, "second").await;
-        let answer = read(sim, EAST, Some(&kept.recv().unwrap())).await;
-        assert!(answer.is_err(), "a lost bookmark was honoured: {answer:?}");
+    resume_from_a_snapshot(single_node, false);
+}
+
+/// The stores have dropped the position that the log goes back to, and offer their newest instead.
+#[test]
+fn a_deaf_store_answers_no_read_from_the_writes_that_the_log_has_lost() {
+    run(demo(true), async |sim| {
+        sim.sleep(SAVING).await;
+        claim(sim, "before").await;
+        sim.sleep(NOTICING).await;
+        let disks = back_up(sim, |peer| !is_store(peer));
+        for _ in 0..12 {
+            claim(sim, "first").await;
+            sim.sleep(NOTICING).await;
+        }
+        for store in sim.plan.cluster.peers().filter(|peer| is_store(*peer)) {
+            sim.world().drop_messages(store, |message| !matches!(message, Message::Queries(_)));
+        }
+        put_back(sim, disks).await;
+        let end = sim.now() + 5 * NOTICING;
+        while sim.now() < end {
+            let answer = read(sim, EAST, None).await;
+            assert!(answer.is_err() || answer == owner("before"), "it was believed: {answer:?}");
+            sim.sleep(Duration::from_millis(20)).await;
+        }
     });
 }
 
@@ -802,4 +894,59 @@ fn a_deaf_store_gives_no_watch_the_writes_that_the_log_has_lost() {
             sim.sleep(Duration::from_millis(50)).await;
         }
     });
+}
+
+/// Drawn scenarios, with the oracle on. Timelines end all the time, with and without a position.
+#[test]
+fn no_good_bookmark_store_or_region_is_refused_however_often_timelines_change() {
+    for seed in [0, 1, LAGS, ROLLBACKS, SNAPSHOTS, DISASTERS] {
+        let mut rng = SimRng::new(seed);
+        let plan = crate::draw(seed, &mut rng);
+        let script = async |sim: &Sim| {
+            let (stepper, mut rng) = (sim.clone(), sim.rng());
+            sim.spawn(async move {
+                for _ in 0..400 {
+                    let hubs = stepper.plan.cluster.peers().filter(|peer| is_hub(*peer));
+                    hubs.for_each(|hub| stepper.world().step_date(hub, Duration::ZERO));
+                    stepper.sleep(rng.millis(1..=200)).await;
+                }
+            });
+            crate::scenario::run(sim).await;
+        };
+        crate::simulate(seed, plan, rng, Detail::Quiet, script).unwrap();
+    }
+}
+
+/// West's hubs are sent a checkpoint, which has the first outcome, and then the verdicts before it.
+#[test]
+fn a_hub_that_is_catching_up_answers_no_resend_before_it_can_name_the_branch() {
+    for seed in 0..4 {
+        let story = async |sim: &Sim| {
+            let west = sim.plan.cluster.gateways(WEST)[0];
+            let hubs = || sim.plan.cluster.peers().filter(|it| is_hub(*it) && it.region() == WEST);
+            let resend = |nth| {
+                let id = RequestId { client: "depot".into(), sequence: nth as u64 };
+                transact(
+                    Some(IdempotencyKey::new(id, 0)),
+                    vec![],
+                    vec![set_serial(shipment(nth), nth)],
+                )
+            };
+            sim.world().await_within("the story to end", CONVERGENCE);
+            sim.sleep(NOTICING).await;
+            hubs().for_each(|hub| sim.world().drop_messages(hub, is_global_log));
+            let east = sim.plan.cluster.gateways(EAST)[0];
+            for nth in 1..=230 {
+                sim.fire(east, resend(nth), NOTICING);
+                sim.sleep(Duration::from_millis(10)).await;
+            }
+            hubs().for_each(|hub| sim.world().drop_messages(hub, |_| false));
+            for _ in 0..200 {
+                sim.fire(west, resend(170), NOTICING);
+                sim.sleep(Duration::from_millis(2)).await;
+            }
+            sim.sleep(2 * NOTICING).await;
+        };
+        crate::measure(seed, demo(true), story).unwrap();
+    }
 }

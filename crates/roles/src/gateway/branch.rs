@@ -6,6 +6,7 @@
 
 use meridian_model::api::Error;
 use meridian_model::{Bookmark, LogHistory, LogPoint, Position};
+use meridian_protocol::CertifierProgress;
 
 #[derive(Default)]
 pub(super) struct Branch {
@@ -13,6 +14,8 @@ pub(super) struct Branch {
     history: LogHistory,
     /// The furthest point known. A stripe's ack may overtake the hubs' progress.
     tip: LogPoint,
+    /// The last position of a timeline whose successor had none.
+    ended: Option<Position>,
 }
 
 impl Branch {
@@ -20,31 +23,43 @@ impl Branch {
         self.history.end().position
     }
 
-    /// Whether a hub with this history is on another branch.
-    pub(super) fn differs_from(&self, theirs: &LogHistory) -> bool {
-        [self.history.end(), self.tip].into_iter().any(|own| theirs.contradicts(own))
+    pub(super) fn tip(&self) -> Position {
+        self.tip.position
+    }
+
+    /// Whether a hub with this progress is on another branch.
+    pub(super) fn differs_from(&self, progress: &CertifierProgress) -> bool {
+        let (theirs, end) = (&progress.history, progress.head.point());
+        let is_lost = |own: LogPoint| {
+            theirs.contradicts(own) || (progress.is_timeline_over && own.continues(end))
+        };
+        [self.history.end(), self.tip].into_iter().any(is_lost)
             || self.point(theirs.end().position).is_some_and(|own| own != theirs.end())
     }
 
-    /// See [`LogHistory::extend`].
+    /// Takes a hub's history. Returns whether the branch then leads to that hub's head.
     #[must_use]
-    pub(super) fn extend(&mut self, part: &LogHistory) -> bool {
-        self.history.extend(part) && self.reach(self.history.end())
+    pub(super) fn extend(&mut self, progress: &CertifierProgress) -> bool {
+        let part = &progress.history;
+        self.ended = self.ended.max(progress.is_timeline_over.then_some(progress.head.position));
+        self.history.extend(part) && self.reach(self.history.end()) && !part.is_full_page()
     }
 
     /// Notes that the log has come this far, unless that is on another branch.
     #[must_use]
     pub(super) fn reach(&mut self, point: LogPoint) -> bool {
-        if point.position > self.tip.position {
+        let is_possible = !self.has_lost(point);
+        if is_possible && point.position > self.tip.position {
             self.tip = point;
         }
-        !self.history.contradicts(point)
+        is_possible
     }
 
     /// Whether a store that has applied this far has nothing but this branch. One that is further on,
     /// and on another timeline, may have; but that is not known until the hubs say so.
     pub(super) fn leads_to(&self, applied: LogPoint) -> bool {
-        self.has(applied) || (self.is_ahead(applied) && applied.timeline == self.tip.timeline)
+        let goes_on = self.is_ahead(applied) && applied.timeline == self.tip.timeline;
+        self.has(applied) || (goes_on && !self.has_lost(applied))
     }
 
     /// For a position that the gateway knows of, or that a store has answered at: a point that no log
@@ -74,7 +89,7 @@ impl Branch {
 
     /// Whether the bookmark has a point that is too far on to be checked yet.
     pub(super) fn is_behind(&self, bookmark: &Bookmark) -> Result<bool, Error> {
-        if bookmark.points.iter().any(|point| self.history.contradicts(*point)) {
+        if bookmark.points.iter().any(|point| self.has_lost(*point)) {
             return Err(lost());
         }
         Ok(bookmark.points.iter().any(|point| !self.has(*point)))
@@ -84,6 +99,12 @@ impl Branch {
     pub(super) fn require_reachable(&self, bookmark: &Bookmark) -> Result<(), Error> {
         let is_lost = bookmark.points.iter().any(|point| self.history.has_ended_before(*point));
         if is_lost { Err(lost()) } else { Ok(()) }
+    }
+
+    fn has_lost(&self, point: LogPoint) -> bool {
+        let end = self.history.end();
+        self.history.contradicts(point)
+            || (self.ended == Some(end.position) && point.continues(end))
     }
 
     fn has(&self, point: LogPoint) -> bool {

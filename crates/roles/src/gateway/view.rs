@@ -99,11 +99,15 @@ impl RegionState {
     pub(super) fn note_log(&mut self, lane: Lane, progress: &CertifierProgress) -> bool {
         let (own, theirs) = (self.progress.0.head, progress.head);
         // Hubs that are put back use folds' numbers again, but soon fold a new generation's block.
-        let block = progress.generations.last(self.home);
-        let is_later = theirs.fold > own.fold || block.is_some_and(|it| !self.is_folded(it));
+        let block = progress.generations.last(self.home).filter(|it| !self.is_folded(*it));
+        let is_later = theirs.fold > own.fold || block.is_some();
+        // Hubs are often behind a stripe's ack, but seldom just as they have all restarted.
+        let known = self.progress.0.generations.last(self.home);
+        let has_restarted = block.is_some_and(|it| known.is_none_or(|k| !k.shares_generation(it)));
         let differs = LogId::conflict(own.hash.log, theirs.hash.log)
             || (is_later && theirs.position < own.position)
-            || self.branch.differs_from(&progress.history);
+            || (has_restarted && theirs.position < self.branch.tip())
+            || self.branch.differs_from(progress);
         self.dissent[lane.index()] = differs;
         !differs
     }

@@ -72,7 +72,7 @@ pub(crate) struct NodeClock(tokio::time::Instant);
 
 impl NodeClock {
     /// The phase comes from the wall clock, so that a region's nodes share a beat as nearly as
-    /// their clocks agree. Nothing else depends on the wall clock. Regions are staggered within the
+    /// their clocks agree. No timer or order depends on the wall clock. Regions are staggered within the
     /// beat: where they share a disk, a hub's sync would otherwise queue behind every stripe's at
     /// once.
     pub(crate) fn start(cluster: &Cluster, region: Region) -> Self {

@@ -82,6 +82,11 @@ impl World {
         self.arrive(self.pid(peer), ProcessInput::Input(Input::LowOnDisk(false)));
     }
 
+    #[cfg(test)]
+    pub(crate) fn step_date(&mut self, peer: Peer, to: Duration) {
+        self.arrive(self.pid(peer), ProcessInput::Input(Input::DateStepped(to)));
+    }
+
     /// From now on it gets no records of this region's log; with `None`, it gets everything.
     pub(crate) fn starve(&mut self, peer: Peer, of: Option<Region>) {
         self.narrate(format_args!("{peer} is starved of {of:?}"));
