@@ -65,7 +65,8 @@ pub enum Expiry {
 impl Expiry {
     /// One region's clocks may all be fast together, and a single node has no other to go by.
     pub fn among(regions: usize) -> Self {
-        if regions == 1 { Self::WhenCrowded } else { Self::OnTime }
+        let is_wary = regions == 1 && !Bug::BelieveOwnClock.is_planted();
+        if is_wary { Self::WhenCrowded } else { Self::OnTime }
     }
 }
 
