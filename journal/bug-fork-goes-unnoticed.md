@@ -51,7 +51,8 @@ A second review closed most of what was then left:
   trusted a lost position that it had from a stripe's ack, and a store that had heard nothing could answer a read from its lost tail.
 - Such an ack may be on a timeline that the hubs never had. So a gateway also starts afresh if most hubs are behind its acks when they first fold a new generation of its region's log.
 - A hub that had just been sent a checkpoint answered a resend from it, before it had the verdicts through there. The bookmark then named no branch for that commit. Such a resend now goes through the log
-  (`a_hub_that_is_catching_up_answers_no_resend_before_it_can_name_the_branch`; seeds 175 and 321 showed it).
+  (`a_hub_that_is_catching_up_answers_no_resend_before_it_can_name_the_branch`; seeds 175 and 321 showed it). A rebuilt stripe did the same from its table of ids, in seed 1000000251. The gateway now
+  drops such an ack, and sends again (`a_position_is_not_passed_on_until_the_gateway_can_name_its_branch`).
 - A hub whose date jumps by five seconds begins another timeline, drawn from the new date. So a cluster that is resumed from a snapshot of its memory branches as soon as its clocks are set.
 
 ## What is left

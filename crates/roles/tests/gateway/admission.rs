@@ -97,7 +97,7 @@ impl AdmissionHarness {
                     let result = Ok(WriteAck::Global(Position(1)));
                     gateway.hear(
                         to,
-                        Message::Appended(vec![AppendResult { correlation_id, result }], point(0)),
+                        Message::Appended(vec![AppendResult { correlation_id, result }], point(1)),
                     );
                 }
             }

@@ -45,9 +45,17 @@ impl Unanswered {
     /// What the caller is told, if anything, once the stripe has said this.
     fn after(&mut self, result: Result<WriteAck, DenialReason>) -> Option<Option<Code>> {
         let answer = AppendResult { correlation_id: self.1, result };
-        self.0.hear(LEADER, Message::Appended(vec![answer], point(0)));
+        self.0.hear(LEADER, Message::Appended(vec![answer], point(2)));
         self.0.ended().pop().map(|(_, error)| error)
     }
+}
+
+#[test]
+fn a_position_is_not_passed_on_until_the_gateway_can_name_its_branch() {
+    let mut write = Unanswered::write(&[1]);
+    assert_eq!(write.after(Ok(WriteAck::Global(Position(3)))), None);
+    write.0.hear(HUB, Message::TurnSignals(Vec::new(), point(3)));
+    assert_eq!(write.after(Ok(WriteAck::Global(Position(3)))), Some(None));
 }
 
 #[test]

@@ -59,7 +59,7 @@ impl WatchdogHarness {
             Message::Append { writes, .. } => {
                 let result = denial.map_or(Ok(WriteAck::Global(position)), Err);
                 let answers = writes.iter().map(|it| AppendResult { correlation_id: it.0, result });
-                self.gateway.hear(to, Message::Appended(answers.collect(), point(0)));
+                self.gateway.hear(to, Message::Appended(answers.collect(), point(position.0)));
             }
             _ => {}
         }
