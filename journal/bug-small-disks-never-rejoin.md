@@ -15,21 +15,28 @@ others' logs faster than it trimmed them.
 That of [partition-fills-disks](bug-partition-fills-disks.md): its backlog is moved forward, and it fetches nothing while it is at
 88% of its share and has something that it could trim.
 
+That left it holding two of the certifier's windows of whatever the others had folded, which for a quarter of their disks was too
+much. So [at 93.5%](../crates/roles/src/stripe/intake.rs) a stripe replica now takes nothing while two other regions go on without it, and
+trims whatever both of those have passed by two windows. Such batches served only to rebuild its screen, for folds whose verdicts
+two regions have. It still trims nothing that is not stored in two regions, and waits up to 10 s for its own readers.
+
+Trimming within the others' windows too would always fit. But if every region did so and then lost power, no screen could be rebuilt, and
+a transaction that was in the log could never be decided.
+
 ## Not fixed yet
 
-Its disks must still hold two of the certifier's windows of the global log, and a message or two, beside its backlog. In the simulator a
-third of the others' disks is enough, and a quarter, 4 MB, overflows in about three runs in four. It is worse when the others have backlogs too: the merger
-waits 10 s at most for a region that takes in nothing, and then folds as fast as the larger disks allow. A third then overflows as well.
-
-A replica cannot refuse what has been folded, since its log time would stop and it could never trim. The design is for the merger to
-wait for a region that says that it is short of room, and so merge at the pace of the smallest disks. That has not been tried.
+- If the log cannot go on without it, as when the third region is down, a replica must still take whatever is folded, and can overflow.
+- If it opens while the others still have backlogs, those pass through its disks a part for each two windows. Four times its disk takes
+  about four minutes, and the others stay closed meanwhile. Going faster would close the one region that is open.
+- Hubs do not trim early, so theirs must hold one window of the others' transactions.
 
 ## Test
 
-`testing/sim/src/progress/backlogs.rs`: `a_region_with_smaller_disks_rejoins`. For the files,
+`testing/sim/src/progress/backlogs.rs`: `a_region_with_smaller_disks_rejoins`, `a_region_with_a_quarter_of_the_disks_rejoins`,
+`a_region_with_smaller_disks_restarts_as_it_catches_up` and `two_larger_backlogs_fit_on_smaller_disks_in_the_end`. For the files,
 `crates/storage/src/log/tests/compaction.rs`: `a_backlog_at_the_front_does_not_fill_the_disk`. Expected to fail:
-`a_region_with_a_quarter_of_the_disks_rejoins` and `a_region_with_smaller_disks_rejoins_beside_two_other_backlogs`.
+`a_region_with_smaller_disks_returns_as_another_goes_down` and `a_region_with_smaller_disks_rejoins_beside_two_other_backlogs`.
 
 ## Cost
 
-None of its own.
+A heartbeat has one more number. If the log does need an overfull replica after all, it waits 2 s for that one.

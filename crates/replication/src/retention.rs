@@ -18,6 +18,12 @@ struct ReaderProgress {
     heard: Option<Instant>,
 }
 
+impl ReaderProgress {
+    fn is_present(&self, now: Instant) -> bool {
+        self.heard.is_some_and(|heard| now - heard < READER_TIMEOUT)
+    }
+}
+
 #[derive(Debug)]
 pub struct Retention {
     readers: BTreeMap<Peer, ReaderProgress>,
@@ -48,16 +54,21 @@ impl Retention {
 
     /// How far a log that starts after `base` can be trimmed without leaving anybody behind.
     pub fn unneeded(&self, now: Instant, base: FoldNumber) -> FoldNumber {
-        let present = |reader: &ReaderProgress| {
-            reader.heard.is_some_and(|heard| now - heard < READER_TIMEOUT)
-        };
-        let waiting = self.readers.values().filter(|reader| reader.done >= base || present(reader));
-        waiting.map(|reader| reader.done).min().unwrap_or(FoldNumber(u64::MAX))
+        self.least_done(|reader| reader.done >= base || reader.is_present(now))
+    }
+
+    /// The same, for only the readers that are following it now.
+    pub fn unneeded_by_present(&self, now: Instant, base: FoldNumber) -> FoldNumber {
+        self.least_done(|reader| reader.done >= base && reader.is_present(now))
     }
 
     /// How far it can be trimmed if the readers that have not reached `least` are left behind.
     pub fn expendable(&self, least: FoldNumber) -> FoldNumber {
-        let others = self.readers.values().map(|reader| reader.done).filter(|done| *done >= least);
-        others.min().unwrap_or(FoldNumber(u64::MAX))
+        self.least_done(|reader| reader.done >= least)
+    }
+
+    fn least_done(&self, counts: impl Fn(&&ReaderProgress) -> bool) -> FoldNumber {
+        let done = self.readers.values().filter(counts).map(|reader| reader.done);
+        done.min().unwrap_or(FoldNumber(u64::MAX))
     }
 }

@@ -34,6 +34,11 @@ impl RoleBudget {
         low_on_disk || log_bytes > self.refuse_bytes / 2
     }
 
+    /// At 93.5% of the disk that the budget is [within](Self::within).
+    pub(crate) fn is_overfull(&self, log_bytes: u64) -> bool {
+        log_bytes > (self.refuse_bytes / 10).saturating_mul(17)
+    }
+
     /// For a replica that [is short](Self::is_short). `own_backlog` is the size of its own region's
     /// tape, if that region has a backlog. Returns whether a backlog is held.
     pub(crate) fn pause_mirrors(
@@ -51,9 +56,11 @@ impl RoleBudget {
         let healthy = self.retain_bytes.midpoint(self.refuse_bytes).max(self.refuse_bytes / 4 * 3);
         let limit = healthy.saturating_add(own_backlog.unwrap_or(0)).min(most);
         let is_merging = |it: &&MirrorUse<'_>| it.demand.has_backlog && it.mirror.lacks_records();
-        let merging = || mirrors.iter().filter(is_merging);
-        let besides = log_bytes.saturating_sub(merging().map(size).sum());
-        let share = limit.saturating_sub(besides) / merging().count().max(1) as u64;
+        let besides = log_bytes.saturating_sub(mirrors.iter().filter(is_merging).map(size).sum());
+        // A region that is away has a share too. It may return with a full backlog, and have to take
+        // in what is folded of this region's, as well as all that this one takes in.
+        let sharers = mirrors.iter().filter(|it| it.demand.has_backlog).count();
+        let share = limit.saturating_sub(besides) / sharers.max(1) as u64;
         // A region that is catching up would otherwise outrun its own trimming.
         let expired = mirrors.iter().map(|it| size(it) - size_after(it.mirror, it.expired));
         let is_full = log_bytes > most && expired.sum::<u64>() > window;

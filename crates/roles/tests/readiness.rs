@@ -98,7 +98,10 @@ fn a_hub_is_no_longer_ready_for_batches_that_a_wiped_replica_had() {
     let records = vec![codec::encode(&Block { growth, ..Block::default() })];
     let tapes = vec![TapeOffer { tape, base: Index::ZERO, head: Index(1) }];
     let ping = PeerPing::default();
-    lone.hear(hub(REMOTE), Heartbeat { ping, leads: true, tapes, readiness: None }.into());
+    lone.hear(
+        hub(REMOTE),
+        Heartbeat { ping, leads: true, tapes, readiness: None, expired: Default::default() }.into(),
+    );
     lone.hear(
         hub(REMOTE),
         Message::Tape(tape, TapeMessage::Records { first: Index(1), parent: None, records }),

@@ -1,10 +1,15 @@
 //! Applies [`crate::intake`] to a stripe replica's mirrors. Only hubs know which regions have
 //! backlogs, and which batches a fold names before it has committed.
+//!
+//! A replica with less room than the others may be unable to hold even two windows of what they have
+//! folded. While it is *overfull*, it takes nothing for as long as two other regions go on without it,
+//! and trims what both of those have passed by two windows. No certifier there will ask about such
+//! folds again, and the one here can copy their verdicts from either.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meridian_model::{Index, Instant, Peer, Region};
+use meridian_model::{FoldNumber, Index, Instant, Peer, Region};
 use meridian_protocol::{DiskPressure, ReplicaState, TapeDemand};
 
 use super::StripeReplica;
@@ -12,6 +17,10 @@ use crate::LogRole;
 use crate::intake::MirrorUse;
 
 const DEMAND_LIFE: Duration = Duration::from_secs(1);
+/// The other regions count as going on for this long after a fold has expired there.
+const STALL: Duration = Duration::from_secs(2);
+/// An overfull replica waits this long for its slowest reader, and then leaves it behind.
+const READER_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Intake {
@@ -19,9 +28,36 @@ pub(super) struct Intake {
     demands: BTreeMap<Peer, (Instant, Vec<TapeDemand>)>,
     /// A backlog is waiting for this replica to trim.
     pub(super) holds_backlog: bool,
+    /// See [`meridian_protocol::Heartbeat::expired`]. For each replica in another region.
+    expired: BTreeMap<Peer, FoldNumber>,
+    /// What has expired in two other regions, and until when they count as going on.
+    expired_elsewhere: (FoldNumber, Instant),
+    overfull_since: Option<Instant>,
 }
 
 impl Intake {
+    /// Or each restart would let in more, before both other regions had been heard.
+    pub(super) fn new(now: Instant) -> Self {
+        Self { expired_elsewhere: (FoldNumber::ZERO, now + STALL), ..Self::default() }
+    }
+
+    pub(super) fn on_expired(&mut self, now: Instant, from: Peer, fold: FoldNumber) {
+        if self.expired.insert(from, fold) == Some(fold) {
+            return;
+        }
+        let latest = self.expired.iter().max_by_key(|(_, fold)| **fold).map(|(it, _)| it.region());
+        let others = self.expired.iter().filter(|(peer, _)| Some(peer.region()) != latest);
+        let second = others.map(|(_, fold)| *fold).max().unwrap_or_default();
+        if second != self.expired_elsewhere.0 {
+            let has_grown = second > self.expired_elsewhere.0;
+            self.expired_elsewhere = (second, if has_grown { now + STALL } else { now });
+        }
+    }
+
+    pub(super) fn waits_for_readers(&self, now: Instant) -> bool {
+        self.overfull_since.is_some_and(|since| now - since < READER_PATIENCE)
+    }
+
     pub(super) fn on_demands(&mut self, now: Instant, hub: Peer, demands: Vec<TapeDemand>) {
         self.demands.insert(hub, (now, demands));
     }
@@ -42,11 +78,26 @@ impl StripeReplica {
         self.budget.is_short(self.log_bytes(), self.low_on_disk)
     }
 
+    /// How far it may trim without regard to its own screen.
+    pub(super) fn trims_early_through(&self) -> FoldNumber {
+        let expired = self.intake.expired_elsewhere.0.min(self.fed.fold);
+        self.intake.overfull_since.map_or(FoldNumber::ZERO, |_| expired)
+    }
+
+    /// Replicas that are all overfull must not stop for each other.
+    pub(super) fn reported_expiry(&self) -> FoldNumber {
+        self.intake.overfull_since.map_or(self.screening.expired, |_| FoldNumber::ZERO)
+    }
+
     /// Call it on every tick.
     pub(super) fn pause_mirrors(&mut self, now: Instant) {
-        if !self.is_short_of_room() {
-            self.batches.mirrors.iter_mut().flatten().for_each(|it| it.set_paused(false));
-            self.intake.holds_backlog = false;
+        let is_overfull = self.budget.is_overfull(self.log_bytes());
+        let Intake { overfull_since, expired_elsewhere, .. } = &mut self.intake;
+        *overfull_since = is_overfull.then(|| overfull_since.unwrap_or(now));
+        let stops = is_overfull && now < expired_elsewhere.1;
+        if stops || !self.is_short_of_room() {
+            self.batches.mirrors.iter_mut().flatten().for_each(|it| it.set_paused(stops));
+            self.intake.holds_backlog = stops;
             return;
         }
         // Until a hub has spoken, every mirror keeps to its window.
@@ -69,7 +120,8 @@ impl StripeReplica {
                 demand.proposed = demand.proposed.max(self.neighbours.longest(mirror.tape.id()));
             }
             let folded = self.trim_points.fed(region).into();
-            let expired = self.trim_points.through(base, self.screening.keeps_after, region).into();
+            let expired =
+                self.trim_points.through(base, self.screening.keeps_after(), region).into();
             mirrors.push(MirrorUse { mirror, demand, folded, expired });
         }
         self.intake.holds_backlog = self.budget.pause_mirrors(log_bytes, own_backlog, mirrors);

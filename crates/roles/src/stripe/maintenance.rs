@@ -208,7 +208,11 @@ impl StripeReplica {
         } else {
             self.retention.unneeded(now, base)
         };
-        let limit = wanted.min(self.screening.keeps_after).min(stored_twice);
+        let early = match self.intake.waits_for_readers(now) {
+            true => self.trims_early_through().min(self.retention.unneeded_by_present(now, base)),
+            false => self.trims_early_through(),
+        };
+        let limit = wanted.min(self.screening.keeps_after().max(early)).min(stored_twice);
         if let Some(point) = ahead.rfind(|point| point.fold <= limit).cloned() {
             for (region, through) in self.cluster.regions().zip(&point.batches) {
                 self.start_dedup_snapshot(region, *through);
@@ -221,7 +225,7 @@ impl StripeReplica {
     /// than the screen does.
     fn ask_for_saves(&self, effects: &mut Vec<Effect>) {
         if self.is_short_of_room() {
-            let fold = self.screening.keeps_after;
+            let fold = self.screening.keeps_after().max(self.trims_early_through());
             for (store, _) in self.saved.iter().filter(|(_, saved)| **saved < fold) {
                 effects.send(*store, Message::Save(fold));
             }

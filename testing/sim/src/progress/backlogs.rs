@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use meridian_model::Index;
 use meridian_model::api::Ack;
 use meridian_protocol::status::Status;
 use meridian_protocol::{DiskPressure, RegionHealth};
@@ -128,24 +129,59 @@ fn a_region_with_smaller_disks_rejoins() {
     rejoin_with_smaller_disks(1, 3);
 }
 
-/// About three runs in four overflow.
-// Known issue: small-disks-never-rejoin.
 #[test]
-#[should_panic(expected = "has outgrown its disk")]
 fn a_region_with_a_quarter_of_the_disks_rejoins() {
     (1..=8).for_each(|seed| rejoin_with_smaller_disks(seed, 4));
 }
 
-/// The others' backlogs are merged as fast as their own disks allow.
+/// West opens first, and the others' backlogs are then merged only as fast as its disks allow.
 // Known issue: small-disks-never-rejoin.
 #[test]
-#[should_panic(expected = "has outgrown its disk")]
+#[should_panic(expected = "a region is still closed")]
 fn a_region_with_smaller_disks_rejoins_beside_two_other_backlogs() {
     let mut plan = small_disks();
     plan.small_region = Some((WEST, 4));
     tell(1, plan, async |sim| {
         fill_backlogs(sim, SteadyLoad::new(sim), &[EAST, CENTRAL, WEST]).await;
         merge_within(sim, 4 * CONVERGENCE).await;
+    });
+}
+
+/// Four times its disk passes through west, a part for each two windows.
+#[test]
+fn two_larger_backlogs_fit_on_smaller_disks_in_the_end() {
+    let mut plan = small_disks();
+    plan.small_region = Some((WEST, 4));
+    tell(1, plan, async |sim| {
+        sim.world().await_within("the backlogs to be merged", 12 * CONVERGENCE);
+        fill_backlogs(sim, SteadyLoad::new(sim), &[EAST, CENTRAL, WEST]).await;
+        merge_within(sim, 10 * CONVERGENCE).await;
+    });
+}
+
+/// West trims what its screens would be rebuilt from, and then loses them. The oracle checks every
+/// verdict.
+#[test]
+fn a_region_with_smaller_disks_restarts_as_it_catches_up() {
+    let mut plan = small_disks();
+    plan.small_region = Some((WEST, 8));
+    tell(1, plan, async |sim| {
+        let (links, load) = (links_abroad(sim, WEST), SteadyLoad::new(sim));
+        sim.world().network.cut(&links);
+        sim.spawn(load.clone().write(EAST, 2_000, Ack::Global));
+        sim.spawn(load.clone().transact(CENTRAL));
+        sim.sleep(Duration::from_secs(22)).await;
+        load.stop();
+        sim.world().network.heal(&links);
+        let (central, end) = (gateway(sim, CENTRAL), sim.now() + CONVERGENCE);
+        sim.spawn(held_to(sim.clone(), central, RequiredService::Transactions, bound(sim), end));
+        for _ in 0..5 {
+            let fits = |world: &World| assert_fits(sim, world, replica(WEST, 0));
+            throughout(sim, Duration::from_secs(4), fits).await;
+            restart(sim, &crash(sim, |it| is_replica(it) && it.region() == WEST));
+        }
+        merge_within(sim, 2 * CONVERGENCE).await;
+        go_on(sim, &[WEST]).await;
     });
 }
 
@@ -163,6 +199,98 @@ fn rejoin_with_smaller_disks(seed: u64, parts: u64) {
         assert!(is_over_budget(&sim.world(), replica(WEST, 0)));
         sim.world().network.heal(&links);
         merge_within(sim, 2 * CONVERGENCE).await;
+    });
+}
+
+/// The last fold that any hub knows to have committed.
+fn committed(sim: &Sim) -> Index {
+    let of = |peer| match sim.world().status(peer) {
+        Some(Status::Hub(hub)) => Some(hub.merger.committed),
+        _ => None,
+    };
+    sim.plan.cluster.peers().filter_map(of).max().unwrap_or_default()
+}
+
+/// For this long, the log never stands still for longer than the bound.
+async fn log_goes_on(sim: &Sim, span: Duration) {
+    let (end, mut last) = (sim.now() + span, (committed(sim), sim.now()));
+    while sim.now() < end {
+        sim.sleep(Duration::from_millis(100)).await;
+        if committed(sim) > last.0 {
+            last = (committed(sim), sim.now());
+        }
+        assert!(sim.now() - last.1 <= bound(sim), "the log stands still");
+    }
+}
+
+/// A new leader commits nothing until all that the last one proposed has passed the gates.
+#[test]
+fn the_log_goes_on_while_three_backlogs_cross_slow_links() {
+    for seed in 1..=3 {
+        tell(seed, SimPlan::demo(), async |sim| {
+            let (regions, load) = ([EAST, CENTRAL, WEST], SteadyLoad::new(sim));
+            let links: Vec<Link> = regions.iter().flat_map(|it| links_abroad(sim, *it)).collect();
+            sim.world().network.cut(&links);
+            for region in regions {
+                sim.spawn(load.clone().write(region, LARGE_WRITE, Ack::Regional));
+            }
+            sim.sleep(Duration::from_secs(10)).await;
+            load.stop();
+            sim.world().network.heal(&links);
+            sim.world().network.limit_bandwidth(&links, Some(500_000));
+            log_goes_on(sim, Duration::from_secs(30)).await;
+            merge_within(sim, CONVERGENCE).await;
+            sim.world().network.limit_bandwidth(&links, None);
+        });
+    }
+}
+
+/// East and west merge their backlogs for a while. Then west goes down, and central returns with its
+/// own, over slow links.
+async fn return_late(sim: &Sim, seconds: u64) {
+    let links = links_abroad(sim, CENTRAL);
+    sim.world().network.cut(&links);
+    fill_backlogs(sim, SteadyLoad::new(sim), &[EAST, CENTRAL, WEST]).await;
+    sim.sleep(Duration::from_secs(seconds)).await;
+    crash(sim, |it| it.region() == WEST);
+    sim.world().network.heal(&links);
+    sim.world().network.limit_bandwidth(&links, Some(500_000));
+}
+
+// Known issue: late-region-holds-up-the-log.
+#[test]
+#[should_panic(expected = "the log stands still")]
+fn the_log_goes_on_while_a_late_region_catches_up() {
+    tell(1, small_disks(), async |sim| {
+        return_late(sim, 12).await;
+        log_goes_on(sim, 2 * bound(sim)).await;
+    });
+}
+
+/// Central must take in all that the others folded in their last two windows, beside its own.
+#[test]
+fn three_backlogs_fit_when_one_region_returns_late() {
+    for seconds in [12, 24] {
+        tell(1, small_disks(), async move |sim| {
+            return_late(sim, seconds).await;
+            throughout(sim, CONVERGENCE, |world| assert_fits(sim, world, replica(CENTRAL, 0)))
+                .await;
+            sim.world().network.limit_bandwidth(&links_abroad(sim, CENTRAL), None);
+            restart(sim, &peers(sim, |it| it.region() == WEST));
+            merge_within(sim, 3 * CONVERGENCE).await;
+        });
+    }
+}
+
+// Known issue: small-disks-never-rejoin.
+#[test]
+#[should_panic(expected = "has outgrown its disk")]
+fn a_region_with_smaller_disks_returns_as_another_goes_down() {
+    let mut plan = small_disks();
+    plan.small_region = Some((CENTRAL, 4));
+    tell(1, plan, async |sim| {
+        return_late(sim, 12).await;
+        throughout(sim, CONVERGENCE, |world| assert_fits(sim, world, replica(CENTRAL, 0))).await;
     });
 }
 

@@ -29,8 +29,11 @@ pub(super) struct ScreenDriver {
     speculations: VecDeque<Vec<BatchRun>>,
     /// The horizon of each fold in the window.
     horizons: VecDeque<(FoldNumber, Watermark)>,
-    /// The commit batches after this fold must be kept, to rebuild the screen.
-    pub(super) keeps_after: FoldNumber,
+    /// The last fold that it has seen leave the second window. The commit batches after it must be
+    /// kept, to rebuild the screen.
+    pub(super) expired: FoldNumber,
+    /// The fold after which it was started.
+    start: FoldNumber,
     parked: BTreeMap<(FoldNumber, Peer), ParkedRequest>,
 }
 
@@ -44,7 +47,11 @@ impl ScreenDriver {
     pub(super) fn after(fold: FoldNumber) -> Self {
         let screen = (fold == FoldNumber::ZERO).then(Screen::default);
         let (speculations, horizons, parked) = Default::default();
-        Self { screen, speculations, horizons, keeps_after: fold, parked }
+        Self { screen, speculations, horizons, expired: FoldNumber::ZERO, start: fold, parked }
+    }
+
+    pub(super) fn keeps_after(&self) -> FoldNumber {
+        self.expired.max(self.start)
     }
 
     pub(super) fn skip_to(&mut self, fold: FoldNumber) {
@@ -85,7 +92,7 @@ impl ScreenDriver {
             self.horizons.pop_front_if(|(at, _)| *at <= commits.horizon.fold)
         {
             screen.forget_through(horizon.position);
-            self.keeps_after = self.keeps_after.max(horizon.fold);
+            self.expired = self.expired.max(horizon.fold);
         }
     }
 
