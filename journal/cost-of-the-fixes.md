@@ -32,7 +32,7 @@ The whole peak, a rejoin on real processes, a single node, and PostgreSQL under 
 - An outcome [cannot be settled](bug-late-settle-runs-twice.md) after 30 minutes.
 - After a power cut while a replica elsewhere is down, a region's `regional` acks [wait for a fold](bug-restored-region-misses-a-copy.md).
 - A leader that can send but not receive is [replaced 800 ms later](bug-slow-links-inside-a-region.md).
-- On small disks a backlog [merges in parts](bug-partition-fills-disks.md), about 22 s apart, and its region stays closed meanwhile.
+- On small disks a backlog [merges in parts](bug-partition-fills-disks.md), about 22 s apart, and its region stays closed meanwhile. The parts are [half as large](bug-late-region-holds-up-the-log.md) while a third region is away.
 - A gateway takes a thousand fewer connections for each 4 GiB, and [refuses HTTP/2 streams](bug-http2-memory-is-uncounted.md) past about 6,000 for one holder.
 
 ## Throughput under stress
