@@ -36,10 +36,16 @@ An independent review found three faults in the first spool:
 - A damaged segment made the copy forget that the records before it had come from the spool. If the log had lost those, the
   copy applied them and still counted as confirmed. The segments that have been read are now kept until they are saved.
 
+A second review found a sibling of each of the last two:
+
+- A disk that filled before the restore had ended stopped the restore, and the spool was kept for ever. It is now given up then too.
+- If a save was reported before the apply that it covered, the segment went too soon, with the same result. It now waits for both.
+
 ## Test
 
 `crates/stores/tests/replica/seeding.rs`: `catches_up_though_the_log_is_kept_for_less_time_than_a_seeding_takes`, and the
-tests after it; `goes_on_after_its_own_crash`. `crates/stores/tests/contract/increments.rs` checks an archive against the
+tests after it, down to `nor_does_the_spool_of_a_seeding_that_is_under_way` and
+`nor_when_a_save_is_reported_before_the_apply_that_it_covers`; `goes_on_after_its_own_crash`. `crates/stores/tests/contract/increments.rs` checks an archive against the
 model wherever a transfer stops. The review's archive now catches up, in 140 s.
 A lagging archive on S3 and a lagging PostgreSQL copy, both killed once on the way, caught up under load too, and `verify` agreed.
 
@@ -47,7 +53,7 @@ A lagging archive on S3 and a lagging PostgreSQL copy, both killed once on the w
 
 - A key-value, index or stream checkpoint is written to disk twice. With every sync taking 0.7 s, 60 MiB took 194 s, and
   93 s before (one run each).
-- The disk must hold the writes of a seeding that outlasts the log, or that seeding is still repeated.
+- The disk must hold the writes of a seeding that outlasts the log, or that seeding is still repeated. So is one during which other roles fill the disk.
 - Their transfers still start again if the donor restarts or changes, since no two copies have the same rows. So does an
   archive's, until it is past the objects of an import. The recipient keeps its own data meanwhile.
 - An archive hashes each write when it saves. A recipient decodes each object, and holds one in memory.

@@ -314,6 +314,9 @@ impl StoreReplica {
         let may_restore = !self.applying && !self.is_stopped();
         if let Some(recipient) = &mut self.recipient {
             self.queries.refuse_all();
+            if self.low_on_disk {
+                recipient.give_up_spool(now);
+            }
             let has_data = self.applied.position > Position::ZERO;
             self.jobs.extend(recipient.spool(now, &mut self.spooler, has_data));
             if may_restore {
@@ -326,7 +329,9 @@ impl StoreReplica {
             if self.low_on_disk {
                 self.spooler.drop_unread(&self.backlog);
             }
-            self.jobs.extend(self.spooler.following_job(now, &mut self.backlog, self.saved.fold));
+            // A save may be reported before the apply that it covers.
+            let saved = self.saved.fold.min(self.applied.fold);
+            self.jobs.extend(self.spooler.following_job(now, &mut self.backlog, saved));
             self.follow();
         }
         self.fetch(now, effects);

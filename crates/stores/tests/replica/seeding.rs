@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
 use crate::get;
-use crate::world::{FAR, ME, NEAR, ReplicaWorld, is_chunk, of_kind};
+use crate::world::{FAR, ME, NEAR, ReplicaWorld, is_chunk, of_kind, stripe};
 
 /// `ME` starts empty, behind a feed that has been trimmed. A checkpoint is over 100 chunks.
 fn stranded(seed: u64, siblings: &[Peer]) -> ReplicaWorld {
@@ -455,6 +455,31 @@ fn a_spool_does_not_keep_a_disk_full() {
     assert_catches_up(&mut world, me, far[0]);
 }
 
+/// Nor does it restore on one. Other roles fill the disk as the last chunk arrives, or half way.
+#[test]
+fn nor_does_the_spool_of_a_seeding_that_is_under_way() {
+    for (room, chunks) in [(u64::MAX, "all"), (u64::MAX, "some"), (8_000, "unspooled")] {
+        let (mut world, me, far) = lagging(StoreKind::Kv, room);
+        let is_emptied = |world: &ReplicaWorld| world.status(me).applied == Default::default();
+        while spooled_feed(&world, me).is_empty() || (chunks != "some" && !is_emptied(&world)) {
+            if world.now.as_micros().is_multiple_of(500_000) {
+                world.write(1);
+            }
+            world.run_for(1);
+        }
+        assert_eq!(world.status(me).seedings, 0, "{chunks}");
+        world.input(me, Input::LowOnDisk(true));
+        world.run_for(30_000);
+        let files = world.disks[&me].files();
+        assert!(
+            !files.keys().any(|it| it.ends_with(".chunks") || it.ends_with(".feed")),
+            "{chunks}"
+        );
+        world.input(me, Input::LowOnDisk(false));
+        assert_catches_up(&mut world, me, far[0]);
+    }
+}
+
 #[test]
 fn nobody_vouches_for_a_spool_that_the_log_has_lost() {
     for is_damaged in [false, true] {
@@ -478,6 +503,38 @@ fn nobody_vouches_for_a_spool_that_the_log_has_lost() {
             world.run_for(1);
         }
     }
+}
+
+#[test]
+fn nor_when_a_save_is_reported_before_the_apply_that_it_covers() {
+    let (mut world, me, _) = restored();
+    world.copies.retain(|copy, _| *copy == me);
+    world.stuck = vec![JobClass::Apply, JobClass::Save];
+    let run = |world: &mut ReplicaWorld, class| {
+        world.run_for(1_000);
+        let copy = world.copies.get_mut(&me).unwrap();
+        let job = copy.jobs.extract_if(.., |job| job.job_class() == class).next().unwrap();
+        job.run(&*copy.store).unwrap()
+    };
+    let report = |world: &mut ReplicaWorld, done| {
+        world.copies.get_mut(&me).unwrap().replica.done(world.now, done);
+    };
+    // The log has lost all but what the first job applies.
+    let first = world.copies[&me].store.applied().fold.next();
+    let kept = spooled_feed(&world, me).iter().find_map(|path| {
+        path.strip_prefix(&format!("{}-", first.0))?.strip_suffix(".feed")?.parse::<usize>().ok()
+    });
+    world.feed.records.truncate(kept.unwrap() - 1);
+    world.feed.base = Index::ZERO;
+    let applied = run(&mut world, JobClass::Apply);
+    report(&mut world, applied);
+    world.input(me, Input::Message { from: stripe(me.region(), 0), message: Message::Save(first) });
+    let (applied, saved) = (run(&mut world, JobClass::Apply), run(&mut world, JobClass::Save));
+    assert_eq!(world.status(me).log_check, LogCheck::Confirmed);
+    report(&mut world, saved);
+    world.run_for(10);
+    report(&mut world, applied);
+    assert_ne!(world.status(me).log_check, LogCheck::Confirmed);
 }
 
 #[test]
