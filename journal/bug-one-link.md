@@ -34,8 +34,6 @@ Links inside a region are not relayed, since promise 19 asks for a quorum of mac
 - **Links that each work only one way.** A route needs one link that works both ways, as a TCP connection does. If one link carries only east's messages and another only west's, nothing commits.
   A firewall that lets only one end dial would do that. Each region would have to be told, by the other link, which of its messages arrive.
 - **Time, at the greatest distances.** Finding the last link takes up to two round trips, and an election may follow. At 2 s a few such patterns in the simulator passed the bound.
-- **Seeding is not relayed.** A store with no link to any other copy is never seeded, so a region that is rebuilt over one link opens without its stores. No fix has been tried.
-  A store would have to learn of a route from its hubs, and the detour would have to keep chunks and probes in order.
 - The machines at the link's ends must reach their own region's hubs, or a replica of their stripe that does. Beyond 24 machines in a region, only some of the links that carry no pings are tried.
 
 ## Test
@@ -44,7 +42,7 @@ Links inside a region are not relayed, since promise 19 asks for a quorum of mac
 `one_good_link_between_two_regions`. `crates/cli/tests/processes/faults.rs`: `with_one_link_between_two_regions_both_commit_and_the_rest_are_reported`.
 `crates/replication/tests/router.rs` has what must not be delivered. The simulator and the audit now owe progress wherever one link joins two quorums.
 
-`one_link_carries_each_way`, in `two_regions.rs`, is expected to fail. So is `a_store_is_seeded_though_its_own_machine_has_no_link_abroad`, in `recovery.rs`.
+`one_link_carries_each_way`, in `two_regions.rs`, is expected to fail.
 
 ## Cost
 

@@ -27,8 +27,8 @@ pub use message::{
     Agreement, AppendResult, CertifierProgress, ConflictProbe, CorrelationId, DenialReason, Detour,
     DiskClaim, DiskPressure, Distance, ForkCheck, Heartbeat, LastWrite, LeaderHint, Message,
     PeerPing, ProbeResults, QueryRequest, RaftEnvelope, Readiness, RegionHealth, RegionMetadata,
-    RelayHop, ReplicaState, ScreenRequest, ScreenResponse, SeedMessage, StripeReport, Submission,
-    SyncNotice, TailDigest, TapeDemand, TapeMessage, TapeOffer, TimeCheck, WriteAck,
+    RelayHop, RelayedSeed, ReplicaState, ScreenRequest, ScreenResponse, SeedMessage, StripeReport,
+    Submission, SyncNotice, TailDigest, TapeDemand, TapeMessage, TapeOffer, TimeCheck, WriteAck,
 };
 pub use outline::BatchOutline;
 pub use role::{AdminCommand, BootId, Effect, Input, Role, SendTo};

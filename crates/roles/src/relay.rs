@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use meridian_model::{Cluster, Lane, Peer, codec};
 use meridian_protocol::RelayHop::{From, To};
-use meridian_protocol::{Effect, Message, SendTo};
+use meridian_protocol::{Effect, Message, RelayedSeed, SendTo};
 
 #[derive(Debug)]
 pub(crate) struct RelayRouter {
@@ -84,5 +84,24 @@ impl RelayRouter {
                 *effect = message.clone().sent_to(*to, Some(self.me.in_lane(*lane)));
             }
         }
+    }
+}
+
+/// Where a stripe replica passes on what a store has sent for a sibling abroad: to its twin there,
+/// which passes it to that sibling.
+pub(crate) fn next_hop(
+    cluster: &Cluster,
+    me: Peer,
+    sender: Peer,
+    &RelayedSeed { from, to, .. }: &RelayedSeed,
+) -> Option<Peer> {
+    let Peer::Stripe { region: home, stripe, lane } = me else { return None };
+    let twin = |store: Peer| Peer::Stripe { region: store.region(), stripe, lane };
+    if !cluster.has(from) || !cluster.siblings(from).contains(&to) || from.region() == to.region() {
+        None
+    } else if from.region() == home {
+        (sender == from).then(|| twin(to))
+    } else {
+        (sender == twin(from) && to.region() == home).then_some(to)
     }
 }

@@ -9,9 +9,9 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 
 use bytes::Bytes;
-use meridian_model::{FoldNumber, Index, Peer, codec};
+use meridian_model::{FoldNumber, Index, Peer, Region, Shard, StoreKind, codec};
 use meridian_protocol::disk::TapeId;
-use meridian_protocol::{Message, SeedMessage, TapeMessage};
+use meridian_protocol::{Message, RelayedSeed, SeedMessage, TapeMessage};
 use protobuf::Message as _;
 
 use crate::FuzzTarget;
@@ -46,6 +46,16 @@ fn rare_variants(message: &Message) -> Option<Message> {
         Message::Queries(_) => {
             let (at_least, after) = (FoldNumber(1), meridian_model::Position(1));
             Message::Seeding(SeedMessage::Pull { transfer: 1, chunk: 0, at_least, after })
+        }
+        Message::Saved(_) => {
+            let copy = |region| Peer::Store {
+                region: Region(region),
+                kind: StoreKind::Kv,
+                shard: Shard(0),
+                copy: 0,
+            };
+            let message = SeedMessage::Declined { transfer: 1 };
+            Message::RelayedSeed(Box::new(RelayedSeed { from: copy(0), to: copy(1), message }))
         }
         _ => return None,
     })

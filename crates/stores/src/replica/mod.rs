@@ -17,6 +17,7 @@ mod feed;
 mod job;
 mod queries;
 mod recipient;
+mod routes;
 pub(crate) mod spool;
 mod spooler;
 
@@ -42,6 +43,7 @@ use job::{Importer, JobKind, JobOutcome};
 pub use job::{JobClass, JobDone, StoreJob};
 use queries::QueryScheduler;
 use recipient::{Destination, Recipient, RestoreProgress};
+use routes::SeedRoutes;
 pub use spool::Spool;
 use spooler::Spooler;
 
@@ -65,6 +67,7 @@ pub struct StoreReplica {
     /// The stripe's replicas in every region, since none trims what is not saved in two regions.
     stripe: Vec<Peer>,
     siblings: Vec<Peer>,
+    routes: SeedRoutes,
     importer: Arc<Importer>,
     follower: Follower,
     confirmation: Confirmation,
@@ -176,13 +179,14 @@ impl StoreReplica {
             TapeSource::ranked(peer, 1 + rank as u8).or_as_leader(u8::MAX)
         };
         let follower = Follower::new(TapeId::Feed, cluster.lanes().map(source));
-        let local = cluster.lanes().map(|lane| source(lane).peer).collect();
+        let local = Vec::from_iter(cluster.lanes().map(|lane| source(lane).peer));
         Self {
             kind,
             stripe: (cluster.peers())
                 .filter(|peer| matches!(peer, Peer::Stripe { stripe: its, .. } if *its == stripe))
                 .collect(),
             siblings: cluster.siblings(me),
+            routes: SeedRoutes::new(me, local.clone()),
             importer: Arc::new(Importer::new(recipes, cluster.shard_buckets(kind, shard))),
             follower,
             confirmation: Confirmation::new(local, store.applied()),
@@ -292,23 +296,35 @@ impl StoreReplica {
                 self.wanted = fold;
             }
             Message::Cancel(ids) => self.queries.cancel(from, &ids),
-            Message::Seeding(seeding) if self.siblings.contains(&from) => match seeding {
-                SeedMessage::Pull { transfer, chunk, at_least, after } => {
-                    let is_sound = self.recipient.is_none() && self.is_confirmed();
-                    let fit = is_sound && self.applied.fold >= at_least;
-                    let request = fit.then_some(SeedRequest { at_least, after });
-                    self.donor.pulled(now, (from, transfer), chunk, request, &mut self.outbox);
-                }
-                SeedMessage::Probe { transfer, sent } => {
-                    self.donor.probed(now, (from, transfer), sent, &mut self.outbox);
-                }
-                reply => self.recipient.iter_mut().for_each(|it| it.receive(now, from, &reply)),
-            },
+            Message::Seeding(message) => self.on_seeding(now, (from, None), &message),
+            Message::RelayedSeed(it) if self.routes.is_relay(from) => {
+                self.on_seeding(now, (it.from, Some(from)), &it.message);
+            }
             _ => {}
         }
     }
 
+    fn on_seeding(&mut self, now: Instant, (from, via): (Peer, Option<Peer>), it: &SeedMessage) {
+        if !self.siblings.contains(&from) {
+            return;
+        }
+        self.routes.heard(from, via, it);
+        match *it {
+            SeedMessage::Pull { transfer, chunk, at_least, after } => {
+                let is_sound = self.recipient.is_none() && self.is_confirmed();
+                let fit = is_sound && self.applied.fold >= at_least;
+                let request = fit.then_some(SeedRequest { at_least, after });
+                self.donor.pulled(now, (from, transfer), chunk, request, &mut self.outbox);
+            }
+            SeedMessage::Probe { transfer, sent } => {
+                self.donor.probed(now, (from, transfer), sent, &mut self.outbox);
+            }
+            _ => self.recipient.iter_mut().for_each(|recipient| recipient.receive(now, from, it)),
+        }
+    }
+
     fn tick(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        let earlier = effects.len();
         effects.append(&mut self.outbox);
         self.check_stranded(now);
         let may_restore = !self.applying && !self.is_stopped();
@@ -323,7 +339,10 @@ impl StoreReplica {
                 let job = recipient.restore_job(&mut self.spooler);
                 self.jobs.extend(job.inspect(|_| self.applying = true));
             }
-            recipient.tick(now, &self.siblings, self.saved.position, effects);
+            recipient.tick(now, (&self.siblings, &mut self.routes), self.saved.position, effects);
+            if now >= self.beat_at {
+                self.routes.probe(now, effects);
+            }
         } else {
             // The store is stopped, and would never free that room by applying it.
             if self.low_on_disk {
@@ -334,6 +353,7 @@ impl StoreReplica {
             self.jobs.extend(self.spooler.following_job(now, &mut self.backlog, saved));
             self.follow();
         }
+        self.routes.reroute(&mut effects[earlier..]);
         self.fetch(now, effects);
         if now >= self.beat_at {
             self.beat_at = now.next_beat(HEARTBEAT);

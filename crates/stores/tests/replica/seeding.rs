@@ -68,6 +68,28 @@ fn checkpoint_chunks() -> usize {
 }
 
 #[test]
+fn with_no_direct_link_it_takes_a_lane_whose_replicas_run_at_both_ends() {
+    for (own, far) in [(0, 1), (1, 2), (2, 0)] {
+        let (needed, mut world) = (checkpoint_chunks(), stranded(0, &FAR[..1]));
+        world.has_no_direct_links = true;
+        world.dead_relays = vec![stripe(ME.region(), own), stripe(FAR[0].region(), far)];
+        assert_reseeded_like(&mut world, FAR[0]);
+        assert!(chunks_from(&world, FAR[0]) <= needed + 1);
+    }
+}
+
+#[test]
+fn a_relayed_transfer_goes_on_by_the_direct_link_once_that_is_back() {
+    let (needed, mut world) = (checkpoint_chunks(), stranded(0, &FAR));
+    (world.has_no_direct_links, world.chunk_time) = (true, Duration::from_millis(100));
+    world.until(|world| chunks_from(world, FAR[0]) > 20);
+    world.has_no_direct_links = false;
+    assert_reseeded_like(&mut world, FAR[0]);
+    let relayed: usize = (0..3).map(|lane| chunks_from(&world, stripe(ME.region(), lane))).sum();
+    assert!(relayed < 60 && chunks_from(&world, FAR[0]) <= needed + 2 * 16, "{relayed}");
+}
+
+#[test]
 fn a_slow_link_carries_little_but_the_checkpoint() {
     let needed = checkpoint_chunks();
     // The slowest takes longer over one chunk than a silent donor is waited for at first.

@@ -70,7 +70,10 @@ fn cluster() -> Cluster {
 }
 
 pub(crate) fn is_chunk(message: &Message) -> bool {
-    matches!(message, Message::Seeding(SeedMessage::Chunk { .. }))
+    match message {
+        Message::RelayedSeed(relayed) => matches!(relayed.message, SeedMessage::Chunk { .. }),
+        _ => matches!(message, Message::Seeding(SeedMessage::Chunk { .. })),
+    }
 }
 
 fn changes(number: i64) -> Changes {
@@ -126,6 +129,9 @@ pub(crate) struct ReplicaWorld {
     pub(crate) room: u64,
     /// And what that disk holds in all, apart from its reserve.
     pub(crate) capacity: Option<usize>,
+    /// Between any two copies.
+    pub(crate) has_no_direct_links: bool,
+    pub(crate) dead_relays: Vec<Peer>,
     link_free_at: Instant,
     /// Everything that was sent: from, to, and what.
     pub(crate) sent: Vec<(Peer, Peer, Message)>,
@@ -153,6 +159,8 @@ impl ReplicaWorld {
             chunk_time: Duration::ZERO,
             room: u64::MAX,
             capacity: None,
+            has_no_direct_links: false,
+            dead_relays: Vec::new(),
             link_free_at: Instant::ZERO,
             sent: Vec::new(),
             failed_import: None,
@@ -308,6 +316,15 @@ impl ReplicaWorld {
                         Message::MarkChecked(mark, self.feed.tape().committed().compare(mark));
                     self.post(to, vec![Effect::Send { to: from, message }]);
                 }
+                (Some(_), Message::RelayedSeed(it)) if !self.dead_relays.contains(&to) => {
+                    let twin = stripe(it.to.region(), to.lane().unwrap().0);
+                    let next = if to == twin { it.to } else { twin };
+                    self.post(
+                        to,
+                        vec![Effect::Send { to: next, message: Message::RelayedSeed(it) }],
+                    );
+                }
+                (_, Message::Seeding(_)) if self.has_no_direct_links => {}
                 (_, message) => self.input(to, Input::Message { from, message }),
             }
         }

@@ -130,7 +130,7 @@ fn a_wiped_hub_takes_a_checkpoint_that_is_slow_to_arrive() {
 }
 
 /// West's one index loses its disk once the log is trimmed, and must be seeded from abroad.
-fn reseed_an_index(without_links_abroad: bool) {
+fn reseed_an_index(broken: fn(&Sim, Peer) -> Vec<Link>) {
     let mut plan = spread_out();
     plan.tiny = true;
     tell(1, plan, async move |sim| {
@@ -139,8 +139,7 @@ fn reseed_an_index(without_links_abroad: bool) {
         sim.sleep(Duration::from_secs(8)).await;
         load.stop();
         let index = sim.plan.cluster.copies(WEST, StoreKind::Index, Shard(0))[0];
-        let (own, abroad) = (nodes(sim, |it| it == index), nodes(sim, |it| it.region() != WEST));
-        let broken = if without_links_abroad { both_ways(&own, &abroad) } else { Vec::new() };
+        let broken = broken(sim, index);
         sim.world().network.cut(&broken);
         let lost = crash(sim, |it| it == index);
         sim.world().swap_disk(index, Backup::default());
@@ -154,12 +153,21 @@ fn reseed_an_index(without_links_abroad: bool) {
 
 #[test]
 fn a_store_is_seeded_from_abroad() {
-    reseed_an_index(false);
+    reseed_an_index(|_, _| Vec::new());
 }
 
-// Known issue: one-link.
 #[test]
-#[should_panic(expected = "still waiting for the index to be seeded")]
 fn a_store_is_seeded_though_its_own_machine_has_no_link_abroad() {
-    reseed_an_index(true);
+    reseed_an_index(|sim, index| {
+        both_ways(&nodes(sim, |it| it == index), &nodes(sim, |it| it.region() != WEST))
+    });
+}
+
+#[test]
+fn and_though_its_region_has_only_one_between_two_hubs() {
+    reseed_an_index(|sim, _| {
+        let [west, east] = [hub(WEST, 0), hub(EAST, 1)].map(|end| nodes(sim, |it| it == end));
+        let kept = both_ways(&west, &east);
+        links_abroad(sim, WEST).into_iter().filter(|link| !kept.contains(link)).collect()
+    });
 }
