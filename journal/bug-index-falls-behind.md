@@ -14,7 +14,8 @@ slower for good.
 ## Fix
 
 - **The indexes' queue is reported apart:** the best copy of each shard, the worst shard of each region, and the lower
-  median of the regions. So one slow copy slows nobody, unless it is the only one.
+  median of the regions. So one slow copy slows nobody, unless it is the only one. At first only open regions counted, so with one
+  region away the last open one's copy slowed the third's backlog. The rejoining region's index is then heard too.
 - **A call [pays for its terms](../crates/roles/src/gateway/indexing.rs)** before its usual credit, from the first word.
   That includes transactions, copies and `indexed` values. There are four classes by size, and the largest yields first.
   Calls of under 32 terms always have 100,000 a second for each shard, and the peak needs about as many. Load that
@@ -28,19 +29,21 @@ slower for good.
 On one node, the review's flood for 150 s left a bystander's longest search at 0.16 s. On the demo, with all nine gateways
 flooded, it was 0.6 s, and 0.8 s with texts of a megabyte. Writers of no text, or of a paragraph, waited 0.3 s at most.
 
-## Not fixed yet
+Each gateway lets one call in on an overdraft, however large, and that was thought to let many gateways flood a shard. It does not:
+the shard's stripe leader and the sequencer in each region [pace heavy requests](../crates/log/src/pacer.rs) by their text, so at most six of the largest
+go in together. Thirty gateways were each sent a megabyte of new words at one moment, as writes and transactions, and the longest
+search took 0.42 s. With 2 MB each it took 0.95 s, which leaves little slack (one run each, on a busy machine).
 
-Each gateway lets one call in on an overdraft, however large. Nine texts of 200,000 new words, sent together, held a search
-for 0.68 s, so a dozen or more gateways can pass the second. Delaying such a call by its gateway's rank was considered: to
-spread the burst, it would make a lone large write wait for seconds. A whole fix would have the shard's stripe leaders,
-which see every gateway's calls, admit them by their terms.
+## Not fixed
 
-Two more cases are left, in which promises 20 and 23 pull apart:
+In two cases promises 20 and 23 cannot both be kept. While every copy of a shard applies more slowly than it is written to, its lag grows
+without bound. Either the writers are slowed, against 20, or a search for what they wrote waits, against 23.
 
-- Writes with little or no text are not slowed, so indexes that are too slow even for those still hold searches up.
-- A shard's only running copy slows bulk text when it lags, and a backlog too, to 1.25 times the speed at which it was written.
+- Writes with little or no text are not slowed, so indexes that are too slow even for those hold searches up.
+- Bulk text is slowed, even if the lagging copy is the only one in a cluster of one region.
 
-Both would go if a `recent` search were answered at the index's own position, and not at the gateway's head. That was not tried.
+Answering a `recent` search at the index's own position would not help. Its answer could be of any age; and a client library sends a bookmark,
+which any read or write moves to the head, so its searches would wait all the same.
 
 ## Test
 
@@ -48,8 +51,10 @@ Both would go if a `recent` search were answered at the index's own position, an
   `writes_that_every_index_is_too_slow_for_stop_no_search`, whose writes have none, is still expected to fail. Also
   `slow_indexes_hold_up_no_write_that_has_little_or_no_text` and `one_slow_index_holds_up_no_text`.
 - `crates/roles/tests/gateway/admission.rs`: `while_the_indexes_are_behind_only_those_who_write_much_text_wait` and its
-  neighbours. `the_largest_texts_are_not_all_let_in_at_once_by_many_gateways` is expected to fail.
-- `crates/log/tests/backlog.rs`: `it_yields_to_the_indexes_unless_one_region_has_an_index_that_keeps_up`. The next is expected to fail.
+  neighbours. `the_only_copy_of_an_index_slows_no_writer` is expected to fail.
+- `testing/sim/src/progress/texts.rs`: `the_largest_texts_are_not_all_let_in_at_once_by_many_gateways`. It replaces a test of the same
+  load and limit, which counted what the gateways sent, and not what entered the log.
+- `crates/log/tests/backlog.rs`: `it_yields_to_the_indexes_unless_one_region_has_an_index_that_keeps_up`. Also the next two.
 - `crates/stores/tests/index/overtaken.rs`: `new_words_cost_the_same_however_many_came_before`.
 - `crates/stores/tests/large.rs`: `the_largest_possible_fold_of_distinct_words_is_indexed_in_little_memory` now runs.
 

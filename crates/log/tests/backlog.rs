@@ -97,6 +97,18 @@ impl MergerHarness {
 }
 
 #[test]
+fn it_and_text_yield_to_that_index_only_if_the_rejoining_regions_lags_too() {
+    let (mut leader, long) = (MergerHarness::after_partition(60, BLOCKS), Duration::from_secs(1));
+    leader.reports[EAST.end..WEST.start].fill(None);
+    leader.set_reports(EAST, |report| report.index_queue = long);
+    leader.run(15);
+    assert_eq!(leader.backlogs.index_queue(leader.now), Duration::ZERO);
+    leader.set_reports(WEST, |report| report.index_queue = long);
+    assert_eq!(leader.speed_after(2), 1.25);
+    assert_eq!(leader.backlogs.index_queue(leader.now), long);
+}
+
+#[test]
 fn a_voter_that_falls_silent_or_behind_is_waited_for_but_not_for_ever() {
     let faults: [fn(&mut MergerHarness); 2] = [
         |leader| leader.reports[EAST].fill(None),
@@ -155,9 +167,7 @@ fn it_yields_to_the_indexes_unless_one_region_has_an_index_that_keeps_up() {
     assert!(leader.speed_after(3) > 2.0);
 }
 
-// Known issue: index-falls-behind.
 #[test]
-#[should_panic(expected = "one slow copy slowed the backlog")]
 fn nor_does_it_yield_to_the_only_index_that_is_left() {
     let speeds = [Duration::ZERO, Duration::from_secs(1)].map(|queue| {
         let mut leader = MergerHarness::after_partition(60, BLOCKS);

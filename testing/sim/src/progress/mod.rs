@@ -5,6 +5,7 @@
 
 mod backlogs;
 mod recovery;
+mod texts;
 mod two_regions;
 mod wipes;
 
