@@ -39,7 +39,9 @@ pub use catalog::MANIFEST;
 use catalog::{ArchiveSizes, Catalog};
 pub(crate) use folder::LocalBlobStore;
 use meridian_model::query::{Query, QueryAnswer, QueryError};
-use meridian_model::{FoldNumber, Format, FormatRegistry, LogTime, Position, StoreKind, Write};
+use meridian_model::{
+    FoldNumber, Format, FormatRegistry, LogTime, Position, StoreKind, Write, codec,
+};
 use meridian_protocol::records::{FeedBatch, Watermark};
 use meridian_storage::volume::FileSystem;
 use object::WritesChecksum;
@@ -351,10 +353,16 @@ impl Store for Archive {
     }
 
     fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<()> {
+        // A pass may take months. So it leaves what is added meanwhile to the next, and begins
+        // anywhere, or restarts would keep it among the oldest objects.
+        let saved = Arc::clone(&lock(&self.live).saved);
+        let (count, seed) = (saved.files().count(), codec::fingerprint(&saved.mark) as usize);
+        let first = seed % count.max(1);
         // Holding a catalog keeps its files, so a catalog is held for only one file at a time.
-        for nth in 0.. {
+        drop(saved);
+        for nth in (first..count).chain(0..first) {
             let catalog = Arc::clone(&lock(&self.live).saved);
-            let Some(file) = catalog.files().nth(nth) else { break };
+            let Some(file) = catalog.files().nth(nth) else { continue };
             if !file.scrub(&*self.blobs, throttle)? {
                 break;
             }

@@ -74,6 +74,34 @@ fn an_object_never_changes_and_is_never_deleted() {
 }
 
 #[test]
+fn a_scrub_comes_round_again_on_an_archive_that_grows_faster_than_it_reads() {
+    let archive = open(&MemoryDisk::default()).unwrap();
+    save(&archive, shipments(0..20)).unwrap();
+    let mut reads = 0;
+    let mut grow = |_| {
+        (0..2).for_each(|_| save(&archive, shipments(0..20)).unwrap());
+        reads += 1;
+        reads < 50
+    };
+    archive.scrub(&mut grow).unwrap();
+    assert!(reads < 50, "the pass never ended");
+}
+
+#[test]
+fn scrubs_that_restarts_cut_short_reach_a_late_object_in_the_end() {
+    let disk = MemoryDisk::default();
+    (0..20).for_each(|_| save(&open(&disk).unwrap(), shipments(0..20)).unwrap());
+    let (path, bytes) = objects(&disk).pop_last().unwrap();
+    disk.set_file(&path, Some(vec![0; bytes.len()].into())).unwrap();
+    let is_found = (0..40).any(|_| {
+        let (archive, mut reads) = (open(&disk).unwrap(), 0..8);
+        save(&archive, []).unwrap();
+        archive.scrub(&mut |_| reads.next().is_some()).is_err()
+    });
+    assert!(is_found);
+}
+
+#[test]
 fn an_outside_reader_of_the_manifest_sees_each_write_once() {
     let folder = tempfile::tempdir().unwrap();
     let archive = Archive::open(&spec(Tuning::tiny()), Medium::Folder(folder.path())).unwrap();
