@@ -20,9 +20,18 @@ An independent review found that the first form of that check took quadratic tim
 ran on to the end of its last key. For an entity of 100,000 attributes the statement took 6.8 s. Each scan now stops at its range's end.
 
 **Not fixed for SQL's readers.** The damaged server runs their queries itself, by plans and indexes that they choose, and
-no code of ours sees which rows were visited. The view could hash the whole table in every query. That would make each
-lookup a full scan, and still prove nothing about a user's index. So `entities` can lack rows until a read, a write, a
-scrub or a reconnection finds the damage. With data checksums on, the server refuses a corrupt page itself.
+no code of ours sees which rows were visited.
+
+We tried a `progress` that compares the shards' checksums with a hash of the table, so that each query of `entities` proves its own snapshot. It failed twice over,
+on a million entities (one run, on a busy machine):
+
+- A lookup by key took 12 s, and 0.6 ms before. One hash of the table takes 1.1 s, and a query needs at least one.
+- **It still gave a wrong answer.** With one entry missing from a user's index, the table was whole, and a count through that index was 0 instead of 1.
+
+A query is sure to miss no row only if it reads them all, since a lookup cannot tell a lost row from one that never was. So the only whole fix is a view that hashes
+every row and that no index can serve. That would end the lookups and the indexes that the view is documented for, at about a second a query for each million rows.
+A reader who wants that trade can have it: [the documents](../docs/operations/postgres-and-s3.md) give the check. For others, `entities` can lack rows until a read, a write, a
+scrub or a reconnection finds the damage, and **damage to a user's own index is never found** by Meridian; `pg_amcheck` finds that. With data checksums on, the server refuses a corrupt page itself.
 
 ## Test
 
@@ -30,7 +39,7 @@ scrub or a reconnection finds the damage. With data checksums on, the server ref
 `no_read_is_changed_by_the_loss_of_any_one_row` and `a_write_over_a_lost_row_does_not_hide_the_loss`.
 `crates/stores/tests/postgres/main.rs`: `verifying_a_large_entity_takes_work_in_proportion_to_its_size`.
 
-`unseen_damage_is_not_shown_to_sql_before_the_node_finds_it` is expected to fail.
+`unseen_damage_is_not_shown_to_sql_before_the_node_finds_it` is expected to fail. The next test runs the documents' check.
 
 ## Cost
 

@@ -162,7 +162,15 @@ CREATE OR REPLACE VIEW entities AS
       AND name <> '' AND coalesce(attributes, unindexed) IS NOT NULL
     GROUP BY key;
 
+-- It puts no entity together, so none is too large for it.
+CREATE OR REPLACE VIEW entity_attributes AS
+    SELECT v.key, each.key AS name, each.value
+    FROM versions AS v, jsonb_each(coalesce(v.attributes, v.unindexed)) AS each
+    WHERE since <= (SELECT whole_position()) AND (SELECT whole_position()) < until
+      AND (SELECT whole_position()) > 0;
+
 COMMENT ON VIEW entities IS 'Every entity, as of progress.position.';
+COMMENT ON VIEW entity_attributes IS 'Every attribute of every entity, as of progress.position.';
 COMMENT ON VIEW progress IS 'The latest position in the global log that every shard holds, or null.';
 COMMENT ON TABLE versions IS 'Each entity, or attribute of a large one, from one write until its next. Only Meridian may write here.';
 COMMENT ON TABLE shards IS 'How far each shard has come. Only Meridian may write here.';

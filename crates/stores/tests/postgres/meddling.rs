@@ -53,6 +53,10 @@ fn recover(harness: &mut StoreHarness, disk: &StoreDisk) -> u64 {
     assert_eq!(store.scrub(&mut |_| true), Ok(()));
     assert_eq!(disk.sql("TABLE progress"), store.applied().position.0.to_string());
     assert_ne!(disk.sql("SELECT count(*) FROM entities"), "0");
+    assert_eq!(
+        disk.sql("SELECT key, name, value FROM entity_attributes ORDER BY 1, 2"),
+        disk.sql("SELECT e.key, a.* FROM entities e, jsonb_each(attributes) a ORDER BY 1, 2")
+    );
     resumed_at
 }
 
@@ -163,6 +167,14 @@ fn a_huge_entity_fails_no_query_that_does_not_put_it_together() {
 }
 
 #[test]
+fn a_scan_by_attribute_shows_every_entity_of_any_size() {
+    let scan = "SELECT key, count(*), sum(length(value::text)) FROM entity_attributes
+        GROUP BY key ORDER BY key";
+    let huge = 257 * ((1 << 20) + 2);
+    assert_eq!(with_a_huge_entity().sql(scan), format!("huge|257|{huge}\nsmall|1|1"));
+}
+
+#[test]
 fn unseen_damage_is_not_served_before_a_scrub_finds_it() {
     let disk = StoreDisk::real();
     let store = disk.open(&common::spec(StoreKind::Kv, Tuning::default())).unwrap();
@@ -227,6 +239,18 @@ fn unseen_damage_is_not_shown_to_sql_before_the_node_finds_it() {
     let (_, disk, _) = running();
     disk.sql(&format!("{UNSEEN}; DELETE FROM versions"));
     assert_eq!(disk.sql("TABLE progress"), "", "SQL showed a position without its rows");
+}
+
+#[test]
+fn but_the_documents_check_shows_it_to_a_reader_who_asks() {
+    let page = include_str!("../../../../docs/operations/postgres-and-s3.md");
+    let check = page.split('`').find(|code| code.contains("row_hash")).unwrap();
+    for harm in harms() {
+        let (_, disk, _) = running();
+        assert_eq!(disk.sql(check), "t");
+        disk.sql(&format!("{UNSEEN}; {harm}"));
+        assert_eq!(disk.sql(check), "f", "{harm}");
+    }
 }
 
 #[test]
@@ -325,6 +349,7 @@ fn whatever_is_dropped_is_made_again() {
         ("TABLE versions", 0),
         ("TABLE shards", 0),
         ("VIEW progress", 30),
+        ("VIEW entity_attributes", 30),
         ("FUNCTION whole_position", 30),
         ("FUNCTION row_hash", 30),
         ("FUNCTION revoke_leases", 30),
