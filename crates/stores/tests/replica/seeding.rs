@@ -119,13 +119,23 @@ fn a_link_that_slows_down_or_drops_out_late_in_a_transfer_loses_none_of_it() {
 
 #[test]
 fn a_recipient_that_is_slow_to_restore_keeps_its_lease() {
-    let (needed, mut world) = (checkpoint_chunks(), stranded(0, &[NEAR]));
-    world.until(|world| chunks_from(world, NEAR) > 40);
-    world.stuck = vec![JobClass::Apply, JobClass::Spool];
-    world.run_for(100_000);
-    world.stuck.clear();
-    assert_reseeded_like(&mut world, NEAR);
-    assert_eq!(chunks_from(&world, NEAR), needed);
+    let spooled = (u64::MAX, vec![JobClass::Apply, JobClass::Spool]);
+    for (room, stuck) in [spooled, (0, vec![JobClass::Apply])] {
+        let [mut prompt, mut world] = [(); 2].map(|()| {
+            let mut world = stranded(0, &[NEAR]);
+            world.room = room;
+            world.start(ME);
+            world
+        });
+        prompt.catch_up();
+        let needed = chunks_from(&prompt, NEAR);
+        world.until(|world| chunks_from(world, NEAR) > 40);
+        world.stuck = stuck;
+        world.run_for(100_000);
+        world.stuck.clear();
+        assert_reseeded_like(&mut world, NEAR);
+        assert_eq!(chunks_from(&world, NEAR), needed);
+    }
 }
 
 #[test]
@@ -322,7 +332,7 @@ fn a_copy_that_lagged_keeps_its_data_if_its_donors_die() {
             world.copies[&me].store.answer(had.position, &Query::digest(had.position)).unwrap()
         };
         let before = digest(&world);
-        world.until(|world| chunks_from(world, far[0]) + chunks_from(world, far[1]) > 6);
+        world.until(|world| chunks_from(world, far[0]) + chunks_from(world, far[1]) > 8);
         world.copies.retain(|copy, _| *copy == me);
         world.run_for(10_000);
         world.start(me);
