@@ -42,7 +42,7 @@ fn the_largest_texts_are_not_all_let_in_at_once_by_many_gateways() {
         assert_eq!(merged.len(), 30);
         for from in merged.iter() {
             let second = *from..*from + Duration::from_secs(1);
-            let words = WORDS * merged.iter().filter(|at| second.contains(at)).count();
+            let words = WORDS * merged.iter().filter(|at| second.contains(*at)).count();
             assert!(words <= 3_000_000, "{words} words are more than a second of an index's work");
         }
     });
