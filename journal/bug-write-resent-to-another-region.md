@@ -20,7 +20,12 @@ An independent review broke that three ways, all behind one address that leads t
 - Where the balancer answered `/livez` itself, the Python client learned no region, and its first write ran twice. It now asks under `/v1/` too.
 - A Rust client whose next connection led to another region kept it, and could not settle its write. It now dials again.
 
-A proxy that removes the header still hides the region. Such an address must lead to only one. A request that another process sent, and that is settled with `first_sent_at`, still goes wherever its caller sends it.
+A second review ran a write twice in two more ways:
+
+- The Python client's probe was turned away, as by a rate limit, and it concluded that the address names no regions. It now names the region `none` until it knows, which every gateway refuses with its own.
+- `meridian write` was repeated with its `--id`, but with another `--region`. The id that it prints now has its region, and the command sends nothing elsewhere.
+
+A proxy that removes the header, or that answers every probe itself, still hides the region. Such an address must lead to only one. A request that another process sent, and that is settled with `first_sent_at`, still goes wherever its caller sends it.
 
 ## Test
 
@@ -28,7 +33,9 @@ A proxy that removes the header still hides the region. Such an address must lea
 `testing/interop/test_resends.py`. In the same files, `a_write_finds_its_region_again_though_one_address_leads_to_two`,
 `test_a_write_gets_through_a_balancer_that_takes_the_regions_in_turn` and `test_a_write_stays_in_its_region_though_the_balancer_passes_on_no_probe`.
 
-`test_a_request_is_not_sent_again_after_a_sleep_during_a_probe` put its sleep in the first probe, which now comes before the first send. It sleeps in the first probe after a send instead.
+`test_a_write_stays_in_its_region_though_its_probe_is_turned_away`; and `a_write_that_is_repeated_in_another_region_is_not_sent` in `crates/cli/tests/calls.rs`.
+
+`test_a_request_is_not_sent_again_after_a_sleep_during_a_probe` put its sleep in the first probe, which now comes before the first send. It sleeps in the first probe after a send instead, and still fails without the check that it is for.
 
 ## Cost
 

@@ -367,10 +367,12 @@ def test_a_write_stays_in_its_region_though_one_address_leads_to_two(demo, own):
     assert writes(demo.client("west"), own) == [{"n": 1}]
 
 
-def test_a_request_in_doubt_is_not_resent_with_another_holders_token():
-    def token(holder):
-        return f"h.{base64.urlsafe_b64encode(json.dumps({'sub': holder}).encode()).decode()}.s"
+def token(holder):
+    claims = f'{{"sub": "{holder}"}}'
+    return f"h.{base64.urlsafe_b64encode(claims.encode()).decode()}.s"
 
+
+def test_a_request_in_doubt_is_not_resent_with_another_holders_token():
     client = Client("https://unused:1", token=token("depot"))
     prepared = client.prepare_write_many([update("a").set(a=1)])
     assert scripted(prepared, Broken("reset", True), results("unauthenticated"))[0] == [1, 1]
@@ -421,3 +423,40 @@ def test_a_write_stays_in_its_region_though_the_balancer_passes_on_no_probe(demo
     with Proxy(east, balance) as balancer:
         Client(balancer.address, timeout=30).write(update(own).set(n=1))
     assert writes(demo.client("west"), own) == [{"n": 1}]
+
+
+@pytest.mark.parametrize("status", [429, 408])
+def test_a_write_stays_in_its_region_though_its_probe_is_turned_away(demo, own, status):
+    def balance(request, forward):
+        if not request.path.startswith("/v1/"):
+            return 404, [], b""
+        if request.path != "/v1/write":
+            return forward() if next(probes) else (status, [], b"")
+        answer = forward()
+        balancer.upstream = next(upstreams)
+        return answer if answer[0] != 200 or next(acks) else None
+
+    east, west = (demo.url(it).removeprefix("http://") for it in ["east-1", "west-1"])
+    upstreams, probes, acks = itertools.cycle([west, east]), itertools.count(), itertools.count()
+    with Proxy(east, balance) as balancer:
+        Client(balancer.address, timeout=30).write(update(own).set(n=1))
+    assert writes(demo.client("west"), own) == [{"n": 1}]
+
+
+def test_a_resend_keeps_its_token_though_another_thread_replaces_that(demo, own, tmp_path):
+    def lose_first_answer(request, forward):
+        shown.append(request.headers["authorization"])
+        answer = forward()
+        return answer if len(shown) > 1 else None
+
+    def replace_token_meanwhile(*arguments, **options):
+        if shown:
+            client.set_token(token("another"))
+        return dumps(*arguments, **options)
+
+    shown, dumps, (serving, authority) = [], json.dumps, certified(tmp_path)
+    with Proxy(demo.url(), lose_first_answer, serving) as proxy, pytest.MonkeyPatch.context() as it:
+        client = Client(proxy.address, tls=authority, token=token("depot"), timeout=30)
+        it.setattr(json, "dumps", replace_token_meanwhile)
+        assert client.write_if([], [update(own).add(n=1)])
+    assert set(shown) == {f"Bearer {token('depot')}"}

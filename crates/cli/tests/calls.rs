@@ -125,3 +125,15 @@ async fn verify_fails_and_names_the_copy_that_differs() {
     script(&copies);
     assert_eq!(shell.json("verify", 1).await["differing"], json!(["terms"]));
 }
+
+#[tokio::test]
+async fn a_write_that_is_repeated_in_another_region_is_not_sent() {
+    let shell = Shell::open().await;
+    shell.cluster.set(6..9, GatewayBehaviour::Slow);
+    let id = shell.json("write e n=1 --region west --timeout-ms 1500", 4).await["id"].take();
+    shell.cluster.set(6..9, GatewayBehaviour::Healthy);
+    shell.cluster.release();
+    let again = format!("write e n=1 --id {}:1", id["client"].as_str().unwrap());
+    shell.run(&again, 4).await;
+    assert_eq!(shell.run(&format!("{again} --region west"), 0).await, "written at 1\n");
+}

@@ -13,7 +13,7 @@ from typing import Any, Generic, Self, TypeVar
 import httpx
 
 from ._resend import REGION_HEADER, Answer, Broken, PreparedRequest, Writes, Written
-from ._session import Session, this_process
+from ._session import Credentials, Session, this_process
 from ._types import (
     Change,
     Json,
@@ -128,8 +128,9 @@ class Core(Generic[Http, Permits]):
         # Left to the HTTP library, a bad header would be quoted in its error.
         if not re.fullmatch(r"[!-~]+", token := token.strip()):
             raise ValueError("the token is malformed")
-        self._state.http.headers["authorization"] = f"Bearer {token}"
-        self._session.holder = claimed_holder(token)
+        headers = {"authorization": f"Bearer {token}"}
+        self._state.http.headers.update(headers)
+        self._session.credentials = Credentials(claimed_holder(token), headers)
 
     def _connect(self, **options: Any) -> tuple[Http, Permits]:
         raise NotImplementedError
@@ -150,7 +151,7 @@ class Core(Generic[Http, Permits]):
             parent = list(self._states.values())[-1]
             state = self._new_state(parent.http.headers)
             state.session.absorb(parent.session.bookmark)
-            state.session.holder = parent.session.holder
+            state.session.credentials = parent.session.credentials
             self._states.setdefault(process, state)
         return self._states[process]
 

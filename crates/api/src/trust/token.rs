@@ -91,16 +91,20 @@ impl TokenRules {
 }
 
 impl Claims {
-    /// If only the other nodes' date has passed, they may be the ones who are wrong. So the caller
-    /// is told to try elsewhere.
+    /// If this node and most others disagree, either may be wrong. So the caller is told to try
+    /// elsewhere. `cluster_date` is 0 until it is known.
     pub(crate) fn check_expiry(&self, cluster_date: u64) -> Result<(), Error> {
-        if unix_seconds(SystemTime::now()) >= self.expires {
-            return Err(refusal("the token has expired"));
-        } else if cluster_date >= self.expires {
-            let why = "the token has expired by most nodes' date, though not by this one's";
-            return Err(Error::new(Code::Unavailable, why).retry_after(Duration::from_secs(1)));
-        }
-        Ok(())
+        /// The cluster's date is a few seconds behind, even if all clocks agree.
+        const SLACK: u64 = 60;
+        let why = match unix_seconds(SystemTime::now()) >= self.expires {
+            false if cluster_date < self.expires => return Ok(()),
+            false => "the token has expired by most nodes' date, though not by this one's",
+            true if (1..self.expires.saturating_sub(SLACK)).contains(&cluster_date) => {
+                "the token has expired by this node's date, though not by most nodes'"
+            }
+            true => return Err(refusal("the token has expired")),
+        };
+        Err(Error::new(Code::Unavailable, why).retry_after(Duration::from_secs(1)))
     }
 }
 

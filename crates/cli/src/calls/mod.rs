@@ -1,6 +1,7 @@
 //! The commands that call a gateway. With `--json` they print what the HTTP API would answer.
 
 mod query;
+mod repeats;
 mod show;
 mod syntax;
 mod watch;
@@ -15,6 +16,7 @@ use meridian_client::{Client, Config, Error};
 use meridian_model::api::{CallResponse, Code, Reply};
 use meridian_model::{Bookmark, Cluster, Outcome, Region, RequestId, limits};
 
+use self::repeats::Origin;
 use crate::context::{Exit, GlobalArgs};
 
 #[derive(clap::Subcommand)]
@@ -54,13 +56,14 @@ struct CliClient<'a> {
     context: &'a GlobalArgs,
     cluster: Cluster,
     client: Client,
+    origin: Origin,
 }
 
 pub(crate) async fn run(context: &GlobalArgs, command: CallCommand) -> Result<Exit> {
     let cli = CliClient::new(context, &command)?;
     let response = match command {
-        CallCommand::Write(write) => write::send(&cli.client, write.call()).await,
-        CallCommand::Transact(transact) => transact.run(&cli.client).await,
+        CallCommand::Write(write) => cli.origin.send(&cli.client, write.call()).await,
+        CallCommand::Transact(transact) => transact.run(&cli.client, cli.origin).await,
         CallCommand::Read(read) => cli.client.call(read.call()).await,
         CallCommand::Search(search) => search.run(&cli.client).await,
         CallCommand::History(history) => history.run(&cli.client).await,
@@ -92,15 +95,16 @@ impl<'a> CliClient<'a> {
                 .with_context(|| format!("no region is called {name:?}; there are {}", known()))
         })?;
         let timeout = connection.timeout_ms.map_or(timeout, Duration::from_millis);
+        let origin = Origin::now(&cluster, home);
         let mut config =
-            Config::for_cluster(&cluster, home).label(&write::label()).timeout(timeout);
+            Config::for_cluster(&cluster, home).label(&origin.label()).timeout(timeout);
         // A write that is repeated with its `--id` must reach the same region each time.
         if connection.region.is_some() || matches!(command, CallCommand::Write(_)) {
             config = config.home_only();
         }
         let client = Client::new(config);
         connection.bookmark.iter().try_for_each(|bookmark| client.join_bookmark(bookmark))?;
-        Ok(Self { context, cluster, client })
+        Ok(Self { context, cluster, client, origin })
     }
 
     /// The bar is drawn only on a terminal, and only if the stores take a while.

@@ -1,44 +1,14 @@
 //! `meridian write` and `meridian transact`.
 
 use std::io;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use meridian_api::json::Endpoint;
 use meridian_client::{Client, Error};
 use meridian_model::api::{self, Ack, Call, CallResponse, IdempotencyKey};
 use meridian_model::{Condition, Key, Name, Read, Transaction, Value, WriteIntent};
 
+use super::repeats::Origin;
 use super::{ConnectionArgs, syntax};
-
-/// Starts the client's name. It has the time, so that a repeat of the command knows its id's age.
-pub(super) fn label() -> String {
-    format!("cli-{}", UNIX_EPOCH.elapsed().unwrap_or_default().as_secs())
-}
-
-fn time_of_label(client: &str) -> Option<SystemTime> {
-    let (seconds, _) =
-        client.strip_prefix("cli-")?.split_once('-').filter(|it| it.0.len() == 10)?;
-    Some(UNIX_EPOCH + Duration::from_secs(seconds.parse().ok()?))
-}
-
-/// An id that an earlier command made is that of a request whose outcome is unknown, and no
-/// failure to settle it says otherwise.
-pub(super) async fn send(client: &Client, call: Call) -> Result<CallResponse, Error> {
-    let given = match &call {
-        Call::Write { idempotency_key, .. } | Call::Transact { idempotency_key, .. } => {
-            idempotency_key.as_ref()
-        }
-        _ => None,
-    };
-    let Some(first_sent) = given.and_then(|key| time_of_label(&key.id.client)) else {
-        return client.call(call).await;
-    };
-    let mut prepared = client.prepare(call).first_sent_at(first_sent);
-    client
-        .send(&mut prepared)
-        .await
-        .map_err(|cause| Error::Unknown { cause, prepared: prepared.into() })
-}
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  meridian write shipment/1 status=loaded pallets=12 note=null")]
@@ -116,12 +86,14 @@ struct TransactionParts {
 }
 
 impl TransactArgs {
-    pub(super) async fn run(self, client: &Client) -> Result<CallResponse, Error> {
+    pub(super) async fn run(self, client: &Client, origin: Origin) -> Result<CallResponse, Error> {
         let Some(mut body) = self.body else {
             let TransactionParts { read, conditions, set, add, copy, remove } = self.parts;
             let writes = [remove, set, add, copy].concat();
             let transaction = Transaction { reads: read, conditions, writes, ..Default::default() };
-            return send(client, Call::Transact { idempotency_key: self.id, transaction }).await;
+            return origin
+                .send(client, Call::Transact { idempotency_key: self.id, transaction })
+                .await;
         };
         if body == "-" {
             let unreadable = |error| api::Error::invalid(format!("standard input: {error}"));
@@ -133,8 +105,8 @@ impl TransactArgs {
         }
         request.bookmark.iter().try_for_each(|bookmark| client.join_bookmark(bookmark))?;
         match self.connection.timeout_ms {
-            Some(_) => send(client, request.call).await,
-            None => send(&client.with_timeout(request.timeout), request.call).await,
+            Some(_) => origin.send(client, request.call).await,
+            None => origin.send(&client.with_timeout(request.timeout), request.call).await,
         }
     }
 }

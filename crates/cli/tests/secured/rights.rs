@@ -215,3 +215,19 @@ async fn each_of_many_writes_is_held_to_the_token_and_has_its_holders_id() {
     secured.post(secured.operator(), "/v1/writes", &other).await;
     assert_eq!(secured.value("ours/5", "n").await, 2);
 }
+
+#[tokio::test]
+async fn a_command_that_is_repeated_with_another_holders_token_is_not_sent() {
+    let secured = SecuredCluster::start().await;
+    secured.post(secured.operator(), "/v1/read", &json!({"entities": ["e"]})).await;
+    let (code, printed) = secured.run("transact --add e.n=1 --timeout-ms 60000");
+    assert_eq!(code, 0, "{printed}");
+    let (_, entry) = secured.run("watch --after 0 --count 1 --json --timeout-ms 60000");
+    let entry: Value = serde_json::from_str(&entry).unwrap();
+    let again = format!("transact --add e.n=1 --id {}:1", entry["id"]["client"].as_str().unwrap());
+
+    let other = secured.token("other --read= --write=").token;
+    std::fs::write(secured.dir.path().join("other.token"), other.reveal()).unwrap();
+    assert_eq!(secured.run(&format!("{again} --token-file other.token")).0, 4);
+    assert_eq!(secured.run(&format!("{again} --timeout-ms 60000")), (0, printed));
+}

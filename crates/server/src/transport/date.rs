@@ -45,13 +45,15 @@ impl Transport {
     /// While too few nodes are heard, it counts on from the last date that they agreed on.
     pub(crate) async fn compare_dates(self: Arc<Self>) {
         let Some(keyring) = &self.local.keyring else { return };
-        let mut agreed = (0, Instant::now());
+        let mut agreed = None;
         loop {
             tokio::time::sleep(COMPARE_EVERY).await;
             if let Some(median) = self.local.dates.take_median(self.local.date()) {
-                agreed = (median, Instant::now());
+                agreed = Some((median, Instant::now()));
             }
-            keyring.set_cluster_date(agreed.0.saturating_add(agreed.1.elapsed().as_secs()));
+            if let Some((date, since)) = agreed {
+                keyring.set_cluster_date(date.saturating_add(since.elapsed().as_secs()));
+            }
         }
     }
 }

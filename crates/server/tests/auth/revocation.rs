@@ -109,3 +109,14 @@ async fn the_client_resends_a_request_in_doubt_only_as_the_holder_that_first_sen
         answer = client.send(&mut prepared) => assert_eq!(answer.unwrap_err().code, Code::Unknown),
     }
 }
+
+#[tokio::test]
+async fn a_node_whose_date_is_ahead_of_most_sends_a_good_token_elsewhere() {
+    let gateway = Secured::start(32).await;
+    let token = gateway.token_for("a", Quota::default(), Duration::ZERO);
+    let now = meridian_api::trust::unix_seconds(SystemTime::now());
+    for (cluster_date, status) in [(0, 401), (now - 3, 401), (now - 3_600, 503)] {
+        gateway.keyring.set_cluster_date(cluster_date);
+        assert_eq!(gateway.connect().await.read(&token).await, status);
+    }
+}

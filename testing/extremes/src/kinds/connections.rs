@@ -8,7 +8,7 @@ use super::{Behaviour, Caller, Plan, writes};
 use crate::rng::{EdgeRng, key};
 use crate::wire::Wire;
 
-/// Three times what a token may have. A node of one core takes about 4,000, and with no tokens it
+/// Three times what a token may have. A node of one core takes 3,072, and with no tokens it
 /// cannot tell whose they are.
 const CONNECTIONS: usize = 3_000;
 
