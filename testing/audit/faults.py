@@ -15,8 +15,6 @@ REFUSED = (429, 503)
 # Half of a call's timeout.
 PROMPT_SECONDS = 1
 FOR_EVER = 10**6
-# About what a cluster without tokens has. The clients settle few ids, and none may be evicted.
-WORKLOAD_IDS_MIB = 92
 # Promise 19: so many seconds, and so many round trips.
 STALL_SECONDS, STALL_TRIPS = 3, 5
 
@@ -121,7 +119,7 @@ class Operator(Auditor):
 
     def mint_all(self):
         for holder in HOLDERS:
-            self.mint(holder, quota=["--ids-mib", str(WORKLOAD_IDS_MIB)] * (holder == "workload"))
+            self.mint(holder)
 
     def mint_bad_tokens(self):
         tokens = self.demo.tokens

@@ -439,3 +439,65 @@ fn no_token_has_a_quota_that_leaves_the_others_less_than_a_default_one() {
     fill(&mut table, |client| held_by(0, u32::MAX, key_for(client, 1, 1)));
     assert!((0..43_000).all(|it| run(&mut table, &held_by(1, DEFAULT_KIB, key_for(it, 1, 1)), 0)));
 }
+
+/// With a default token, and none of them settles anything.
+fn run_in_turn(table: &mut DedupTable<TestOutcome>, holder: usize, clients: usize, each: u64) {
+    for (sequence, client) in (1..=each).flat_map(|it| (0..clients).map(move |of| (it, of))) {
+        assert!(run(table, &unsettled(holder, client, sequence), 0));
+    }
+}
+
+fn unsettled(holder: usize, client: usize, sequence: u64) -> IdempotencyKey {
+    held_by(holder, DEFAULT_KIB, key_for(client, sequence, 0))
+}
+
+#[test]
+fn an_unsettled_id_is_kept_while_its_token_has_room() {
+    let mut table = DedupTable::default();
+    run_in_turn(&mut table, 0, 132, 2_900);
+    assert!((0..132).all(|client| is_seen(&table, &unsettled(0, client, 1))));
+    assert!(run(&mut table, &unsettled(0, 132, 1), LARGE));
+}
+
+#[test]
+fn and_then_only_the_oldest_are_forgotten() {
+    let mut table = DedupTable::default();
+    run_in_turn(&mut table, 0, 132, 6_000);
+    assert!((0..132).all(|client| is_seen(&table, &unsettled(0, client, 6_000 - 2_900))));
+}
+
+#[test]
+fn silent_clients_give_up_old_ids_to_new_clients_and_a_quiet_one_keeps_its_few() {
+    let mut table = DedupTable::default();
+    run_in_turn(&mut table, 0, 10, 38_000);
+    assert!((1..500).all(|sequence| run(&mut table, &unsettled(0, 10, sequence), 0)));
+    let wanted = codec::encode(&(&table, ()));
+    table.start_snapshot(&());
+    assert!((11..37_000).all(|client| run(&mut table, &unsettled(0, client, 1), 0)));
+    assert_eq!(table.continue_snapshot(usize::MAX).unwrap(), wanted);
+    assert_eq!(table.lookup(&unsettled(0, 0, 1)), DedupResult::TooOld);
+    assert!(
+        is_seen(&table, &unsettled(0, 0, 38_000 - 64)) && is_seen(&table, &unsettled(0, 10, 1))
+    );
+}
+
+#[test]
+fn holders_old_ids_leave_the_table_to_others_and_each_keeps_an_eighth() {
+    let mut table = DedupTable::default();
+    (0..12).for_each(|holder| run_in_turn(&mut table, holder, 10, 38_000));
+    assert!(table.status().bytes <= (12 * 2 + 28) << 20);
+    assert!((0..12).all(|holder| is_seen(&table, &unsettled(holder, 0, 38_000 - 6_400))));
+    // A sweep recounts what has been kept count of.
+    let counted = table.status();
+    table.sweep(LogTime::ZERO + Duration::from_secs(60));
+    assert_eq!(table.status(), counted);
+}
+
+// Known issue: unknown-outcome-forgotten.
+#[test]
+#[should_panic(expected = "its outcome can never be settled")]
+fn an_unknown_outcome_is_kept_however_many_requests_follow_it() {
+    let (mut table, key) = (DedupTable::default(), |it| held_by(0, DEFAULT_KIB, key_for(0, it, 1)));
+    (1..600_000).for_each(|sequence| _ = run(&mut table, &key(sequence), 0));
+    assert!(is_seen(&table, &key(1)), "its outcome can never be settled");
+}

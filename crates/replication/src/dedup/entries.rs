@@ -35,7 +35,7 @@ impl<T> Entries<T> {
         self.older.len() + self.newer.len()
     }
 
-    pub(super) fn iter(&self) -> impl Iterator<Item = &DedupEntry<T>> {
+    pub(super) fn iter(&self) -> impl DoubleEndedIterator<Item = &DedupEntry<T>> {
         self.older.values().chain(&self.newer)
     }
 
@@ -77,7 +77,7 @@ impl<T> Entries<T> {
 
     /// Keeps the queue near the size that it is charged for, with a place for one more entry.
     #[expect(clippy::disallowed_methods, reason = "it changes nothing but the memory taken")]
-    fn fit_memory(&mut self) {
+    pub(super) fn fit_memory(&mut self) {
         let length = self.newer.len();
         if self.newer.capacity() > 4 * length.max(2) {
             self.newer.shrink_to(2 * length.max(2));

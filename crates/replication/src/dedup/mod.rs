@@ -10,6 +10,7 @@
 
 mod entries;
 mod quota;
+mod reclaim;
 mod refusals;
 mod reservations;
 mod session;
@@ -84,8 +85,16 @@ struct QuotaAccount<T> {
 #[derive(Debug, Serialize, Deserialize)]
 struct Usage {
     bytes: usize,
+    /// The part of `bytes` that is for entries before their clients' latest.
+    forgettable: usize,
     /// No client has been silent from before this.
     oldest: LogTime,
+}
+
+impl Usage {
+    fn new(oldest: LogTime) -> Self {
+        Self { bytes: 0, forgettable: 0, oldest }
+    }
 }
 
 impl<T> QuotaAccount<T> {
@@ -123,6 +132,8 @@ pub struct DedupTable<T> {
     accounts: BTreeMap<Key, QuotaAccount<T>>,
     /// Of all the accounts but the gateways'.
     holders_bytes: usize,
+    /// The part of that which is [borrowed](DedupQuota::borrowed).
+    borrowed: usize,
     /// Some account has been nearly full since the last sweep.
     is_nearly_full: bool,
     swept: LogTime,
@@ -132,8 +143,9 @@ pub struct DedupTable<T> {
 
 impl<T> Default for DedupTable<T> {
     fn default() -> Self {
-        let (accounts, holders_bytes, is_nearly_full, swept, snapshot) = Default::default();
-        Self { accounts, holders_bytes, is_nearly_full, swept, snapshot }
+        let (accounts, holders_bytes, borrowed, is_nearly_full, swept, snapshot) =
+            Default::default();
+        Self { accounts, holders_bytes, borrowed, is_nearly_full, swept, snapshot }
     }
 }
 
@@ -193,8 +205,10 @@ impl<T: MemorySize> DedupTable<T> {
             Some(account) => account,
             None => self.accounts.entry(quota.account.into()).or_insert_with(new),
         };
-        let usage = account.usage.entry(quota.address).or_insert(Usage { bytes: 0, oldest: time });
-        let room = quota.room(usage.bytes, self.holders_bytes);
+        let usage = account.usage.entry(quota.address).or_insert(Usage::new(time));
+        let room = quota.room(usage.bytes, usage.forgettable, self.holders_bytes);
+        let bytes = quota.address.map_or(account.quota, |_| quota.bytes);
+        let borrowed = DedupQuota { bytes, ..quota }.borrowed(usage);
         let known = account.clients.get_index_of(client);
         let at = known.unwrap_or_else(|| {
             account.clients.insert_full(client.clone(), ClientSession::new(quota.address)).0
@@ -204,7 +218,9 @@ impl<T: MemorySize> DedupTable<T> {
             snapshot.preserve(quota.account, at, (client, session));
         }
         let before = known.map_or(0, |_| session.charge(client));
+        usage.forgettable -= session.forgettable();
         session.add(time, key, outcome, room);
+        usage.forgettable += session.forgettable();
         let after = session.charge(client);
         usage.bytes = usage.bytes + after - before;
         if quota.address.is_none() {
@@ -212,7 +228,9 @@ impl<T: MemorySize> DedupTable<T> {
         }
         if quota.account != quota::GATEWAYS {
             self.holders_bytes = self.holders_bytes + after - before;
+            self.borrowed = self.borrowed + quota.borrowed(usage) - borrowed;
             self.is_nearly_full |= room.is_nearly_full;
+            self.reclaim(quota);
         }
     }
 
@@ -266,7 +284,7 @@ impl<T: MemorySize> DedupTable<T> {
             quota_bytes: quota as u64,
         };
         let shared = used("", self.holders_bytes, quota::SHARED_BYTES);
-        let own = self.holders_quotas().map(|(quota, bytes)| match quota.address {
+        let own = self.holders_quotas().map(|(quota, &Usage { bytes, .. })| match quota.address {
             Some(address) => used(&address.to_string(), bytes, quota.bytes),
             None => used(quota.account, bytes, quota.bytes),
         });
@@ -321,13 +339,13 @@ impl<T: MemorySize> DedupTable<T> {
         self.accounts.get(quota.account)?.usage.get(&quota.address)
     }
 
-    /// Every quota but the gateways', with the bytes used of it.
-    fn holders_quotas(&self) -> impl Iterator<Item = (DedupQuota<'_>, usize)> {
+    /// Every quota but the gateways', with its usage.
+    fn holders_quotas(&self) -> impl Iterator<Item = (DedupQuota<'_>, &Usage)> {
         let holders = self.accounts.iter().filter(|(name, _)| *name != quota::GATEWAYS);
         holders.flat_map(|(name, account)| {
             account.usage.iter().map(|(&address, usage)| {
                 let bytes = address.map_or(account.quota, |_| quota::MOST_BYTES);
-                (DedupQuota { account: name, address, bytes }, usage.bytes)
+                (DedupQuota { account: name, address, bytes }, usage)
             })
         })
     }
@@ -335,8 +353,8 @@ impl<T: MemorySize> DedupTable<T> {
     /// As it would be if the request's holder had `own` bytes more, and all holders `all` more.
     fn room(&self, key: &IdempotencyKey, own: usize, all: usize) -> Headroom {
         let quota = self.quota(key);
-        let used = self.usage(quota).map_or(0, |usage| usage.bytes);
-        quota.room(used + own, self.holders_bytes + all)
+        let (used, forgettable) = self.usage(quota).map_or((0, 0), |it| (it.bytes, it.forgettable));
+        quota.room(used + own, forgettable, self.holders_bytes + all)
     }
 
     /// What the request's account would be charged for `bytes` more in its session.
@@ -354,14 +372,17 @@ impl<T: MemorySize> DedupTable<T> {
             usage.clear();
             for (client, session) in clients {
                 let oldest = session.active;
-                let usage = usage.entry(session.address).or_insert(Usage { bytes: 0, oldest });
+                let usage = usage.entry(session.address).or_insert(Usage::new(oldest));
+                usage.forgettable += session.forgettable();
                 usage.bytes += session.charge(client);
                 usage.oldest = usage.oldest.min(oldest);
             }
         }
-        self.holders_bytes = self.holders_quotas().map(|(_, bytes)| bytes).sum();
+        self.holders_bytes = self.holders_quotas().map(|(_, usage)| usage.bytes).sum();
+        self.borrowed = self.holders_quotas().map(|(quota, usage)| quota.borrowed(usage)).sum();
         let all = self.holders_bytes;
-        let is_any = self.holders_quotas().any(|(it, bytes)| it.room(bytes, all).is_nearly_full);
+        let is_any =
+            self.holders_quotas().any(|(it, usage)| it.room(usage.bytes, 0, all).is_nearly_full);
         self.is_nearly_full = is_any;
     }
 }

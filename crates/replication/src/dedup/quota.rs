@@ -15,6 +15,7 @@
 use meridian_model::RequestId;
 use meridian_model::api::{CallerAddress, IdempotencyKey};
 
+use super::Usage;
 use super::session::SESSION_BYTES;
 
 pub(super) const SHARED_BYTES: usize = 112 << 20;
@@ -43,9 +44,11 @@ pub(super) struct DedupQuota<'a> {
 pub(super) struct Headroom {
     /// Until it is at its quota, or the table is full for it.
     pub free: usize,
-    /// Until it has used half of its quota.
+    /// Until it has used half of its quota, for entries that must be kept.
     ample: usize,
-    /// The account has used an eighth of what it could have, so entries are dropped sooner.
+    /// The most that one client may keep, if that is more than its latest entries.
+    pub spare: usize,
+    /// The account has used an eighth of what it could have.
     pub is_nearly_full: bool,
     /// A gateway's ids are kept only while their calls last, and serve every holder at once.
     is_never_refused: bool,
@@ -79,17 +82,29 @@ impl<'a> DedupQuota<'a> {
         16 * used > self.bytes || 8 * all > SHARED_BYTES
     }
 
+    /// The forgettable bytes past an eighth of the quota. They are kept only while there is room.
+    pub(super) fn borrowed(self, usage: &Usage) -> usize {
+        usage.forgettable.min(usage.bytes.saturating_sub(self.bytes / 8))
+    }
+
     /// For an account that has `used` bytes, when all holders together have `all`.
-    pub(super) fn room(self, used: usize, all: usize) -> Headroom {
+    pub(super) fn room(self, used: usize, forgettable: usize, all: usize) -> Headroom {
         let is_gateways = self.account == GATEWAYS;
         let shared = SHARED_BYTES.saturating_sub(all);
         let reserve = (SHARED_BYTES + RESERVE_BYTES).saturating_sub(all);
         let guaranteed = GUARANTEED_BYTES.saturating_sub(used).min(reserve);
         let own = self.bytes.saturating_sub(used);
         let free = if is_gateways { own } else { own.min(shared.max(guaranteed)) };
+        // Nothing is forgotten below this. Past it, the more the account has, the less a client keeps.
+        let mark = (used + free).max((6 * self.bytes).min(used + shared)).div_ceil(8);
         Headroom {
             free,
-            ample: (self.bytes / 2).saturating_sub(used).min(free),
+            ample: (self.bytes / 2).saturating_sub(used.saturating_sub(forgettable)).min(free),
+            spare: match is_gateways {
+                true if 8 * used >= used + free => 0,
+                false if used >= mark => (mark + mark / 8).saturating_sub(used),
+                _ => usize::MAX,
+            },
             is_nearly_full: 8 * used >= used + free,
             is_never_refused: is_gateways,
         }

@@ -100,7 +100,31 @@ impl<T: MemorySize> ClientSession<T> {
         charge(client, self.bytes + self.dropped.as_ref().map_or(0, |it| it.0.len() * WORD_BYTES))
     }
 
-    /// The same, once a request has added `bytes` and dropped what it can.
+    /// The part of its charge that is for entries before the [`LATEST`], which may be forgotten.
+    pub(super) fn forgettable(&self) -> usize {
+        if self.entries.len() <= LATEST {
+            return 0;
+        }
+        let latest = self.entries.iter().rev().take(LATEST);
+        self.bytes - latest.map(|entry| DedupEntry::bytes_for(&entry.outcome)).sum::<usize>()
+    }
+
+    /// Drops its oldest entries, until it has freed `bytes` of those that are forgettable.
+    pub(super) fn forget(&mut self, bytes: usize) {
+        let (mut count, mut freed) = (0, 0);
+        for entry in self.entries.iter().take(self.entries.len().saturating_sub(LATEST)) {
+            if freed >= bytes {
+                break;
+            }
+            (count, freed) = (count + 1, freed + DedupEntry::bytes_for(&entry.outcome));
+        }
+        let last = self.entries.drop_oldest(count);
+        self.floor = self.floor.max(last.map_or(0, |last| last.saturating_add(1)));
+        self.bytes -= freed;
+        self.entries.fit_memory();
+    }
+
+    /// Its charge, once a request has added `bytes` and dropped what it can.
     pub(super) fn charge_with(&self, key: &IdempotencyKey, bytes: usize, room: Headroom) -> usize {
         let (_, freed) = self.surplus(key, bytes, room);
         charge(&key.id.client, self.bytes - freed + bytes)
@@ -130,13 +154,12 @@ impl<T: MemorySize> ClientSession<T> {
 
     /// How many of the oldest entries a request that adds `bytes` drops, and their size.
     ///
-    /// Entries before the [`LATEST`] are all kept until the account is nearly full. It then has
-    /// little room to spare for them, and none for a client that never sends `settled_below`.
+    /// Entries before the [`LATEST`] are all kept until the account is short of room. The clients
+    /// with most then lose their oldest, and one that sends `settled_below` is spared for longer.
     fn surplus(&self, key: &IdempotencyKey, bytes: usize, room: Headroom) -> (usize, usize) {
         let spare = match key.settled_below {
-            _ if !room.is_nearly_full => usize::MAX,
-            0 => 0,
-            _ => CLIENT_BYTES.min(room.free / 8),
+            0 => room.spare,
+            _ => room.spare.max(CLIENT_BYTES.min(room.free / 8)),
         };
         let (mut count, mut freed) = (0, 0);
         for entry in self.entries.iter() {

@@ -53,7 +53,8 @@ impl<T: Serialize> DedupTable<T> {
     /// [`DedupTable::insert`], [`DedupTable::touch`] and [`DedupTable::sweep`] may change the
     /// table. A sweep may abandon it.
     pub fn start_snapshot(&mut self, more: &impl Serialize) {
-        let end = encode(&(self.holders_bytes, self.is_nearly_full, self.swept, more));
+        let end =
+            encode(&(self.holders_bytes, self.borrowed, self.is_nearly_full, self.swept, more));
         // Sessions are charged for more than their encoding, so this is seldom copied to grow.
         let room = self.accounts.values().map(QuotaAccount::bytes).sum::<usize>();
         let mut encoded = Vec::with_capacity(room + end.len());
