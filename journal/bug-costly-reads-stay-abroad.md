@@ -16,6 +16,9 @@ When a costly query that has gone abroad gets its slot, it goes to a copy in its
 
 While no copy at home can answer, such queries still go abroad one at a time.
 
+An independent review found a sibling. A copy that is passed over is tried again only with light queries, so a gateway that was sent only large reads kept them abroad for good.
+It now tries the copy with an empty get (`large_reads_come_home_though_no_light_one_tries_their_copy`).
+
 ## Test
 
 `crates/roles/tests/gateway/budgets.rs`, `costly_reads_that_wait_for_a_remote_copy_come_home_when_their_own_recovers`; and `testing/sim/tests/failover.rs`, unchanged.

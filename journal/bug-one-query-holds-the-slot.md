@@ -14,16 +14,17 @@ The largest budget had one slot at each gateway, and one thread at each store. T
 It has two of each, and a token's holder may use only one. A query names its holder to the store, so that one holder cannot take both threads through two gateways.
 The next budget down ends within about a quarter of a second, and tokens already took turns there.
 
-## Not fixed yet
+That left two holders able to keep a third waiting, and more slots would only raise that number. A query cannot be suspended, so now the younger of the two is stopped, to start again later
+(`protocol/preemption.rs`), at the gateway and at the store alike. A holder stops another's query at once the first time. After that it lets one run for about 0.6 s, or for twice as long as
+its own has run in vain in the last two minutes. So its wait follows its own queries' length, and not the others'. The older query is never stopped.
 
-Two holders together can still keep a third's longest queries waiting, and clients of one token, or with none, wait for each other. More slots would only raise that number.
-A query would have to give up its slot between pages, and the stores cannot yet resume one.
+Clients of one token, or with none, still wait for each other. A query of many seconds can be stopped again and again by other tokens' short ones, until it is the older.
 
 ## Test
 
-`crates/roles/tests/gateway/budgets.rs`, `one_tokens_endless_queries_stop_no_other_tokens`; and `crates/stores/tests/replica/main.rs`,
-`one_tokens_endless_queries_leave_a_thread_for_another_tokens`. In the first file, `two_tokens_endless_queries_stop_no_third_tokens` is expected to fail.
+`crates/roles/tests/gateway/budgets.rs`: `one_tokens_endless_queries_stop_no_other_tokens`, `two_tokens_endless_queries_stop_no_third_tokens` and `a_query_waits_in_proportion_to_its_own_length_however_many_tokens_run_endless_ones`.
+`crates/stores/tests/replica/main.rs`: `one_tokens_endless_queries_leave_a_thread_for_another_tokens` and `two_tokens_endless_queries_make_way_for_a_third_tokens_and_are_answered_later`.
 
 ## Cost
 
-A gateway sets aside 17 MiB more, and a store may run one more thread at low priority. Each query has one more field, in `peer` 6.
+A gateway sets aside 17 MiB more, and a store may run one more thread at low priority. Each query has one more field, in `peer` 6. While three or more tokens want such queries, the work of those that are stopped is wasted.

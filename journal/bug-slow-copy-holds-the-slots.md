@@ -10,14 +10,20 @@ At 2,000 it served about 800, and refused the rest for as long as the copy was s
 Each late answer clears the suspicion of its copy, so queries keep going back to it, and use up the shard's 256 slots. The gateway then takes the shard to be overloaded.
 It keeps queries with a copy that is answering, and sheds the rest. That rule is part of [the fix for overload](bug-commits-collapse.md), where sending them abroad only spread the load.
 
-## Not fixed yet
+## Fix
 
-No fix was built: the gateway cannot tell a slow copy from a busy one. Each copy should have slots of its own, and a query should go to another region's copy while that one's recent answers have been faster than the local one's.
+A copy that is being passed over is still sent a few gets, at the same moment as the remote one. While that is answering promptly, the local copy has its gets back only once it wins such a race.
+A copy that was only busy catches up and wins. One that is slow does not. If the remote copy has a queue, any current answer will do, as before, so a flood does not settle there.
+
+A copy that slows down under a flood is never passed over at all. So for 200 ms in each 5 s, late gets move on although the slots are used up.
+
+Searches and histories still stay with a slow copy whose slots are used up.
 
 ## Test
 
-`a_copy_that_answers_late_fails_no_get_that_another_regions_could_serve`, in `crates/roles/tests/gateway/overload.rs`, is expected to fail.
+In `crates/roles/tests/gateway/overload.rs`: `a_copy_that_answers_late_fails_no_get_that_another_regions_could_serve`, and `so_it_is_if_the_copy_slowed_down_under_a_flood_and_it_has_its_gets_back_once_it_is_quick`.
+`a_flood_of_gets_at_a_busy_copy_stays_at_home` bounds the cost.
 
 ## Cost
 
-None yet.
+In a flood, a few hundred gets for each gateway and shard go abroad every 5 s. One gateway gets at most 3,200 answers a second from a copy that is 80 ms away.

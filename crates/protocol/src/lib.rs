@@ -13,6 +13,7 @@ mod intervals;
 mod message;
 mod outline;
 pub mod planted;
+mod preemption;
 pub mod rebuild;
 pub mod records;
 mod role;
@@ -31,5 +32,6 @@ pub use message::{
     Submission, SyncNotice, TailDigest, TapeDemand, TapeMessage, TapeOffer, TimeCheck, WriteAck,
 };
 pub use outline::BatchOutline;
+pub use preemption::Preemption;
 pub use role::{AdminCommand, BootId, Effect, Input, Role, SendTo};
 pub use trouble::Trouble;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use meridian_model::query::QueryBudget;
 use meridian_model::{Instant, Key, StoreKind};
-use meridian_protocol::CorrelationId;
+use meridian_protocol::{CorrelationId, Preemption};
 
 use super::copies::ShardId;
 use super::limit::ConcurrencyLimit;
@@ -84,8 +84,11 @@ pub(super) struct QuerySlots {
     taken: BTreeMap<SlotClass, BTreeSet<CorrelationId>>,
     /// Only for the classes in which some query waits.
     queues: BTreeMap<SlotClass, SlotQueue>,
-    /// Whose each query with no limit is, while it has its slot.
-    unlimited: BTreeMap<CorrelationId, Option<Key>>,
+    /// The queries with no limit that have slots, oldest first, each with when it got its slot.
+    unlimited: Vec<SlotClaim>,
+    preemption: Preemption<Option<Key>>,
+    /// The holder for whom one of those has just been stopped.
+    successor: Option<Option<Key>>,
     /// Only for key-value shards.
     limits: BTreeMap<SlotClass, ConcurrencyLimit>,
     /// When a query last had to wait.
@@ -114,7 +117,7 @@ impl QuerySlots {
     }
 
     pub(super) fn leave(&mut self, claim: &SlotClaim) {
-        self.unlimited.remove(&claim.id);
+        self.unlimited.retain(|it| it.id != claim.id);
         if !self.taken.get_mut(&claim.class).is_some_and(|taken| taken.remove(&claim.id)) {
             self.stop_waiting(claim);
         }
@@ -127,18 +130,37 @@ impl QuerySlots {
         let (class, (holder, queries)) =
             free.find_map(|(&class, SlotQueue { waiting, last_served })| {
                 let later = waiting.range((Bound::Excluded(last_served), Bound::Unbounded));
-                let has_share =
-                    |holder| class == UNLIMITED && self.unlimited.values().any(|it| it == holder);
-                Some((class, later.chain(waiting).find(|(holder, _)| !has_share(*holder))?))
+                let successor = self.successor.as_ref().filter(|_| class == UNLIMITED);
+                let first = successor.and_then(|holder| waiting.get_key_value(holder));
+                let mut holders = first.into_iter().chain(later).chain(waiting);
+                Some((class, holders.find(|(it, _)| class != UNLIMITED || self.is_idle(it))?))
             })?;
         let is_backlogged = now - queries.first()?.0 >= BACKLOGGED_AFTER;
         let &(since, id) = if is_backlogged { queries.last() } else { queries.first() }?;
         let claim = SlotClaim { class, holder: holder.clone(), since, id };
         self.queues.get_mut(&class)?.last_served.clone_from(&claim.holder);
         self.stop_waiting(&claim);
-        self.unlimited.extend((class == UNLIMITED).then_some((id, claim.holder)));
+        if class == UNLIMITED {
+            self.unlimited.push(SlotClaim { since: now, ..claim });
+            self.successor = None;
+        }
         self.taken.entry(class).or_default().insert(id);
         Some(id)
+    }
+
+    /// A query with no limit that must now give up its slot, and wait for one again.
+    pub(super) fn preempt(&mut self, now: Instant) -> Option<CorrelationId> {
+        let youngest = self.unlimited.get(UNLIMITED.slots() - 1)?;
+        let waiting = self.queues.get(&UNLIMITED)?.waiting.keys();
+        let waiting = Vec::from_iter(waiting.filter(|it| self.is_idle(it)).cloned());
+        let running = (youngest.holder.clone(), youngest.since);
+        self.successor = Some(self.preemption.successor(now, running, waiting.into_iter())?);
+        Some(youngest.id)
+    }
+
+    /// Whether the holder has no slot for a query with no limit.
+    fn is_idle(&self, holder: &Option<Key>) -> bool {
+        self.unlimited.iter().all(|it| it.holder != *holder)
     }
 
     /// Whether more queries want a slot than there are.

@@ -116,9 +116,7 @@ fn one_tokens_endless_queries_stop_no_other_tokens() {
     assert_ne!(first, second, "the stores must tell them apart too");
 }
 
-// Known issue: one-query-holds-the-slot.
 #[test]
-#[should_panic(expected = "the third token's query is not started")]
 fn two_tokens_endless_queries_stop_no_third_tokens() {
     let mut rig = BudgetHarness::new();
     let asked = ["greedy", "also greedy", "modest"].map(|holder| {
@@ -127,6 +125,51 @@ fn two_tokens_endless_queries_stop_no_third_tokens() {
     });
     assert_eq!(asked[..2], [1, 1]);
     assert_eq!(asked[2], 1, "the third token's query is not started");
+}
+
+#[test]
+fn a_query_waits_in_proportion_to_its_own_length_however_many_tokens_run_endless_ones() {
+    for (greedy, needs_ms, within_ms) in [(2, 500, 1_200), (5, 500, 1_200), (3, 3_000, 30_000)] {
+        let mut rig = BudgetHarness::new();
+        let mut running = Vec::new();
+        for nth in 0..greedy {
+            rig.gateway.caller.holder = Some(format!("greedy {nth}").into());
+            running.extend(rig.costly(3, QueryBudget::Unlimited).into_iter().map(|it| (0, it)));
+        }
+        let oldest = running[0].1.1.correlation_id;
+        let mut modest = None;
+        for round in 0..3 {
+            rig.gateway.caller.holder = Some("modest".into());
+            rig.gateway.call(read(["whale"]));
+            let start = rig.gateway.ms();
+            while rig.gateway.ended().is_empty() {
+                let (asked, now) = (rig.pass(50), rig.gateway.ms());
+                for (_, id) in rig.cancelled.drain(..) {
+                    assert_ne!(id, oldest);
+                    running.retain(|(_, it)| it.1.correlation_id != id);
+                }
+                for query in asked {
+                    if let spent @ (QueryBudget::Light | QueryBudget::Medium | QueryBudget::Heavy) =
+                        query.1.budget
+                    {
+                        modest = Some(query.1.holder);
+                        rig.gateway.answer(&query, 0, Err(QueryError::OverBudget(spent)));
+                    } else {
+                        running.push((now, query));
+                    }
+                }
+                assert!(running.len() <= 2 && now - start <= within_ms + 200, "round {round}");
+                running.retain(|(since, query)| {
+                    let is_done = Some(query.1.holder) == modest && now - since >= needs_ms;
+                    match is_done {
+                        true => rig.finish(query, 0),
+                        false => rig.gateway.answer(query, 0, Err(QueryError::InProgress)),
+                    }
+                    !is_done
+                });
+            }
+        }
+    }
 }
 
 #[test]
@@ -183,4 +226,22 @@ fn costly_reads_that_wait_for_a_remote_copy_come_home_when_their_own_recovers() 
     rig.gateway.answer(&at_home[0], 0, Err(QueryError::OverBudget(QueryBudget::Light)));
     rig.finish(&abroad[0], 0);
     assert_eq!(rig.pass(0)[0].0, at_home[0].0);
+}
+
+#[test]
+fn large_reads_come_home_though_no_light_one_tries_their_copy() {
+    let mut rig = BudgetHarness::new();
+    let large = || read((0..500).map(|_| "a rather long key, which makes for a large query"));
+    rig.gateway.call(large());
+    let lost = rig.pass(0).remove(0);
+    assert_eq!(lost.1.budget, QueryBudget::Medium);
+    let mut last = lost.0;
+    for ms in [600, 100, 100, 100] {
+        for query in rig.pass(ms) {
+            rig.finish(&query, 0);
+            last = if query.1.budget == QueryBudget::Medium { query.0 } else { last };
+        }
+        rig.gateway.call(large());
+    }
+    assert_eq!(last, lost.0);
 }

@@ -20,6 +20,8 @@ struct OverloadHarness {
     log_capacity: usize,
     log: VecDeque<Proposal>,
     longest_hint: Duration,
+    /// How many queries have been sent to other regions.
+    abroad: usize,
 }
 
 impl OverloadHarness {
@@ -31,6 +33,7 @@ impl OverloadHarness {
             log_capacity: usize::MAX,
             log: VecDeque::new(),
             longest_hint: Duration::ZERO,
+            abroad: 0,
         }
     }
 
@@ -42,13 +45,14 @@ impl OverloadHarness {
 
     /// The same, with so many calls in each 10 ms.
     fn offer(&mut self, call: &Call, calls: usize) -> Vec<u64> {
-        let Self { gateway, capacity, queues, log_capacity, log, longest_hint } = self;
+        let Self { gateway, capacity, queues, log_capacity, log, longest_hint, abroad } = self;
         let mut served = Vec::new();
         for _ in 0..100 {
             gateway.wait(10);
             gateway.hear_hub(progress(1, 1), metadata(Some(1)));
             (0..calls).for_each(|_| gateway.call(call.clone()));
             let sent = gateway.tick();
+            *abroad += sent.queries.iter().filter(|it| it.0.region() != REGION).count();
             sent.queries.into_iter().for_each(|it| queues.entry(it.0).or_default().push_back(it));
             for asked in queues.values_mut().flat_map(|it| it.drain(..it.len().min(*capacity))) {
                 let answer = match asked.1.query {
@@ -211,9 +215,7 @@ fn a_longer_round_trip_is_not_taken_for_overload_though_writers_keep_a_queue() {
     }
 }
 
-// Known issue: slow-copy-holds-the-slots.
 #[test]
-#[should_panic(expected = "2000 a second: gets fail")]
 fn a_copy_that_answers_late_fails_no_get_that_another_regions_could_serve() {
     for per_step in [5, 20] {
         let (mut gateway, mut answers) = (TestGateway::new(cluster(3, 1, 1)), Vec::new());
@@ -232,4 +234,47 @@ fn a_copy_that_answers_late_fails_no_get_that_another_regions_could_serve() {
             assert!(!have_failed, "{} a second: gets fail", 100 * per_step);
         }
     }
+}
+
+/// Offers so many gets in each 10 ms of each second, while the local copy takes so many ms. Remote
+/// ones take 80. Returns how many were served in each second, and how many were sent abroad.
+fn gets_beside_remote_copies(seconds: &[(usize, u64)]) -> Vec<(usize, usize)> {
+    let (mut gateway, mut answers) = (TestGateway::new(cluster(3, 1, 1)), Vec::new());
+    let second = |&(calls, local_ms): &(usize, u64)| {
+        let (mut served, mut abroad) = (0, 0);
+        for _ in 0..100 {
+            gateway.wait(10);
+            gateway.hear_hub(progress(1, 1), metadata(Some(1)));
+            (0..calls).for_each(|_| gateway.call(read(["e"])));
+            for asked in gateway.tick().queries {
+                let is_local = asked.0.region() == REGION;
+                abroad += usize::from(!is_local);
+                answers.push((gateway.ms() + if is_local { local_ms } else { 80 }, asked));
+            }
+            let now = gateway.ms();
+            for (_, asked) in answers.extract_if(.., |(due, _)| *due <= now) {
+                gateway.answer(&asked, 1, found(&asked, &EntityState::default(), 0));
+            }
+            served += gateway.ended().iter().filter(|(_, error)| error.is_none()).count();
+        }
+        (served, abroad)
+    };
+    seconds.iter().map(second).collect()
+}
+
+#[test]
+fn so_it_is_if_the_copy_slowed_down_under_a_flood_and_it_has_its_gets_back_once_it_is_quick() {
+    let flood = [10, 40, 70, 110, 150, 200, 250].map(|ms| (200, ms));
+    let seconds = [&flood[..], &[(20, 300); 10], &[(20, 10); 2]].concat();
+    let results = gets_beside_remote_copies(&seconds);
+    assert!(results[13..].iter().all(|(served, _)| *served >= 1_950), "{results:?}");
+    assert_eq!(results[18].1, 0, "{results:?}");
+}
+
+#[test]
+fn a_flood_of_gets_at_a_busy_copy_stays_at_home() {
+    let (mut rig, mut served) = (OverloadHarness::new(3, 20), Vec::new());
+    (0..12).for_each(|_| served.push(rig.flood(&read(["e"])).len()));
+    assert!(served.iter().all(|it| *it > 1_400), "{served:?}");
+    assert!(rig.abroad < served.iter().sum::<usize>() / 10, "{} of {served:?}", rig.abroad);
 }

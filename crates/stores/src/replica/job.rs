@@ -134,6 +134,7 @@ impl RestoreSource {
     }
 }
 
+#[derive(Clone)]
 pub(super) struct QueuedQuery {
     pub(super) from: Peer,
     pub(super) id: CorrelationId,

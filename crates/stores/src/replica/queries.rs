@@ -6,14 +6,14 @@
 //!
 //! A costly query may take seconds. While its job class makes progress, its gateway gets a
 //! keep-alive at every heartbeat, and need not try another copy. It is cancelled once nobody waits
-//! for it.
+//! for it. One with no limit may also be [stopped](Preemption) for another token's, and start again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use meridian_model::query::{Query, QueryBudget, QueryError};
 use meridian_model::{Instant, LogPoint, Peer, Position, limits};
-use meridian_protocol::{CorrelationId, Effect, Message, QueryRequest, SendTo};
+use meridian_protocol::{CorrelationId, Effect, Message, Preemption, QueryRequest, SendTo};
 
 use super::digests::DigestJobs;
 use super::job::{JobClass, JobKind, QueryResponse, QueuedQuery, StoreJob};
@@ -27,6 +27,7 @@ pub(super) const QUEUE_BYTES: usize = 8 << 20;
 /// gateway on that thread that was refusing a flood would leave it almost no time.
 const URGENT_JOB_BYTES: (usize, usize) = (5 << 10, 80 << 10);
 
+#[derive(Clone)]
 pub(super) struct WaitingQuery {
     pub(super) request: QueuedQuery,
     until: Instant,
@@ -36,8 +37,9 @@ pub(super) struct WaitingQuery {
 /// A costly query that a job is running.
 struct RunningQuery {
     caller: (Peer, CorrelationId),
-    holder: u32,
-    until: Instant,
+    /// To queue it again.
+    again: WaitingQuery,
+    since: Instant,
     meter: Arc<QueryMeter>,
     /// The work spent as of the last heartbeat.
     spent: Option<u64>,
@@ -48,7 +50,9 @@ struct JobQueue {
     waiting: VecDeque<WaitingQuery>,
     bytes: usize,
     in_flight: usize,
+    /// Oldest first.
     running: Vec<RunningQuery>,
+    preemption: Preemption<u32>,
 }
 
 #[derive(Default)]
@@ -224,7 +228,7 @@ impl JobQueue {
         &mut self,
         unwanted: impl Fn((Peer, CorrelationId), Instant) -> bool,
     ) -> VecDeque<WaitingQuery> {
-        let running = self.running.iter().filter(|it| unwanted(it.caller, it.until));
+        let running = self.running.iter().filter(|it| unwanted(it.caller, it.again.until));
         running.for_each(|it| it.meter.abandon());
         let unwanted = |it: &WaitingQuery| unwanted((it.request.from, it.request.id), it.until);
         let gone: VecDeque<WaitingQuery>;
@@ -235,6 +239,9 @@ impl JobQueue {
 
     fn job(&mut self, now: Instant, class: JobClass) -> Option<StoreJob> {
         if self.in_flight == class.width() {
+            if class == JobClass::Costly(QueryBudget::Unlimited) {
+                self.preempt(now);
+            }
             return None;
         }
         let first = match class {
@@ -243,12 +250,12 @@ impl JobQueue {
         };
         self.in_flight += 1;
         if let JobClass::Costly(budget) = class {
-            let WaitingQuery { request, until, .. } = first;
+            let request = first.request.clone();
             let (caller, meter) = ((request.from, request.id), Arc::new(QueryMeter::new(budget)));
             self.running.push(RunningQuery {
                 caller,
-                holder: request.holder,
-                until,
+                again: first,
+                since: now,
                 meter: meter.clone(),
                 spent: None,
             });
@@ -268,10 +275,30 @@ impl JobQueue {
 
     /// A query with no limit may run for minutes, so its holder leaves the other threads to others.
     fn pop_for_idle_holder(&mut self, now: Instant) -> Option<WaitingQuery> {
-        let is_idle = |holder| self.running.iter().all(|it| it.holder != holder);
-        let at =
-            self.waiting.iter().position(|it| it.until >= now && is_idle(it.request.holder))?;
+        let at = self.waiting.iter().position(|it| self.may_start(now, it))?;
         self.waiting.remove(at).inspect(|waiting| self.bytes -= waiting.weight)
+    }
+
+    fn may_start(&self, now: Instant, waiting: &WaitingQuery) -> bool {
+        let is_own = |it: &RunningQuery| it.again.request.holder == waiting.request.holder;
+        waiting.until >= now && !self.running.iter().any(is_own)
+    }
+
+    /// If the youngest query must make way, it goes to the back, and its successor to the front.
+    fn preempt(&mut self, now: Instant) -> Option<()> {
+        let is_ending = self.running.iter().any(|it| it.meter.is_abandoned());
+        let RunningQuery { again, since, meter, .. } =
+            self.running.last().filter(|_| !is_ending)?;
+        let waiting = self.waiting.iter().filter(|it| self.may_start(now, it));
+        let waiting = Vec::from_iter(waiting.map(|it| it.request.holder));
+        let running = (again.request.holder, *since);
+        let next = self.preemption.successor(now, running, waiting.into_iter())?;
+        let at = self.waiting.iter().position(|it| it.request.holder == next && it.until >= now)?;
+        self.waiting.make_contiguous()[..=at].rotate_right(1);
+        meter.abandon();
+        self.bytes += again.weight;
+        self.waiting.push_back(again.clone());
+        Some(())
     }
 
     /// The first query that has not expired.

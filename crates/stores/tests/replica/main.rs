@@ -176,6 +176,21 @@ fn one_tokens_endless_queries_leave_a_thread_for_another_tokens() {
     world.until(|world| world.replies().filter(|(_, answer)| answer.is_ok()).count() == 6);
 }
 
+#[test]
+fn two_tokens_endless_queries_make_way_for_a_third_tokens_and_are_answered_later() {
+    let (mut world, class) = (following(3), JobClass::Costly(QueryBudget::Unlimited));
+    world.stuck = vec![class];
+    for holder in 1..=3 {
+        world.holder = holder;
+        world.ask_within(QueryBudget::Unlimited, [holder.into()], 3, &get("entity/1"));
+        world.run_for(2);
+    }
+    world.stuck.clear();
+    world.until(|world| world.replies().filter(|(_, answer)| answer.is_ok()).count() == 3);
+    let answered = world.replies().filter(|(_, answer)| answer.is_ok());
+    assert_eq!(Vec::from_iter(answered.map(|(id, _)| id)), [1, 3, 2]);
+}
+
 /// Its thread may be busy with other work between rounds.
 #[test]
 fn a_backlog_of_gets_is_answered_in_a_few_rounds() {
