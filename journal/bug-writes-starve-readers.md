@@ -14,27 +14,26 @@ A read commits only if its attribute is left alone for a round trip. Turns hold 
 
 ## Fix
 
-For transactions. One that writes a hot attribute without reading it now asks the hub for entry. It is let in at once, unless callers are queued and the last attempt with
-a turn was rejected. It then waits until a turn commits, or for 300 ms. All who wait go together, or the stream would only be late and have no gap.
-The three regions now commit 6, 8 and 13 times in those 8 s.
+The hubs have every gateway *pause* an attribute's blind writers, plain or in transactions (`certifier/turns/pause.rs`, `gateway/pauses.rs`). A pause begins when an attempt with a turn is rejected, or after four rejections
+in quick succession, each by a write that had no turn and came after the rejection before. It lasts for three round trips, between 300 and 800 ms, or until a turn commits. All who wait go together, or the stream would only be
+late and have no gap. If plain writes overtake several attributes of an entity at once, all of it is paused. Pauses are advisory, as turns are, and change no verdict.
 
-Holding writers only while the *same* caller tried again gave 0, 0 and 13: a near caller has used its three attempts before the furthest region has stopped.
+Beside plain writes the three regions now commit about 15, 14 and 5 times in those 8 s, and about 200, 200 and 90 times if they only read the attribute.
+
+A first fix had each blind transaction ask the hub for entry. It could not help those who only read, and is gone. Holding writers only while the *same* caller tried again gave 0, 0 and 13:
+a near caller has used its three attempts before the furthest region has stopped.
 
 ## Not fixed yet
 
-Plain writes, and writes to a `from` target, are not held back; and 300 ms is too short a gap where round trips are over 150 ms.
+A reader needs a gap of its round trip, and more. Where that is a second, the gap would let any reader stop other clients' writes for longer than promise 23 allows. So there the two promises conflict, and the writers win.
 
-Plain writes could ask for entry in the same way, but it would not help the cold transactions, which only read the attribute and so have no turn.
-To queue those would be worse than the bug: a thousand readers a second of an attribute that changes once a second would be held to 15. The design that we would try:
-the hubs count each client's consecutive rejections on a field, and after five, have the gateways pause its writers for two round trips, at most once a second.
-It was not built. It would let any reader delay other tokens' plain writes, `regional` ones too.
+Writes to a `from` target are not paused, since only the certifier knows their entity.
 
 ## Test
 
-`testing/sim/tests/rivals.rs`: `transactions_that_only_write_an_attribute_make_way_for_those_who_read_it_first`. Expected to fail: `so_do_plain_writes` and
-`a_transaction_that_only_reads_a_busy_attribute_commits_in_the_end`.
+`testing/sim/tests/rivals.rs`: `transactions_that_only_write_an_attribute_make_way_for_those_who_read_it_first`, `so_do_plain_writes` and `a_transaction_that_only_reads_a_busy_attribute_commits_in_the_end`.
+`crates/roles/tests/gateway/pauses.rs` bounds the writers' wait. Expected to fail: `so_does_one_from_a_region_that_is_a_second_away`.
 
 ## Cost
 
-A transaction that only writes a hot attribute takes a round trip inside its region, and up to 300 ms more while readers are being beaten. An attribute that
-nobody reads first is never hot. `TurnRequest` changed, in `peer` 6.
+While readers starve, a blind write of that attribute or entity waits for up to 800 ms, or a third of its timeout; `regional` ones too. Any client that may read an attribute in a transaction can bring that about. There is one more message, in `peer` 6.

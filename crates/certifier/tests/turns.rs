@@ -115,7 +115,7 @@ impl TurnsHarness {
     /// For the request that has this `sequence` among the caller's.
     fn request(&mut self, caller: u64, sequence: u64, timeout: Duration) -> Option<TurnSignal> {
         let (correlation_id, wait_queue) = (CorrelationId(caller), WaitQueueId::of(&slot(HOT)));
-        let (read, idempotency_key) = (Some(self.head), Some(idempotency_key(caller, sequence)));
+        let (read, idempotency_key) = (self.head, Some(idempotency_key(caller, sequence)));
         let request = TurnRequest { correlation_id, wait_queue, read, idempotency_key, timeout };
         let now = Instant::ZERO + self.elapsed;
         self.turns[caller as usize % 3].request_turn(now, 0, request, &self.certifier);

@@ -14,6 +14,9 @@ use crate::CorrelationId;
 /// In a hot field, stands for all of its entity. No attribute has this name.
 pub const WHOLE_ENTITY: &str = "";
 
+/// The longest that a field's blind writers are made to wait. No client may stop another for a second.
+pub const LONGEST_PAUSE: Duration = Duration::from_millis(800);
+
 /// A hash that names the wait queue of one field. Two fields that collide only share a queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WaitQueueId(u64);
@@ -24,14 +27,13 @@ impl WaitQueueId {
     }
 }
 
-/// A gateway sends this before it logs a transaction that writes a hot field.
+/// A gateway sends this before it logs a transaction that reads and writes a hot field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TurnRequest {
     pub correlation_id: CorrelationId,
     pub wait_queue: WaitQueueId,
-    /// Where the transaction read the field. One that did not is never rejected for it, but can
-    /// beat a turn.
-    pub read: Option<Position>,
+    /// Where the transaction read the field.
+    pub read: Position,
     pub idempotency_key: Option<IdempotencyKey>,
     /// How long its caller can wait.
     pub timeout: Duration,

@@ -38,6 +38,8 @@ pub struct Rivals {
 pub enum Stream {
     Transactions,
     PlainWrites,
+    /// Plain writes that each set an attribute that nobody has set before, in place of the `holder`.
+    NewAttributes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +48,8 @@ pub enum Claim {
     Holder,
     /// Reads the `holder`, and sets an attribute that is the caller's own.
     Onlooker,
+    /// Reads the whole entity, and sets nothing of it.
+    OnlookerOfWhole,
     /// Reads the whole entity, and sets the `holder`.
     HolderOfWhole,
     /// Reads the whole entity, and sets an attribute that is the caller's own.
@@ -80,9 +84,13 @@ async fn overwrite(sim: &Sim, stream: Stream, length: Duration, serial: &Cell<u6
                 let receipt = set_serial(format!("receipt/{sequence}").into(), sequence as i64);
                 transact(None, Vec::new(), vec![holder, receipt])
             }
-            Stream::PlainWrites => {
+            Stream::PlainWrites | Stream::NewAttributes => {
+                let new = format!("crate-{sequence}");
                 let changes = [
-                    (PLAIN, Some(ValueRef::String("stream"))),
+                    (
+                        if stream == Stream::PlainWrites { PLAIN } else { &new },
+                        Some(ValueRef::String("stream")),
+                    ),
                     (SERIAL, Some(ValueRef::Integer(sequence as i64))),
                 ];
                 let (entity, changes) = (ENTITY.into(), changes.into_iter().collect());
@@ -133,12 +141,13 @@ async fn compete(
         let sequence = serial.replace(serial.get() + 1) + 1;
         let attribute = match claim {
             Claim::Holder | Claim::HolderOfWhole => holder.into(),
-            Claim::Onlooker | Claim::OwnAttribute => name.clone(),
+            Claim::Onlooker | Claim::OnlookerOfWhole | Claim::OwnAttribute => name.clone(),
             Claim::NewAttribute => format!("pallet-{sequence}"),
         };
         let reads = vec![Read { entity: entity.clone(), attributes: attributes.clone(), position }];
+        let target = if claim == Claim::OnlookerOfWhole { name.as_str() } else { ENTITY };
         let writes = vec![
-            set(WriteTarget::Key(entity.clone()), &attribute, Some(name.as_str().into())),
+            set(WriteTarget::Key(target.into()), &attribute, Some(name.as_str().into())),
             set_serial(format!("receipt/{sequence}").into(), sequence as i64),
         ];
         let id = IdempotencyKey::new(RequestId { client: name.as_str().into(), sequence }, 0);

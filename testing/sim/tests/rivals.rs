@@ -72,16 +72,25 @@ fn transactions_that_only_write_an_attribute_make_way_for_those_who_read_it_firs
     assert_commits_beside(Stream::Transactions, Claim::HolderOfWhole);
 }
 
-// Known issue: writes-starve-readers.
 #[test]
-#[should_panic(expected = "the stream starved its readers")]
 fn so_do_plain_writes() {
     assert_commits_beside(Stream::PlainWrites, Claim::Holder);
+    assert_commits_beside(Stream::PlainWrites, Claim::HolderOfWhole);
+}
+
+#[test]
+fn a_transaction_that_only_reads_a_busy_attribute_commits_in_the_end() {
+    assert_commits_beside(Stream::PlainWrites, Claim::Onlooker);
+    assert_commits_beside(Stream::Transactions, Claim::Onlooker);
+    assert_commits_beside(Stream::NewAttributes, Claim::OnlookerOfWhole);
 }
 
 // Known issue: writes-starve-readers.
 #[test]
-#[should_panic(expected = "the stream starved its readers")]
-fn a_transaction_that_only_reads_a_busy_attribute_commits_in_the_end() {
-    assert_commits_beside(Stream::PlainWrites, Claim::Onlooker);
+#[should_panic(expected = "the stream starved its distant readers")]
+fn so_does_one_from_a_region_that_is_a_second_away() {
+    let stream = Some(Stream::PlainWrites);
+    let commits = rivals(1, Rivals { stream, ..setup([Claim::Onlooker; 3], Some(1_000)) }).unwrap();
+    assert!(commits[..2].iter().all(|count| *count >= 4), "{commits:?}");
+    assert!(commits[2] >= 4, "the stream starved its distant readers: {commits:?}");
 }

@@ -8,12 +8,13 @@
 //! Callers who read a whole entity reject each other whichever attributes they write. So conflicts
 //! are counted for each entity too, as for a field named [`WHOLE_ENTITY`].
 //!
-//! A transaction that writes a hot field without reading it takes no turn. But a stream of those would
-//! beat every turn, so they are delayed while one that has been beaten is tried again.
+//! Blind writers take no turns. They are [paused](pause) while readers starve, or while a turn that
+//! has been beaten is tried again.
 //!
 //! Turns are advisory. They never change a verdict, and nothing here is saved.
 
 mod decaying_count;
+mod pause;
 mod wait_queue;
 
 use std::collections::btree_map::Entry;
@@ -27,17 +28,14 @@ use meridian_protocol::status::Hotspot;
 use meridian_protocol::turns::{TurnRequest, TurnSignal, WHOLE_ENTITY, WaitQueueId};
 
 use self::decaying_count::DecayingCount;
-use self::wait_queue::{ENTRY_LIMIT, HubTime, WaitQueue};
+use self::pause::WritePause;
+use self::wait_queue::{HubTime, WaitQueue};
 use crate::Certifier;
 
 /// How many fields are tracked. Each review keeps the hotter half; while the table is full, new
 /// fields are ignored.
 const MAX_TRACKED: usize = 2_048;
-/// How many blind writers are delayed, for all fields. Any more go at once.
-const MAX_DELAYED: usize = 4_096;
-#[expect(clippy::disallowed_methods, reason = "it only goes into the sum of a node's memory")]
-pub const TURNS_BYTES: usize =
-    MAX_TRACKED * wait_queue::BYTES + MAX_DELAYED * size_of::<DelayedWriter>();
+pub const TURNS_BYTES: usize = MAX_TRACKED * wait_queue::BYTES;
 /// How many hot fields are sent to gateways.
 const HOT_FIELDS: usize = 512;
 /// How many conflicts of one rejection are counted.
@@ -55,6 +53,9 @@ const FORGOTTEN_BELOW: f64 = 0.05;
 /// Signals to send, each with its gateway's number and the correlation id of its request.
 pub type TurnSignals = Vec<(u16, CorrelationId, TurnSignal)>;
 
+/// The fields whose blind writers are to wait, each for how long from now.
+type Pauses = Vec<(Field, Duration)>;
+
 /// A field that has had a conflict lately.
 #[derive(Debug)]
 struct ContendedField {
@@ -66,25 +67,22 @@ struct ContendedField {
     commits: DecayingCount,
     refusals: DecayingCount,
     is_hot: bool,
-    /// When its delayed writers go. They go together, or the stream would only be late and have no gap.
-    writers_due: Instant,
     queue: WaitQueue,
+    /// The last commit that had claimed a turn.
+    committed: Position,
+    pause: WritePause,
 }
 
 impl ContendedField {
     fn new(field: Field, region: Region) -> Self {
         let [conflicts, contests, commits, refusals] = [DecayingCount::default(); 4];
         let queue = WaitQueue::new(region);
-        Self {
-            field,
-            conflicts,
-            contests,
-            commits,
-            refusals,
-            is_hot: false,
-            writers_due: Instant::ZERO,
-            queue,
-        }
+        let (is_hot, committed, pause) = Default::default();
+        Self { field, conflicts, contests, commits, refusals, is_hot, queue, committed, pause }
+    }
+
+    fn pause_writers(&mut self, now: Instant, round_trip: Duration, pauses: &mut Pauses) {
+        pauses.extend(self.pause.begin(now, round_trip).map(|length| (self.field.clone(), length)));
     }
 
     /// Turns keep conflicts down, so refused requests count as contention too.
@@ -109,14 +107,6 @@ impl ContendedField {
     }
 }
 
-#[derive(Debug)]
-struct DelayedWriter {
-    wait_queue: WaitQueueId,
-    gateway: u16,
-    correlation_id: CorrelationId,
-    until: Instant,
-}
-
 #[derive(Debug, Default)]
 pub struct TurnScheduler {
     region: Region,
@@ -126,8 +116,8 @@ pub struct TurnScheduler {
     reviewed: LogTime,
     hottest: Vec<Hotspot>,
     round_trip: Duration,
-    delayed: Vec<DelayedWriter>,
     signals: TurnSignals,
+    pauses: Pauses,
     wake_at: Instant,
 }
 
@@ -141,7 +131,7 @@ impl TurnScheduler {
         self.logged = batch.layout.time;
         let at = self.time(now);
         for verdict in &batch.verdicts {
-            self.count_conflicts(verdict, certifier);
+            self.count_conflicts(at, verdict, certifier);
             if let Some(claim) = verdict.caller.turn_claim {
                 let Some(entry) = self.fields.get_mut(&claim.wait_queue) else {
                     self.release(verdict);
@@ -149,8 +139,15 @@ impl TurnScheduler {
                 };
                 if verdict.result == Ok(Outcome::Committed { position: verdict.position }) {
                     entry.commits.add();
+                    entry.committed = verdict.position;
+                    if entry.pause.end(now) {
+                        self.pauses.push((entry.field.clone(), Duration::ZERO));
+                    }
                 }
                 entry.queue.on_verdict(at, verdict, claim, &mut self.signals);
+                if entry.queue.is_beaten() {
+                    entry.pause_writers(now, self.round_trip, &mut self.pauses);
+                }
             }
         }
         // After all the verdicts, so that a released caller learns of the whole fold's writes.
@@ -160,7 +157,6 @@ impl TurnScheduler {
                 self.wake_at = self.wake_at.min(queue.wake_at());
             }
         }
-        self.admit_writers(now);
     }
 
     pub fn request_turn(
@@ -173,23 +169,9 @@ impl TurnScheduler {
         let (at, key) = (self.time(now), request.idempotency_key.as_ref());
         // A resend must get its first outcome, however long the queue is.
         let is_resend = key.is_some_and(|key| certifier.first_outcome(key).is_some());
-        let TurnRequest { correlation_id, wait_queue, read, timeout, .. } = request;
-        let has_room = self.delayed.len() < MAX_DELAYED;
-        let must_wait = |it: &&mut ContendedField| {
-            !is_resend && (read.is_some() || it.queue.is_beaten() && has_room)
+        let Some(entry) = self.fields.get_mut(&request.wait_queue).filter(|_| !is_resend) else {
+            return self.signals.push((gateway, request.correlation_id, TurnSignal::Enter(None)));
         };
-        let Some(entry) = self.fields.get_mut(&wait_queue).filter(must_wait) else {
-            return self.signals.push((gateway, correlation_id, TurnSignal::Enter(None)));
-        };
-        if read.is_none() {
-            let until = now + ENTRY_LIMIT.min(timeout / 3);
-            if now >= entry.writers_due {
-                entry.writers_due = until;
-            }
-            let until = until.min(entry.writers_due);
-            self.wake_at = self.wake_at.min(until);
-            return self.delayed.push(DelayedWriter { wait_queue, gateway, correlation_id, until });
-        }
         if !entry.queue.request_turn(at, gateway, request, &mut self.signals) {
             entry.refusals.add();
         }
@@ -205,9 +187,13 @@ impl TurnScheduler {
                 entry.queue.advance(at, self.round_trip, &mut self.signals);
                 self.wake_at = self.wake_at.min(entry.queue.wake_at());
             }
-            self.admit_writers(now);
         }
         std::mem::take(&mut self.signals)
+    }
+
+    /// The pauses that have begun or been cut short since this was last asked, in order.
+    pub fn take_pauses(&mut self) -> Pauses {
+        std::mem::take(&mut self.pauses)
     }
 
     pub fn wake_at(&self) -> Instant {
@@ -260,22 +246,7 @@ impl TurnScheduler {
         HubTime { now, logged: self.logged }
     }
 
-    /// Lets in the delayed writers that need wait no longer.
-    fn admit_writers(&mut self, now: Instant) {
-        self.delayed.retain(|writer| {
-            let is_beaten = |field: &ContendedField| field.queue.is_beaten();
-            let waits =
-                now < writer.until && self.fields.get(&writer.wait_queue).is_some_and(is_beaten);
-            if waits {
-                self.wake_at = self.wake_at.min(writer.until);
-            } else {
-                self.signals.push((writer.gateway, writer.correlation_id, TurnSignal::Enter(None)));
-            }
-            waits
-        });
-    }
-
-    fn count_conflicts(&mut self, verdict: &Verdict, certifier: &Certifier) {
+    fn count_conflicts(&mut self, at: HubTime, verdict: &Verdict, certifier: &Certifier) {
         let Ok(Outcome::Rejected { position, conflicts, .. }) = &verdict.result else { return };
         if *position != verdict.position {
             return;
@@ -293,15 +264,17 @@ impl TurnScheduler {
                 };
                 let field = Field::new(entity.clone(), attribute.clone());
                 let is_contest = certifier.committed_to(&field, *overtaken_at);
-                self.count_conflict(field, *overtaken_at, is_contest);
+                self.count_conflict(field.clone(), *overtaken_at, is_contest);
+                self.watch_readers(at, &field, (*overtaken_at, *position));
                 is_any_contest |= is_contest;
             }
+            let whole = Field::new(of_entity[0].entity.clone(), WHOLE_ENTITY);
             if is_any_contest {
-                self.count_conflict(
-                    Field::new(of_entity[0].entity.clone(), WHOLE_ENTITY),
-                    last,
-                    true,
-                );
+                self.count_conflict(whole, last, true);
+            } else if of_entity.len() > 1 {
+                // Plain writes may beat a reader of many attributes with another one each time.
+                self.count_conflict(whole.clone(), last, false);
+                self.watch_readers(at, &whole, (last, *position));
             }
         }
     }
@@ -317,6 +290,16 @@ impl TurnScheduler {
         entry.queue.on_written(overtaken_at);
         if is_contest {
             entry.contests.add();
+        }
+    }
+
+    /// `positions` are those of a write, and of the rejection that it caused.
+    fn watch_readers(&mut self, at: HubTime, field: &Field, positions: (Position, Position)) {
+        if let Some(entry) = self.fields.get_mut(&WaitQueueId::of(field))
+            && positions.0 != entry.committed
+            && entry.pause.on_rejected(at, self.round_trip, positions)
+        {
+            entry.pause_writers(at.now, self.round_trip, &mut self.pauses);
         }
     }
 

@@ -39,7 +39,7 @@ const MAX_ATTEMPTS: u8 = 3;
 const MAX_TIMEOUTS: u8 = 2;
 /// The longest that a newcomer waits in the entry queue, or is then expected to take to reach the
 /// log. Its wait may be extended once, where regions are far apart.
-pub(super) const ENTRY_LIMIT: Duration = Duration::from_millis(300);
+const ENTRY_LIMIT: Duration = Duration::from_millis(300);
 /// Bounds on the retry delay that is suggested to a refused caller.
 const MIN_RETRY_AFTER: Duration = Duration::from_millis(150);
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(10);
@@ -301,13 +301,13 @@ impl WaitQueue {
     fn may_take_turn(&self, now: Instant, newcomer: &PendingEntry) -> bool {
         let Some((front, turn)) = self.open_turn() else { return false };
         let PendingEntry { ref request, client, .. } = *newcomer;
-        if request.read >= Some(self.written) {
+        if request.read >= self.written {
             let is_anyones =
                 self.names_change || now >= turn.since.now + GRACE || !self.is_guarded();
             client == front.client || is_anyones
         } else {
-            let is_named = client.is_some() && request.read > Some(front.position);
-            client == front.client && (is_named || request.read == Some(front.position))
+            let is_named = client.is_some() && request.read > front.position;
+            client == front.client && (is_named || request.read == front.position)
         }
     }
 
@@ -329,7 +329,7 @@ impl WaitQueue {
 
     fn admit_entries(&mut self, now: Instant, signals: &mut TurnSignals) {
         for mut newcomer in std::mem::take(&mut self.entry_queue) {
-            let could_spoil = newcomer.request.read >= Some(self.written) && self.is_guarded();
+            let could_spoil = newcomer.request.read >= self.written && self.is_guarded();
             // Once this region's attempt has that head start, a newcomer follows it to the log. So a
             // distant region has its next caller in the queue by the time that the turn ends.
             let long_turn = self.turn.filter(|turn| turn.is_long() && !turn.is_taken);

@@ -13,7 +13,7 @@ use meridian_model::{
     Field, Instant, Key, Name, Outcome, Peer, Position, Selection, Transaction, UnorderedMap,
     WriteIntent, WriteTarget,
 };
-use meridian_protocol::turns::{TurnClaim, TurnRequest, TurnSignal, WHOLE_ENTITY, WaitQueueId};
+use meridian_protocol::turns::{TurnClaim, TurnRequest, TurnSignal, WaitQueueId};
 use meridian_protocol::{CorrelationId, Effect, LeaderHint, Message, SendTo};
 
 use super::view::REGION_METADATA_LIFE;
@@ -48,11 +48,13 @@ pub(super) struct TurnWait {
     /// The leader that is to send the signal.
     coordinator: Option<LeaderHint>,
     until: Instant,
+    /// It waits for [a pause](super::pauses) to end, and for no signal.
+    pub(super) is_blind: bool,
     /// The answer that is being held back; `None` while waiting for entry.
     answer: Option<Result<Outcome, Error>>,
 }
 
-/// Its hot fields. One may stand for [all of it](WHOLE_ENTITY).
+/// Its hot fields. One may stand for [all of it](meridian_protocol::turns::WHOLE_ENTITY).
 struct HotEntity {
     hottest: Name,
     names: BTreeSet<Name>,
@@ -100,12 +102,8 @@ impl TurnClient {
     /// The first hot field, by name, that the transaction both reads and writes, and where it read it. Those
     /// that only read a field, or only write it, do not reject each other. But all that read a whole entity
     /// and write any of it do, so they join the queue of its hottest field even if they do not write
-    /// that. Failing such a field, it is one that the transaction writes blindly.
-    fn contested(
-        &self,
-        now: Instant,
-        transaction: &Transaction,
-    ) -> Option<(Field, Option<Position>)> {
+    /// that.
+    fn contested(&self, now: Instant, transaction: &Transaction) -> Option<(Field, Position)> {
         if now - self.heard >= REGION_METADATA_LIFE {
             return None;
         }
@@ -119,17 +117,9 @@ impl TurnClient {
                 }
                 Selection::Only(read) => read.iter().filter(|name| names.contains(name)).min(),
             };
-            Some((&read.entity, first?, Some(read.position)))
+            Some((&read.entity, first?, read.position))
         });
-        let mut blind = written.iter().filter_map(|(entity, names)| {
-            let hottest = &self.hot.get(*entity)?.hottest;
-            let is_written = names.contains(hottest) || *hottest == WHOLE_ENTITY;
-            Some((*entity, if is_written { hottest } else { names.first()? }, None))
-        });
-        contested
-            .min()
-            .or_else(|| blind.next())
-            .map(|(entity, name, read)| (Field::new(&**entity, &**name), read))
+        contested.min().map(|(entity, name, read)| (Field::new(&**entity, &**name), read))
     }
 
     /// The hot attributes that a transaction writes by name, or by removing their entity.
@@ -149,14 +139,15 @@ impl TurnClient {
 }
 
 impl Gateway {
-    /// Returns whether the task must now wait for entry.
+    /// Returns whether the task must now wait: for entry, or as a blind writer.
     pub(super) fn request_turn(&mut self, now: Instant, task: &mut Task) -> bool {
-        let (Call::Transact { idempotency_key, transaction }, TurnState::NotRequested) =
-            (&task.call, task.turn_state)
-        else {
-            return false;
+        let TurnState::NotRequested = task.turn_state else { return false };
+        let Call::Transact { idempotency_key, transaction } = &task.call else {
+            return self.await_pause(now, task);
         };
-        let Some((field, read)) = self.turns.contested(now, transaction) else { return false };
+        let Some((field, read)) = self.turns.contested(now, transaction) else {
+            return self.await_pause(now, task);
+        };
         let (id, wait_queue) = (self.submitter.spare_id(), WaitQueueId::of(&field));
         let timeout = (task.deadline - now).min(QUEUE_LIMIT);
         let (correlation_id, idempotency_key) = (id, idempotency_key.clone());
@@ -215,20 +206,28 @@ impl Gateway {
     /// Ends the pauses that no turn signal will end in time.
     pub(super) fn sweep_pauses(&mut self, now: Instant) {
         let coordinator = self.view.leader(None);
-        let is_over = |task_id: &TaskId| {
-            let Some(Task { stage: TaskStage::Paused(pause), deadline, .. }) =
-                self.tasks.get(task_id).map(Box::as_ref)
-            else {
-                return false;
-            };
-            let is_last_call = pause.answer.is_some() && now + 2 * SWEEP >= *deadline;
+        self.end_pauses_if(now, |_, task| {
+            let TaskStage::Paused(pause) = &task.stage else { return false };
+            let is_last_call = pause.answer.is_some() && now + 2 * SWEEP >= task.deadline;
             now >= pause.until || pause.coordinator != coordinator || is_last_call
-        };
+        });
+    }
+
+    pub(super) fn end_pauses_if(&mut self, now: Instant, is_over: impl Fn(&Self, &Task) -> bool) {
+        let is_over = |id: &TaskId| self.tasks.get(id).is_some_and(|task| is_over(self, task));
         for task_id in self.turns.expecting.values().copied().filter(is_over).collect::<Vec<_>>() {
             self.resume(now, task_id, |gateway, task| {
                 task.turn_state = TurnState::Free;
                 gateway.end_wait(now, task)
             });
+        }
+    }
+
+    pub(super) fn pause_blind(&mut self, task: &mut Task, until: Instant) {
+        let id = self.submitter.spare_id();
+        self.pause(task, id, until, None);
+        if let TaskStage::Paused(wait) = &mut task.stage {
+            wait.is_blind = true;
         }
     }
 
@@ -243,7 +242,8 @@ impl Gateway {
         self.turns.expect(id, task.id);
         self.admission.release(task);
         let coordinator = self.view.leader(None);
-        task.stage = TaskStage::Paused(Box::new(TurnWait { id, coordinator, until, answer }));
+        let wait = TurnWait { id, coordinator, until, is_blind: false, answer };
+        task.stage = TaskStage::Paused(Box::new(wait));
     }
 
     fn end_wait(&mut self, now: Instant, task: &mut Task) -> TaskResult {

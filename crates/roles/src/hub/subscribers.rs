@@ -74,6 +74,10 @@ impl GatewaySubscriptions {
         self.gateways.contains_key(&gateway)
     }
 
+    pub(super) fn all(&self) -> impl Iterator<Item = Peer> {
+        self.gateways.keys().map(|number| Peer::Gateway { region: self.region, number: *number })
+    }
+
     /// Those that are meant for transactions, and any other that has had a verdict lately.
     pub(super) fn transacting(&self, now: Instant) -> impl Iterator<Item = Peer> {
         self.gateways.iter().filter_map(move |(number, subscriber)| {
@@ -111,8 +115,7 @@ impl GatewaySubscriptions {
     pub(super) fn announce(&mut self, mut metadata: RegionMetadata, effects: &mut Vec<Effect>) {
         self.revision.1 += 1;
         metadata.revision = self.revision;
-        for number in self.gateways.keys() {
-            let gateway = Peer::Gateway { region: self.region, number: *number };
+        for gateway in self.all() {
             effects.send(gateway, Message::RegionMetadata(metadata.clone()));
         }
         self.metadata = Some(metadata);

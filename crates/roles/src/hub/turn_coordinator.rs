@@ -10,6 +10,10 @@ use super::Hub;
 
 impl Hub {
     pub(super) fn send_turn_signals(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        let pauses = self.turns.take_pauses();
+        if !pauses.is_empty() && self.is_turn_coordinator() {
+            self.subscribers.all().for_each(|it| effects.send(it, Message::Pauses(pauses.clone())));
+        }
         let signals = self.turns.tick(now).into_iter().filter(|_| self.is_turn_coordinator());
         let mut by_gateway: BTreeMap<u16, Vec<_>> = BTreeMap::new();
         for (gateway, id, signal) in signals {

@@ -9,6 +9,7 @@ mod hedges;
 mod isolation;
 mod memory;
 mod overload;
+mod pauses;
 mod positions;
 mod quotas;
 mod retention;

@@ -106,15 +106,12 @@ impl TurnHarness {
 }
 
 #[test]
-fn only_a_transaction_that_writes_a_hot_field_requests_entry_and_it_says_whether_it_read_it() {
-    for (reads, writes, requests) in [
-        ("slot", "slot", &[Some(Position::ZERO)][..]),
-        ("slot", "truck", &[]),
-        ("truck", "slot", &[None]),
-    ] {
+fn only_a_transaction_that_reads_and_writes_a_hot_field_requests_a_turn() {
+    for (reads, writes, requests) in
+        [("slot", "slot", 1), ("slot", "truck", 0), ("truck", "slot", 0)]
+    {
         let rig = TurnHarness::new(reads, writes);
-        assert_eq!(Vec::from_iter(rig.requests.iter().map(|it| it.read)), requests);
-        assert_eq!(rig.logged.len(), 1 - requests.len());
+        assert_eq!((rig.requests.len(), rig.logged.len()), (requests, 1 - requests));
     }
 }
 

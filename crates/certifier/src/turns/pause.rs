@@ -1,0 +1,62 @@
+//! Decides when a field's blind writers must leave a gap.
+//!
+//! A read commits only if its attribute is left alone for a round trip. Plain writes, and transactions
+//! that do not read it, take no turns, so a stream of those would beat every reader for good.
+
+use std::time::Duration;
+
+use meridian_model::{Instant, LogTime, Position};
+use meridian_protocol::turns::LONGEST_PAUSE;
+
+use super::wait_queue::HubTime;
+
+/// Readers are starving after this many rejections, each by a write that came after the one before.
+const STARVING_AFTER: u8 = 4;
+/// An attempt takes a round trip and this long. Those rejections come within two attempts of each other.
+const ATTEMPT: Duration = Duration::from_millis(30);
+/// For the attempt that is on its way, one that sees the last write, and one that commits.
+const PAUSED_ATTEMPTS: u32 = 3;
+/// Regions may be near, and their machines busy.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(300);
+
+#[derive(Debug, Default)]
+pub(super) struct WritePause {
+    /// The rejections so far, and the last one's position and time.
+    streak: u8,
+    last: Option<(Position, LogTime)>,
+    until: Instant,
+}
+
+impl WritePause {
+    /// A write that had no turn has overtaken a read. Returns whether readers are starving.
+    pub(super) fn on_rejected(
+        &mut self,
+        at: HubTime,
+        round_trip: Duration,
+        (written, rejected): (Position, Position),
+    ) -> bool {
+        if at.now < self.until || self.last.is_some_and(|(last, _)| written < last) {
+            return false;
+        }
+        let within = 2 * (round_trip + ATTEMPT);
+        let is_retry = self.last.is_some_and(|(_, time)| at.logged - time <= within);
+        self.streak = if is_retry { self.streak.saturating_add(1) } else { 1 };
+        self.last = Some((rejected, at.logged));
+        self.streak >= STARVING_AFTER
+    }
+
+    /// Returns its length. One is never extended: writers go together, so that each waits only once.
+    pub(super) fn begin(&mut self, now: Instant, round_trip: Duration) -> Option<Duration> {
+        let length =
+            (PAUSED_ATTEMPTS * (round_trip + ATTEMPT)).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        (now >= self.until).then(|| {
+            *self = Self { until: now + length, ..Self::default() };
+            length
+        })
+    }
+
+    /// Returns whether it cuts one short.
+    pub(super) fn end(&mut self, now: Instant) -> bool {
+        now < std::mem::take(self).until
+    }
+}
