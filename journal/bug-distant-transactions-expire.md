@@ -13,19 +13,21 @@ Light ones are not; by arithmetic it would take about twice the planned peak.
 A distant read is half a round trip old when it is made, and a whole one by the time that it is in the log. A re-check at the gateway comes from the same
 region's store, and is no fresher.
 
-## Not fixed yet
+## Fix
 
-No fix was built. An exact verdict needs every write since the read, which is the rate times the round trip, so one of three things must give:
+An exact verdict needs every write since the read, which is the rate times the round trip. The window is most of a hub's memory, so the rate gives way. While the log grows at four fifths of the
+window's weight in two of the longest round trips, or faster, a hub in each region tells its gateways (`certifier/window.rs`). Each then limits its writes and heavy transactions: to an equal share of that rate at first,
+to less while it goes on being told, and to more afterwards (`gateway/window_pace.rs`).
 
-- The window grows. It is most of a hub's memory, and every certifier must have the same.
-- All writes are slowed, to the window's weight in each two of the longest round trips. One distant region would then slow the others, against promise 20.
-- The re-check is made near the merger's leader, whose stores are a round trip fresher. The gateway would forward a transaction that had expired to
-  a gateway there. This is the one that we would build. Gateways do not talk to each other yet.
+A flood that starts suddenly can still expire the transactions of its first few seconds, and so can the merge of a backlog, which passes no gateway. The client libraries try those again.
+
+The other way was to re-check a transaction near the merger's leader, whose stores are a round trip fresher. It would slow nobody, but gateways do not talk to each other.
 
 ## Test
 
-`testing/sim/tests/flood.rs`, `distant_transactions_commit_however_fast_the_window_fills`, is expected to fail.
+`testing/sim/tests/flood.rs`, `distant_transactions_commit_however_fast_the_window_fills`; and in `crates/roles/tests/gateway/admission.rs`, `writes_are_slowed_while_the_window_fills_and_one_busy_gateway_then_gains_on_its_share`.
 
 ## Cost
 
-None.
+A distant region slows every region's writes. With one 2 s away and the largest window, they are held to about 77 MiB a second, or 300,000 small writes. At 120 ms the limit is over a gigabyte a second.
+There is one more message, in `peer` 6.

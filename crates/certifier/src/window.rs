@@ -12,6 +12,10 @@ use meridian_protocol::records::{FoldLayout, Watermark};
 
 /// About half a million small writes.
 const WEIGHT_PER_STRIPE: u64 = 128 << 20;
+/// The window must last for so many round trips. A read is one old when its transaction is logged.
+const ROUND_TRIPS: u32 = 2;
+/// The longest round trip between regions that is supported.
+pub(crate) const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
 
 /// The size of the window. Every certifier in a cluster must use the same one.
 #[derive(Clone, Copy, Debug)]
@@ -88,6 +92,19 @@ impl ConflictWindow {
         let last = self.ends.back().expect("there is always a horizon");
         let fifth = WindowSize { time: self.size.time / 5, weight: self.size.weight / 5 };
         self.ends[self.outside(fifth, last.time, last.weight).saturating_sub(1)].watermark.position
+    }
+
+    /// The most weight a second that leaves the window long enough for a region at this distance, if the
+    /// log is growing at four fifths of that or more. A window that is short in time is not worth it.
+    pub fn approached_rate(&self, round_trip: Duration) -> Option<u64> {
+        let needed = ROUND_TRIPS * round_trip.min(MAX_ROUND_TRIP);
+        let last = self.ends.back().expect("there is always a horizon");
+        let part = WindowSize { time: Duration::MAX, weight: self.size.weight / 5 * 2 };
+        let before = self.outside(part, last.time, last.weight).checked_sub(1)?;
+        // The horizon has no time, so the next fold's stands in for it.
+        let is_fast = last.time - self.ends.get(before.max(1))?.time < needed / 2;
+        (is_fast && self.size.time >= ROUND_TRIPS * MAX_ROUND_TRIP)
+            .then(|| (self.size.weight as f64 / needed.as_secs_f64()) as u64)
     }
 
     /// How many folds end more than `size` before the given point.

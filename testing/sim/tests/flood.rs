@@ -17,9 +17,7 @@ fn stores_save_when_the_space_is_wanted() {
     flood(1, Flood::HeavyWrites).unwrap();
 }
 
-// Known issue: distant-transactions-expire.
 #[test]
-#[should_panic(expected = "it did not commit: Expired")]
 fn distant_transactions_commit_however_fast_the_window_fills() {
     assert!(commit_far_away(1, false).unwrap().is_committed());
     let outcome = commit_far_away(1, true).unwrap();

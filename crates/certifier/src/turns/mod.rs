@@ -31,6 +31,7 @@ use self::decaying_count::DecayingCount;
 use self::pause::WritePause;
 use self::wait_queue::{HubTime, WaitQueue};
 use crate::Certifier;
+use crate::window::MAX_ROUND_TRIP;
 
 /// How many fields are tracked. Each review keeps the hotter half; while the table is full, new
 /// fields are ignored.
@@ -42,8 +43,6 @@ const HOT_FIELDS: usize = 512;
 const CONFLICTS: usize = 4;
 /// An attribute that has this share of its entity's conflicts ranks above the entity.
 const DOMINANT: f64 = 2.0 / 3.0;
-/// The longest round trip between regions that is supported.
-const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
 const REPORTED: usize = 10;
 /// In conflicts a second: a field becomes hot, stops being hot, and is forgotten.
 const HOT_ABOVE: f64 = 1.0;

@@ -153,6 +153,10 @@ impl CertifierDriver {
         self.tape.head() > self.tape.base()
     }
 
+    pub(super) fn approached_rate(&self, round_trip: Duration) -> Option<u64> {
+        self.window.approached_rate(round_trip)
+    }
+
     pub(super) fn fresh_from(&self) -> Position {
         self.window.fresh_from()
     }

@@ -2,6 +2,7 @@
 //! signals.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use meridian_model::{Instant, Peer};
 use meridian_protocol::{Effect, Message, SendTo};
@@ -28,13 +29,24 @@ impl Hub {
     }
 
     pub(super) fn announce_hot_fields(&mut self, now: Instant, effects: &mut Vec<Effect>) {
-        self.turns.set_round_trip(self.round_trips().flatten().max().unwrap_or_default());
+        self.turns.set_round_trip(self.furthest());
         let fields = self.turns.review(now);
         if self.is_turn_coordinator() && !fields.is_empty() {
             for gateway in self.subscribers.transacting(now) {
                 effects.send(gateway, Message::HotFields(fields.clone()));
             }
         }
+    }
+
+    pub(super) fn announce_filling_window(&self, effects: &mut Vec<Effect>) {
+        let rate = self.certifier.approached_rate(self.furthest());
+        if let Some(rate) = rate.filter(|_| self.is_turn_coordinator()) {
+            self.subscribers.all().for_each(|it| effects.send(it, Message::WindowFilling(rate)));
+        }
+    }
+
+    fn furthest(&self) -> Duration {
+        self.round_trips().flatten().max().unwrap_or_default()
     }
 
     fn is_turn_coordinator(&self) -> bool {

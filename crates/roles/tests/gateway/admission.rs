@@ -370,3 +370,24 @@ fn writes_that_wait_for_index_credit_too_are_normal_soon_after_a_flood() {
     let after = [90; 9].map(offer);
     assert!(after[5..].iter().all(|(_, refused)| *refused == 0), "{after:?}");
 }
+
+#[test]
+fn writes_are_slowed_while_the_window_fills_and_one_busy_gateway_then_gains_on_its_share() {
+    let mut rig = AdmissionHarness::in_cluster(cluster(3, 1, 1), Duration::ZERO);
+    let mut second = |is_filling| {
+        let before = rig.sent.len();
+        for _ in 0..10 {
+            if is_filling {
+                rig.gateway.hear(HUB, Message::WindowFilling(180_000));
+            }
+            (0..100).for_each(|_| rig.write(1, "e"));
+            rig.pass(100);
+        }
+        rig.sent.len() - before
+    };
+    assert_eq!(second(false), 1_000);
+    let [_, slowed] = [true; 2].map(&mut second);
+    assert!((200..333).contains(&slowed), "{slowed}, where an equal share is 333");
+    let [.., last] = [false; 20].map(&mut second);
+    assert!(last >= 1_000, "{last}");
+}

@@ -32,6 +32,9 @@ pub(super) fn run(
     conflicts.sort_by(|a, b| (&a.entity, &a.attribute).cmp(&(&b.entity, &b.attribute)));
     conflicts.dedup();
     if !conflicts.is_empty() {
+        // A long list ends with the conflict that takes it past its limit.
+        let end = (1..conflicts.len()).find(|end| Conflict::are_truncated(&conflicts[..*end]));
+        conflicts.truncate(end.unwrap_or(conflicts.len()));
         return (Outcome::rejected(position, conflicts), Vec::new());
     }
     match before.check(&transaction.conditions).and_then(|()| before.writes(transaction)) {
