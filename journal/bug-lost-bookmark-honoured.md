@@ -20,6 +20,8 @@ Each fold's layout has the last block of each, and a gateway answers `invalid` t
 - Bookmarks that are joined keep a block of each generation, so that a later ack cannot hide a lost one. Within a generation they keep the highest number and the highest term, or a deposed
   leader's block could (`a_deposed_leaders_block_does_not_hide_a_lost_one_in_a_bookmark`).
 - A write skipped waiting for its own region's blocks. It now does so only for those that a hub says the log has. One that is already on its way when the loss shows is given up.
+- A fold has only the last 16 generations of each log. A good bookmark from an earlier one was refused as lost, which on a single node took only 16 restarts. Those are now *retired* to
+  [the history](../crates/model/src/history.rs), which gateways also have (`a_regional_acks_bookmark_is_judged_rightly_after_any_number_of_restarts` in [`divergence.rs`](../testing/sim/src/divergence.rs)).
 
 ## Test
 
@@ -30,5 +32,5 @@ Each fold's layout has the last block of each, and a gateway answers `invalid` t
 
 A few bytes in each block and bookmark, and about a dozen for each remembered generation in every verdict batch and progress message. The `records`, `checkpoints`, `peer` and `bookmark` formats changed.
 
-A log remembers 16 generations. A bookmark for a regional ack that is not used again before its region has restarted whole 16 times is refused, though its write is safe. A write that survived in its stripe, but whose block did not, is merged
+Each retired generation takes about 20 bytes of the hubs' checkpoints, for ever, and of each progress message until the log next grows. A write that survived in its stripe, but whose block did not, is merged
 although its bookmark is refused. If a whole generation was lost, its bookmarks wait and time out until the log passes their numbers, and are `invalid` from then on.

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BlockId, BlockNumber, Origin};
 
-/// How many are remembered of each regional log. A block of an earlier one counts as lost.
+/// How many of each regional log go with every fold. Earlier ones are *retired*, to the
+/// [history](crate::LogHistory).
 const REMEMBERED: usize = 16;
 
 /// A block that its region has committed.
@@ -42,7 +43,7 @@ impl SealedBlock {
     }
 
     /// Whether a log that has this block has `other` too, in the same generation.
-    fn covers(self, other: Self) -> bool {
+    pub(crate) fn covers(self, other: Self) -> bool {
         self.shares_generation(other)
             && other.number <= self.number
             && other.sealer.term <= self.sealer.term
@@ -54,16 +55,17 @@ impl SealedBlock {
 pub struct Generations(Vec<SealedBlock>);
 
 impl Generations {
-    /// Notes the next block of a log.
-    pub fn push(&mut self, block: SealedBlock) {
+    /// Notes the next block of a log. Returns the last of a generation that this retires.
+    pub fn push(&mut self, block: SealedBlock) -> Option<SealedBlock> {
         match self.0.iter_mut().rfind(|last| last.origin == block.origin) {
-            Some(last) if last.shares_generation(block) => *last = block,
+            Some(last) if last.shares_generation(block) => {
+                *last = block;
+                None
+            }
             _ => {
                 self.0.push(block);
                 let own = (0..self.0.len()).rev().filter(|at| self.0[*at].origin == block.origin);
-                if let Some(oldest) = { own }.nth(REMEMBERED) {
-                    self.0.remove(oldest);
-                }
+                { own }.nth(REMEMBERED).map(|oldest| self.0.remove(oldest))
             }
         }
     }
@@ -82,7 +84,7 @@ impl Generations {
             && self.last(block.origin).is_some_and(|last| !last.shares_generation(block))
     }
 
-    /// Whether the log will never hold the block. Its whole generation may have been lost, and then
+    /// Whether the log will never hold the block, unless that is retired. Its whole generation may have been lost, and then
     /// that shows only once another has its number.
     pub fn has_lost(&self, block: SealedBlock) -> bool {
         let has_passed =
@@ -112,7 +114,7 @@ mod tests {
     /// Whether it is held, and whether it is lost.
     fn fate(log: &[SealedBlock], block: SealedBlock) -> (bool, bool) {
         let mut generations = Generations::default();
-        log.iter().for_each(|block| generations.push(*block));
+        log.iter().for_each(|block| _ = generations.push(*block));
         (generations.contains(block), generations.has_lost(block))
     }
 

@@ -11,7 +11,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Position;
+use crate::{Position, SealedBlock};
 
 /// The most timelines in one part of a history.
 const PAGE: usize = 4_096;
@@ -40,6 +40,10 @@ pub struct LogHistory {
     /// The first position of each, in order.
     starts: Vec<LogPoint>,
     end: Position,
+    /// The last block of each retired [generation](crate::Generations), and where the log then ended.
+    retired: Vec<(Position, SealedBlock)>,
+    /// How many of those come before this part.
+    retired_before: usize,
 }
 
 impl LogHistory {
@@ -55,6 +59,15 @@ impl LogHistory {
             }
             self.end = end.position;
         }
+    }
+
+    /// Call it after the [push](Self::push) of the fold that retired this block's generation.
+    pub fn retire(&mut self, last: SealedBlock) {
+        self.retired.push((self.end, last));
+    }
+
+    pub fn has_retired(&self, block: SealedBlock) -> bool {
+        self.retired.iter().any(|(_, last)| last.covers(block))
     }
 
     /// `None` if the position is yet to come, or is before this part of the history.
@@ -86,7 +99,10 @@ impl LogHistory {
         let first = self.begun_by(known.min(end)).saturating_sub(1);
         let end =
             self.starts.get(first + PAGE).map_or(end, |next| end.min(next.position.previous()));
-        Self { starts: self.starts[first..self.begun_by(end)].to_vec(), end }
+        let starts = self.starts[first..self.begun_by(end)].to_vec();
+        let retired_before = self.retired.partition_point(|(at, _)| *at < known.min(end));
+        let retired = self.retired[retired_before..].iter().take_while(|(at, _)| *at <= end);
+        Self { starts, end, retired: retired.copied().collect(), retired_before }
     }
 
     pub fn is_full_page(&self) -> bool {
@@ -96,9 +112,13 @@ impl LogHistory {
     /// Takes what is new in a part of the same log. Fails if that would leave a gap.
     #[must_use]
     pub fn extend(&mut self, part: &Self) -> bool {
-        if part.starts.first().is_some_and(|first| first.position > self.end.next()) {
+        if part.starts.first().is_some_and(|first| first.position > self.end.next())
+            || part.retired_before > self.retired.len()
+        {
             return false;
         }
+        let known = self.retired.len() - part.retired_before;
+        self.retired.extend(part.retired.iter().skip(known));
         for pair in part.starts.windows(2) {
             self.push(LogPoint { position: pair[1].position.previous(), ..pair[0] });
         }
@@ -144,6 +164,23 @@ mod tests {
             assert_eq!(own, log.since(Position::ZERO, end));
         }
         assert!(!LogHistory::default().extend(&log.since(Position(6), Position(12))));
+    }
+
+    #[test]
+    fn retired_generations_are_passed_on_whether_or_not_the_log_grows() {
+        let block = |generation| SealedBlock {
+            sealer: crate::Sealer { generation, term: 1 },
+            ..SealedBlock::default()
+        };
+        let (mut log, mut own) = (LogHistory::default(), LogHistory::default());
+        for generation in 0..100 {
+            log.push(point(generation.min(50) / 2, 7));
+            log.retire(block(generation as u32));
+            assert!(own.extend(&log.since(own.end, log.end)));
+            assert_eq!(own, log);
+        }
+        assert_eq!([0, 99, 100].map(|it| own.has_retired(block(it))), [true, true, false]);
+        assert!(!LogHistory::default().extend(&log.since(log.end, log.end)));
     }
 
     #[test]

@@ -397,6 +397,33 @@ fn a_bookmark_of_a_branch_that_was_given_up_is_refused() {
     });
 }
 
+#[test]
+fn a_regional_acks_bookmark_is_judged_rightly_after_any_number_of_restarts() {
+    for writes_meanwhile in [false, true] {
+        run(single_node(), async move |sim| {
+            let ack = async |holder| {
+                claim(sim, "before").await;
+                call(sim, EAST, write(holder, Ack::Regional), None).await.unwrap().bookmark
+            };
+            let kept = ack("kept").await;
+            sim.sleep(NOTICING).await;
+            let before = back_up(sim, |_| true);
+            let lost = Bookmark { unmerged: ack("lost").await.unmerged, ..kept.clone() };
+            assert_eq!((kept.unmerged.len(), lost.unmerged.len()), (1, 1));
+            put_back(sim, before).await;
+            for _ in 0..40 {
+                assert_eq!(fate(sim, EAST, read_at(At::Recent), Some(&kept)).await, Ok(()));
+                let answer = fate(sim, EAST, read_at(At::Recent), Some(&lost)).await;
+                assert_eq!(answer, Err(Code::Invalid));
+                if writes_meanwhile {
+                    claim(sim, "second").await;
+                }
+                put_back(sim, back_up(sim, |_| true)).await;
+            }
+        });
+    }
+}
+
 /// Tries until the answer is not a refusal.
 async fn fate(sim: &Sim, at: Region, what: Call, bookmark: Option<&Bookmark>) -> Result<(), Code> {
     loop {

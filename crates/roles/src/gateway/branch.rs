@@ -5,7 +5,7 @@
 //! relies on none that it has not found on its own branch.**
 
 use meridian_model::api::Error;
-use meridian_model::{Bookmark, LogHistory, LogPoint, Position};
+use meridian_model::{Bookmark, LogHistory, LogPoint, Position, SealedBlock};
 use meridian_protocol::CertifierProgress;
 
 #[derive(Default)]
@@ -21,6 +21,10 @@ pub(super) struct Branch {
 impl Branch {
     pub(super) fn history_end(&self) -> Position {
         self.history.end().position
+    }
+
+    pub(super) fn has_retired(&self, block: SealedBlock) -> bool {
+        self.history.has_retired(block)
     }
 
     pub(super) fn tip(&self) -> Position {

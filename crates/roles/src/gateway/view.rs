@@ -262,7 +262,8 @@ impl RegionState {
     }
 
     pub(super) fn is_folded(&self, block: SealedBlock) -> bool {
-        self.progress.0.generations.contains(block)
+        let recent = &self.progress.0.generations;
+        recent.contains(block) || (recent.has_lost(block) && self.branch.has_retired(block))
     }
 
     /// What each hub has last said of the region's own log.
