@@ -172,7 +172,8 @@ impl BenchReport {
         sample: EntitySample,
     ) -> Self {
         let run = run(plan, &measured);
-        let Measured { tally, acks, samples, episodes, errors, .. } = measured;
+        let Measured { tally, acks, samples, episodes, mut errors, .. } = measured;
+        errors.extend(too_little_checked(&checked));
         let figures = ReportBuilder { plan, tally: &tally };
         let acks = visibility::AckTimes::new(acks);
         let loaded = &samples[..samples.partition_point(|sample| sample.at < plan.duration)];
@@ -346,6 +347,14 @@ fn notes(
         notes.push(format!("{} answers could be checked only in part", checked.unchecked.total()));
     }
     notes
+}
+
+/// Finding no breach says little of a run if over a tenth of its answers could not be checked in full.
+fn too_little_checked(report: &meridian_checker::CheckReport) -> Option<String> {
+    let unchecked = report.unchecked.total();
+    let all = unchecked + report.checked.total();
+    (10 * unchecked > all)
+        .then(|| format!("{unchecked} of {all} answers could be checked only in part"))
 }
 
 fn by_region(plan: &RunPlan, figure: impl Fn(usize) -> f64) -> ByRegion {

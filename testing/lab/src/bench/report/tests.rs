@@ -77,11 +77,14 @@ impl MadeUpRun {
     }
 
     fn report(self) -> Value {
+        json!(self.report_of(Default::default()))
+    }
+
+    fn report_of(self, checked: meridian_checker::CheckReport) -> BenchReport {
         let workload = Workload::parse(include_str!("../../../../workloads/peak.toml")).unwrap();
         let scale = Scale { load: 0.01, data: None, duration_s: Some(SECONDS as f64) };
         let plan = RunPlan::new(workload, scale).unwrap();
-        let sample = EntitySample::ALL;
-        json!(BenchReport::new(&plan, &self.cluster, self.measured, Default::default(), sample))
+        BenchReport::new(&plan, &self.cluster, self.measured, checked, EntitySample::ALL)
     }
 }
 
@@ -108,6 +111,15 @@ fn every_key_that_outside_tools_read_is_there() {
     }
     assert_eq!((&report["breaches"], &report["faults"][0]["kind"]), (&json!([]), &json!("cut")));
     assert_near(&report["server_cores"], 4.5, 0.01);
+}
+
+#[test]
+fn a_run_whose_answers_could_not_be_checked_does_not_pass() {
+    for (unchecked, passes) in [(0, true), (100, true), (101, false)] {
+        let mut checked = meridian_checker::CheckReport::default();
+        (checked.checked.writes, checked.unchecked.writes) = (1_000 - unchecked, unchecked);
+        assert_eq!(MadeUpRun::new(|_, now| now).report_of(checked).passed(), passes);
+    }
 }
 
 #[test]
