@@ -56,7 +56,9 @@ struct Route {
 struct SpareSearch {
     /// One of this replica's usual links to the region is as good as any route.
     is_served: bool,
+    since: Instant,
     until: Instant,
+    next_retry: Instant,
 }
 
 /// A role that this one pings.
@@ -301,6 +303,7 @@ impl Router {
 
     /// It tries every spare for a region as soon as its usual links there fail, and for as long as it
     /// has no route. It goes on with the quick ones that answer, until a usual link will do.
+    /// A search that has lasted tries the silent ones abroad less often.
     fn choose_spares(&mut self, now: Instant, region: Region, wanted: &mut BTreeSet<Peer>) {
         let route = self.routes[region.index()];
         let abroad = || self.neighbours.iter().filter(|(peer, _)| peer.region() == region);
@@ -312,14 +315,23 @@ impl Router {
         let mut search = self.searches[region.index()];
         let was_served = std::mem::replace(&mut search.is_served, is_served);
         if (was_served && !is_served) || (route.is_none() && now - self.started >= FIRST_ECHOES) {
+            if now >= search.until {
+                search.since = now;
+            }
             search.until = now + SETTLING;
         }
         let is_searching = now < search.until;
+        let is_due = now - search.since < SETTLING || now >= search.next_retry;
+        if is_due {
+            search.next_retry = now + RETRY;
+        }
         let standbys = self.neighbours.iter().filter(|(peer, _)| peer.region() == self.me.region());
         for (peer, neighbour) in abroad().chain(standbys.filter(|(peer, _)| is_standby(**peer))) {
             let Some(link) = &neighbour.spare else { continue };
             let is_useful = neighbour.round_trip.is_none() || will_do((peer, neighbour));
-            if is_searching || (!is_served && is_useful && link.is_heard(now)) {
+            let is_heard = link.is_heard(now);
+            let is_tried = is_searching && (is_due || is_heard || peer.region() != region);
+            if is_tried || (!is_served && is_useful && is_heard) {
                 wanted.insert(*peer);
             }
         }

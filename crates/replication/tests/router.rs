@@ -1,13 +1,14 @@
 //! What a relay may and may not deliver. The simulator checks that regions make progress by them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
-use meridian_model::cluster::ClusterFile;
+use meridian_model::cluster::{ClusterFile, NodeConfig, RoleName};
 use meridian_model::{Cluster, ClusterId, Instant, Lane, LogId, Peer, Region};
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{BootId, Effect, Message, PeerPing};
-use meridian_replication::{Dissenters, LinkMonitor, Router};
+use meridian_replication::{Dissenters, LinkMonitor, Router, spares};
 
 const LOG: Option<LogId> = Some(LogId(7));
 const SENDER: Peer = hub(0, 1);
@@ -260,4 +261,24 @@ fn an_absurd_clock_stops_nobody() {
     network.run_for(6);
     let posted = network.post();
     assert_eq!(network.carry(posted).len(), 1);
+}
+
+#[test]
+fn a_long_search_for_a_link_tries_each_spare_only_twice_a_second() {
+    let mut file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
+    let (name, region, roles) = ("west-4".into(), "west".into(), vec![RoleName::Gateway]);
+    file.nodes.push(NodeConfig { name, region, roles, ..NodeConfig::default() });
+    let cluster = Cluster::new(file).unwrap();
+    let mut links = LinkMonitor::new(SENDER, all_hubs());
+    let mut router = Router::new(&cluster, &links, BootId(1), Instant::ZERO);
+    let spare = spares(&cluster, SENDER).into_iter().find(|it| it.region() != SENDER.region());
+    let mut pings_in = |beats: Range<u32>| {
+        let mut effects = Vec::new();
+        beats.for_each(|n| {
+            router.heartbeat(Instant::ZERO + n * HEARTBEAT, &mut links, &mut effects)
+        });
+        packets(SENDER, effects).iter().filter(|(_, to, _)| Some(*to) == spare).count()
+    };
+    assert_eq!(pings_in(10..50), 40);
+    assert_eq!(pings_in(50..150), 20);
 }
