@@ -17,6 +17,14 @@ and the design is to keep them on disk: move sessions that have been silent for 
 into sorted runs beside the tape, with a filter in memory, and count those against the log's budget. Dedup snapshots
 would have to carry the runs.
 
+Three smaller changes were worked through, and none is a fix:
+
+- *Keep only a hash of a silent client's name, and its last sequence.* That holds sixteen times as many, and nothing runs twice. But under racing
+  clocks a resend within the half hour would get `too_old`, and not its first outcome, against promise 8.
+- *Pack silent sessions, losing nothing.* About six times as many fit, and quotas would be charged by the leaders' own time, which may race.
+- *Read them back from the batches,* which a cut-off region never trims. But those are trimmed soon after it rejoins, when the ids still have half an
+  hour to go, so all of them would come back into memory at once.
+
 ## Test
 
 `crates/log/tests/stripe.rs`: `a_cut_off_region_forgets_the_ids_of_clients_that_have_gone`, which is expected to fail.

@@ -137,3 +137,31 @@ fn a_subscriber_that_is_ahead_is_not_sent_back() {
     fill(&*store, 3, 10);
     assert_eq!(events(&*store, "", u64::MAX), Ok((vec![], u64::MAX)));
 }
+
+/// A backlog of ten times the stream's budget is merged, at 40 writes for each turn of a subscriber
+/// that takes up to `per_turn` of them.
+fn follow_a_merge(per_turn: usize) {
+    let disk = MemoryDisk::default();
+    let store = open(Medium::Memory(&disk), 8 << 10, 100_000);
+    let mut after = 0;
+    for _ in 0..25 {
+        fill(&*store, 40, 1_000);
+        let (page, _) = events(&*store, "", after).expect("the subscriber fell out");
+        for position in page.into_iter().take(per_turn) {
+            after += 1;
+            assert_eq!(position, after);
+        }
+    }
+}
+
+#[test]
+fn a_subscriber_that_is_as_fast_as_a_merge_follows_it_to_its_end() {
+    follow_a_merge(40);
+}
+
+// Known issue: subscriber-falls-out-in-a-merge.
+#[test]
+#[should_panic(expected = "the subscriber fell out")]
+fn so_does_one_that_is_half_as_fast() {
+    follow_a_merge(20);
+}

@@ -89,3 +89,28 @@ fn a_record_can_be_read_while_it_is_moved() {
         }
     });
 }
+
+/// A copy gets a new checksum, which would hide the damage for ever.
+#[test]
+fn a_damaged_record_is_not_moved_and_its_file_is_kept() {
+    for at in (0..3 * RECORD_BYTES).step_by(RECORD_BYTES / 4) {
+        let (dir, space) = (tempfile::tempdir().unwrap(), SpaceMonitor::fixed(4 << 20, 1 << 19));
+        let (reader, mut writer) = LogReader::open(real(dir.path()), &space).unwrap();
+        writer.stage(append(PINNED, 1, 3, 7, RECORD_BYTES));
+        fill_six_files(&mut writer, RECORD_BYTES);
+        writer.commit().unwrap();
+        let path = reader.dir.path_of(reader.index().oldest_record().unwrap());
+        let damaged = flip(&std::fs::read(&path).unwrap(), WRITES_AT as usize + at);
+        std::fs::write(&path, &damaged).unwrap();
+
+        let (sender, queue) = tokio::sync::mpsc::channel(1);
+        sender.try_send((Vec::new(), None)).unwrap();
+        drop(sender);
+        let is_reported = Cell::new(false);
+        let report = |it| is_reported.set(matches!(it, Err(RoleFailure::Damaged(_))));
+        write(writer, queue, &DiskMetrics::default(), report).unwrap();
+        assert!(is_reported.get() && std::fs::read(&path).unwrap() == damaged);
+        let reopened = LogReader::open(real(dir.path()), &space);
+        assert!(matches!(reopened, Err(RoleFailure::Damaged(_))));
+    }
+}
