@@ -36,15 +36,13 @@ An independent review found three faults in the first spool:
 - A damaged segment made the copy forget that the records before it had come from the spool. If the log had lost those, the
   copy applied them and still counted as confirmed. The segments that have been read are now kept until they are saved.
 
-A second review found a sibling of each of the last two:
-
-- A disk that filled before the restore had ended stopped the restore, and the spool was kept for ever. It is now given up then too.
-- If a save was reported before the apply that it covered, the segment went too soon, with the same result. It now waits for both.
+A second review found a sibling of the last. If a save was reported before the apply that it covered, the segment went too soon, with
+the same result. It now waits for both.
 
 ## Test
 
 `crates/stores/tests/replica/seeding.rs`: `catches_up_though_the_log_is_kept_for_less_time_than_a_seeding_takes`, and the
-tests after it, down to `nor_does_the_spool_of_a_seeding_that_is_under_way` and
+tests after it, down to
 `nor_when_a_save_is_reported_before_the_apply_that_it_covers`; `goes_on_after_its_own_crash`. `crates/stores/tests/contract/increments.rs` checks an archive against the
 model wherever a transfer stops. The review's archive now catches up, in 140 s.
 A lagging archive on S3 and a lagging PostgreSQL copy, both killed once on the way, caught up under load too, and `verify` agreed.

@@ -469,6 +469,42 @@ fn a_folder_may_be_killed_or_lose_power_at_any_step_and_again_as_it_reopens() {
 }
 
 #[test]
+fn and_at_any_step_of_a_seeding() {
+    let on = |volume: &SimVolume| {
+        let folder =
+            LocalBlobStore::open(Arc::new(volume.clone()), "/archive".as_ref(), Arc::default());
+        Archive::on(Arc::new(folder.unwrap()), &spec(Tuning::tiny())).unwrap()
+    };
+    let (donor, volume) =
+        (open(&MemoryDisk::default()).unwrap(), SimVolume::new(VolumeState::default(), None));
+    let seed = |archive: &Archive| {
+        let mut checkpoint = donor.checkpoint_after(archive.saved().position).unwrap().unwrap();
+        let mut chunks = std::iter::repeat_with(|| checkpoint.next_chunk().unwrap());
+        chunks.find(|chunk| archive.restore(chunk).map(|()| chunk.last).unwrap());
+    };
+    // It stops inside the donor's first object.
+    let archive = on(&volume);
+    save(&archive, shipments(0..7)).unwrap();
+    common::apply(&donor, LogTime::ZERO, shipments(0..7).map(|write| vec![write])).unwrap();
+    (1..10).for_each(|round| save(&donor, shipments(round * 7..round * 7 + 7)).unwrap());
+    let began = volume.steps();
+    seed(&archive);
+    for (step, state) in volume.states().into_iter().enumerate().skip(began) {
+        let rng = &mut Pcg64Mcg::seed_from_u64(step as u64);
+        for chance in [0.0, 0.5, 1.0] {
+            let archive =
+                on(&SimVolume::new(state.after_power_loss(|| rng.random_bool(chance)), None));
+            let Watermark { fold, position, .. } = archive.saved();
+            assert!(fold.0 >= 1, "it lost what it had");
+            assert_eq!(writes_to(&archive, "shipment/0", position), fold.0);
+            seed(&archive);
+            archive.scrub(&mut |_| true).unwrap();
+            assert_eq!(writes_to(&archive, "shipment/0", donor.saved().position), 10);
+        }
+    }
+}
+
+#[test]
 fn a_row_group_may_outgrow_its_dictionary() {
     let disk = MemoryDisk::default();
     let archive = Archive::open(&spec(Tuning::default()), Medium::Memory(&disk)).unwrap();

@@ -330,9 +330,6 @@ impl StoreReplica {
         let may_restore = !self.applying && !self.is_stopped();
         if let Some(recipient) = &mut self.recipient {
             self.queries.refuse_all();
-            if self.low_on_disk {
-                recipient.give_up_spool(now);
-            }
             let has_data = self.applied.position > Position::ZERO;
             self.jobs.extend(recipient.spool(now, &mut self.spooler, has_data));
             if may_restore {

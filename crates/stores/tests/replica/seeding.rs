@@ -363,6 +363,33 @@ fn a_restore_that_crashes_at_any_step_needs_no_donor_once_the_store_is_emptied()
 }
 
 #[test]
+fn every_kind_outlives_a_disk_that_fails_at_any_step_of_a_seeding() {
+    for (kind, room) in StoreKind::ALL.into_iter().flat_map(|it| [(it, u64::MAX), (it, 2_000)]) {
+        let (mut world, me, far) = lagging(kind, room);
+        let (had, disk) = (world.status(me).saved, world.disks[&me].copy());
+        world.chunk_time = Duration::ZERO;
+        for step in 0.. {
+            world.disks.insert(me, disk.copy());
+            world.start(me);
+            world.disks[&me].fail_after(step);
+            let is_current = |it: &ReplicaWorld| it.status(me).applied.position == it.feed.position;
+            world.until(|world| !world.copies.contains_key(&me) || is_current(world));
+            if world.copies.contains_key(&me) {
+                assert!(step > 3, "{me}");
+                break;
+            }
+            world.disks[&me].repair();
+            world.start(me);
+            let left = world.status(me).saved;
+            let was_emptied = left == Default::default() && kind != StoreKind::Archive;
+            assert!(left.position >= had.position || was_emptied, "{me} at step {step}");
+            world.catch_up();
+            assert_eq!(world.digest(me), world.digest(far[0]), "{me} at step {step}");
+        }
+    }
+}
+
+#[test]
 fn a_damaged_spool_is_fetched_again() {
     for suffix in [".chunks", ".feed"] {
         let (mut world, me, far) = lagging(StoreKind::Kv, u64::MAX);
@@ -500,8 +527,10 @@ fn nor_does_the_spool_of_a_seeding_that_is_under_way() {
             world.run_for(1);
         }
         assert_eq!(world.status(me).seedings, 0, "{chunks}");
+        // A node reopens its stores when its disk fills.
+        world.start(me);
         world.input(me, Input::LowOnDisk(true));
-        world.run_for(30_000);
+        world.run_for(1_000);
         let files = world.disks[&me].files();
         assert!(
             !files.keys().any(|it| it.ends_with(".chunks") || it.ends_with(".feed")),

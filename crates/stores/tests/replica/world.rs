@@ -354,12 +354,17 @@ impl ReplicaWorld {
         let finishes = |job: &mut StoreJob| {
             !self.stuck.contains(&job.job_class()) && !self.rng.random_bool(self.fault_rate)
         };
+        let mut has_failed = false;
         for job in jobs.extract_if(.., finishes) {
             match job.run(&**store) {
                 Ok(done) => replica.done(self.now, done),
                 Err(StoreError::Import(why)) => self.failed_import = Some(why),
+                Err(StoreError::Disk(_)) => has_failed = true,
                 Err(error) => panic!("{error}"),
             }
+        }
+        if has_failed {
+            return drop(self.copies.remove(&me));
         }
         self.input(me, Input::Tick);
         let TestCopy { replica, jobs, .. } = self.copies.get_mut(&me).unwrap();
