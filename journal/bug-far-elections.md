@@ -51,22 +51,28 @@ Sending all the inherited folds at once, and keeping a leader while acks advance
 This showed another fault. Where every disk took 1.5 s to sync, a leader whose syncs were merely out of step took its disk
 to have fallen behind, and handed over. A disk is now given as long as the quorum takes, up to 3 s.
 
+### After a detour has been found
+
+With regions 2 s apart, one region lost, and all but one link between the others lost at the same moment, 5 runs of 60 missed the bound by about a second.
+[Finding the detour](bug-one-link.md) takes 5 s of the 13, and a pre-vote, a vote and a commit take 6. In each trace the winner then stood aside, which costs 3 s more, because no quorum was ready for its region's blocks.
+That was true of every voter. The cut had only just ended, and blocks take two round trips to be offered, asked for, sent and reported.
+
+So for three round trips after a detour has ended a cut, nobody counts as lagging ([`merge_lag.rs`](../crates/log/src/merge_lag.rs)). Two were too few in one run of 120. In 150 runs there was then no second election that missed the bound.
+
 ### Not fixed yet
 
-With regions 2 s apart, one region lost, and all but one link between the others lost at the same moment, 2 runs of 48 missed the bound by about a second.
-[Finding the detour](bug-one-link.md) takes 5 s of the 13, and a pre-vote, a vote and a commit take 6. In both runs the first candidate then seems to have
-stood aside for a fitter voter, which costs 3 s more, though its obstacle was only that its stripes had yet to find their own detours. No fix has been tried.
-A winner should keep its win if its obstacle is no older than the route by which it was elected; or the detour should be found a round trip sooner.
+Two of those 150 missed it with no election at all, by 0.05 and 0.3 s. In the one that we traced, all three regions were up, and the last link joined one of them to the region that did *not* have the leader. The detour took 5.8 s to find.
+The blocks were then asked for, crossed twice, and were committed, and the verdict crossed twice: seven crossings more. No fix has been tried. A route could be used before its echo has come, which would save a round trip.
 
 ## Test
 
 `testing/sim/tests/grey.rs`: `a_stripe_that_is_muted_as_every_round_trip_jumps_to_two_seconds`. The other five causes
 were found in sweeps, and have no test of their own. `testing/sim/src/progress/two_regions.rs`:
 `a_near_region_votes_but_accepts_no_fold_as_the_other_moves_away`. `crates/replication/tests/replicas/slow_disks.rs`:
-`slow_disks_elect_a_leader_and_keep_it`. What is left is shown by `one_good_link_between_two_distant_regions`, in `grey.rs`, which is expected to fail.
+`slow_disks_elect_a_leader_and_keep_it`. `crates/log/tests/merge_lag.rs`: `nobody_lags_until_a_detour_that_ends_a_cut_has_had_time_to_carry_the_blocks`. What is left is shown by `one_good_link_between_two_distant_regions`, in `grey.rs`, which is expected to fail.
 
 ## Cost
 
 One more field between hubs, in version 5 of the `peer` format. A voter that drops appends of a leader which turns out
 to be alive is sent them again, a round trip later. A lost append is noticed 25 ms later, and all that followed it is sent
-again at once, up to 256 messages.
+again at once, up to 256 messages. A hub that really is starved of blocks just after a detour has ended a cut is passed over two round trips later.

@@ -19,6 +19,10 @@ use crate::BacklogLimiter;
 
 /// How long a voter may lag, on top of the round trip that its report takes.
 const TIMEOUT: Duration = Duration::from_millis(500);
+/// For this many round trips after a detour has ended a cut, every voter lags: its stripes must find
+/// detours too, and what each side lacks must be offered, asked for, sent and reported. The search
+/// has left no time for a second election, so nobody is passed over meanwhile.
+const REJOINING: u32 = 3;
 
 #[derive(Debug)]
 pub struct MergeLagDetector {
@@ -29,6 +33,8 @@ pub struct MergeLagDetector {
     reach: Vec<LagTimer>,
     /// For each voter and then each region: its lag behind this voter's readiness.
     lags: Vec<Vec<LagTimer>>,
+    /// When this voter was last out of touch with every quorum.
+    cut_off_at: Instant,
 }
 
 /// Times how long one cursor in a log takes to reach where another was.
@@ -61,6 +67,7 @@ impl MergeLagDetector {
             reach: vec![Default::default(); regions],
             lags: vec![vec![LagTimer::default(); regions]; voters.len()],
             voters,
+            cut_off_at: Instant::ZERO,
         }
     }
 
@@ -85,8 +92,13 @@ impl MergeLagDetector {
         };
         let all_ready: Vec<&[BlockNumber]> = (0..reports.len()).map(ready_of).collect();
         let to_quorum = self.working_quorum(now, ready, &all_ready, links, backlogs);
-        let nearest = || self.voter_set.round_trip(|at| links.round_trip(self.voters[at]));
-        let timeout = TIMEOUT + to_quorum.or_else(nearest).unwrap_or_default();
+        let is_in_touch = |at: &usize| !all_ready[*at].is_empty();
+        let to_voter = |at: usize| links.round_trip(self.voters[at]).filter(|_| is_in_touch(&at));
+        let nearest = self.voter_set.round_trip(to_voter);
+        if nearest.is_none() {
+            self.cut_off_at = now;
+        }
+        let timeout = TIMEOUT + to_quorum.or(nearest).unwrap_or_default();
 
         let mut missing = 0;
         for ((region, lag), own) in (0..).map(Region).zip(&mut self.reach).zip(ready) {
@@ -101,7 +113,9 @@ impl MergeLagDetector {
             let best = others.copied().fold(*own, BlockNumber::max);
             missing += u16::from(lag.measure(now, [reach, best], is_backlog) >= timeout);
         }
-        let missing = missing.max(u16::from(to_quorum.is_none()));
+        let is_rejoining = self.voters.iter().any(|voter| links.is_relayed(*voter))
+            && nearest.is_some_and(|it| now - self.cut_off_at < TIMEOUT + REJOINING * it);
+        let missing = if is_rejoining { 0 } else { missing.max(u16::from(to_quorum.is_none())) };
         FitnessInputs { missing, to_quorum, ..FitnessInputs::default() }
     }
 

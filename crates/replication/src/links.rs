@@ -65,11 +65,16 @@ impl LinkMonitor {
         if peer == self.me { Some(Duration::ZERO) } else { by_link() }
     }
 
+    /// Whether a [detour](crate::Router) is used in place of the link.
+    pub fn is_relayed(&self, peer: Peer) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.detour.is_some())
+    }
+
     pub(crate) fn direct(&self, peer: Peer) -> Option<Duration> {
         self.links.get(&peer)?.round_trip
     }
 
-    pub(crate) fn set_detour(&mut self, peer: Peer, round_trip: Option<Duration>) {
+    pub fn set_detour(&mut self, peer: Peer, round_trip: Option<Duration>) {
         let round_trip = round_trip.map(|it| it.min(LONGEST));
         self.links.entry(peer).and_modify(|link| link.detour = round_trip);
     }

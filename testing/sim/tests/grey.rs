@@ -76,9 +76,9 @@ fn one_good_link_between_two_regions() {
     }
 }
 
-/// Finding the detour takes 5 s of the 13, and an election with its first commit takes 6. In about one
-/// run in 24 the winner stands aside for an obstacle that soon passes. No story forces that yet, so
-/// this tries seeds until one shows it.
+/// Finding the detour takes up to 6 s of the 13. If it leads to the region without the leader, a
+/// commit may take seven crossings more. That passes the bound in about one run in 75. No story forces
+/// it yet, so this tries seeds until one shows it.
 // Known issue: far-elections.
 #[test]
 #[should_panic(expected = "stalled past")]
