@@ -204,7 +204,11 @@ impl Router {
         }
         // A slow link gives an old reading, which would make relayed messages look late.
         let is_later = |it: &RemoteClock| it.boot == ping.boot && it.read(now) > ping.sent;
-        if !neighbour.clock.is_some_and(|it| is_later(&it) && now - it.came < SETTLING) {
+        // A machine that has been replaced may still dial, but it hears nobody and so echoes nothing.
+        let is_answering =
+            neighbour.relayed.is_heard(now) && ping.echo.is_none() && !ping.is_relayed;
+        let is_better = |it: &RemoteClock| is_later(it) || (it.boot != ping.boot && is_answering);
+        if !neighbour.clock.is_some_and(|it| is_better(&it) && now - it.came < SETTLING) {
             neighbour.clock = Some(RemoteClock { boot: ping.boot, sent: ping.sent, came: now });
         }
     }

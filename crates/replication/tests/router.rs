@@ -282,3 +282,17 @@ fn a_long_search_for_a_link_tries_each_spare_only_twice_a_second() {
     assert_eq!(pings_in(10..50), 40);
     assert_eq!(pings_in(50..150), 20);
 }
+
+/// It has lost its address, so it hears nobody, but it can still dial.
+#[test]
+fn a_replaced_machine_that_runs_on_diverts_nothing_from_its_successor() {
+    let mut network = Network::with_one_link();
+    for _ in 0..10 {
+        network.heartbeat();
+        let ping = PeerPing { sent: network.now, boot: BootId(9), ..PeerPing::default() };
+        let (links, router) = network.hubs.get_mut(&SENDER).unwrap();
+        router.on_ping(network.now, RECEIVER, &ping, links);
+        let posted = network.post();
+        assert_eq!(network.carry(posted).len(), 1);
+    }
+}
