@@ -27,12 +27,18 @@ so they try their link only when the usual ones have failed. One that runs only 
 An independent review found two gaps. Only a detour told a receiver that the sender had restarted, so for 4 s the old boot's messages could follow the new
 one's direct pings. Those pings now count too. And a distance from the network became a detour's round trip with no limit, though timeouts are multiples of that. It is now capped like a link's.
 
+A second review found two more.
+
+- **No log was trimmed.** A stripe trims only what stores in two regions have saved, and a store's reports were not relayed. So over one link the logs grew until writes were refused. Once a second, a replica's heartbeats
+  abroad now pass on what its region's stores have just told it ([`saves.rs`](../crates/roles/src/stripe/saves.rs)). A store's own word comes first while it arrives.
+- **A replaced machine that still dialled** had detours for its successor addressed to its own boot, and so dropped. A ping that echoes nothing no longer displaces a boot that answers.
+
 Links inside a region are not relayed, since promise 19 asks for a quorum of machines that all reach each other. Gateways keep their own relay, as they ping nobody.
 
 ## What is left
 
 - **Links that each work only one way.** A route needs one link that works both ways, as a TCP connection does. If one link carries only east's messages and another only west's, nothing commits.
-  A firewall that lets only one end dial would do that. Each region would have to be told, by the other link, which of its messages arrive.
+  A firewall that lets only one end dial would do that. Each region would have to be told, by the other link, which of its messages arrive. That has not been built.
 - **Time, at the greatest distances.** Finding the last link takes up to two round trips, and an election may follow. At 2 s a few such patterns in the simulator passed the bound.
 - The machines at the link's ends must reach their own region's hubs, or a replica of their stripe that does. Beyond 24 machines in a region, only some of the links that carry no pings are tried.
 
@@ -40,6 +46,7 @@ Links inside a region are not relayed, since promise 19 asks for a quorum of mac
 
 `testing/sim/src/progress/two_regions.rs`: `one_link_joins_the_two_regions` and `no_link_joins_a_stripe_to_its_twin`. `testing/sim/tests/grey.rs`:
 `one_good_link_between_two_regions`. `crates/cli/tests/processes/faults.rs`: `with_one_link_between_two_regions_both_commit_and_the_rest_are_reported`.
+`testing/sim/src/progress/backlogs.rs`: `two_regions_trim_their_logs_over_one_link`.
 `crates/replication/tests/router.rs` has what must not be delivered. The simulator and the audit now owe progress wherever one link joins two quorums.
 
 `one_link_carries_each_way`, in `two_regions.rs`, is expected to fail.

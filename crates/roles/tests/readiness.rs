@@ -100,7 +100,15 @@ fn a_hub_is_no_longer_ready_for_batches_that_a_wiped_replica_had() {
     let ping = PeerPing::default();
     lone.hear(
         hub(REMOTE),
-        Heartbeat { ping, leads: true, tapes, readiness: None, expired: Default::default() }.into(),
+        Heartbeat {
+            ping,
+            leads: true,
+            tapes,
+            readiness: None,
+            expired: Default::default(),
+            saves: Vec::new(),
+        }
+        .into(),
     );
     lone.hear(
         hub(REMOTE),

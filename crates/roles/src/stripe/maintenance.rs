@@ -226,9 +226,7 @@ impl StripeReplica {
     fn ask_for_saves(&self, effects: &mut Vec<Effect>) {
         if self.is_short_of_room() {
             let fold = self.screening.keeps_after().max(self.trims_early_through());
-            for (store, _) in self.saved.iter().filter(|(_, saved)| **saved < fold) {
-                effects.send(*store, Message::Save(fold));
-            }
+            self.saves.before(fold).for_each(|store| effects.send(store, Message::Save(fold)));
         }
     }
 
@@ -254,8 +252,7 @@ impl StripeReplica {
             let Peer::Store { region, kind, shard, .. } = store else { continue };
             let best =
                 shards.entry((kind, shard)).or_insert_with(|| vec![FoldNumber::ZERO; regions]);
-            let saved = self.saved.get(&store).copied().unwrap_or_default();
-            best[region.index()] = best[region.index()].max(saved);
+            best[region.index()] = best[region.index()].max(self.saves.of(store));
         }
         let second_best = |mut by_region: Vec<FoldNumber>| {
             by_region.sort_unstable();

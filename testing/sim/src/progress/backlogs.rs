@@ -413,3 +413,31 @@ fn a_trickle_of_writes_in_a_cut_off_region_is_limited_only_by_its_disks() {
         sim.world().network.heal(&links);
     });
 }
+
+/// No stripe replica hears a store abroad, and none may trim what is not saved in two regions.
+#[test]
+fn two_regions_trim_their_logs_over_one_link() {
+    let mut plan = spread_out();
+    plan.tiny = true;
+    tell(1, plan, async |sim| {
+        let (down, load) = (crash(sim, |it| it.region() == CENTRAL), SteadyLoad::new(sim));
+        let [east, west] = [EAST, WEST].map(|region| nodes(sim, |it| it.region() == region));
+        let ends = nodes(sim, |it| [hub(EAST, 0), hub(WEST, 0)].contains(&it));
+        let mut broken = both_ways(&east, &west);
+        broken.retain(|(from, to)| !ends.contains(from) || !ends.contains(to));
+        sim.world().network.cut(&broken);
+        for region in [EAST, WEST] {
+            sim.spawn(load.clone().write(region, 200, Ack::Global));
+        }
+        sim.sleep(bound(sim)).await;
+        sim.world().await_within("the logs to be trimmed", CONVERGENCE);
+        for peer in [replica(EAST, 1), replica(WEST, 2)] {
+            let log = |world: &World| world.status(peer)?.groups().next().cloned();
+            let written = log(&sim.world()).expect("it runs").last;
+            sim.until(|world| log(world).is_some_and(|it| it.base > written)).await;
+        }
+        load.stop();
+        sim.world().network.heal(&broken);
+        restart(sim, &down);
+    });
+}
