@@ -59,6 +59,11 @@ That was true of every voter. The cut had only just ended, and blocks take two r
 
 So for three round trips after a detour has ended a cut, nobody counts as lagging ([`merge_lag.rs`](../crates/log/src/merge_lag.rs)). Two were too few in one run of 120. In 150 runs there was then no second election that missed the bound.
 
+### An invitation that came too late
+
+One fresh seed in 1,000 lost a round another way. A slow leader's last appends reached one hub in each region during the pre-vote. A winner with the shorter log stood aside for a voter whose log was as short, and which
+knew by then that it could not win. It stood all the same, and its term ended the pre-vote of a hub that could. Such a voter now declines, unless it is its leader that asks.
+
 ### Not fixed yet
 
 Two of those 150 missed it with no election at all, by 0.05 and 0.3 s. In the one that we traced, all three regions were up, and the last link joined one of them to the region that did *not* have the leader. The detour took 5.8 s to find.
@@ -69,7 +74,8 @@ The blocks were then asked for, crossed twice, and were committed, and the verdi
 `testing/sim/tests/grey.rs`: `a_stripe_that_is_muted_as_every_round_trip_jumps_to_two_seconds`. The other five causes
 were found in sweeps, and have no test of their own. `testing/sim/src/progress/two_regions.rs`:
 `a_near_region_votes_but_accepts_no_fold_as_the_other_moves_away`. `crates/replication/tests/replicas/slow_disks.rs`:
-`slow_disks_elect_a_leader_and_keep_it`. `crates/log/tests/merge_lag.rs`: `nobody_lags_until_a_detour_that_ends_a_cut_has_had_time_to_carry_the_blocks`. What is left is shown by `one_good_link_between_two_distant_regions`, in `grey.rs`, which is expected to fail.
+`slow_disks_elect_a_leader_and_keep_it`. `crates/replication/tests/replicas/rivals.rs`: `one_that_knows_it_cannot_win_declines_a_candidates_invitation`.
+`crates/log/tests/merge_lag.rs`: `nobody_lags_until_a_detour_that_ends_a_cut_has_had_time_to_carry_the_blocks`. What is left is shown by `one_good_link_between_two_distant_regions`, in `grey.rs`, which is expected to fail.
 
 ## Cost
 

@@ -218,6 +218,19 @@ impl GroupHarness {
         self.step(&[from]);
     }
 
+    /// One replica, which has written to the other before, asks it to campaign.
+    pub(crate) fn invite(&mut self, from: usize, to: usize) {
+        let last = self.sent.iter().rfind(|sent| (sent.from, sent.to) == (from, to));
+        let mut sent = last.expect("it has written").clone();
+        let RaftMessage { from, to: to_id, .. } =
+            RaftMessage::parse_from_bytes(&sent.raft.body).unwrap();
+        let (msg_type, term) = (MsgTimeoutNow, self.replicas[to].group.term());
+        let body = RaftMessage { msg_type, from, to: to_id, term, ..RaftMessage::default() };
+        sent.raft.body = body.write_to_bytes().unwrap().into();
+        self.deliver(sent, &[]);
+        self.step(&[to]);
+    }
+
     /// Delivers all that one replica has said of what it holds, to whomever it said it.
     pub(crate) fn replay_sync_notices(&mut self, from: usize, to: usize) {
         let sender = peer(self.replicas.len(), from);

@@ -1,5 +1,7 @@
 //! Two candidates at once, in a group that spans regions.
 
+use meridian_model::{Lane, Peer, Region};
+use meridian_replication::{FitnessInputs, LinkMonitor};
 use raft::eraftpb::MessageType;
 
 use crate::harness::{GroupHarness, InFlightMessage, MERGER};
@@ -31,4 +33,22 @@ fn a_longer_log_that_has_passed_no_pre_vote_does_not_unseat_a_winner() {
     assert!(rig.elects(6, &[3, 4, 5, 6, 7, 8]));
     let asked_for_votes = |it: &InFlightMessage| it.kind == Some(MessageType::MsgRequestVote);
     assert!(!rig.sent.iter().any(|sent| sent.from == 3 && asked_for_votes(sent)));
+}
+
+/// Its term would make the voters refuse a candidate that could win.
+#[test]
+fn one_that_knows_it_cannot_win_declines_a_candidates_invitation() {
+    for can_win in [true, false] {
+        let mut rig = GroupHarness::led_by_the_first(MERGER);
+        rig.only_candidate = 3;
+        (0..200).for_each(|_| rig.step(&[3, 6]));
+        let me = Peer::Hub { region: Region(2), lane: Lane(0) };
+        if !can_win {
+            let no_links = LinkMonitor::new(me, std::iter::empty());
+            rig.replicas[6].group.update_fitness(&no_links, FitnessInputs::default());
+        }
+        let term = rig.replicas[6].group.term();
+        rig.invite(3, 6);
+        assert_eq!(rig.replicas[6].group.term() > term, can_win);
+    }
 }
