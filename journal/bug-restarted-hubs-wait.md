@@ -23,6 +23,13 @@ These ways to let them go on were worked through, and none was built:
 So a witness must hear of each block and each vote *after it is synced and before it counts*. That is safe, but it puts a round trip to most of a stripe into every commit twice, adds messages to every fold, and
 stops transactions whenever that stripe is down.
 
+**No fix can narrow the wait to regions that restart whole.** Promise 19 has a region commit while any one machine is out of touch. If all the others then restart, that machine remembers the same whether or not they were put back,
+and it may be next to be restored. So at best most of a stripe could vouch, and only if it had witnessed every commit.
+
+A second look found a cheaper witness, which was not built either. A hub would hold back each sync until most of a stripe had heard of it, but only *while another region is away*, and would need that stripe's leave to stop doing so.
+A healthy cluster would pay nothing, and hubs that restart well into an outage could prove their disks intact. But it does not help if they restart as the outage begins. Each boot of a hub would wait for a stripe before it could vote,
+and one hub's proof would not speak for the other two, which is how [one of the forks](bug-restored-region-forks-log.md#one-witness-was-not-enough) began. That is a new protocol under every ack, to save one command.
+
 ## Test
 
 In `testing/sim/src/restarts.rs`, `most_of_a_stripe_that_was_out_of_touch_does_not_vouch_for_hubs` and `nor_does_a_whole_stripe_that_was_out_of_touch` show that the fork is closed.
