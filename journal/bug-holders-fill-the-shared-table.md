@@ -14,7 +14,12 @@ Quotas may add up to more than the table. Nothing counts the tokens that have be
 
 **Several together still can.** An id must be kept for 30 minutes once it has been accepted, and the table must fit in every hub's memory, so some request has to be refused once enough holders have
 filled their quotas. Holding back a share for holders that have yet to come would only refuse earlier ones within their quotas instead. A whole fix would have the authority keep a list of live tokens, and refuse to make
-one that does not fit. That would limit a cluster to seven default tokens, which is worse for most.
+one that does not fit. That would limit a cluster to three default tokens beside the operator's, which is worse for most.
+
+Two more designs were worked through, and neither keeps the promise. If each holder must leave some of the table free, the seventh is refused within its quota in place of the eighth. If each new token gets half of what has not been
+promised, the thirteenth has room for 340 names for life, where now it is held to that only while 300,000 are in use.
+
+What may be forgotten no longer fills the table: unsettled ids past an eighth of a quota [are taken back](bug-unknown-outcome-forgotten.md) first.
 
 ## Test
 

@@ -13,7 +13,7 @@ Each poll had a fixed 2 s, both for the gateway to wait for entries and for its 
 The gateway still waits 2 s. Its answer then has the client's timeout to arrive, or twice as long as the last call took if that is more. So each try is longer than the last, until one is enough. The pages of a snapshot
 are treated alike. A gateway that has gone silent is still left as soon as its ping is unanswered.
 
-Left as it is: the Python client gives a gateway 2 s to find each page of a snapshot. No page has been found that takes over 0.8 s, and its transfer has no limit while bytes flow.
+The Python client gave a gateway 2 s to find each page of a snapshot, and [now gives it longer each time](bug-watch-repeats-a-timeout.md).
 
 ## Test
 

@@ -111,8 +111,8 @@ fn is_trusted_record(from: Peer, to: Peer, message: &Message) -> bool {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_record_that_does_not_decode_stops_the_replica_that_needs_it() {
+    /// The tapes on which some replica stops for a record that does not decode.
+    fn stopped_by_forgery() -> Vec<TapeId> {
         let mut stopped = Vec::new();
         for (to, at, from, message) in recording().samples() {
             if let Message::Tape(tape, TapeMessage::Records { first, parent, .. }) = *message {
@@ -121,7 +121,20 @@ mod tests {
                 stopped.extend((!survives(to, at, from, forged)).then_some(tape));
             }
         }
+        stopped
+    }
+
+    #[test]
+    fn a_record_that_does_not_decode_stops_the_replica_that_needs_it() {
+        let stopped = stopped_by_forgery();
         assert!(stopped.contains(&TapeId::VerdictBatches), "{stopped:?}");
         assert!(stopped.contains(&TapeId::CommitBatches), "{stopped:?}");
+    }
+
+    // Known issue: forged-record-stops-a-replica.
+    #[test]
+    #[should_panic(expected = "a forged record stopped a replica")]
+    fn no_forged_record_stops_a_replica() {
+        assert!(stopped_by_forgery().is_empty(), "a forged record stopped a replica");
     }
 }

@@ -108,3 +108,40 @@ async fn strangers_at_one_address_do_not_evict_a_newcomer_at_another() {
     assert!(timeout(LONG, flood[10].read_u8()).await.unwrap().is_err());
     assert_eq!(newcomer.read(&token).await, 200);
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[expect(clippy::disallowed_types, reason = "it looks at sockets from another runtime")]
+async fn a_handshake_overtakes_a_flood_of_them_from_another_address() {
+    const FLOOD: usize = 200;
+    let paused = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let gateway = Secured::with(1_000, BUDGET, paused.handle().clone()).await;
+    let mut sockets = meridian_harness::flood(&gateway.cluster.nodes()[0].api, FLOOD / 2).await;
+    sockets.extend(meridian_harness::flood(&gateway.cluster.nodes()[0].api, FLOOD / 2).await);
+    sockets.push(gateway.socket().await);
+    let dialler = ClientTls::new(&gateway.secrets.credentials(None).unwrap().roots).unwrap();
+    let mut answers = Vec::new();
+    for socket in sockets {
+        let socket = socket.into_std().unwrap();
+        answers.push(socket.try_clone().unwrap());
+        // It sends its hello, and goes no further.
+        let socket = TcpStream::from_std(socket).unwrap();
+        socket.writable().await.unwrap();
+        futures_util::FutureExt::now_or_never(unconstrained(dialler.secure("127.0.0.1", socket)));
+    }
+    while paused.metrics().num_alive_tasks() <= FLOOD {
+        tokio::task::yield_now().await;
+    }
+
+    let is_answered = |socket: &std::net::TcpStream| socket.peek(&mut [0]).is_ok();
+    let count_ahead = move || {
+        paused.block_on(async {
+            while !is_answered(&answers[FLOOD]) {
+                tokio::task::yield_now().await;
+            }
+            answers[..FLOOD].iter().filter(|it| is_answered(it)).count()
+        })
+    };
+    let ahead = tokio::task::spawn_blocking(count_ahead).await.unwrap();
+    assert!(ahead < FLOOD / 2, "{ahead} went first");
+}
