@@ -43,6 +43,7 @@ The whole peak, a rejoin on real processes, a single node, and PostgreSQL under 
 - With a region 2 s away, all writes together are [held to about 77 MiB a second](bug-distant-transactions-expire.md).
 - Blind writes of an attribute [wait for up to 800 ms](bug-writes-starve-readers.md) while they starve its readers.
 - While three or more tokens run the costliest queries, the younger is [stopped and started again](bug-one-query-holds-the-slot.md).
+- A [relayed seeding](bug-seeding-is-not-relayed.md) shares a connection with its stripe's batches, and on a narrow link can delay them by a second or so.
 - With a region 2 s away, the near ones [commit far less](bug-far-region-loses-every-turn.md) on a hot attribute that it wants too.
 
 ## Formats
