@@ -83,6 +83,25 @@ def test_postgres_and_s3(postgres, s3, tmp_path):
         eventually("it has a manifest", lambda: any(map(layout.match, s3.list("meridian/"))))
 
 
+def test_the_follower_stops_at_a_log_that_is_not_the_one_it_has_followed(tmp_path):
+    [program], file = examples("docs/guide/your-own-store.md", "python"), tmp_path / "cells.db"
+
+    def has_saved():
+        with suppress(sqlite3.OperationalError), closing(sqlite3.connect(file)) as db:
+            return db.execute("SELECT position FROM progress").fetchone()[0]
+
+    for folder in [tmp_path / "first", tmp_path / "second"]:
+        folder.mkdir()
+        with Cluster.alone(folder) as cluster:
+            cluster.client().write(update("shipment/1").set(log=folder.name))
+            command = [sys.executable, "-c", program, cluster.url(), "shipment/", file]
+            if file.exists():
+                assert b"Invalid" in subprocess.run(command, capture_output=True, timeout=60).stderr
+            else:
+                with Process(command, folder / "log"):
+                    eventually("it has saved a position", has_saved)
+
+
 def test_your_own_store(tmp_path):
     [program], file = examples("docs/guide/your-own-store.md", "python"), tmp_path / "cells.db"
 
