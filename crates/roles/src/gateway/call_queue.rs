@@ -23,6 +23,10 @@ const STANDING_QUEUE: Duration = Duration::from_secs(7);
 /// A queue stops shedding when it has refused nothing for this long.
 const SHEDDING_FOR: Duration = Duration::from_secs(1);
 const LONGEST_HINT: Duration = Duration::from_secs(10);
+/// Overload is sustained once a queue has stood for this long. Hints then go by the rate that it
+/// has really served, which may be far below its credit.
+const SUSTAINED: Duration = Duration::from_secs(3);
+const LEAST_MEASURED_PER_S: f64 = 10.0;
 /// Each token may queue one call in each queue for this much of the gateway's memory for calls.
 const BYTES_PER_QUEUED_CALL: usize = 8 << 10;
 
@@ -104,6 +108,9 @@ impl CallQueue {
     /// if the queue serves so many a second.
     pub(super) fn refuse(&mut self, now: Instant, task: &Task, per_s: f64) -> Error {
         self.sheds_until = now + SHEDDING_FOR;
+        let is_sustained = now - self.was_empty >= SUSTAINED;
+        let measured = self.served.per_s(now).max(LEAST_MEASURED_PER_S);
+        let per_s = if is_sustained { per_s.min(measured) } else { per_s };
         let each = Duration::from_secs_f64(self.holders.len() as f64 / per_s);
         let Some(WaitingCalls { calls, booked_until }) = self.holders.get_mut(&task.from.holder)
         else {
@@ -111,9 +118,10 @@ impl CallQueue {
         };
         let ahead = (each * calls.len() as u32).max(*booked_until - now).max(RETRY_HINT) + each;
         // Hints wrap around. If a whole flood got the longest, the gateway would be idle until
-        // then.
-        *booked_until =
-            now + Duration::from_secs_f64(ahead.as_secs_f64() % LONGEST_HINT.as_secs_f64());
+        // then. But new callers keep up a sustained one, and more early retries would only prolong it.
+        let least = if is_sustained { ahead.min(LONGEST_HINT / 2) } else { Duration::ZERO };
+        let later = (ahead - least).as_secs_f64() % (LONGEST_HINT - least).as_secs_f64();
+        *booked_until = now + least + Duration::from_secs_f64(later);
         overloaded().retry_after(RETRY_HINT.max(*booked_until - now))
     }
 

@@ -22,6 +22,9 @@ struct OverloadHarness {
     longest_hint: Duration,
     /// How many queries have been sent to other regions.
     abroad: usize,
+    answered: usize,
+    /// Each refusal, with when its caller is to come back.
+    refused: Vec<(u64, Instant)>,
 }
 
 impl OverloadHarness {
@@ -34,6 +37,8 @@ impl OverloadHarness {
             log: VecDeque::new(),
             longest_hint: Duration::ZERO,
             abroad: 0,
+            answered: 0,
+            refused: Vec::new(),
         }
     }
 
@@ -45,9 +50,23 @@ impl OverloadHarness {
 
     /// The same, with so many calls in each 10 ms.
     fn offer(&mut self, call: &Call, calls: usize) -> Vec<u64> {
-        let Self { gateway, capacity, queues, log_capacity, log, longest_hint, abroad } = self;
+        self.offer_for(100, call, calls)
+    }
+
+    fn offer_for(&mut self, steps: usize, call: &Call, calls: usize) -> Vec<u64> {
+        let Self {
+            gateway,
+            capacity,
+            queues,
+            log_capacity,
+            log,
+            longest_hint,
+            abroad,
+            refused,
+            ..
+        } = self;
         let mut served = Vec::new();
-        for _ in 0..100 {
+        for _ in 0..steps {
             gateway.wait(10);
             gateway.hear_hub(progress(1, 1), metadata(Some(1)));
             (0..calls).for_each(|_| gateway.call(call.clone()));
@@ -60,6 +79,7 @@ impl OverloadHarness {
                     _ => Ok(QueryAnswer::Hits { hits: Vec::new(), more: false }),
                 };
                 gateway.answer(&asked, 1, answer);
+                self.answered += 1;
             }
             log.extend(sent.proposals);
             let verdicts = commit(log.drain(..log.len().min(*log_capacity)), Position(1));
@@ -68,6 +88,7 @@ impl OverloadHarness {
                 match result {
                     Ok(_) => served.push(id.0),
                     Err(error) => {
+                        refused.extend(error.retry_after.map(|hint| (id.0, gateway.now + hint)));
                         *longest_hint = error.retry_after.unwrap_or_default().max(*longest_hint)
                     }
                 }
@@ -128,6 +149,40 @@ fn a_small_store_or_log_stays_useful_under_a_flood_and_is_normal_soon_after() {
         let served = rig.offer(&call, per_s / 100);
         let prompt = served.iter().filter(|call| **call >= first).count();
         assert!(prompt >= per_s * 98 / 100, "{prompt} of {per_s} afterwards");
+    }
+}
+
+#[test]
+fn a_flood_of_transactions_makes_no_pre_reads_for_those_that_the_log_cannot_take() {
+    let mut rig = OverloadHarness { log_capacity: 20, ..OverloadHarness::new(1, 60) };
+    (0..5).for_each(|_| drop(rig.flood(&guarded())));
+    let before = rig.answered;
+    let commits: usize = (0..5).map(|_| rig.flood(&guarded()).len()).sum();
+    let pre_reads = rig.answered - before;
+    assert!(commits > 9_000 && pre_reads < commits * 11 / 10, "{pre_reads} for {commits}");
+}
+
+/// Callers come back when they are told to, if that is within their timeout. So those of a flood's
+/// last seconds could prolong it by as much.
+#[test]
+fn callers_who_come_back_do_not_prolong_a_flood() {
+    for (capacity, log_capacity, call) in [(20, usize::MAX, read(["e"])), (60, 20, guarded())] {
+        let mut rig = OverloadHarness { log_capacity, ..OverloadHarness::new(1, capacity) };
+        let (mut deadlines, mut returns, mut last_refusal) = (Vec::new(), Vec::new(), 0);
+        for step in 0..2_000 {
+            let (now, before) = (rig.gateway.now, deadlines.len());
+            let returning = returns.extract_if(.., |(due, _)| *due <= now);
+            deadlines.extend(returning.map(|(_, deadline)| deadline));
+            let new = if step < 1_200 { 60 } else { 10 };
+            deadlines.extend(vec![now + limits::DEFAULT_TIMEOUT; new]);
+            rig.offer_for(1, &call, deadlines.len() - before);
+            for (call, due) in rig.refused.drain(..) {
+                let deadline = deadlines[call as usize - 1];
+                returns.extend((due < deadline).then_some((due, deadline)));
+                last_refusal = step;
+            }
+        }
+        assert!(last_refusal < 1_300, "a call was refused {}0 ms later", last_refusal - 1_200);
     }
 }
 
