@@ -31,6 +31,13 @@ An independent review found two more:
   Now a rise is also believed if it is over four times the queue.
 - A write with text waits for index credit first, and that queue never shed. What it held kept the writes' own queue refusing for 8 s after a burst. Now it sheds whenever the call's own queue does, as does the queue for the regional window.
 
+A second review measured again, and found two that slowed the return to normal:
+
+- Transactions wait in one queue for credit and for a slot, and took the slot only after their pre-reads. So one free slot let every newcomer leave the queue: 1.8 pre-reads were made for each commit, and the hints went by a rate that was never served.
+  One that has queued now holds its slot for the first 250 ms of its pre-read.
+- Hints wrapped around, so a flood's refused callers kept coming back within their timeouts, for 5 s after it had ended, and had new callers refused in turn. Once a queue has stood for 3 s, hints go by the rate that it has served,
+  and wrap only between 5 and 10 s.
+
 ## Measured
 The aim: at three times capacity, over 70% of it is served, and all is normal within 5 s of the burst's end. Nine nodes of a release build shared two cores, and `meridian bench` had three others, with up to six threads.
 The rest of the machine was busy. Capacity is what was served in the seconds before the burst, at about the most that could be. Each line is one run, with a burst of 12 s.
@@ -56,6 +63,7 @@ Those two misses, and the 62%. The queue for index credit may have had a part in
 ## Test
 - `a_longer_round_trip_is_not_taken_for_overload_though_writers_keep_a_queue` and `writes_that_wait_for_index_credit_too_are_normal_soon_after_a_flood`, in `crates/roles/tests/gateway/`.
 - `crates/roles/tests/gateway/overload.rs`: `a_small_store_or_log_stays_useful_under_a_flood_and_is_normal_soon_after` has the fall itself. Also `transactions_whose_pre_reads_the_stores_cannot_take_are_refused_likewise` and `a_session_that_floods_is_refused_at_once_and_keeps_out_no_other`.
+- In the same file, `a_flood_of_transactions_makes_no_pre_reads_for_those_that_the_log_cannot_take` and `callers_who_come_back_do_not_prolong_a_flood`.
 - `crates/stores/tests/replica/main.rs`: `a_backlog_of_gets_is_answered_in_a_few_rounds`.
 - `crates/server/tests/frames.rs`: `an_overloaded_session_that_falls_behind_catches_up_by_refusing_requests_unread`.
 - `crates/client/tests/hedge.rs`: `a_client_with_many_calls_in_progress_does_not_move_again_soon`, and `a_gateway_that_has_said_that_it_is_overloaded_is_not_soon_given_up_for_its_silence`.
@@ -66,3 +74,4 @@ No test shows the first cause, which is only processor time, or the change to wr
 One gateway gets at most 256 answers from one shard in each round trip: 3,200 a second while it must use a copy that is 80 ms away. While verdicts are slow for any reason but distance, it may have as few as 150 transactions in the log.
 A lost message may be resent 300 ms after the last earlier answer, and so later than before. A client that has just been refused, or has just moved many calls, takes longer to leave a gateway that has really stopped.
 While writes are refused, the stores' queue may settle at twice what it did. Requests that are refused undecoded are in no metric.
+In a sustained flood most hints are over 5 s, so a refused call with the default timeout is not tried again.

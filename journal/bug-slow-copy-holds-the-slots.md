@@ -17,12 +17,14 @@ A copy that was only busy catches up and wins. One that is slow does not. If the
 
 A copy that slows down under a flood is never passed over at all. So for 200 ms in each 5 s, late gets move on although the slots are used up.
 
-Searches and histories still stay with a slow copy whose slots are used up.
+## Not fixed yet
+
+Searches and histories still stay with a slow copy. Their costs vary too much for a late answer to say anything of the copy, and [a flood of them](bug-search-flood-stops-every-region.md) must not reach other regions.
 
 ## Test
 
 In `crates/roles/tests/gateway/overload.rs`: `a_copy_that_answers_late_fails_no_get_that_another_regions_could_serve`, and `so_it_is_if_the_copy_slowed_down_under_a_flood_and_it_has_its_gets_back_once_it_is_quick`.
-`a_flood_of_gets_at_a_busy_copy_stays_at_home` bounds the cost.
+`a_flood_of_gets_at_a_busy_copy_stays_at_home` bounds the cost. Expected to fail: `an_index_that_answers_late_fails_no_search_that_another_regions_could_serve`.
 
 ## Cost
 

@@ -74,11 +74,7 @@ impl OverloadHarness {
             *abroad += sent.queries.iter().filter(|it| it.0.region() != REGION).count();
             sent.queries.into_iter().for_each(|it| queues.entry(it.0).or_default().push_back(it));
             for asked in queues.values_mut().flat_map(|it| it.drain(..it.len().min(*capacity))) {
-                let answer = match asked.1.query {
-                    Query::Get(_) => found(&asked, &EntityState::default(), 0),
-                    _ => Ok(QueryAnswer::Hits { hits: Vec::new(), more: false }),
-                };
-                gateway.answer(&asked, 1, answer);
+                gateway.answer(&asked, 1, empty_answer(&asked));
                 self.answered += 1;
             }
             log.extend(sent.proposals);
@@ -95,6 +91,13 @@ impl OverloadHarness {
             }
         }
         served
+    }
+}
+
+fn empty_answer(asked: &Asked) -> Answer {
+    match asked.1.query {
+        Query::Get(_) => found(asked, &EntityState::default(), 0),
+        _ => Ok(QueryAnswer::Hits { hits: Vec::new(), more: false }),
     }
 }
 
@@ -291,16 +294,16 @@ fn a_copy_that_answers_late_fails_no_get_that_another_regions_could_serve() {
     }
 }
 
-/// Offers so many gets in each 10 ms of each second, while the local copy takes so many ms. Remote
+/// Offers so many calls in each 10 ms of each second, while the local copy takes so many ms. Remote
 /// ones take 80. Returns how many were served in each second, and how many were sent abroad.
-fn gets_beside_remote_copies(seconds: &[(usize, u64)]) -> Vec<(usize, usize)> {
+fn beside_remote_copies(call: &Call, seconds: &[(usize, u64)]) -> Vec<(usize, usize)> {
     let (mut gateway, mut answers) = (TestGateway::new(cluster(3, 1, 1)), Vec::new());
     let second = |&(calls, local_ms): &(usize, u64)| {
         let (mut served, mut abroad) = (0, 0);
         for _ in 0..100 {
             gateway.wait(10);
             gateway.hear_hub(progress(1, 1), metadata(Some(1)));
-            (0..calls).for_each(|_| gateway.call(read(["e"])));
+            (0..calls).for_each(|_| gateway.call(call.clone()));
             for asked in gateway.tick().queries {
                 let is_local = asked.0.region() == REGION;
                 abroad += usize::from(!is_local);
@@ -308,7 +311,7 @@ fn gets_beside_remote_copies(seconds: &[(usize, u64)]) -> Vec<(usize, usize)> {
             }
             let now = gateway.ms();
             for (_, asked) in answers.extract_if(.., |(due, _)| *due <= now) {
-                gateway.answer(&asked, 1, found(&asked, &EntityState::default(), 0));
+                gateway.answer(&asked, 1, empty_answer(&asked));
             }
             served += gateway.ended().iter().filter(|(_, error)| error.is_none()).count();
         }
@@ -321,9 +324,19 @@ fn gets_beside_remote_copies(seconds: &[(usize, u64)]) -> Vec<(usize, usize)> {
 fn so_it_is_if_the_copy_slowed_down_under_a_flood_and_it_has_its_gets_back_once_it_is_quick() {
     let flood = [10, 40, 70, 110, 150, 200, 250].map(|ms| (200, ms));
     let seconds = [&flood[..], &[(20, 300); 10], &[(20, 10); 2]].concat();
-    let results = gets_beside_remote_copies(&seconds);
+    let results = beside_remote_copies(&read(["e"]), &seconds);
     assert!(results[13..].iter().all(|(served, _)| *served >= 1_950), "{results:?}");
     assert_eq!(results[18].1, 0, "{results:?}");
+}
+
+// Known issue: slow-copy-holds-the-slots.
+#[test]
+#[should_panic(expected = "searches fail")]
+fn an_index_that_answers_late_fails_no_search_that_another_regions_could_serve() {
+    let search = Search { text: "fish".into(), ..Search::default() };
+    let call = Call::Search { search, limit: 1, page: None, at: At::Recent };
+    let results = beside_remote_copies(&call, &[(5, 300); 10]);
+    assert!(results[7..].iter().all(|(served, _)| *served >= 480), "searches fail: {results:?}");
 }
 
 #[test]
