@@ -32,3 +32,4 @@ connection, which then adds nothing to the plan. `a_holders_http2_streams_are_re
 
 The budget comes out of that for connections: with 4 GiB, a gateway beside other roles takes 3,072 where it took 4,096, and one alone 31,744 where it took 32,768. There one holder can have about 6,000 streams beyond its connections' first eight, and some 15 gRPC sessions with full windows.
 A session that stays stalled while tens of megabytes pass on its connection is ended, though its own requests may be few.
+A flood far past the budget has its connections closed more often than its calls refused, so its writes are `unknown`. With 16,384 streams at a plain node, two thirds of its calls ended so; the other clients were not affected.
