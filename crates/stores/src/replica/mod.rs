@@ -436,8 +436,10 @@ impl StoreReplica {
             (None, Some(base))
                 if is_sure && is_idle && self.confirmation.may_replace(self.applied) =>
             {
-                let is_archive = self.kind == StoreKind::Archive;
-                let to = if is_archive { Destination::Archive } else { Destination::Spool };
+                let to = match self.kind {
+                    StoreKind::Archive => Destination::Archive { is_outrun: self.seedings > 0 },
+                    _ => Destination::Spool,
+                };
                 self.recipient = Some(Recipient::new(now, base, self.transfer, to, &self.spooler));
             }
             (Some(recipient), Some(base)) => recipient.need(base),

@@ -171,3 +171,10 @@ fn and_though_its_region_has_only_one_between_two_hubs() {
         links_abroad(sim, WEST).into_iter().filter(|link| !kept.contains(link)).collect()
     });
 }
+
+/// A rebuilt region's archive grows as fast as its link carries objects, so no transfer is shorter
+/// than the last.
+#[test]
+fn an_archive_catches_up_though_the_log_outruns_every_transfer() {
+    crate::run(crate::BUSY_RECOVERIES + 1_000_079, crate::Detail::Quiet).unwrap();
+}
