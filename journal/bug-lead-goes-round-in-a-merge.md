@@ -21,6 +21,9 @@ That also covers the time in which only single hubs have caught up.
 
 `testing/sim/src/progress/backlogs.rs`: `the_log_goes_on_while_three_backlogs_cross_slow_links`.
 
+The check was run again, with a development build at a load of 190. The log grew in every 8 s, and no answer was wrong. The lead still
+moved every few seconds, nearly always by transfer, and west opened only 133 s after the last kill, past the check's limit of 120.
+
 ## Cost
 
 While no region is caught up, a fold of a backlog waits for the voters' next reports: a heartbeat and half a round trip.

@@ -34,9 +34,9 @@ impl RoleBudget {
         low_on_disk || log_bytes > self.refuse_bytes / 2
     }
 
-    /// At 93.5% of the disk that the budget is [within](Self::within).
-    pub(crate) fn is_overfull(&self, log_bytes: u64) -> bool {
-        log_bytes > (self.refuse_bytes / 10).saturating_mul(17)
+    /// 93.5% of the disk that the budget is [within](Self::within).
+    pub(crate) fn overfull_bytes(&self) -> u64 {
+        (self.refuse_bytes / 10).saturating_mul(17)
     }
 
     /// For a replica that [is short](Self::is_short). `own_backlog` is the size of its own region's

@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use meridian_model::{FoldNumber, Index, Instant, Peer, Region};
 use meridian_protocol::{DiskPressure, ReplicaState, TapeDemand};
 
@@ -89,12 +90,25 @@ impl StripeReplica {
         self.intake.overfull_since.map_or(self.screening.expired, |_| FoldNumber::ZERO)
     }
 
+    /// Accepts batches until it must stop. Megabytes of them may come before the next tick.
+    pub(super) fn while_there_is_room(&self, now: Instant) -> impl FnMut(&Bytes) -> bool + use<> {
+        let may_stop = now < self.intake.expired_elsewhere.1;
+        let (mut bytes, most) = (self.log_bytes(), self.budget.overfull_bytes());
+        move |batch| {
+            let has_room = bytes < most;
+            bytes += batch.len() as u64;
+            has_room || !may_stop
+        }
+    }
+
     /// Call it on every tick.
     pub(super) fn pause_mirrors(&mut self, now: Instant) {
-        let is_overfull = self.budget.is_overfull(self.log_bytes());
+        let is_overfull = self.log_bytes() >= self.budget.overfull_bytes();
         let Intake { overfull_since, expired_elsewhere, .. } = &mut self.intake;
         *overfull_since = is_overfull.then(|| overfull_since.unwrap_or(now));
         let stops = is_overfull && now < expired_elsewhere.1;
+        // It can trim only what it has fed, so it goes on until it waits for a batch.
+        self.commit_batches.set_paused(stops && self.next.is_some());
         if stops || !self.is_short_of_room() {
             self.batches.mirrors.iter_mut().flatten().for_each(|it| it.set_paused(stops));
             self.intake.holds_backlog = stops;
