@@ -165,27 +165,46 @@ fn a_flood_of_transactions_makes_no_pre_reads_for_those_that_the_log_cannot_take
     assert!(commits > 9_000 && pre_reads < commits * 11 / 10, "{pre_reads} for {commits}");
 }
 
-/// Callers come back when they are told to, if that is within their timeout. So those of a flood's
-/// last seconds could prolong it by as much.
+/// Three times a capacity of 2,000 a second is offered for `flood_ms`, and then so many calls in each
+/// 10 ms. Callers come back when they are told to, if that is within their timeout. Returns how long
+/// after the flood the last call was refused, in ms.
+fn last_refusal_after_flood(call: &Call, flood_ms: u64, afterwards: usize) -> u64 {
+    let mut rig = match call {
+        Call::Transact { .. } => {
+            OverloadHarness { log_capacity: 20, ..OverloadHarness::new(1, 60) }
+        }
+        _ => OverloadHarness::new(1, 20),
+    };
+    let (mut deadlines, mut returns, mut last_refusal) = (Vec::new(), Vec::new(), 0);
+    while rig.gateway.ms() < flood_ms + 8_000 {
+        let (now, before) = (rig.gateway.now, deadlines.len());
+        let returning = returns.extract_if(.., |(due, _)| *due <= now);
+        deadlines.extend(returning.map(|(_, deadline)| deadline));
+        let new = if rig.gateway.ms() < flood_ms { 60 } else { afterwards };
+        deadlines.extend(vec![now + limits::DEFAULT_TIMEOUT; new]);
+        rig.offer_for(1, call, deadlines.len() - before);
+        for (call, due) in rig.refused.drain(..) {
+            let deadline = deadlines[call as usize - 1];
+            returns.extend((due < deadline).then_some((due, deadline)));
+            last_refusal = rig.gateway.ms();
+        }
+    }
+    last_refusal.saturating_sub(flood_ms)
+}
+
 #[test]
 fn callers_who_come_back_do_not_prolong_a_flood() {
-    for (capacity, log_capacity, call) in [(20, usize::MAX, read(["e"])), (60, 20, guarded())] {
-        let mut rig = OverloadHarness { log_capacity, ..OverloadHarness::new(1, capacity) };
-        let (mut deadlines, mut returns, mut last_refusal) = (Vec::new(), Vec::new(), 0);
-        for step in 0..2_000 {
-            let (now, before) = (rig.gateway.now, deadlines.len());
-            let returning = returns.extract_if(.., |(due, _)| *due <= now);
-            deadlines.extend(returning.map(|(_, deadline)| deadline));
-            let new = if step < 1_200 { 60 } else { 10 };
-            deadlines.extend(vec![now + limits::DEFAULT_TIMEOUT; new]);
-            rig.offer_for(1, &call, deadlines.len() - before);
-            for (call, due) in rig.refused.drain(..) {
-                let deadline = deadlines[call as usize - 1];
-                returns.extend((due < deadline).then_some((due, deadline)));
-                last_refusal = step;
-            }
-        }
-        assert!(last_refusal < 1_300, "a call was refused {}0 ms later", last_refusal - 1_200);
+    for call in [read(["e"]), guarded()] {
+        let ms = last_refusal_after_flood(&call, 12_000, 10);
+        assert!(ms < 1_000, "a call was refused {ms} ms later");
+    }
+}
+
+#[test]
+fn a_short_flood_is_over_within_five_seconds_too() {
+    for (flood_ms, call) in [(2_000, guarded()), (3_000, read(["e"])), (4_000, read(["e"]))] {
+        let ms = last_refusal_after_flood(&call, flood_ms, 14);
+        assert!(ms < 5_000, "a call was refused {ms} ms later");
     }
 }
 
