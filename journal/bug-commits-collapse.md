@@ -49,16 +49,40 @@ The rest of the machine was busy. Capacity is what was served in the seconds bef
 | gets | 42,000 | 130,000 | 29,000 (69%) | 23,900 | within 3 s |
 | plain writes | 14,500 | 45,000 | 12,500 (86%) | 8,500 | within 7 s |
 
-**So gets and plain writes each miss the aim narrowly.** To refuse a get costs nearly a third of serving it, and 135,000 a second were refused, retries included.
+So gets and plain writes each missed the aim narrowly. To refuse a get costs nearly a third of serving it, and 135,000 a second were refused, retries included.
 Latencies took about 3 s longer than failures to settle, while the benchmark resent the calls whose outcomes were unknown. Regions' shares were uneven, at times by over five to one.
 These were the last runs of several, and the constants were tuned between them; the stores' target was 500 ms in the first three lines, and has since been cut to 400.
 An earlier run of conditional transactions, with a target of 150 ms, served 88% but had failures for 9 s.
 
 The first reproduction, with the same build as those three lines, now passes. But it has more data and a burst of 20 s, and **in the last 12 it served only 62%**: 4,358 a second of 21,000 offered, against 7,050 before.
-The table was not measured again after the review's two changes.
+
+### Measured again
+Every run of the second review, with the same burst, and half of capacity afterwards. The nodes had two cores and the benchmark four, of a machine whose others were all busy. "Before" is what was served at a third of the burst's rate;
+where more was served in the burst, that was short of capacity. A run is *late* if the benchmark itself fell seconds behind, and so spent its calls' timeouts. The runs marked * had only two or three of its threads, and the others six.
+
+| a second | before | served | in the last 6 s | the last call to fail was due, after the burst |
+|---|---|---|---|---|
+| **without that review's two changes** | | | | |
+| read-then-commit*, late | 7,000 | 93% | 56%, and none at the end | within 3 s |
+| read-then-commit, late | 7,000 | 95% | 86% | 3 s |
+| conditional*, late | 6,400 | 100% | 100% | 7 s |
+| conditional | 6,100 | 92% | 88% | 8 s |
+| gets*, late; twice | 42,100; 40,600 | 108%; 113% | 111%; 127% | 5 s; 4 s |
+| gets, late | 42,000 | 110% | 97% | 8 s |
+| plain writes*; twice | 13,100; 13,000 | 74%; 168% | 72%; 145% | 4 s; 2 s |
+| **with them** | | | | |
+| read-then-commit | 6,500 | 81% | 76% | 5 s, and waits were normal after 7 |
+| conditional | 6,100 | 122% | 108% | 4 s |
+| conditional | 7,400 | 81% | 68% | **7 s** |
+| gets, with the nodes on one core so that the benchmark kept up | 17,900 | 117% | 112% | 1 s |
+| plain writes | 18,000 | 121% | 119% | 4 s |
+| plain writes | 21,900 | 92% | 92% | 3 s, and waits were normal after 5 |
+
+Two more runs were stopped before they had a result. The first reproduction has no result for that build.
 
 ## Not fixed yet
-Those two misses, and the 62%. The queue for index credit may have had a part in the writes'. The rest seems to be the processor time that refusals take, so no test shows it every time. To refuse for less, a gateway would have to stop reading a session that it is refusing.
+Every kind of call was served at over 70% of capacity, and gets and plain writes were normal in time. **Transactions were not: they took 7 s in two runs of three.**
+Their credit lets the stores fall 800 ms behind, and that lag was still there 5 s after the burst. We have not shown that this is the cause. A gateway alone recovers in time at every length of flood that was tried, so no test shows it every time.
 
 ## Test
 - `a_longer_round_trip_is_not_taken_for_overload_though_writers_keep_a_queue` and `writes_that_wait_for_index_credit_too_are_normal_soon_after_a_flood`, in `crates/roles/tests/gateway/`.
