@@ -78,7 +78,7 @@ where more was served in the burst, that was short of capacity. A run is *late* 
 | plain writes | 18,000 | 121% | 119% | 4 s |
 | plain writes | 21,900 | 92% | 92% | 3 s, and waits were normal after 5 |
 
-Two more runs were stopped before they had a result. The first reproduction has no result for that build.
+Two more runs were stopped before they had a result. The first reproduction passed, run once on the last build: 3,160 a second in its last 12 s, against only 4,130 of the 7,500 offered before (77%).
 
 ## Not fixed yet
 Every kind of call was served at over 70% of capacity, and gets and plain writes were normal in time. **Transactions were not: they took 7 s in two runs of three.**
