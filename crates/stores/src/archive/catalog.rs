@@ -60,6 +60,12 @@ pub(super) struct Catalog {
     paged: usize,
 }
 
+pub(super) enum FileSlot {
+    Object(usize),
+    Run(usize),
+    Page(usize),
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct ArchiveManifest {
     format: u8,
@@ -249,5 +255,20 @@ impl Catalog {
     pub(super) fn files(&self) -> impl Iterator<Item = &FileRef> {
         let objects = self.objects.iter().map(|object| &object.file);
         objects.chain(self.runs.iter().map(|run| &run.header.file)).chain(&self.pages)
+    }
+
+    /// Where each file is listed. Adding files to one list moves none in another.
+    pub(super) fn slots(&self) -> Vec<FileSlot> {
+        let objects = (0..self.objects.len()).map(FileSlot::Object);
+        let runs = (0..self.runs.len()).map(FileSlot::Run);
+        objects.chain(runs).chain((0..self.pages.len()).map(FileSlot::Page)).collect()
+    }
+
+    pub(super) fn file(&self, slot: FileSlot) -> Option<&FileRef> {
+        match slot {
+            FileSlot::Object(nth) => self.objects.get(nth).map(|object| &object.file),
+            FileSlot::Run(nth) => self.runs.get(nth).map(|run| &run.header.file),
+            FileSlot::Page(nth) => self.pages.get(nth),
+        }
     }
 }

@@ -356,13 +356,14 @@ impl Store for Archive {
         // A pass may take months. So it leaves what is added meanwhile to the next, and begins
         // anywhere, or restarts would keep it among the oldest objects.
         let saved = Arc::clone(&lock(&self.live).saved);
-        let (count, seed) = (saved.files().count(), codec::fingerprint(&saved.mark) as usize);
-        let first = seed % count.max(1);
+        let mut slots = saved.slots();
+        let first = codec::fingerprint(&saved.mark) as usize % slots.len().max(1);
+        slots.rotate_left(first);
         // Holding a catalog keeps its files, so a catalog is held for only one file at a time.
         drop(saved);
-        for nth in (first..count).chain(0..first) {
+        for slot in slots {
             let catalog = Arc::clone(&lock(&self.live).saved);
-            let Some(file) = catalog.files().nth(nth) else { continue };
+            let Some(file) = catalog.file(slot) else { continue };
             if !file.scrub(&*self.blobs, throttle)? {
                 break;
             }

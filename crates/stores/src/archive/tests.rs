@@ -88,6 +88,21 @@ fn a_scrub_comes_round_again_on_an_archive_that_grows_faster_than_it_reads() {
 }
 
 #[test]
+fn and_reaches_the_pages_of_its_manifest() {
+    for page in 0..2 {
+        let disk = MemoryDisk::default();
+        let archive = open(&disk).unwrap();
+        (0..20).for_each(|_| save(&archive, shipments(0..20)).unwrap());
+        let mut pages = BTreeMap::clone(&disk.files());
+        pages.retain(|path, _| path.starts_with(catalog::PAGE_FOLDER));
+        let (path, bytes) = pages.into_iter().nth(page).unwrap();
+        disk.set_file(&path, Some(vec![0; bytes.len()].into())).unwrap();
+        let mut grow = |_| save(&archive, shipments(0..20)).is_ok();
+        assert!(archive.scrub(&mut grow).is_err(), "{path} was not read");
+    }
+}
+
+#[test]
 fn scrubs_that_restarts_cut_short_reach_a_late_object_in_the_end() {
     let disk = MemoryDisk::default();
     (0..20).for_each(|_| save(&open(&disk).unwrap(), shipments(0..20)).unwrap());
