@@ -29,14 +29,21 @@ slower for good.
 On one node, the review's flood for 150 s left a bystander's longest search at 0.16 s. On the demo, with all nine gateways
 flooded, it was 0.6 s, and 0.8 s with texts of a megabyte. Writers of no text, or of a paragraph, waited 0.3 s at most.
 
-Each gateway lets one call in on an overdraft, however large, and that was thought to let many gateways flood a shard. It does not:
-the shard's stripe leader and the sequencer in each region [pace heavy requests](../crates/log/src/pacer.rs) by their text, so at most six of the largest
-go in together. Thirty gateways were each sent a megabyte of new words at one moment, as writes and transactions, and the longest
-search took 0.42 s. With 2 MB each it took 0.95 s, which leaves little slack (one run each, on a busy machine).
-
 ## Not fixed
 
-In two cases promises 20 and 23 cannot both be kept. While every copy of a shard applies more slowly than it is written to, its lag grows
+Each gateway lets one call in on an overdraft, however large. The shard's stripe leader and the sequencer in each region then
+[pace heavy requests](../crates/log/src/pacer.rs), so six of the largest go in every 2 s. But that is by their size, whatever the indexes' queue, and a megabyte of text already costs the most that anything can.
+Thirty gateways were each sent new words at one moment, as writes and transactions, with the whole cluster on six cores:
+
+| in each write | in each transaction | the longest search, in each run |
+|---|---|---|
+| 1 MB | 1 MB | 0.42 s, 0.45 s |
+| 1 MB | 2 MB | 0.99 s, 1.4 s |
+| 2 MB, in two attributes | 2 MB | 2.3 s, 3.1 s |
+
+So it was taken for no bug, until an independent review tried the last two. A whole fix would have those leaders hear the indexes' queue. That was not tried.
+
+In two more cases promises 20 and 23 cannot both be kept. While every copy of a shard applies more slowly than it is written to, its lag grows
 without bound. Either the writers are slowed, against 20, or a search for what they wrote waits, against 23.
 
 - Writes with little or no text are not slowed, so indexes that are too slow even for those hold searches up.
@@ -51,9 +58,8 @@ which any read or write moves to the head, so its searches would wait all the sa
   `writes_that_every_index_is_too_slow_for_stop_no_search`, whose writes have none, is still expected to fail. Also
   `slow_indexes_hold_up_no_write_that_has_little_or_no_text` and `one_slow_index_holds_up_no_text`.
 - `crates/roles/tests/gateway/admission.rs`: `while_the_indexes_are_behind_only_those_who_write_much_text_wait` and its
-  neighbours. `the_only_copy_of_an_index_slows_no_writer` is expected to fail.
-- `testing/sim/src/progress/texts.rs`: `the_largest_texts_are_not_all_let_in_at_once_by_many_gateways`. It replaces a test of the same
-  load and limit, which counted what the gateways sent, and not what entered the log.
+  neighbours. `the_only_copy_of_an_index_slows_no_writer` and `the_largest_texts_are_not_all_let_in_at_once_by_many_gateways` are expected to fail.
+- `testing/sim/src/progress/texts.rs`: `the_leaders_pace_a_burst_of_long_texts_from_many_gateways`.
 - `crates/log/tests/backlog.rs`: `it_yields_to_the_indexes_unless_one_region_has_an_index_that_keeps_up`. Also the next two.
 - `crates/stores/tests/index/overtaken.rs`: `new_words_cost_the_same_however_many_came_before`.
 - `crates/stores/tests/large.rs`: `the_largest_possible_fold_of_distinct_words_is_indexed_in_little_memory` now runs.

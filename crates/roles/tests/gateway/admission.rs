@@ -333,6 +333,28 @@ fn short_texts_are_paced_only_beyond_what_their_shards_are_planned_for() {
 
 // Known issue: index-falls-behind.
 #[test]
+#[should_panic(expected = "more than a second of an index's work")]
+fn the_largest_texts_are_not_all_let_in_at_once_by_many_gateways() {
+    const WORDS: usize = 200_000;
+    let mut file = cluster(1, 1, 1);
+    let (first, roles) = (file.nodes[0].clone(), vec![cluster::RoleName::Gateway]);
+    file.nodes.extend((1..30).map(|nth| cluster::NodeConfig {
+        name: format!("gateway-{nth}"),
+        roles: roles.clone(),
+        ..first.clone()
+    }));
+    let sent_by_one = |_| {
+        let mut rig = AdmissionHarness::in_cluster(file.clone(), Duration::ZERO);
+        rig.describe(1, "huge", WORDS);
+        rig.pass(100);
+        WORDS * rig.count("huge")
+    };
+    let words: usize = (0..30).map(sent_by_one).sum();
+    assert!(words <= 3_000_000, "{words} words are more than a second of an index's work");
+}
+
+// Known issue: index-falls-behind.
+#[test]
 #[should_panic(expected = "the only copy slowed a writer")]
 fn the_only_copy_of_an_index_slows_no_writer() {
     let sent = [0, 2_000].map(|index_queue_ms| {

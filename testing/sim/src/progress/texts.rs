@@ -1,4 +1,4 @@
-//! A burst of the largest texts.
+//! A burst of long texts.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -14,7 +14,7 @@ use crate::oracle::SERIAL;
 
 /// Each gateway lets its first one in. It is the leaders that pace them, whoever sends them.
 #[test]
-fn the_largest_texts_are_not_all_let_in_at_once_by_many_gateways() {
+fn the_leaders_pace_a_burst_of_long_texts_from_many_gateways() {
     const WORDS: usize = 200_000;
     tell(1, SimPlan::with_gateways(10), async |sim| {
         let (text, merged) = ("fish ".repeat(WORDS), Rc::new(RefCell::new(Vec::new())));
