@@ -16,7 +16,9 @@ After 4 s, a search tries each spare that is silent only twice a second. One tha
 ## Test
 
 `crates/replication/tests/router.rs`, `a_long_search_for_a_link_tries_each_spare_only_twice_a_second`; and seeds 3000000000 to 3000000015, unchanged. The longest now has under 19 million events.
+`one_link_returns_after_a_long_cut`, in `testing/sim/src/progress/two_regions.rs`, holds such a return to promise 19's bound.
 
 ## Cost
 
 When a region that has been out of reach for over 4 s comes back by a spare link alone, that link is found up to 0.4 s later.
+In 20 simulated returns at each of four distances, the slowest first verdict took 1.35 s where it took 1.05, at 120 ms; and 10.9 s where it took 10.1, at 2 s. All kept the bound by 1.7 s or more.

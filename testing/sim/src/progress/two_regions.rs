@@ -228,6 +228,27 @@ fn one_link_is_left_between_distant_regions() {
     go_on_with_links(1, plan, between_gateways);
 }
 
+/// By then each end tries the other only now and then.
+#[test]
+fn one_link_returns_after_a_long_cut() {
+    for (seed, millis) in [(1, 120), (2, 120), (3, 1_000)] {
+        let mut plan = spread_out();
+        plan.round_trips.1 = [40, millis, millis].map(Duration::from_millis);
+        tell(seed, plan, async move |sim| {
+            let down = crash(sim, |it| it.region() == CENTRAL);
+            let broken = between_gateways(sim).map(|ends| all_links_but(sim, ends)).concat();
+            let [east, west] = between_gateways(sim)[0].map(|end| nodes(sim, |it| it == end));
+            let last = both_ways(&east, &west);
+            sim.world().network.cut(&[&broken[..], &last].concat());
+            sim.sleep(Duration::from_millis(10_000 + 170 * seed)).await;
+            sim.world().network.heal(&last);
+            go_on(sim, &[EAST, WEST]).await;
+            sim.world().network.heal(&broken);
+            restart(sim, &down);
+        });
+    }
+}
+
 /// Every link inside east takes this much longer each way. Its leaders must stay.
 fn go_on_over_slow_links(seed: u64, millis: u64) {
     tell(seed, spread_out(), async move |sim| {
