@@ -14,7 +14,7 @@ The earlier disk counts for nothing, and the other two are no quorum while one o
 **An earlier disk that is known to be a copy now counts as an empty one** ([`inbound.rs`](../crates/replication/src/group/inbound.rs)). That is a folder restored from a backup, or one started with `--restored`.
 It has no vote, but shows which disk is the bad one, so the other two elect a leader and take it in. That is what the operator used to get by emptying it. It shows nothing if another voter is on a copy too.
 
-A replaced machine is still fenced, restarted or not, if it was ever registered on the disk that it has. One that was replaced before it had caught up from a copy now passes for its member's bad disk,
+A replaced machine is still fenced, restarted or not, if it was ever registered on the disk that it has. One that is started with `--restored`, or was replaced before it had caught up from a copy, now passes for its member's bad disk,
 just as one that had yet to fill an empty disk always has. It is a second bad disk then, and costs a write only beside a third member's old disk, with the successor out of reach.
 
 ### What is left

@@ -55,6 +55,12 @@ A second review closed most of what was then left:
   drops such an ack, and sends again (`a_position_is_not_passed_on_until_the_gateway_can_name_its_branch`).
 - A hub whose date jumps by five seconds begins another timeline, drawn from the new date. So a cluster that is resumed from a snapshot of its memory branches as soon as its clocks are set.
 
+A third review:
+
+- That left the bookmarks of lost `regional` acks. A sequencer whose date jumps now begins a [generation](bug-lost-bookmark-honoured.md) too, but only once its last has been folded, or a bad clock would get good bookmarks refused in a cut-off region.
+- A machine whose two clocks were both moved on as it was resumed saw no jump. A gap of five seconds between two readings now counts as one.
+- A gateway started afresh, and failed its calls, whenever a new generation found most hubs behind one of its acks, as they often are under load. It no longer does if the ack is on their timeline.
+
 ## What is left
 
 **A position that comes with no bookmark.** No fix is possible. A restored cluster cannot know how many positions it has lost, or that it has lost any, so it must use them again, or else leave a gap after every power cut, and positions are promised to be dense.
@@ -64,8 +70,16 @@ A read at the lost position 5 and one at the new position 5 are then the same re
 elected a leader meanwhile, and promise 5 has the region take a `regional` write with that. Terms are used again, so they would not order the two. Dates would, but a wrong clock would then get good bookmarks refused. The answer's bookmark keeps the point, and is refused later.
 
 **The writes that a cluster takes after it is resumed from a snapshot of its memory, and before its date is set.** Until something from outside differs, the leader is the very process that it was, and gives the same timeline to the same positions. A lost
-bookmark for one of those is honoured. So is one for a lost `regional` ack: a sequencer does not begin a generation when its date jumps, since only 16 are remembered, and a bad clock would get good bookmarks refused. Two sides that meet still notice the fork, by the running hash.
-To notice it from a bookmark alone, the bookmark would have to carry that hash, and every gateway know the hash of every fold there has ever been: gigabytes a year at the least. That was not tried.
+bookmark for one of those is honoured. Two sides that meet still notice the fork, by the running hash.
+
+**A hash in bookmarks was tried, and taken out.** Each fold named its timeline by a hash of the blocks so far, so that every bookmark carried one. The lost bookmark was then refused. But:
+
+- The history gains ten bytes with every fold that has a position, up to 290 MB a day, in each checkpoint of every hub and stripe replica and in each gateway's memory. No cleverer record avoids that. The snapshot may be of any moment, so whoever can judge
+  every bookmark can tell, fold by fold, which of two things happened, and must keep something for each.
+- Every bookmark that is ahead of a region is then on a timeline that it has not heard of. So a cut-off region honoured lost bookmarks after a restore of *disks*, which is the supported kind: `a_cut_off_region_refuses_a_bookmark_whose_timeline_has_ended_without_it`
+  and `and_one_that_looks_like_a_good_one_from_after_the_cut` failed.
+
+Keeping only the latest hashes would take an older point on trust, which is this bug again.
 
 ## Test
 
@@ -84,6 +98,9 @@ For the second review's: `and_one_that_looks_like_a_good_one_from_after_the_cut`
 `a_cluster_that_is_resumed_from_a_snapshot_of_its_memory_branches_once_its_date_is_set`. Against false alarms: `but_not_a_good_one_from_after_the_cut_on_any_timeline`, and
 `no_good_bookmark_store_or_region_is_refused_however_often_timelines_change`, which ends a timeline ten times a second in drawn scenarios. It keeps six seeds; 196 of seven families were run once, and passed.
 
+For the third's: `and_then_refuses_the_bookmark_of_a_lost_regional_ack_too`, `a_date_that_keeps_jumping_refuses_no_good_regional_bookmark_even_in_a_cut_off_region`, `so_is_a_jump_of_both_clocks` in `crates/server/src/host/date.rs`,
+and `a_new_generation_fails_no_call_if_the_hubs_are_only_behind_an_ack` in `crates/roles/tests/gateway/positions.rs`.
+
 Expected to fail: `so_is_a_position_from_that_branch_that_comes_with_no_bookmark`, `and_one_on_a_timeline_that_it_has_never_heard_of` and `a_cluster_that_is_resumed_from_a_snapshot_of_its_memory_refuses_a_lost_bookmark`.
 
 ## Cost
@@ -96,7 +113,7 @@ Blocks and compressed batches are hashed as they are used. The time that takes w
 A call with a bookmark from another gateway now waits until its own has heard of that position: one round trip to a hub, or up to two beats if another call has just asked. Writes did not wait for that before, and reads waited at the store.
 In the simulator, such a read took 3.5 ms at the median and 5.5 ms at the 90th percentile, against 3.1 and 4.4 with no check. Without asking, it took 3.8 and 13.6.
 A watch gets an entry only once its gateway has heard of it. A gateway that hears no hub cannot read after an election.
-Just after all of a region's hubs have restarted, a gateway whose acks overtake most of them may start afresh for nothing, and fail the calls that it has in progress.
+Just after all of a region's hubs have restarted, a gateway whose acks overtake most of them by an election may start afresh for nothing, and fail the calls that it has in progress.
 In a region that is behind, such a read waits for the hubs, where it used to go to another region's stores. Timelines add about 10 bytes to each bookmark, page token, verdict, commit and feed batch, and progress message.
 
 Every timeline that took a position is remembered, in about ten bytes of each checkpoint of a hub or a stripe, and 16 of memory. Nothing bounds that: an election every minute, with writes in between, adds 5 MB a year.

@@ -22,6 +22,8 @@ Each fold's layout has the last block of each, and a gateway answers `invalid` t
 - A write skipped waiting for its own region's blocks. It now does so only for those that a hub says the log has. One that is already on its way when the loss shows is given up.
 - A fold has only the last 16 generations of each log. A good bookmark from an earlier one was refused as lost, which on a single node took only 16 restarts. Those are now *retired* to
   [the history](../crates/model/src/history.rs), which gateways also have (`a_regional_acks_bookmark_is_judged_rightly_after_any_number_of_restarts` in [`divergence.rs`](../testing/sim/src/divergence.rs)).
+- An independent review found that each progress message then repeated all that had been retired since the last write, without limit, as on an idle node that restarts in a loop. A gateway now says how many it has, and gets the rest
+  in pages (`retired_generations_are_passed_on_in_pages_and_only_once` in `history.rs`).
 
 ## Test
 
@@ -32,5 +34,5 @@ Each fold's layout has the last block of each, and a gateway answers `invalid` t
 
 A few bytes in each block and bookmark, and about a dozen for each remembered generation in every verdict batch and progress message. The `records`, `checkpoints`, `peer` and `bookmark` formats changed.
 
-Each retired generation takes about 20 bytes of the hubs' checkpoints, for ever, and of each progress message until the log next grows. A write that survived in its stripe, but whose block did not, is merged
+Each retired generation takes about 20 bytes of the hubs' checkpoints, for ever. A write that survived in its stripe, but whose block did not, is merged
 although its bookmark is refused. If a whole generation was lost, its bookmarks wait and time out until the log passes their numbers, and are `invalid` from then on.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Position, SealedBlock};
 
-/// The most timelines in one part of a history.
+/// The most timelines, and the most retired generations, in one part of a history.
 const PAGE: usize = 4_096;
 
 /// The folds of one leader in one term, or until its date was stepped.
@@ -34,14 +34,22 @@ impl LogPoint {
     }
 }
 
+/// How much of a history somebody has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryLength {
+    pub position: Position,
+    /// Generations are retired whether or not the log grows.
+    pub retired: usize,
+}
+
 /// The timelines of a log, or of the last part of one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogHistory {
     /// The first position of each, in order.
     starts: Vec<LogPoint>,
     end: Position,
-    /// The last block of each retired [generation](crate::Generations), and where the log then ended.
-    retired: Vec<(Position, SealedBlock)>,
+    /// The last block of each retired [generation](crate::Generations).
+    retired: Vec<SealedBlock>,
     /// How many of those come before this part.
     retired_before: usize,
 }
@@ -49,6 +57,10 @@ pub struct LogHistory {
 impl LogHistory {
     pub fn end(&self) -> LogPoint {
         LogPoint { position: self.end, ..self.starts.last().copied().unwrap_or_default() }
+    }
+
+    pub fn length(&self) -> HistoryLength {
+        HistoryLength { position: self.end, retired: self.retired_before + self.retired.len() }
     }
 
     /// Notes where the next fold ends. One that is already known changes nothing.
@@ -61,13 +73,12 @@ impl LogHistory {
         }
     }
 
-    /// Call it after the [push](Self::push) of the fold that retired this block's generation.
     pub fn retire(&mut self, last: SealedBlock) {
-        self.retired.push((self.end, last));
+        self.retired.push(last);
     }
 
     pub fn has_retired(&self, block: SealedBlock) -> bool {
-        self.retired.iter().any(|(_, last)| last.covers(block))
+        self.retired.iter().any(|last| last.covers(block))
     }
 
     /// `None` if the position is yet to come, or is before this part of the history.
@@ -92,21 +103,21 @@ impl LogHistory {
         point.position > self.end || self.contradicts(point)
     }
 
-    /// The part that ends at `end`, for one who has the log through `known`. It overlaps that, and
-    /// ends sooner if it is a [full page](Self::is_full_page).
-    pub fn since(&self, known: Position, end: Position) -> Self {
+    /// The part that ends at `end`, for one who has `known`. It overlaps that, and ends sooner
+    /// if it is a [full page](Self::is_full_page).
+    pub fn since(&self, known: HistoryLength, end: Position) -> Self {
         let end = end.min(self.end);
-        let first = self.begun_by(known.min(end)).saturating_sub(1);
+        let first = self.begun_by(known.position.min(end)).saturating_sub(1);
         let end =
             self.starts.get(first + PAGE).map_or(end, |next| end.min(next.position.previous()));
         let starts = self.starts[first..self.begun_by(end)].to_vec();
-        let retired_before = self.retired.partition_point(|(at, _)| *at < known.min(end));
-        let retired = self.retired[retired_before..].iter().take_while(|(at, _)| *at <= end);
+        let retired_before = known.retired.min(self.retired.len());
+        let retired = self.retired[retired_before..].iter().take(PAGE);
         Self { starts, end, retired: retired.copied().collect(), retired_before }
     }
 
     pub fn is_full_page(&self) -> bool {
-        self.starts.len() == PAGE
+        self.starts.len() == PAGE || self.retired.len() == PAGE
     }
 
     /// Takes what is new in a part of the same log. Fails if that would leave a gap.
@@ -139,6 +150,10 @@ mod tests {
         LogPoint { position: Position(position), timeline: Timeline(timeline) }
     }
 
+    fn through(position: u64) -> HistoryLength {
+        HistoryLength { position: Position(position), retired: 0 }
+    }
+
     fn history(ends: impl IntoIterator<Item = LogPoint>) -> LogHistory {
         let mut history = LogHistory::default();
         ends.into_iter().for_each(|end| history.push(end));
@@ -159,11 +174,11 @@ mod tests {
         let log = history([point(5, 7), point(6, 8), point(9, 3), point(12, 4)]);
         for (known, end) in (0..=12).flat_map(|end| (0..=end).map(move |known| (known, end))) {
             let (known, end) = (Position(known), Position(end));
-            let mut own = log.since(Position::ZERO, known);
-            assert!(own.extend(&log.since(known, end)));
-            assert_eq!(own, log.since(Position::ZERO, end));
+            let mut own = log.since(through(0), known);
+            assert!(own.extend(&log.since(own.length(), end)));
+            assert_eq!(own, log.since(through(0), end));
         }
-        assert!(!LogHistory::default().extend(&log.since(Position(6), Position(12))));
+        assert!(!LogHistory::default().extend(&log.since(through(6), Position(12))));
     }
 
     #[test]
@@ -176,11 +191,25 @@ mod tests {
         for generation in 0..100 {
             log.push(point(generation.min(50) / 2, 7));
             log.retire(block(generation as u32));
-            assert!(own.extend(&log.since(own.end, log.end)));
+            assert!(own.extend(&log.since(own.length(), log.end)));
             assert_eq!(own, log);
         }
         assert_eq!([0, 99, 100].map(|it| own.has_retired(block(it))), [true, true, false]);
-        assert!(!LogHistory::default().extend(&log.since(log.end, log.end)));
+        assert!(!LogHistory::default().extend(&log.since(log.length(), log.end)));
+    }
+
+    /// As after an idle node has restarted in a loop.
+    #[test]
+    fn retired_generations_are_passed_on_in_pages_and_only_once() {
+        let (mut log, mut own) = (history([point(1, 7)]), LogHistory::default());
+        (0..2 * PAGE + 1).for_each(|_| log.retire(SealedBlock::default()));
+        let pages = [(); 4].map(|()| {
+            let part = log.since(own.length(), log.end);
+            assert!(own.extend(&part));
+            (part.retired.len(), part.is_full_page())
+        });
+        assert_eq!(pages, [(PAGE, true), (PAGE, true), (1, false), (0, false)]);
+        assert_eq!(own, log);
     }
 
     #[test]
@@ -188,7 +217,7 @@ mod tests {
         let log = history((1..=3 * PAGE as u32).map(|it| point(2 * u64::from(it), it)));
         let (mut own, mut pages) = (LogHistory::default(), 0);
         while own != log {
-            let part = log.since(own.end, log.end);
+            let part = log.since(own.length(), log.end);
             assert!(own.extend(&part) && part.starts.len() <= PAGE);
             assert_eq!(part.is_full_page(), own != log);
             pages += 1;

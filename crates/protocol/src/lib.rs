@@ -33,5 +33,5 @@ pub use message::{
 };
 pub use outline::BatchOutline;
 pub use preemption::Preemption;
-pub use role::{AdminCommand, BootId, Effect, Input, Role, SendTo};
+pub use role::{AdminCommand, BootId, DateStep, Effect, Input, Role, SendTo};
 pub use trouble::Trouble;

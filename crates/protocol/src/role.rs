@@ -51,10 +51,18 @@ pub enum Input {
     Admin(AdminCommand),
     /// Whether the disk is now so nearly full that the role should add as little as it can.
     LowOnDisk(bool),
-    /// The date has jumped to this long after 1970. That is the only sign of a machine that has been
-    /// resumed from a snapshot of its memory, and it may come late or not at all.
-    DateStepped(Duration),
+    DateStepped(DateStep),
     Tick,
+}
+
+/// The date has jumped. That is the only sign of a machine that has been resumed from a snapshot of
+/// its memory, or of a lone clock that runs fast. It may come late or not at all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DateStep {
+    /// How long after 1970 it is now.
+    pub to: Duration,
+    /// How far it was set back, if it was.
+    pub back: Duration,
 }
 
 /// What an operator can tell a role. A role ignores those that are not for it.

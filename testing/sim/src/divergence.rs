@@ -17,12 +17,12 @@ use meridian_model::{
 };
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::status::Status;
-use meridian_protocol::{Message, Trouble};
+use meridian_protocol::{DateStep, Message, Trouble};
 
 use crate::clients::transact;
 use crate::faults::{Fault, Nemesis, Scope};
 use crate::fork::keep_writing;
-use crate::load::{set_serial, shipment};
+use crate::load::{serial_write, set_serial, shipment};
 use crate::oracle::CallContext;
 use crate::plan::{SimPlan, complete};
 use crate::rng::SimRng;
@@ -703,7 +703,8 @@ fn a_gateway_that_ran_on_refuses_a_lost_bookmark_before_any_new_write() {
 /// Every hub begins another timeline, if it leads.
 async fn step_dates(sim: &Sim, to: u64) {
     let peers = sim.plan.cluster.peers();
-    peers.for_each(|peer| sim.world().step_date(peer, Duration::from_secs(to)));
+    let step = DateStep { to: Duration::from_secs(to), back: Duration::ZERO };
+    peers.for_each(|peer| sim.world().step_date(peer, step));
     sim.sleep(Duration::from_millis(10)).await;
 }
 
@@ -867,6 +868,57 @@ fn a_cluster_that_is_resumed_from_a_snapshot_of_its_memory_branches_once_its_dat
     resume_from_a_snapshot(SimPlan::demo, true);
 }
 
+#[test]
+fn and_then_refuses_the_bookmark_of_a_lost_regional_ack_too() {
+    for plan in [single_node, SimPlan::demo] {
+        let ack = async |sim: &Sim, holder| {
+            call(sim, EAST, write(holder, Ack::Regional), None).await.unwrap().bookmark
+        };
+        let until_the_snapshot = async move |sim: &Sim| {
+            claim(sim, "before").await;
+            let kept = ack(sim, "kept").await;
+            sim.sleep(NOTICING).await;
+            kept
+        };
+        let (keep, lost) = std::sync::mpsc::channel();
+        run(plan(), async move |sim| {
+            until_the_snapshot(sim).await;
+            keep.send(ack(sim, "first").await).unwrap();
+        });
+        run(plan(), async move |sim| {
+            let (kept, lost) = (until_the_snapshot(sim).await, lost.recv().unwrap());
+            step_dates(sim, 3_600).await;
+            claim(sim, "second").await;
+            assert_eq!(fate(sim, EAST, read_at(At::Recent), Some(&kept)).await, Ok(()));
+            let answer = fate(sim, EAST, read_at(At::Recent), Some(&lost)).await;
+            assert_eq!(answer, Err(Code::Invalid), "a lost bookmark was honoured");
+        });
+    }
+}
+
+#[test]
+fn a_date_that_keeps_jumping_refuses_no_good_regional_bookmark_even_in_a_cut_off_region() {
+    for is_cut_off in [false, true] {
+        run(SimPlan::demo(), async move |sim| {
+            claim(sim, "before").await;
+            if is_cut_off {
+                isolate(sim, EAST);
+            }
+            sim.sleep(5 * NOTICING).await;
+            let mut bookmarks = Vec::new();
+            for date in 0..40 {
+                step_dates(sim, date).await;
+                sim.sleep(NOTICING / 4).await;
+                let ack = call(sim, EAST, write("first", Ack::Regional), bookmarks.last()).await;
+                bookmarks.push(ack.unwrap().bookmark);
+            }
+            for bookmark in &bookmarks {
+                call(sim, EAST, write("second", Ack::Regional), Some(bookmark)).await.unwrap();
+            }
+        });
+    }
+}
+
 // Known issue: fork-goes-unnoticed.
 #[test]
 #[should_panic(expected = "a lost bookmark was honoured")]
@@ -934,7 +986,7 @@ fn no_good_bookmark_store_or_region_is_refused_however_often_timelines_change() 
             sim.spawn(async move {
                 for _ in 0..400 {
                     let hubs = stepper.plan.cluster.peers().filter(|peer| is_hub(*peer));
-                    hubs.for_each(|hub| stepper.world().step_date(hub, Duration::ZERO));
+                    hubs.for_each(|hub| stepper.world().step_date(hub, DateStep::default()));
                     stepper.sleep(rng.millis(1..=200)).await;
                 }
             });
@@ -975,5 +1027,77 @@ fn a_hub_that_is_catching_up_answers_no_resend_before_it_can_name_the_branch() {
             sim.sleep(2 * NOTICING).await;
         };
         crate::measure(seed, demo(true), story).unwrap();
+    }
+}
+
+/// West's stripes lose batches that only one holder has and no block names, while their hubs run on and
+/// vouch for them. The holder returns once the `fed` have had the new batches, and may give its tail to
+/// all the others. No promise covers that, but only `regional` acks may be lost.
+#[test]
+fn stripes_that_are_restored_under_running_hubs_lose_no_global_ack_to_an_absent_holder() {
+    let cases: [fn(Peer) -> bool; 4] =
+        [|_| true, |_| false, |it| it.region() == CENTRAL, |it| it.lane() == Some(Lane(0))];
+    for (nth, is_fed) in cases.into_iter().enumerate() {
+        run(SimPlan::demo(), async move |sim| {
+            let peers =
+                |which: fn(Peer) -> bool| sim.plan.cluster.peers().filter(move |it| which(*it));
+            let is_own = |it: Peer| matches!(it, Peer::Stripe { region: WEST, .. });
+            let is_holder = |it| matches!(it, Peer::Stripe { region: EAST, lane: Lane(2), .. });
+            let feed = |is_fed: fn(Peer) -> bool| {
+                for peer in peers(|it| matches!(it, Peer::Stripe { .. }) && it.region() != WEST) {
+                    sim.world().starve(peer, (!is_fed(peer)).then_some(WEST));
+                }
+            };
+            let deafen_hubs = |to: fn(&Message) -> bool| {
+                let hubs = peers(|it| is_hub(it) && it.region() == WEST);
+                hubs.for_each(|hub| sim.world().drop_messages(hub, to));
+            };
+            let put = async |serial| {
+                let write = serial_write(shipment(serial), serial, None, Ack::Global);
+                call(sim, WEST, write, None).await.ok().map(|it| (serial, it.bookmark))
+            };
+            sim.sleep(NOTICING).await;
+            feed(is_holder);
+            deafen_hubs(|it| matches!(it, Message::StripeReport(_)));
+            let snapshots = back_up(sim, is_own);
+            for serial in 0..10 {
+                assert_eq!(put(serial).await, None);
+            }
+            peers(is_holder).for_each(|peer| sim.world().crash(peer));
+            put_back(sim, snapshots).await;
+            deafen_hubs(|_| false);
+            feed(is_fed);
+            sim.sleep(8 * NOTICING).await;
+
+            let mut acks = Vec::new();
+            for serial in 10..40 {
+                acks.extend(put(serial).await);
+                if serial == 15 {
+                    let links = isolate(sim, WEST);
+                    sim.sleep(NOTICING).await;
+                    feed(|_| true);
+                    peers(is_holder).for_each(|peer| sim.world().restart(peer));
+                    sim.sleep(8 * NOTICING).await;
+                    sim.world().network.heal(&links);
+                    sim.sleep(8 * NOTICING).await;
+                }
+            }
+            let last = claim(sim, "last").await;
+            assert_eq!(acks.is_empty(), nth == 1, "west goes on unless the tail has reached both");
+            for (region, serial) in
+                [EAST, CENTRAL].into_iter().flat_map(|at| (0..40).map(move |it| (at, it)))
+            {
+                let ack = acks.iter().find(|it| it.0 == serial).map(|it| &it.1);
+                let read = Call::Read {
+                    entities: vec![(shipment(serial), Selection::All)],
+                    at: At::Recent,
+                };
+                let reply = call(sim, region, read, ack.or(Some(&last))).await.unwrap().reply;
+                let Reply::Read { entities, .. } = reply else { unreachable!() };
+                let is_there = entities[0].1.value(crate::oracle::SERIAL).is_some();
+                assert!(is_there || ack.is_none(), "the ack of {serial} was lost");
+                assert!(!is_there || serial >= 10, "the lost tail was taken for the new batches");
+            }
+        });
     }
 }

@@ -5,6 +5,7 @@
 //! one machine's. Or they are *scattered*: those of a region's hubs and stripe replicas, and of one
 //! lane's in both other regions, which is the most that is tolerated.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use meridian_model::api::{Ack, Call, IdempotencyKey};
@@ -29,10 +30,11 @@ const SILENT_CLIENTS: i64 = 8;
 
 pub(crate) async fn run(sim: &Sim, is_scattered: bool) {
     let is_alone = sim.plan.cluster.regions().len() == 1;
-    race(sim, if is_alone { Scope::Node } else { Scope::Region }, is_scattered).await;
+    race(sim, if is_alone { Scope::Node } else { Scope::Region }, is_scattered, None).await;
 }
 
-async fn race(sim: &Sim, scope: Scope, is_scattered: bool) {
+/// With a `quota_kib`, the silent clients have a token.
+async fn race(sim: &Sim, scope: Scope, is_scattered: bool, quota_kib: Option<NonZeroU32>) {
     let (nemesis, mut rng, cluster) = (Nemesis::new(sim), sim.rng(), &sim.plan.cluster);
     let span = (limits::RESEND_HORIZON + SWEEPS) / RATE;
     sim.world().await_within("old requests to be resent", span + 2 * CONVERGENCE);
@@ -41,7 +43,7 @@ async fn race(sim: &Sim, scope: Scope, is_scattered: bool) {
     let victim = leaders_node.filter(|_| is_alone).unwrap_or_else(|| nemesis.choose_victim());
     let region = regions_of_nodes(cluster)[victim];
     let mut peers = nemesis.peers(scope, victim);
-    send_all(sim, region).await;
+    send_all(sim, region, quota_kib).await;
 
     let is_cut_off = !is_alone && rng.chance(0.3);
     let cut = is_cut_off.then(|| nemesis.inject(Fault::Isolate(Scope::Region), victim, span));
@@ -64,7 +66,7 @@ async fn race(sim: &Sim, scope: Scope, is_scattered: bool) {
     }
     peers.iter().for_each(|peer| sim.world().race_clock(*peer, 1));
     sim.join(cut.as_slice()).await;
-    send_all(sim, region).await;
+    send_all(sim, region, quota_kib).await;
 }
 
 fn merger_leader(sim: &Sim) -> Option<Peer> {
@@ -76,11 +78,13 @@ fn merger_leader(sim: &Sim) -> Option<Peer> {
 }
 
 /// The same requests each time, each until it is answered.
-async fn send_all(sim: &Sim, region: Region) {
+async fn send_all(sim: &Sim, region: Region, quota_kib: Option<NonZeroU32>) {
     let gateway = sim.plan.cluster.gateways(region)[0];
     for client in 0..SILENT_CLIENTS {
-        let id = RequestId { client: format!("silent-{client}").into(), sequence: 1 };
-        let (idempotency_key, entity) = (Some(IdempotencyKey::new(id, 0)), shipment(client));
+        let holder = quota_kib.map_or(String::new(), |_| format!("depot{}", RequestId::SCOPE));
+        let id = RequestId { client: format!("{holder}silent-{client}").into(), sequence: 1 };
+        let idempotency_key = Some(IdempotencyKey { quota_kib, ..IdempotencyKey::new(id, 0) });
+        let entity = shipment(client);
         let call = if client % 2 == 0 {
             transact(idempotency_key, Vec::new(), vec![set_serial(entity, client)])
         } else {
@@ -97,6 +101,7 @@ async fn send_all(sim: &Sim, region: Region) {
 mod tests {
     use meridian_model::cluster::ClusterFile;
     use meridian_model::{Cluster, ClusterId};
+    use meridian_protocol::DateStep;
 
     use super::*;
     use crate::plan::SimPlan;
@@ -106,7 +111,33 @@ mod tests {
         for replicas in [1, 3] {
             let file = ClusterFile::compact(ClusterId(1), &["east"], replicas, 1);
             let plan = SimPlan::quiet(Cluster::new(file).unwrap());
-            crate::measure(0, plan, async |sim| race(sim, Scope::Region, false).await).unwrap();
+            crate::measure(0, plan, async |sim| race(sim, Scope::Region, false, None).await)
+                .unwrap();
+        }
+    }
+
+    /// The token's quota is so small that its few clients are a crowd.
+    #[test]
+    fn nor_does_it_for_a_crowd_if_a_time_service_keeps_setting_its_date_back() {
+        const POLL: Duration = Duration::from_secs(3);
+        for replicas in [1, 3] {
+            let file = ClusterFile::compact(ClusterId(1), &["east"], replicas, 1);
+            let story = async |sim: &Sim| {
+                let service = sim.clone();
+                sim.spawn(async move {
+                    for _ in 0..(limits::RESEND_HORIZON + SWEEPS).as_secs() / 30 {
+                        service.sleep(POLL).await;
+                        let to = service.now();
+                        for peer in service.plan.cluster.peers() {
+                            service
+                                .world()
+                                .step_date(peer, DateStep { to, back: POLL * (RATE - 1) });
+                        }
+                    }
+                });
+                race(sim, Scope::Region, false, NonZeroU32::new(8)).await;
+            };
+            crate::measure(0, SimPlan::quiet(Cluster::new(file).unwrap()), story).unwrap();
         }
     }
 }

@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meridian_model::{Instant, LogTime, Peer};
+use meridian_model::{Instant, LogTime, Peer, limits};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::{BootId, Effect, Message, SendTo, TimeCheck};
 use meridian_replication::VoterSet;
@@ -21,6 +21,9 @@ use meridian_replication::VoterSet;
 /// How far one reading may let log time advance past its value in the request. So time that passed
 /// while a peer was unreachable is not added later, when it would age newer ids too.
 const LEEWAY: Duration = Duration::from_secs(10);
+
+/// The date can make ids age this many times more slowly than the leader's clock runs.
+const SLOWEST: u32 = 16;
 
 /// One peer's latest reading in this term, and the log time that it allows.
 #[derive(Debug)]
@@ -41,6 +44,8 @@ pub struct ClockQuorum {
     /// The latest time that a quorum allows.
     allowed: LogTime,
     next_check: Instant,
+    /// How far the date says that this machine's clock has run ahead, less what has been made up for.
+    gained: Duration,
 }
 
 impl ClockQuorum {
@@ -97,6 +102,19 @@ impl ClockQuorum {
         let allows = |peer| self.readings.get(peer).is_some_and(|last| last.allows >= time);
         self.voter_set.includes_quorum(|at| self.peers.get(at).is_none_or(allows))
             || Bug::BelieveAnyClockPeer.is_planted()
+    }
+
+    /// For a cluster of one region, whose clocks may all be fast. Whoever set the date back had a
+    /// better one.
+    pub fn on_date_set_back(&mut self, by: Duration) {
+        self.gained = self.gained.saturating_add(by).min(limits::RESEND_HORIZON);
+    }
+
+    /// How much of `elapsed` request ids may age by. They never stop, since the date may be wrong.
+    pub(crate) fn correct(&mut self, elapsed: Duration) -> Duration {
+        let withheld = self.gained.min(elapsed - elapsed / SLOWEST);
+        self.gained -= withheld;
+        elapsed - withheld
     }
 
     /// The time for a record that comes `elapsed`, by the leader's clock, after the one at `time`.

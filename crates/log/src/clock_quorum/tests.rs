@@ -143,3 +143,13 @@ fn two_good_clocks_in_each_of_two_regions_keep_the_time_going() {
         }
     }
 }
+
+#[test]
+fn a_wrong_date_keeps_ids_for_a_bounded_time() {
+    let (mut quorum, year) = (ClockQuorum::default(), Duration::from_secs(365 * 24 * 3_600));
+    quorum.on_date_set_back(year);
+    let aged: Duration = (0..HOUR).map(|_| quorum.correct(STEP)).sum();
+    assert_eq!(aged, STEP * HOUR - limits::RESEND_HORIZON);
+    quorum.on_date_set_back(year);
+    assert_eq!(quorum.correct(STEP), STEP / SLOWEST);
+}

@@ -5,7 +5,7 @@
 //! relies on none that it has not found on its own branch.**
 
 use meridian_model::api::Error;
-use meridian_model::{Bookmark, LogHistory, LogPoint, Position, SealedBlock};
+use meridian_model::{Bookmark, HistoryLength, LogHistory, LogPoint, Position, SealedBlock};
 use meridian_protocol::CertifierProgress;
 
 #[derive(Default)]
@@ -19,7 +19,11 @@ pub(super) struct Branch {
 }
 
 impl Branch {
-    pub(super) fn history_end(&self) -> Position {
+    pub(super) fn history_length(&self) -> HistoryLength {
+        self.history.length()
+    }
+
+    fn history_end(&self) -> Position {
         self.history.end().position
     }
 
@@ -27,8 +31,8 @@ impl Branch {
         self.history.has_retired(block)
     }
 
-    pub(super) fn tip(&self) -> Position {
-        self.tip.position
+    pub(super) fn tip(&self) -> LogPoint {
+        self.tip
     }
 
     /// Whether a hub with this progress is on another branch.

@@ -104,9 +104,12 @@ impl RegionState {
         // Hubs are often behind a stripe's ack, but seldom just as they have all restarted.
         let known = self.progress.0.generations.last(self.home);
         let has_restarted = block.is_some_and(|it| known.is_none_or(|k| !k.shares_generation(it)));
+        // On the ack's own timeline, they say so themselves if that has ended without it.
+        let tip = self.branch.tip();
+        let may_lack_tip = tip.position > theirs.position && !tip.continues(theirs.point());
         let differs = LogId::conflict(own.hash.log, theirs.hash.log)
             || (is_later && theirs.position < own.position)
-            || (has_restarted && theirs.position < self.branch.tip())
+            || (has_restarted && may_lack_tip)
             || self.branch.differs_from(progress);
         self.dissent[lane.index()] = differs;
         !differs

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use meridian_model::{Cluster, Instant, Outcome, Peer, Position, Region};
+use meridian_model::{Cluster, HistoryLength, Instant, Outcome, Peer, Region};
 use meridian_protocol::records::{Verdict, Watermark};
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{
@@ -28,7 +28,7 @@ const STAGGER: Duration = Duration::from_millis(4);
 struct GatewaySubscription {
     heard: Instant,
     /// How far it has the log's history.
-    known: Position,
+    known: HistoryLength,
     /// It has just subscribed again, so any new position is sent without waiting for the beat.
     has_asked: bool,
     verdicts: Vec<(CorrelationId, Result<Outcome, DenialReason>)>,
@@ -87,7 +87,7 @@ impl GatewaySubscriptions {
         })
     }
 
-    pub(super) fn renew(&mut self, now: Instant, gateway: u16, known: Position) {
+    pub(super) fn renew(&mut self, now: Instant, gateway: u16, known: HistoryLength) {
         let subscriber = self.gateways.entry(gateway).or_default();
         (subscriber.heard, subscriber.known, subscriber.has_asked) = (now, known, true);
     }
@@ -142,7 +142,7 @@ impl GatewaySubscriptions {
             // A gateway takes no store's word for a timeline that it has not heard of.
             let is_same_timeline = last_sent.hash.timeline == head.hash.timeline;
             let is_awaited = std::mem::take(&mut subscriber.has_asked)
-                && subscriber.known.max(last_sent.position) < head.position;
+                && subscriber.known.position.max(last_sent.position) < head.position;
             let send_at = match subscriber.verdicts.is_empty() && is_same_timeline && !is_awaited {
                 true if last_sent == head => Instant::NEVER,
                 true => (sent_at + beat).next_beat_at(beat * lanes, beat * lane),

@@ -1,21 +1,33 @@
-//! Notices that the date has jumped: see [`meridian_protocol::Input::DateStepped`].
+//! Notices that the date has jumped: see [`DateStep`].
 
 use std::time::Duration;
 
 use meridian_model::Instant;
+use meridian_protocol::DateStep;
 
 /// A time service slews the monotonic clock with the date, so only a step parts them.
 const STEP: Duration = Duration::from_secs(5);
 
-/// Both clocks' readings at the start, or after the last step.
-#[derive(Default)]
-pub(super) struct DateWatch(Option<(Instant, Duration)>);
+pub(super) struct DateWatch {
+    /// Both clocks' readings at the start, or after the last step.
+    base: (Instant, Duration),
+    last_read: Instant,
+}
 
 impl DateWatch {
-    /// Returns the date if it has been stepped.
-    pub(super) fn step(&mut self, now: Instant, date: Duration) -> Option<Duration> {
-        let (then, earlier) = *self.0.get_or_insert((now, date));
-        (date.abs_diff(earlier + (now - then)) >= STEP).then(|| self.0.insert((now, date)).1)
+    pub(super) fn new(now: Instant, date: Duration) -> Self {
+        Self { base: (now, date), last_read: now }
+    }
+
+    /// Some hypervisors move both clocks on as they resume a machine. So a long gap between two
+    /// readings counts as a step too.
+    pub(super) fn step(&mut self, now: Instant, date: Duration) -> Option<DateStep> {
+        let gap = now - std::mem::replace(&mut self.last_read, now);
+        let expected = self.base.1 + (now - self.base.0);
+        (date.abs_diff(expected) >= STEP || gap >= STEP).then(|| {
+            self.base = (now, date);
+            DateStep { to: date, back: expected.saturating_sub(date) }
+        })
     }
 }
 
@@ -23,13 +35,23 @@ impl DateWatch {
 mod tests {
     use super::*;
 
-    #[test]
-    fn each_step_is_noticed_once_in_either_direction() {
-        let mut watch = DateWatch::default();
-        let readings = [(0, 900), (60, 961), (61, 2_000), (99, 2_038), (100, 7), (101, 8)];
-        let steps = readings.into_iter().filter_map(|(now, date)| {
+    /// Each reading is of both clocks, and each step is where to and how far back; all in seconds.
+    fn steps(readings: &[(u64, u64)]) -> Vec<(u64, u64)> {
+        let mut watch = DateWatch::new(Instant::ZERO, Duration::from_secs(900));
+        let steps = readings.iter().filter_map(|&(now, date)| {
             watch.step(Instant::ZERO + Duration::from_secs(now), Duration::from_secs(date))
         });
-        assert_eq!(Vec::from_iter(steps), [2_000, 7].map(Duration::from_secs));
+        steps.map(|step| (step.to.as_secs(), step.back.as_secs())).collect()
+    }
+
+    #[test]
+    fn each_step_is_noticed_once_in_either_direction() {
+        let readings = [(0, 900), (4, 905), (5, 2_000), (9, 2_004), (10, 7), (11, 8)];
+        assert_eq!(steps(&readings), [(2_000, 0), (7, 1_998)]);
+    }
+
+    #[test]
+    fn so_is_a_jump_of_both_clocks() {
+        assert_eq!(steps(&[(1, 901), (600, 1_500), (601, 1_501)]), [(1_500, 0)]);
     }
 }

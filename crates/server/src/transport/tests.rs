@@ -103,7 +103,7 @@ async fn receive(b: &Transport, count: usize) -> Vec<Message> {
 /// Sends for ever, ten times in each receipt interval.
 async fn chatter(node: &Transport, from: Peer, to: Peer) {
     loop {
-        node.send(from, to, Message::Subscribe(Position::ZERO));
+        node.send(from, to, Message::Subscribe(Default::default()));
         sleep(connection::RECEIPT_INTERVAL / 10).await;
     }
 }
@@ -146,8 +146,8 @@ async fn a_verdict_overtakes_bulk() {
     let (b, address) = start_b().await;
     let a = node(0, 1, &address);
     (0..30).for_each(|n| a.send(A, B, numbered(n, 1 << 20)));
-    a.send(A, B, Message::Subscribe(Position::ZERO));
-    assert_ne!(receive(&b, 31).await.last(), Some(&Message::Subscribe(Position::ZERO)));
+    a.send(A, B, Message::Subscribe(Default::default()));
+    assert_ne!(receive(&b, 31).await.last(), Some(&Message::Subscribe(Default::default())));
 }
 
 #[tokio::test]
@@ -184,7 +184,7 @@ async fn a_connection_that_goes_silent_is_replaced() {
         }
     });
     let a = node(0, 1, &address);
-    a.send(A, B, Message::Subscribe(Position::ZERO));
+    a.send(A, B, Message::Subscribe(Default::default()));
     receive(&b, 1).await;
 
     silenced.notify_one();
@@ -236,7 +236,7 @@ async fn a_connection_opens_over_a_round_trip_of_two_seconds_and_is_kept() {
     let a = node(0, 1, &far_away(behind, Arc::new(1_000.into())).await);
     let chatter = async {
         loop {
-            a.send(A, B, Message::Subscribe(Position::ZERO));
+            a.send(A, B, Message::Subscribe(Default::default()));
             sleep(Duration::from_millis(100)).await;
         }
     };
@@ -285,11 +285,11 @@ async fn a_node_shares_a_connection_only_with_the_process_that_it_dialled() {
     let ask_as = async |process| {
         let opening = [
             Hello { process, ..a.hello() }.to_bytes(),
-            frame_of(A, B, &Message::Subscribe(Position::ZERO)),
+            frame_of(A, B, &Message::Subscribe(Default::default())),
         ];
         let stream = greet(b.local.address(1), &opening.concat()).await;
         next_for(B, &b).await;
-        b.send(B, A, Message::Subscribe(Position::ZERO));
+        b.send(B, A, Message::Subscribe(Default::default()));
         stream
     };
     // A receipt is an empty frame, and the last thing that the other process of that name is sent.
@@ -316,7 +316,7 @@ async fn a_node_shares_a_connection_only_with_the_process_that_it_dialled() {
 async fn a_node_that_answers_on_anothers_connection_still_needs_its_own() {
     let ([a, b], [for_a, for_b]) = neighbours().await;
     tokio::spawn(Arc::clone(&b).listen(for_b, Handle::current()));
-    a.send(A, B, Message::Subscribe(Position::ZERO));
+    a.send(A, B, Message::Subscribe(Default::default()));
     next_for(B, &b).await;
 
     let greet_and_fall_silent = async {
@@ -350,7 +350,7 @@ async fn nodes_that_disagree_about_their_cores_still_talk() {
             file.nodes[1].peer = address;
             [file.nodes[0].cores, file.nodes[1].cores] = cores;
         });
-        host(&cluster, 0, None).send(A, B, Message::Subscribe(Position::ZERO));
+        host(&cluster, 0, None).send(A, B, Message::Subscribe(Default::default()));
         next_for(B, &b).await;
     }
 }
@@ -379,8 +379,8 @@ async fn a_bad_handshake_or_frame_closes_only_its_own_connection() {
         let _reset =
             timeout(LONG, stream.read_to_end(&mut Vec::new())).await.expect("it is closed");
     }
-    a.send(A, B, Message::Subscribe(Position::ZERO));
-    assert_eq!(receive(&b, 1).await, [Message::Subscribe(Position::ZERO)]);
+    a.send(A, B, Message::Subscribe(Default::default()));
+    assert_eq!(receive(&b, 1).await, [Message::Subscribe(Default::default())]);
 }
 
 #[tokio::test]
@@ -402,8 +402,8 @@ async fn a_peer_that_differs_in_any_format_is_told_our_versions_and_is_not_heard
         let _reset = stream.write_all(&frame_of(A, B, &numbered(0, 100))).await;
         assert!(timeout(LONG, stream.read_u8()).await.expect("it is closed").is_err());
     }
-    a.send(A, B, Message::Subscribe(Position::ZERO));
-    assert_eq!(receive(&b, 1).await, [Message::Subscribe(Position::ZERO)]);
+    a.send(A, B, Message::Subscribe(Default::default()));
+    assert_eq!(receive(&b, 1).await, [Message::Subscribe(Default::default())]);
 }
 
 #[tokio::test]
@@ -415,7 +415,7 @@ async fn all_links_together_are_bounded_and_each_still_takes_a_heartbeat() {
     }
     let (queued, dropped) = (a.queued_bytes(), a.local.traffic.dropped_messages.get());
     assert!((POOL..POOL + (2 << 20)).contains(&queued));
-    a.send(A, B, Message::Subscribe(Position::ZERO));
+    a.send(A, B, Message::Subscribe(Default::default()));
     assert_eq!(a.local.traffic.dropped_messages.get(), dropped);
 }
 
@@ -428,8 +428,8 @@ async fn a_node_that_dials_too_often_loses_its_oldest_connections() {
         streams.push(greet(&address, &hello).await);
     }
     let _reset = timeout(LONG, streams[0].read_u8()).await.expect("the oldest is closed");
-    streams[1].write_all(&frame_of(A, B, &Message::Subscribe(Position::ZERO))).await.unwrap();
-    assert_eq!(receive(&b, 1).await, [Message::Subscribe(Position::ZERO)]);
+    streams[1].write_all(&frame_of(A, B, &Message::Subscribe(Default::default()))).await.unwrap();
+    assert_eq!(receive(&b, 1).await, [Message::Subscribe(Default::default())]);
 }
 
 #[tokio::test]

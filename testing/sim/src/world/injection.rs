@@ -83,8 +83,8 @@ impl World {
     }
 
     #[cfg(test)]
-    pub(crate) fn step_date(&mut self, peer: Peer, to: Duration) {
-        self.arrive(self.pid(peer), ProcessInput::Input(Input::DateStepped(to)));
+    pub(crate) fn step_date(&mut self, peer: Peer, step: meridian_protocol::DateStep) {
+        self.arrive(self.pid(peer), ProcessInput::Input(Input::DateStepped(step)));
     }
 
     /// From now on it gets no records of this region's log; with `None`, it gets everything.
