@@ -60,14 +60,16 @@ A third review:
 - That left the bookmarks of lost `regional` acks. A sequencer whose date jumps now begins a [generation](bug-lost-bookmark-honoured.md) too, but only once its last has been folded, or a bad clock would get good bookmarks refused in a cut-off region.
 - A machine whose two clocks were both moved on as it was resumed saw no jump. A gap of five seconds between two readings now counts as one.
 - A gateway started afresh, and failed its calls, whenever a new generation found most hubs behind one of its acks, as they often are under load. It no longer does if the ack is on their timeline.
+- **Timelines are counted,** and a bookmark has the count. A region that has come to the same count on another timeline, or to a higher one, knows that a point ahead of it is lost, though it has never heard of that timeline.
 
 ## What is left
 
 **A position that comes with no bookmark.** No fix is possible. A restored cluster cannot know how many positions it has lost, or that it has lost any, so it must use them again, or else leave a gap after every power cut, and positions are promised to be dense.
 A read at the lost position 5 and one at the new position 5 are then the same request, and one of them has to be served. Only a bookmark tells them apart. `Last-Event-ID` is such a position.
 
-**A region that is cut off, or has yet to hear the first fold after the restore,** and a bookmark that is ahead of it on a timeline whose end it has not seen. No fix is possible. A good bookmark from after the cut looks the same, since the others may have
-elected a leader meanwhile, and promise 5 has the region take a `regional` write with that. Terms are used again, so they would not order the two. Dates would, but a wrong clock would then get good bookmarks refused. The answer's bookmark keeps the point, and is refused later.
+**A region that is cut off or behind,** and a bookmark that is ahead of it, from after more timelines than the region has seen since the backup. No fix is possible. At worst the region has heard no fold since the restore, and is just as it was
+when the lost branch began. A good bookmark from after the cut looks the same, since the others may have had as many elections meanwhile, and promise 5 has the region take a `regional` write with that. Dates would order the two, but a wrong clock would then
+get good bookmarks refused. The answer's bookmark keeps the point, and is refused later.
 
 **The writes that a cluster takes after it is resumed from a snapshot of its memory, and before its date is set.** Until something from outside differs, the leader is the very process that it was, and gives the same timeline to the same positions. A lost
 bookmark for one of those is honoured. Two sides that meet still notice the fork, by the running hash.
@@ -98,10 +100,10 @@ For the second review's: `and_one_that_looks_like_a_good_one_from_after_the_cut`
 `a_cluster_that_is_resumed_from_a_snapshot_of_its_memory_branches_once_its_date_is_set`. Against false alarms: `but_not_a_good_one_from_after_the_cut_on_any_timeline`, and
 `no_good_bookmark_store_or_region_is_refused_however_often_timelines_change`, which ends a timeline ten times a second in drawn scenarios. It keeps six seeds; 196 of seven families were run once, and passed.
 
-For the third's: `and_then_refuses_the_bookmark_of_a_lost_regional_ack_too`, `a_date_that_keeps_jumping_refuses_no_good_regional_bookmark_even_in_a_cut_off_region`, `so_is_a_jump_of_both_clocks` in `crates/server/src/host/date.rs`,
-and `a_new_generation_fails_no_call_if_the_hubs_are_only_behind_an_ack` in `crates/roles/tests/gateway/positions.rs`.
+For the third's: `and_one_on_a_timeline_that_it_has_never_heard_of`, `and_then_refuses_the_bookmark_of_a_lost_regional_ack_too`, `a_date_that_keeps_jumping_refuses_no_good_regional_bookmark_even_in_a_cut_off_region`, `so_is_a_jump_of_both_clocks` in `crates/server/src/host/date.rs`,
+and `a_new_generation_fails_no_call_if_the_hubs_are_only_behind_an_ack` and `a_lost_timeline_that_had_no_position_gets_no_good_bookmark_refused` in `crates/roles/tests/gateway/positions.rs`.
 
-Expected to fail: `so_is_a_position_from_that_branch_that_comes_with_no_bookmark`, `and_one_on_a_timeline_that_it_has_never_heard_of` and `a_cluster_that_is_resumed_from_a_snapshot_of_its_memory_refuses_a_lost_bookmark`.
+Expected to fail: `so_is_a_position_from_that_branch_that_comes_with_no_bookmark`, `and_one_from_more_timelines_than_there_have_been_since` and `a_cluster_that_is_resumed_from_a_snapshot_of_its_memory_refuses_a_lost_bookmark`.
 
 ## Cost
 

@@ -16,9 +16,25 @@ use crate::{Position, SealedBlock};
 /// The most timelines, and the most retired generations, in one part of a history.
 const PAGE: usize = 4_096;
 
-/// The folds of one leader in one term, or until its date was stepped.
+/// The folds of one leader in one term, or until its date was stepped. The upper half counts the
+/// timelines so far, and the lower half is drawn.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Timeline(pub u32);
+pub struct Timeline(pub u64);
+
+impl Timeline {
+    pub fn next(self, drawn: u32) -> Self {
+        Self(((self.count() + 1) << u32::BITS) | u64::from(drawn))
+    }
+
+    /// Whether a log that has come to this timeline can never go on in `other`.
+    pub fn supersedes(self, other: Self) -> bool {
+        self != other && self.count() >= other.count()
+    }
+
+    fn count(self) -> u64 {
+        self.0 >> u32::BITS
+    }
+}
 
 /// A position on one branch of the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,6 +47,11 @@ impl LogPoint {
     /// Whether this is further along the same timeline.
     pub fn continues(self, earlier: Self) -> bool {
         self.timeline == earlier.timeline && self.position > earlier.position
+    }
+
+    /// Whether a log will never have `other`, if it was on this timeline when it had this length.
+    pub fn rules_out(self, other: Self) -> bool {
+        other.position > self.position && self.timeline.supersedes(other.timeline)
     }
 }
 
@@ -92,12 +113,6 @@ impl LogHistory {
         self.point(point.position).is_some_and(|own| own != point)
     }
 
-    /// Whether a point that this log has yet to reach never will be, since its timeline is over.
-    pub fn has_ended_before(&self, point: LogPoint) -> bool {
-        let mut ended = self.starts.iter().rev().skip(1);
-        point.position > self.end && ended.any(|start| start.timeline == point.timeline)
-    }
-
     /// Whether a point that this log should have passed by now is not in it.
     pub fn lacks(&self, point: LogPoint) -> bool {
         point.position > self.end || self.contradicts(point)
@@ -147,7 +162,7 @@ mod tests {
     use super::*;
 
     fn point(position: u64, timeline: u32) -> LogPoint {
-        LogPoint { position: Position(position), timeline: Timeline(timeline) }
+        LogPoint { position: Position(position), timeline: Timeline(timeline.into()) }
     }
 
     fn through(position: u64) -> HistoryLength {

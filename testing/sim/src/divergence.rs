@@ -767,14 +767,15 @@ fn a_cut_off_region_serves_its_snapshot_though_its_hubs_missed_an_election() {
     });
 }
 
-/// Loses two writes, makes `writes_since` others, and then cuts east off. Returns the lost bookmark.
-async fn lose_and_cut_off(sim: &Sim, writes_since: usize, is_new_timeline: bool) -> Bookmark {
+/// Loses some timelines and two writes, makes `writes_since` others, and then cuts east off. Returns
+/// the lost bookmark.
+async fn lose_and_cut_off(sim: &Sim, writes_since: usize, lost_timelines: usize) -> Bookmark {
     // Until the leader has settled, so that the kept write and the lost ones share a timeline.
     sim.sleep(SAVING).await;
     claim(sim, "before").await;
     sim.sleep(NOTICING).await;
     let before = back_up(sim, |_| true);
-    if is_new_timeline {
+    for _ in 0..lost_timelines {
         step_dates(sim, 1).await;
     }
     claim(sim, "first").await;
@@ -792,7 +793,7 @@ async fn lose_and_cut_off(sim: &Sim, writes_since: usize, is_new_timeline: bool)
 #[test]
 fn a_cut_off_region_refuses_a_bookmark_whose_timeline_has_ended_without_it() {
     run(SimPlan::demo(), async |sim| {
-        let lost = lose_and_cut_off(sim, 1, false).await;
+        let lost = lose_and_cut_off(sim, 1, 0).await;
         for call in [read_at(At::Exactly(lost.position.previous())), write("third", Ack::Regional)]
         {
             assert_eq!(fate(sim, EAST, call, Some(&lost)).await, Err(Code::Invalid));
@@ -803,7 +804,16 @@ fn a_cut_off_region_refuses_a_bookmark_whose_timeline_has_ended_without_it() {
 #[test]
 fn and_one_that_looks_like_a_good_one_from_after_the_cut() {
     run(SimPlan::demo(), async |sim| {
-        let lost = lose_and_cut_off(sim, 0, false).await;
+        let lost = lose_and_cut_off(sim, 0, 0).await;
+        let answer = call(sim, EAST, write("third", Ack::Regional), Some(&lost)).await;
+        assert!(answer.is_err(), "a write went on from a lost bookmark");
+    });
+}
+
+#[test]
+fn and_one_on_a_timeline_that_it_has_never_heard_of() {
+    run(SimPlan::demo(), async |sim| {
+        let lost = lose_and_cut_off(sim, 0, 1).await;
         let answer = call(sim, EAST, write("third", Ack::Regional), Some(&lost)).await;
         assert!(answer.is_err(), "a write went on from a lost bookmark");
     });
@@ -812,9 +822,9 @@ fn and_one_that_looks_like_a_good_one_from_after_the_cut() {
 // Known issue: fork-goes-unnoticed.
 #[test]
 #[should_panic(expected = "a write went on from a lost bookmark")]
-fn and_one_on_a_timeline_that_it_has_never_heard_of() {
+fn and_one_from_more_timelines_than_there_have_been_since() {
     run(SimPlan::demo(), async |sim| {
-        let lost = lose_and_cut_off(sim, 0, true).await;
+        let lost = lose_and_cut_off(sim, 0, 5).await;
         let answer = call(sim, EAST, write("third", Ack::Regional), Some(&lost)).await;
         assert!(answer.is_err(), "a write went on from a lost bookmark");
     });

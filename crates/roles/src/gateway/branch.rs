@@ -14,8 +14,8 @@ pub(super) struct Branch {
     history: LogHistory,
     /// The furthest point known. A stripe's ack may overtake the hubs' progress.
     tip: LogPoint,
-    /// The last position of a timeline whose successor had none.
-    ended: Option<Position>,
+    /// The latest timeline that a hub has come to, and how long the log then was.
+    latest: LogPoint,
 }
 
 impl Branch {
@@ -37,10 +37,8 @@ impl Branch {
 
     /// Whether a hub with this progress is on another branch.
     pub(super) fn differs_from(&self, progress: &CertifierProgress) -> bool {
-        let (theirs, end) = (&progress.history, progress.head.point());
-        let is_lost = |own: LogPoint| {
-            theirs.contradicts(own) || (progress.is_timeline_over && own.continues(end))
-        };
+        let theirs = &progress.history;
+        let is_lost = |own: LogPoint| theirs.contradicts(own) || latest(progress).rules_out(own);
         [self.history.end(), self.tip].into_iter().any(is_lost)
             || self.point(theirs.end().position).is_some_and(|own| own != theirs.end())
     }
@@ -49,7 +47,11 @@ impl Branch {
     #[must_use]
     pub(super) fn extend(&mut self, progress: &CertifierProgress) -> bool {
         let part = &progress.history;
-        self.ended = self.ended.max(progress.is_timeline_over.then_some(progress.head.position));
+        // A restore may have lost timelines that had no position, and nothing else.
+        let is_put_back = self.latest.rules_out(progress.head.point());
+        if is_put_back || progress.timeline.supersedes(self.latest.timeline) {
+            self.latest = latest(progress);
+        }
         self.history.extend(part) && self.reach(self.history.end()) && !part.is_full_page()
     }
 
@@ -103,16 +105,8 @@ impl Branch {
         Ok(bookmark.points.iter().any(|point| !self.has(*point)))
     }
 
-    /// All that can be said of such a point without hearing from other regions.
-    pub(super) fn require_reachable(&self, bookmark: &Bookmark) -> Result<(), Error> {
-        let is_lost = bookmark.points.iter().any(|point| self.history.has_ended_before(*point));
-        if is_lost { Err(lost()) } else { Ok(()) }
-    }
-
     fn has_lost(&self, point: LogPoint) -> bool {
-        let end = self.history.end();
-        self.history.contradicts(point)
-            || (self.ended == Some(end.position) && point.continues(end))
+        self.history.contradicts(point) || self.latest.rules_out(point)
     }
 
     fn has(&self, point: LogPoint) -> bool {
@@ -133,6 +127,10 @@ impl Branch {
         let on_tip = is_between && last.timeline == self.tip.timeline;
         if on_tip { Some(LogPoint { position, ..last }) } else { self.history.point(position) }
     }
+}
+
+fn latest(progress: &CertifierProgress) -> LogPoint {
+    LogPoint { position: progress.head.position, timeline: progress.timeline }
 }
 
 pub(super) fn lost() -> Error {

@@ -156,7 +156,7 @@ impl GatewaySubscriptions {
                 let progress = CertifierProgress {
                     head,
                     history: certifier.core.history().since(subscriber.known, head.position).into(),
-                    is_timeline_over: certifier.layout.timeline != head.hash.timeline,
+                    timeline: certifier.layout.timeline,
                     time: certifier.layout.time,
                     fresh_from: certifier.fresh_from(),
                     is_imported: certifier.core.is_imported(),

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use meridian_api::trust::{Authority, Quota, Rights, Secrets, unix_seconds};
 use meridian_model::cluster::{ClusterFile, NodeConfig};
-use meridian_model::{ClusterId, Lane, Position, Region};
+use meridian_model::{ClusterId, Lane, Region};
 use meridian_protocol::SeedMessage;
 use proptest::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
