@@ -23,6 +23,9 @@ Beside plain writes the three regions now commit about 15, 14 and 5 times in tho
 A first fix had each blind transaction ask the hub for entry. It could not help those who only read, and is gone. Holding writers only while the *same* caller tried again gave 0, 0 and 13:
 a near caller has used its three attempts before the furthest region has stopped.
 
+An independent review found that a write which came just as a pause ended overtook all that had waited, so a client that did not await its acks could be left with an older value. No order is promised to such writes,
+but a pause now holds until its calls have gone (`a_write_that_comes_as_the_pause_ends_overtakes_none_that_waited`). A write of other attributes still passes them.
+
 ## Not fixed yet
 
 A reader needs a gap of its round trip, and more. Where that is a second, the gap would let any reader stop other clients' writes for longer than promise 23 allows. So there the two promises conflict, and the writers win.

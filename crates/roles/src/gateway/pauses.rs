@@ -14,7 +14,8 @@ use super::{Gateway, Task, TaskStage};
 /// Any further pause is ignored.
 const MAX_ENTITIES: usize = 1_024;
 
-/// When each pause ends. One may be of [all of an entity](WHOLE_ENTITY).
+/// When each pause ends. One may be of [all of an entity](WHOLE_ENTITY). It holds until the sweep that
+/// lets its calls go, so that no newcomer overtakes them.
 #[derive(Default)]
 pub(super) struct WritePauses(BTreeMap<Key, BTreeMap<Name, Instant>>);
 
@@ -75,16 +76,18 @@ impl Gateway {
             }
         }
         if has_ended {
+            self.pauses.expire(now);
+            self.sweep_pauses(now);
             self.end_pauses_if(now, |gateway, task| {
                 matches!(&task.stage, TaskStage::Paused(wait) if wait.is_blind)
-                    && gateway.pauses.end_for(&task.call).is_none_or(|end| end <= now)
+                    && gateway.pauses.end_for(&task.call).is_none()
             });
         }
     }
 
     /// Returns whether the task must now wait for a pause to end.
     pub(super) fn await_pause(&mut self, now: Instant, task: &mut Task) -> bool {
-        let end = self.pauses.end_for(&task.call).filter(|end| now < *end);
+        let end = self.pauses.end_for(&task.call);
         end.inspect(|end| self.pause_blind(task, (now + (task.deadline - now) / 3).min(*end)))
             .is_some()
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meridian_model::api::{Ack, Call};
-use meridian_model::{Field, Position, Read, Selection, Transaction};
+use meridian_model::{Field, Position, Read, Selection, Transaction, ValueRef};
 use meridian_protocol::Message;
 use meridian_protocol::turns::WHOLE_ENTITY;
 
@@ -52,4 +52,23 @@ fn it_waits_for_one_pause_at_most_and_for_well_under_its_timeout_and_a_second() 
     assert_eq!(sent_at(5_000, &[(0, 400), (380, 400)]), 400);
     assert_eq!(sent_at(300, &[(0, 400)]), 100);
     assert_eq!(sent_at(5_000, &[(0, 60_000)]), 800);
+}
+
+/// Or an attribute that a client sets again and again would be left with a value from the pause.
+#[test]
+fn a_write_that_comes_as_the_pause_ends_overtakes_none_that_waited() {
+    let (mut gateway, mut sent) = (TestGateway::new(cluster(1, 1, 1)), Vec::new());
+    gateway.hear_hub(progress(1, 1), metadata(Some(1)));
+    gateway.hear(HUB, Message::Pauses(vec![(Field::new("e", "a"), Duration::from_millis(305))]));
+    for value in 0..100 {
+        gateway.hear_hub(progress(1, 1), metadata(Some(1)));
+        gateway.call(write("e", value, Ack::Regional));
+        for (_, message) in gateway.tick().all {
+            let Message::Append { writes, .. } = message else { continue };
+            sent.extend(writes.into_iter().map(|(.., write)| write.changes));
+        }
+        gateway.wait(4);
+    }
+    let values = Vec::from_iter(sent.iter().map(|changes| changes.iter().next().unwrap().1));
+    assert_eq!(values[..90], Vec::from_iter((0..90).map(|it| Some(ValueRef::Integer(it)))));
 }
