@@ -82,7 +82,13 @@ Two more runs were stopped before they had a result. The first reproduction pass
 
 ## Not fixed yet
 Every kind of call was served at over 70% of capacity, and gets and plain writes were normal in time. **Transactions were not: they took 7 s in two runs of three.**
-Their credit lets the stores fall 800 ms behind, and that lag was still there 5 s after the burst. We have not shown that this is the cause. A gateway alone recovers in time at every length of flood that was tried, so no test shows it every time.
+Their credit lets the stores fall 800 ms behind, and that lag was still there 5 s after the burst. We have not shown that this is the cause. A gateway alone recovers in time at every length of flood that was tried.
+
+An independent review then found worse in the simulator, where the limit is not the processor but the 600 transactions a second that stores can apply. **Commits come in waves.** Of the transactions that began in the last 6 s of a burst of 12,
+about 300 committed, where there was room for 3,600; and after a burst of 4 s, waits were long for 10. Credit falls to almost nothing while the stores are behind. When they have caught up, the reported queue drops to zero at once, and credit that is
+hardly used is unlimited. So all that has waited goes in together, 3,500 transactions in a quarter of a second, and the stores are 6 s behind again.
+
+We tried resuming from a half, or a quarter, of the rate before the queue. With a half the waves were lower, but commits still fell to a sixth of capacity and were slow for 6 s, since credit then grows severalfold before the queue shows. It was not kept.
 
 ## Test
 - `a_longer_round_trip_is_not_taken_for_overload_though_writers_keep_a_queue` and `writes_that_wait_for_index_credit_too_are_normal_soon_after_a_flood`, in `crates/roles/tests/gateway/`.
@@ -91,6 +97,7 @@ Their credit lets the stores fall 800 ms behind, and that lag was still there 5 
 - `crates/stores/tests/replica/main.rs`: `a_backlog_of_gets_is_answered_in_a_few_rounds`.
 - `crates/server/tests/frames.rs`: `an_overloaded_session_that_falls_behind_catches_up_by_refusing_requests_unread`.
 - `crates/client/tests/hedge.rs`: `a_client_with_many_calls_in_progress_does_not_move_again_soon`, and `a_gateway_that_has_said_that_it_is_overloaded_is_not_soon_given_up_for_its_silence`.
+- Expected to fail, in `testing/sim/src/progress/bursts.rs`: `most_of_the_capacity_is_served_throughout_a_burst_of_transactions` and `all_is_normal_five_seconds_after_it`.
 
 No test shows the first cause, which is only processor time, or the change to write credit.
 

@@ -19,13 +19,16 @@ An exact verdict needs every write since the read, which is the rate times the r
 window's weight in two of the longest round trips, or faster, a hub in each region tells its gateways (`certifier/window.rs`). Each then limits its writes and heavy transactions: to an equal share of that rate at first,
 to less while it goes on being told, and to more afterwards (`gateway/window_pace.rs`).
 
-A flood that starts suddenly can still expire the transactions of its first few seconds, and so can the merge of a backlog, which passes no gateway. The client libraries try those again.
-
 The other way was to re-check a transaction near the merger's leader, whose stores are a round trip fresher. It would slow nobody, but gateways do not talk to each other.
+
+## Not fixed yet
+
+A flood that starts suddenly can still expire the transactions of its first few seconds, and so can the merge of a backlog, which passes no gateway. The client libraries try those again. No fix has been tried: the merger would have to pace its folds by weight, which slows a rejoin.
 
 ## Test
 
 `testing/sim/tests/flood.rs`, `distant_transactions_commit_however_fast_the_window_fills`; and in `crates/roles/tests/gateway/admission.rs`, `writes_are_slowed_while_the_window_fills_and_one_busy_gateway_then_gains_on_its_share`.
+Expected to fail, in `testing/sim/src/progress/bursts.rs`: `distant_transactions_commit_as_a_flood_begins` and `and_while_a_backlog_is_merged`.
 
 ## Cost
 

@@ -18,12 +18,18 @@ That left two holders able to keep a third waiting, and more slots would only ra
 (`protocol/preemption.rs`), at the gateway and at the store alike. A holder stops another's query at once the first time. After that it lets one run for about 0.6 s, or for twice as long as
 its own has run in vain in the last two minutes. So its wait follows its own queries' length, and not the others'. The older query is never stopped.
 
-Clients of one token, or with none, still wait for each other. A query of many seconds can be stopped again and again by other tokens' short ones, until it is the older.
+## Not fixed yet
+
+Clients of one token, or with none, still wait for each other.
+
+A query of over 0.6 s can be stopped again and again by other tokens' short ones, until it is the older. Beside one that runs for minutes it may time out, where before this fix it would have kept the short ones waiting.
+Nothing tells it from an endless one, and those must not stop others for a second. So it needs queries that can be suspended.
 
 ## Test
 
 `crates/roles/tests/gateway/budgets.rs`: `one_tokens_endless_queries_stop_no_other_tokens`, `two_tokens_endless_queries_stop_no_third_tokens` and `a_query_waits_in_proportion_to_its_own_length_however_many_tokens_run_endless_ones`.
 `crates/stores/tests/replica/main.rs`: `one_tokens_endless_queries_leave_a_thread_for_another_tokens` and `two_tokens_endless_queries_make_way_for_a_third_tokens_and_are_answered_later`.
+In the first file, `a_long_query_ends_beside_an_endless_one_and_a_stream_of_short_ones` is expected to fail.
 
 ## Cost
 

@@ -172,6 +172,35 @@ fn a_query_waits_in_proportion_to_its_own_length_however_many_tokens_run_endless
     }
 }
 
+// Known issue: one-query-holds-the-slot.
+#[test]
+#[should_panic(expected = "the long query was started again")]
+fn a_long_query_ends_beside_an_endless_one_and_a_stream_of_short_ones() {
+    let mut rig = BudgetHarness::new();
+    let [endless, long] = ["endless", "long"].map(|holder| {
+        rig.gateway.caller.holder = Some(holder.into());
+        rig.costly(1, QueryBudget::Unlimited).remove(0)
+    });
+    rig.gateway.caller.holder = Some("short".into());
+    let (mut since, mut starts) = (rig.gateway.ms(), 1);
+    // The long one needs 2 s. A short one comes every second, and is answered as soon as it is asked.
+    while rig.gateway.ms() - since < 2_000 {
+        assert!(rig.gateway.ms() < 50_000, "the long query was started again {starts} times");
+        for _ in 0..10 {
+            for query in [&endless, &long] {
+                rig.gateway.answer(query, 0, Err(QueryError::InProgress));
+            }
+            assert!(rig.pass(100).is_empty());
+        }
+        for short in rig.costly(1, QueryBudget::Unlimited) {
+            rig.finish(&short, 0);
+        }
+        if rig.pass(0).iter().any(|it| it.1.correlation_id == long.1.correlation_id) {
+            (since, starts) = (rig.gateway.ms(), starts + 1);
+        }
+    }
+}
+
 #[test]
 fn the_store_is_told_to_stop_when_the_caller_has_gone_or_timed_out() {
     let mut rig = BudgetHarness::new();

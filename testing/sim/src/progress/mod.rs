@@ -4,6 +4,7 @@
 //! stays on, and links may have a bandwidth.
 
 mod backlogs;
+mod bursts;
 mod recovery;
 mod texts;
 mod two_regions;

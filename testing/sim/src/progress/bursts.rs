@@ -1,0 +1,157 @@
+//! Loads that come all at once.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use meridian_model::api::{At, Call, CallRequest, Reply};
+use meridian_model::{Key, Outcome, Read, Selection, StoreKind, limits};
+
+use super::*;
+use crate::clients::transact;
+use crate::flood::Flood;
+use crate::load::{SteadyLoad, set_serial};
+use crate::oracle::CallContext;
+use crate::plan::Scenario;
+
+/// The transactions that every key-value store can apply in a second.
+const CAPACITY: u32 = 600;
+
+/// Tries again when it is told to, as the client libraries do, if that is within the deadline.
+async fn call_until(sim: &Sim, gateway: Peer, call: Call, deadline: Duration) -> Option<Reply> {
+    loop {
+        let timeout = deadline.checked_sub(sim.now())?;
+        let request = CallRequest { call: call.clone(), bookmark: None, timeout };
+        match sim.call(gateway, request, CallContext::default()).await.1 {
+            Ok(response) => return Some(response.reply),
+            Err(error) => {
+                let is_in_time = |hint: &Duration| sim.now() + *hint < deadline;
+                let hint = error.retry_after.filter(|_| error.code.is_refusal());
+                sim.sleep(hint.filter(is_in_time)?).await;
+            }
+        }
+    }
+}
+
+/// Reads a shipment that nobody else touches, and commits with that read.
+async fn reassign(sim: &Sim, gateway: Peer, serial: i64, timeout: Duration) -> Option<Outcome> {
+    let (entity, deadline) = (Key::from(format!("shipment/cold-{serial}")), sim.now() + timeout);
+    let get = Call::Read { entities: vec![(entity.clone(), Selection::All)], at: At::Recent };
+    let Reply::Read { position, .. } = call_until(sim, gateway, get, deadline).await? else {
+        unreachable!("it was a read")
+    };
+    let reads = vec![Read { entity: entity.clone(), attributes: Selection::All, position }];
+    let call = transact(None, reads, vec![set_serial(entity, serial)]);
+    let Reply::Transact(outcome) = call_until(sim, gateway, call, deadline).await? else {
+        unreachable!("it was a transaction")
+    };
+    Some(outcome)
+}
+
+/// Offers each stage's multiple of the capacity for so many seconds. Gives the latency of each
+/// transaction, by the second in which it began. One that did not commit counts as `MAX`.
+async fn offer_transactions(sim: &Sim, stages: &[(f64, u32)]) -> Vec<Vec<Duration>> {
+    let stores = peers(sim, |it| matches!(it, Peer::Store { kind: StoreKind::Kv, .. }));
+    stores.iter().for_each(|peer| sim.world().limit_speed(*peer, Some(CAPACITY)));
+    let gateways = peers(sim, |it| matches!(it, Peer::Gateway { .. }));
+    let (seconds, mut tasks) = (Rc::new(RefCell::new(Vec::new())), Vec::new());
+    let shares = stages.iter().flat_map(|(share, length)| (0..*length).map(move |_| *share));
+    for (second, share) in shares.enumerate() {
+        let count = (share * f64::from(CAPACITY)) as u32;
+        seconds.borrow_mut().push(Vec::new());
+        for _ in 0..count {
+            let (caller, seconds, serial) = (sim.clone(), seconds.clone(), tasks.len());
+            let gateway = gateways[serial % gateways.len()];
+            tasks.push(sim.spawn(async move {
+                let (began, timeout) = (caller.now(), limits::DEFAULT_TIMEOUT);
+                let outcome = reassign(&caller, gateway, serial as i64, timeout).await;
+                let latency = outcome.filter(Outcome::is_committed).map(|_| caller.now() - began);
+                seconds.borrow_mut()[second].push(latency.unwrap_or(Duration::MAX));
+            }));
+            sim.sleep(Duration::from_secs(1) / count).await;
+        }
+    }
+    sim.join(&tasks).await;
+    stores.iter().for_each(|peer| sim.world().limit_speed(*peer, None));
+    seconds.take()
+}
+
+// Known issue: commits-collapse.
+#[test]
+#[should_panic(expected = "commits collapsed")]
+fn most_of_the_capacity_is_served_throughout_a_burst_of_transactions() {
+    tell(1, SimPlan::demo(), async |sim| {
+        let seconds = offer_transactions(sim, &[(0.5, 2), (3.0, 12)]).await;
+        let commits = |it: &Vec<Duration>| it.iter().filter(|it| **it < Duration::MAX).count();
+        let commits = Vec::from_iter(seconds[2..].iter().map(commits));
+        let least = 3 * CAPACITY as usize * 7 / 10;
+        let is_served = commits.windows(3).all(|it| it.iter().sum::<usize>() >= least);
+        assert!(is_served, "commits collapsed: {commits:?}");
+    });
+}
+
+// Known issue: commits-collapse.
+#[test]
+#[should_panic(expected = "transactions are still slow")]
+fn all_is_normal_five_seconds_after_it() {
+    tell(1, SimPlan::demo(), async |sim| {
+        let seconds = offer_transactions(sim, &[(0.5, 2), (3.0, 4), (0.5, 7)]).await;
+        let longest = |seconds: &[Vec<Duration>]| seconds.concat().into_iter().max().unwrap();
+        let (before, after) = (longest(&seconds[..2]), longest(&seconds[11..]));
+        assert!(before < Duration::from_secs(1));
+        assert!(after < 3 * before, "transactions are still slow: {after:?}, against {before:?}");
+    });
+}
+
+/// West is 2 s away, and [`Flood::HeavierWrites`] fill the window in half of that.
+fn far_west() -> SimPlan {
+    let mut plan = SimPlan::demo().with_scenario(Scenario::Flood(Flood::HeavierWrites));
+    plan.round_trips.1[..2].fill(Duration::from_secs(2));
+    plan
+}
+
+/// West begins four transactions in each of so many seconds, and none may expire.
+async fn commit_far_away(sim: &Sim, seconds: i64) {
+    let mut tasks = Vec::new();
+    for nth in 0..4 * seconds {
+        let caller = sim.clone();
+        tasks.push(sim.spawn(async move {
+            let (serial, timeout) = ((1 << 20) + nth, Duration::from_secs(20));
+            let outcome = reassign(&caller, gateway(&caller, WEST), serial, timeout).await;
+            assert!(outcome.as_ref().is_some_and(Outcome::is_committed), "it ended as {outcome:?}");
+        }));
+        sim.sleep(Duration::from_millis(250)).await;
+    }
+    sim.join(&tasks).await;
+}
+
+// Known issue: distant-transactions-expire.
+#[test]
+#[should_panic(expected = "it ended as Some(Expired")]
+fn distant_transactions_commit_as_a_flood_begins() {
+    tell(1, far_west(), async |sim| {
+        let (load, caller) = (SteadyLoad::new(sim), sim.clone());
+        let transactions = sim.spawn(async move { commit_far_away(&caller, 4).await });
+        sim.sleep(Duration::from_secs(1)).await;
+        for region in [EAST, CENTRAL] {
+            sim.spawn(load.clone().write(region, 4_000, Ack::Global));
+        }
+        sim.join(&[transactions]).await;
+        load.stop();
+    });
+}
+
+// Known issue: distant-transactions-expire.
+#[test]
+#[should_panic(expected = "it ended as Some(Expired")]
+fn and_while_a_backlog_is_merged() {
+    tell(1, far_west(), async |sim| {
+        let (links, load) = (links_abroad(sim, CENTRAL), SteadyLoad::new(sim));
+        sim.world().network.cut(&links);
+        sim.sleep(bound(sim)).await;
+        sim.spawn(load.clone().write(CENTRAL, 4_000, Ack::Regional));
+        sim.sleep(Duration::from_secs(8)).await;
+        load.stop();
+        sim.world().network.heal(&links);
+        commit_far_away(sim, 6).await;
+    });
+}
