@@ -31,7 +31,7 @@ refuse good resends on healthy nodes too, or else believe its clients about its 
 
 ## Test
 
-`a_cluster_of_one_region_runs_nothing_twice_though_all_its_clocks_race` and `nor_does_it_for_a_crowd_if_a_time_service_keeps_setting_its_date_back` in [`fast_clocks.rs`](../testing/sim/src/fast_clocks.rs), and `with_no_clock_to_trust_silent_clients_go_oldest_first_and_only_to_make_room` in
+`a_cluster_of_one_region_runs_nothing_twice_though_all_its_clocks_race`, `nor_for_a_crowd_while_one_clock_of_three_races` and `nor_does_it_for_a_crowd_if_a_time_service_keeps_setting_its_date_back` in [`fast_clocks.rs`](../testing/sim/src/fast_clocks.rs), and `with_no_clock_to_trust_silent_clients_go_oldest_first_and_only_to_make_room` in
 [`dedup.rs`](../crates/replication/tests/dedup.rs). Beside that, `a_lone_replicas_fast_clock_does_not_age_the_ids_of_a_crowd` is expected to fail. It replaces a test which demanded that a lone node's log keep true time, as nothing can.
 
 ## Cost

@@ -116,7 +116,15 @@ mod tests {
         }
     }
 
-    /// The token's quota is so small that its few clients are a crowd.
+    /// The token's quota is so small that its few clients are a crowd. So only the clock quorum keeps
+    /// their ids, which the drawn seeds of one region, with room to spare, do not need.
+    #[test]
+    fn nor_for_a_crowd_while_one_clock_of_three_races() {
+        let file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+        let story = async |sim: &Sim| race(sim, Scope::Node, false, NonZeroU32::new(8)).await;
+        crate::measure(0, SimPlan::quiet(Cluster::new(file).unwrap()), story).unwrap();
+    }
+
     #[test]
     fn nor_does_it_for_a_crowd_if_a_time_service_keeps_setting_its_date_back() {
         const POLL: Duration = Duration::from_secs(3);
