@@ -12,16 +12,27 @@ stores allow, which can be many times as fast as it was written. A subscriber th
 
 A [false `too_old`](bug-prompt-subscriber-falls-out.md) in a rejoining region was another bug, and is fixed.
 
-## Not fixed yet
+## Fix
 
-No fix has been tried. Slowing the merge for a subscriber would keep a region closed, against promise 20. The stream could keep what an
-active subscriber still needs for as long as the disk has room. But a merge is just when the logs need that room, and a subscriber
-would still fall out of a backlog that is larger than it.
+Slowing the merge for a subscriber would keep a region closed, against promise 20. So the stream goes over its budget instead. It keeps whatever
+a subscriber that has [asked in the last minute or two](../crates/stores/src/replica/subscribers.rs) has yet to read, up to 64 times the budget.
+
+It only borrows that room. Once less than a quarter of the disk is free (256 MiB at least, 8 GiB at most), it gives all of it back, with a save
+of its own if it is idle. That is far above the reserve, at which other roles begin to suffer. So a slow subscriber still slows nobody.
+
+A subscriber in the rejoining region reads abroad while its own copy catches up. That copy is probed with the same queries, and they count as they
+arrive, so it has what the subscriber needs when that comes back. A copy that restarts keeps what it had borrowed for a minute.
+
+## What is left
+
+A subscriber still falls out if what it has yet to read does not fit on the disk. No fix exists for that: the entries must be kept somewhere, or else the log must wait.
+It also falls out if it is beyond the budget and moves to a copy that it was not asking, as when it fails over to another region.
 
 ## Test
 
-`crates/stores/src/stream/tests.rs`: `a_subscriber_that_is_as_fast_as_a_merge_follows_it_to_its_end`. Expected to fail: `so_does_one_that_is_half_as_fast`.
+`crates/stores/src/stream/tests.rs`: `so_does_one_that_is_half_as_fast`, and those after it. With real processes, in `crates/cli/tests/processes/full_disks.rs`:
+`a_subscriber_keeps_its_place_further_back_than_its_streams_budget`. Expected to fail: `a_subscriber_follows_a_merge_on_a_disk_with_no_room_to_spare`.
 
 ## Cost
 
-None yet.
+While a subscriber is behind, a node's streams may take up to 64 GiB of a shared disk, where they took 1. A copy that is seeded meanwhile is sent that much.

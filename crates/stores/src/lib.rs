@@ -38,7 +38,9 @@ pub use replica::{
     JobClass, JobDone, REPLICA_BYTES, SEEDING_CHUNKS, Spool, StoreJob, StoreReplica,
 };
 pub use spec::{StoreSpec, Tuning};
-pub use store::{AnswerError, AnswerResult, Checkpoint, Chunk, SaveUrgency, Store, assert_follows};
+pub use store::{
+    AnswerError, AnswerResult, Checkpoint, Chunk, Retention, SaveUrgency, Store, assert_follows,
+};
 pub use terms::Term;
 pub use time_index::TimeIndex;
 

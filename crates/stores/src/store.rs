@@ -46,6 +46,15 @@ pub trait Store: Send + Sync {
         Ok(())
     }
 
+    /// Has a stream keep the entries after this position, even beyond its budget. What it no longer
+    /// keeps is deleted by the next save, which is then due. It waits for nothing.
+    fn retain_after(&self, _position: Option<Position>) {}
+
+    /// It waits for nothing.
+    fn retention(&self) -> Retention {
+        Retention::default()
+    }
+
     /// Answers as of `at`. A position that is not applied yet is `Unavailable`.
     fn answer(&self, at: Position, query: &Query) -> AnswerResult {
         self.answer_under(&QueryMeter::default(), at, query)
@@ -74,6 +83,14 @@ pub trait Store: Send + Sync {
 
     /// Verifies the checksums of every saved file, to find corruption that no query has met.
     fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<()>;
+}
+
+/// What a stream keeps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Retention {
+    /// Entries through this position have been dropped for their size.
+    pub floor: Position,
+    pub is_over_budget: bool,
 }
 
 /// How urgently a store needs a save.

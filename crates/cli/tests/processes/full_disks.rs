@@ -8,7 +8,9 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use meridian_admin::{ClusterStatus, wait_for};
-use meridian_model::Cluster;
+use meridian_client::{Client, Config};
+use meridian_model::api::{Call, Reply};
+use meridian_model::{Cluster, Position};
 use serde_json::{Value, json};
 
 use crate::faults::{BackgroundLoad, others_commit};
@@ -36,10 +38,7 @@ impl SmallDisk {
             let warning = "WARNING: cannot mount a tmpfs, so no write will really fail for want \
                            of space; only the limit that `disk_gb` sets is being tested\n";
             std::io::stderr().write_all(warning.as_bytes()).unwrap();
-            let text = fs::read_to_string(demo.path("cluster.toml")).unwrap();
-            let mut file = Cluster::parse(&text).unwrap().file().clone();
-            file.nodes[demo.cluster.node_named(node).unwrap()].disk_gb = NonZeroU32::new(1);
-            fs::write(demo.path("cluster.toml"), Cluster::new(file).unwrap().to_toml()).unwrap();
+            limit_to_a_gigabyte(demo, node);
         }
         let copied = Command::new("cp").arg("-R").arg(before.join(".")).arg(&dir).status();
         assert!(copied.unwrap().success());
@@ -70,6 +69,14 @@ impl Drop for SmallDisk {
             let _ = Command::new("umount").arg("--lazy").arg(&self.dir).status();
         }
     }
+}
+
+/// The node must be down.
+fn limit_to_a_gigabyte(demo: &DemoProcess, node: &str) {
+    let text = fs::read_to_string(demo.path("cluster.toml")).unwrap();
+    let mut file = Cluster::parse(&text).unwrap().file().clone();
+    file.nodes[demo.cluster.node_named(node).unwrap()].disk_gb = NonZeroU32::new(1);
+    fs::write(demo.path("cluster.toml"), Cluster::new(file).unwrap().to_toml()).unwrap();
 }
 
 async fn small_disks_in_the_west(demo: &DemoProcess) -> [SmallDisk; 3] {
@@ -202,5 +209,56 @@ async fn a_backlog_that_reaches_its_budget_is_refused_and_then_merged_and_trimme
     assert!(east.get("backlog", "n").await.0.as_u64() >= Some(last_acked));
     west.ok("write", write).await;
     assert_eq!(demo.logged("disk space"), [] as [String; 0], "the budget fits the disk");
+    demo.command("verify");
+}
+
+#[tokio::test]
+async fn a_subscriber_keeps_its_place_further_back_than_its_streams_budget() {
+    // The budget is 64 MiB at most, and all of these go to one shard.
+    const WRITES: usize = 240;
+    let demo = DemoProcess::with("--idle");
+    for node in WEST {
+        demo.fault(&format!("kill {node}"));
+        limit_to_a_gigabyte(&demo, node);
+    }
+    demo.heal().await;
+    let west = demo.gateway("west-1");
+    let (_, start) = west.get("backlog", "cargo").await;
+    let start = Position(start.as_u64().unwrap());
+    let subscriber = Client::new(Config::new([&west.0]).timeout(TIMEOUT));
+    let page_after = async |after| {
+        let ask = async || {
+            let call = Call::Events { filter: Default::default(), after: Some(after), limit: 1 };
+            match subscriber.send(&mut subscriber.prepare(call)).await.map(|it| it.reply) {
+                Ok(Reply::Events { entries, through, .. }) => Some((entries.len(), through)),
+                Err(error) if error.code.is_refusal() => None,
+                other => panic!("the subscriber fell out: {other:?}"),
+            }
+        };
+        eventually("the subscriber gets a page", ask).await
+    };
+
+    // As slow as can be: it asks for the first page until all are written.
+    let dawdle = async {
+        loop {
+            page_after(start).await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let write_all = async {
+        let write = bulky("backlog", "regional");
+        for _ in 1..WRITES {
+            west.ok("write", write.clone()).await;
+        }
+        west.ok("write", bulky("backlog", "global")).await;
+        west.get("backlog", "n").await.1.as_u64().unwrap()
+    };
+    let end = tokio::select! { end = write_all => end, () = dawdle => unreachable!() };
+    let (mut after, mut seen) = (start, 0);
+    while after.0 < end {
+        let (entries, through) = page_after(after).await;
+        (after, seen) = (through, seen + entries);
+    }
+    assert_eq!(seen, WRITES);
     demo.command("verify");
 }

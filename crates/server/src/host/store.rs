@@ -12,7 +12,7 @@ use meridian_model::query::QueryBudget;
 use meridian_model::{Instant, Peer, Position, StoreKind};
 use meridian_protocol::{BootId, Role};
 use meridian_storage::failure::RoleFailure;
-use meridian_storage::space::SpaceLevel;
+use meridian_storage::space::{DiskStatus, SpaceLevel};
 use meridian_stores::JobClass::{
     Apply, Checkpoint, Costly, Digest, Disk, Query, Save, Spool, Urgent,
 };
@@ -26,6 +26,11 @@ use crate::inbox::InboxItem;
 /// Inline jobs may take this fraction of the role's thread, with this much burst.
 const INLINE_SHARE: f64 = 0.5;
 const INLINE_BURST: Duration = Duration::from_millis(5);
+/// A stream goes over its budget only while a quarter of the disk is free: at least, and at most.
+/// That is far above the reserve, so the room is given back before any role is short of it.
+const KEPT_FREE: (u64, u64) = (256 << 20, 8 << 30);
+/// Giving it back takes a save, which would only fail and reopen the store with less than this free.
+const SAVE_ROOM: u64 = 1 << 20;
 
 pub(super) struct HostedStore {
     role: StoreReplica,
@@ -96,6 +101,12 @@ impl HostedRole for HostedStore {
         let is_kv = matches!(host.me, Peer::Store { kind: StoreKind::Kv, .. });
         let is_index = matches!(host.me, Peer::Store { kind: StoreKind::Index, .. });
         let is_local_kv = is_kv && host.postgres.is_none();
+        let DiskStatus { bytes, free_bytes, .. } = host.space.status();
+        if matches!(host.me, Peer::Store { kind: StoreKind::Stream, .. }) && free_bytes > SAVE_ROOM
+        {
+            let has_room = free_bytes > (bytes / 4).clamp(KEPT_FREE.0, KEPT_FREE.1);
+            self.role.retain_for_subscribers(host.clock.now(), &**store, has_room);
+        }
         for job in self.role.jobs() {
             let started = host.clock.now();
             // Until a store has applied its first position, even a small record may be a whole

@@ -24,8 +24,9 @@ pub(crate) use transfer::EngineExport;
 use transfer::EngineRestore;
 
 use crate::{
-    AnswerResult, Checkpoint, Chunk, Dataset, QueryMeter, Result, SaveUrgency, ScrubThrottle,
-    Store, StoreError, StoreSpec, TimeIndex, Tuning, assert_follows, lock, read, write,
+    AnswerResult, Checkpoint, Chunk, Dataset, QueryMeter, Result, Retention, SaveUrgency,
+    ScrubThrottle, Store, StoreError, StoreSpec, TimeIndex, Tuning, assert_follows, lock, read,
+    write,
 };
 
 /// How one kind of store lays itself out in rows.
@@ -58,6 +59,16 @@ pub trait Schema: Sized + Send + Sync + 'static {
     /// The oldest position that can be read, if history is dropped for reasons other than age.
     fn floor(&self) -> Position {
         Position::ZERO
+    }
+
+    /// See [`Store::retention`]. Its floor may rise with no `apply`.
+    fn retention(&self) -> Retention {
+        Retention::default()
+    }
+
+    /// See [`Store::retain_after`]. It overlaps everything. Returns whether the floor has risen.
+    fn retain_after(&self, _position: Option<Position>) -> bool {
+        false
     }
 
     /// A filter that drops the rows that no answer within `horizon` needs.
@@ -242,10 +253,13 @@ impl<S: Schema> EngineStore<S> {
     fn seal(&self) -> Result<Option<SavePoint>> {
         let mut writer = lock(&self.writer);
         let Some(schema) = &*read(&self.schema) else { return Ok(None) };
+        // First, so that a floor that rises too late for this save makes another due.
+        lock(&self.progress).urgency = SaveUrgency::NotNeeded;
+        writer.header.floor = writer.header.floor.max(schema.retention().floor);
+        lock(&self.progress).horizon = writer.header.horizon();
         schema.seal()?;
         self.engine.seal(&codec::seal(self.spec.format(), &writer.header));
         writer.sealed_at = writer.header.time;
-        lock(&self.progress).urgency = SaveUrgency::NotNeeded;
         let (mark, horizon) = (writer.header.mark, writer.header.horizon());
         Ok(Some(SavePoint { mark, horizon, expired_before: schema.expired_before(horizon) }))
     }
@@ -303,6 +317,19 @@ impl<S: Schema> Store for EngineStore<S> {
         }
         expired_before
             .map_or(Ok(()), |end| self.engine.discard(&[self.spec.tuning.append_only_from], &end))
+    }
+
+    fn retain_after(&self, position: Option<Position>) {
+        let Ok(schema) = self.schema.try_read() else { return };
+        if schema.as_ref().is_some_and(|schema| schema.retain_after(position)) {
+            let mut progress = lock(&self.progress);
+            progress.urgency = progress.urgency.max(SaveUrgency::Due);
+        }
+    }
+
+    fn retention(&self) -> Retention {
+        let schema = self.schema.try_read().ok();
+        schema.and_then(|schema| schema.as_ref().map(S::retention)).unwrap_or_default()
     }
 
     fn answer_under(&self, meter: &QueryMeter, at: Position, query: &Query) -> AnswerResult {

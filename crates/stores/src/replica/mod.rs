@@ -1,6 +1,6 @@
 //! The role that runs one copy of one shard: it follows a feed, answers queries, and re-seeds.
 //!
-//! A [`StoreReplica`] never touches its [`Store`]. It hands out [`StoreJob`]s, which its host runs
+//! A [`StoreReplica`] does no IO on its [`Store`]. It hands out [`StoreJob`]s, which its host runs
 //! on any thread and returns as [`JobDone`], in any order:
 //!
 //! ```text
@@ -20,6 +20,7 @@ mod recipient;
 mod routes;
 pub(crate) mod spool;
 mod spooler;
+mod subscribers;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -46,6 +47,7 @@ use recipient::{Destination, Recipient, RestoreProgress};
 use routes::SeedRoutes;
 pub use spool::Spool;
 use spooler::Spooler;
+use subscribers::Subscribers;
 
 /// How often the saved watermark is sent to the stripe, which trims by it.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -97,6 +99,7 @@ pub struct StoreReplica {
     seedings: u64,
     donor: Donor,
     queries: QueryScheduler,
+    subscribers: Subscribers,
     jobs: Vec<StoreJob>,
     outbox: Vec<Effect>,
     report_at: Instant,
@@ -210,6 +213,7 @@ impl StoreReplica {
             seedings: 0,
             donor: Donor::new(boot),
             queries: QueryScheduler::default(),
+            subscribers: Subscribers::new(now, store.retention()),
             jobs: Vec::new(),
             outbox: Vec::new(),
             report_at: now,
@@ -217,6 +221,15 @@ impl StoreReplica {
             beat_at: now,
             standby: StandbyRouter::new(cluster, me, boot, now),
         }
+    }
+
+    /// Has a stream keep what its subscribers have yet to read, beyond its budget, while the disk
+    /// `has_room`; and give that back once it has not. Call it before [`Self::jobs`]. It does no IO.
+    pub fn retain_for_subscribers(&mut self, now: Instant, store: &dyn Store, has_room: bool) {
+        store.retain_after(self.subscribers.oldest(now).filter(|_| has_room));
+        self.subscribers.floor = store.retention().floor;
+        // Only a save frees the room, and a region that is cut off applies nothing to prompt one.
+        self.urgency = self.urgency.max(store.save_urgency().min(SaveUrgency::Due));
     }
 
     /// Must be drained after each `Tick`.
@@ -290,7 +303,10 @@ impl StoreReplica {
                 self.confirmation.on_ask_mark(now, from, self.applied, &mut self.outbox)
             }
             Message::MarkChecked(mark, it) => self.confirmation.on_checked(now, from, mark, it),
-            Message::Queries(asked) => self.queries.admit(now, from, asked, self.applied.position),
+            Message::Queries(asked) => {
+                asked.iter().for_each(|request| self.subscribers.record(&request.query));
+                self.queries.admit(now, from, asked, self.applied.position);
+            }
             // A lagging store would never reach a target that kept moving forwards.
             Message::Save(fold) if self.wanted <= self.saved.fold || fold < self.wanted => {
                 self.wanted = fold;

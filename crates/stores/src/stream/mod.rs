@@ -3,7 +3,7 @@
 //! Entries are packed into [`EventBlock`]s, and each block is a few rows of the engine, keyed by
 //! its last position. The newest blocks also stay in memory, so a subscriber that keeps up never
 //! reads the engine. Old blocks are dropped a whole SST at a time, once a saved horizon has passed
-//! them.
+//! them. The limit on size gives way to active subscribers, for as long as the host finds room.
 
 mod block;
 mod page;
@@ -25,7 +25,7 @@ use page::EventPage;
 use size_index::SizeIndex;
 
 use crate::{
-    AnswerError, AnswerResult, Dataset, Horizon, LOOKUP_WORK, QueryView, Result, Schema,
+    AnswerError, AnswerResult, Dataset, Horizon, LOOKUP_WORK, QueryView, Result, Retention, Schema,
     StoreError, StoreSpec, Tuning, digest, lock, read, write,
 };
 
@@ -224,6 +224,14 @@ impl Schema for EventStream {
 
     fn floor(&self) -> Position {
         lock(&self.size_index).floor
+    }
+
+    fn retention(&self) -> Retention {
+        lock(&self.size_index).retention(self.tuning.stream_bytes)
+    }
+
+    fn retain_after(&self, position: Option<Position>) -> bool {
+        lock(&self.size_index).retain_after(position, self.tuning.stream_bytes)
     }
 
     fn expired_before(&self, horizon: Horizon) -> Option<Vec<u8>> {

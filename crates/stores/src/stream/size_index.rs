@@ -1,19 +1,26 @@
-//! Turns "the newest gigabyte" into a position, in constant space.
+//! Turns "the newest gigabyte" into a position, in bounded space.
 
 use std::collections::VecDeque;
 
 use meridian_model::Position;
 use serde::{Deserialize, Serialize};
 
+use crate::Retention;
+
 /// The floor rises in steps of about this fraction of the budget.
 const STEPS: u64 = 64;
+/// The most that is kept for subscribers, in budgets.
+const MOST_BUDGETS: u64 = 64;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct SizeIndex {
-    /// The blocks after this position fit the budget. It never decreases.
+    /// The blocks after this position are kept. It never decreases.
     pub(super) floor: Position,
     /// Those blocks, a step at a time: the last position of each step, and its bytes.
     steps: VecDeque<(Position, u64)>,
+    /// A subscriber has yet to read what comes after this.
+    #[serde(skip)]
+    wanted_after: Option<Position>,
 }
 
 impl SizeIndex {
@@ -23,8 +30,35 @@ impl SizeIndex {
             Some(step) if step.1 < budget / STEPS => *step = (last, step.1 + bytes),
             _ => self.steps.push_back((last, bytes)),
         }
-        while self.steps.len() > 1 && self.steps.iter().map(|step| step.1).sum::<u64>() > budget {
-            (self.floor, _) = self.steps.pop_front().expect("it has several");
+        self.trim(budget);
+    }
+
+    /// Returns whether the floor has risen.
+    pub(super) fn retain_after(&mut self, position: Option<Position>, budget: u64) -> bool {
+        let before = self.floor;
+        self.wanted_after = position;
+        self.trim(budget);
+        self.floor > before
+    }
+
+    pub(super) fn retention(&self, budget: u64) -> Retention {
+        Retention { floor: self.floor, is_over_budget: self.bytes() > budget }
+    }
+
+    fn bytes(&self) -> u64 {
+        self.steps.iter().map(|step| step.1).sum()
+    }
+
+    fn trim(&mut self, budget: u64) {
+        let mut bytes = self.bytes();
+        while self.steps.len() > 1 {
+            let (last, step_bytes) = self.steps[0];
+            let is_wanted = self.wanted_after.is_some_and(|after| after < last);
+            if bytes <= budget.saturating_mul(if is_wanted { MOST_BUDGETS } else { 1 }) {
+                return;
+            }
+            self.steps.pop_front();
+            (self.floor, bytes) = (last, bytes - step_bytes);
         }
     }
 

@@ -3,12 +3,16 @@
 use std::fs;
 use std::time::Duration;
 
+use meridian_model::cluster::ClusterFile;
 use meridian_model::query::{KeyFilter, QueryBudget};
-use meridian_model::{StoreKind, ValueRef, limits};
+use meridian_model::{
+    Cluster, ClusterId, Instant, Peer, Region, Shard, StoreKind, ValueRef, limits,
+};
+use meridian_protocol::{BootId, CorrelationId, Input, Message, QueryRequest, Role};
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::{Medium, MemoryDisk, QueryMeter, Store, common};
+use crate::{Medium, MemoryDisk, QueryMeter, Recipes, Spool, Store, StoreReplica, common};
 
 fn open(medium: Medium<'_>, save_bytes: usize, stream_bytes: u64) -> Arc<dyn Store> {
     let stream_retention = Duration::from_secs(3_600);
@@ -138,30 +142,146 @@ fn a_subscriber_that_is_ahead_is_not_sent_back() {
     assert_eq!(events(&*store, "", u64::MAX), Ok((vec![], u64::MAX)));
 }
 
+/// A stream with a budget of about 100 writes, and the replica that tells it what to keep.
+struct WatchedStream {
+    disk: MemoryDisk,
+    store: Arc<dyn Store>,
+    replica: StoreReplica,
+    now: Instant,
+    has_room: bool,
+}
+
+impl WatchedStream {
+    fn open(disk: MemoryDisk) -> Self {
+        let store = open(Medium::Memory(&disk), 8 << 10, 100_000);
+        let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["a"], 1, 1)).unwrap();
+        let me =
+            Peer::Store { region: Region(0), kind: StoreKind::Stream, shard: Shard(0), copy: 0 };
+        let spool = Spool::open(Medium::Memory(&MemoryDisk::default()), || 0).unwrap();
+        let (now, recipes) = (Instant::ZERO, Recipes::default());
+        let replica = StoreReplica::new(&cluster, me, BootId(1), &*store, spool, recipes, now);
+        Self { disk, store, replica, now, has_room: true }
+    }
+
+    /// The replica hears of a subscriber's query, and need not answer it.
+    fn ask(&mut self, after: u64) {
+        let request = QueryRequest {
+            correlation_id: CorrelationId(after),
+            at: Position(u64::MAX),
+            once: Position(u64::MAX),
+            timeout: Duration::ZERO,
+            budget: QueryBudget::Light,
+            holder: 0,
+            query: Query::Events { filter: KeyFilter::default(), after: Position(after), limit: 1 },
+        };
+        let from = Peer::Gateway { region: Region(0), number: 0 };
+        let message = Message::Queries(vec![request]);
+        self.replica.step(self.now, Input::Message { from, message }, &mut Vec::new());
+    }
+
+    /// Ten seconds pass, in which this many writes are applied.
+    fn pass(&mut self, writes: u64) {
+        self.now = self.now + Duration::from_secs(10);
+        self.replica.retain_for_subscribers(self.now, &*self.store, self.has_room);
+        self.replica.step(self.now, Input::Tick, &mut Vec::new());
+        for job in Vec::from_iter(self.replica.jobs()) {
+            self.replica.done(self.now, job.run(&*self.store).unwrap());
+        }
+        fill(&*self.store, writes, 1_000);
+    }
+
+    /// A subscriber takes this many writes after `after`, and returns where that leaves it.
+    fn follow(&mut self, after: u64, most: u64) -> u64 {
+        self.ask(after);
+        let (page, _) = events(&*self.store, "", after).expect("the subscriber fell out");
+        let taken = most.min(page.len() as u64);
+        assert!(page.into_iter().take(most as usize).eq(after + 1..=after + taken));
+        after + taken
+    }
+}
+
 /// A backlog of ten times the stream's budget is merged, at 40 writes for each turn of a subscriber
-/// that takes up to `per_turn` of them.
-fn follow_a_merge(per_turn: usize) {
-    let disk = MemoryDisk::default();
-    let store = open(Medium::Memory(&disk), 8 << 10, 100_000);
+/// that takes up to `per_turn` of them. Returns how far it has come.
+fn follow_a_merge(per_turn: u64, has_room: bool) -> (WatchedStream, u64) {
+    let mut stream = WatchedStream { has_room, ..WatchedStream::open(MemoryDisk::default()) };
     let mut after = 0;
     for _ in 0..25 {
-        fill(&*store, 40, 1_000);
-        let (page, _) = events(&*store, "", after).expect("the subscriber fell out");
-        for position in page.into_iter().take(per_turn) {
-            after += 1;
-            assert_eq!(position, after);
-        }
+        stream.pass(40);
+        after = stream.follow(after, per_turn);
     }
+    (stream, after)
 }
 
 #[test]
 fn a_subscriber_that_is_as_fast_as_a_merge_follows_it_to_its_end() {
-    follow_a_merge(40);
+    assert_eq!(follow_a_merge(40, false).1, 1_000);
+}
+
+#[test]
+fn so_does_one_that_is_half_as_fast() {
+    let (mut stream, mut after) = follow_a_merge(20, true);
+    for _ in 0..40 {
+        stream.pass(0);
+        after = stream.follow(after, 20);
+    }
+    assert_eq!(after, 1_000);
+    assert!(stream.disk.used_bytes() < 150_000, "the room is given back");
 }
 
 // Known issue: subscriber-falls-out-in-a-merge.
 #[test]
 #[should_panic(expected = "the subscriber fell out")]
-fn so_does_one_that_is_half_as_fast() {
-    follow_a_merge(20);
+fn a_subscriber_follows_a_merge_on_a_disk_with_no_room_to_spare() {
+    follow_a_merge(20, false);
+}
+
+/// As in a region that has been cut off, whose logs are growing.
+#[test]
+fn an_idle_stream_gives_back_its_room_as_soon_as_the_disk_is_short() {
+    let (mut stream, after) = follow_a_merge(20, true);
+    stream.store.save().unwrap();
+    assert!(stream.disk.used_bytes() > 500_000);
+    stream.has_room = false;
+    stream.ask(after);
+    stream.pass(0);
+    assert!(stream.disk.used_bytes() < 150_000);
+    assert!((90..100).contains(&kept(&*stream.store)));
+    assert!((90..100).contains(&kept(&*WatchedStream::open(stream.disk).store)));
+}
+
+#[test]
+fn nothing_is_kept_for_a_subscriber_that_has_gone_or_fallen_out() {
+    let (mut stream, _) = follow_a_merge(20, true);
+    for _ in 0..13 {
+        stream.ask(0);
+        stream.pass(40);
+    }
+    assert!((90..100).contains(&kept(&*stream.store)));
+}
+
+#[test]
+fn a_subscriber_that_asks_and_never_moves_on_is_kept_only_so_much() {
+    let mut stream = WatchedStream::open(MemoryDisk::default());
+    for _ in 0..7 {
+        stream.ask(0);
+        stream.pass(1_000);
+    }
+    assert!((5_500..6_400).contains(&kept(&*stream.store)));
+}
+
+#[test]
+fn a_subscriber_keeps_its_place_while_its_copy_restarts() {
+    let (stream, after) = follow_a_merge(20, true);
+    stream.store.save().unwrap();
+    let mut stream = WatchedStream::open(stream.disk);
+    (0..5).for_each(|_| stream.pass(40));
+    assert_eq!(stream.follow(after, 20), after + 20);
+}
+
+#[test]
+fn a_copy_that_is_catching_up_keeps_what_it_has_only_been_probed_for() {
+    let mut stream = WatchedStream::open(MemoryDisk::default());
+    stream.ask(300);
+    stream.pass(1_000);
+    assert!((700..710).contains(&kept(&*stream.store)));
 }

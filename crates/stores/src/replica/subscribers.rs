@@ -1,0 +1,44 @@
+//! Tracks how far back a stream's active subscribers are, in constant space.
+//!
+//! A query counts when it arrives, even if it is never answered. So a copy that is catching up, and
+//! only being probed, keeps what the subscriber will need when it comes back from another region's.
+
+use std::time::Duration;
+
+use meridian_model::query::Query;
+use meridian_model::{Instant, Position};
+
+use crate::Retention;
+
+/// A subscriber counts for at least this long after each query, and for at most twice as long.
+const LEASE: Duration = Duration::from_secs(60);
+
+pub(super) struct Subscribers {
+    /// The oldest position asked for in the last period, and in this one.
+    oldest: [Option<Position>; 2],
+    period_ends: Instant,
+    /// A subscriber before this has fallen out, and nothing is kept for it.
+    pub(super) floor: Position,
+}
+
+impl Subscribers {
+    /// What was kept for subscribers before a restart is kept until they have had time to return.
+    pub(super) fn new(now: Instant, Retention { floor, is_over_budget }: Retention) -> Self {
+        Self { oldest: [is_over_budget.then_some(floor), None], period_ends: now + LEASE, floor }
+    }
+
+    pub(super) fn record(&mut self, query: &Query) {
+        if let Query::Events { after, .. } = *query
+            && after >= self.floor
+        {
+            self.oldest[1] = Some(self.oldest[1].map_or(after, |oldest| oldest.min(after)));
+        }
+    }
+
+    pub(super) fn oldest(&mut self, now: Instant) -> Option<Position> {
+        if now >= self.period_ends {
+            (self.oldest, self.period_ends) = ([self.oldest[1], None], now + LEASE);
+        }
+        self.oldest.into_iter().flatten().min()
+    }
+}
