@@ -105,4 +105,4 @@ No test shows the first cause, which is only processor time, or the change to wr
 One gateway gets at most 256 answers from one shard in each round trip: 3,200 a second while it must use a copy that is 80 ms away. While verdicts are slow for any reason but distance, it may have as few as 150 transactions in the log.
 A lost message may be resent 300 ms after the last earlier answer, and so later than before. A client that has just been refused, or has just moved many calls, takes longer to leave a gateway that has really stopped.
 While writes are refused, the stores' queue may settle at twice what it did. Requests that are refused undecoded are in no metric.
-In a sustained flood most hints are over 5 s, so a refused call with the default timeout is not tried again.
+In a sustained flood most hints are over 5 s, so a refused call with the default timeout is not tried again. Hints are booked by token, so the flood's are also given to any other client of that token that is refused, or to anybody without tokens.

@@ -22,7 +22,7 @@ the writes so far, which does not depend on where objects end, shows that both h
 stops, unchanged, as `diverged`.
 
 Objects can be larger than the writes that they hold, though. In one simulated run of 300 they grew as fast as the link carried them, and every transfer ended just too late. So an archive that has been seeded once
-since it started, and is stranded again, spools the feed as well. `an_archive_catches_up_though_the_log_outruns_every_transfer`, in the simulator's `recovery.rs`, shows it.
+since it started, and is stranded again, spools the feed as well. `an_archive_catches_up_though_no_transfer_is_shorter_than_the_last` shows it. The simulator's `recovery.rs` keeps the seed, but that has been redrawn, and now passes either way.
 
 **The other stores spool** (`replica/spooler.rs`). The checkpoint goes to the local disk, and the store is touched only
 when all of it is there. The feed is spooled beside it from the checkpoint's fold on, and applied afterwards, so the log

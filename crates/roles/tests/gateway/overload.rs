@@ -342,10 +342,13 @@ fn beside_remote_copies(call: &Call, seconds: &[(usize, u64)]) -> Vec<(usize, us
 #[test]
 fn so_it_is_if_the_copy_slowed_down_under_a_flood_and_it_has_its_gets_back_once_it_is_quick() {
     let flood = [10, 40, 70, 110, 150, 200, 250].map(|ms| (200, ms));
-    let seconds = [&flood[..], &[(20, 300); 10], &[(20, 10); 2]].concat();
-    let results = beside_remote_copies(&read(["e"]), &seconds);
-    assert!(results[13..].iter().all(|(served, _)| *served >= 1_950), "{results:?}");
-    assert_eq!(results[18].1, 0, "{results:?}");
+    // At 250 ms its slots are never free, so only a trial moves the gets.
+    for slow_ms in [250, 300] {
+        let seconds = [&flood[..], &[(20, slow_ms); 10], &[(20, 10); 2]].concat();
+        let results = beside_remote_copies(&read(["e"]), &seconds);
+        assert!(results[13..].iter().all(|(served, _)| *served >= 1_950), "{results:?}");
+        assert_eq!(results[18].1, 0, "{results:?}");
+    }
 }
 
 // Known issue: slow-copy-holds-the-slots.

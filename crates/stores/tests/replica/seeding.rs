@@ -422,6 +422,35 @@ fn an_archive_is_sent_no_write_twice_though_it_restarts_and_its_donor_changes() 
     }
 }
 
+/// Its donors end an object in each second, and the link comes to carry them no faster.
+#[test]
+fn an_archive_catches_up_though_no_transfer_is_shorter_than_the_last() {
+    for restarts in [false, true] {
+        let (mut world, me, far) = lagging(StoreKind::Archive, u64::MAX);
+        let load_until = |world: &mut ReplicaWorld, condition: &dyn Fn(&ReplicaWorld) -> bool| {
+            let has_happened = (0..500).any(|_| {
+                load(world);
+                far.iter().for_each(|copy| world.copies[copy].store.save().unwrap());
+                condition(world)
+            });
+            assert!(
+                has_happened,
+                "not in {} seedings; restarts: {restarts}",
+                world.status(me).seedings
+            );
+        };
+        load_until(&mut world, &|world| world.status(me).seedings == 1);
+        world.chunk_time = Duration::from_millis(350);
+        if restarts {
+            let is_spool = |path: &String| path.ends_with(".feed");
+            load_until(&mut world, &|world| world.disks[&me].files().keys().any(is_spool));
+            world.start(me);
+        }
+        load_until(&mut world, &|world| world.status(me).applied.position == world.feed.position);
+        assert_catches_up(&mut world, me, far[0]);
+    }
+}
+
 #[test]
 fn an_archive_is_not_extended_with_the_writes_of_another_history() {
     let (mut world, me, _) = lagging(StoreKind::Archive, 0);
