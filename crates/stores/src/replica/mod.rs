@@ -307,16 +307,20 @@ impl StoreReplica {
                 asked.iter().for_each(|request| self.subscribers.record(&request.query));
                 self.queries.admit(now, from, asked, self.applied.position);
             }
-            // A lagging store would never reach a target that kept moving forwards.
-            Message::Save(fold) if self.wanted <= self.saved.fold || fold < self.wanted => {
-                self.wanted = fold;
-            }
+            Message::Save(fold) => self.want_saved(fold),
             Message::Cancel(ids) => self.queries.cancel(from, &ids),
             Message::Seeding(message) => self.on_seeding(now, (from, None), &message),
             Message::RelayedSeed(it) if self.routes.is_relay(from) => {
                 self.on_seeding(now, (it.from, Some(from)), &it.message);
             }
             _ => {}
+        }
+    }
+
+    fn want_saved(&mut self, fold: FoldNumber) {
+        // A lagging store would never reach a target that kept moving forwards.
+        if self.wanted <= self.saved.fold || fold < self.wanted {
+            self.wanted = fold;
         }
     }
 
@@ -329,6 +333,11 @@ impl StoreReplica {
             SeedMessage::Pull { transfer, chunk, at_least, after } => {
                 let is_sound = self.recipient.is_none() && self.is_confirmed();
                 let fit = is_sound && self.applied.fold >= at_least;
+                // An archive gives only what it has saved.
+                let is_unsaved = self.saved.fold < at_least || self.saved.position < after;
+                if fit && chunk == 0 && self.kind == StoreKind::Archive && is_unsaved {
+                    self.want_saved(self.applied.fold);
+                }
                 let request = fit.then_some(SeedRequest { at_least, after });
                 self.donor.pulled(now, (from, transfer), chunk, request, &mut self.outbox);
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use meridian_model::query::{Query, QueryError};
-use meridian_model::{Index, Peer, StoreKind};
+use meridian_model::{FoldNumber, Index, Peer, StoreKind};
 use meridian_protocol::status::{LogCheck, Status, StoreActivity};
 use meridian_protocol::{Input, Message, SeedMessage};
 use meridian_stores::JobClass;
@@ -670,4 +670,17 @@ fn every_kind_catches_up_after_random_crashes_damage_and_full_disks() {
         assert_eq!(world.digest(me), world.digest(far[0]));
         world.until(|world| world.status(me).log_check == LogCheck::Confirmed);
     }
+}
+
+#[test]
+fn an_archive_saves_for_a_sibling_that_needs_more_than_it_has_saved() {
+    let [me, far] = [ME, FAR[0]].map(|it| of_kind(StoreKind::Archive, it));
+    let mut world = ReplicaWorld::new(0, &[far]);
+    world.write(5);
+    world.catch_up();
+    assert_eq!(world.status(far).saved.fold, FoldNumber::ZERO);
+    world.trim();
+    world.start(me);
+    world.run_for(3_000);
+    assert_eq!(world.status(me).seedings, 1);
 }
