@@ -22,16 +22,16 @@ in the first case, and stopping breaks the promise in the second. The first has 
 Refusing every disk that is older than its member's last registration would make the other choice, and stop a group for [any old disk beside a restart](bug-earlier-disk-stops-its-group.md). That was not built. A machine's own identity does not
 tell the cases apart: a clone has the same `machine-id`, a container a new one at each start, and a snapshot may be put back on any machine.
 
-Nor is one possible if the old machine comes back emptied, or [on a known copy](bug-earlier-disk-stops-its-group.md) as with `--restored`. The group then sees just what it sees when a member's only disk has been lost and another
-member has lost power. An independent review showed that the known copy loses the record, which it did not before it counted as empty. That rule stays: the stall that it ended took one bad disk, against promise 19, and this takes two.
+Nor is one possible if the old machine comes back emptied. The group then sees just what it sees when a member's only disk has been lost and another
+member has lost power. One that comes back with `--restored` is still fenced: [a rule that let it count](bug-earlier-disk-stops-its-group.md) lost the record, and was taken out.
 
 ## Test
 
 [`crates/replication/tests/replicas/replaced.rs`](../crates/replication/tests/replicas/replaced.rs): `a_replaced_machine_has_no_vote_after_a_restart_either`,
 `a_restarted_machine_takes_its_place_back_only_from_a_successor_that_is_silent` and `a_successor_counts_after_a_power_cut_even_if_it_has_been_moved`.
-Expected to fail: `nor_has_one_whose_whole_disk_was_cloned_for_a_successor_that_was_not_told` and `nor_has_one_that_comes_back_on_a_known_copy`. The exhaustive model does not have this rule.
+Expected to fail: `nor_has_one_whose_whole_disk_was_cloned_for_a_successor_that_was_not_told`. The exhaustive model does not have this rule.
 
 ## Cost
 
-A member that is started from a snapshot of an *earlier* disk of its own looks the same as a replaced machine. If another member restarts before it has been taken in, the group has no leader until
-it is started with `--restored`: see [earlier-disk-stops-its-group](bug-earlier-disk-stops-its-group.md). New versions of the `peer`, `records` and `checkpoints` formats.
+A member that is started from a backup of an *earlier* disk of its own looks the same as a replaced machine. If another member restarts before it has been taken in, the group has no leader until
+that folder is emptied: see [earlier-disk-stops-its-group](bug-earlier-disk-stops-its-group.md). New versions of the `peer`, `records` and `checkpoints` formats.

@@ -28,7 +28,7 @@ The whole peak, a rejoin on real processes, a single node, and PostgreSQL under 
 - A fork between regions [stops all of them](bug-fork-goes-unnoticed.md) until an operator empties one side.
 - A store that has heard no replica of its stripe for 5 s [refuses queries](bug-store-ahead-of-log.md).
 - In a cut-off region, a wiped stripe replica [has no vote](bug-second-wipe.md) until the cut ends.
-- A group with one member on an earlier disk, not known to be a copy, [can be left with no leader](bug-earlier-disk-stops-its-group.md).
+- A group with one member on an earlier disk [can be left with no leader](bug-earlier-disk-stops-its-group.md).
 - Damaged data with no other copy [is left as it is](bug-last-copy-is-deleted.md), so its store or node stops.
 - An outcome [cannot be settled](bug-late-settle-runs-twice.md) after 30 minutes.
 - After a power cut while a replica elsewhere is down, a region's `regional` acks [wait for a fold](bug-restored-region-misses-a-copy.md).

@@ -235,8 +235,8 @@ impl Cause {
             Self::Superseded => remedy(
                 "Two processes have run as {who}",
                 "Run only the one with the newest disk, and restart it if it has lost its vote. An \
-                 earlier disk, or a snapshot of one, may leave its groups with no leader. Start that \
-                 with `--restored` only if the newest disk is gone, since it may hold acked writes.",
+                 earlier disk, or a backup of one, may leave its groups with no leader. Empty that \
+                 folder only if the newest disk is gone, since it may hold acked writes.",
                 "a-machine-is-replaced",
             ),
             Self::Restored => remedy(

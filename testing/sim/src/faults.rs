@@ -371,7 +371,7 @@ impl Nemesis {
     }
 
     /// A group cannot tell such a disk from a replaced machine's, and takes it in only if both other
-    /// members are registered. The operator gives it up, as `status` says, only if a group can never
+    /// members are registered. The operator empties it, as `status` says, only if a group can never
     /// have a leader again: all three are up, one is refused, and another is unregistered. A merger
     /// that spans regions has other voters, and so has no such excuse.
     // Known issue: earlier-disk-stops-its-group.

@@ -8,9 +8,7 @@ use std::time::Duration;
 
 use meridian_model::{Index, Instant, Peer};
 use meridian_protocol::timing::FAILURE_TIMEOUT;
-use meridian_protocol::{
-    DiskClaim, Effect, ForkCheck, Message, RaftEnvelope, ReplicaState, SendTo,
-};
+use meridian_protocol::{Effect, ForkCheck, Message, RaftEnvelope, ReplicaState, SendTo};
 use protobuf::Message as _;
 use raft::eraftpb::MessageType::*;
 use raft::eraftpb::{EntryType, Message as RaftMessage};
@@ -180,7 +178,7 @@ impl RaftGroup {
             return false;
         }
         (member.replica_state, member.fitness) = (replica_state, raft.fitness);
-        (member.heard_at, member.disk) = (now, raft.disk);
+        (member.heard_at, member.disk) = (now, raft.disk.map(|claim| claim.id));
         let known = member.boot.replace(raft.boot);
         if is_rival {
             (member.grant, member.log_end) = (None, LogEnd::default());
@@ -208,8 +206,7 @@ impl RaftGroup {
             _ if at == self.me => Some(self.replica_state()),
             grant => grant.as_ref().map(|(_, replica_state)| *replica_state),
         };
-        let mut votes = Vec::from_iter(self.members.iter().enumerate().map(cast));
-        self.count_copy_as_empty(&mut votes);
+        let votes: Vec<Option<ReplicaState>> = self.members.iter().enumerate().map(cast).collect();
         let is_last_resort = self.timer.leaderless_for(now) >= LAST_RESORT + 2 * self.round_trip;
         let is_good = |at: &usize| self.voter_set.is_proved_good(*at, |it| votes[it]);
         let trusted = Vec::from_iter((0..votes.len()).filter(|at| is_last_resort && is_good(at)));
@@ -220,21 +217,6 @@ impl RaftGroup {
         if self.voter_set.is_quorum(weight) && !self.defer_to_fitter_voter(now) {
             self.win(now);
             self.trust(now, trusted.into_iter());
-        }
-    }
-
-    /// A superseded process may be a replaced machine, and so proves nothing. But one on a new copy
-    /// has been put there in place of its member's disk, like an empty one. If no other voter is on
-    /// a copy, it shows as well as that which disk is the bad one.
-    fn count_copy_as_empty(&self, votes: &mut [Option<ReplicaState>]) {
-        let claim =
-            |at: usize| if at == self.me { self.disk_claim() } else { self.members[at].disk };
-        let is_copy =
-            |at: &usize| votes[*at].is_some() && claim(*at).is_some_and(DiskClaim::is_copy);
-        if let [only] = Vec::from_iter((0..votes.len()).filter(is_copy))[..]
-            && votes[only] == Some(ReplicaState::Superseded)
-        {
-            votes[only] = Some(ReplicaState::Empty);
         }
     }
 

@@ -73,28 +73,3 @@ fn a_replica_on_an_undeclared_old_disk_counts_in_full_only_once_it_holds_all_tha
 fn an_ack_outlives_its_region_and_both_its_copies_abroad() {
     lose_both_copies(|_, _| Backup::default(), false);
 }
-
-/// While west is away, a machine of east's is restored from a backup of the one that it replaced, and
-/// another restarts. Each group of east's needs all three, and so does the merger.
-#[test]
-fn a_backup_of_a_replaced_machine_stops_no_group_though_another_machine_restarts() {
-    for seed in 0..4 {
-        tell(seed, SimPlan::demo(), async |sim| {
-            let [restarted, restored] = [1, 2].map(|lane| [hub(EAST, lane), replica(EAST, lane)]);
-            let mut rng = sim.rng();
-            let backups = restored.map(|peer| sim.world().back_up(peer).declared(&mut rng));
-            let successors = restored.map(|peer| sim.world().back_up(peer).declared(&mut rng));
-            let start_from = async |disks: [Backup; 2], others: &[Peer]| {
-                let stopped = crash(sim, |it| restored.contains(&it) || others.contains(&it));
-                restored.into_iter().zip(disks).for_each(|it| sim.world().swap_disk(it.0, it.1));
-                restart(sim, &stopped);
-                sim.sleep(Duration::from_secs(3)).await;
-            };
-            start_from(successors, &[]).await;
-            let down = crash(sim, |it| it.region() == WEST);
-            start_from(backups, &restarted).await;
-            go_on(sim, &[EAST, CENTRAL]).await;
-            restart(sim, &down);
-        });
-    }
-}

@@ -163,11 +163,9 @@ impl World {
         Backup(image, process.rows.copy(), source)
     }
 
-    /// Whether the peer has moved to another disk since this backup was taken, and its host will take
-    /// the backup for the earlier disk itself.
+    /// Whether the peer has moved to another disk since this backup was taken.
     pub(crate) fn is_of_a_replaced_disk(&self, peer: Peer, backup: &Backup) -> bool {
-        let current = self.processes[self.pid(peer)].tapes.image().id();
-        backup.2.is_some_and(|id| id != current && id == backup.0.id())
+        backup.2.is_some_and(|id| id != self.processes[self.pid(peer)].tapes.image().id())
     }
 
     pub(crate) fn swap_disk(&mut self, peer: Peer, Backup(image, rows, _): Backup) {
