@@ -6,7 +6,7 @@
 //! |---|---|---|
 //! | a stream | the socket has taken its answer | it is refused |
 //! | requests that wait in the flow-control window | they have been read | the body that is furthest behind ends as refused |
-//! | the library's tables, which never shrink | the connection ends | it is closed |
+//! | the library's tables, which never shrink | the connection ends, as an idle one is asked to when room is short | it is closed |
 //!
 //! The first two leave a quarter of the budget for the last. The library drops answers and wakes
 //! readers under its own lock, so neither of those takes ours.
@@ -17,6 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::response::Response;
@@ -25,7 +26,8 @@ use futures_util::task::AtomicWaker;
 use futures_util::{Stream, StreamExt};
 use http_body_util::BodyExt;
 use meridian_model::api::Error;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce};
+use tokio::time::sleep;
 
 use super::auth::ConnectionAuth;
 use super::errors::overloaded;
@@ -47,12 +49,15 @@ const FRAME_BYTES: usize = 256;
 const MOST_FRAMES: usize = 6 << 10;
 /// The tables and the waiting requests are charged for in steps, of which the first is free.
 const STEP_BYTES: usize = 32 << 10;
+const IDLE_CHECK_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) struct StreamMeter {
     free_streams: Arc<Semaphore>,
     open: Arc<AtomicUsize>,
     /// The socket took none of the latest write.
     is_blocked: AtomicBool,
+    /// Set once its tables have been charged for.
+    has_grown: SetOnce<()>,
     state: Mutex<MeterState>,
 }
 
@@ -110,8 +115,9 @@ pub(super) struct StreamCharge {
 
 impl Default for StreamMeter {
     fn default() -> Self {
-        let (open, is_blocked, state) = Default::default();
-        Self { free_streams: Semaphore::new(FREE_STREAMS).into(), open, is_blocked, state }
+        let (open, is_blocked, has_grown, state) = Default::default();
+        let free_streams = Semaphore::new(FREE_STREAMS).into();
+        Self { free_streams, open, is_blocked, has_grown, state }
     }
 }
 
@@ -140,6 +146,18 @@ impl ConnectionAuth {
             }
         }
         StreamCharge { refusal, open: Arc::clone(&meter.open), _free, _charges }
+    }
+
+    /// Waits until it is idle, and its tables take room that is running short.
+    pub(super) async fn is_wasteful(&self) {
+        self.streams.has_grown.wait().await;
+        loop {
+            sleep(IDLE_CHECK_EVERY).await;
+            let is_idle = self.streams.open.load(Relaxed) == 0;
+            if is_idle && self.stream_budget().is_some_and(|budget| budget.is_crowded()) {
+                return;
+            }
+        }
     }
 
     pub(super) fn has_written(&self, is_blocked: bool) {
@@ -184,6 +202,7 @@ impl ConnectionAuth {
                 return self.disconnector.hang_up();
             };
             state.for_tables.push(charge);
+            let _ = self.streams.has_grown.set(());
         }
     }
 }
