@@ -16,7 +16,7 @@ A full disk [loses nothing](full-disks.md), and `status` warns of it first.
 
 ## Test
 
-`a_store_keeps_within_its_memory_however_much_it_holds`, in `crates/stores/tests/large.rs`, is expected to fail.
+`a_store_keeps_within_its_memory_however_much_it_holds`, in `crates/stores/tests/growth.rs`, is expected to fail.
 
 ## Cost
 

@@ -296,23 +296,3 @@ fn an_entity_with_more_names_than_memory_gets_no_removed_one_back_from_a_compact
         assert_eq!(part.value(name).is_some(), nth % 2 == 0, "{name}");
     }
 }
-
-// Known issue: one-writer-fills-the-cluster.
-#[test]
-#[should_panic(expected = "its memory grows with its data")]
-fn a_store_keeps_within_its_memory_however_much_it_holds() {
-    const MEMORY: usize = 1 << 20;
-    let (_guard, folder) = (ONE_AT_A_TIME.lock(), tempfile::tempdir().unwrap());
-    let open = || open_with(StoreKind::Kv, Tuning::within(MEMORY), folder.path());
-    let store = open();
-    for first in (0..60_000).step_by(1_000) {
-        let write = |nth| common::set(&format!("{nth:0>500}"), "n", ValueRef::Bytes(&[7; 1_000]));
-        fold(&*store, (first..first + 1_000).map(|nth| vec![write(nth)]));
-    }
-    store.save().unwrap();
-    drop(store);
-    let before = HEAP.allocated();
-    let _store = open();
-    let taken = HEAP.allocated().saturating_sub(before);
-    assert!(taken <= MEMORY, "its memory grows with its data, to {taken} bytes");
-}
