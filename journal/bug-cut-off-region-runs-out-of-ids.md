@@ -10,10 +10,19 @@ them, writes under a new name are refused. Known names, and writes with no id, g
 Ids grow old only as fast as clocks in two regions agree, so that one region's racing clocks cannot make a resend run
 twice ([why](request-ids.md#a-clock-that-races)). A cut-off region hears no other clocks, and its table is in memory.
 
+## Fix, in part
+
+Going by the region's own clocks would trade a refusal for a wrong answer, so the ids must be kept. But those clocks may say whose room an id takes.
+A client that has been silent for 37 minutes by them, and that the log's time has not yet dropped, [no longer counts against its token's quota](../crates/replication/src/dedup/overdue.rs).
+The room is lent from the part of the table that no holder's quota claims, in equal shares. It lasts until the ids are dropped, 35 minutes after the cut.
+So one default token can have some 260,000 names where it had 43,000, and one of two 130,000. Nothing is forgotten sooner, whatever the clocks do.
+
 ## Not fixed yet
 
-No fix has been tried. Going by the region's own clocks would trade a refusal for a wrong answer. So the ids must be kept,
-and the design is to keep them on disk: move sessions that have been silent for half an hour, by the leaders' own time,
+That only moves the limit, since the table is still in memory. There is nothing to lend without tokens, or among six default ones. A replica that restarts
+lends nothing for 37 minutes, since it does not save when it last heard each client.
+
+The design for the rest is to keep them on disk: move sessions that have been silent for half an hour, by the leaders' own time,
 into sorted runs beside the tape, with a filter in memory, and count those against the log's budget. Dedup snapshots
 would have to carry the runs.
 
@@ -27,8 +36,10 @@ Three smaller changes were worked through, and none is a fix:
 
 ## Test
 
-`crates/log/tests/stripe.rs`: `a_cut_off_region_forgets_the_ids_of_clients_that_have_gone`, which is expected to fail.
+`crates/log/tests/stripe.rs`: `in_a_cut_off_region_clients_that_have_gone_use_up_no_quota_and_are_still_remembered`. Expected to fail:
+`a_cut_off_region_takes_more_clients_than_its_table_holds`.
 
 ## Cost
 
-None yet.
+Eight bytes for each client, and one more pass over a nearly full table each minute. A holder that is borrowing is shown as over its quota, and its clients keep only their latest 64 ids.
+Tokens that are first used in a long cut may find the table's room lent out, but for one default quota.

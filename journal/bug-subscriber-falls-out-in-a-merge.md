@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Subscribers got `too_old` 170 times while [a backlog of 50 million](flow-control.md) was merged. An independent check saw it again, on disks of 1 GB
+Subscribers got `too_old` 170 times while [a backlog of 50 million](flow-control.md) was merged, and 85 times in a later run. An independent check saw it again, on disks of 1 GB
 and a starved machine, after a partition of all three regions. The error is true, and nothing is skipped silently.
 
 ## Cause

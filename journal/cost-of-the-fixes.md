@@ -18,6 +18,7 @@ The whole peak, a rejoin on real processes, a single node, and PostgreSQL under 
 
 ## Room
 
+- In a cut of over 37 minutes, a token's ids [may take more of a stripe's table than its quota](bug-cut-off-region-runs-out-of-ids.md).
 - While a subscriber is behind, a stream [may take 64 times its budget](bug-subscriber-falls-out-in-a-merge.md), if the disk has that to spare.
 - The list of the log's timelines [grows for ever](bug-fork-goes-unnoticed.md), by about ten bytes of each checkpoint for each change of leader.
 - In a cluster of one region, each table of request ids [may be 14 MiB larger](bug-lone-fast-clock.md).

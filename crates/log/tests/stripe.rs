@@ -249,25 +249,52 @@ fn a_stripe_filled_by_clients_that_each_came_once_has_room_again_when_they_are_f
     }
 }
 
-/// Promise 5. No clock abroad confirms that time has passed, so no id grows old.
-// Known issue: cut-off-region-runs-out-of-ids.
-#[test]
-#[should_panic(expected = "a new client is refused")]
-fn a_cut_off_region_forgets_the_ids_of_clients_that_have_gone() {
+/// Promise 5. No clock abroad confirms that time has passed, so no id grows old. For sixteen hours,
+/// new clients come at a rate that would use under half of the quota if they were forgotten.
+fn clients_come_and_go_in_a_cut(quota_kib: u32, at_once: u32) -> StripeHarness {
     let mut leader = StripeHarness::elected();
     let replica = |it| Peer::Stripe { region: Region(it), stripe: Stripe(0), lane: Lane(0) };
     leader.log.clock_quorum = ClockQuorum::among((0..3).map(replica), replica(0));
     leader.next.scope = format!("depot{}", RequestId::SCOPE);
-    leader.next.quota_kib = NonZeroU32::new(4);
+    leader.next.quota_kib = NonZeroU32::new(quota_kib);
     for _ in 0..100 {
-        leader.next.client += 1;
-        leader.write(Ack::Regional, 0);
-        assert_eq!(leader.answers(), [], "a new client is refused");
+        for _ in 0..at_once {
+            leader.next.client += 1;
+            leader.write(Ack::Regional, 0);
+        }
+        let count = leader.next.client;
+        assert_eq!(leader.answers().first(), None, "a new client is refused, of the first {count}");
         for _ in 0..10 * 60 {
             leader.now = leader.now + Duration::from_millis(950);
             leader.commit();
         }
+        leader.log.on_sealed(SealedBlock::default(), leader.log.length());
+        leader.answers();
     }
+    leader
+}
+
+#[test]
+fn in_a_cut_off_region_clients_that_have_gone_use_up_no_quota_and_are_still_remembered() {
+    let mut leader = clients_come_and_go_in_a_cut(4, 1);
+    leader.next.client = 1;
+    assert!(leader.send_first(Ack::Regional, 0).iter().all(Result::is_ok));
+    leader.commit();
+    assert_eq!(leader.log.length().writes, StripeOffset(100), "a resend ran again");
+    for _ in 0..11 {
+        leader.next.client += 1_000;
+        leader.write(Ack::Regional, 0);
+        (0..2).for_each(|_| leader.commit());
+    }
+    let is_refusal = |it: &_| matches!(it, Err(DenialReason::OverQuota { .. }));
+    assert!(leader.answers().iter().any(is_refusal), "the quota still holds for the others");
+}
+
+// Known issue: cut-off-region-runs-out-of-ids.
+#[test]
+#[should_panic(expected = "a new client is refused")]
+fn a_cut_off_region_takes_more_clients_than_its_table_holds() {
+    clients_come_and_go_in_a_cut(16 << 10, 4_000);
 }
 
 #[test]

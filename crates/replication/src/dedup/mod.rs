@@ -9,6 +9,7 @@
 //! The table is deterministic, so replicas that make the same calls agree.
 
 mod entries;
+mod overdue;
 mod quota;
 mod reclaim;
 mod refusals;
@@ -29,6 +30,7 @@ use meridian_protocol::status::{DedupStatus, QuotaUse};
 use serde::{Deserialize, Serialize};
 
 use self::entries::DedupEntry;
+use self::overdue::OverdueIds;
 pub use self::quota::SESSIONS_BYTES;
 use self::quota::{DedupQuota, Headroom};
 pub use self::refusals::Refusals;
@@ -139,13 +141,15 @@ pub struct DedupTable<T> {
     swept: LogTime,
     #[serde(skip)]
     snapshot: Option<IncrementalSnapshot>,
+    #[serde(skip)]
+    overdue: OverdueIds,
 }
 
 impl<T> Default for DedupTable<T> {
     fn default() -> Self {
-        let (accounts, holders_bytes, borrowed, is_nearly_full, swept, snapshot) =
+        let (accounts, holders_bytes, borrowed, is_nearly_full, swept, snapshot, overdue) =
             Default::default();
-        Self { accounts, holders_bytes, borrowed, is_nearly_full, swept, snapshot }
+        Self { accounts, holders_bytes, borrowed, is_nearly_full, swept, snapshot, overdue }
     }
 }
 
@@ -220,6 +224,7 @@ impl<T: MemorySize> DedupTable<T> {
         let before = known.map_or(0, |_| session.charge(client));
         usage.forgettable -= session.forgettable();
         session.add(time, key, outcome, room);
+        session.heard = self.overdue.now;
         usage.forgettable += session.forgettable();
         let after = session.charge(client);
         usage.bytes = usage.bytes + after - before;
@@ -354,6 +359,7 @@ impl<T: MemorySize> DedupTable<T> {
     fn room(&self, key: &IdempotencyKey, own: usize, all: usize) -> Headroom {
         let quota = self.quota(key);
         let (used, forgettable) = self.usage(quota).map_or((0, 0), |it| (it.bytes, it.forgettable));
+        let used = used.saturating_sub(self.overdue.lent_to(quota.account));
         quota.room(used + own, forgettable, self.holders_bytes + all)
     }
 

@@ -34,6 +34,9 @@ impl<T: MemorySize> DedupEntry<T> {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct ClientSession<T> {
     pub active: LogTime,
+    /// The same by the leaders' own time. See [`super::overdue`].
+    #[serde(skip)]
+    pub heard: LogTime,
     /// The address that is charged for it, in a cluster without tokens.
     pub address: Option<CallerAddress>,
     floor: u64,
@@ -74,6 +77,7 @@ impl<T: MemorySize> ClientSession<T> {
     pub(super) fn new(address: Option<CallerAddress>) -> Self {
         Self {
             active: LogTime::ZERO,
+            heard: LogTime::ZERO,
             address,
             floor: 0,
             bytes: 0,
