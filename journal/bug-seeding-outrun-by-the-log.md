@@ -31,10 +31,13 @@ need not be kept at all. After a restart the transfer, the restore or the replay
 A spool leaves the disk twice its reserve, and room for the restore. If the checkpoint does not fit, the recipient reads
 it to its end without keeping it, to see that the donor's copy is sound, and then has it sent again straight into the store.
 
+With no room at all, the feed was given up too, and in the simulator's seed 650000032 two stores were seeded over and over. Up to 8 MiB of it now waits in memory, as it always did between two writes;
+`and_though_it_has_no_room_to_spool` shows it. A store needs room for any more than that, if the log is kept for less time than a seeding takes.
+
 An independent review found three faults in the first spool:
 
 - With a checkpoint that fitted only once, the feed took the room that the store still needed, and the disk filled. That
-  feed is now given up as soon as it finds no room.
+  feed is now given up if it takes any room, and finds no more.
 - A store applies nothing on a full disk, so its spool kept the disk full for ever, and the logs on it. It is now deleted then.
 - A damaged segment made the copy forget that the records before it had come from the spool. If the log had lost those, the
   copy applied them and still counted as confirmed. The segments that have been read are now kept until they are saved.

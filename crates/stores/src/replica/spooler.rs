@@ -39,6 +39,8 @@ pub(super) struct Spooler {
     feed: VecDeque<Segment>,
     /// The records that follow `feed`. `None` unless the feed goes through the spool.
     unwritten: Option<ApplyQueue>,
+    /// The last record that went from there to the store, without having been written.
+    passed_on: Index,
     garbage: Vec<Segment>,
     in_flight: InFlight,
     write_at: Instant,
@@ -114,6 +116,7 @@ impl Spooler {
             restored: 0,
             feed: feed.into(),
             unwritten: None,
+            passed_on: Index::ZERO,
             garbage,
             in_flight: InFlight::Nothing,
             write_at: Instant::ZERO,
@@ -176,6 +179,11 @@ impl Spooler {
         self.is_full && !self.has_last_chunk
     }
 
+    /// Whether any of the feed is on the disk. What has found no room there waits in memory.
+    pub(super) fn has_written_feed(&self) -> bool {
+        !self.feed.is_empty()
+    }
+
     /// The last record that has arrived, if the feed goes through the spool.
     pub(super) fn head(&self) -> Option<Index> {
         self.unwritten.as_ref().map(|unwritten| unwritten.head)
@@ -197,7 +205,7 @@ impl Spooler {
     }
 
     pub(super) fn holds(&self, fold: FoldNumber) -> bool {
-        self.holder(fold.0).is_some()
+        self.holder(fold.0).is_some() || Index::from(fold) <= self.passed_on
     }
 
     /// The next chunks for the store, once all are here.
@@ -238,6 +246,7 @@ impl Spooler {
             && let Some(unwritten) = self.unwritten.take()
             && unwritten.first().0 == next
         {
+            self.passed_on = unwritten.head;
             backlog.extend(unwritten.records.into());
         }
         // An earlier boot's transfer waits for a recipient, unless the store has found its feed.

@@ -241,7 +241,18 @@ fn follows_again_if_the_feed_comes_back() {
 
 #[test]
 fn catches_up_though_the_log_is_kept_for_less_time_than_a_seeding_takes() {
+    outrun_the_log(stranded(0, &FAR));
+}
+
+#[test]
+fn and_though_it_has_no_room_to_spool() {
     let mut world = stranded(0, &FAR);
+    world.room = 0;
+    world.start(ME);
+    outrun_the_log(world);
+}
+
+fn outrun_the_log(mut world: ReplicaWorld) {
     // The link carries some fifty times as much as is written, and the log is kept for 3 s.
     world.chunk_time = Duration::from_millis(50);
     for _ in 0..60 {
