@@ -62,6 +62,9 @@ A third review:
 - A gateway started afresh, and failed its calls, whenever a new generation found most hubs behind one of its acks, as they often are under load. It no longer does if the ack is on their timeline.
 - **Timelines are counted,** and a bookmark has the count. A region that has come to the same count on another timeline, or to a higher one, knows that a point ahead of it is lost, though it has never heard of that timeline.
 
+A fourth review: a gateway that ran on through a restore which lost only elections kept the highest count that it had heard, and refused good bookmarks from other regions until its own hubs had a new position.
+It now goes by what each hub said last (`nor_one_that_comes_before_the_hubs_have_its_position`). A hub that has not come back since the restore still counts until then.
+
 ## What is left
 
 **A position that comes with no bookmark.** No fix is possible. A restored cluster cannot know how many positions it has lost, or that it has lost any, so it must use them again, or else leave a gap after every power cut, and positions are promised to be dense.

@@ -4,8 +4,10 @@
 //! again. So every bookmark, global ack and store's answer names a [`LogPoint`], and **the gateway
 //! relies on none that it has not found on its own branch.**
 
+use std::collections::BTreeMap;
+
 use meridian_model::api::Error;
-use meridian_model::{Bookmark, HistoryLength, LogHistory, LogPoint, Position, SealedBlock};
+use meridian_model::{Bookmark, HistoryLength, Lane, LogHistory, LogPoint, Position, SealedBlock};
 use meridian_protocol::CertifierProgress;
 
 #[derive(Default)]
@@ -14,8 +16,8 @@ pub(super) struct Branch {
     history: LogHistory,
     /// The furthest point known. A stripe's ack may overtake the hubs' progress.
     tip: LogPoint,
-    /// The latest timeline that a hub has come to, and how long the log then was.
-    latest: LogPoint,
+    /// The timeline that each hub is on, and how long the log was when it came to that.
+    latest: BTreeMap<Lane, LogPoint>,
 }
 
 impl Branch {
@@ -45,12 +47,12 @@ impl Branch {
 
     /// Takes a hub's history. Returns whether the branch then leads to that hub's head.
     #[must_use]
-    pub(super) fn extend(&mut self, progress: &CertifierProgress) -> bool {
+    pub(super) fn extend(&mut self, lane: Lane, progress: &CertifierProgress) -> bool {
         let part = &progress.history;
         // A restore may have lost timelines that had no position, and nothing else.
-        let is_put_back = self.latest.rules_out(progress.head.point());
-        if is_put_back || progress.timeline.supersedes(self.latest.timeline) {
-            self.latest = latest(progress);
+        self.latest.retain(|_, it| !it.rules_out(progress.head.point()));
+        if self.latest.get(&lane).is_none_or(|it| it.timeline != progress.timeline) {
+            self.latest.insert(lane, latest(progress));
         }
         self.history.extend(part) && self.reach(self.history.end()) && !part.is_full_page()
     }
@@ -106,7 +108,7 @@ impl Branch {
     }
 
     fn has_lost(&self, point: LogPoint) -> bool {
-        self.history.contradicts(point) || self.latest.rules_out(point)
+        self.history.contradicts(point) || self.latest.values().any(|it| it.rules_out(point))
     }
 
     fn has(&self, point: LogPoint) -> bool {
