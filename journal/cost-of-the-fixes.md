@@ -6,15 +6,16 @@ Each [bug's entry](README.md#bugs) has its own cost. This is their sum, against 
 
 `meridian bench testing/workloads/peak.toml --scale 0.1 --data-scale 0.01 --duration 20`, on a 32-thread machine that ran nothing else. Three runs of each commit, in turn; medians, with ranges. No run had a breach.
 
-| | 78791c6 | a0f99ac |
+| | 78791c6 | f8df1c1 |
 |---|---|---|
-| server cores | 9.0 (9.0 to 9.8) | 10.3 (10.2 to 10.6) |
-| cold p99 in east / central / west, ms | 54.5 / 54.1 / 94.7 | 55.4 / 54.9 / 95.4 |
-| update p99, ms | 116.5 / 115.9 / 196.5 | 117.6 / 117.2 / 197.9 |
-| hot transactions committed within 1 s | 91.9% | 91.5% |
+| server cores | 8.5 (8.5 to 9.3) | 9.8 (9.6 to 10.9) |
+| cold p99 in east / central / west, ms | 53.9 / 53.6 / 94.1 | 55.0 / 54.3 / 95.0 |
+| update p99, ms | 115.9 / 115.3 / 195.8 | 117.1 / 116.5 / 197.1 |
+| search p99, ms | 10.3 | 10.0 |
 
-We have not found out how the 14% divides between the log's extra write for each sync, the index by attribute, the hashes and the gate's extra reports. A few smaller fixes came after a0f99ac.
-The whole peak, a rejoin on real processes, a single node, and PostgreSQL under load were not measured again.
+That is 15% more cores. Nearly all of it came with the first fixes: the same comparison at a0f99ac gave 9.0 and 10.3. We have not found out how it divides between the log's extra write for each sync,
+the index by attribute, the hashes and the gate's extra reports.
+The whole peak, a single node, and PostgreSQL under load were not measured again.
 
 ## Room
 
