@@ -84,3 +84,6 @@ fastest witness so that a stopped one could not freeze the time, and a table tha
 A test tries all 512 sets of fast clocks. Ids age early only if the set has the leader and two in each of two regions: at least four machines. So any three
 are tolerated, and so is a whole region with one more in each of the others, which is what simulator seeds from 3500000000 race. Another test stops or silences everything outside each
 quorum, and the time keeps its pace. With three replicas in all, the quorum is two, and one fast clock is tolerated. A leader whose own clock is slow keeps ids for longer, in proportion.
+
+Those seeds use only the demo's layout, because larger ones passed the simulator's limit of 20 million events, which is there to catch a role that spins. None does. With the limit lifted, twelve seeds
+on drawn layouts of up to 47 roles all passed, and after the first ten seconds each had a steady rate of events: at most 93,000 a second. The story lasts 228 s, so three of them went over.
