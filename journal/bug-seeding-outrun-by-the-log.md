@@ -23,6 +23,8 @@ stops, unchanged, as `diverged`.
 
 Objects can be larger than the writes that they hold, though. In one simulated run of 300 they grew as fast as the link carried them, and every transfer ended just too late. So an archive that has been seeded once
 since it started, and is stranded again, spools the feed as well. `an_archive_catches_up_though_no_transfer_is_shorter_than_the_last` shows it. The simulator's `recovery.rs` keeps the seed, but that has been redrawn, and now passes either way.
+An independent review found that a real node kept that spool in memory, bounded only by the room on its disk. It is now on the disk, like the others: in the archive's folder, or for one on S3 in `archive-0.spool`
+(`every_store_has_its_spool_on_the_disk_and_clears_it_of_what_is_no_use`).
 
 **The other stores spool** (`replica/spooler.rs`). The checkpoint goes to the local disk, and the store is touched only
 when all of it is there. The feed is spooled beside it from the checkpoint's fold on, and applied afterwards, so the log

@@ -115,6 +115,21 @@ async fn a_role_is_never_given_the_folder_of_another_role_or_cluster() {
     node.serves_its_write().await;
 }
 
+/// A spool is bounded by the disk's room alone, so none may be in memory.
+#[tokio::test]
+async fn every_store_has_its_spool_on_the_disk_and_clears_it_of_what_is_no_use() {
+    let node = SingleNode::stopped().await;
+    let segments = ["kv", "index", "stream", "archive"]
+        .map(|kind| node.path(&format!("{kind}-0/spool/900000-900001.feed")));
+    for segment in &segments {
+        fs::write(segment, "").unwrap_or_else(|error| panic!("{}: {error}", segment.display()));
+    }
+    let (_node, ready) = RunningCommand::until_ready(node.0.path(), START);
+    eventually("they are deleted", async || segments.iter().all(|it| !it.exists()).then_some(()))
+        .await;
+    HttpGateway::of(&ready).ok("history", json!({"entity": "slot/7"})).await;
+}
+
 #[tokio::test]
 async fn a_damaged_log_with_no_other_replica_stops_its_node_and_is_left_alone() {
     let node = SingleNode::stopped().await;

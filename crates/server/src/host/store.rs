@@ -16,7 +16,7 @@ use meridian_storage::space::{DiskStatus, SpaceLevel};
 use meridian_stores::JobClass::{
     Apply, Checkpoint, Costly, Digest, Disk, Query, Save, Spool, Urgent,
 };
-use meridian_stores::{Medium, MemoryDisk, StoreError, StoreJob, StoreReplica, StoreSpec};
+use meridian_stores::{Medium, StoreError, StoreJob, StoreReplica, StoreSpec};
 use tokio::runtime::Handle;
 
 use super::role::{HostedRole, RoleHost};
@@ -66,8 +66,7 @@ impl HostedRole for HostedStore {
             (None, Some(shard)) => shard.open(&spec, boot, &host.dir.with_extension("landing"))?,
             (None, None) => meridian_stores::open(&spec, Medium::Folder(&host.dir))?,
         };
-        let (spool, recipes, now) =
-            (open_spool(host, kind)?, host.recipes.clone(), host.clock.now());
+        let (spool, recipes, now) = (open_spool(host)?, host.recipes.clone(), host.clock.now());
         let role = StoreReplica::new(&host.cluster, host.me, boot, &*store, spool, recipes, now);
         let (_open, closed) = mpsc::channel();
         let scrubbed = Arc::clone(&store);
@@ -146,15 +145,13 @@ impl HostedRole for HostedStore {
     }
 }
 
-/// It leaves the disk twice its reserve. An archive spools nothing, and may have no folder.
-fn open_spool(host: &RoleHost, kind: StoreKind) -> Result<meridian_stores::Spool, StoreError> {
-    let (space, unused) = (Arc::clone(&host.space), MemoryDisk::default());
+/// It leaves the disk twice its reserve. A copy on S3 or in PostgreSQL has no folder to keep it in.
+fn open_spool(host: &RoleHost) -> Result<meridian_stores::Spool, StoreError> {
+    let space = Arc::clone(&host.space);
     let room = move || space.status().free_bytes.saturating_sub(2 * space.reserve());
-    let is_local = host.postgres.is_none();
+    let is_local = host.postgres.is_none() && host.archive.is_none();
     let folder = if is_local { host.dir.join("spool") } else { host.dir.with_extension("spool") };
-    let medium =
-        if kind == StoreKind::Archive { Medium::Memory(&unused) } else { Medium::Folder(&folder) };
-    meridian_stores::Spool::open(medium, room)
+    meridian_stores::Spool::open(Medium::Folder(&folder), room)
 }
 
 impl JobContext {
