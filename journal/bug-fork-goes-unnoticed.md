@@ -65,6 +65,9 @@ A third review:
 A fourth review: a gateway that ran on through a restore which lost only elections kept the highest count that it had heard, and refused good bookmarks from other regions until its own hubs had a new position.
 It now goes by what each hub said last (`nor_one_that_comes_before_the_hubs_have_its_position`). A hub that has not come back since the restore still counts until then.
 
+A fourth found that a hub which did not come back from a restore left its gateway with a lost timeline, and so got a good bookmark from another region refused. A gateway now forgets a silent hub's timeline once it hears from another
+(`nor_does_a_hub_that_has_not_come_back_from_the_restore`).
+
 ## What is left
 
 **A position that comes with no bookmark.** No fix is possible. A restored cluster cannot know how many positions it has lost, or that it has lost any, so it must use them again, or else leave a gap after every power cut, and positions are promised to be dense.

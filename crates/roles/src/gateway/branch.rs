@@ -7,8 +7,11 @@
 use std::collections::BTreeMap;
 
 use meridian_model::api::Error;
-use meridian_model::{Bookmark, HistoryLength, Lane, LogHistory, LogPoint, Position, SealedBlock};
+use meridian_model::{
+    Bookmark, HistoryLength, Instant, Lane, LogHistory, LogPoint, Position, SealedBlock,
+};
 use meridian_protocol::CertifierProgress;
+use meridian_protocol::timing::FAILURE_TIMEOUT;
 
 #[derive(Default)]
 pub(super) struct Branch {
@@ -16,8 +19,9 @@ pub(super) struct Branch {
     history: LogHistory,
     /// The furthest point known. A stripe's ack may overtake the hubs' progress.
     tip: LogPoint,
-    /// The timeline that each hub is on, and how long the log was when it came to that.
-    latest: BTreeMap<Lane, LogPoint>,
+    /// When each hub was last heard, the timeline that it is on, and how long the log was when it
+    /// came to that.
+    latest: BTreeMap<Lane, (Instant, LogPoint)>,
 }
 
 impl Branch {
@@ -47,13 +51,20 @@ impl Branch {
 
     /// Takes a hub's history. Returns whether the branch then leads to that hub's head.
     #[must_use]
-    pub(super) fn extend(&mut self, lane: Lane, progress: &CertifierProgress) -> bool {
+    pub(super) fn extend(
+        &mut self,
+        now: Instant,
+        lane: Lane,
+        progress: &CertifierProgress,
+    ) -> bool {
         let part = &progress.history;
-        // A restore may have lost timelines that had no position, and nothing else.
-        self.latest.retain(|_, it| !it.rules_out(progress.head.point()));
-        if self.latest.get(&lane).is_none_or(|it| it.timeline != progress.timeline) {
-            self.latest.insert(lane, latest(progress));
-        }
+        // A restore may have lost timelines that had no position, and nothing else. A hub that has
+        // not come back from it cannot say so.
+        self.latest.retain(|_, (heard, it)| {
+            now - *heard < FAILURE_TIMEOUT && !it.rules_out(progress.head.point())
+        });
+        let known = self.latest.get(&lane).filter(|(_, it)| it.timeline == progress.timeline);
+        self.latest.insert(lane, (now, known.map_or(latest(progress), |(_, it)| *it)));
         self.history.extend(part) && self.reach(self.history.end()) && !part.is_full_page()
     }
 
@@ -108,7 +119,7 @@ impl Branch {
     }
 
     fn has_lost(&self, point: LogPoint) -> bool {
-        self.history.contradicts(point) || self.latest.values().any(|it| it.rules_out(point))
+        self.history.contradicts(point) || self.latest.values().any(|(_, it)| it.rules_out(point))
     }
 
     fn has(&self, point: LogPoint) -> bool {
