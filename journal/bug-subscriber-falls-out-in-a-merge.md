@@ -23,15 +23,24 @@ of its own if it is idle. That is far above the reserve, at which other roles be
 A subscriber in the rejoining region reads abroad while its own copy catches up. That copy is probed with the same queries, and they count as they
 arrive, so it has what the subscriber needs when that comes back. A copy that restarts keeps what it had borrowed for a minute.
 
+An independent review found that a cut of two minutes ended the lease. A gateway sends no query for a subscriber that is at the head, so the merge could outrun its first one. A stream that stands still
+now takes the subscribers that it had to be waiting at its head. With real processes, one that came back 23 s after a cut of 135 s kept its place.
+
 ## What is left
 
 A subscriber still falls out if what it has yet to read does not fit on the disk. No fix exists for that: the entries must be kept somewhere, or else the log must wait.
 It also falls out if it is beyond the budget and moves to a copy that it was not asking, as when it fails over to another region.
 
+Nor is anything kept for one that its copy has never heard of: one that began in the cut or on an idle log, or whose copy has restarted since. It falls out if a whole budget is merged before it next asks.
+A gateway could tell the stream of those that wait, or a stream could always suppose that there is one, and so borrow the disk in every merge. Neither has been tried.
+
+The test with real processes has no cut. A version with one failed once under load. Its subscriber was of that kind, which may be why; but in 31 further runs the only failures, nine, were on cores so starved that the region took over a minute to rejoin.
+
 ## Test
 
 `crates/stores/src/stream/tests.rs`: `so_does_one_that_is_half_as_fast`, and those after it. With real processes, in `crates/cli/tests/processes/full_disks.rs`:
-`a_subscriber_keeps_its_place_further_back_than_its_streams_budget`. Expected to fail: `a_subscriber_follows_a_merge_on_a_disk_with_no_room_to_spare`.
+`a_subscriber_keeps_its_place_further_back_than_its_streams_budget`. Expected to fail: `a_subscriber_follows_a_merge_on_a_disk_with_no_room_to_spare`,
+and `a_subscriber_that_has_only_ever_waited_at_the_head_is_made_known` in `crates/roles/tests/gateway/retention.rs`.
 
 ## Cost
 

@@ -122,3 +122,14 @@ fn costly_searches_that_wait_for_a_silent_copy_take_turns_with_another_tokens_qu
     });
     assert!(is_asked, "it has had no slot for a second: {:?}", gateway.ended());
 }
+
+/// Or the stream keeps nothing for it, should it be a moment late when the merge begins.
+// Known issue: subscriber-falls-out-in-a-merge.
+#[test]
+#[should_panic(expected = "no stream has heard of it")]
+fn a_subscriber_that_has_only_ever_waited_at_the_head_is_made_known() {
+    let mut gateway = TestGateway::new(cluster(3, 3, 1));
+    gateway.hear_hub(progress(1, 7), metadata(Some(1)));
+    gateway.call(Call::Events { filter: Default::default(), after: Some(Position(7)), limit: 1 });
+    assert!(!gateway.tick().queries.is_empty(), "no stream has heard of it");
+}

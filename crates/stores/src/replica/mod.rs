@@ -226,7 +226,8 @@ impl StoreReplica {
     /// Has a stream keep what its subscribers have yet to read, beyond its budget, while the disk
     /// `has_room`; and give that back once it has not. Call it before [`Self::jobs`]. It does no IO.
     pub fn retain_for_subscribers(&mut self, now: Instant, store: &dyn Store, has_room: bool) {
-        store.retain_after(self.subscribers.oldest(now).filter(|_| has_room));
+        let oldest = self.subscribers.oldest(now, store.applied().position);
+        store.retain_after(oldest.filter(|_| has_room));
         self.subscribers.floor = store.retention().floor;
         // Only a save frees the room, and a region that is cut off applies nothing to prompt one.
         self.urgency = self.urgency.max(store.save_urgency().min(SaveUrgency::Due));

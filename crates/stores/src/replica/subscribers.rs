@@ -12,11 +12,15 @@ use crate::Retention;
 
 /// A subscriber counts for at least this long after each query, and for at most twice as long.
 const LEASE: Duration = Duration::from_secs(60);
+/// A stream that has stood still for this long takes its subscribers to be waiting at its head.
+const STILL: Duration = Duration::from_secs(5);
 
 pub(super) struct Subscribers {
     /// The oldest position asked for in the last period, and in this one.
     oldest: [Option<Position>; 2],
     period_ends: Instant,
+    /// Where the stream ends, and since when.
+    head: (Position, Instant),
     /// A subscriber before this has fallen out, and nothing is kept for it.
     pub(super) floor: Position,
 }
@@ -24,18 +28,31 @@ pub(super) struct Subscribers {
 impl Subscribers {
     /// What was kept for subscribers before a restart is kept until they have had time to return.
     pub(super) fn new(now: Instant, Retention { floor, is_over_budget }: Retention) -> Self {
-        Self { oldest: [is_over_budget.then_some(floor), None], period_ends: now + LEASE, floor }
+        let oldest = [is_over_budget.then_some(floor), None];
+        Self { oldest, period_ends: now + LEASE, head: (Position::ZERO, now), floor }
     }
 
     pub(super) fn record(&mut self, query: &Query) {
         if let Query::Events { after, .. } = *query
             && after >= self.floor
         {
-            self.oldest[1] = Some(self.oldest[1].map_or(after, |oldest| oldest.min(after)));
+            self.renew(after);
         }
     }
 
-    pub(super) fn oldest(&mut self, now: Instant) -> Option<Position> {
+    fn renew(&mut self, after: Position) {
+        self.oldest[1] = Some(self.oldest[1].map_or(after, |oldest| oldest.min(after)));
+    }
+
+    pub(super) fn oldest(&mut self, now: Instant, head: Position) -> Option<Position> {
+        if head != self.head.0 {
+            self.head = (head, now);
+        } else if now - self.head.1 >= STILL
+            && let Some(oldest) = self.oldest.into_iter().flatten().min()
+        {
+            // A gateway sends no query until there is something to read, as throughout a cut.
+            self.renew(oldest.max(head));
+        }
         if now >= self.period_ends {
             (self.oldest, self.period_ends) = ([self.oldest[1], None], now + LEASE);
         }

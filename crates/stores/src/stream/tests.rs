@@ -228,6 +228,17 @@ fn so_does_one_that_is_half_as_fast() {
     assert!(stream.disk.used_bytes() < 150_000, "the room is given back");
 }
 
+/// Its gateway has nothing to ask for while the region is cut off, and it comes back a moment late.
+#[test]
+fn and_one_that_has_waited_at_the_head_throughout_a_long_cut() {
+    for turns in [3, 9, 10, 11, 60] {
+        let (mut stream, after) = follow_a_merge(40, true);
+        (0..turns).for_each(|_| stream.pass(0));
+        (0..3).for_each(|_| stream.pass(200));
+        assert_eq!(stream.follow(after, 20), after + 20);
+    }
+}
+
 // Known issue: subscriber-falls-out-in-a-merge.
 #[test]
 #[should_panic(expected = "the subscriber fell out")]
