@@ -42,4 +42,5 @@ Three smaller changes were worked through, and none is a fix:
 ## Cost
 
 Eight bytes for each client, and one more pass over a nearly full table each minute. A holder that is borrowing is shown as over its quota, and its clients keep only their latest 64 ids.
-Tokens that are first used in a long cut may find the table's room lent out, but for one default quota.
+Tokens that are first used in a long cut may find the table's room lent out, but for one default quota. An independent review showed that the second of them is then refused within its quota, once the first has used its own:
+`and_a_second_newcomer_too`, in `crates/replication/tests/dedup.rs`, is expected to fail. The table [cannot know of such tokens](bug-holders-fill-the-shared-table.md). The loan stays, since this takes over 300,000 names, and the bug that it eases took 43,000.

@@ -433,6 +433,37 @@ fn seven_holders_at_their_quotas_leave_an_eighth_its_own() {
     assert!(names[7] >= names[0], "a holder within its quota was refused");
 }
 
+/// The log's time stands still, and the leaders' own goes on. Returns how many names each of `later`
+/// holders has room for, once the first has had all that it can borrow.
+fn names_after_a_long_cut(later: usize) -> Vec<usize> {
+    let mut table = DedupTable::default();
+    for hour in 0..8 {
+        table.lend_for_overdue(LogTime::ZERO + Duration::from_secs(3_600 * hour));
+        let first = hour as usize * 100_000;
+        fill(&mut table, |it| held_by(0, DEFAULT_KIB, key_for(first + it, 1, 1)));
+    }
+    let fill = |holder| fill(&mut table, |it| held_by(holder, DEFAULT_KIB, key_for(it, 1, 1)));
+    (1..=later).map(fill).collect()
+}
+
+#[test]
+fn what_a_token_borrows_in_a_cut_leaves_a_newcomer_a_default_quota() {
+    assert!(names_after_a_long_cut(1)[0] >= names_in_a_default_quota());
+}
+
+// Known issue: holders-fill-the-shared-table.
+#[test]
+#[should_panic(expected = "a holder within its quota was refused")]
+fn and_a_second_newcomer_too() {
+    let names = names_after_a_long_cut(2);
+    assert!(names[1] >= names_in_a_default_quota(), "a holder within its quota was refused");
+}
+
+/// Give or take the last, and with [`fill`]'s mix of outcomes.
+fn names_in_a_default_quota() -> usize {
+    fill(&mut DedupTable::default(), |it| held_by(0, DEFAULT_KIB, key_for(it, 1, 1))) - 1
+}
+
 #[test]
 fn no_token_has_a_quota_that_leaves_the_others_less_than_a_default_one() {
     let mut table = DedupTable::default();
