@@ -26,7 +26,7 @@ from its newest disk, and to empty the folder only if that is gone.
 
 ## Test
 
-[`crates/replication/tests/replicas/replaced.rs`](../crates/replication/tests/replicas/replaced.rs). Expected to fail: `a_group_goes_on_with_one_members_earlier_disk_while_another_restarts`.
+[`crates/replication/tests/replicas/replaced.rs`](../crates/replication/tests/replicas/replaced.rs). Expected to fail: `a_group_goes_on_with_one_members_earlier_disk_while_another_restarts` and `a_group_goes_on_with_a_known_copy_of_that_disk`.
 `the_earlier_disk_says_why_and_the_group_goes_on_once_it_is_emptied` shows the way out, and `a_replaced_machine_has_no_vote_after_a_restart_either` is the other story.
 `a_group_that_must_wait_has_the_same_disks_as_one_that_need_not` tells both, and finds the three disks equal, byte for byte.
 

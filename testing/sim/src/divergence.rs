@@ -806,7 +806,8 @@ fn and_one_that_looks_like_a_good_one_from_after_the_cut() {
     run(SimPlan::demo(), async |sim| {
         let lost = lose_and_cut_off(sim, 0, 0).await;
         let answer = call(sim, EAST, write("third", Ack::Regional), Some(&lost)).await;
-        assert!(answer.is_err(), "a write went on from a lost bookmark");
+        let code = answer.err().map(|error| error.code);
+        assert_eq!(code, Some(Code::Invalid), "a write went on from a lost bookmark");
     });
 }
 
@@ -815,7 +816,8 @@ fn and_one_on_a_timeline_that_it_has_never_heard_of() {
     run(SimPlan::demo(), async |sim| {
         let lost = lose_and_cut_off(sim, 0, 1).await;
         let answer = call(sim, EAST, write("third", Ack::Regional), Some(&lost)).await;
-        assert!(answer.is_err(), "a write went on from a lost bookmark");
+        let code = answer.err().map(|error| error.code);
+        assert_eq!(code, Some(Code::Invalid), "a write went on from a lost bookmark");
     });
 }
 

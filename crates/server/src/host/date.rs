@@ -54,4 +54,10 @@ mod tests {
     fn so_is_a_jump_of_both_clocks() {
         assert_eq!(steps(&[(1, 901), (600, 1_500), (601, 1_501)]), [(1_500, 0)]);
     }
+
+    #[test]
+    fn minutes_of_readings_show_no_step_until_the_small_ones_add_up() {
+        let readings = Vec::from_iter((1..=340).map(|now| (now, 900 + now - now / 60)));
+        assert_eq!(steps(&readings), [(1_195, 5)]);
+    }
 }
