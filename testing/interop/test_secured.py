@@ -26,12 +26,14 @@ def commands(heading):
 
 
 def two_ports(stack):
-    """`init` gives a node two in a row."""
-    while True:
-        first = stack.enter_context(Port())
+    """`init` gives a node two in a row. These are below the ports that the kernel hands out, of
+    which connections, open or lately closed, can hold every even one."""
+    for number in range(20_000, 32_000, 2):
         with suppress(OSError):
-            stack.enter_context(Port(first.number + 1))
-            return first.number
+            stack.enter_context(Port(number))
+            stack.enter_context(Port(number + 1))
+            return number
+    raise AssertionError("no two ports in a row are free")
 
 
 class Operator:
