@@ -11,6 +11,7 @@ use meridian_admin::{ClusterStatus, wait_for};
 use meridian_client::{Client, Config};
 use meridian_model::api::{Call, Reply};
 use meridian_model::{Cluster, Position};
+use meridian_protocol::timing::HEARTBEAT;
 use serde_json::{Value, json};
 
 use crate::faults::{BackgroundLoad, others_commit};
@@ -189,18 +190,21 @@ async fn a_backlog_that_reaches_its_budget_is_refused_and_then_merged_and_trimme
     let [east, _, west] = demo.gateways();
     demo.fault("cut west");
     let mut write = bulky("backlog", "regional");
-    let mut last_acked = 0;
-    for n in 1.. {
+    let (mut n, mut last_acked, mut refused_since) = (0, 0, None);
+    // A log's share of the disk follows its size a heartbeat later, so the first refusal may not last.
+    while refused_since.is_none_or(|it: Instant| it.elapsed() < 10 * HEARTBEAT) {
+        n += u64::from(refused_since.is_none());
         write["set"]["n"] = n.into();
         let (code, answer) = west.call("write", &write).await;
-        last_acked = if code == 200 { n } else { last_acked };
-        if answer["error"]["message"].as_str().is_some_and(|why| why.contains("no room")) {
-            break;
+        if code == 200 {
+            (last_acked, refused_since) = (n, None);
+        } else if answer["error"]["message"].as_str().is_some_and(|why| why.contains("no room")) {
+            // They all went to one stripe, whose even share holds under an eighth of the disk.
+            assert!(last_acked > fills_a_disk / 5, "only {last_acked} writes fitted");
+            refused_since.get_or_insert_with(Instant::now);
         }
         assert!(last_acked < fills_a_disk, "more was acked than the disks can hold");
     }
-    // They all went to one stripe, whose even share holds under an eighth of the disk.
-    assert!(last_acked > fills_a_disk / 5, "only {last_acked} writes fitted");
     is_refused(&west, "write", write.clone()).await;
     status_says(&demo, "as large as its budget").await;
     write_a_lot(&east).await;
