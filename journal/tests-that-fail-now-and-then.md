@@ -1,0 +1,38 @@
+# Tests that fail now and then
+
+A review named tests that had failed by chance, or looked as if they could. We ran them over and over on six cores of a busy machine,
+often several programs at once. That is harsher than `cargo xtask test`, where each program that goes by the clock has the machine.
+So few runs find only the commoner failures.
+
+| program | runs | failed |
+|---|---|---|
+| cli `processes` (61 tests) | 5 | 1: the backlog, below |
+| cli `bench` | 3 | 1: `machines_share_one_schedule…` |
+| cli `calls`, `secured` | 2 each | 0 |
+| progress, `one_region_dies_and_the_others_are_two_seconds_apart` | 8 | 1 |
+| server: its unit tests, `addresses`, `auth`, `frames`, `memory` | 7 each | 0 |
+| interop (104 tests) | 2 | 1: the ports, below |
+
+## Mended
+
+**`full_disks::a_backlog_that_reaches_its_budget…` took the first refusal to be final.** A log's budget is in proportion to its size, and is worked out once a
+heartbeat. So a log that grows fast passes its old budget just before the pool is full, and then has room for one more write. In 8 of 10 runs that we watched to the end, the
+267th write was refused, and was taken 50 to 143 ms later. The test failed if that moment fell between its next two calls. Such a refusal is true and may be retried, so the node stays as it is.
+The test now fills the log until it has been refused for ten heartbeats, and then asserts what it did before. By itself it passed 12 times in 12, but so did the old one.
+
+**interop's `two_ports` could take every port of the machine.** It asked the kernel for a port and tried for the next, keeping those that failed. Linux gives odd ports to `bind`
+and even ones to `connect`, and a closed connection holds its port for a minute. After 14,200 connections it fails every time, with "Address already in use". It now takes its pairs from below the kernel's range, which passes in the same state.
+
+## Left as they are
+
+| test | why |
+|---|---|
+| `machines_share_one_schedule…` | It requires that every scheduled write be checked, and 123 of 1,062 were not. That run took nine times as long as usual, and most of its calls were refused or timed out, with no breach. The machine was overloaded, and the ports ran out at about that time. To excuse refusals would be less strict. |
+| `one_region_dies…` | It recovered in 9.2 s of 13, but 25 calls were refused after the bound. At 11.5 s three groups in two regions changed leader within a quarter of a second, which suggests that the machine stalled; that is not proved. Its limit is promise 19's. |
+| `is_unharmed`, `bad_input`, `a_lagging_store…` | They fail if a role takes 0.5 s to answer, which is the harm that they look for. |
+| `hot` | Its callers wait while `status` runs, but the counter takes seconds to cool. |
+| `an_idle_region…`, `a_cut_off_region…` | `status` itself polls until its probes are decided, the region is cut off, or the bound has passed. The sleep before it is a least time. |
+| `costs` | The three tests gained 16, 22 and 113 MiB, of the 256 allowed. |
+| `a_holder_keeps_to_its_connections_and_its_rate` | Its limit grows with the time that really passed. |
+| the transport's sleeps | They pace a sender or model a link. Results are awaited, for up to 20 s. |
+| interop's random sleeps | They choose a fault's moment, and stand for no event. |
