@@ -75,9 +75,7 @@ async fn offer_transactions(sim: &Sim, stages: &[(f64, u32)]) -> Vec<Vec<Duratio
     seconds.take()
 }
 
-// Known issue: commits-collapse.
 #[test]
-#[should_panic(expected = "commits collapsed")]
 fn most_of_the_capacity_is_served_throughout_a_burst_of_transactions() {
     tell(1, SimPlan::demo(), async |sim| {
         let seconds = offer_transactions(sim, &[(0.5, 2), (3.0, 12)]).await;
@@ -89,9 +87,7 @@ fn most_of_the_capacity_is_served_throughout_a_burst_of_transactions() {
     });
 }
 
-// Known issue: commits-collapse.
 #[test]
-#[should_panic(expected = "transactions are still slow")]
 fn all_is_normal_five_seconds_after_it() {
     tell(1, SimPlan::demo(), async |sim| {
         let seconds = offer_transactions(sim, &[(0.5, 2), (3.0, 4), (0.5, 7)]).await;
