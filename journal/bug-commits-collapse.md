@@ -80,15 +80,39 @@ where more was served in the burst, that was short of capacity. A run is *late* 
 
 Two more runs were stopped before they had a result. The first reproduction passed, run once on the last build: 3,160 a second in its last 12 s, against only 4,130 of the 7,500 offered before (77%).
 
+## Waves
+An independent review then found worse in the simulator, where the limit is not the processor but the 600 transactions a second that stores can apply. **Commits came in waves.** Of the transactions that began in the last 6 s of a burst of 12,
+about 300 committed, where there was room for 3,600; and after a burst of 4 s, waits were long for 10. Credit falls to almost nothing while the stores are behind. When they have caught up, the reported queue drops to zero at once, and credit that is
+hardly used is unlimited. So all that had waited went in together, 3,500 transactions in a quarter of a second, and the stores were 6 s behind again.
+
+Now a gateway also [paces transactions by the stores' rate](../crates/roles/src/gateway/store_pace.rs). The queue says how far back in the log the stores are, and so how much they have applied, and how fast.
+The pace is the best such rate, raised or lowered to keep half a second of the gateway's transactions unapplied. It starts when the queue passes 250 ms, if transactions have come half as fast again as that rate.
+So a stall or a flood of other calls starts none, and one slow copy is not in the queue at all. It grows by a tenth each heartbeat while the queue is short, and is lifted once no transaction has waited for 3 s.
+
+Each line is at three times capacity through nine gateways, unless it says otherwise. Commits are counted by when their transactions began, so they are under 100% while waits shorten, though the stores are busy.
+
+| | served in the worst 3 s | waits are normal after |
+|---|---|---|
+| before: bursts of 12 s and 4 s | 1% | 10 s |
+| 12 s, five seeds | 75 to 79% | 1 s |
+| 4 s, five seeds | 80 to 83% | 3 s |
+| 1, 2, 7 and 25 s | 78% or more, where it lasted that long | 1 to 4 s |
+| stores that apply 200, and 1,500 | 80% | 1 s |
+| 1.2 and 2 times capacity | all, and 80% | 5 s, and 1 s |
+| six times | 45% | 1 s |
+| west is 400 ms away | 69% | 1 s |
+| through three gateways, and one | 81%, and 80% | 2 s, and **6 s** |
+
+**What failed.** Resuming from a half, or a quarter, of the rate before the queue: commits still fell to a sixth of capacity, since credit then grows severalfold before the queue shows.
+Steering by the queue's age, and not by the count of what is unapplied, made the rate swing by half. Starting at a queue of 400 ms let so much in first that the worst 3 s had 63 to 76%; 800 ms was worse.
+
 ## Not fixed yet
 Every kind of call was served at over 70% of capacity, and gets and plain writes were normal in time. **Transactions were not: they took 7 s in two runs of three.**
 Their credit lets the stores fall 800 ms behind, and that lag was still there 5 s after the burst. We have not shown that this is the cause. A gateway alone recovers in time at every length of flood that was tried.
 
-An independent review then found worse in the simulator, where the limit is not the processor but the 600 transactions a second that stores can apply. **Commits come in waves.** Of the transactions that began in the last 6 s of a burst of 12,
-about 300 committed, where there was room for 3,600; and after a burst of 4 s, waits were long for 10. Credit falls to almost nothing while the stores are behind. When they have caught up, the reported queue drops to zero at once, and credit that is
-hardly used is unlimited. So all that has waited goes in together, 3,500 transactions in a quarter of a second, and the stores are 6 s behind again.
+Those runs were made before [the waves](#waves) were fixed, and have not been repeated. No test shows that case, since the simulator has no processors.
 
-We tried resuming from a half, or a quarter, of the rate before the queue. With a half the waves were lower, but commits still fell to a sixth of capacity and were slow for 6 s, since credit then grows severalfold before the queue shows. It was not kept.
+In the simulator, a burst of 12 s that all comes through one gateway is served, but waits take 6 s to return to normal. We have not found why.
 
 ## Test
 - `a_longer_round_trip_is_not_taken_for_overload_though_writers_keep_a_queue` and `writes_that_wait_for_index_credit_too_are_normal_soon_after_a_flood`, in `crates/roles/tests/gateway/`.
@@ -97,7 +121,8 @@ We tried resuming from a half, or a quarter, of the rate before the queue. With 
 - `crates/stores/tests/replica/main.rs`: `a_backlog_of_gets_is_answered_in_a_few_rounds`.
 - `crates/server/tests/frames.rs`: `an_overloaded_session_that_falls_behind_catches_up_by_refusing_requests_unread`.
 - `crates/client/tests/hedge.rs`: `a_client_with_many_calls_in_progress_does_not_move_again_soon`, and `a_gateway_that_has_said_that_it_is_overloaded_is_not_soon_given_up_for_its_silence`.
-- Expected to fail, in `testing/sim/src/progress/bursts.rs`: `most_of_the_capacity_is_served_throughout_a_burst_of_transactions` and `all_is_normal_five_seconds_after_it`.
+- `testing/sim/src/progress/bursts.rs`: `most_of_the_capacity_is_served_throughout_a_burst_of_transactions` and `all_is_normal_five_seconds_after_it` have the waves. The tests in `gateway/store_pace.rs` show what starts no pace.
+- Expected to fail, in `bursts.rs`: `and_after_a_long_one_at_a_single_gateway`.
 
 No test shows the first cause, which is only processor time, or the change to write credit.
 
@@ -106,3 +131,4 @@ One gateway gets at most 256 answers from one shard in each round trip: 3,200 a 
 A lost message may be resent 300 ms after the last earlier answer, and so later than before. A client that has just been refused, or has just moved many calls, takes longer to leave a gateway that has really stopped.
 While writes are refused, the stores' queue may settle at twice what it did. Requests that are refused undecoded are in no metric.
 In a sustained flood most hints are over 5 s, so a refused call with the default timeout is not tried again. Hints are booked by token, so the flood's are also given to any other client of that token that is refused, or to anybody without tokens.
+A burst of transactions that meets a queue of 250 ms is paced from then on, where it used to be free until 800. If the stores could have taken it after all, some of it waits for a second or two while the pace grows.

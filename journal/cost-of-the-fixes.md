@@ -44,6 +44,7 @@ The whole peak, a rejoin on real processes, a single node, and PostgreSQL under 
 - Bulk text is [capped](bug-index-falls-behind.md) at 300,000 words a second for each shard, and bulk `regional` writes [at what the links carry](bug-regional-writes-close-the-region.md).
 - A log on a disk that is short of room [copies up to eight bytes](bug-partition-fills-disks.md) for each that is written.
 - Seeding [writes a checkpoint twice](bug-seeding-outrun-by-the-log.md): 194 s against 93 on a very slow disk.
+- Once a burst of transactions has put the stores a quarter of a second behind, they are [paced](bug-commits-collapse.md) until none has waited for 3 s.
 - In a sustained flood, a refused caller is mostly told to [wait for 5 to 10 s](bug-commits-collapse.md).
 - With a region 2 s away, all writes together are [held to about 77 MiB a second](bug-distant-transactions-expire.md).
 - Blind writes of an attribute [wait for up to 800 ms](bug-writes-starve-readers.md) while they starve its readers.

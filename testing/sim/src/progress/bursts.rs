@@ -50,9 +50,12 @@ async fn reassign(sim: &Sim, gateway: Peer, serial: i64, timeout: Duration) -> O
 /// Offers each stage's multiple of the capacity for so many seconds. Gives the latency of each
 /// transaction, by the second in which it began. One that did not commit counts as `MAX`.
 async fn offer_transactions(sim: &Sim, stages: &[(f64, u32)]) -> Vec<Vec<Duration>> {
+    offer_through(sim, &peers(sim, |it| matches!(it, Peer::Gateway { .. })), stages).await
+}
+
+async fn offer_through(sim: &Sim, gateways: &[Peer], stages: &[(f64, u32)]) -> Vec<Vec<Duration>> {
     let stores = peers(sim, |it| matches!(it, Peer::Store { kind: StoreKind::Kv, .. }));
     stores.iter().for_each(|peer| sim.world().limit_speed(*peer, Some(CAPACITY)));
-    let gateways = peers(sim, |it| matches!(it, Peer::Gateway { .. }));
     let (seconds, mut tasks) = (Rc::new(RefCell::new(Vec::new())), Vec::new());
     let shares = stages.iter().flat_map(|(share, length)| (0..*length).map(move |_| *share));
     for (second, share) in shares.enumerate() {
@@ -94,6 +97,19 @@ fn all_is_normal_five_seconds_after_it() {
         let longest = |seconds: &[Vec<Duration>]| seconds.concat().into_iter().max().unwrap();
         let (before, after) = (longest(&seconds[..2]), longest(&seconds[11..]));
         assert!(before < Duration::from_secs(1));
+        assert!(after < 3 * before, "transactions are still slow: {after:?}, against {before:?}");
+    });
+}
+
+// Known issue: commits-collapse.
+#[test]
+#[should_panic(expected = "transactions are still slow")]
+fn and_after_a_long_one_at_a_single_gateway() {
+    tell(8, SimPlan::demo(), async |sim| {
+        let gateways = peers(sim, |it| matches!(it, Peer::Gateway { .. }));
+        let seconds = offer_through(sim, &gateways[..1], &[(0.5, 2), (3.0, 12), (0.5, 7)]).await;
+        let longest = |seconds: &[Vec<Duration>]| seconds.concat().into_iter().max().unwrap();
+        let (before, after) = (longest(&seconds[..2]), longest(&seconds[19..]));
         assert!(after < 3 * before, "transactions are still slow: {after:?}, against {before:?}");
     });
 }
