@@ -95,3 +95,17 @@ No breach in any. The VMs' hosts were noisy.
 In six of the long runs, here and [on many machines](at-scale.md), one to three cold transactions in hundreds of thousands ran out of their 5 s. Each had been rejected, and no
 unrejected one waited long. We take them for those that happened to read the status of the most written shipment, which changes
 some 80 times a second; the expected number is about right. Turns do not help there, since the rival is a plain write.
+
+## After the reviews' bugs were fixed
+
+On one machine that other runs shared, with disks in memory. No breach in any.
+
+| run | commit | result |
+|---|---|---|
+| `lagging-archive.toml`, scale 0.01, with its full 20 minutes | 162ba9a | Current 165 s after it was let go. All 7.98 million answers were checked. |
+| `hot.toml` and `hot-conditions.toml`, scale 0.02 | 162ba9a | 79.3% committed within 1 s, at 1.27 attempts, as before the fixes; and 100%. |
+| `cut-one-machine.toml`, unscaled | 1b66a86 | 51.0 million merged in 457 s. **Subscribers fell out 85 times,** and 5% of the answers could be checked only in part. A run before it had three cores, and showed nothing. |
+| the same, after [that was fixed](bug-subscriber-falls-out-in-a-merge.md) | f8df1c1 | 51.0 million merged in 440 s, where it once took 265. Every update was acked, no subscriber fell out, and all 92.7 million answers were checked. The others' cold p99 was 94 ms before, and 191 during the merge. |
+
+In the last run, 310,070 of the 1.66 million calls that failed ended as `unknown`, where earlier runs had about 2,300; each was settled later. A shorter run, on a starved machine, suggests why: a client that gives up on a slow gateway
+in west, and is then refused by the next, cannot say that its first send had no effect. That run also had west refuse 1.7 million updates as overload while it merged.
