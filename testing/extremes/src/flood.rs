@@ -113,6 +113,10 @@ impl RequestSender {
         let outcomes = send(&encoded, self.gateway(plan, 0), pace, timeout).await?;
         let is_wrong = match plan.caller {
             Caller::Forger => outcomes[0] != "unauthenticated",
+            // Its key is outside a token's prefixes too.
+            _ if plan.is_invalid => {
+                ["answered", "unknown", "unauthenticated", HUNG_UP].contains(&outcomes[0])
+            }
             _ => ["unknown", "forbidden", "unauthenticated", HUNG_UP].contains(&outcomes[0]),
         };
         if is_wrong {
