@@ -115,7 +115,7 @@ impl RequestSender {
             Caller::Forger => outcomes[0] != "unauthenticated",
             // Its key is outside a token's prefixes too.
             _ if plan.is_invalid => {
-                ["answered", "unknown", "unauthenticated", HUNG_UP].contains(&outcomes[0])
+                [ANSWERED, "unknown", "unauthenticated", HUNG_UP].contains(&outcomes[0])
             }
             _ => ["unknown", "forbidden", "unauthenticated", HUNG_UP].contains(&outcomes[0]),
         };

@@ -199,7 +199,7 @@ pub(crate) struct Plan {
     /// One request is made, and sent again and again.
     pub is_alike: bool,
     /// It passes a limit, and is sent as it was drawn.
-    pub(crate) is_invalid: bool,
+    pub is_invalid: bool,
     /// How many times one header is repeated, over HTTP/2.
     pub repeated_headers: usize,
     pub caller: Caller,
