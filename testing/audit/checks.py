@@ -303,6 +303,12 @@ def newest_before(acks):
     return lambda time: highest[bisect_left(acks, (time,))]
 
 
+def may_withhold_a_verdict(row):
+    """A rejection or a decline is not shown if the token has expired while the call ran."""
+    error = row["got"].get("error") or {}
+    return row["kind"] == "transact" and "the token has expired" in error.get("message", "")
+
+
 def order_follows_real_time(r):
     acks = [
         (row, r.position_of(row)) for row in r.answered("write", "transact") if row["status"] == 200
@@ -315,11 +321,16 @@ def order_follows_real_time(r):
     }
     for request, sends in r.sends.items():
         position = r.logged.get(request) or max(row["got"].get("position") or 0 for row in sends)
-        start = min((row["start"] for row in sends if row["status"] not in NO_EFFECT), default=0)
+        is_verdict = request not in r.logged
+        ran = [
+            row
+            for row in sends
+            if row["status"] not in NO_EFFECT or (is_verdict and may_withhold_a_verdict(row))
+        ]
+        start = min((row["start"] for row in ran), default=0)
         floor = everywhere(start)
         # A verdict that is no commit names no origin, but it is one of the regions that were asked.
-        origins = {row["region"] for row in sends if row["status"] not in NO_EFFECT}
-        origins = {r.log[position]["origin"]} if request in r.logged else origins
+        origins = {row["region"] for row in ran} if is_verdict else {r.log[position]["origin"]}
         if origins and origins <= within.keys():
             floor = max(floor, min(within[origin](start) for origin in origins))
         if position and position <= floor:
