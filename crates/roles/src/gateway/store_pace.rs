@@ -23,6 +23,9 @@ const LEAST_PER_S: f64 = 10.0;
 const NEWS_AGE: Duration = Duration::from_millis(200);
 /// The backlog to aim for, in seconds of the stores' work. Any difference is made up in a second.
 const BACKLOG: f64 = 0.5;
+/// Plain writes keep a queue of their own, and yield only to a longer one. So while they wait, the
+/// aim is all of the transactions' window, and the age of its news.
+const BACKLOG_BESIDE_WRITES: f64 = 1.0;
 /// However long the backlog, this much of the stores' rate is let in.
 const LEAST_FRACTION: f64 = 0.1;
 /// The stores may be able to do more. So the limit grows in each heartbeat: by the first factor if
@@ -68,6 +71,7 @@ impl StorePace {
         queue: Duration,
         grown: f64,
         are_waiting: bool,
+        are_writes_waiting: bool,
     ) -> Option<f64> {
         (self.totals.at, self.totals.equal_share) = (now, self.totals.equal_share + grown);
         while self.history.pop_front_if(|it| now - it.at > MEMORY).is_some() {}
@@ -91,8 +95,10 @@ impl StorePace {
         let per_s = limit.applied_per_s.max(applied_per_s);
         let growth = if queue < SHORT_QUEUE { GROWTH.0 } else { GROWTH.1 };
         limit.applied_per_s = per_s;
-        limit.gain = if outruns(per_s) { 1.0 } else { limit.gain * growth };
-        Some(per_s * limit.gain * (1.0 + BACKLOG - backlog / per_s).max(LEAST_FRACTION))
+        let is_too_fast = outruns(per_s) && (is_stalled || !are_writes_waiting);
+        limit.gain = if is_too_fast { 1.0 } else { limit.gain * growth };
+        let aim = if are_writes_waiting { BACKLOG_BESIDE_WRITES } else { BACKLOG };
+        Some(per_s * limit.gain * (1.0 + aim - backlog / per_s).max(LEAST_FRACTION))
     }
 
     /// How far the stores have come, and a rate that they can sustain: whatever was logged after some
@@ -122,7 +128,8 @@ mod tests {
         let renew = |(_, transactions, writes, queue)| {
             now = now + HEARTBEAT;
             (0..transactions).for_each(|_| pace.on_verdict());
-            pace.renew(now, Duration::from_millis(queue), (transactions + writes) as f64, false)
+            let grown = (transactions + writes) as f64;
+            pace.renew(now, Duration::from_millis(queue), grown, false, false)
         };
         beats.map(renew).collect()
     }

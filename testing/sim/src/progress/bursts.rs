@@ -9,7 +9,7 @@ use meridian_model::{Key, Outcome, Read, Selection, StoreKind, limits};
 use super::*;
 use crate::clients::transact;
 use crate::flood::Flood;
-use crate::load::{SteadyLoad, set_serial};
+use crate::load::{SteadyLoad, serial_write, set_serial, shipment};
 use crate::oracle::CallContext;
 use crate::plan::Scenario;
 
@@ -112,6 +112,39 @@ fn and_after_a_long_one_at_a_single_gateway() {
         let (before, after) = (longest(&seconds[..2]), longest(&seconds[19..]));
         assert!(after < 3 * before, "transactions are still slow: {after:?}, against {before:?}");
     });
+}
+
+/// Plain writes flood all but the first `spared` gateways. Then transactions begin at the first, at
+/// half of the capacity.
+fn transact_beside_a_flood(spared: usize) {
+    tell(1, SimPlan::demo(), async move |sim| {
+        let gateways = peers(sim, |it| matches!(it, Peer::Gateway { .. }));
+        let (writer, flooded) = (sim.clone(), gateways[spared..].to_vec());
+        let flood = sim.spawn(async move {
+            let per_s = CAPACITY * 5 / 2;
+            for (nth, gateway) in (0..12 * i64::from(per_s)).zip(flooded.iter().cycle()) {
+                let write = serial_write(shipment(nth % 64), (1 << 20) + nth, None, Ack::Global);
+                writer.fire(*gateway, write, limits::DEFAULT_TIMEOUT);
+                writer.sleep(Duration::from_secs(1) / per_s).await;
+            }
+        });
+        let latencies = offer_through(sim, &gateways[..1], &[(0.01, 4), (0.5, 8)]).await.concat();
+        sim.join(&[flood]).await;
+        let failed = latencies.iter().filter(|it| **it == Duration::MAX).count();
+        assert!(failed <= latencies.len() / 100, "{failed} transactions gave way to writes");
+    });
+}
+
+#[test]
+fn transactions_that_begin_in_a_flood_of_writes_displace_it() {
+    transact_beside_a_flood(0);
+}
+
+// Known issue: commits-collapse.
+#[test]
+#[should_panic(expected = "transactions gave way to writes")]
+fn and_one_that_is_at_other_gateways() {
+    transact_beside_a_flood(1);
 }
 
 /// West is 2 s away, and [`Flood::HeavierWrites`] fill the window in half of that.
