@@ -106,13 +106,25 @@ Each line is at three times capacity through nine gateways, unless it says other
 **What failed.** Resuming from a half, or a quarter, of the rate before the queue: commits still fell to a sixth of capacity, since credit then grows severalfold before the queue shows.
 Steering by the queue's age, and not by the count of what is unapplied, made the rate swing by half. Starting at a queue of 400 ms let so much in first that the worst 3 s had 63 to 76%; 800 ms was worse.
 
+### Beside a flood of writes
+An independent review found that the pace put plain writes before transactions. Writes were offered at 2.5 times capacity, and then transactions began at one gateway, at half of it. Their pace started from almost nothing. The writes kept a queue as long
+as the one that it aims for, so it hardly grew: a third to a half of the transactions failed, for as long as the flood lasted, where none had without a pace. Now, while a gateway's plain writes wait, it aims for a backlog of a second, and goes on growing until the queue is 800 ms.
+In five seeds at most two then failed, though some wait for up to 5 s at first. A burst of transactions among plain writes, at a sixth of capacity, is served about as before: 59 to 85% in the worst 3 s, against 56 to 72%.
+So it mostly misses the aim of 70%, either way. Waits are normal about a second later than they were.
+
+Aiming that high at all times made waits in a burst 5 s, where they are 1. Faster growth, or a later start, brought back smaller waves.
+
 ## Not fixed yet
 Every kind of call was served at over 70% of capacity, and gets and plain writes were normal in time. **Transactions were not: they took 7 s in two runs of three.**
 Their credit lets the stores fall 800 ms behind, and that lag was still there 5 s after the burst. We have not shown that this is the cause. A gateway alone recovers in time at every length of flood that was tried.
 
 Those runs were made before [the waves](#waves) were fixed, and have not been repeated. No test shows that case, since the simulator has no processors.
+The first reproduction has been, once with the pace and once with its change for writes: 5,262 and 5,056 a second in the last 12 s, against 7,009 and 7,027 before (75% and 72%).
 
 In the simulator, a burst of 12 s that all comes through one gateway is served, but waits take 6 s to return to normal. We have not found why.
+
+A gateway cannot tell other gateways' writes from their transactions. So if a flood of writes is at most of the others and not at its own, transactions that rise sharply there are still paced too low, and up to a third fail. The pace brought this about.
+Hubs could tell gateways how much of the log is transactions; that has not been tried.
 
 ## Test
 - `a_longer_round_trip_is_not_taken_for_overload_though_writers_keep_a_queue` and `writes_that_wait_for_index_credit_too_are_normal_soon_after_a_flood`, in `crates/roles/tests/gateway/`.
@@ -122,7 +134,8 @@ In the simulator, a burst of 12 s that all comes through one gateway is served, 
 - `crates/server/tests/frames.rs`: `an_overloaded_session_that_falls_behind_catches_up_by_refusing_requests_unread`.
 - `crates/client/tests/hedge.rs`: `a_client_with_many_calls_in_progress_does_not_move_again_soon`, and `a_gateway_that_has_said_that_it_is_overloaded_is_not_soon_given_up_for_its_silence`.
 - `testing/sim/src/progress/bursts.rs`: `most_of_the_capacity_is_served_throughout_a_burst_of_transactions` and `all_is_normal_five_seconds_after_it` have the waves. The tests in `gateway/store_pace.rs` show what starts no pace.
-- Expected to fail, in `bursts.rs`: `and_after_a_long_one_at_a_single_gateway`.
+- In the same file, `transactions_that_begin_in_a_flood_of_writes_displace_it`.
+- Expected to fail, in `bursts.rs`: `and_after_a_long_one_at_a_single_gateway`, and `and_one_that_is_at_other_gateways`.
 
 No test shows the first cause, which is only processor time, or the change to write credit.
 
