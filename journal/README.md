@@ -143,14 +143,15 @@ Independent reviews found these. Each entry says how the bug showed, what caused
 
 **Open, in whole or in part** (see [the known issues](../README.md#known-issues)):
 [commits-collapse](bug-commits-collapse.md), [cut-off-region-runs-out-of-ids](bug-cut-off-region-runs-out-of-ids.md), [distant-transactions-expire](bug-distant-transactions-expire.md),
-[earlier-disk-stops-its-group](bug-earlier-disk-stops-its-group.md), [far-elections](bug-far-elections.md), [forged-record-stops-a-replica](bug-forged-record-stops-a-replica.md),
-[fork-goes-unnoticed](bug-fork-goes-unnoticed.md), [holders-fill-the-shared-table](bug-holders-fill-the-shared-table.md), [index-falls-behind](bug-index-falls-behind.md),
-[invented-names-lock-out](bug-invented-names-lock-out.md), [late-region-holds-up-the-log](bug-late-region-holds-up-the-log.md), [lone-fast-clock](bug-lone-fast-clock.md),
-[one-caller-fills-a-plain-node](bug-one-caller-fills-a-plain-node.md), [one-link](bug-one-link.md), [one-query-holds-the-slot](bug-one-query-holds-the-slot.md),
-[one-writer-fills-the-cluster](bug-one-writer-fills-the-cluster.md), [pg-entity-too-large](bug-pg-entity-too-large.md), [pg-unseen-damage](bug-pg-unseen-damage.md),
-[restarted-hubs-wait](bug-restarted-hubs-wait.md), [restarted-replaced-machine](bug-restarted-replaced-machine.md), [second-wipe](bug-second-wipe.md),
-[slow-copy-holds-the-slots](bug-slow-copy-holds-the-slots.md), [slow-links-inside-a-region](bug-slow-links-inside-a-region.md), [small-disks-never-rejoin](bug-small-disks-never-rejoin.md),
-[subscriber-falls-out-in-a-merge](bug-subscriber-falls-out-in-a-merge.md), [unknown-outcome-forgotten](bug-unknown-outcome-forgotten.md), [writes-starve-readers](bug-writes-starve-readers.md).
+[earlier-disk-stops-its-group](bug-earlier-disk-stops-its-group.md), [far-elections](bug-far-elections.md), [floods-delay-a-bystander](bug-floods-delay-a-bystander.md),
+[forged-record-stops-a-replica](bug-forged-record-stops-a-replica.md), [fork-goes-unnoticed](bug-fork-goes-unnoticed.md), [holders-fill-the-shared-table](bug-holders-fill-the-shared-table.md),
+[index-falls-behind](bug-index-falls-behind.md), [invented-names-lock-out](bug-invented-names-lock-out.md), [late-region-holds-up-the-log](bug-late-region-holds-up-the-log.md),
+[lone-fast-clock](bug-lone-fast-clock.md), [one-caller-fills-a-plain-node](bug-one-caller-fills-a-plain-node.md), [one-link](bug-one-link.md),
+[one-query-holds-the-slot](bug-one-query-holds-the-slot.md), [one-writer-fills-the-cluster](bug-one-writer-fills-the-cluster.md), [pg-entity-too-large](bug-pg-entity-too-large.md),
+[pg-unseen-damage](bug-pg-unseen-damage.md), [restarted-hubs-wait](bug-restarted-hubs-wait.md), [restarted-replaced-machine](bug-restarted-replaced-machine.md),
+[second-wipe](bug-second-wipe.md), [slow-copy-holds-the-slots](bug-slow-copy-holds-the-slots.md), [slow-links-inside-a-region](bug-slow-links-inside-a-region.md),
+[small-disks-never-rejoin](bug-small-disks-never-rejoin.md), [subscriber-falls-out-in-a-merge](bug-subscriber-falls-out-in-a-merge.md), [unknown-outcome-forgotten](bug-unknown-outcome-forgotten.md),
+[writes-starve-readers](bug-writes-starve-readers.md).
 
 **Fixed:**
 [archive-refuses-emptied-entity](bug-archive-refuses-emptied-entity.md), [archive-waits-for-its-donors-save](bug-archive-waits-for-its-donors-save.md), [async-client-leaks-ssl-error](bug-async-client-leaks-ssl-error.md),
