@@ -105,7 +105,11 @@ impl Confirmation {
             self.outrunning.remove(&from);
             match agreement {
                 Agreement::Same => self.vouching.insert(from, now).is_none(),
-                Agreement::Different | Agreement::Ahead => self.disputing.insert(from),
+                // The answer may be a late one, and only a replica that is not vouching is asked again.
+                Agreement::Different | Agreement::Ahead => {
+                    self.vouching.remove(&from);
+                    self.disputing.insert(from)
+                }
                 Agreement::Trimmed => self.outrunning.insert(from),
             };
         }
@@ -114,5 +118,29 @@ impl Confirmation {
     /// The feed did not continue what the store has.
     pub(super) fn doubt(&mut self) {
         self.vouching.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::{FoldNumber, Lane, Region, Stripe};
+
+    use super::*;
+
+    /// It answers a question from before the store was emptied, and is overtaken by a newer answer.
+    #[test]
+    fn a_late_dispute_is_asked_about_again() {
+        let replica = Peer::Stripe { region: Region(0), stripe: Stripe(0), lane: Lane(0) };
+        let mark = |fold| Watermark { fold: FoldNumber(fold), ..Watermark::default() };
+        for late in [Agreement::Ahead, Agreement::Different] {
+            let (now, mut asked) = (Instant::ZERO, Vec::new());
+            let mut confirmation = Confirmation::new(vec![replica], mark(0));
+            confirmation.on_checked(now, replica, mark(0), Agreement::Same);
+            confirmation.on_checked(now, replica, mark(20), late);
+            confirmation.ask(now, mark(1), &mut asked);
+            assert_eq!(asked.len(), 1, "the dispute stands for ever");
+            confirmation.on_checked(now, replica, mark(1), Agreement::Trimmed);
+            assert!(confirmation.may_replace(mark(1)));
+        }
     }
 }

@@ -1,0 +1,42 @@
+//! Seeds that failed in a large sweep. A change to a role may redraw them.
+
+use meridian_sim::Detail;
+
+fn replay(seed: u64) {
+    if let Err(failure) = meridian_sim::run(seed, Detail::Quiet) {
+        panic!("{failure}");
+    }
+}
+
+#[test]
+fn a_store_is_seeded_though_an_answer_from_its_last_life_came_late() {
+    replay(1_000_021_514);
+}
+
+// Known issue: founder-supersedes-itself.
+#[test]
+#[should_panic(expected = "still waiting for a region to be rebuilt")]
+fn a_rebuild_ends_though_one_disk_is_slow_and_the_leader_restarts() {
+    replay(1_000_021_236);
+}
+
+// Known issue: earlier-disk-stops-its-group.
+#[test]
+#[should_panic(expected = "still waiting for the clients to finish")]
+fn a_region_restarts_just_as_a_hub_gets_its_second_old_disk() {
+    replay(1_020_497);
+}
+
+// Known issue: slow-disks-and-broken-links.
+#[test]
+#[should_panic(expected = "r2/gateway.2 stalled past")]
+fn a_region_with_a_dead_machine_a_slow_disk_and_slow_links_acks_in_time() {
+    replay(750_021_013);
+}
+
+// Known issue: slow-disks-and-broken-links.
+#[test]
+#[should_panic(expected = "r2/gateway.2 stalled past")]
+fn so_does_one_with_a_slow_disk_and_many_broken_links() {
+    replay(750_021_751);
+}
