@@ -32,6 +32,8 @@ from its newest disk, and to empty the folder only if that is gone.
 
 The simulator's operator (`Nemesis::empty_if_refused`) empties such a disk only if its group can never have a leader again: all three are up, and another is unregistered. A merger that spans regions is never excused.
 Otherwise the group must take it in by itself.
+In seed 1020497 a hub gets two old disks in quick succession, and its region restarts. The groups end in this same state, and the operator does not act; we take it for the same bug.
+It is expected to fail, as `a_region_restarts_just_as_a_hub_gets_its_second_old_disk` in `testing/sim/tests/seeds.rs`.
 
 ## Cost
 

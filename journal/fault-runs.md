@@ -109,3 +109,6 @@ On one machine that other runs shared, with disks in memory. No breach in any.
 
 In the last run, 310,070 of the 1.66 million calls that failed ended as `unknown`, where earlier runs had about 2,300; each was settled later. A shorter run, on a starved machine, suggests why: a client that gives up on a slow gateway
 in west, and is then refused by the next, cannot say that its first send had no effect. That run also had west refuse 1.7 million updates as overload while it merged.
+
+**20,000 fresh simulator seeds** ran on cda6cec, from all the families. None lost an ack or gave a wrong answer, and the 2,000 that restore a region unannounced all passed. Five made no progress in time:
+one from [a late answer](bug-late-dispute-stops-seeding.md), since fixed; one in [a rebuild](bug-founder-supersedes-itself.md); one on [an earlier disk](bug-earlier-disk-stops-its-group.md); and two with [slow disks and broken links](bug-slow-disks-and-broken-links.md).

@@ -111,12 +111,12 @@ impl RequestSender {
         let (encoded, mut counts) = (self.encode(plan, 0..1, timeout)?, OutcomeCounts::default());
         let pace = pace(plan, Instant::now() + timeout);
         let outcomes = send(&encoded, self.gateway(plan, 0), pace, timeout).await?;
+        let has_token = self.gateway(plan, 0).credentials.is_some();
         let is_wrong = match plan.caller {
             Caller::Forger => outcomes[0] != "unauthenticated",
-            // Its key is outside a token's prefixes too.
-            _ if plan.is_invalid => {
-                [ANSWERED, "unknown", "unauthenticated", HUNG_UP].contains(&outcomes[0])
-            }
+            _ if plan.is_invalid && outcomes[0] == ANSWERED => true,
+            // Its key is outside the token's prefixes too.
+            _ if plan.is_invalid && has_token && outcomes[0] == "forbidden" => false,
             _ => ["unknown", "forbidden", "unauthenticated", HUNG_UP].contains(&outcomes[0]),
         };
         if is_wrong {
