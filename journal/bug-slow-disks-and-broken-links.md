@@ -5,7 +5,7 @@
 Two of 2,000 fresh simulator seeds that break and slow links missed promise 19's bound, each with a `global` write in west.
 
 - In 750021013, one of west's machines is down, another has a slow disk, and the links between them take 159 ms. The write had no answer half a second after its bound of 5.2 s.
-- In 750021751, a machine in west and one in central have slow disks, and eight links are broken. The write was acked 0.8 s after its bound of 3.7 s.
+- In 750021751, a machine in west and one in central have slow disks, and nine links are broken. The write was acked 0.8 s after its bound of 3.7 s.
 
 ## Cause
 
