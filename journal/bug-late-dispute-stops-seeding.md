@@ -13,9 +13,13 @@ disputed that older mark. The replica now counted on both sides. A store does no
 
 A replica that disputes a mark no longer vouches, and so is asked again at the next heartbeat.
 
+## What is left
+
+An independent review found that a late answer which says that the old mark was on another *branch* is still not taken back, if the log has been trimmed past the new one. With such answers from most of its stripe, the store stays stopped as `diverged`.
+
 ## Test
 
-`a_late_dispute_is_asked_about_again`, in `crates/stores/src/replica/confirmation.rs`, and the seed, in `testing/sim/tests/seeds.rs`.
+`a_late_dispute_is_asked_about_again`, in `crates/stores/src/replica/confirmation.rs`, and the seed, in `testing/sim/tests/seeds.rs`. Expected to fail: `a_late_answer_about_a_fork_stops_no_emptied_store`.
 
 ## Cost
 

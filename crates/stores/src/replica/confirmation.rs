@@ -143,4 +143,16 @@ mod tests {
             assert!(confirmation.may_replace(mark(1)));
         }
     }
+
+    // Known issue: late-dispute-stops-seeding.
+    #[test]
+    #[should_panic(expected = "the store has stopped")]
+    fn a_late_answer_about_a_fork_stops_no_emptied_store() {
+        let replica = Peer::Stripe { region: Region(0), stripe: Stripe(0), lane: Lane(0) };
+        let mark = |fold| Watermark { fold: FoldNumber(fold), ..Watermark::default() };
+        let mut confirmation = Confirmation::new(vec![replica], mark(0));
+        confirmation.on_checked(Instant::ZERO, replica, mark(20), Agreement::Different);
+        confirmation.on_checked(Instant::ZERO, replica, mark(1), Agreement::Trimmed);
+        assert!(confirmation.log_check(mark(1)) != LogCheck::Diverged, "the store has stopped");
+    }
 }
