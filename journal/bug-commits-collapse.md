@@ -124,6 +124,7 @@ The first reproduction has been, once with the pace and once with its change for
 In the simulator, a burst of 12 s that all comes through one gateway is served, but waits take 6 s to return to normal. We have not found why.
 
 A gateway cannot tell other gateways' writes from their transactions. So if a flood of writes is at most of the others and not at its own, transactions that rise sharply there are still paced too low, and up to a third fail. The pace brought this about.
+By another review's reading, one waiting plain write is enough to choose the higher aim, so most mixed bursts have the longer waits.
 Hubs could tell gateways how much of the log is transactions; that has not been tried.
 
 ## Test
