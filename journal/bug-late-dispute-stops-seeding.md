@@ -13,14 +13,15 @@ disputed that older mark. The replica now counted on both sides. A store does no
 
 A replica that disputes a mark no longer vouches, and so is asked again at the next heartbeat.
 
-## What is left
+An independent review found that a late answer which put the old mark on another *branch* was still not taken back, if the log had been trimmed past the new one. With such answers from most of its stripe, the store stayed stopped as `diverged`.
+Both had one cause: any answer about a later fold than the store's first was taken to be about its present contents. So a late answer could also vouch for a disk of another branch.
 
-An independent review found that a late answer which says that the old mark was on another *branch* is still not taken back, if the log has been trimmed past the new one. With such answers from most of its stripe, the store stays stopped as `diverged`.
+A store now remembers its latest marks since it was opened or seeded, and counts an answer only if it is about one of those.
 
 ## Test
 
-`a_late_dispute_is_asked_about_again`, in `crates/stores/src/replica/confirmation.rs`, and the seed, in `testing/sim/tests/seeds.rs`. Expected to fail: `a_late_answer_about_a_fork_stops_no_emptied_store`.
+`a_late_dispute_is_asked_about_again`, `a_late_answer_about_a_fork_stops_no_emptied_store` and `a_late_answer_vouches_for_no_other_contents`, in `crates/stores/src/replica/confirmation.rs`; and the seed, in `testing/sim/tests/seeds.rs`.
 
 ## Cost
 
-After such a late answer, a store that has no other replica's word refuses queries until the next answer.
+After a late dispute, a store that has no other replica's word refuses queries until the next answer. Each store keeps 1,024 marks, and does not hear an answer that takes over 100 s under load.

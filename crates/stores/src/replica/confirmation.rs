@@ -6,7 +6,7 @@
 //! starts or has been silent. A store that differs stays as it is, since it may be the last copy
 //! of what the log lost.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use meridian_model::{Instant, Peer};
 use meridian_protocol::records::Watermark;
@@ -15,11 +15,15 @@ use meridian_protocol::timing::{FAILURE_TIMEOUT, VOUCH_TIMEOUT};
 use meridian_protocol::{Agreement, Effect, Message, SendTo};
 use meridian_replication::Dissenters;
 
+/// It asks about at most a few marks in a heartbeat, so this covers any round trip.
+const MARKS_KEPT: usize = 1024;
+
 pub(super) struct Confirmation {
     /// The stripe's replicas in this region.
     replicas: Vec<Peer>,
-    /// The store's mark when it was opened or seeded. It has only followed the feed since.
-    start: Watermark,
+    /// The latest marks that it has asked about since the store was opened or seeded, oldest first.
+    /// An answer about any other is for contents that the store no longer has.
+    asked: VecDeque<Watermark>,
     /// With when each was last heard.
     vouching: BTreeMap<Peer, Instant>,
     /// Those whose log differs, or ends before the mark.
@@ -32,7 +36,7 @@ pub(super) struct Confirmation {
 impl Confirmation {
     pub(super) fn new(replicas: Vec<Peer>, start: Watermark) -> Self {
         let (vouching, disputing, outrunning, dissenters) = Default::default();
-        Self { replicas, start, vouching, disputing, outrunning, dissenters }
+        Self { replicas, asked: [start].into(), vouching, disputing, outrunning, dissenters }
     }
 
     /// The store's contents have been replaced.
@@ -71,6 +75,7 @@ impl Confirmation {
     /// Call it every heartbeat.
     pub(super) fn ask(&mut self, now: Instant, mark: Watermark, effects: &mut Vec<Effect>) {
         self.vouching.retain(|_, heard| now - *heard < VOUCH_TIMEOUT);
+        self.remember(mark);
         for replica in self.replicas.iter().filter(|it| !self.vouching.contains_key(it)) {
             effects.send(*replica, Message::LogMark { mark, wants_answer: true });
         }
@@ -86,7 +91,17 @@ impl Confirmation {
         if self.replicas.contains(&from) {
             // One that is silent may have started too, out of this store's reach.
             self.vouching.retain(|peer, heard| *peer != from && now - *heard <= FAILURE_TIMEOUT);
+            self.remember(mark);
             effects.send(from, Message::LogMark { mark, wants_answer: true });
+        }
+    }
+
+    fn remember(&mut self, mark: Watermark) {
+        if self.asked.back() != Some(&mark) {
+            if self.asked.len() == MARKS_KEPT {
+                self.asked.pop_front();
+            }
+            self.asked.push_back(mark);
         }
     }
 
@@ -97,19 +112,18 @@ impl Confirmation {
         mark: Watermark,
         agreement: Agreement,
     ) {
-        // An answer about any other mark is for contents that the store no longer has.
-        let is_current = mark == self.start || mark.fold > self.start.fold;
-        if is_current && self.replicas.contains(&from) {
+        // Only a replica that is not vouching is asked again. That also clears the store's name with
+        // one that has just been sent a question from before the store was emptied.
+        if matches!(agreement, Agreement::Different | Agreement::Ahead) {
+            self.vouching.remove(&from);
+        }
+        if self.replicas.contains(&from) && self.asked.iter().rev().any(|it| *it == mark) {
             self.dissenters.note(from, agreement);
             self.disputing.remove(&from);
             self.outrunning.remove(&from);
             match agreement {
                 Agreement::Same => self.vouching.insert(from, now).is_none(),
-                // The answer may be a late one, and only a replica that is not vouching is asked again.
-                Agreement::Different | Agreement::Ahead => {
-                    self.vouching.remove(&from);
-                    self.disputing.insert(from)
-                }
+                Agreement::Different | Agreement::Ahead => self.disputing.insert(from),
                 Agreement::Trimmed => self.outrunning.insert(from),
             };
         }
@@ -144,15 +158,25 @@ mod tests {
         }
     }
 
-    // Known issue: late-dispute-stops-seeding.
     #[test]
-    #[should_panic(expected = "the store has stopped")]
     fn a_late_answer_about_a_fork_stops_no_emptied_store() {
         let replica = Peer::Stripe { region: Region(0), stripe: Stripe(0), lane: Lane(0) };
         let mark = |fold| Watermark { fold: FoldNumber(fold), ..Watermark::default() };
         let mut confirmation = Confirmation::new(vec![replica], mark(0));
         confirmation.on_checked(Instant::ZERO, replica, mark(20), Agreement::Different);
+        confirmation.ask(Instant::ZERO, mark(1), &mut Vec::new());
         confirmation.on_checked(Instant::ZERO, replica, mark(1), Agreement::Trimmed);
         assert!(confirmation.log_check(mark(1)) != LogCheck::Diverged, "the store has stopped");
+        assert!(confirmation.may_replace(mark(1)));
+    }
+
+    /// The node was restarted from a disk of another branch while its last question was on its way.
+    #[test]
+    fn a_late_answer_vouches_for_no_other_contents() {
+        let replica = Peer::Stripe { region: Region(0), stripe: Stripe(0), lane: Lane(0) };
+        let mark = |fold| Watermark { fold: FoldNumber(fold), ..Watermark::default() };
+        let mut confirmation = Confirmation::new(vec![replica], mark(10));
+        confirmation.on_checked(Instant::ZERO, replica, mark(20), Agreement::Same);
+        assert_eq!(confirmation.log_check(mark(10)), LogCheck::Unconfirmed);
     }
 }
