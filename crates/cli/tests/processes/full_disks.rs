@@ -218,6 +218,16 @@ async fn a_backlog_that_reaches_its_budget_is_refused_and_then_merged_and_trimme
 
 #[tokio::test]
 async fn a_subscriber_keeps_its_place_further_back_than_its_streams_budget() {
+    dawdle_through_writes(None).await;
+}
+
+#[tokio::test]
+async fn so_does_one_that_waited_at_the_head_until_a_backlog_was_merged() {
+    dawdle_through_writes(Some("cut west")).await;
+}
+
+/// The fault lasts while the writes are made.
+async fn dawdle_through_writes(fault: Option<&str>) {
     // The budget is 64 MiB at most, and all of these go to one shard.
     const WRITES: usize = 240;
     let demo = DemoProcess::with("--idle");
@@ -251,8 +261,12 @@ async fn a_subscriber_keeps_its_place_further_back_than_its_streams_budget() {
     };
     let write_all = async {
         let write = bulky("backlog", "regional");
+        let fault = fault.map(|fault| demo.fault(fault));
         for _ in 1..WRITES {
             west.ok("write", write.clone()).await;
+        }
+        if fault.is_some() {
+            demo.heal().await;
         }
         west.ok("write", bulky("backlog", "global")).await;
         west.get("backlog", "n").await.1.as_u64().unwrap()
