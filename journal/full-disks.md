@@ -63,6 +63,6 @@ budget. Where it may not mount, it says so and tests only `disk_gb`.
 
 - A log that is kept for a stalled store takes from the same pool, so its neighbours leave their own slow readers behind sooner than they would alone.
 - The logs do not borrow what the stores leave empty, so beside stores they refuse at 31% of the disk.
-- Key-value, index and archive data has no budget: when it outgrows the disk, writes are refused.
+- Key-value, index and archive data has no budget: when it outgrows the disk, [queries are refused](bug-full-stores-stop-searches.md), and in the end writes too.
 
 Memory has [its own page](memory.md).

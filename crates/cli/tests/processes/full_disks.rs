@@ -10,12 +10,12 @@ use std::time::{Duration, Instant};
 use meridian_admin::{ClusterStatus, wait_for};
 use meridian_client::{Client, Config};
 use meridian_model::api::{Call, Reply};
-use meridian_model::{Cluster, Position};
+use meridian_model::{Cluster, Position, Shard, StoreKind};
 use meridian_protocol::timing::HEARTBEAT;
 use serde_json::{Value, json};
 
 use crate::faults::{BackgroundLoad, others_commit};
-use crate::harness::{DemoProcess, HttpGateway, TIMEOUT, eventually, noise};
+use crate::harness::{DemoProcess, HttpGateway, REGIONS, TIMEOUT, eventually, noise};
 
 const WEST: [&str; 3] = ["west-1", "west-2", "west-3"];
 
@@ -152,6 +152,50 @@ async fn one_full_disk_stops_nobody_and_two_give_refusals_until_there_is_room() 
     load.check(&demo).await;
     assert_eq!(demo.logged("starts empty"), [] as [String; 0]);
     demo.command("verify");
+}
+
+/// Each group keeps two replicas with room, so the logs go on. Either fix would pass: refusing the
+/// write, or searching at the position that the indexes have.
+#[tokio::test]
+#[should_panic(expected = "a write that no index had room for has stopped every search")]
+async fn searches_go_on_when_every_copy_of_an_index_has_a_full_disk() {
+    let demo = DemoProcess::with("--idle");
+    let hosts = REGIONS.map(|region| {
+        let region = demo.cluster.region_named(region).unwrap();
+        let copy = demo.cluster.copies(region, StoreKind::Index, Shard(0))[0];
+        demo.cluster.nodes()[demo.cluster.host(copy).unwrap()].name.clone()
+    });
+    let disks = hosts.each_ref().map(|node| {
+        demo.fault(&format!("kill {node}"));
+        SmallDisk::give(&demo, node)
+    });
+    demo.heal().await;
+    let [east, ..] = demo.gateways();
+    let mut search = json!({"where": {"status": "lost"}});
+    east.ok("search", search.clone()).await;
+
+    disks.iter().for_each(SmallDisk::fill);
+    for node in &hosts {
+        status_says(&demo, &format!("index/0 on {node} has stopped applying")).await;
+    }
+    east.ok("search", search.clone()).await;
+    let write = json!({"entity": "probe", "set": {"status": "lost"}, "ack": "global"});
+    let is_taken = eventually("the write is taken, or refused for lack of room", async || {
+        let (code, answer) = east.call("write", &write).await;
+        let is_full = answer["error"]["message"].as_str().is_some_and(|it| it.contains("no room"));
+        (code == 200 || is_full).then_some(code == 200)
+    });
+    if is_taken.await {
+        assert_eq!(east.get("probe", "status").await.0, "lost");
+    }
+    search["timeout_ms"] = 10_000.into();
+    let (code, answer) = east.call("search", &search).await;
+
+    disks.iter().for_each(SmallDisk::free);
+    demo.heal().await;
+    east.ok("search", search).await;
+    demo.command("verify");
+    assert_eq!(code, 200, "a write that no index had room for has stopped every search: {answer}");
 }
 
 #[tokio::test]
