@@ -191,6 +191,15 @@ No build with a real stall was tried, so the bound is tested only by its plant. 
 **Repeated on ac3c8b1,** after credit, the beat and the changes to elections, with each of the eight clusters on an 8-core VM of its own. Its 2.4 million
 recorded lines had no breach, and Porcupine agreed. The worst stalls were 1.03 s of 3.6 allowed; 3.06 of 6.5; and 8.31 of 13. It does not call `/v1/writes` yet.
 
+## No node to kill
+
+In a secured `dates_jump`, `meridian fault kill central/log` once said "no such node is running". The demo picks such a target among the nodes that answer `status`.
+Two of that region's nodes had dates past the life of the operator's token, and so sent it elsewhere, as they should. The third was not asked: the scenario had killed it
+and started it by hand, so the demo still took it for dead. Forcing those draws gave the same failure, and so did putting all three dates ahead.
+
+The scenario now finds the sequencer's leader before it moves the dates, and kills it by name, even if it was started by hand. Its draws, waits and checks are the same.
+It used to kill a follower whenever the leader was one of the nodes that gave no answer. Both forced cases now pass.
+
 ## A short run among the tests
 
 Nothing ran the audit between rounds, so it could rot. `cargo xtask test audit` now runs three scenarios on a secured cluster of the debug build: about 50,000 calls

@@ -52,6 +52,10 @@ class Demo(Cluster):
 
     def revive(self, node):
         """Starts a killed node by hand while other faults last. Healing kills it once more."""
+        # The demo's `kill` does not reach one that was started by hand.
+        if earlier := self.revived.pop(node, None):
+            earlier.kill()
+            earlier.wait()
         words = [self.binary, "start", "--until-stdin-closes", "--node", node]
         words += ["--cluster", self.file, "--dir", self.folder / node]
         with open(self.folder / f"{node}.log", "a") as log:

@@ -126,10 +126,12 @@ def dates_jump(op):
     op.revive(*op.fault("kill", "merger"))
     op.expect_answers(a, b, c)
     op.expect_health()
+    # Found first, since a node does not answer `status` once its date is past the token's life.
+    (leader,) = (it["sequencer_leader"] for it in op.demo.status()["regions"] if it["name"] == a)
     for node in op.demo.machines(a):
         op.shift_date(op.random.choice([-50 * YEAR, -2 * DAY, 40 * DAY, 30 * YEAR]), node)
     op.wait(1, 2)
-    op.revive(*op.fault("kill", f"{a}/log"))
+    op.revive(*op.fault("kill", leader or op.demo.hosts("hub", a)[0]))
     op.wait(1, 3)
     op.expect_answers(b, c)
 
