@@ -298,6 +298,20 @@ fn while_the_indexes_are_behind_only_those_who_write_much_text_wait() {
 }
 
 #[test]
+#[should_panic(expected = "refused after both 1.6 s and half their timeout")]
+fn a_write_that_passes_two_queues_is_refused_as_soon_as_any_other() {
+    let mut rig = AdmissionHarness::with_queue(LONG_QUEUE);
+    rig.gateway.timeout = Duration::from_secs(3);
+    (0..4_000).for_each(|session| rig.describe(session, "bulk", 200));
+    rig.pass(1_700);
+    let in_time = rig.hints.len();
+    rig.pass(1_300);
+    assert_eq!(rig.sent.len() + rig.hints.len(), 4_000);
+    let late = rig.hints.len() - in_time;
+    assert!(late == 0, "{late} were refused after both 1.6 s and half their timeout");
+}
+
+#[test]
 fn a_region_that_is_cut_off_takes_text_no_faster_than_at_first() {
     let mut rig = AdmissionHarness::with_queue(Duration::ZERO);
     rig.health = RegionHealth::CutOff;
