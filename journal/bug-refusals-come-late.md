@@ -7,18 +7,18 @@ Those times were taken at the client, on busy cores, so the cause below may not 
 
 ## Cause
 
-A write may pass [three queues](../crates/roles/src/gateway/admission.rs): for index credit, for the regional window, and its own. `enqueue` starts the wait afresh in each, with up to 1.6 s, or half of the time
-that is left. In the test, on a simulated clock, 1,142 of 4,000 writes with a timeout of 3 s are refused after 1.7 s or more.
+A write may pass [three queues](../crates/roles/src/gateway/admission.rs): for index credit, for the regional window, and its own. A read or a transaction may pass its own, its shards' and the sequencer's.
+The wait started afresh in each, with up to 1.6 s, or half of the time that was left. In the test, on a simulated clock, 1,142 of 4,000 writes with a timeout of 3 s were refused after 1.7 s or more.
 
-## Not fixed
+## Fix
 
-No fix has been built. A task could add up the time that it has spent in queues, and `enqueue` take that off the next wait. Counting from the call's start would be simpler, but would refuse at once one that had waited for its bookmark.
-Either way, a call that has paid for one queue is more often refused in the next, so the tests of recovery from a flood must still pass.
+A call [adds up its waits](../crates/roles/src/gateway/call_queue.rs), and both limits are for the sum. Counting from the call's start would be simpler, but would refuse at once one that had waited for its bookmark or its turn.
+A wait that has no limit but half the timeout, as for index credit, does not count towards the 1.6 s.
 
 ## Test
 
-`a_write_that_passes_two_queues_is_refused_as_soon_as_any_other`, in `crates/roles/tests/gateway/admission.rs`, is expected to fail.
+`a_write_that_passes_two_queues_is_refused_as_soon_as_any_other`, in `crates/roles/tests/gateway/admission.rs`.
 
 ## Cost
 
-None.
+A call that has paid for one queue is more often refused in the next, and that credit is wasted.

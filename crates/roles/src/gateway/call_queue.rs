@@ -48,6 +48,39 @@ struct WaitingCalls {
     booked_until: Instant,
 }
 
+/// How long a call has waited. The limits are for all the queues that it passes, together.
+#[derive(Default)]
+pub(super) struct QueueTime {
+    total: Duration,
+    /// The part for which it had a light call's timeout.
+    light: Duration,
+    /// When its last wait began, and whether that was such a one.
+    last: (Instant, bool),
+}
+
+impl QueueTime {
+    /// Returns when the call is to be refused. A light one has its queue's `timeout`.
+    pub(super) fn begin(
+        &mut self,
+        now: Instant,
+        deadline: Instant,
+        timeout: Option<Duration>,
+    ) -> Instant {
+        self.last = (now, timeout.is_some());
+        // Or a long queue would start each call just in time for it to time out as `unknown`.
+        let half = (deadline - now).saturating_sub(self.total) / 2;
+        now + timeout.map_or(half, |it| it.min(half).min(TIMEOUT.0.saturating_sub(self.light)))
+    }
+
+    pub(super) fn end(&mut self, now: Instant) {
+        let (since, is_light) = self.last;
+        self.total += now - since;
+        if is_light {
+            self.light += now - since;
+        }
+    }
+}
+
 pub(super) fn flow_of(task: &mut Task) -> FlowId {
     let client = task.call.idempotency_key_mut().map(|key| FlowId::Client(key.id.client.clone()));
     task.from.session.map(FlowId::Session).or(client).unwrap_or(FlowId::Alone(task.id))

@@ -63,7 +63,8 @@ impl Gateway {
         if queue.is_full(&flow, task, self.max_task_bytes) || queue.sheds(now, &flow, task) {
             return Err(self.shard_queues.refuse(now, class, task));
         }
-        let until = now + queue.push(now, flow.clone(), task).min((task.deadline - now) / 2);
+        let timeout = queue.push(now, flow.clone(), task);
+        let until = task.queued.begin(now, task.deadline, Some(timeout));
         self.abandon(task);
         task.stage = TaskStage::AwaitingShard { class, flow, until };
         Ok(true)
@@ -79,6 +80,7 @@ impl Gateway {
                 self.resume(now, id, |gateway, task| {
                     task.stage = TaskStage::Waiting(Freshness::Unknown);
                     task.passed_shard = Some(class);
+                    task.queued.end(now);
                     gateway.start(now, task)
                 });
             }
