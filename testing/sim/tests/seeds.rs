@@ -13,9 +13,7 @@ fn a_store_is_seeded_though_an_answer_from_its_last_life_came_late() {
     replay(1_000_021_514);
 }
 
-// Known issue: founder-supersedes-itself.
 #[test]
-#[should_panic(expected = "still waiting for a region to be rebuilt")]
 fn a_rebuild_ends_though_one_disk_is_slow_and_the_leader_restarts() {
     replay(1_000_021_236);
 }

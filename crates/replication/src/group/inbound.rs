@@ -170,7 +170,8 @@ impl RaftGroup {
     /// whether to accept the message: a superseded process is heard only while its successor is
     /// silent.
     fn note_peer_boot(&mut self, now: Instant, sender: usize, raft: &RaftEnvelope) -> bool {
-        let replica_state = self.weigh(sender, raft.replica_state, raft.incarnation, raft.disk);
+        let replica_state =
+            self.weigh(sender, Some(raft.boot), raft.replica_state, raft.incarnation, raft.disk);
         let member = &mut self.members[sender];
         let is_rival = member.boot.is_some_and(|known| known != raft.boot);
         let is_heard = now - member.heard_at <= FAILURE_TIMEOUT;

@@ -29,7 +29,7 @@ impl RaftGroup {
         let term = self.term();
         let counts = |at: usize, notice: &SyncNotice| {
             notice.term == term
-                && self.weigh(at, ReplicaState::Registered, notice.incarnation, None)
+                && self.weigh(at, None, ReplicaState::Registered, notice.incarnation, None)
                     == ReplicaState::Registered
         };
         let notice_of =

@@ -3,6 +3,7 @@
 mod choosing;
 mod disk;
 mod following;
+mod founding;
 mod harness;
 mod old_disks;
 mod placement;
