@@ -32,8 +32,17 @@ from its newest disk, and to empty the folder only if that is gone.
 
 The simulator's operator (`Nemesis::empty_if_refused`) empties such a disk only if its group can never have a leader again: all three are up, and another is unregistered. A merger that spans regions is never excused.
 Otherwise the group must take it in by itself.
-In seed 1020497 a hub gets two old disks in quick succession, and its region restarts. The groups end in this same state, and the operator does not act; we take it for the same bug.
-It is expected to fail, as `a_region_restarts_just_as_a_hub_gets_its_second_old_disk` in `testing/sim/tests/seeds.rs`.
+
+### Seed 1020497
+
+A hub is given a known copy of its disk. Before it starts, that folder is backed up. It starts and is registered, and is then given a known copy of the backup, just as its region restarts.
+The backup has the very files of the first copy, which never ran on the new disk. So this is the same bug, and `so_has_one_that_must_wait_beside_a_known_copy` finds its three disks equal to those of a story that loses an acked write.
+
+The simulator's operator did not act, because it took the backup for one of the new disk. That was wrong: a host gives a folder its id only when a node starts there. A backup is now of the disk on which its files last ran
+(`a_backup_is_of_the_disk_that_its_files_last_ran_on`). When the operator acts is otherwise unchanged. The seed, `a_region_restarts_just_as_a_hub_gets_its_second_old_disk` in `testing/sim/tests/seeds.rs`, now passes,
+**but only because the operator empties that disk.** The system is no different.
+
+A backup that is taken after the node has started on its new disk, but before it has been registered there, is refused in the same way. The simulator's operator does not excuse that one.
 
 ## Cost
 

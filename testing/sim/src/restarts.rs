@@ -273,6 +273,28 @@ fn hubs_that_have_all_restarted_beside_running_stripes_need_no_operator() {
     });
 }
 
+/// Only a backup of an earlier disk may need the operator.
+#[test]
+fn a_backup_is_of_the_disk_that_its_files_last_ran_on() {
+    story(SimPlan::demo, async |sim| {
+        let hub = hubs(sim, EAST)[2];
+        let copy = || {
+            let (backup, mut rng) = (sim.world().back_up(hub), sim.rng());
+            backup.declared(&mut rng)
+        };
+        let first = copy();
+        assert!(!sim.world().is_of_a_replaced_disk(hub, &first));
+        sim.world().crash(hub);
+        sim.world().swap_disk(hub, first);
+        let (before_it_starts, snapshot) = (copy(), sim.world().back_up(hub));
+        sim.world().restart(hub);
+        let after_it_starts = copy();
+        assert!(sim.world().is_of_a_replaced_disk(hub, &before_it_starts));
+        assert!(!sim.world().is_of_a_replaced_disk(hub, &snapshot));
+        assert!(!sim.world().is_of_a_replaced_disk(hub, &after_it_starts));
+    });
+}
+
 fn hubs(sim: &Sim, region: Region) -> Vec<Peer> {
     peers(sim, region).into_iter().filter(|it| matches!(it, Peer::Hub { .. })).collect()
 }
