@@ -42,7 +42,8 @@ The simulator's operator did not act, because it took the backup for one of the 
 (`a_backup_is_of_the_disk_that_its_files_last_ran_on`). When the operator acts is otherwise unchanged. The seed, `a_region_restarts_just_as_a_hub_gets_its_second_old_disk` in `testing/sim/tests/seeds.rs`, now passes,
 **but only because the operator empties that disk.** The system is no different.
 
-A backup that is taken after the node has started on its new disk, but before it has been registered there, is refused in the same way. The simulator's operator does not excuse that one.
+A backup that is taken after the node has started on its new disk, but before it has been registered there, is refused in the same way: `a_group_goes_on_with_a_copy_from_before_a_move_was_taken_in` is expected to fail.
+The files could record each disk that they start on. But such a copy would then vote beside an old disk while its original is out of reach, and lose a write that is safe now. The simulator's operator does not excuse that case.
 
 ## Cost
 
