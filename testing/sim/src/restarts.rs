@@ -279,8 +279,8 @@ fn a_backup_is_of_the_disk_that_its_files_last_ran_on() {
     story(SimPlan::demo, async |sim| {
         let hub = hubs(sim, EAST)[2];
         let copy = || {
-            let (backup, mut rng) = (sim.world().back_up(hub), sim.rng());
-            backup.declared(&mut rng)
+            let backup = sim.world().back_up(hub);
+            backup.declared(&mut sim.rng())
         };
         let first = copy();
         assert!(!sim.world().is_of_a_replaced_disk(hub, &first));
