@@ -4,13 +4,14 @@
 //! majority and trust every disk. Both are weighed here and in [`super::leader`], by the sender's
 //! [`ReplicaState`]. A vote counts only for the boot that asked for it.
 
+use std::mem;
 use std::time::Duration;
 
 use meridian_model::{Index, Instant, Peer};
 use meridian_protocol::timing::FAILURE_TIMEOUT;
 use meridian_protocol::{Effect, ForkCheck, Message, RaftEnvelope, ReplicaState, SendTo};
 use protobuf::Message as _;
-use raft::eraftpb::MessageType::*;
+use raft::eraftpb::MessageType::{self, *};
 use raft::eraftpb::{EntryType, Message as RaftMessage};
 use raft::{StateRole, vote_resp_msg_type};
 
@@ -28,7 +29,12 @@ impl RaftGroup {
     pub fn receive(&mut self, now: Instant, from: Peer, raft: RaftEnvelope, out: &mut Vec<Effect>) {
         let sender = self.members.iter().position(|member| member.peer == from);
         let Some(sender) = sender.filter(|sender| *sender != self.me) else { return };
-        if !self.note_peer_boot(now, sender, &raft) {
+        let message = RaftMessage::parse_from_carllerche_bytes(&raft.body).ok();
+        let is_from_leader =
+            message.as_ref().is_some_and(|it| matches!(it.msg_type, MsgHeartbeat | MsgAppend));
+        if (is_from_leader && self.is_deaf(sender, raft.fitness))
+            || !self.note_peer_boot(now, sender, &raft)
+        {
             return;
         }
         let for_this_boot = raft.to_boot == Some(self.config.boot);
@@ -37,7 +43,6 @@ impl RaftGroup {
             let known = &mut self.members[sender].fork_check;
             *known = raft.fork_check.max(*known);
         }
-        let message = RaftMessage::parse_from_carllerche_bytes(&raft.body).ok();
         let message = message.filter(|it| self.is_well_formed(sender, it));
         let Some(mut message) = message else { return };
         let empty = self.replica_state == ReplicaState::Empty;
@@ -181,7 +186,7 @@ impl RaftGroup {
         (member.heard_at, member.disk) = (now, raft.disk.map(|claim| claim.id));
         let known = member.boot.replace(raft.boot);
         if is_rival {
-            (member.grant, member.log_end) = (None, LogEnd::default());
+            (member.grants, member.log_end) = (Vec::new(), LogEnd::default());
             member.fork_check = ForkCheck::Unchecked;
             self.node.drop_messages_to(sender);
             self.gated.retain(|(append, _)| append.from != raft_id(sender));
@@ -193,18 +198,26 @@ impl RaftGroup {
     }
 
     fn count_vote(&mut self, now: Instant, voter: usize, grant: RaftMessage) {
-        let wanted = match self.node.role() {
-            StateRole::PreCandidate => (MsgRequestPreVoteResponse, self.term() + 1),
-            StateRole::Candidate => (MsgRequestVoteResponse, self.term()),
-            StateRole::Follower | StateRole::Leader => return,
+        // A vote waits for the voter's disk, however long that takes. So it counts even if this
+        // replica has meanwhile asked for pre-votes again.
+        let wanted = match (grant.msg_type, self.node.role()) {
+            (MsgRequestVoteResponse, _) if self.node.awaits_votes() => {
+                (MsgRequestVoteResponse, self.term())
+            }
+            (MsgRequestPreVoteResponse, StateRole::PreCandidate) => {
+                (MsgRequestPreVoteResponse, self.term() + 1)
+            }
+            _ => return,
         };
-        self.members[voter].grant = Some((grant, self.members[voter].replica_state));
-        for member in &mut self.members {
-            member.grant.take_if(|(grant, _)| (grant.msg_type, grant.term) != wanted);
+        if grant.term != wanted.1 {
+            return;
         }
-        let cast = |(at, member): (usize, &MemberState)| match &member.grant {
+        let MemberState { grants, replica_state, .. } = &mut self.members[voter];
+        grants.retain(|(earlier, _)| earlier.msg_type != grant.msg_type);
+        grants.push((grant, *replica_state));
+        let cast = |(at, member): (usize, &MemberState)| match member.grant(wanted) {
             _ if at == self.me => Some(self.replica_state()),
-            grant => grant.as_ref().map(|(_, replica_state)| *replica_state),
+            grant => grant.map(|(_, replica_state)| *replica_state),
         };
         let votes: Vec<Option<ReplicaState>> = self.members.iter().enumerate().map(cast).collect();
         let is_last_resort = self.timer.leaderless_for(now) >= LAST_RESORT + 2 * self.round_trip;
@@ -214,21 +227,21 @@ impl RaftGroup {
             _ if trusted.contains(&at) => ReplicaState::Registered,
             vote => vote.unwrap_or(ReplicaState::Empty),
         };
-        if self.voter_set.is_quorum(weight) && !self.defer_to_fitter_voter(now) {
-            self.win(now);
+        if self.voter_set.is_quorum(weight) && !self.defer_to_fitter_voter(now, wanted) {
+            self.win(now, wanted.0);
             self.trust(now, trusted.into_iter());
         }
     }
 
     /// Moves from a won pre-vote to the vote, or from a won vote to leading.
-    fn win(&mut self, now: Instant) {
-        let grants: Vec<_> = self.members.iter_mut().map(|member| member.grant.take()).collect();
-        if self.node.role() == StateRole::PreCandidate {
+    fn win(&mut self, now: Instant, won: MessageType) {
+        let grants = Vec::from_iter(self.members.iter_mut().map(|it| mem::take(&mut it.grants)));
+        if won == MsgRequestPreVoteResponse {
             return self.campaign(now);
         }
         self.node.become_leader();
-        for (voter, grant) in grants.iter().enumerate() {
-            grant.iter().for_each(|(grant, _)| self.start_streaming(now, voter, grant));
+        for (voter, grants) in grants.iter().enumerate() {
+            grants.iter().for_each(|(grant, _)| self.start_streaming(now, voter, grant));
         }
         self.node.broadcast_append();
     }

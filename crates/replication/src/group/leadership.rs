@@ -209,8 +209,16 @@ impl RaftGroup {
             Some((advantage, member.fitness, at))
         });
         let (advantage, _, at) = candidates.min()?;
-        let is_spent = advantage == Advantage::FewerStalls && self.stall_detector.has_handed_over();
-        (!is_spent).then_some((advantage, at))
+        let is_futile = advantage == Advantage::FewerStalls
+            && (self.stall_detector.has_handed_over() || self.holds_up_every_quorum());
+        (!is_futile).then_some((advantage, at))
+    }
+
+    /// Whether this replica's disk is slow, and no quorum can leave it out. A successor would wait
+    /// for it just the same, and so would the election.
+    fn holds_up_every_quorum(&self) -> bool {
+        let is_other = |at: usize| at != self.me && self.members[at].round_trip.is_some();
+        !self.timer.sync_time.is_zero() && !self.voter_set.includes_quorum(is_other)
     }
 
     /// The members that could take over now. Each must have been heard from lately: nothing is

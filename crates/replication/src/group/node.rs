@@ -19,13 +19,14 @@ pub(super) fn raft_id(member: usize) -> u64 {
     member as u64 + 1
 }
 
-pub(super) struct RaftNode(RawNode<RaftStorage>);
+/// With whether it has been a candidate since it was last a follower, as of its last tick.
+pub(super) struct RaftNode(RawNode<RaftStorage>, bool);
 
 /// The library's ordinary interface.
 impl RaftNode {
     pub(super) fn new(config: &raft::Config, storage: RaftStorage) -> Self {
         let quiet = slog::Logger::root(slog::Discard, slog::o!());
-        Self(RawNode::new(config, storage, &quiet).expect("the configuration is fixed"))
+        Self(RawNode::new(config, storage, &quiet).expect("the configuration is fixed"), false)
     }
 
     pub(super) fn store(&self) -> &RaftStorage {
@@ -137,8 +138,15 @@ impl RaftNode {
 impl RaftNode {
     /// The library would draw its own timeout, from a source that the simulator cannot seed.
     pub(super) fn tick(&mut self, election_timeout: usize) {
+        self.1 = self.awaits_votes();
         self.0.raft.set_randomized_election_timeout(election_timeout);
         self.0.tick();
+    }
+
+    /// Whether votes could elect it in this term. A candidate that times out asks for pre-votes for
+    /// the next, and the library forgets its campaign. But its term, vote and log are as they were.
+    pub(super) fn awaits_votes(&self) -> bool {
+        self.role() == StateRole::Candidate || (self.role() == StateRole::PreCandidate && self.1)
     }
 
     /// `RawNode::campaign` always starts with a pre-vote, and then takes the very next term.

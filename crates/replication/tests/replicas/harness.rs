@@ -12,7 +12,7 @@ use meridian_protocol::disk::SyncId;
 use meridian_protocol::{
     AdminCommand, BootId, Effect, Message, RaftEnvelope, ReplicaState, SyncNotice,
 };
-use meridian_replication::{RaftGroup, RaftGroupConfig};
+use meridian_replication::{FitnessInputs, LinkMonitor, RaftGroup, RaftGroupConfig};
 use protobuf::Message as _;
 use raft::eraftpb::Message as RaftMessage;
 use raft::eraftpb::MessageType::{self, *};
@@ -130,6 +130,31 @@ impl GroupHarness {
         let head = group.committed().head();
         group.checkpoint(head, "state".into(), &mut disk.queue);
         group.trim(head, &mut disk.queue);
+    }
+
+    /// Lets each replica measure its links, given the milliseconds that a ping takes from one to
+    /// another, if it arrives. No other message is delayed or lost for that.
+    pub(crate) fn measure_links(&mut self, delay: impl Fn(usize, usize) -> Option<u64>) {
+        let size = self.replicas.len();
+        let peers = Vec::from_iter((0..size).map(|member| peer(size, member)));
+        let mut links =
+            Vec::from_iter(peers.iter().map(|me| LinkMonitor::new(*me, peers.iter().copied())));
+        let mut pings = Vec::<(u64, usize, usize, _)>::new();
+        for millis in 1..3_000 {
+            let now = Instant::ZERO + Duration::from_millis(millis);
+            for (_, from, to, ping) in pings.extract_if(.., |(due, ..)| *due <= millis) {
+                links[to].on_ping(now, peers[from], &ping);
+            }
+            for from in (0..size).filter(|_| millis % 100 == 0) {
+                for (to, ping) in links[from].heartbeat(now) {
+                    let to = peers.iter().position(|peer| *peer == to).unwrap();
+                    pings.extend(delay(from, to).map(|delay| (millis + delay, from, to, ping)));
+                }
+            }
+        }
+        for (replica, links) in self.replicas.iter_mut().zip(&links) {
+            replica.group.update_fitness(links, FitnessInputs::default());
+        }
     }
 
     /// Whether a member gets registered, with only these replicas running.

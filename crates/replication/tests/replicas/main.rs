@@ -1,6 +1,7 @@
 //! Tapes, groups and followers, on disks and links that the tests control.
 
 mod choosing;
+mod deaf_leaders;
 mod disk;
 mod following;
 mod harness;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use meridian_protocol::{AdminCommand, ReplicaState};
+use raft::eraftpb::MessageType::*;
 
 use crate::harness::{ALL, GroupHarness, MERGER};
 
@@ -79,6 +80,61 @@ fn slow_disks_elect_a_leader_and_keep_it() {
             assert!(!rig.reaches(&all, |rig| !rig.leads(first)), "{size}, {millis} ms");
             assert_eq!(rig.records(first).len(), 20);
         }
+    }
+}
+
+/// The first replica is gone. The second campaigns, and needs the vote of the third, whose disk is slow.
+fn campaign_beside_a_slow_disk() -> (GroupHarness, u64) {
+    let mut rig = GroupHarness::led_by_the_first(3);
+    let term = rig.replicas[1].group.term() + 1;
+    (rig.only_candidate, rig.replicas[2].sync_time) = (1, Duration::from_secs(2));
+    assert!(rig.reaches(&[1, 2], |rig| rig.replicas[2].group.term() == term));
+    rig.sent.clear();
+    (rig, term)
+}
+
+#[test]
+fn a_vote_that_took_longer_to_sync_than_its_candidate_waited_still_counts() {
+    let (mut rig, term) = campaign_beside_a_slow_disk();
+    assert!(rig.reaches(&[1, 2], |rig| rig.leads(1)));
+    assert!(rig.sent.iter().any(|it| (it.from, it.kind) == (1, Some(MsgRequestPreVote))));
+    assert_eq!(rig.replicas[1].group.term(), term);
+}
+
+#[test]
+fn no_pre_vote_can_overtake_that_vote() {
+    let (mut rig, term) = campaign_beside_a_slow_disk();
+    rig.loses = |sent| sent.kind == Some(MsgRequestVoteResponse);
+    let has_voted = |rig: &GroupHarness| rig.sent.iter().any(rig.loses);
+    assert!(rig.reaches(&[1, 2], has_voted));
+    rig.replay(2, 1, MsgRequestVoteResponse);
+    assert!(rig.leads(1));
+    assert_eq!(rig.replicas[1].group.term(), term);
+}
+
+#[test]
+fn a_vote_that_comes_again_does_not_bring_back_a_leader_that_has_stepped_down() {
+    let mut rig = GroupHarness::led_by_the_first(3);
+    let asks = |rig: &GroupHarness| rig.sent.last().unwrap().kind == Some(MsgRequestPreVote);
+    assert!(rig.reaches(&[0], asks));
+    rig.replay(1, 0, MsgRequestVoteResponse);
+    assert!(!rig.leads(0));
+}
+
+/// Its successor's commits would wait for the same disk, and so would the election.
+#[test]
+fn a_leader_keeps_the_lead_if_every_quorum_needs_its_slow_disk() {
+    for (among, hands_over) in [(&[0, 1][..], false), (ALL, true)] {
+        let mut rig = GroupHarness::led_by_the_first(3);
+        rig.measure_links(|from, to| (among.contains(&from) && among.contains(&to)).then_some(1));
+        rig.replicas[0].sync_time = Duration::from_millis(300);
+        for _ in 0..50 {
+            if rig.replicas[0].group.has_room(100) {
+                rig.propose(0, "a", among);
+            }
+            rig.step(among);
+        }
+        assert_eq!(!rig.leads(0), hands_over, "{among:?}");
     }
 }
 
