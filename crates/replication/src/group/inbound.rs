@@ -57,6 +57,8 @@ impl RaftGroup {
                 self.drop_gated_if_electing();
             }
             MsgRequestVote => self.on_vote_request(now, sender, message),
+            MsgRequestPreVoteResponse
+                if !message.reject && self.timer.take_withdrawn(sender, message.term) => {}
             MsgRequestVoteResponse | MsgRequestPreVoteResponse if !message.reject => {
                 if for_this_boot {
                     self.start_streaming(now, sender, &message);

@@ -312,7 +312,7 @@ impl GroupHarness {
         }
     }
 
-    fn deliver(&mut self, message: InFlightMessage, among: &[usize]) {
+    pub(crate) fn deliver(&mut self, message: InFlightMessage, among: &[usize]) {
         let InFlightMessage { from, to, raft, .. } = message;
         let from = peer(self.replicas.len(), from);
         let TestReplica { group, now, .. } = &mut self.replicas[to];

@@ -1,4 +1,4 @@
-//! Two candidates at once, in a group that spans regions.
+//! Two candidates at once.
 
 use meridian_model::{Lane, Peer, Region};
 use meridian_replication::{FitnessInputs, LinkMonitor};
@@ -51,4 +51,29 @@ fn one_that_knows_it_cannot_win_declines_a_candidates_invitation() {
         rig.invite(3, 6);
         assert_eq!(rig.replicas[6].group.term() > term, can_win);
     }
+}
+
+/// The link between them has just slowed, so the one that yields has begun again when its answer comes.
+#[test]
+fn two_candidates_whose_requests_cross_on_a_slow_link_do_not_split_the_vote() {
+    let mut rig = GroupHarness::led_by_the_first(3);
+    let term = rig.replicas[1].group.term();
+    let asks = |rig: &mut GroupHarness, member: usize| {
+        let (since, kind) = (rig.sent.len(), Some(MessageType::MsgRequestPreVote));
+        assert!(rig.reaches(&[member], |rig| rig.sent[since..].iter().any(|it| it.kind == kind)));
+    };
+    let arrives = |rig: &mut GroupHarness, from, to, kind| {
+        let is_it = |it: &&InFlightMessage| (it.from, it.to, it.kind) == (from, to, Some(kind));
+        rig.deliver(rig.sent.iter().rfind(is_it).unwrap().clone(), &[]);
+        rig.step(&[to]);
+    };
+    [1, 2].into_iter().for_each(|member| asks(&mut rig, member));
+    arrives(&mut rig, 1, 2, MessageType::MsgRequestPreVote);
+    arrives(&mut rig, 2, 1, MessageType::MsgRequestPreVote);
+    asks(&mut rig, 2);
+    arrives(&mut rig, 2, 1, MessageType::MsgRequestPreVoteResponse);
+    arrives(&mut rig, 1, 2, MessageType::MsgRequestPreVoteResponse);
+    rig.only_candidate = usize::MAX;
+    assert!(rig.reaches(&[1, 2], |rig| rig.leads(1) || rig.leads(2)));
+    assert_eq!(rig.replicas[1].group.term(), term + 1);
 }
