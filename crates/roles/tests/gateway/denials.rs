@@ -59,6 +59,13 @@ fn a_position_is_not_passed_on_until_the_gateway_can_name_its_branch() {
 }
 
 #[test]
+fn one_leaders_silence_does_not_delay_a_resend_to_the_next() {
+    let ms_until_sent = |terms| Unanswered::write(terms).0.ms();
+    let wait = ms_until_sent(&[1, 1, 2, 2]) - ms_until_sent(&[1, 1, 2]);
+    assert!(wait <= ms_until_sent(&[1, 1]), "it waited {wait} ms");
+}
+
+#[test]
 fn a_write_whose_duplicate_is_too_old_still_gets_the_ack_of_its_first_copy() {
     let mut write = Unanswered::write(&[1, 1]);
     assert_eq!(write.after(Err(TooOld)), None);
