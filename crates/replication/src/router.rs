@@ -473,11 +473,18 @@ impl Neighbour {
         now < self.new_until || self.relayed.is_heard(now)
     }
 
+    fn is_heard_only_by_detour(&self, now: Instant) -> bool {
+        self.round_trip.is_none() && self.relayed.is_heard(now)
+    }
+
     /// What should go by a detour, in place of this message or beside it.
     fn relayed_copy(&mut self, now: Instant, message: &mut Message) -> Option<Message> {
         let mut copy = match self.carriage {
             Carriage::Direct => return None,
-            Carriage::Both if message.is_bulk() => return None,
+            // A peer's request for records comes with its first echo, before the detour is in use.
+            Carriage::Both if message.is_bulk() && !self.is_heard_only_by_detour(now) => {
+                return None;
+            }
             Carriage::Both | Carriage::Relayed { .. } => message.clone(),
             Carriage::Probing if now < self.next_retry && !self.is_hopeful(now) => {
                 return None;
