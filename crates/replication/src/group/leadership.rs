@@ -65,6 +65,11 @@ impl RaftGroup {
         self.members.iter_mut().for_each(|it| it.round_trip = links.round_trip(it.peer));
         let to_quorum = self.voter_set.round_trip(|at| self.members[at].round_trip);
         self.round_trip = inputs.to_quorum.or(to_quorum).unwrap_or(self.round_trip);
+        for member in &mut self.members {
+            let is_left_out = to_quorum.is_some() && member.round_trip.is_none();
+            member.left_out_for =
+                if is_left_out { member.left_out_for.saturating_add(1) } else { 0 };
+        }
 
         // Who must hear of each record: every region if there are several, and else every replica.
         let home = self.config.me.region();
