@@ -5,9 +5,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use meridian_model::cluster::{ClusterFile, NodeConfig, RoleName};
-use meridian_model::{Cluster, ClusterId, Instant, Lane, LogId, Peer, Region};
+use meridian_model::{
+    Cluster, ClusterId, Epoch, Index, Instant, Lane, LogId, Origin, Peer, Region,
+};
+use meridian_protocol::disk::TapeId;
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{BootId, Effect, Message, PeerPing};
+use meridian_protocol::{BootId, Effect, Message, PeerPing, TapeMessage};
 use meridian_replication::{Dissenters, LinkMonitor, Router, spares};
 
 const LOG: Option<LogId> = Some(LogId(7));
@@ -143,6 +146,20 @@ fn a_message_crosses_by_the_one_link_with_its_sender_and_its_log() {
     assert!(hops.eq([BRIDGE[0], BRIDGE[1], RECEIVER]));
     assert!(network.hubs[&SENDER].0.round_trip(RECEIVER).is_some());
     assert_eq!(network.relayed(), [0, 1, 2].map(|lane| hub(1, lane)));
+}
+
+/// The request for them comes with the first echo, and asking again would take another round trip.
+#[test]
+fn batches_take_a_detour_as_soon_as_their_receiver_is_heard_by_it() {
+    let mut network = Network::new();
+    network.keep_one_link();
+    network.tamper = |ping| ping.echo = ping.echo.filter(|_| !ping.is_relayed);
+    network.run_for(2);
+    let tape = TapeId::Batches(Origin { region: SENDER.region(), epoch: Epoch(0) });
+    let batches = TapeMessage::Records { first: Index(1), parent: None, records: Vec::new() };
+    let mut effects = vec![Effect::Send { to: RECEIVER, message: Message::Tape(tape, batches) }];
+    network.hubs.get_mut(&SENDER).unwrap().1.send(network.now, LOG, &mut effects, 0);
+    assert_eq!(network.carry(packets(SENDER, effects)), [(SENDER, RECEIVER, LOG)]);
 }
 
 #[test]

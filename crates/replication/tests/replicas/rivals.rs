@@ -4,7 +4,7 @@ use meridian_model::{Lane, Peer, Region};
 use meridian_replication::{FitnessInputs, LinkMonitor};
 use raft::eraftpb::MessageType;
 
-use crate::harness::{GroupHarness, InFlightMessage, MERGER};
+use crate::harness::{GroupHarness, InFlightMessage, MERGER, peer};
 
 #[test]
 fn two_candidates_that_cannot_hear_each_other_do_not_split_the_vote() {
@@ -76,4 +76,21 @@ fn two_candidates_whose_requests_cross_on_a_slow_link_do_not_split_the_vote() {
     rig.only_candidate = usize::MAX;
     assert!(rig.reaches(&[1, 2], |rig| rig.leads(1) || rig.leads(2)));
     assert_eq!(rig.replicas[1].group.term(), term + 1);
+}
+
+/// A detour has brought the leader's word, ahead of the heartbeats that are still on a slow link.
+#[test]
+fn the_late_heartbeats_of_a_leader_that_has_resigned_hold_up_no_pre_vote() {
+    // A log that ends before the leader's term is news from before its election.
+    for has_resigned in [true, false] {
+        let mut rig = GroupHarness::led_by_the_first(MERGER);
+        rig.propose(0, "a", &Vec::from_iter(0..MERGER));
+        (0..200).for_each(|_| rig.step(&[1]));
+        let voter = &mut rig.replicas[3].group;
+        let end = (if has_resigned { voter.term() } else { 0 }, voter.last_index());
+        voter.on_log_end(peer(MERGER, 0), Some(end));
+        rig.replay(1, 3, MessageType::MsgRequestPreVote);
+        let answer = (3, 1, Some(MessageType::MsgRequestPreVoteResponse));
+        assert_eq!(rig.sent.iter().any(|it| (it.from, it.to, it.kind) == answer), has_resigned);
+    }
 }
