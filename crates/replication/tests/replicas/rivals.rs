@@ -85,6 +85,7 @@ fn the_late_heartbeats_of_a_leader_that_has_resigned_hold_up_no_pre_vote() {
     for has_resigned in [true, false] {
         let mut rig = GroupHarness::led_by_the_first(MERGER);
         rig.propose(0, "a", &Vec::from_iter(0..MERGER));
+        rig.sent.clear();
         (0..200).for_each(|_| rig.step(&[1]));
         let voter = &mut rig.replicas[3].group;
         let end = (if has_resigned { voter.term() } else { 0 }, voter.last_index());
