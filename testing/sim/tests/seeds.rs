@@ -27,16 +27,12 @@ fn a_region_restarts_just_as_a_hub_gets_its_second_old_disk() {
     replay(1_020_497);
 }
 
-// Known issue: slow-disks-and-broken-links.
 #[test]
-#[should_panic(expected = "r2/gateway.2 stalled past")]
 fn a_region_with_a_dead_machine_a_slow_disk_and_slow_links_acks_in_time() {
     replay(750_021_013);
 }
 
-// Known issue: slow-disks-and-broken-links.
 #[test]
-#[should_panic(expected = "r2/gateway.2 stalled past")]
 fn so_does_one_with_a_slow_disk_and_many_broken_links() {
     replay(750_021_751);
 }

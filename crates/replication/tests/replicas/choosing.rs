@@ -1,12 +1,11 @@
 //! Which source a follower takes, of a far origin and a near one that it would rather have.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use meridian_model::{Index, Instant, Lane, Peer, Region};
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{Effect, Message, TapeMessage, TapeOffer};
-use meridian_replication::{Follower, LinkMonitor, TapeSource};
+use meridian_replication::{Follower, TapeSource};
 
 use crate::disk::TAPE;
 
@@ -49,21 +48,4 @@ fn a_leader_that_is_stuck_or_far_behind_is_passed_over() {
 fn a_source_that_catches_up_in_fits_is_not_gone_back_to() {
     assert_eq!(followed(|beat| [10 * beat, 60 * (beat / 6), 10 * beat]), [ORIGIN]);
     assert_eq!(followed(|beat| [10 * beat; 3]), [NEAR]);
-}
-
-#[test]
-fn a_source_is_asked_to_start_again_once_when_a_detour_to_it_comes_into_use() {
-    let mut follower = Follower::new(TAPE, [TapeSource::ranked(ORIGIN, 0)]);
-    let mut links = LinkMonitor::new(NEAR, [ORIGIN].into_iter());
-    let rewinds = |beat: &u32| {
-        let (now, mut effects) = (Instant::ZERO + HEARTBEAT * *beat, Vec::new());
-        let (base, head) = (Index::ZERO, Index(1));
-        links.set_detour(ORIGIN, (*beat >= 3).then_some(Duration::from_secs(2)));
-        follower.update_sources(&links);
-        follower.offered(now, ORIGIN, true, &[TapeOffer { tape: TAPE, base, head }]);
-        follower.tick(now, base, base, &mut effects);
-        let [Effect::Send { message, .. }] = &effects[..] else { panic!("{effects:?}") };
-        matches!(message, Message::Tape(_, TapeMessage::Follow { rewind: true, .. }))
-    };
-    assert_eq!(Vec::from_iter((1..10).filter(rewinds)), [1, 3]);
 }

@@ -278,3 +278,38 @@ fn every_link_inside_a_region_is_slow() {
 fn every_link_inside_a_region_takes_most_of_a_second() {
     go_on_over_slow_links(1, 900);
 }
+
+/// East's leaders die, and of the two replicas that each group has left, one takes this long for
+/// every sync. Each group must need only one election.
+fn go_on_with_a_slow_disk(millis: u64) {
+    tell(1, spread_out(), async move |sim| {
+        let group = |peer| {
+            let world = sim.world();
+            let group = world.status(peer).and_then(|it| it.groups().next()).expect("it is up");
+            (group.leader.expect("it has a leader"), group.term)
+        };
+        let leaders = [hub(EAST, 0), replica(EAST, 0)].map(group);
+        let after = |it: Peer| it.in_lane(Lane((it.lane().expect("it is a replica").0 + 1) % 3));
+        let slow = leaders.map(|(leader, _)| after(leader));
+        let slow_by = |least| slow.iter().for_each(|it| sim.world().slow_every_sync(*it, least));
+        slow_by(Duration::from_millis(millis));
+        let down = crash(sim, |it| leaders.iter().any(|(leader, _)| *leader == it));
+        go_on(sim, &[EAST]).await;
+        assert_eq!(slow.map(|it| group(it).1), leaders.map(|(_, term)| term + 1));
+        slow_by(Duration::ZERO);
+        restart(sim, &down);
+    });
+}
+
+#[test]
+fn a_quorum_that_needs_a_slow_disk_elects_one_leader() {
+    go_on_with_a_slow_disk(250);
+}
+
+/// The vote, the leader's first record and the call's own each wait for that disk in turn.
+// Known issue: slow-disks-and-broken-links.
+#[test]
+#[should_panic(expected = "stalled past")]
+fn a_quorum_needs_a_disk_whose_every_sync_takes_most_of_a_second() {
+    go_on_with_a_slow_disk(800);
+}

@@ -210,6 +210,7 @@ impl World {
             let (delay, boot) = (self.disk_delay(pid), self.volatile(pid).boot);
             let process = &self.processes[pid];
             let work_time = process.work_time(process.tapes.unsynced_bytes());
+            let delay = delay.max(process.least_sync);
             self.queue.after(delay + work_time, SimEvent::Synced(pid, boot, sync));
         }
     }

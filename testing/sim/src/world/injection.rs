@@ -59,6 +59,11 @@ impl World {
         self.process(peer).slowed -= 1;
     }
 
+    #[cfg(test)]
+    pub(crate) fn slow_every_sync(&mut self, peer: Peer, least: std::time::Duration) {
+        self.process(peer).least_sync = least;
+    }
+
     pub(crate) fn hold_store(&mut self, peer: Peer) {
         self.send_admin(peer, AdminCommand::Hold(true));
     }

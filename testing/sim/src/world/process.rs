@@ -55,6 +55,8 @@ pub(crate) struct SimProcess {
     pub(super) down: u8,
     pub(super) paused: u8,
     pub(super) slowed: u8,
+    /// No sync of its tapes is quicker.
+    pub(super) least_sync: Duration,
     /// It is sent none of this region's log, as if the link for bulk data were very slow.
     pub(super) starved_of: Option<Region>,
     pub(super) drops: fn(&Message) -> bool,
@@ -94,6 +96,7 @@ impl SimProcess {
             down: 0,
             paused: 0,
             slowed: 0,
+            least_sync: Duration::ZERO,
             starved_of: None,
             drops: |_| false,
             speed: None,
