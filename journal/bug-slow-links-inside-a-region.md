@@ -41,5 +41,5 @@ write would pay for it with more messages, so it was not built.
 
 ## Cost
 
-A stripe's or a sequencer's leader that can send but not receive is replaced 800 ms later. One that has crashed, paused or been cut off
+A stripe's or a sequencer's leader that can send but not receive is replaced up to 800 ms later, though [followers that reach each other do not wait so long](bug-slow-disks-and-broken-links.md). One that has crashed, paused or been cut off
 both ways is replaced as soon as before.

@@ -36,7 +36,8 @@ The whole peak, a single node, and PostgreSQL under load were not measured again
 - After a power cut while a replica elsewhere is down, a region's `regional` acks [wait for a fold](bug-restored-region-misses-a-copy.md).
 - Just after a detour has ended a cut, a hub that is starved of blocks is [passed over two round trips later](bug-far-elections.md).
 - In a cluster of one region, a date that is set back [keeps ids for up to 35 minutes more](bug-lone-fast-clock.md), so a full quota frees later.
-- A leader that can send but not receive is [replaced 800 ms later](bug-slow-links-inside-a-region.md).
+- A leader that can send but not receive is [replaced up to 800 ms later](bug-slow-links-inside-a-region.md).
+- A replica that withdraws for a rival which then cannot win [may campaign for half a second longer](bug-slow-disks-and-broken-links.md).
 - On small disks a backlog [merges in parts](bug-partition-fills-disks.md), about 22 s apart, and its region stays closed meanwhile. The parts are [half as large](bug-late-region-holds-up-the-log.md) while a third region is away.
 - A gateway takes a thousand fewer connections for each 4 GiB, and [refuses HTTP/2 streams](bug-http2-memory-is-uncounted.md) past about 6,000 for one holder.
 
