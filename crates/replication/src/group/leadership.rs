@@ -65,6 +65,11 @@ impl RaftGroup {
         self.members.iter_mut().for_each(|it| it.round_trip = links.round_trip(it.peer));
         let to_quorum = self.voter_set.round_trip(|at| self.members[at].round_trip);
         self.round_trip = inputs.to_quorum.or(to_quorum).unwrap_or(self.round_trip);
+        for member in &mut self.members {
+            let is_left_out = to_quorum.is_some() && member.round_trip.is_none();
+            member.left_out_for =
+                if is_left_out { member.left_out_for.saturating_add(1) } else { 0 };
+        }
 
         // Who must hear of each record: every region if there are several, and else every replica.
         let home = self.config.me.region();
@@ -209,8 +214,16 @@ impl RaftGroup {
             Some((advantage, member.fitness, at))
         });
         let (advantage, _, at) = candidates.min()?;
-        let is_spent = advantage == Advantage::FewerStalls && self.stall_detector.has_handed_over();
-        (!is_spent).then_some((advantage, at))
+        let is_futile = advantage == Advantage::FewerStalls
+            && (self.stall_detector.has_handed_over() || self.holds_up_every_quorum());
+        (!is_futile).then_some((advantage, at))
+    }
+
+    /// Whether this replica's disk is slow, and no quorum can leave it out. A successor would wait
+    /// for it just the same, and so would the election.
+    fn holds_up_every_quorum(&self) -> bool {
+        let is_other = |at: usize| at != self.me && self.members[at].round_trip.is_some();
+        !self.timer.sync_time.is_zero() && !self.voter_set.includes_quorum(is_other)
     }
 
     /// The members that could take over now. Each must have been heard from lately: nothing is

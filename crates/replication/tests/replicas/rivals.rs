@@ -1,10 +1,10 @@
-//! Two candidates at once, in a group that spans regions.
+//! Two candidates at once.
 
 use meridian_model::{Lane, Peer, Region};
 use meridian_replication::{FitnessInputs, LinkMonitor};
 use raft::eraftpb::MessageType;
 
-use crate::harness::{GroupHarness, InFlightMessage, MERGER};
+use crate::harness::{GroupHarness, InFlightMessage, MERGER, peer};
 
 #[test]
 fn two_candidates_that_cannot_hear_each_other_do_not_split_the_vote() {
@@ -50,5 +50,48 @@ fn one_that_knows_it_cannot_win_declines_a_candidates_invitation() {
         let term = rig.replicas[6].group.term();
         rig.invite(3, 6);
         assert_eq!(rig.replicas[6].group.term() > term, can_win);
+    }
+}
+
+/// The link between them has just slowed, so the one that yields has begun again when its answer comes.
+#[test]
+fn two_candidates_whose_requests_cross_on_a_slow_link_do_not_split_the_vote() {
+    let mut rig = GroupHarness::led_by_the_first(3);
+    let term = rig.replicas[1].group.term();
+    let asks = |rig: &mut GroupHarness, member: usize| {
+        let (since, kind) = (rig.sent.len(), Some(MessageType::MsgRequestPreVote));
+        assert!(rig.reaches(&[member], |rig| rig.sent[since..].iter().any(|it| it.kind == kind)));
+    };
+    let arrives = |rig: &mut GroupHarness, from, to, kind| {
+        let is_it = |it: &&InFlightMessage| (it.from, it.to, it.kind) == (from, to, Some(kind));
+        rig.deliver(rig.sent.iter().rfind(is_it).unwrap().clone(), &[]);
+        rig.step(&[to]);
+    };
+    [1, 2].into_iter().for_each(|member| asks(&mut rig, member));
+    arrives(&mut rig, 1, 2, MessageType::MsgRequestPreVote);
+    arrives(&mut rig, 2, 1, MessageType::MsgRequestPreVote);
+    asks(&mut rig, 2);
+    arrives(&mut rig, 2, 1, MessageType::MsgRequestPreVoteResponse);
+    arrives(&mut rig, 1, 2, MessageType::MsgRequestPreVoteResponse);
+    rig.only_candidate = usize::MAX;
+    assert!(rig.reaches(&[1, 2], |rig| rig.leads(1) || rig.leads(2)));
+    assert_eq!(rig.replicas[1].group.term(), term + 1);
+}
+
+/// A detour has brought the leader's word, ahead of the heartbeats that are still on a slow link.
+#[test]
+fn the_late_heartbeats_of_a_leader_that_has_resigned_hold_up_no_pre_vote() {
+    // A log that ends before the leader's term is news from before its election.
+    for has_resigned in [true, false] {
+        let mut rig = GroupHarness::led_by_the_first(MERGER);
+        rig.propose(0, "a", &Vec::from_iter(0..MERGER));
+        rig.sent.clear();
+        (0..200).for_each(|_| rig.step(&[1]));
+        let voter = &mut rig.replicas[3].group;
+        let end = (if has_resigned { voter.term() } else { 0 }, voter.last_index());
+        voter.on_log_end(peer(MERGER, 0), Some(end));
+        rig.replay(1, 3, MessageType::MsgRequestPreVote);
+        let answer = (3, 1, Some(MessageType::MsgRequestPreVoteResponse));
+        assert_eq!(rig.sent.iter().any(|it| (it.from, it.to, it.kind) == answer), has_resigned);
     }
 }
