@@ -1,10 +1,14 @@
-//! Shares the slots for queries with no limit among the holders of tokens.
+//! Shares the two slots for queries with no limit among the holders of tokens.
 //!
 //! Such a query may run for minutes, and cannot be suspended. So while a holder waits for a slot, the
-//! youngest query is stopped, to start again later. The oldest never is, so each ends in time.
+//! younger query is stopped, to start again later.
 //!
 //! As in a multi-level feedback queue, a holder lets another's query run for twice as long as it has
 //! lately had to give up itself. So it waits in proportion to its own queries' cost, and not to others'.
+//!
+//! A stream of short queries never grows more patient, and would stop the younger for ever. So once
+//! that is starving, the older is stopped in its place. Each such turn as the older is several times
+//! as long as the last, and so every query ends in time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,31 +18,56 @@ use meridian_model::{Instant, limits};
 /// The least that a holder lets a query run: once it has stopped one, and once it has been stopped.
 const LEAST_PATIENCE: (Duration, Duration) =
     (Duration::from_millis(550), Duration::from_millis(600));
+/// A holder is starving once it has run in vain for this many times its patience. Runs that double
+/// add up to only one.
+const STARVING: u32 = 2;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct HolderRecord {
+    patience: Duration,
+    /// How long its queries have run in vain, since one last took the older's place.
+    wasted: Duration,
+    updated: Instant,
+}
 
 #[derive(Debug, Default)]
 pub struct Preemption<H> {
-    /// For each holder that has lately stopped a query or been stopped, with when that was.
-    patience: BTreeMap<H, (Duration, Instant)>,
+    /// Those that have lately stopped a query or been stopped.
+    holders: BTreeMap<H, HolderRecord>,
 }
 
 impl<H: Ord + Clone> Preemption<H> {
-    /// The youngest query has been `running` for a holder since some time. Returns the one of the
-    /// `waiting` holders that takes its place now, if any.
+    /// Each query has been `running` for a holder since some time, the older first. If one must stop
+    /// now, returns its index, and the one of the `waiting` holders that takes its place.
     pub fn successor(
         &mut self,
         now: Instant,
-        running: (H, Instant),
+        running: [(H, Instant); 2],
         waiting: impl Iterator<Item = H>,
-    ) -> Option<H> {
-        self.patience.retain(|_, (_, at)| now - *at < limits::TIMEOUT);
-        let patience = |holder: &H| self.patience.get(holder).map_or(Duration::ZERO, |it| it.0);
-        let ran = now - running.1;
-        let next = waiting.min_by_key(patience).filter(|holder| patience(holder) <= ran)?;
-        let stopped = (running.0, LEAST_PATIENCE.1.max(2 * ran));
-        for (holder, least) in [stopped, (next.clone(), LEAST_PATIENCE.0)] {
-            let (patience, at) = self.patience.entry(holder).or_default();
-            (*patience, *at) = (least.max(*patience), now);
+    ) -> Option<(usize, H)> {
+        self.holders.retain(|_, it| now - it.updated < limits::TIMEOUT);
+        let record = |holder: &H| self.holders.get(holder).copied().unwrap_or_default();
+        let ran = running.each_ref().map(|(_, since)| now - *since);
+        let next = waiting.min_by_key(|holder| record(holder).patience)?;
+        if record(&next).patience > ran[1] {
+            return None;
         }
-        Some(next)
+        let younger = record(&running[1].0);
+        let limit = STARVING * younger.patience.max(LEAST_PATIENCE.1).max(2 * ran[1]);
+        let is_starving = younger.wasted.min(ran[0]) >= limit;
+        if is_starving {
+            self.update(now, &running[1].0, Duration::ZERO).wasted = Duration::ZERO;
+        }
+        let stopped = usize::from(!is_starving);
+        let patience = LEAST_PATIENCE.1.max(2 * ran[stopped]);
+        self.update(now, &running[stopped].0, patience).wasted += ran[stopped];
+        self.update(now, &next, LEAST_PATIENCE.0);
+        Some((stopped, next))
+    }
+
+    fn update(&mut self, now: Instant, holder: &H, least_patience: Duration) -> &mut HolderRecord {
+        let record = self.holders.entry(holder.clone()).or_default();
+        (record.patience, record.updated) = (record.patience.max(least_patience), now);
+        record
     }
 }

@@ -150,12 +150,13 @@ impl QuerySlots {
 
     /// A query with no limit that must now give up its slot, and wait for one again.
     pub(super) fn preempt(&mut self, now: Instant) -> Option<CorrelationId> {
-        let youngest = self.unlimited.get(UNLIMITED.slots() - 1)?;
+        let running: &[_; UNLIMITED.slots()] = self.unlimited.as_slice().try_into().ok()?;
         let waiting = self.queues.get(&UNLIMITED)?.waiting.keys();
         let waiting = Vec::from_iter(waiting.filter(|it| self.is_idle(it)).cloned());
-        let running = (youngest.holder.clone(), youngest.since);
-        self.successor = Some(self.preemption.successor(now, running, waiting.into_iter())?);
-        Some(youngest.id)
+        let holders = running.each_ref().map(|it| (it.holder.clone(), it.since));
+        let (stopped, next) = self.preemption.successor(now, holders, waiting.into_iter())?;
+        self.successor = Some(next);
+        Some(running[stopped].id)
     }
 
     /// Whether the holder has no slot for a query with no limit.

@@ -172,9 +172,7 @@ fn a_query_waits_in_proportion_to_its_own_length_however_many_tokens_run_endless
     }
 }
 
-// Known issue: one-query-holds-the-slot.
 #[test]
-#[should_panic(expected = "the long query was started again")]
 fn a_long_query_ends_beside_an_endless_one_and_a_stream_of_short_ones() {
     let mut rig = BudgetHarness::new();
     let [endless, long] = ["endless", "long"].map(|holder| {

@@ -284,15 +284,15 @@ impl JobQueue {
         waiting.until >= now && !self.running.iter().any(is_own)
     }
 
-    /// If the youngest query must make way, it goes to the back, and its successor to the front.
+    /// If a query must make way, it goes to the back, and its successor to the front.
     fn preempt(&mut self, now: Instant) -> Option<()> {
         let is_ending = self.running.iter().any(|it| it.meter.is_abandoned());
-        let RunningQuery { again, since, meter, .. } =
-            self.running.last().filter(|_| !is_ending)?;
+        let running = self.running.last_chunk().filter(|_| !is_ending)?;
         let waiting = self.waiting.iter().filter(|it| self.may_start(now, it));
         let waiting = Vec::from_iter(waiting.map(|it| it.request.holder));
-        let running = (again.request.holder, *since);
-        let next = self.preemption.successor(now, running, waiting.into_iter())?;
+        let holders = running.each_ref().map(|it| (it.again.request.holder, it.since));
+        let (stopped, next) = self.preemption.successor(now, holders, waiting.into_iter())?;
+        let RunningQuery { again, meter, .. } = &running[stopped];
         let at = self.waiting.iter().position(|it| it.request.holder == next && it.until >= now)?;
         self.waiting.make_contiguous()[..=at].rotate_right(1);
         meter.abandon();
