@@ -18,7 +18,7 @@ use std::sync::{Arc, Mutex, RwLock};
 use meridian_model::query::{Query, QueryError};
 use meridian_model::{FoldNumber, LogTime, Position, codec};
 use meridian_protocol::records::{FeedBatch, Watermark};
-use meridian_storage::engine::{CompactionFilterFactory, Engine};
+use meridian_storage::engine::{CompactionFilterFactory, Engine, RESERVED};
 use serde::{Deserialize, Serialize};
 pub(crate) use transfer::EngineExport;
 use transfer::EngineRestore;
@@ -69,6 +69,11 @@ pub trait Schema: Sized + Send + Sync + 'static {
     /// See [`Store::retain_after`]. It overlaps everything. Returns whether the floor has risen.
     fn retain_after(&self, _position: Option<Position>) -> bool {
         false
+    }
+
+    /// If a checkpoint leaves out the oldest history: its floor, and the key that it starts at.
+    fn checkpoint_start(&self) -> Option<(Position, Vec<u8>)> {
+        None
     }
 
     /// A filter that drops the rows that no answer within `horizon` needs.
@@ -350,7 +355,9 @@ impl<S: Schema> Store for EngineStore<S> {
         let writer = lock(&self.writer);
         let Some(schema) = &*read(&self.schema) else { return Ok(None) };
         schema.seal()?;
-        let (header, rows) = (writer.header.clone(), self.engine.snapshot());
+        let (floor, start) = schema.checkpoint_start().unwrap_or_default();
+        let header = StoreHeader { floor: writer.header.floor.max(floor), ..writer.header.clone() };
+        let rows = self.engine.range(&start, &[RESERVED]);
         Ok(Some(Box::new(EngineExport::new(self.spec.format(), header, rows, &self.spec.tuning))))
     }
 

@@ -234,6 +234,12 @@ impl Schema for EventStream {
         lock(&self.size_index).retain_after(position, self.tuning.stream_bytes)
     }
 
+    /// What is kept for subscribers is not sent, since the recipient's disk may have no room for it.
+    fn checkpoint_start(&self) -> Option<(Position, Vec<u8>)> {
+        let floor = lock(&self.size_index).floor_within(self.tuning.stream_bytes);
+        Some((floor, block_key(floor.next()).into()))
+    }
+
     fn expired_before(&self, horizon: Horizon) -> Option<Vec<u8>> {
         Some(block_key(horizon.oldest.next()).into())
     }

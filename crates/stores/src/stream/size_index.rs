@@ -45,6 +45,14 @@ impl SizeIndex {
         Retention { floor: self.floor, is_over_budget: self.bytes() > budget }
     }
 
+    /// Where the floor would be if there were no subscribers.
+    pub(super) fn floor_within(&self, budget: u64) -> Position {
+        let mut unwatched =
+            Self { floor: self.floor, steps: self.steps.clone(), wanted_after: None };
+        unwatched.trim(budget);
+        unwatched.floor
+    }
+
     fn bytes(&self) -> u64 {
         self.steps.iter().map(|step| step.1).sum()
     }

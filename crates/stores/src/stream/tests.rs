@@ -296,3 +296,27 @@ fn a_copy_that_is_catching_up_keeps_what_it_has_only_been_probed_for() {
     stream.pass(1_000);
     assert!((700..710).contains(&kept(&*stream.store)));
 }
+
+/// The recipient's disk may have no room to lend.
+#[test]
+fn a_copy_that_is_being_seeded_is_sent_no_more_than_its_budget() {
+    let (mut donor, after) = follow_a_merge(20, true);
+    let mut checkpoint = donor.store.checkpoint().unwrap().unwrap();
+    let (recipient, mut sent) = (WatchedStream::open(MemoryDisk::default()), 0);
+    loop {
+        let chunk = checkpoint.next_chunk().unwrap();
+        sent += chunk.data.len();
+        recipient.store.restore(&chunk).unwrap();
+        if chunk.last {
+            break;
+        }
+    }
+    assert!(sent < 120_000, "{sent} bytes were sent, for a budget of 100,000");
+    assert!((90..100).contains(&kept(&*recipient.store)));
+    assert_eq!(donor.follow(after, 20), after + 20);
+
+    let mut recipient = WatchedStream::open(recipient.disk);
+    assert!((90..100).contains(&kept(&*recipient.store)));
+    (0..15).for_each(|_| recipient.pass(40));
+    assert!((90..100).contains(&kept(&*recipient.store)));
+}
