@@ -351,14 +351,74 @@ fn so_it_is_if_the_copy_slowed_down_under_a_flood_and_it_has_its_gets_back_once_
     }
 }
 
-// Known issue: slow-copy-holds-the-slots.
 #[test]
-#[should_panic(expected = "searches fail")]
 fn an_index_that_answers_late_fails_no_search_that_another_regions_could_serve() {
     let search = Search { text: "fish".into(), ..Search::default() };
     let call = Call::Search { search, limit: 1, page: None, at: At::Recent };
     let results = beside_remote_copies(&call, &[(5, 300); 10]);
     assert!(results[7..].iter().all(|(served, _)| *served >= 480), "searches fail: {results:?}");
+}
+
+#[test]
+fn the_index_has_its_searches_back_once_it_is_quick() {
+    let search = Search { text: "fish".into(), ..Search::default() };
+    let call = Call::Search { search, limit: 1, page: None, at: At::Recent };
+    let results = beside_remote_copies(&call, &[&[(5, 300); 5][..], &[(5, 10); 3]].concat());
+    assert!(results[4].1 >= 480 && results[7] == (500, 0), "{results:?}");
+}
+
+#[test]
+fn an_index_whose_searches_hang_does_not_have_them_back_for_answering_pings() {
+    let search = Search { text: "fish".into(), ..Search::default() };
+    let call = Call::Search { search, limit: 1, page: None, at: At::Recent };
+    let (mut gateway, mut answers, mut served) = (TestGateway::new(cluster(3, 1, 1)), vec![], 0);
+    for step in 0..1_000 {
+        gateway.wait(10);
+        gateway.hear_hub(progress(1, 1), metadata(Some(1)));
+        (0..10).for_each(|_| gateway.call(call.clone()));
+        for asked in gateway.tick().queries {
+            match (&asked.1.query, asked.0.region()) {
+                (Query::Search { .. }, REGION) => {}
+                (_, REGION) => answers.push((gateway.ms(), asked)),
+                _ => answers.push((gateway.ms() + 80, asked)),
+            }
+        }
+        let now = gateway.ms();
+        for (_, asked) in answers.extract_if(.., |(due, _)| *due <= now) {
+            gateway.answer(&asked, 1, empty_answer(&asked));
+        }
+        let ended = gateway.ended();
+        served += ended.iter().filter(|(_, error)| error.is_none() && step >= 500).count();
+    }
+    assert!(served > 3_400, "{served}, where the slots allow 3,550");
+}
+
+/// Searches take as long as in those tests, but only because they queue at the store.
+#[test]
+fn a_flood_of_searches_stays_at_home_however_late_it_makes_their_answers() {
+    let search = Search { text: "fish".into(), ..Search::default() };
+    let call = Call::Search { search, limit: 1, page: None, at: At::Recent };
+    let (mut gateway, mut answers) = (TestGateway::new(cluster(3, 1, 1)), Vec::new());
+    for step in 0..1_000 {
+        gateway.wait(10);
+        gateway.hear_hub(progress(1, 1), metadata(Some(1)));
+        (0..5).for_each(|_| gateway.call(call.clone()));
+        for asked in gateway.tick().queries {
+            let ms = match (&asked.1.query, asked.0.region()) {
+                (Query::Search { .. }, REGION) => 280 + step % 7 * 10,
+                (Query::Search { .. }, _) => panic!("a search went abroad"),
+                // One of its stalls holds up a ping.
+                (_, REGION) if (500..550).contains(&step) => 300,
+                (_, REGION) => 30,
+                _ => 80,
+            };
+            answers.push((gateway.ms() + ms, asked));
+        }
+        let now = gateway.ms();
+        for (_, asked) in answers.extract_if(.., |(due, _)| *due <= now) {
+            gateway.answer(&asked, 1, empty_answer(&asked));
+        }
+    }
 }
 
 #[test]

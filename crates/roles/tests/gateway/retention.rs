@@ -1,9 +1,10 @@
 //! Copies keep different ranges of positions, so one copy's `TooOld` need not be the region's.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use meridian_model::api::{At, Call, Code};
-use meridian_model::query::{KeyFilter, QueryAnswer, QueryBudget, QueryError, Search};
+use meridian_model::query::{KeyFilter, Query, QueryAnswer, QueryBudget, QueryError, Search};
 use meridian_model::*;
 
 use crate::harness::*;
@@ -124,12 +125,51 @@ fn costly_searches_that_wait_for_a_silent_copy_take_turns_with_another_tokens_qu
 }
 
 /// Or the stream keeps nothing for it, should it be a moment late when the merge begins.
-// Known issue: subscriber-falls-out-in-a-merge.
 #[test]
-#[should_panic(expected = "no stream has heard of it")]
 fn a_subscriber_that_has_only_ever_waited_at_the_head_is_made_known() {
     let mut gateway = TestGateway::new(cluster(3, 3, 1));
     gateway.hear_hub(progress(1, 7), metadata(Some(1)));
     gateway.call(Call::Events { filter: Default::default(), after: Some(Position(7)), limit: 1 });
     assert!(!gateway.tick().queries.is_empty(), "no stream has heard of it");
+}
+
+/// The regions whose streams hear of a subscriber in so many ms, and where they are told that it is.
+fn told(gateway: &mut TestGateway, head: u64, ms: u64) -> BTreeSet<(u8, u64)> {
+    let mut told = BTreeSet::new();
+    for _ in 0..ms / 100 {
+        gateway.wait(100);
+        gateway.hear_hub(progress(1, head), metadata(Some(1)));
+        for (copy, asked) in gateway.tick().queries {
+            let Query::Events { after, .. } = asked.query else { panic!("{asked:?}") };
+            told.insert((copy.region().0, after.0));
+        }
+    }
+    told
+}
+
+/// Its copy may have restarted, and forgotten it.
+#[test]
+fn it_is_made_known_again_for_as_long_as_it_waits_and_no_longer() {
+    let mut gateway = TestGateway::new(cluster(3, 3, 1));
+    gateway.timeout = Duration::from_secs(9);
+    gateway.hear_hub(progress(1, 7), metadata(Some(1)));
+    gateway.call(Call::Events { filter: Default::default(), after: Some(Position(7)), limit: 1 });
+    for _ in 0..5 {
+        assert_eq!(told(&mut gateway, 7, 2_000), [(0, 7), (1, 7), (2, 7)].into());
+    }
+    assert_eq!(told(&mut gateway, 7, 5_000), [].into());
+}
+
+#[test]
+fn the_regions_that_a_subscriber_could_fail_over_to_hear_of_it_though_another_has_fallen_out() {
+    let mut gateway = TestGateway::new(cluster(3, 1, 1));
+    gateway.hear_hub(progress(1, 30), metadata(Some(1)));
+    let page = || Ok(QueryAnswer::Events { entries: Vec::new(), through: Position(29) });
+    for (after, answer) in [(5, Err(GONE)), (25, page()), (22, page()), (27, page())] {
+        let (filter, after) = (KeyFilter::default(), Some(Position(after)));
+        gateway.call(Call::Events { filter, after, limit: 1 });
+        let asked = gateway.tick().queries.remove(0);
+        gateway.answer(&asked, 30, answer);
+    }
+    assert_eq!(told(&mut gateway, 30, 2_000), [(0, 22), (1, 22), (2, 22)].into());
 }

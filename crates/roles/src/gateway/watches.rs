@@ -1,0 +1,53 @@
+//! Tells every copy of the stream, in every region, how far back this gateway's subscribers are.
+//!
+//! A stream keeps what its subscribers have yet to read, but learns of them only from their queries.
+//! One that waits at the head sends none, and one that fails over has sent none to its new region.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meridian_model::api::Call;
+use meridian_model::query::KeyFilter;
+use meridian_model::{Cluster, Instant, Position, Shard, StoreKind};
+
+use super::{Gateway, reading};
+
+/// Far shorter than a stream remembers a subscriber, so that a lost message does no harm.
+const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct WatchPositions {
+    /// For each shard, since the last announcement.
+    oldest: BTreeMap<Shard, Position>,
+    announce_at: Instant,
+}
+
+impl WatchPositions {
+    /// Not for a subscriber that may have fallen out: streams would ignore it, and not hear of the rest.
+    pub(super) fn record(&mut self, cluster: &Cluster, filter: &KeyFilter, after: Position) {
+        for shard in reading::shards_passing(cluster, StoreKind::Stream, filter) {
+            let oldest = self.oldest.entry(shard).or_insert(after);
+            *oldest = after.min(*oldest);
+        }
+    }
+}
+
+impl Gateway {
+    /// Call it every heartbeat.
+    pub(super) fn announce_watches(&mut self, now: Instant) {
+        if now < self.watches.announce_at {
+            return;
+        }
+        self.watches.announce_at = now + ANNOUNCE_EVERY;
+        for task in self.waiting.iter().filter_map(|id| self.tasks.get(id)) {
+            if let Call::Events { filter, after: Some(after), .. } = &task.call
+                && *after >= self.view.head()
+            {
+                self.watches.record(&self.cluster, filter, *after);
+            }
+        }
+        for (shard, after) in std::mem::take(&mut self.watches.oldest) {
+            self.queries.announce_watch(shard, after);
+        }
+    }
+}
