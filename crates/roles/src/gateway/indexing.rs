@@ -33,10 +33,13 @@ const CLASSES: [IndexClass; 4] = [
     IndexClass { window: Duration::from_millis(400), least_per_s: 100e3, most_per_s: 500e3 },
     IndexClass { window: credit::INDEXES, least_per_s: 100e3, most_per_s: 500e3 },
     IndexClass { window: Duration::from_millis(120), least_per_s: 5e3, most_per_s: 300e3 },
-    IndexClass { window: Duration::from_millis(80), least_per_s: 5e3, most_per_s: 300e3 },
+    IndexClass { window: credit::HUGE_TEXTS, least_per_s: 5e3, most_per_s: 300e3 },
 ];
 const BULK_TERMS: usize = 32;
 const HUGE_TERMS: usize = 2_048;
+/// About a megabyte of text, beyond which a call's cost stops growing, and the log's leaders pace it
+/// no further. It then needs a permit from a hub too.
+const PERMIT_TERMS: usize = 150_000;
 
 /// Credit starts from this rate for each shard, and again after the queue has been short for `CALM`.
 /// It is divided by the root of the number of gateways, since one may have all the load.
@@ -60,6 +63,7 @@ pub(super) struct IndexWork {
     shard: Shard,
     /// The largest class that it has been admitted to.
     paid: Option<usize>,
+    pub(super) has_permit: bool,
 }
 
 impl IndexWork {
@@ -107,6 +111,10 @@ impl IndexWork {
             let words = text.split(|it: char| !it.is_alphanumeric());
             self.terms += words.filter(|word| !word.is_empty()).skip(1).count();
         }
+    }
+
+    pub(super) fn needs_permit(self) -> bool {
+        self.terms >= PERMIT_TERMS && !self.has_permit
     }
 
     /// Its class and its price, unless it has nothing to pay. `cost` is the call's, so far.

@@ -138,11 +138,13 @@ impl QuerySlots {
         let is_backlogged = now - queries.first()?.0 >= BACKLOGGED_AFTER;
         let &(since, id) = if is_backlogged { queries.last() } else { queries.first() }?;
         let claim = SlotClaim { class, holder: holder.clone(), since, id };
-        self.queues.get_mut(&class)?.last_served.clone_from(&claim.holder);
+        // A successor goes out of turn. Or the holder after it would have every turn.
+        if class != UNLIMITED || self.successor.take().is_none() {
+            self.queues.get_mut(&class)?.last_served.clone_from(&claim.holder);
+        }
         self.stop_waiting(&claim);
         if class == UNLIMITED {
             self.unlimited.push(SlotClaim { since: now, ..claim });
-            self.successor = None;
         }
         self.taken.entry(class).or_default().insert(id);
         Some(id)

@@ -331,9 +331,7 @@ fn short_texts_are_paced_only_beyond_what_their_shards_are_planned_for() {
     assert!(short_texts_sent(1) < 8_000);
 }
 
-// Known issue: index-falls-behind.
 #[test]
-#[should_panic(expected = "more than a second of an index's work")]
 fn the_largest_texts_are_not_all_let_in_at_once_by_many_gateways() {
     const WORDS: usize = 200_000;
     let mut file = cluster(1, 1, 1);
@@ -351,6 +349,20 @@ fn the_largest_texts_are_not_all_let_in_at_once_by_many_gateways() {
     };
     let words: usize = (0..30).map(sent_by_one).sum();
     assert!(words <= 3_000_000, "{words} words are more than a second of an index's work");
+}
+
+#[test]
+fn such_a_text_waits_for_a_permit_but_not_for_a_hub_that_is_silent() {
+    for (permit, wait_ms) in [(Some(true), 100), (None, 1_000), (Some(false), 2_000)] {
+        let mut rig = AdmissionHarness::with_queue(Duration::ZERO);
+        rig.describe(1, "huge", 200_000);
+        let waited = (0..20).take_while(|_| {
+            rig.pass(100);
+            permit.inspect(|it| rig.gateway.hear(HUB, Message::TextPermit(*it)));
+            rig.count("huge") == 0
+        });
+        assert!((wait_ms - 100..=wait_ms).contains(&(100 * waited.count())), "{permit:?}");
+    }
 }
 
 // Known issue: index-falls-behind.

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use meridian_model::api::Code;
 use meridian_model::query::{EntityState, QueryBudget, QueryError};
-use meridian_model::{Bookmark, ClusterId, Peer, Position, SealedBlock, limits};
-use meridian_protocol::{CorrelationId, Message};
+use meridian_model::{Bookmark, ClusterId, Key, Peer, Position, SealedBlock, codec, limits};
+use meridian_protocol::{CorrelationId, Message, QueryRequest};
 use meridian_roles::gateway::CallId;
 
 use crate::harness::*;
@@ -197,6 +197,63 @@ fn a_long_query_ends_beside_an_endless_one_and_a_stream_of_short_ones() {
             (since, starts) = (rig.gateway.ms(), starts + 1);
         }
     }
+}
+
+/// Runs a query that needs so long, beside so many that never end, and a short one every second.
+fn run_long_query(needs_ms: u64, endless: usize, is_first: bool) {
+    let (mut rig, mut running) = (BudgetHarness::new(), Vec::new());
+    rig.gateway.timeout = limits::TIMEOUT;
+    let mut holders = Vec::from_iter((0..endless).map(|nth| format!("endless {nth}")));
+    holders.insert(if is_first { 0 } else { endless }, "long".into());
+    for holder in holders {
+        rig.gateway.caller.holder = Some(holder.into());
+        running.extend(rig.costly(1, QueryBudget::Unlimited).into_iter().map(|it| (0, it)));
+    }
+    let [long, short] = ["long", "short"].map(|it| codec::fingerprint(&Key::from(it)) as u32);
+    let long_call = if is_first { 1 } else { rig.gateway.calls };
+    rig.gateway.caller.holder = Some("short".into());
+    let mut short_since = None;
+    while !rig.gateway.ended().contains(&(long_call, None)) {
+        let (asked, now) = (rig.pass(50), rig.gateway.ms());
+        assert!(now < 120_000, "{needs_ms} ms beside {endless} never ended");
+        assert!(now - short_since.unwrap_or(now) < 1_000, "a short one waited, at {now}");
+        if now % 1_000 == 0 {
+            rig.gateway.call(read(["whale"]));
+            short_since = Some(now);
+        }
+        for (_, id) in rig.cancelled.drain(..) {
+            running.retain(|(_, it)| it.1.correlation_id != id);
+        }
+        running.extend(asked.into_iter().map(|it| (now, it)));
+        running.retain(|(since, query)| {
+            let QueryRequest { budget, holder, .. } = query.1;
+            if budget < QueryBudget::Unlimited {
+                rig.gateway.answer(query, 0, Err(QueryError::OverBudget(budget)));
+            } else if holder == short || holder == long && now - since >= needs_ms {
+                short_since.take_if(|_| holder == short);
+                rig.finish(query, 0);
+            } else {
+                rig.gateway.answer(query, 0, Err(QueryError::InProgress));
+                return true;
+            }
+            false
+        });
+    }
+}
+
+#[test]
+fn so_does_a_longer_one_beside_several_and_no_short_one_waits_for_a_second() {
+    run_long_query(10_000, 1, false);
+    run_long_query(60_000, 1, true);
+    run_long_query(2_000, 3, false);
+    run_long_query(10_000, 3, true);
+}
+
+// Known issue: one-query-holds-the-slot.
+#[test]
+#[should_panic(expected = "never ended")]
+fn and_one_that_needs_a_quarter_of_its_timeout() {
+    run_long_query(30_000, 1, false);
 }
 
 #[test]

@@ -4,13 +4,28 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use meridian_model::api::{Ack, Call};
-use meridian_model::{ValueRef, WriteTarget};
+use meridian_model::api::{Ack, At, Call};
+use meridian_model::query::Search;
+use meridian_model::{StoreKind, ValueRef, WriteTarget};
 
 use super::*;
 use crate::clients::{set, transact};
 use crate::load::{set_serial, shipment};
 use crate::oracle::SERIAL;
+
+/// A write or a transaction, in turn.
+fn describe(serial: i64, text: &str) -> Call {
+    let entity = shipment(serial);
+    if serial % 2 == 0 {
+        let values = [("description", ValueRef::String(text)), (SERIAL, ValueRef::Integer(serial))];
+        let changes = values.into_iter().map(|(name, it)| (name, Some(it))).collect();
+        Call::Write { idempotency_key: None, entity, changes, ack: Ack::Global }
+    } else {
+        let target = WriteTarget::Key(entity.clone());
+        let describe = set(target, "description", Some(text.into()));
+        transact(None, Vec::new(), vec![describe, set_serial(entity, serial)])
+    }
+}
 
 /// Each gateway lets its first one in. It is the leaders that pace them, whoever sends them.
 #[test]
@@ -20,17 +35,7 @@ fn the_leaders_pace_a_burst_of_long_texts_from_many_gateways() {
         let (text, merged) = ("fish ".repeat(WORDS), Rc::new(RefCell::new(Vec::new())));
         let gateways = peers(sim, |it| matches!(it, Peer::Gateway { .. }));
         let send = |(serial, gateway): (i64, Peer)| {
-            let entity = shipment(serial);
-            let call = if serial % 2 == 0 {
-                let values =
-                    [("description", ValueRef::String(&text)), (SERIAL, ValueRef::Integer(serial))];
-                let changes = values.into_iter().map(|(name, it)| (name, Some(it))).collect();
-                Call::Write { idempotency_key: None, entity, changes, ack: Ack::Global }
-            } else {
-                let target = WriteTarget::Key(entity.clone());
-                let describe = set(target, "description", Some(text.as_str().into()));
-                transact(None, Vec::new(), vec![describe, set_serial(entity, serial)])
-            };
+            let call = describe(serial, &text);
             let (caller, merged) = (sim.clone(), merged.clone());
             sim.spawn(async move {
                 assert!(caller.ask(gateway, call, Duration::from_secs(60)).await.is_some());
@@ -45,5 +50,34 @@ fn the_leaders_pace_a_burst_of_long_texts_from_many_gateways() {
             let words = WORDS * merged.iter().filter(|at| second.contains(*at)).count();
             assert!(words <= 3_000_000, "{words} words are more than a second of an index's work");
         }
+    });
+}
+
+/// Each text is a quarter of a second's work for an index, and each gateway is sent one at the same moment.
+#[test]
+fn a_burst_that_the_indexes_are_too_slow_for_does_not_pile_up_before_searches() {
+    tell(1, SimPlan::with_gateways(10), async |sim| {
+        let indexes = peers(sim, |it| matches!(it, Peer::Store { kind: StoreKind::Index, .. }));
+        indexes.iter().for_each(|index| sim.world().limit_speed(*index, Some(4)));
+        let gateways = peers(sim, |it| matches!(it, Peer::Gateway { .. }));
+        let (text, asked) = ("fish ".repeat(200_000), gateways[0]);
+        let send = |(serial, gateway): (i64, Peer)| {
+            let (caller, call) = (sim.clone(), describe(serial, &text));
+            sim.spawn(async move {
+                assert!(caller.ask(gateway, call, Duration::from_secs(120)).await.is_some());
+            })
+        };
+        let writers = Vec::from_iter((1..).zip(gateways).map(send));
+        let mut longest = Duration::ZERO;
+        for _ in 0..100 {
+            let (search, began) = (Search { text: "cod".into(), ..Search::default() }, sim.now());
+            let call = Call::Search { search, limit: 1, page: None, at: At::Recent };
+            assert!(sim.ask(asked, call, Duration::from_secs(60)).await.is_some());
+            longest = longest.max(sim.now() - began);
+            sim.sleep(Duration::from_millis(200)).await;
+        }
+        sim.join(&writers).await;
+        indexes.iter().for_each(|index| sim.world().limit_speed(*index, None));
+        assert!(longest < Duration::from_secs(1), "a search waited for {longest:?}");
     });
 }
