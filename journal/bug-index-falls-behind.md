@@ -29,7 +29,7 @@ slower for good.
 On one node, the review's flood for 150 s left a bystander's longest search at 0.16 s. On the demo, with all nine gateways
 flooded, it was 0.6 s, and 0.8 s with texts of a megabyte. Writers of no text, or of a paragraph, waited 0.3 s at most.
 
-## Not fixed
+## The longest texts
 
 Each gateway lets one call in on an overdraft, however large. The shard's stripe leader and the sequencer in each region then
 [pace heavy requests](../crates/log/src/pacer.rs), so six of the largest go in every 2 s. But that is by their size, whatever the indexes' queue, and a megabyte of text already costs the most that anything can.
@@ -41,13 +41,19 @@ Thirty gateways were each sent new words at one moment, as writes and transactio
 | 1 MB | 2 MB | 0.99 s, 1.4 s |
 | 2 MB, in two attributes | 2 MB | 2.3 s, 3.1 s |
 
-So it was taken for no bug, until an independent review tried the last two. A whole fix would have those leaders hear the indexes' queue. That was not tried.
+So it was taken for no bug, until an independent review tried the last two.
 
-In two more cases promises 20 and 23 cannot both be kept. While every copy of a shard applies more slowly than it is written to, its lag grows
+Now a call of over 150,000 terms also needs a [permit](../crates/roles/src/hub/text_permits.rs) from the hub that leads its region's sequencer. Gateways get those in turn: one every 2 s, or every 30 s while the indexes are behind.
+So three such texts go in together, and no more until the indexes have taken them. A gateway that no hub answers for a second goes without. In the simulator, with thirty gateways and indexes that need a quarter of a second for
+each text, the longest search fell from 1.4 s to 0.8 s. The runs in the table have not been repeated.
+
+## Not fixed
+
+In two cases promises 20 and 23 cannot both be kept. While every copy of a shard applies more slowly than it is written to, its lag grows
 without bound. Either the writers are slowed, against 20, or a search for what they wrote waits, against 23.
 
 - Writes with little or no text are not slowed, so indexes that are too slow even for those hold searches up.
-- Bulk text is slowed, even if the lagging copy is the only one in a cluster of one region.
+- Bulk text is slowed, even if the lagging copy is the only one in a cluster of one region. Ignoring that copy's queue would bring the first bug back to every such cluster.
 
 Answering a `recent` search at the index's own position would not help. Its answer could be of any age; and a client library sends a bookmark,
 which any read or write moves to the head, so its searches would wait all the same.
@@ -58,8 +64,8 @@ which any read or write moves to the head, so its searches would wait all the sa
   `writes_that_every_index_is_too_slow_for_stop_no_search`, whose writes have none, is still expected to fail. Also
   `slow_indexes_hold_up_no_write_that_has_little_or_no_text` and `one_slow_index_holds_up_no_text`.
 - `crates/roles/tests/gateway/admission.rs`: `while_the_indexes_are_behind_only_those_who_write_much_text_wait` and its
-  neighbours. `the_only_copy_of_an_index_slows_no_writer` and `the_largest_texts_are_not_all_let_in_at_once_by_many_gateways` are expected to fail.
-- `testing/sim/src/progress/texts.rs`: `the_leaders_pace_a_burst_of_long_texts_from_many_gateways`.
+  neighbours. For permits, `the_largest_texts_are_not_all_let_in_at_once_by_many_gateways` and the next. `the_only_copy_of_an_index_slows_no_writer` is expected to fail.
+- `testing/sim/src/progress/texts.rs`: `the_leaders_pace_a_burst_of_long_texts_from_many_gateways` and `a_burst_that_the_indexes_are_too_slow_for_does_not_pile_up_before_searches`.
 - `crates/log/tests/backlog.rs`: `it_yields_to_the_indexes_unless_one_region_has_an_index_that_keeps_up`. Also the next two.
 - `crates/stores/tests/index/overtaken.rs`: `new_words_cost_the_same_however_many_came_before`.
 - `crates/stores/tests/large.rs`: `the_largest_possible_fold_of_distinct_words_is_indexed_in_little_memory` now runs.
@@ -69,6 +75,8 @@ which any read or write moves to the head, so its searches would wait all the sa
 Bulk text is limited to 300,000 words (about 2 MB) a second for each shard, divided by the root of the number of gateways
 at each. Short writes are limited likewise to 500,000 terms. Where a shard has only one copy, that copy's lag slows bulk
 text. The peer protocol has three more fields. The peak at a fiftieth of its scale had nothing refused; it was not run whole.
+
+A text of over 150,000 terms waits up to a heartbeat for its permit, and longer behind others; it is refused once half its timeout has passed. There are two more messages, in `peer` 6.
 
 By arithmetic, the whole peak sets 500,000 searchable values a second, a quarter of them descriptions of 3.3 words: about 790,000
 terms. On eight shards and 24 gateways the cap is 25 times that, and the starting rate three times. The floor, at 800,000 less

@@ -26,22 +26,25 @@ arrive, so it has what the subscriber needs when that comes back. A copy that re
 An independent review found that a cut of two minutes ended the lease. A gateway sends no query for a subscriber that is at the head, so the merge could outrun its first one. A stream that stands still
 now takes the subscribers that it had to be waiting at its head. With real processes, one that came back 23 s after a cut of 135 s kept its place.
 
+That still left out a subscriber that a copy had never heard of: one that began in the cut or on an idle log, whose copy had restarted since, or that failed over to another region.
+So once a second, each gateway now [tells every copy of each shard](../crates/roles/src/gateway/watches.rs), in every region, of the oldest subscriber that it has served or that is waiting. It does so with a query whose answer it ignores.
+
+An independent review saw that a copy which was being seeded would be sent all that its donor had borrowed, whether or not its own disk had room. A test showed eight times the budget being sent. A checkpoint now holds only the budget.
+
 ## What is left
 
 A subscriber still falls out if what it has yet to read does not fit on the disk. No fix exists for that: the entries must be kept somewhere, or else the log must wait.
-It also falls out if it is beyond the budget and moves to a copy that it was not asking, as when it fails over to another region.
-
-Nor is anything kept for one that its copy has never heard of: one that began in the cut or on an idle log, or whose copy has restarted since. It falls out if a whole budget is merged before it next asks.
-A gateway could tell the stream of those that wait, or a stream could always suppose that there is one, and so borrow the disk in every merge. Neither has been tried.
+It also falls out if it is beyond the budget when its region's copy has just been seeded. That is the price of the smaller checkpoint: one subscriber's true `too_old`, where a full disk would stop other clients.
 
 The test with real processes has no cut. A version with one failed once under load. Its subscriber was of that kind, which may be why; but in 31 further runs the only failures, nine, were on cores so starved that the region took over a minute to rejoin.
 
 ## Test
 
 `crates/stores/src/stream/tests.rs`: `so_does_one_that_is_half_as_fast`, and those after it. With real processes, in `crates/cli/tests/processes/full_disks.rs`:
-`a_subscriber_keeps_its_place_further_back_than_its_streams_budget`. Expected to fail: `a_subscriber_follows_a_merge_on_a_disk_with_no_room_to_spare`,
-and `a_subscriber_that_has_only_ever_waited_at_the_head_is_made_known` in `crates/roles/tests/gateway/retention.rs`.
+`a_subscriber_keeps_its_place_further_back_than_its_streams_budget`. Expected to fail: `a_subscriber_follows_a_merge_on_a_disk_with_no_room_to_spare`.
+In the first file too, `a_copy_that_is_being_seeded_is_sent_no_more_than_its_budget`. In `crates/roles/tests/gateway/retention.rs`, `a_subscriber_that_has_only_ever_waited_at_the_head_is_made_known` and the next two.
 
 ## Cost
 
-While a subscriber is behind, a node's streams may take up to 64 GiB of a shared disk, where they took 1. A copy that is seeded meanwhile is sent that much.
+While a subscriber is behind, a node's streams may take up to 64 GiB of a shared disk, where they took 1. That goes for every region's copy.
+A gateway that has subscribers sends each copy of their shards one small query a second.

@@ -20,7 +20,7 @@ The whole peak, a single node, and PostgreSQL under load were not measured again
 ## Room
 
 - In a cut of over 37 minutes, a token's ids [may take more of a stripe's table than its quota](bug-cut-off-region-runs-out-of-ids.md).
-- While a subscriber is behind, a stream [may take 64 times its budget](bug-subscriber-falls-out-in-a-merge.md), if the disk has that to spare.
+- While a subscriber is behind, each region's stream [may take 64 times its budget](bug-subscriber-falls-out-in-a-merge.md), if the disk has that to spare.
 - The list of the log's timelines [grows for ever](bug-fork-goes-unnoticed.md), by about ten bytes of each checkpoint for each change of leader.
 - In a cluster of one region, each table of request ids [may be 14 MiB larger](bug-lone-fast-clock.md).
 
@@ -49,7 +49,8 @@ The whole peak, a single node, and PostgreSQL under load were not measured again
 - In a sustained flood, a refused caller is mostly told to [wait for 5 to 10 s](bug-commits-collapse.md).
 - With a region 2 s away, all writes together are [held to about 77 MiB a second](bug-distant-transactions-expire.md).
 - Blind writes of an attribute [wait for up to 800 ms](bug-writes-starve-readers.md) while they starve its readers.
-- While three or more tokens run the costliest queries, the younger is [stopped and started again](bug-one-query-holds-the-slot.md).
+- While three or more tokens run the costliest queries, the younger is [stopped and started again](bug-one-query-holds-the-slot.md), and so is the older once the younger is starving.
+- A region takes [one text of over 150,000 words every 2 s](bug-index-falls-behind.md), or every 30 s while the indexes are behind.
 - A [relayed seeding](bug-seeding-is-not-relayed.md) shares a connection with its stripe's batches, and on a narrow link can delay them by a second or so.
 - With a region 2 s away, the near ones [commit far less](bug-far-region-loses-every-turn.md) on a hot attribute that it wants too.
 - A default token's [unsettled ids](bug-unknown-outcome-forgotten.md) can take 13.5 MiB of each table and its checkpoints, where they took 2.

@@ -3,10 +3,12 @@
 //! Each of those is a good part of a second's work for an index. A gateway's credit lets its first
 //! one in, so many gateways together could hold up searches for seconds.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use meridian_model::Instant;
 use meridian_protocol::credit;
+use meridian_protocol::timing::FAILURE_TIMEOUT;
 
 /// The time between two permits: usually, and while the indexes are behind. The first is what the
 /// log's leaders take for such a text, so that none waits there, where the indexes are not heard.
@@ -15,15 +17,43 @@ const INTERVAL: (Duration, Duration) = (Duration::from_secs(2), Duration::from_s
 #[derive(Default)]
 pub(super) struct TextPermits {
     granted: Option<Instant>,
+    /// The gateways in the order that they first asked, each with when it last did.
+    waiting: VecDeque<(u16, Instant)>,
 }
 
 impl TextPermits {
-    pub(super) fn grant(&mut self, now: Instant, index_queue: Duration) -> bool {
+    pub(super) fn ask(&mut self, now: Instant, gateway: u16, index_queue: Duration) -> bool {
+        self.waiting.retain(|(_, asked)| now - *asked < FAILURE_TIMEOUT);
+        match self.waiting.iter_mut().find(|(number, _)| *number == gateway) {
+            Some((_, asked)) => *asked = now,
+            None => self.waiting.push_back((gateway, now)),
+        }
         let interval = if index_queue > credit::HUGE_TEXTS { INTERVAL.1 } else { INTERVAL.0 };
         let is_due = self.granted.is_none_or(|at| now - at >= interval);
-        if is_due {
-            self.granted = Some(now);
-        }
-        is_due
+        let granted = self.waiting.pop_front_if(|(first, _)| is_due && *first == gateway);
+        granted.inspect(|_| self.granted = Some(now)).is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Three gateways ask every 100 ms for 40 s, but the second dies after one. Returns who is
+    /// granted a permit in which second.
+    fn grants(index_queue: Duration) -> Vec<(u16, u64)> {
+        let mut permits = TextPermits::default();
+        let asks = (0..400).flat_map(|beat| [0, 1, 2].map(|gateway| (gateway, beat)));
+        let granted = asks.filter(|&(gateway, beat)| {
+            let now = Instant::ZERO + Duration::from_millis(100 * beat);
+            (gateway != 1 || beat < 10) && permits.ask(now, gateway, index_queue)
+        });
+        granted.map(|(gateway, beat)| (gateway, beat / 10)).collect()
+    }
+
+    #[test]
+    fn gateways_take_turns_and_far_more_slowly_while_the_indexes_are_behind() {
+        assert_eq!(grants(Duration::ZERO)[..4], [(0, 0), (2, 2), (0, 4), (2, 6)]);
+        assert_eq!(grants(Duration::from_secs(1)), [(0, 0), (2, 30)]);
     }
 }
