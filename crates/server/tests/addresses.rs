@@ -1,25 +1,51 @@
-//! Without tokens, the ids of a call are charged to the address that it came from.
+//! Without tokens, the ids of a call are charged to the address that it came from. And a full node
+//! makes room as best it can, though it cannot tell its callers apart.
 
-#![allow(clippy::disallowed_methods, reason = "these tests do IO")]
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "these tests do IO")]
 
+use std::io::Write;
 use std::sync::Arc;
+use std::time::Duration;
 
+use meridian_model::api::Call;
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Cluster, ClusterId};
 use meridian_server::front::{self, Authenticator, GatewayJob};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
 
-#[tokio::test]
-async fn every_call_with_an_id_carries_its_callers_address() {
+const PLACES: usize = 10;
+const LONG: Duration = Duration::from_secs(30);
+const PAGE: &[u8] = b"GET / HTTP/1.1\r\n\r\n";
+
+/// A node whose gateway the test plays.
+async fn start() -> (String, mpsc::UnboundedReceiver<GatewayJob>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, 1)).unwrap();
-    let (submit, mut jobs) = mpsc::unbounded_channel();
+    let (submit, jobs) = mpsc::unbounded_channel();
     let router = front::router(Arc::new(cluster), move |job| drop(submit.send(job)), 1 << 20);
-    tokio::spawn(front::serve(listener, router, Authenticator::plain(&address), 10));
+    tokio::spawn(front::serve(listener, router, Authenticator::plain(&address), PLACES));
+    (address, jobs)
+}
 
+/// It does not yield, so the node finds the request waiting when it accepts the connection.
+fn send(address: &str, request: &[u8]) -> TcpStream {
+    let mut socket = std::net::TcpStream::connect(address).unwrap();
+    socket.write_all(request).and(socket.set_nonblocking(true)).unwrap();
+    TcpStream::from_std(socket).unwrap()
+}
+
+fn read_of(entity: &str) -> Vec<u8> {
+    let body = format!(r#"{{"entities": ["{entity}"]}}"#);
+    format!("POST /v1/read HTTP/1.1\r\ncontent-length: {}\r\n\r\n{body}", body.len()).into()
+}
+
+#[tokio::test]
+async fn every_call_with_an_id_carries_its_callers_address() {
+    let (address, mut jobs) = start().await;
     let write = r#""entity": "e", "set": {"a": 1}"#;
     let id = r#""id": {"client": "desk", "sequence": 1}"#;
     for (path, body) in [
@@ -37,23 +63,83 @@ async fn every_call_with_an_id_carries_its_callers_address() {
     }
 }
 
+#[tokio::test]
+async fn one_callers_connections_keep_no_other_out() {
+    let (address, _jobs) = start().await;
+    let mut idle = Vec::new();
+    for _ in 0..2 * PLACES {
+        let mut socket = send(&address, PAGE);
+        let answer = timeout(Duration::from_secs(1), socket.read_u8()).await;
+        answer.expect("a new client is kept out").unwrap();
+        idle.push(socket);
+    }
+}
+
+#[tokio::test]
+async fn nor_do_those_that_send_nothing() {
+    let (address, _jobs) = start().await;
+    let _silent = Vec::from_iter((0..3 * PLACES).map(|_| send(&address, b"")));
+    timeout(LONG, send(&address, PAGE).read_u8()).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_full_node_evicts_no_newcomer_whose_request_it_has_yet_to_read() {
+    let (address, _jobs) = start().await;
+    for mut socket in Vec::from_iter((0..5 * PLACES).map(|_| send(&address, PAGE))) {
+        timeout(LONG, socket.read_u8()).await.unwrap().expect("a newcomer was evicted");
+    }
+}
+
+#[tokio::test]
+async fn a_call_that_holds_a_place_at_a_full_node_is_marked_and_still_answered() {
+    let (address, mut jobs) = start().await;
+    let mut calls = Vec::new();
+    for _ in 0..=PLACES {
+        let socket = send(&address, &read_of("e"));
+        let Ok(Some(GatewayJob::Call(_, caller))) = timeout(LONG, jobs.recv()).await else {
+            panic!("no call")
+        };
+        calls.push((socket, caller));
+    }
+    let (mut socket, caller) = calls.remove(0);
+    let evicted = async {
+        while !caller.is_evicted() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(LONG, evicted).await.unwrap();
+    let mut newcomer = send(&address, PAGE);
+    drop(caller);
+    let mut answer = String::new();
+    timeout(LONG, socket.read_to_string(&mut answer)).await.unwrap().unwrap();
+    assert!(answer.starts_with("HTTP/1.1 503"), "{answer}");
+    timeout(LONG, newcomer.read_u8()).await.unwrap().unwrap();
+}
+
 // Known issue: one-caller-fills-a-plain-node.
 #[tokio::test]
 #[should_panic(expected = "a new client is kept out")]
-async fn one_callers_connections_keep_no_other_out() {
-    const PLACES: usize = 10;
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    tokio::spawn(front::serve(listener, axum::Router::new(), Authenticator::plain(""), PLACES));
-    let ask = async || {
-        let mut socket = TcpStream::connect(&address).await.unwrap();
-        socket.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
-        socket.read_u8().await.unwrap();
-        socket
-    };
-    let mut idle = Vec::new();
-    for _ in 0..2 * PLACES {
-        let answer = tokio::time::timeout(std::time::Duration::from_secs(1), ask()).await;
-        idle.push(answer.expect("a new client is kept out"));
+async fn one_callers_unfinished_calls_keep_no_other_out() {
+    let (address, _jobs) = start().await;
+    let read = read_of("e");
+    let _slow = Vec::from_iter((0..2 * PLACES).map(|_| send(&address, &read[..read.len() - 1])));
+    let answer = timeout(Duration::from_secs(1), send(&address, PAGE).read_u8()).await;
+    answer.expect("a new client is kept out").unwrap();
+}
+
+// Known issue: floods-delay-a-bystander.
+#[tokio::test]
+#[should_panic(expected = "of the flood went first")]
+async fn a_new_client_overtakes_a_flood_of_new_connections() {
+    const FLOOD: usize = 5 * PLACES;
+    let (address, mut jobs) = start().await;
+    let _flood = Vec::from_iter((0..FLOOD).map(|_| send(&address, &read_of("flood"))));
+    let _newcomer = send(&address, &read_of("other"));
+    let mut ahead = 0;
+    while let Some(GatewayJob::Call(request, _)) = timeout(LONG, jobs.recv()).await.unwrap()
+        && matches!(request.call, Call::Read { entities, .. } if entities[0].0 == "flood")
+    {
+        ahead += 1;
     }
+    assert!(ahead < FLOOD / 2, "{ahead} of the flood went first");
 }
