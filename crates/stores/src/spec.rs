@@ -88,13 +88,18 @@ impl Tuning {
     /// For a store with `bytes` unsaved, whose last save began `age` ago. An import is saved at
     /// once, since it is too costly to repeat.
     pub(crate) fn urgency(&self, bytes: usize, age: Duration, imported: bool) -> SaveUrgency {
-        if bytes >= 2 * self.save_bytes {
+        if bytes >= self.full_bytes() {
             SaveUrgency::Full
         } else if bytes >= self.save_bytes || age >= self.save_every || imported {
             SaveUrgency::Due
         } else {
             SaveUrgency::NotNeeded
         }
+    }
+
+    /// With this much unsaved, a store applies nothing more until it has saved.
+    pub(crate) fn full_bytes(&self) -> usize {
+        2 * self.save_bytes
     }
 
     pub(crate) fn engine(&self) -> EngineTuning {

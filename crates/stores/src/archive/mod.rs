@@ -282,8 +282,10 @@ impl Store for Archive {
         let (mut writer, mut live) = (lock(&self.writer), lock(&self.live));
         let Some(mut catalog) = live.current.as_deref().cloned() else { return Ok(()) };
         (catalog.mark, catalog.time) = (live.applied, live.time);
+        // A full archive applies nothing until this save ends, so no apply would hurry it.
+        let is_full = live.unsaved_bytes >= self.spec.tuning.full_bytes();
+        self.keeps_up.store(!is_full, Ordering::Relaxed);
         (live.save_began, live.unsaved_bytes, live.imported) = (live.time, 0, false);
-        self.keeps_up.store(true, Ordering::Relaxed);
         let cut = live.unsaved.cut();
         drop(live);
 

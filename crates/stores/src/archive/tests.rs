@@ -532,3 +532,18 @@ fn a_row_group_may_outgrow_its_dictionary() {
     assert!(answer == Ok(QueryAnswer::History { changes: vec![(at, wide)], more: false }));
     assert_eq!(get(&archive, "e999", at).value("a"), Some(&999.into()));
 }
+
+#[test]
+fn a_save_is_hurried_if_applies_wait_for_it() {
+    let (archive, mut next) = (open(&MemoryDisk::default()).unwrap(), 0..);
+    let mut is_hurried = |urgency| {
+        while archive.save_urgency() < urgency {
+            let write = set("shipment/1", "weight", next.next().unwrap());
+            common::apply(&archive, LogTime::ZERO, [vec![write]]).unwrap();
+        }
+        archive.save().unwrap();
+        !archive.keeps_up.load(Ordering::Relaxed)
+    };
+    let urgencies = [SaveUrgency::Due, SaveUrgency::Full, SaveUrgency::Due];
+    assert_eq!(urgencies.map(&mut is_hurried), [false, true, false]);
+}

@@ -201,14 +201,20 @@ impl DiskEngine {
         }
     }
 
+    /// Whether writes outrun the flushes. A writer that has overfilled a memtable waits for its
+    /// flush, and so leaves the next one empty.
+    fn is_behind(&self) -> bool {
+        let (lsm, usual) = (self.shared.version(), self.shared.ssts.tuning.save_bytes);
+        let sealed: usize = lsm.sealed.iter().map(|memtable| memtable.bytes()).sum();
+        lsm.active.bytes() >= usual / 2 || sealed >= usual / 2 * 3
+    }
+
     /// Flushes the oldest `memtables` frozen memtables to a run. `None` keeps the saved metadata.
     fn flush(&self, memtables: usize, metadata: Option<Vec<u8>>) -> Result<()> {
         let EngineShared { ssts, saved, compactor, .. } = &*self.shared;
         let mut sealed = self.shared.version().sealed[..memtables].to_vec();
         // A flush without metadata is holding up a bulk load.
-        let is_behind =
-            || metadata.is_none() || self.unsealed_bytes() >= ssts.tuning.save_bytes / 2;
-        let priority = || WritePriority::normal_if(is_behind());
+        let priority = || WritePriority::normal_if(metadata.is_none() || self.is_behind());
         let mut writer = TableWriter::new(ssts, &priority);
         let mut changes = MergeIterator::new(streams_of(sealed.iter().rev(), &Slice::default()));
         while let Some(change) = changes.advance()? {

@@ -195,3 +195,17 @@ fn an_intact_sst_of_the_same_number_and_size_from_another_store_is_refused() {
     std::fs::copy(foreign, table).unwrap();
     assert!(matches!(open(&mine), Err(crate::StoreError::Damaged(_))));
 }
+
+#[test]
+fn a_flush_is_hurried_if_its_writer_has_had_to_stop() {
+    let (folder, tuning) = (tempfile::tempdir().unwrap(), EngineTuning::tiny());
+    let disk = DiskEngine::open(folder.path(), &tuning).unwrap();
+    let is_hurried = |bytes| {
+        disk.put(b"key", &vec![0; bytes]);
+        disk.seal(&[]);
+        let is_behind = disk.is_behind();
+        disk.save().unwrap();
+        is_behind
+    };
+    assert_eq!([1, 2, 1].map(|times| is_hurried(times * tuning.save_bytes)), [false, true, false]);
+}
