@@ -13,8 +13,8 @@ use meridian_model::api::Error;
 use meridian_model::{Instant, Key, limits};
 
 use super::fair_queue::{FairQueue, FlowId};
-use super::limit::RateMeter;
 use super::{RETRY_HINT, Task, TaskId, overloaded};
+use crate::rate_meter::RateMeter;
 
 /// How long a light call may wait: at first, and once its queue has been non-empty for
 /// `STANDING_QUEUE`. As in CoDel, a queue that does not drain gains nothing by being long.
@@ -27,25 +27,24 @@ const LONGEST_HINT: Duration = Duration::from_secs(10);
 /// has really served, which may be far below its credit.
 const SUSTAINED: Duration = Duration::from_secs(3);
 const LEAST_MEASURED_PER_S: f64 = 10.0;
+/// And they book only this much of it. New callers need the rest, or the retries would keep the queue
+/// standing for a whole timeout after the flood.
+const FOR_RETRIES: f64 = 0.5;
 /// Each token may queue one call in each queue for this much of the gateway's memory for calls.
 const BYTES_PER_QUEUED_CALL: usize = 8 << 10;
 
 #[derive(Default)]
 pub(super) struct CallQueue {
     /// For each token's holder that has a call waiting.
-    holders: BTreeMap<Option<Key>, WaitingCalls>,
+    holders: BTreeMap<Option<Key>, FairQueue>,
+    /// When each holder's refused calls will all have been served, if they retry as told. This lasts
+    /// until the shedding ends: calls come in bunches, so the queue may often be empty in a flood.
+    booked_until: BTreeMap<Option<Key>, Instant>,
     last_served: Option<Key>,
     /// When a call last found nobody waiting, and the queue not shedding.
     was_empty: Instant,
     sheds_until: Instant,
     served: RateMeter,
-}
-
-#[derive(Default)]
-struct WaitingCalls {
-    calls: FairQueue,
-    /// When the calls refused so far will all have been served, if they retry as told.
-    booked_until: Instant,
 }
 
 pub(super) fn flow_of(task: &mut Task) -> FlowId {
@@ -59,7 +58,7 @@ impl CallQueue {
     }
 
     pub(super) fn len(&self) -> usize {
-        self.holders.values().map(|it| it.calls.len()).sum()
+        self.holders.values().map(FairQueue::len).sum()
     }
 
     /// For a gateway with so much `memory` for its calls. A flood cannot keep out a flow that has
@@ -67,7 +66,7 @@ impl CallQueue {
     pub(super) fn is_full(&self, flow: &FlowId, task: &Task, memory: usize) -> bool {
         let limit = (memory / BYTES_PER_QUEUED_CALL).min(limits::QUEUED_CALLS);
         let holder = self.holders.get(&task.from.holder);
-        holder.is_some_and(|it| it.calls.len() >= limit && it.calls.has(flow))
+        holder.is_some_and(|calls| calls.len() >= limit && calls.has(flow))
     }
 
     pub(super) fn is_shedding(&self, now: Instant) -> bool {
@@ -76,17 +75,18 @@ impl CallQueue {
 
     /// Whether a light call is to be refused at once. As above, a flow may always queue one.
     pub(super) fn sheds(&self, now: Instant, flow: &FlowId, task: &Task) -> bool {
-        let Some(holder) = self.holders.get(&task.from.holder) else { return false };
+        let Some(calls) = self.holders.get(&task.from.holder) else { return false };
         let share = || self.served.per_s(now) * TIMEOUT.1.as_secs_f64() / self.holders.len() as f64;
-        self.is_shedding(now) && holder.calls.len() as f64 > share() && holder.calls.has(flow)
+        self.is_shedding(now) && calls.len() as f64 > share() && calls.has(flow)
     }
 
     /// Returns how long the call may wait, if it is light.
     pub(super) fn push(&mut self, now: Instant, flow: FlowId, task: &Task) -> Duration {
         if self.is_empty() && now >= self.sheds_until {
             self.was_empty = now;
+            self.booked_until.clear();
         }
-        self.holders.entry(task.from.holder.clone()).or_default().calls.push(flow, task.id);
+        self.holders.entry(task.from.holder.clone()).or_default().push(flow, task.id);
         let persistence = (now - self.was_empty).div_duration_f64(STANDING_QUEUE).min(1.0);
         TIMEOUT.0 - (TIMEOUT.0 - TIMEOUT.1).mul_f64(persistence)
     }
@@ -110,12 +110,10 @@ impl CallQueue {
         self.sheds_until = now + SHEDDING_FOR;
         let is_sustained = now - self.was_empty >= SUSTAINED;
         let measured = self.served.per_s(now).max(LEAST_MEASURED_PER_S);
-        let per_s = if is_sustained { per_s.min(measured) } else { per_s };
+        let per_s = if is_sustained { per_s.min(measured) * FOR_RETRIES } else { per_s };
         let each = Duration::from_secs_f64(self.holders.len() as f64 / per_s);
-        let Some(WaitingCalls { calls, booked_until }) = self.holders.get_mut(&task.from.holder)
-        else {
-            return overloaded();
-        };
+        let Some(calls) = self.holders.get(&task.from.holder) else { return overloaded() };
+        let booked_until = self.booked_until.entry(task.from.holder.clone()).or_default();
         let ahead = (each * calls.len() as u32).max(*booked_until - now).max(RETRY_HINT) + each;
         // Hints wrap around. If a whole flood got the longest, the gateway would be idle until
         // then. But new callers keep up a sustained one, and more early retries would only prolong it.
@@ -127,7 +125,7 @@ impl CallQueue {
 
     /// Takes from a holder's calls, and forgets the holder if none is left.
     fn take<T>(&mut self, holder: &Option<Key>, take: impl Fn(&mut FairQueue) -> T) -> Option<T> {
-        let calls = &mut self.holders.get_mut(holder)?.calls;
+        let calls = self.holders.get_mut(holder)?;
         let taken = take(calls);
         if calls.is_empty() {
             self.holders.remove(holder);

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use meridian_model::Instant;
 
+use crate::rate_meter::RateMeter;
+
 /// A limit grows by one part in so many, in each interval that is within the target.
 const GROWTH: usize = 8;
-/// A rate is averaged over one to two of these.
-const RATE_PERIOD: Duration = Duration::from_millis(500);
 
 pub(super) struct ConcurrencyLimit {
     bounds: RangeInclusive<usize>,
@@ -64,37 +64,5 @@ impl ConcurrencyLimit {
             _ => self.limit + self.limit.div_ceil(GROWTH),
         };
         self.limit = limit.min(*self.bounds.end());
-    }
-}
-
-/// Counts recent events.
-#[derive(Default)]
-pub(super) struct RateMeter {
-    /// When the last event's period ends, and the counts of the one before it and of that one.
-    period_ends: Instant,
-    counts: [usize; 2],
-}
-
-impl RateMeter {
-    pub(super) fn add(&mut self, now: Instant, count: usize) {
-        self.counts = self.counts(now);
-        self.period_ends = now.next_beat(RATE_PERIOD);
-        self.counts[1] = self.counts[1].saturating_add(count);
-    }
-
-    pub(super) fn per_s(&self, now: Instant) -> f64 {
-        let [last, current] = self.counts(now);
-        let elapsed = 2 * RATE_PERIOD - (now.next_beat(RATE_PERIOD) - now);
-        (last as f64 + current as f64) / elapsed.as_secs_f64()
-    }
-
-    fn counts(&self, now: Instant) -> [usize; 2] {
-        if now < self.period_ends {
-            self.counts
-        } else if now - self.period_ends < RATE_PERIOD {
-            [self.counts[1], 0]
-        } else {
-            [0, 0]
-        }
     }
 }

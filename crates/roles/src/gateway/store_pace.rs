@@ -3,6 +3,8 @@
 //! Credit alone would let them in by waves. The queue is an age, so it shows a backlog late, and
 //! falls to zero only when all of that has been applied. So this goes by the best rate that the
 //! stores have been seen to sustain, as BBR does, and by how many transactions they still lack.
+//!
+//! Plain writes yield to transactions, so all of that rate is shared among the gateways that transact.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,16 +18,13 @@ const LONG_QUEUE: Duration = Duration::from_millis(250);
 const BURST: f64 = 1.5;
 /// The limit is lifted once no transaction has waited for this long.
 const LIFTED_AFTER: Duration = Duration::from_secs(3);
-/// Rates are measured over at most this long, and are taken to be at least this.
+/// Rates are measured over at most this long, and a gateway's share is taken to be at least this.
 const MEMORY: Duration = Duration::from_secs(10);
 const LEAST_PER_S: f64 = 10.0;
 /// News of the queue is about this old.
 const NEWS_AGE: Duration = Duration::from_millis(200);
 /// The backlog to aim for, in seconds of the stores' work. Any difference is made up in a second.
 const BACKLOG: f64 = 0.5;
-/// Plain writes keep a queue of their own, and yield only to a longer one. So while they wait, the
-/// aim is all of the transactions' window, and the age of its news.
-const BACKLOG_BESIDE_WRITES: f64 = 1.0;
 /// However long the backlog, this much of the stores' rate is let in.
 const LEAST_FRACTION: f64 = 0.1;
 /// The stores may be able to do more. So the limit grows in each heartbeat: by the first factor if
@@ -37,14 +36,14 @@ const SHORT_QUEUE: Duration = Duration::from_millis(75);
 #[derive(Clone, Copy, Default)]
 struct Totals {
     at: Instant,
-    /// Of the entries of all gateways.
-    equal_share: f64,
+    /// Of all gateways, and of any kind.
+    entries: f64,
     /// This gateway's light ones.
     transactions: f64,
 }
 
 struct Limit {
-    /// The best rate at which the stores have applied this gateway's share.
+    /// The best rate at which the stores have applied the log.
     applied_per_s: f64,
     gain: f64,
     until: Instant,
@@ -63,28 +62,29 @@ impl StorePace {
         self.totals.transactions += 1.0;
     }
 
-    /// Call it every heartbeat, with an equal share of what the log has grown by. Returns any limit,
-    /// in transactions a second.
+    /// Call it every heartbeat, with what the log has grown by, and this gateway's `share` of the
+    /// stores' rate. Returns any limit, in transactions a second.
     pub(super) fn renew(
         &mut self,
         now: Instant,
         queue: Duration,
         grown: f64,
+        share: f64,
         are_waiting: bool,
-        are_writes_waiting: bool,
     ) -> Option<f64> {
-        (self.totals.at, self.totals.equal_share) = (now, self.totals.equal_share + grown);
+        (self.totals.at, self.totals.entries) = (now, self.totals.entries + grown);
         while self.history.pop_front_if(|it| now - it.at > MEMORY).is_some() {}
         self.history.push_back(self.totals);
         let (applied, applied_per_s) = self.applied(now, queue);
         let backlog = self.totals.transactions - applied.transactions;
         let span = (now - applied.at).as_secs_f64();
+        let own = |per_s: f64| LEAST_PER_S.max(per_s * share);
         let outruns = |per_s: f64| queue > LONG_QUEUE && backlog > per_s * span;
 
         self.limit.take_if(|limit| limit.until <= now);
         // A burst shows before then. In a long stall, the history comes to hold no rate at all.
         let is_stalled = queue > credit::TRANSACTIONS;
-        if self.limit.is_none() && !is_stalled && outruns(BURST * applied_per_s) {
+        if self.limit.is_none() && !is_stalled && outruns(BURST * own(applied_per_s)) {
             self.limit = Some(Limit { applied_per_s, gain: 1.0, until: now + LIFTED_AFTER });
         }
         let limit = self.limit.as_mut()?;
@@ -92,13 +92,11 @@ impl StorePace {
         if are_waiting || is_stalled {
             limit.until = now + LIFTED_AFTER;
         }
-        let per_s = limit.applied_per_s.max(applied_per_s);
+        limit.applied_per_s = limit.applied_per_s.max(applied_per_s);
+        let per_s = own(limit.applied_per_s);
         let growth = if queue < SHORT_QUEUE { GROWTH.0 } else { GROWTH.1 };
-        limit.applied_per_s = per_s;
-        let is_too_fast = outruns(per_s) && (is_stalled || !are_writes_waiting);
-        limit.gain = if is_too_fast { 1.0 } else { limit.gain * growth };
-        let aim = if are_writes_waiting { BACKLOG_BESIDE_WRITES } else { BACKLOG };
-        Some(per_s * limit.gain * (1.0 + aim - backlog / per_s).max(LEAST_FRACTION))
+        limit.gain = if outruns(per_s) { 1.0 } else { limit.gain * growth };
+        Some(per_s * limit.gain * (1.0 + BACKLOG - backlog / per_s).max(LEAST_FRACTION))
     }
 
     /// How far the stores have come, and a rate that they can sustain: whatever was logged after some
@@ -107,11 +105,9 @@ impl StorePace {
         let age = queue.saturating_add(NEWS_AGE);
         let mut applied = self.history.iter().rev().skip_while(|it| now - it.at < age);
         let last = *applied.next().unwrap_or(&self.history[0]);
-        let per_s = |first: &Totals| {
-            let own = last.transactions - first.transactions;
-            own.max(last.equal_share - first.equal_share) / (now - first.at).as_secs_f64()
-        };
-        (last, applied.map(per_s).fold(LEAST_PER_S, f64::max))
+        let per_s =
+            |first: &Totals| (last.entries - first.entries) / (now - first.at).as_secs_f64();
+        (last, applied.map(per_s).fold(0.0, f64::max))
     }
 }
 
@@ -129,7 +125,7 @@ mod tests {
             now = now + HEARTBEAT;
             (0..transactions).for_each(|_| pace.on_verdict());
             let grown = (transactions + writes) as f64;
-            pace.renew(now, Duration::from_millis(queue), grown, false, false)
+            pace.renew(now, Duration::from_millis(queue), grown, 1.0, false)
         };
         beats.map(renew).collect()
     }

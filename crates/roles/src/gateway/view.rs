@@ -55,6 +55,8 @@ pub(super) struct RegionState {
     /// See [`CertifierProgress::queue`]. Any hub's will do.
     pub(super) queue: Duration,
     pub(super) index_queue: Duration,
+    /// See [`CertifierProgress::verdicts_per_mille`].
+    pub(super) verdict_share: f64,
     sequencer: Option<LeaderHint>,
     stripes: Vec<Option<LeaderHint>>,
 }
@@ -75,6 +77,7 @@ impl RegionState {
             round_trip: Duration::ZERO,
             queue: Duration::ZERO,
             index_queue: Duration::ZERO,
+            verdict_share: 0.0,
             sequencer: None,
             stripes: vec![None; cluster.stripes().len()],
         }
@@ -184,6 +187,7 @@ impl RegionState {
     pub(super) fn on_progress(&mut self, now: Instant, progress: CertifierProgress) -> bool {
         self.queue = progress.queue;
         self.index_queue = Duration::from_millis(progress.index_queue_ms.into());
+        self.verdict_share = f64::from(progress.verdicts_per_mille) / 1e3;
         let has_moved = progress.head.fold > self.progress.0.head.fold;
         if has_moved {
             // A new leader's first fold repeats the old time, however long the election took.

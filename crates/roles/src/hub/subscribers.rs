@@ -15,6 +15,7 @@ use meridian_protocol::{
 };
 
 use super::certifier_driver::CertifierDriver;
+use crate::rate_meter::RateMeter;
 
 /// A gateway not heard from for this long is forgotten.
 const LEASE: Duration = Duration::from_secs(1);
@@ -33,6 +34,7 @@ struct GatewaySubscription {
     has_asked: bool,
     verdicts: Vec<(CorrelationId, Result<Outcome, DenialReason>)>,
     last_verdict: Option<Instant>,
+    decided: RateMeter,
     last_sent: (Watermark, Instant),
     next_metadata: Instant,
 }
@@ -50,6 +52,8 @@ pub(super) struct GatewaySubscriptions {
     /// See [`CertifierProgress::queue`].
     pub(super) queue: Duration,
     pub(super) index_queue: Duration,
+    /// The verdicts for all gateways of all regions.
+    decided: RateMeter,
     metadata: Option<RegionMetadata>,
     pub(super) revision: (BootId, u64),
     pub(super) wake_at: Instant,
@@ -92,10 +96,14 @@ impl GatewaySubscriptions {
         (subscriber.heard, subscriber.known, subscriber.has_asked) = (now, known, true);
     }
 
-    pub(super) fn learn(&mut self, verdicts: Vec<Verdict>) {
+    pub(super) fn learn(&mut self, now: Instant, verdicts: Vec<Verdict>) {
+        self.decided.add(now, verdicts.len());
         for Verdict { origin, caller, result, .. } in verdicts {
-            if origin == self.region {
-                self.queue_verdict(caller.gateway, caller.correlation_id, result);
+            if origin == self.region
+                && let Some(subscriber) = self.gateways.get_mut(&caller.gateway)
+            {
+                subscriber.decided.add(now, 1);
+                subscriber.verdicts.push((caller.correlation_id, result));
             }
         }
     }
@@ -134,6 +142,7 @@ impl GatewaySubscriptions {
         self.revision.1 += u64::from(has_changed);
         metadata.revision = self.revision;
         let head = certifier.head();
+        let decided_per_s = self.decided.per_s(now).max(1.0);
         let Self { beat, lane, lanes, .. } = *self;
         for (number, subscriber) in &mut self.gateways {
             let gateway = Peer::Gateway { region: self.region, number: *number };
@@ -165,6 +174,8 @@ impl GatewaySubscriptions {
                     generations: certifier.layout.generations.clone(),
                     queue: self.queue,
                     index_queue_ms: self.index_queue.as_millis().try_into().unwrap_or(u16::MAX),
+                    verdicts_per_mille: (1e3 * subscriber.decided.per_s(now) / decided_per_s)
+                        as u16,
                     verdicts: std::mem::take(&mut subscriber.verdicts),
                 };
                 effects.send(gateway, Message::Progress(progress));

@@ -18,6 +18,8 @@ struct OverloadHarness {
     queues: BTreeMap<Peer, VecDeque<Asked>>,
     /// The log decides so many proposals in 10 ms, resends included.
     log_capacity: usize,
+    /// It does the work of so many of those steps at once.
+    bunch: usize,
     log: VecDeque<Proposal>,
     longest_hint: Duration,
     /// How many queries have been sent to other regions.
@@ -34,6 +36,7 @@ impl OverloadHarness {
             capacity,
             queues: BTreeMap::new(),
             log_capacity: usize::MAX,
+            bunch: 1,
             log: VecDeque::new(),
             longest_hint: Duration::ZERO,
             abroad: 0,
@@ -59,6 +62,7 @@ impl OverloadHarness {
             capacity,
             queues,
             log_capacity,
+            bunch,
             log,
             longest_hint,
             abroad,
@@ -78,7 +82,9 @@ impl OverloadHarness {
                 self.answered += 1;
             }
             log.extend(sent.proposals);
-            let verdicts = commit(log.drain(..log.len().min(*log_capacity)), Position(1));
+            let is_due = (gateway.ms() as usize / 10).is_multiple_of(*bunch);
+            let decided = if is_due { log.len().min(*log_capacity * *bunch) } else { 0 };
+            let verdicts = commit(log.drain(..decided), Position(1));
             gateway.hear_hub(CertifierProgress { verdicts, ..progress(1, 1) }, metadata(Some(1)));
             for (id, result) in gateway.role.finished() {
                 match result {
@@ -169,12 +175,16 @@ fn a_flood_of_transactions_makes_no_pre_reads_for_those_that_the_log_cannot_take
 /// 10 ms. Callers come back when they are told to, if that is within their timeout. Returns how long
 /// after the flood the last call was refused, in ms.
 fn last_refusal_after_flood(call: &Call, flood_ms: u64, afterwards: usize) -> u64 {
-    let mut rig = match call {
+    let rig = match call {
         Call::Transact { .. } => {
             OverloadHarness { log_capacity: 20, ..OverloadHarness::new(1, 60) }
         }
         _ => OverloadHarness::new(1, 20),
     };
+    last_refusal_in(rig, call, flood_ms, afterwards)
+}
+
+fn last_refusal_in(mut rig: OverloadHarness, call: &Call, flood_ms: u64, afterwards: usize) -> u64 {
     let (mut deadlines, mut returns, mut last_refusal) = (Vec::new(), Vec::new(), 0);
     while rig.gateway.ms() < flood_ms + 8_000 {
         let (now, before) = (rig.gateway.now, deadlines.len());
@@ -198,6 +208,15 @@ fn callers_who_come_back_do_not_prolong_a_flood() {
         let ms = last_refusal_after_flood(&call, 12_000, 10);
         assert!(ms < 1_000, "a call was refused {ms} ms later");
     }
+}
+
+/// As when processors are the limit. Each bunch frees enough slots to empty the queue.
+#[test]
+fn nor_if_verdicts_come_in_bunches() {
+    let mut rig = OverloadHarness { log_capacity: 20, bunch: 50, ..OverloadHarness::new(1, 60) };
+    rig.gateway.caller.session = Some(1);
+    let ms = last_refusal_in(rig, &transact(set(1)), 12_000, 10);
+    assert!(ms < 1_000, "a call was refused {ms} ms later");
 }
 
 #[test]

@@ -101,15 +101,25 @@ fn all_is_normal_five_seconds_after_it() {
     });
 }
 
-// Known issue: commits-collapse.
 #[test]
-#[should_panic(expected = "transactions are still slow")]
 fn and_after_a_long_one_at_a_single_gateway() {
     tell(8, SimPlan::demo(), async |sim| {
         let gateways = peers(sim, |it| matches!(it, Peer::Gateway { .. }));
         let seconds = offer_through(sim, &gateways[..1], &[(0.5, 2), (3.0, 12), (0.5, 7)]).await;
         let longest = |seconds: &[Vec<Duration>]| seconds.concat().into_iter().max().unwrap();
         let (before, after) = (longest(&seconds[..2]), longest(&seconds[19..]));
+        assert!(after < 3 * before, "transactions are still slow: {after:?}, against {before:?}");
+    });
+}
+
+/// Its last refused callers come back just after it has ended.
+#[test]
+fn and_after_one_of_seven_seconds() {
+    tell(1, SimPlan::demo(), async |sim| {
+        let gateways = peers(sim, |it| matches!(it, Peer::Gateway { .. }));
+        let seconds = offer_through(sim, &gateways[..1], &[(0.5, 2), (3.0, 7), (0.5, 7)]).await;
+        let longest = |seconds: &[Vec<Duration>]| seconds.concat().into_iter().max().unwrap();
+        let (before, after) = (longest(&seconds[..2]), longest(&seconds[14..]));
         assert!(after < 3 * before, "transactions are still slow: {after:?}, against {before:?}");
     });
 }
@@ -140,9 +150,7 @@ fn transactions_that_begin_in_a_flood_of_writes_displace_it() {
     transact_beside_a_flood(0);
 }
 
-// Known issue: commits-collapse.
 #[test]
-#[should_panic(expected = "transactions gave way to writes")]
 fn and_one_that_is_at_other_gateways() {
     transact_beside_a_flood(1);
 }
