@@ -76,7 +76,7 @@ Bulk text is limited to 300,000 words (about 2 MB) a second for each shard, divi
 at each. Short writes are limited likewise to 500,000 terms. Where a shard has only one copy, that copy's lag slows bulk
 text. The peer protocol has three more fields. The peak at a fiftieth of its scale had nothing refused; it was not run whole.
 
-A text of over 150,000 terms waits up to a heartbeat for its permit, and longer behind others; it is refused once half its timeout has passed. There are two more messages, in `peer` 6.
+A text of over 150,000 terms waits up to a heartbeat for its permit, and longer behind others; it is refused once half its timeout has passed. There are two more messages, in `peer` 7.
 
 By arithmetic, the whole peak sets 500,000 searchable values a second, a quarter of them descriptions of 3.3 words: about 790,000
 terms. On eight shards and 24 gateways the cap is 25 times that, and the starting rate three times. The floor, at 800,000 less

@@ -52,7 +52,7 @@ impl Format {
     /// Raise a version when its format first changes after a release.
     const fn name_and_version(self) -> (&'static str, u8) {
         match self {
-            Self::Peer => ("peer", 6),
+            Self::Peer => ("peer", 7),
             Self::Records => ("records", 6),
             Self::Checkpoints => ("checkpoints", 6),
             Self::Log => ("log", 6),
