@@ -64,6 +64,16 @@ So for three round trips after a detour has ended a cut, nobody counts as laggin
 One fresh seed in 1,000 lost a round another way. A slow leader's last appends reached one hub in each region during the pre-vote. A winner with the shorter log stood aside for a voter whose log was as short, and which
 knew by then that it could not win. It stood all the same, and its term ended the pre-vote of a hub that could. Such a voter now declines, unless it is its leader that asks.
 
+### Two more waits on a new detour
+
+- A leader that had stepped down was still heard for seconds, by a slow link, so its voters ignored pre-votes. Its word that it has no leader comes sooner, by the detour, and now ends its lease.
+- A request for batches comes with a detour's first echo, a moment before bulk data could take it. They now go by it as soon as their receiver is heard that way and by no other.
+
+In 100 runs of that pattern, the two that had come within a hundredth of the bound now take three quarters of it, and the one that had missed it passes. But another now misses it by 0.15 s, because a different
+region wins its election. So this has not been shown to make a miss rarer.
+
+We also had a follower ask its source to start again as soon as a detour to it came into use. In the run that we traced, the gap showed at the same moment, so that was not kept. It is the sender that learns of the detour first.
+
 ### Not fixed yet
 
 Two of those 150 missed it with no election at all, by 0.05 and 0.3 s. In the one that we traced, all three regions were up, and the last link joined one of them to the region that did *not* have the leader. The detour took 5.8 s to find.
@@ -75,10 +85,12 @@ The blocks were then asked for, crossed twice, and were committed, and the verdi
 were found in sweeps, and have no test of their own. `testing/sim/src/progress/two_regions.rs`:
 `a_near_region_votes_but_accepts_no_fold_as_the_other_moves_away`. `crates/replication/tests/replicas/slow_disks.rs`:
 `slow_disks_elect_a_leader_and_keep_it`. `crates/replication/tests/replicas/rivals.rs`: `one_that_knows_it_cannot_win_declines_a_candidates_invitation`.
-`crates/log/tests/merge_lag.rs`: `nobody_lags_until_a_detour_that_ends_a_cut_has_had_time_to_carry_the_blocks`. What is left is shown by `one_good_link_between_two_distant_regions`, in `grey.rs`, which is expected to fail.
+`crates/log/tests/merge_lag.rs`: `nobody_lags_until_a_detour_that_ends_a_cut_has_had_time_to_carry_the_blocks`. `rivals.rs` also has `the_late_heartbeats_of_a_leader_that_has_resigned_hold_up_no_pre_vote`, and `crates/replication/tests/router.rs` has `batches_take_a_detour_as_soon_as_their_receiver_is_heard_by_it`.
+What is left is shown by `one_good_link_between_two_distant_regions`, in `grey.rs`, which is expected to fail.
 
 ## Cost
 
 One more field between hubs, in version 5 of the `peer` format. A voter that drops appends of a leader which turns out
 to be alive is sent them again, a round trip later. A lost append is noticed 25 ms later, and all that followed it is sent
 again at once, up to 256 messages. A hub that really is starved of blocks just after a detour has ended a cut is passed over two round trips later.
+Until a new detour's first echo, batches are sent both by it and by the broken link.

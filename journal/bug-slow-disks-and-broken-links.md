@@ -32,7 +32,7 @@ In both, a stripe had lost its leader, so every quorum needed the slow disk. Fiv
 Both seeds now pass, with the same patterns as before. Their slowest calls just after the fault took under two thirds of the bound.
 
 We also forced the pattern: a machine dies or receives nothing from its region, a neighbour's disk is slow, and in three runs of ten the region's links are slow too.
-Before, 4 runs of 126 missed the bound. With part of the fix, 6 of some 365 did. Five of those pass with all of it.
+Before, 4 runs of 126 missed the bound. With parts of the fix, six of 363 did. Five of those pass with all of it.
 
 ### Not fixed yet
 
