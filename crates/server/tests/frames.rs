@@ -10,8 +10,8 @@ use std::time::Duration;
 use meridian_api::frames::{self, Deframer, PING};
 use meridian_api::proto::SESSION_REQUESTS;
 use meridian_harness::{GatewayBehaviour, TestCluster, serve_stub, upgrade, write};
-use meridian_model::api::{Call, CallRequest, Code, Error};
-use meridian_model::limits;
+use meridian_model::api::{Call, CallRequest, CallResponse, Code, Error, Reply};
+use meridian_model::{Bookmark, ClusterId, Position, limits};
 use meridian_server::front::GatewayJob;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -122,4 +122,39 @@ async fn an_overloaded_session_that_falls_behind_catches_up_by_refusing_requests
         assert_eq!(answers, (1..=CALLS).map(|tag| (tag, vec![Some(code)])).collect());
         assert_eq!(read.load(Ordering::Relaxed) < CALLS, code == Code::Overloaded, "{code:?}");
     }
+}
+
+/// Or a few dozen sessions could keep the node's roles from their thread for a second.
+#[test]
+fn a_large_answer_is_encoded_on_another_thread_while_pings_are_answered() {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.max_blocking_threads(1).enable_all().build().unwrap().block_on(async {
+        let (release, held) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || held.recv());
+        let gateway = |job| match job {
+            GatewayJob::Ping(ping) => ping.answer(),
+            GatewayJob::Call(_, caller) => {
+                let (position, entities) = (Position(1), vec!["k".repeat(1 << 20).into()]);
+                let reply = Reply::Search { position, entities, next_page: None };
+                let bookmark = Bookmark::at(ClusterId(1), position);
+                caller.send(Ok(CallResponse { reply, bookmark }));
+            }
+        };
+        let mut socket = TcpStream::connect(serve_stub(gateway, 64 << 20).await.0).await.unwrap();
+        upgrade(&mut socket, "").await;
+        let (request, mut sent) = (meridian_harness::request(write()), Vec::new());
+        frames::put_request(1, &request, request.timeout, &mut sent).unwrap();
+        for _ in 0..3 {
+            frames::put_ping(&mut sent);
+            socket.write_all(&std::mem::take(&mut sent)).await.unwrap();
+            let header = (socket.read_u32_le().await.unwrap(), socket.read_u64_le().await.unwrap());
+            assert_eq!(header, (0, PING), "the answer was encoded on the node's thread");
+        }
+        // A client that has closed its side is still owed the answer.
+        socket.shutdown().await.unwrap();
+        drop(release);
+        let mut answer = Vec::new();
+        socket.read_to_end(&mut answer).await.unwrap();
+        assert!(frames::read_answer(&answer[12..]).is_ok());
+    });
 }

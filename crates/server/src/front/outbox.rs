@@ -132,8 +132,13 @@ impl SessionOutbox {
         next
     }
 
-    pub(crate) fn take_pong(&self) -> bool {
-        std::mem::take(&mut lock(&self.state).pong)
+    /// Likewise if there is no pong.
+    pub(crate) fn take_pong(&self, sender: &Waker) -> bool {
+        let mut state = lock(&self.state);
+        if !state.pong {
+            state.sender = Some(sender.clone());
+        }
+        std::mem::take(&mut state.pong)
     }
 
     fn change(&self, change: impl FnOnce(&mut OutboxState)) {

@@ -205,7 +205,8 @@ impl Stream for GrpcSession {
             (self.incoming, self.waiting, self.failure) = (None, Default::default(), Some(failure));
         }
         let mut answers = Vec::new();
-        let (pong, charges) = self.session.take(context.waker(), |tag, it| answers.push((tag, it)));
+        let (pong, charges) =
+            self.session.take(context.waker(), |tag, it, _| answers.push((tag, it)));
         if pong || !answers.is_empty() {
             Poll::Ready(Some(Ok(ResponseBatch { answers, pong, charges })))
         } else if !self.session.is_idle() {
