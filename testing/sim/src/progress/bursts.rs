@@ -78,15 +78,20 @@ async fn offer_through(sim: &Sim, gateways: &[Peer], stages: &[(f64, u32)]) -> V
     seconds.take()
 }
 
+/// In any three of these seconds, enough transactions began and committed for 70% of the capacity.
+fn assert_served(seconds: &[Vec<Duration>]) {
+    let commits = |it: &Vec<Duration>| it.iter().filter(|it| **it < Duration::MAX).count();
+    let commits = Vec::from_iter(seconds.iter().map(commits));
+    let least = 3 * CAPACITY as usize * 7 / 10;
+    let is_served = commits.windows(3).all(|it| it.iter().sum::<usize>() >= least);
+    assert!(is_served, "commits collapsed: {commits:?}");
+}
+
 #[test]
 fn most_of_the_capacity_is_served_throughout_a_burst_of_transactions() {
     tell(1, SimPlan::demo(), async |sim| {
         let seconds = offer_transactions(sim, &[(0.5, 2), (3.0, 12)]).await;
-        let commits = |it: &Vec<Duration>| it.iter().filter(|it| **it < Duration::MAX).count();
-        let commits = Vec::from_iter(seconds[2..].iter().map(commits));
-        let least = 3 * CAPACITY as usize * 7 / 10;
-        let is_served = commits.windows(3).all(|it| it.iter().sum::<usize>() >= least);
-        assert!(is_served, "commits collapsed: {commits:?}");
+        assert_served(&seconds[2..]);
     });
 }
 
@@ -124,20 +129,22 @@ fn and_after_one_of_seven_seconds() {
     });
 }
 
+/// Plain writes flood these gateways for 12 s.
+async fn flood_with_writes(sim: Sim, gateways: Vec<Peer>) {
+    let per_s = CAPACITY * 5 / 2;
+    for (nth, gateway) in (0..12 * i64::from(per_s)).zip(gateways.iter().cycle()) {
+        let write = serial_write(shipment(nth % 64), (1 << 20) + nth, None, Ack::Global);
+        sim.fire(*gateway, write, limits::DEFAULT_TIMEOUT);
+        sim.sleep(Duration::from_secs(1) / per_s).await;
+    }
+}
+
 /// Plain writes flood all but the first `spared` gateways. Then transactions begin at the first, at
 /// half of the capacity.
 fn transact_beside_a_flood(spared: usize) {
     tell(1, SimPlan::demo(), async move |sim| {
         let gateways = peers(sim, |it| matches!(it, Peer::Gateway { .. }));
-        let (writer, flooded) = (sim.clone(), gateways[spared..].to_vec());
-        let flood = sim.spawn(async move {
-            let per_s = CAPACITY * 5 / 2;
-            for (nth, gateway) in (0..12 * i64::from(per_s)).zip(flooded.iter().cycle()) {
-                let write = serial_write(shipment(nth % 64), (1 << 20) + nth, None, Ack::Global);
-                writer.fire(*gateway, write, limits::DEFAULT_TIMEOUT);
-                writer.sleep(Duration::from_secs(1) / per_s).await;
-            }
-        });
+        let flood = sim.spawn(flood_with_writes(sim.clone(), gateways[spared..].to_vec()));
         let latencies = offer_through(sim, &gateways[..1], &[(0.01, 4), (0.5, 8)]).await.concat();
         sim.join(&[flood]).await;
         let failed = latencies.iter().filter(|it| **it == Duration::MAX).count();
@@ -153,6 +160,19 @@ fn transactions_that_begin_in_a_flood_of_writes_displace_it() {
 #[test]
 fn and_one_that_is_at_other_gateways() {
     transact_beside_a_flood(1);
+}
+
+// Known issue: commits-collapse.
+#[test]
+#[should_panic(expected = "commits collapsed")]
+fn most_of_the_capacity_goes_to_a_burst_of_transactions_in_a_flood_of_writes() {
+    tell(1, SimPlan::demo(), async |sim| {
+        let gateways = peers(sim, |it| matches!(it, Peer::Gateway { .. }));
+        let flood = sim.spawn(flood_with_writes(sim.clone(), gateways));
+        let seconds = offer_transactions(sim, &[(0.01, 4), (3.0, 8)]).await;
+        sim.join(&[flood]).await;
+        assert_served(&seconds[4..]);
+    });
 }
 
 /// West is 2 s away, and [`Flood::HeavierWrites`] fill the window in half of that.
