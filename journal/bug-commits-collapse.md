@@ -108,24 +108,51 @@ Steering by the queue's age, and not by the count of what is unapplied, made the
 
 ### Beside a flood of writes
 An independent review found that the pace put plain writes before transactions. Writes were offered at 2.5 times capacity, and then transactions began at one gateway, at half of it. Their pace started from almost nothing. The writes kept a queue as long
-as the one that it aims for, so it hardly grew: a third to a half of the transactions failed, for as long as the flood lasted, where none had without a pace. Now, while a gateway's plain writes wait, it aims for a backlog of a second, and goes on growing until the queue is 800 ms.
+as the one that it aims for, so it hardly grew: a third to a half of the transactions failed, for as long as the flood lasted, where none had without a pace. The first mend was to aim for a backlog of a second while the gateway's own plain writes waited.
 In five seeds at most two then failed, though some wait for up to 5 s at first. A burst of transactions among plain writes, at a sixth of capacity, is served about as before: 59 to 85% in the worst 3 s, against 56 to 72%.
 So it mostly misses the aim of 70%, either way. Waits are normal about a second later than they were.
 
 Aiming that high at all times made waits in a burst 5 s, where they are 1. Faster growth, or a later start, brought back smaller waves.
 
+That did nothing if the flood was at the other gateways, and up to a third of the transactions still failed. The true cause was that each gateway took a ninth of the stores' rate as its own, as if the others' writes would not yield.
+Now hubs tell each gateway what share of the cluster's recent verdicts were its own. It takes that share of the whole rate, or an equal one if that is more, and the higher aim is gone.
+With either flood no transaction fails, since half of the capacity starts no pace. A burst among plain writes, at a sixth of capacity, is served at 67 to 73% in the worst 3 s (two seeds).
+
+## Callers who came back
+A burst through one gateway took 6 s to pass in the simulator, and on processes transactions took 7 to 9. We had blamed the stores' lag, wrongly. Traces of the gateways showed that with cores as the limit the stores' queue
+is mostly under 50 ms, and no pace starts. It was the callers who had been refused, coming back as they were told to:
+
+- **The times that refusals had booked were forgotten whenever the queue ran empty.** That happens often in a flood, since a busy machine answers in bunches, and a bunch frees more slots than there are calls waiting.
+  The same seconds were then booked over and over. Now bookings last until the queue has stopped shedding.
+- **Bookings took all of the queue's rate,** so with new callers there was overload for a whole timeout after the burst. Once a queue has stood for 3 s, they now take half. Half from the start served less of a burst among plain writes.
+
+In the simulator, bursts of 5, 7, 9 and 12 s through one gateway now pass within 3 s.
+
+On processes, nine nodes had two cores to themselves, and the benchmark six. It offered about the capacity for 6 s, three times that for 12 s, and then half. These are all the runs but a trial of the script, on a machine whose other cores were busy.
+*Normal* means that no call fails, and that every region's p99 is under three times what it was before.
+
+| a second | before | served | in the worst 3 s | normal after |
+|---|---|---|---|---|
+| **without these changes** | | | | |
+| read-then-commit | 6,100; 6,400 | 84%; 85% | 63%; 73% | **9 s**; **8 s** |
+| conditional | 6,200; 5,600 | 74%; 96% | 53%; 77% | **7 s**; 4 s |
+| plain writes | 15,000 | 114% | 62% | 5 s |
+| **with them** | | | | |
+| read-then-commit | 6,600; 6,700; 6,400 | 82%; 101%; 105% | 74%; 79%; 93% | 5 s; 4 s; 2 s |
+| conditional | 5,700; 6,100; 5,600; 6,300 | 79%; 87%; 117%; 94% | **58%**; 78%; 103%; 89% | **not in 12 s**; 5 s; 2 s; 4 s |
+| gets, with the nodes on one core | 18,000 | 95% | 87% | 2 s |
+| plain writes | 15,800; 13,300; 15,000 | 87%; 130%; 120% | **54%**; 86%; **68%** | 4 s; 3 s; 5 s |
+
+The first reproduction passes: 5,011 a second in its last 12 s, against 6,928 before (72%).
+
 ## Not fixed yet
-Every kind of call was served at over 70% of capacity, and gets and plain writes were normal in time. **Transactions were not: they took 7 s in two runs of three.**
-Their credit lets the stores fall 800 ms behind, and that lag was still there 5 s after the burst. We have not shown that this is the cause. A gateway alone recovers in time at every length of flood that was tried.
+**One run of conditional transactions in four had not recovered when it ended, 12 s after the burst,** and we have not shown why. It left 38,000 outcomes unknown, against 2,000 to 23,000 in the other three, and the benchmark sends all of those again once a burst is over.
+Its nodes also had only 1.3 to 1.9 of their two cores just then, so something else may have held them up. In the runs of transactions that we counted, starved hubs changed leaders some twenty times, and each change has gateways send everything again.
+No test shows this case, since the simulator has no processors.
 
-Those runs were made before [the waves](#waves) were fixed, and have not been repeated. No test shows that case, since the simulator has no processors.
-The first reproduction has been, once with the pace and once with its change for writes: 5,262 and 5,056 a second in the last 12 s, against 7,009 and 7,027 before (75% and 72%).
+Plain writes are served at over 70% through a burst as a whole, but unevenly: two runs of three had 3 s below that.
 
-In the simulator, a burst of 12 s that all comes through one gateway is served, but waits take 6 s to return to normal. We have not found why.
-
-A gateway cannot tell other gateways' writes from their transactions. So if a flood of writes is at most of the others and not at its own, transactions that rise sharply there are still paced too low, and up to a third fail. The pace brought this about.
-By another review's reading, one waiting plain write is enough to choose the higher aim, so most mixed bursts have the longer waits.
-Hubs could tell gateways how much of the log is transactions; that has not been tried.
+In the simulator, a burst of transactions in a flood of plain writes gets about 40% of the capacity in its worst 3 s; it was 19%. At six times capacity it gets about half.
 
 ## Test
 - `a_longer_round_trip_is_not_taken_for_overload_though_writers_keep_a_queue` and `writes_that_wait_for_index_credit_too_are_normal_soon_after_a_flood`, in `crates/roles/tests/gateway/`.
@@ -135,8 +162,9 @@ Hubs could tell gateways how much of the log is transactions; that has not been 
 - `crates/server/tests/frames.rs`: `an_overloaded_session_that_falls_behind_catches_up_by_refusing_requests_unread`.
 - `crates/client/tests/hedge.rs`: `a_client_with_many_calls_in_progress_does_not_move_again_soon`, and `a_gateway_that_has_said_that_it_is_overloaded_is_not_soon_given_up_for_its_silence`.
 - `testing/sim/src/progress/bursts.rs`: `most_of_the_capacity_is_served_throughout_a_burst_of_transactions` and `all_is_normal_five_seconds_after_it` have the waves. The tests in `gateway/store_pace.rs` show what starts no pace.
-- In the same file, `transactions_that_begin_in_a_flood_of_writes_displace_it`.
-- Expected to fail, in `bursts.rs`: `and_after_a_long_one_at_a_single_gateway`, and `and_one_that_is_at_other_gateways`.
+- In the same file, `transactions_that_begin_in_a_flood_of_writes_displace_it` and `and_one_that_is_at_other_gateways`.
+- For the callers who came back: `and_after_a_long_one_at_a_single_gateway` and `and_after_one_of_seven_seconds` there, and `nor_if_verdicts_come_in_bunches` in `overload.rs`, which stands for busy processors.
+- Expected to fail, in `bursts.rs`: `most_of_the_capacity_goes_to_a_burst_of_transactions_in_a_flood_of_writes`.
 
 No test shows the first cause, which is only processor time, or the change to write credit.
 
@@ -146,3 +174,4 @@ A lost message may be resent 300 ms after the last earlier answer, and so later 
 While writes are refused, the stores' queue may settle at twice what it did. Requests that are refused undecoded are in no metric.
 In a sustained flood most hints are over 5 s, so a refused call with the default timeout is not tried again. Hints are booked by token, so the flood's are also given to any other client of that token that is refused, or to anybody without tokens.
 A burst of transactions that meets a queue of 250 ms is paced from then on, where it used to be free until 800. If the stores could have taken it after all, some of it waits for a second or two while the pace grows.
+Hubs' progress messages are one or two bytes longer. Hints reach 5 s sooner, so at a load only a little over capacity some calls now fail that would have waited for 4 s.
