@@ -78,6 +78,33 @@ fn two_candidates_whose_requests_cross_on_a_slow_link_do_not_split_the_vote() {
     assert_eq!(rig.replicas[1].group.term(), term + 1);
 }
 
+/// All three have restarted, so only the one that reaches both others can win. Its first request was
+/// lost, and it yields to a rival that asks between every two of its own.
+#[test]
+fn a_rival_that_cannot_win_does_not_spoil_every_campaign() {
+    let mut rig = GroupHarness::led_by_the_first(3);
+    (0..3).for_each(|member| rig.restart(member));
+    rig.only_candidate = usize::MAX;
+    rig.loses = |sent| sent.from != 1 && sent.to != 1;
+    let asks = |rig: &mut GroupHarness, member: usize| {
+        let since = rig.sent.len();
+        let is_it = |it: &InFlightMessage| it.kind == Some(MessageType::MsgRequestPreVote);
+        assert!(rig.reaches(&[member], |rig| rig.sent[since..].iter().any(is_it)));
+        rig.sent.split_off(since).into_iter().filter(is_it).collect::<Vec<_>>()
+    };
+    let campaigns = |rig: &mut GroupHarness, member: usize| {
+        let requests = asks(rig, member).into_iter().filter(|it| it.from == 1 || it.to == 1);
+        requests.for_each(|request| rig.deliver(request, &[]));
+        (0..5).for_each(|_| rig.step(&[0, 1, 2]));
+    };
+    asks(&mut rig, 1);
+    let wins = (0..2).any(|_| {
+        [0, 1].into_iter().for_each(|member| campaigns(&mut rig, member));
+        rig.leads(1)
+    });
+    assert!(wins);
+}
+
 /// A detour has brought the leader's word, ahead of the heartbeats that are still on a slow link.
 #[test]
 fn the_late_heartbeats_of_a_leader_that_has_resigned_hold_up_no_pre_vote() {
