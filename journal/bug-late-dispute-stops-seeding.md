@@ -18,9 +18,18 @@ Both had one cause: any answer about a later fold than the store's first was tak
 
 A store now remembers its latest marks since it was opened or seeded, and counts an answer only if it is about one of those.
 
+### Not fixed yet
+
+A late *question* does the same on the stripe's side. A replica remembers which stores have differed from its log, so that one is not overwritten once the log has been trimmed past it.
+A question from before the store was emptied puts its name back. That is cleared as soon as the store asks about a mark that the log still has. But if it has been outrun by then,
+and most of its stripe got such a question, it stops as `diverged` until it is emptied again. It loses nothing, and answers nothing wrongly.
+
+A question does not say which of a store's lives it is from, and adding that changes the protocol. Nor may a store clear its own name, since it may be the last copy of a lost branch.
+
 ## Test
 
 `a_late_dispute_is_asked_about_again`, `a_late_answer_about_a_fork_stops_no_emptied_store` and `a_late_answer_vouches_for_no_other_contents`, in `crates/stores/src/replica/confirmation.rs`; and the seed, in `testing/sim/tests/seeds.rs`.
+What is left is shown by `even_if_a_question_from_its_last_life_comes_late`, in `testing/sim/src/divergence.rs`, which is expected to fail.
 
 ## Cost
 

@@ -24,7 +24,9 @@ In both, a stripe had lost its leader, so every quorum needed the slow disk. Fiv
 
 1. A candidate counts votes until it leaves its term or follows somebody. Asking for pre-votes changes neither its term, its vote nor its log, so
    this is as safe as a longer timeout. A voter answers no pre-vote from a candidate whose vote it is still syncing, since that answer could overtake the vote.
-2. A replica that has withdrawn for a rival does not count that rival's next pre-vote.
+2. A replica that has withdrawn for a rival does not count that rival's next pre-vote, once in a term. At first it did so every time, and an
+   independent review found a stall in that. When all three have restarted and one link is broken, only one replica can win, and a rival that could not spoiled each of its
+   campaigns. The slowest of 200 such elections took 21.7 s. It now takes 1.6 s; with no such rule it took 0.9 s.
 3. A follower treats a leader as silent if that says it has no quorum, and for two heartbeats the follower has reached a quorum but not the leader.
 4. A leader does not hand over for its stalls while its disk is slow and no quorum can leave it out.
 5. The backoff begins afresh with each leader.
@@ -46,7 +48,7 @@ records that might yet be replaced, so we did not try that.
 In `crates/replication/tests/replicas/`, by cause:
 
 1. `slow_disks.rs`: `a_vote_that_took_longer_to_sync_than_its_candidate_waited_still_counts` and `no_pre_vote_can_overtake_that_vote`.
-2. `rivals.rs`: `two_candidates_whose_requests_cross_on_a_slow_link_do_not_split_the_vote`.
+2. `rivals.rs`: `two_candidates_whose_requests_cross_on_a_slow_link_do_not_split_the_vote` and `a_rival_that_cannot_win_does_not_spoil_every_campaign`.
 3. `deaf_leaders.rs`: `followers_that_reach_each_other_replace_it_without_waiting_for_it_to_step_down`.
 4. `slow_disks.rs`: `a_leader_keeps_the_lead_if_every_quorum_needs_its_slow_disk`.
 

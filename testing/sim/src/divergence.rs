@@ -616,6 +616,48 @@ fn nor_is_one_that_has_yet_to_be_compared() {
     outlive_a_trimmed_log(false, 10 * NOTICING);
 }
 
+/// A store of a lost branch is emptied, follows the log, and is outrun by it while it is down. Its
+/// stripe's replicas may then get a question from before it was emptied.
+fn fall_behind_after_being_emptied(is_asked_late: bool) {
+    run(demo(true), async move |sim| {
+        let is_kv = |peer: &Peer| matches!(peer, Peer::Store { kind: StoreKind::Kv, .. });
+        let store = sim.plan.cluster.peers().find(is_kv).unwrap();
+        let disks = back_up(sim, |_| true);
+        claim(sim, "first").await;
+        sim.sleep(SAVING).await;
+        let Some(Status::Store(lost)) = sim.world().status(store).cloned() else { panic!() };
+        put_back(sim, disks).await;
+        put_back(sim, empty_disks(sim, |peer| peer == store)).await;
+        claim(sim, "second").await;
+        sim.sleep(SAVING).await;
+        assert_nothing_is_doubted(sim);
+
+        sim.world().crash(store);
+        sim.sleep(2 * SAVING).await;
+        keep_writing(sim, EAST, 20 * NOTICING).await;
+        let is_asked = |it: &Peer| matches!(it, Peer::Stripe { region: EAST, .. }) && is_asked_late;
+        for replica in sim.plan.cluster.peers().filter(is_asked) {
+            let question = Message::LogMark { mark: lost.applied, wants_answer: true };
+            sim.world().deliver_late(store, replica, question);
+        }
+        sim.world().restart(store);
+        sim.sleep(10 * NOTICING).await;
+        assert_nothing_is_doubted(sim);
+    });
+}
+
+#[test]
+fn a_store_that_was_emptied_is_seeded_when_it_falls_behind() {
+    fall_behind_after_being_emptied(false);
+}
+
+// Known issue: late-dispute-stops-seeding.
+#[test]
+#[should_panic(expected = "is Some(Diverged)")]
+fn even_if_a_question_from_its_last_life_comes_late() {
+    fall_behind_after_being_emptied(true);
+}
+
 /// A store runs on while the log is put back, and `deafen` keeps it from hearing of that.
 fn miss_the_restart(deafen: impl AsyncFnOnce(&Sim, Peer) + 'static) {
     run(SimPlan::demo(), async |sim| {

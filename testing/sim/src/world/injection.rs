@@ -92,6 +92,12 @@ impl World {
         self.arrive(self.pid(peer), ProcessInput::Input(Input::DateStepped(step)));
     }
 
+    /// Gives it a message that has been on its way for long.
+    #[cfg(test)]
+    pub(crate) fn deliver_late(&mut self, from: Peer, to: Peer, message: Message) {
+        self.arrive(self.pid(to), ProcessInput::Input(Input::Message { from, message }));
+    }
+
     /// From now on it gets no records of this region's log; with `None`, it gets everything.
     pub(crate) fn starve(&mut self, peer: Peer, of: Option<Region>) {
         self.narrate(format_args!("{peer} is starved of {of:?}"));
