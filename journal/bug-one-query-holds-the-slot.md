@@ -22,6 +22,9 @@ That caused another bug. Short queries never grow more patient, so a stream of t
 for four times its longest run, and the older is then stopped in its place. That one starves in turn only after four times as long, so the turns grow until any query fits. No short query waits longer than before.
 And at the gateway, a holder that went first also moved the round robin on, so the holder after it had every free slot. It no longer does.
 
+An independent review found that the turns grew only if both long queries did not end. A stream of queries of 2 s starves again every few seconds, and each ends as soon as it is the older, so its holder learns no patience.
+A query of 10 s was stopped every 5 s until it timed out, where before it was never stopped. Now the older is also left to run for its own holder's patience, which is twice its last run. It then ends after 16 s, and one of 30 s after 71.
+
 ## Not fixed yet
 
 Clients of one token, or with none, still wait for each other.
@@ -33,7 +36,7 @@ which used to end. With a shorter timeout the limits are lower. Nothing tells a 
 
 `crates/roles/tests/gateway/budgets.rs`: `one_tokens_endless_queries_stop_no_other_tokens`, `two_tokens_endless_queries_stop_no_third_tokens` and `a_query_waits_in_proportion_to_its_own_length_however_many_tokens_run_endless_ones`.
 `crates/stores/tests/replica/main.rs`: `one_tokens_endless_queries_leave_a_thread_for_another_tokens` and `two_tokens_endless_queries_make_way_for_a_third_tokens_and_are_answered_later`.
-In the first file, `a_long_query_ends_beside_an_endless_one_and_a_stream_of_short_ones` and the next. `and_one_that_needs_a_quarter_of_its_timeout` is expected to fail.
+In the first file, `a_long_query_ends_beside_an_endless_one_and_a_stream_of_short_ones` and the next two. `and_one_that_needs_a_quarter_of_its_timeout` is expected to fail.
 
 ## Cost
 

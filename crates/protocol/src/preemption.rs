@@ -7,8 +7,8 @@
 //! lately had to give up itself. So it waits in proportion to its own queries' cost, and not to others'.
 //!
 //! A stream of short queries never grows more patient, and would stop the younger for ever. So once
-//! that is starving, the older is stopped in its place. Each such turn as the older is several times
-//! as long as the last, and so every query ends in time.
+//! that is starving, the older is stopped in its place. Each such turn as the older is at least twice
+//! as long as its holder's last, and so every query ends in time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -54,7 +54,8 @@ impl<H: Ord + Clone> Preemption<H> {
         }
         let younger = record(&running[1].0);
         let limit = STARVING * younger.patience.max(LEAST_PATIENCE.1).max(2 * ran[1]);
-        let is_starving = younger.wasted.min(ran[0]) >= limit;
+        let has_had_its_turn = ran[0] >= limit.max(record(&running[0].0).patience);
+        let is_starving = younger.wasted >= limit && has_had_its_turn;
         if is_starving {
             self.update(now, &running[1].0, Duration::ZERO).wasted = Duration::ZERO;
         }

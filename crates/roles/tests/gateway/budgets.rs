@@ -249,6 +249,54 @@ fn so_does_a_longer_one_beside_several_and_no_short_one_waits_for_a_second() {
     run_long_query(10_000, 3, true);
 }
 
+/// The middling ones starve again and again. Each ends once it is the older, and so learns no patience.
+#[test]
+fn and_one_beside_a_stream_of_middling_ones_and_a_stream_of_short_ones() {
+    for (long_ms, middling_ms) in [(10_000, 2_000), (30_000, 2_000), (30_000, 1_200)] {
+        let (mut rig, mut running) = (BudgetHarness::new(), Vec::new());
+        rig.gateway.timeout = limits::TIMEOUT;
+        let holders = [("long", long_ms), ("middling", middling_ms), ("short", 0)];
+        let needs_ms = |holder| {
+            let is_it = |name| codec::fingerprint(&Key::from(name)) as u32 == holder;
+            holders.into_iter().find(|(name, _)| is_it(*name)).unwrap().1
+        };
+        let call_as = |gateway: &mut TestGateway, holder: &str| {
+            gateway.caller.holder = Some(holder.into());
+            gateway.call(read(["whale"]));
+            gateway.calls
+        };
+        let [long, mut middling] = ["long", "middling"].map(|it| call_as(&mut rig.gateway, it));
+        while let ended = rig.gateway.ended()
+            && !ended.contains(&(long, None))
+        {
+            let (asked, now) = (rig.pass(50), rig.gateway.ms());
+            assert!(now < 120_000, "{long_ms} ms never ended beside those of {middling_ms}");
+            if ended.contains(&(middling, None)) {
+                middling = call_as(&mut rig.gateway, "middling");
+            }
+            if now % 1_000 == 0 {
+                call_as(&mut rig.gateway, "short");
+            }
+            for (_, id) in rig.cancelled.drain(..) {
+                running.retain(|(_, it): &(u64, Asked)| it.1.correlation_id != id);
+            }
+            running.extend(asked.into_iter().map(|it| (now, it)));
+            running.retain(|(since, query)| {
+                let QueryRequest { budget, holder, .. } = query.1;
+                if budget < QueryBudget::Unlimited {
+                    rig.gateway.answer(query, 0, Err(QueryError::OverBudget(budget)));
+                } else if now - since >= needs_ms(holder) {
+                    rig.finish(query, 0);
+                } else {
+                    rig.gateway.answer(query, 0, Err(QueryError::InProgress));
+                    return true;
+                }
+                false
+            });
+        }
+    }
+}
+
 // Known issue: one-query-holds-the-slot.
 #[test]
 #[should_panic(expected = "never ended")]
