@@ -47,6 +47,9 @@ Now a call of over 150,000 terms also needs a [permit](../crates/roles/src/hub/t
 So three such texts go in together, and no more until the indexes have taken them. A gateway that no hub answers for a second goes without. In the simulator, with thirty gateways and indexes that need a quarter of a second for
 each text, the longest search fell from 1.4 s to 0.8 s. The runs in the table have not been repeated.
 
+An independent review found that one token could keep out all others' longest texts, by flooding the other gateways. They had permits in the order of asking, a text waits for only half of its timeout, and its gateway then lost its place.
+Now the gateway that has gone longest without one is next. A hub cannot tell tokens apart, so a writer of many such texts still gets only its gateways' share.
+
 ## Not fixed
 
 In two cases promises 20 and 23 cannot both be kept. While every copy of a shard applies more slowly than it is written to, its lag grows
@@ -64,7 +67,7 @@ which any read or write moves to the head, so its searches would wait all the sa
   `writes_that_every_index_is_too_slow_for_stop_no_search`, whose writes have none, is still expected to fail. Also
   `slow_indexes_hold_up_no_write_that_has_little_or_no_text` and `one_slow_index_holds_up_no_text`.
 - `crates/roles/tests/gateway/admission.rs`: `while_the_indexes_are_behind_only_those_who_write_much_text_wait` and its
-  neighbours. For permits, `the_largest_texts_are_not_all_let_in_at_once_by_many_gateways` and the next. `the_only_copy_of_an_index_slows_no_writer` is expected to fail.
+  neighbours. For permits, `the_largest_texts_are_not_all_let_in_at_once_by_many_gateways` and the next two, and the tests in `hub/text_permits.rs`. `the_only_copy_of_an_index_slows_no_writer` is expected to fail.
 - `testing/sim/src/progress/texts.rs`: `the_leaders_pace_a_burst_of_long_texts_from_many_gateways` and `a_burst_that_the_indexes_are_too_slow_for_does_not_pile_up_before_searches`.
 - `crates/log/tests/backlog.rs`: `it_yields_to_the_indexes_unless_one_region_has_an_index_that_keeps_up`. Also the next two.
 - `crates/stores/tests/index/overtaken.rs`: `new_words_cost_the_same_however_many_came_before`.

@@ -3,7 +3,7 @@
 //! Each of those is a good part of a second's work for an index. A gateway's credit lets its first
 //! one in, so many gateways together could hold up searches for seconds.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meridian_model::Instant;
@@ -16,22 +16,30 @@ const INTERVAL: (Duration, Duration) = (Duration::from_secs(2), Duration::from_s
 
 #[derive(Default)]
 pub(super) struct TextPermits {
-    granted: Option<Instant>,
+    /// When each gateway last had one.
+    granted: BTreeMap<u16, Instant>,
     /// The gateways in the order that they first asked, each with when it last did.
-    waiting: VecDeque<(u16, Instant)>,
+    waiting: Vec<(u16, Instant)>,
 }
 
 impl TextPermits {
+    /// The gateway that has gone longest without one is next. A text cannot wait for a whole round,
+    /// so in the order of asking, a flood at the other gateways would keep it out for good.
     pub(super) fn ask(&mut self, now: Instant, gateway: u16, index_queue: Duration) -> bool {
         self.waiting.retain(|(_, asked)| now - *asked < FAILURE_TIMEOUT);
         match self.waiting.iter_mut().find(|(number, _)| *number == gateway) {
             Some((_, asked)) => *asked = now,
-            None => self.waiting.push_back((gateway, now)),
+            None => self.waiting.push((gateway, now)),
         }
         let interval = if index_queue > credit::HUGE_TEXTS { INTERVAL.1 } else { INTERVAL.0 };
-        let is_due = self.granted.is_none_or(|at| now - at >= interval);
-        let granted = self.waiting.pop_front_if(|(first, _)| is_due && *first == gateway);
-        granted.inspect(|_| self.granted = Some(now)).is_some()
+        let is_due = self.granted.values().all(|at| now - *at >= interval);
+        let next = self.waiting.iter().map(|it| it.0).min_by_key(|it| self.granted.get(it));
+        let is_granted = is_due && next == Some(gateway);
+        if is_granted {
+            self.waiting.retain(|(number, _)| *number != gateway);
+            self.granted.insert(gateway, now);
+        }
+        is_granted
     }
 }
 
@@ -55,5 +63,20 @@ mod tests {
     fn gateways_take_turns_and_far_more_slowly_while_the_indexes_are_behind() {
         assert_eq!(grants(Duration::ZERO)[..4], [(0, 0), (2, 2), (0, 4), (2, 6)]);
         assert_eq!(grants(Duration::from_secs(1)), [(0, 0), (2, 30)]);
+    }
+
+    /// A text waits for only half of its timeout, and its gateway then loses its place.
+    #[test]
+    fn a_flood_at_nine_gateways_keeps_no_text_at_a_tenth_waiting_for_more_than_one_turn() {
+        let (mut permits, mut beats) = (TextPermits::default(), 0..);
+        let mut is_tenth_granted = |is_asking: bool| {
+            let now = Instant::ZERO + Duration::from_millis(100 * beats.next().unwrap());
+            (0..9).for_each(|gateway| _ = permits.ask(now, gateway, Duration::ZERO));
+            is_asking && permits.ask(now, 9, Duration::ZERO)
+        };
+        for _ in 0..3 {
+            (0..205).for_each(|_| _ = is_tenth_granted(false));
+            assert!((0..25).any(|_| is_tenth_granted(true)), "the text was refused");
+        }
     }
 }
