@@ -36,13 +36,13 @@ An independent review saw that a copy which was being seeded would be sent all t
 A subscriber still falls out if what it has yet to read does not fit on the disk. No fix exists for that: the entries must be kept somewhere, or else the log must wait.
 It also falls out if it is beyond the budget when its region's copy has just been seeded. That is the price of the smaller checkpoint: one subscriber's true `too_old`, where a full disk would stop other clients.
 
-The test with real processes has no cut. A version with one failed once under load. Its subscriber was of that kind, which may be why; but in 31 further runs the only failures, nine, were on cores so starved that the region took over a minute to rejoin.
+An earlier version of the test with real processes and a cut failed once under load. No copy had heard of its subscriber, which may be why; but in 31 further runs the only failures, nine, were on cores so starved that the region took over a minute to rejoin.
 
 ## Test
 
 `crates/stores/src/stream/tests.rs`: `so_does_one_that_is_half_as_fast`, and those after it. With real processes, in `crates/cli/tests/processes/full_disks.rs`:
-`a_subscriber_keeps_its_place_further_back_than_its_streams_budget`. Expected to fail: `a_subscriber_follows_a_merge_on_a_disk_with_no_room_to_spare`.
-In the first file too, `a_copy_that_is_being_seeded_is_sent_no_more_than_its_budget`. In `crates/roles/tests/gateway/retention.rs`, `a_subscriber_that_has_only_ever_waited_at_the_head_is_made_known` and the next two.
+`a_subscriber_keeps_its_place_further_back_than_its_streams_budget` and the next, which has the cut. Expected to fail: `a_subscriber_follows_a_merge_on_a_disk_with_no_room_to_spare`.
+In the first file too, `a_copy_that_is_being_seeded_is_sent_no_more_than_its_budget` and the next. In `crates/roles/tests/gateway/retention.rs`, `a_subscriber_that_has_only_ever_waited_at_the_head_is_made_known` and the next two.
 
 ## Cost
 

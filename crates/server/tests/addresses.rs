@@ -7,9 +7,9 @@ use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_model::api::Call;
+use meridian_model::api::{Call, CallResponse, Reply};
 use meridian_model::cluster::ClusterFile;
-use meridian_model::{Cluster, ClusterId};
+use meridian_model::{Bookmark, Cluster, ClusterId, Position};
 use meridian_server::front::{self, Authenticator, GatewayJob};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -114,6 +114,27 @@ async fn a_call_that_holds_a_place_at_a_full_node_is_marked_and_still_answered()
     timeout(LONG, socket.read_to_string(&mut answer)).await.unwrap().unwrap();
     assert!(answer.starts_with("HTTP/1.1 503"), "{answer}");
     timeout(LONG, newcomer.read_u8()).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_quiet_watch_goes_on_at_a_full_node() {
+    let (address, mut jobs) = start().await;
+    let mut next_call = async || match timeout(LONG, jobs.recv()).await {
+        Ok(Some(GatewayJob::Call(_, caller))) => caller,
+        _ => panic!("the watch was cut"),
+    };
+    let no_events = || {
+        let reply = Reply::Events { entries: Vec::new(), through: Position(1), more: false };
+        Ok(CallResponse { reply, bookmark: Bookmark::at(ClusterId(1), Position(1)) })
+    };
+    let _watch = send(&address, b"GET /v1/watch?after=1 HTTP/1.1\r\n\r\n");
+    next_call().await.send(no_events());
+    let waiting = next_call().await;
+    let _silent = Vec::from_iter((0..5 * PLACES).map(|_| send(&address, b"")));
+    // Past the grace that a connection has if it has made no request.
+    sleep(Duration::from_secs(2)).await;
+    waiting.send(no_events());
+    assert!(!next_call().await.has_gone());
 }
 
 // Known issue: one-caller-fills-a-plain-node.

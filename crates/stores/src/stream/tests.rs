@@ -320,3 +320,30 @@ fn a_copy_that_is_being_seeded_is_sent_no_more_than_its_budget() {
     (0..15).for_each(|_| recipient.pass(40));
     assert!((90..100).contains(&kept(&*recipient.store)));
 }
+
+/// The donor has rows in its memtable as well as its tables, and drops the oldest while it sends.
+#[test]
+fn such_a_copy_on_a_real_disk_agrees_with_its_donor() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let open_nth = |nth: usize| open(Medium::Folder(folders[nth].path()), 8 << 10, 100_000);
+    let (donor, recipient) = (open_nth(0), open_nth(1));
+    donor.retain_after(Some(Position::ZERO));
+    fill(&*donor, 503, 1_000);
+    let mut checkpoint = donor.checkpoint().unwrap().unwrap();
+    donor.retain_after(None);
+    fill(&*donor, 50, 1_000);
+    while recipient.applied() != checkpoint.mark() {
+        recipient.restore(&checkpoint.next_chunk().unwrap()).unwrap();
+    }
+    assert_eq!(recipient.applied().position, Position(503));
+    assert!((90..100).contains(&kept(&*recipient)));
+
+    fill(&*recipient, 50, 1_000);
+    recipient.save().unwrap();
+    drop(recipient);
+    let recipient = open_nth(1);
+    assert!((90..100).contains(&kept(&*recipient)));
+    let [theirs, ours] = [donor, recipient]
+        .map(|it| it.answer(Position(553), &Query::digest(Position(470))).unwrap());
+    assert_eq!(theirs, ours);
+}
