@@ -17,8 +17,8 @@ A wait that has no limit but half the timeout, as for index credit, does not cou
 
 ## Test
 
-`a_write_that_passes_two_queues_is_refused_as_soon_as_any_other`, in `crates/roles/tests/gateway/admission.rs`.
+`a_write_that_passes_two_queues_is_refused_as_soon_as_any_other`, in `crates/roles/tests/gateway/admission.rs`, and `a_read_that_passes_two_queues_is_refused_as_soon_as_any_other`, in `overload.rs` beside it.
 
 ## Cost
 
-A call that has paid for one queue is more often refused in the next, and that credit is wasted.
+A call that has paid for one queue is more often refused in the next, and that credit is wasted. In two cases that [left the next stage idle](bug-queues-in-series.md).

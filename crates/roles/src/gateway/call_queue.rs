@@ -124,6 +124,11 @@ impl CallQueue {
         TIMEOUT.0 - (TIMEOUT.0 - TIMEOUT.1).mul_f64(persistence)
     }
 
+    /// For a task that has just been pushed. Tokens and sessions keep their turns.
+    pub(super) fn promote(&mut self, flow: &FlowId, task: &Task) {
+        self.holders.get_mut(&task.from.holder).expect("it was pushed").promote_last(flow);
+    }
+
     pub(super) fn pop(&mut self, now: Instant) -> Option<TaskId> {
         let later = self.holders.range((Bound::Excluded(&self.last_served), Bound::Unbounded));
         let holder = later.chain(&self.holders).next()?.0.clone();

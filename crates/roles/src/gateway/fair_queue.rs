@@ -44,6 +44,15 @@ impl FairQueue {
         self.len += 1;
     }
 
+    /// Moves the task that has just been pushed to the front of its flow, and a new flow to the front.
+    pub(super) fn promote_last(&mut self, flow: &FlowId) {
+        let tasks = self.flows.get_mut(flow).expect("a task was pushed");
+        tasks.rotate_right(1);
+        if tasks.len() == 1 && self.order.back() == Some(flow) {
+            self.order.rotate_right(1);
+        }
+    }
+
     pub(super) fn pop(&mut self) -> Option<TaskId> {
         loop {
             let flow = self.order.pop_front()?;

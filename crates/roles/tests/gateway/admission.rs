@@ -23,6 +23,8 @@ struct AdmissionHarness {
     queue: Duration,
     index_queue_ms: u16,
     health: RegionHealth,
+    /// Otherwise the hub does not answer when it is asked for one.
+    grants_permits: bool,
     /// The entities of the writes that it has sent.
     sent: Vec<Key>,
     proposals: Vec<Proposal>,
@@ -45,6 +47,7 @@ impl AdmissionHarness {
             queue,
             index_queue_ms: 0,
             health: RegionHealth::Open,
+            grants_permits: false,
             sent,
             proposals,
             queries,
@@ -91,6 +94,9 @@ impl AdmissionHarness {
             self.proposals.extend(sent.proposals);
             self.queries.extend(sent.queries);
             for (to, message) in sent.all {
+                if self.grants_permits && matches!(message, Message::AskTextPermit) {
+                    gateway.hear(to, Message::TextPermit(true));
+                }
                 let Message::Append { writes, .. } = message else { continue };
                 for (correlation_id, _, write) in writes {
                     self.sent.push(write.entity);
@@ -376,6 +382,26 @@ fn such_a_text_waits_for_a_permit_but_not_for_a_hub_that_is_silent() {
         });
         assert!((wait_ms - 100..=wait_ms).contains(&(100 * waited.count())), "{permit:?}");
     }
+}
+
+/// In a flood, each has almost used up its wait by the time that it has its index credit.
+#[test]
+fn more_such_texts_do_not_make_fewer_go_in() {
+    let [few, many] = [1_000, 20].map(|every_ms| {
+        let mut rig = AdmissionHarness::with_queue(Duration::ZERO);
+        (rig.grants_permits, rig.gateway.timeout) = (true, Duration::from_secs(2));
+        // Short words, so that the gateway has the memory for them all.
+        let text = "a ".repeat(150_000);
+        let changes = [("description", Some(ValueRef::String(&text)))].into_iter().collect();
+        let (entity, ack) = ("huge".into(), Ack::Global);
+        let write = Call::Write { idempotency_key: None, entity, changes, ack };
+        for _ in 0..10_000 / every_ms {
+            rig.gateway.call(write.clone());
+            rig.pass(every_ms);
+        }
+        rig.count("huge")
+    });
+    assert!(many >= few, "{many} went in, and {few} when fewer were offered");
 }
 
 // Known issue: index-falls-behind.

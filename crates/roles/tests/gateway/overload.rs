@@ -21,6 +21,8 @@ struct OverloadHarness {
     /// It does the work of so many of those steps at once.
     bunch: usize,
     log: VecDeque<Proposal>,
+    /// What the hub reports.
+    queue: Duration,
     longest_hint: Duration,
     /// How many queries have been sent to other regions.
     abroad: usize,
@@ -38,6 +40,7 @@ impl OverloadHarness {
             log_capacity: usize::MAX,
             bunch: 1,
             log: VecDeque::new(),
+            queue: Duration::ZERO,
             longest_hint: Duration::ZERO,
             abroad: 0,
             answered: 0,
@@ -72,7 +75,8 @@ impl OverloadHarness {
         let mut served = Vec::new();
         for _ in 0..steps {
             gateway.wait(10);
-            gateway.hear_hub(progress(1, 1), metadata(Some(1)));
+            let progress = CertifierProgress { queue: self.queue, ..progress(1, 1) };
+            gateway.hear_hub(progress.clone(), metadata(Some(1)));
             (0..calls).for_each(|_| gateway.call(call.clone()));
             let sent = gateway.tick();
             *abroad += sent.queries.iter().filter(|it| it.0.region() != REGION).count();
@@ -85,7 +89,7 @@ impl OverloadHarness {
             let is_due = (gateway.ms() as usize / 10).is_multiple_of(*bunch);
             let decided = if is_due { log.len().min(*log_capacity * *bunch) } else { 0 };
             let verdicts = commit(log.drain(..decided), Position(1));
-            gateway.hear_hub(CertifierProgress { verdicts, ..progress(1, 1) }, metadata(Some(1)));
+            gateway.hear_hub(CertifierProgress { verdicts, ..progress }, metadata(Some(1)));
             for (id, result) in gateway.role.finished() {
                 match result {
                     Ok(_) => served.push(id.0),
@@ -135,6 +139,43 @@ fn transactions_whose_pre_reads_the_stores_cannot_take_are_refused_likewise() {
     let mut rig = OverloadHarness::new(1, 60);
     (0..3).for_each(|_| drop(rig.flood(&guarded())));
     assert!(rig.longest_hint > Duration::from_secs(5), "pre-reads pile up until they time out");
+}
+
+/// They wait a second for credit, and then for their shard.
+#[test]
+fn a_read_that_passes_two_queues_is_refused_as_soon_as_any_other() {
+    let mut rig = OverloadHarness { queue: Duration::from_secs(2), ..OverloadHarness::new(1, 1) };
+    rig.gateway.timeout = Duration::from_secs(10);
+    let call = read(["e"]);
+    rig.offer_for(20, &call, 0);
+    rig.offer_for(1, &call, 4_000);
+    assert!(rig.offer_for(100, &call, 0).len() < 50, "they did not wait for credit");
+    rig.queue = Duration::ZERO;
+    rig.offer_for(55, &call, 0);
+    assert!(rig.refused.is_empty() && rig.answered > 40);
+    rig.offer_for(10, &call, 0);
+    let in_time = rig.refused.len();
+    rig.offer_for(300, &call, 0);
+    let late = rig.refused.len() - in_time;
+    assert!(in_time > 3_000 && late == 0, "{late} were refused after 1.6 s, and {in_time} at it");
+}
+
+/// The stores are only a little faster than the log, so a pre-read outlasts the lease on its slot.
+#[test]
+fn transactions_that_wait_for_the_stores_and_then_for_the_log_keep_the_log_busy() {
+    let mut rig = OverloadHarness { log_capacity: 10, bunch: 30, ..OverloadHarness::new(1, 12) };
+    let served = [(); 9].map(|()| rig.flood(&guarded()).len());
+    assert!(served.iter().all(|it| *it >= 800), "{served:?} of 1,000 a second");
+}
+
+// Known issue: short-timeouts-collapse.
+#[test]
+#[should_panic(expected = "commits collapsed")]
+fn a_flood_of_transactions_with_short_timeouts_is_served_too() {
+    let mut rig = OverloadHarness { log_capacity: 10, ..OverloadHarness::new(1, 60) };
+    rig.gateway.timeout = Duration::from_millis(500);
+    let served = [(); 9].map(|()| rig.flood(&transact(set(1))).len());
+    assert!(served[8] > 700, "commits collapsed: {served:?} of 1,000 a second");
 }
 
 /// With fixed limits the queue outlasted the wait for a resend, and nearly all work was on duplicates
