@@ -73,7 +73,7 @@ impl CensusTraffic {
             left -= rate;
             left < 0.0
         });
-        let (entity, at) = (self.key(EntityKind::Shipment), At::Recent);
+        let (entity, at) = (self.key(EntityKind::Shipment, false), At::Recent);
         let (operation, call) = match drawn {
             Some(0) => (Purpose::Write, self.write(entity)),
             Some(1) => (Purpose::Look, self.look()),
@@ -113,7 +113,8 @@ impl CensusTraffic {
         let kinds =
             [EntityKind::Container, EntityKind::Slot].into_iter().chain([EntityKind::Shipment; 8]);
         let kinds = kinds.take(self.load.entities_per_transaction as usize).enumerate();
-        let entities = kinds.map(|(nth, kind)| (self.key(kind), Selection::only([fields(nth).0])));
+        let entities =
+            kinds.map(|(nth, kind)| (self.key(kind, true), Selection::only([fields(nth).0])));
         Call::Read { entities: entities.collect(), at: At::Recent }
     }
 
@@ -126,7 +127,8 @@ impl CensusTraffic {
         let write = |(nth, entity): (usize, Key)| {
             set(WriteTarget::Key(entity), fields(nth).1, Some(keys[0].as_str().into()))
         };
-        let written = keys.iter().cloned().enumerate().chain([(1, self.key(EntityKind::Slot))]);
+        let written =
+            keys.iter().cloned().enumerate().chain([(1, self.key(EntityKind::Slot, true))]);
         let (reads, id) = (
             keys.iter().enumerate().map(read),
             self.idempotency_key(self.load.transacting_clients),
@@ -140,8 +142,11 @@ impl CensusTraffic {
         Some(IdempotencyKey::new(RequestId { client, sequence: self.sequence }, 0))
     }
 
-    fn key(&mut self, kind: EntityKind) -> Key {
-        kind.numbered(self.random.random_range(0..self.freight.count(kind))).key()
+    /// Transactions have the odd numbers. A screen is rightly asked about any entity that a plain
+    /// write has touched, whichever its attributes.
+    fn key(&mut self, kind: EntityKind, is_transacted: bool) -> Key {
+        let pair = self.random.random_range(0..self.freight.count(kind) / 2);
+        kind.numbered(2 * pair + u64::from(is_transacted)).key()
     }
 
     fn gateway(&mut self, transactions: bool) -> Peer {
