@@ -146,12 +146,13 @@ Independent reviews found these. Each entry says how the bug showed, what caused
 [earlier-disk-stops-its-group](bug-earlier-disk-stops-its-group.md), [far-elections](bug-far-elections.md), [floods-delay-a-bystander](bug-floods-delay-a-bystander.md),
 [forged-record-stops-a-replica](bug-forged-record-stops-a-replica.md), [fork-goes-unnoticed](bug-fork-goes-unnoticed.md), [full-stores-stop-searches](bug-full-stores-stop-searches.md),
 [holders-fill-the-shared-table](bug-holders-fill-the-shared-table.md), [index-falls-behind](bug-index-falls-behind.md), [invented-names-lock-out](bug-invented-names-lock-out.md),
-[late-region-holds-up-the-log](bug-late-region-holds-up-the-log.md), [lone-fast-clock](bug-lone-fast-clock.md), [one-caller-fills-a-plain-node](bug-one-caller-fills-a-plain-node.md),
-[one-link](bug-one-link.md), [one-query-holds-the-slot](bug-one-query-holds-the-slot.md), [one-writer-fills-the-cluster](bug-one-writer-fills-the-cluster.md),
-[pg-entity-too-large](bug-pg-entity-too-large.md), [pg-unseen-damage](bug-pg-unseen-damage.md), [restarted-hubs-wait](bug-restarted-hubs-wait.md),
-[restarted-replaced-machine](bug-restarted-replaced-machine.md), [second-wipe](bug-second-wipe.md), [slow-disks-and-broken-links](bug-slow-disks-and-broken-links.md),
-[slow-links-inside-a-region](bug-slow-links-inside-a-region.md), [small-disks-never-rejoin](bug-small-disks-never-rejoin.md), [subscriber-falls-out-in-a-merge](bug-subscriber-falls-out-in-a-merge.md),
-[unknown-outcome-forgotten](bug-unknown-outcome-forgotten.md), [writes-starve-readers](bug-writes-starve-readers.md).
+[late-dispute-stops-seeding](bug-late-dispute-stops-seeding.md), [late-region-holds-up-the-log](bug-late-region-holds-up-the-log.md), [lone-fast-clock](bug-lone-fast-clock.md),
+[one-caller-fills-a-plain-node](bug-one-caller-fills-a-plain-node.md), [one-link](bug-one-link.md), [one-query-holds-the-slot](bug-one-query-holds-the-slot.md),
+[one-writer-fills-the-cluster](bug-one-writer-fills-the-cluster.md), [pg-entity-too-large](bug-pg-entity-too-large.md), [pg-unseen-damage](bug-pg-unseen-damage.md),
+[restarted-hubs-wait](bug-restarted-hubs-wait.md), [restarted-replaced-machine](bug-restarted-replaced-machine.md), [second-wipe](bug-second-wipe.md),
+[short-timeouts-collapse](bug-short-timeouts-collapse.md), [slow-disks-and-broken-links](bug-slow-disks-and-broken-links.md), [slow-links-inside-a-region](bug-slow-links-inside-a-region.md),
+[small-disks-never-rejoin](bug-small-disks-never-rejoin.md), [subscriber-falls-out-in-a-merge](bug-subscriber-falls-out-in-a-merge.md), [unknown-outcome-forgotten](bug-unknown-outcome-forgotten.md),
+[writes-starve-readers](bug-writes-starve-readers.md).
 
 **Fixed:**
 [archive-refuses-emptied-entity](bug-archive-refuses-emptied-entity.md), [archive-waits-for-its-donors-save](bug-archive-waits-for-its-donors-save.md), [async-client-leaks-ssl-error](bug-async-client-leaks-ssl-error.md),
@@ -167,17 +168,17 @@ Independent reviews found these. Each entry says how the bug showed, what caused
 [handshakes-wait-behind-a-flood](bug-handshakes-wait-behind-a-flood.md), [headers-exhaust-memory](bug-headers-exhaust-memory.md), [http2-memory-is-uncounted](bug-http2-memory-is-uncounted.md),
 [huge-errors](bug-huge-errors.md), [id-forgotten-below-an-eighth](bug-id-forgotten-below-an-eighth.md), [idle-connections-keep-their-tables](bug-idle-connections-keep-their-tables.md),
 [index-runs-out-of-keys](bug-index-runs-out-of-keys.md), [interrupted-founding](bug-interrupted-founding.md), [lagging-replica-hides-vouch](bug-lagging-replica-hides-vouch.md),
-[last-copy-is-deleted](bug-last-copy-is-deleted.md), [late-dispute-stops-seeding](bug-late-dispute-stops-seeding.md), [late-message-hides-old-disks](bug-late-message-hides-old-disks.md),
-[late-region-never-opens](bug-late-region-never-opens.md), [late-settle-runs-twice](bug-late-settle-runs-twice.md), [lead-goes-round-in-a-merge](bug-lead-goes-round-in-a-merge.md),
-[lone-restored-replica-forks](bug-lone-restored-replica-forks.md), [lone-s3-archive-starts-empty](bug-lone-s3-archive-starts-empty.md), [lost-bookmark-honoured](bug-lost-bookmark-honoured.md),
-[many-reads-of-one-entity-expire](bug-many-reads-of-one-entity-expire.md), [no-id-calls-lose-outcomes](bug-no-id-calls-lose-outcomes.md), [one-hub-abroad](bug-one-hub-abroad.md),
-[one-machine-stops-its-region](bug-one-machine-stops-its-region.md), [one-slow-store](bug-one-slow-store.md), [one-token-fills-small-nodes](bug-one-token-fills-small-nodes.md),
-[one-token-fills-the-gateway](bug-one-token-fills-the-gateway.md), [over-budget-holds-light-slots](bug-over-budget-holds-light-slots.md), [page-tokens-show-ordinals](bug-page-tokens-show-ordinals.md),
-[partition-fills-disks](bug-partition-fills-disks.md), [paused-mirror-never-level](bug-paused-mirror-never-level.md), [pg-dropped-tables-never-return](bug-pg-dropped-tables-never-return.md),
-[pg-lost-rows-are-served](bug-pg-lost-rows-are-served.md), [pg-one-trigger-unwatched](bug-pg-one-trigger-unwatched.md), [pg-one-value-stops-the-view](bug-pg-one-value-stops-the-view.md),
-[pg-restore-skips-entries](bug-pg-restore-skips-entries.md), [pg-view-ahead-of-log](bug-pg-view-ahead-of-log.md), [plain-takes-other-pages](bug-plain-takes-other-pages.md),
-[position-zero](bug-position-zero.md), [prompt-subscriber-falls-out](bug-prompt-subscriber-falls-out.md), [python-foreign-error-is-invalid](bug-python-foreign-error-is-invalid.md),
-[python-write-many-too-old](bug-python-write-many-too-old.md), [quota-hangs-up-on-others](bug-quota-hangs-up-on-others.md), [ready-without-a-store](bug-ready-without-a-store.md),
+[last-copy-is-deleted](bug-last-copy-is-deleted.md), [late-message-hides-old-disks](bug-late-message-hides-old-disks.md), [late-region-never-opens](bug-late-region-never-opens.md),
+[late-settle-runs-twice](bug-late-settle-runs-twice.md), [lead-goes-round-in-a-merge](bug-lead-goes-round-in-a-merge.md), [lone-restored-replica-forks](bug-lone-restored-replica-forks.md),
+[lone-s3-archive-starts-empty](bug-lone-s3-archive-starts-empty.md), [lost-bookmark-honoured](bug-lost-bookmark-honoured.md), [many-reads-of-one-entity-expire](bug-many-reads-of-one-entity-expire.md),
+[no-id-calls-lose-outcomes](bug-no-id-calls-lose-outcomes.md), [one-hub-abroad](bug-one-hub-abroad.md), [one-machine-stops-its-region](bug-one-machine-stops-its-region.md),
+[one-slow-store](bug-one-slow-store.md), [one-token-fills-small-nodes](bug-one-token-fills-small-nodes.md), [one-token-fills-the-gateway](bug-one-token-fills-the-gateway.md),
+[over-budget-holds-light-slots](bug-over-budget-holds-light-slots.md), [page-tokens-show-ordinals](bug-page-tokens-show-ordinals.md), [partition-fills-disks](bug-partition-fills-disks.md),
+[paused-mirror-never-level](bug-paused-mirror-never-level.md), [pg-dropped-tables-never-return](bug-pg-dropped-tables-never-return.md), [pg-lost-rows-are-served](bug-pg-lost-rows-are-served.md),
+[pg-one-trigger-unwatched](bug-pg-one-trigger-unwatched.md), [pg-one-value-stops-the-view](bug-pg-one-value-stops-the-view.md), [pg-restore-skips-entries](bug-pg-restore-skips-entries.md),
+[pg-view-ahead-of-log](bug-pg-view-ahead-of-log.md), [plain-takes-other-pages](bug-plain-takes-other-pages.md), [position-zero](bug-position-zero.md),
+[prompt-subscriber-falls-out](bug-prompt-subscriber-falls-out.md), [python-foreign-error-is-invalid](bug-python-foreign-error-is-invalid.md), [python-write-many-too-old](bug-python-write-many-too-old.md),
+[queues-in-series](bug-queues-in-series.md), [quota-hangs-up-on-others](bug-quota-hangs-up-on-others.md), [ready-without-a-store](bug-ready-without-a-store.md),
 [rebuilt-region-waits-for-a-holder](bug-rebuilt-region-waits-for-a-holder.md), [recheck-gives-up](bug-recheck-gives-up.md), [refounded-cluster-takes-old-bookmarks](bug-refounded-cluster-takes-old-bookmarks.md),
 [refusals-come-late](bug-refusals-come-late.md), [regional-writes-close-the-region](bug-regional-writes-close-the-region.md), [rejections-stall-every-hub](bug-rejections-stall-every-hub.md),
 [rejoin-stops-the-others](bug-rejoin-stops-the-others.md), [rejoin-under-endless-load](bug-rejoin-under-endless-load.md), [resend-never-answered](bug-resend-never-answered.md),

@@ -168,14 +168,45 @@ fn transactions_that_wait_for_the_stores_and_then_for_the_log_keep_the_log_busy(
     assert!(served.iter().all(|it| *it >= 800), "{served:?} of 1,000 a second");
 }
 
-// Known issue: short-timeouts-collapse.
 #[test]
-#[should_panic(expected = "commits collapsed")]
 fn a_flood_of_transactions_with_short_timeouts_is_served_too() {
     let mut rig = OverloadHarness { log_capacity: 10, ..OverloadHarness::new(1, 60) };
     rig.gateway.timeout = Duration::from_millis(500);
     let served = [(); 9].map(|()| rig.flood(&transact(set(1))).len());
     assert!(served[8] > 700, "commits collapsed: {served:?} of 1,000 a second");
+}
+
+fn serve_short_timeouts(timeout_ms: u64, bunch: usize) {
+    let mut rig = OverloadHarness { log_capacity: 10, bunch, ..OverloadHarness::new(1, 60) };
+    rig.gateway.timeout = Duration::from_millis(timeout_ms);
+    let served = [(); 20].map(|()| rig.flood(&transact(set(1))).len());
+    let is_served = served[4..].iter().all(|it| *it > 700);
+    assert!(is_served, "commits collapsed: {served:?} of 1,000 a second");
+}
+
+#[test]
+fn and_goes_on_being_served_from_its_fifth_second() {
+    serve_short_timeouts(500, 1);
+    serve_short_timeouts(1_000, 1);
+    serve_short_timeouts(1_000, 25);
+}
+
+// Known issue: short-timeouts-collapse.
+#[test]
+#[should_panic(expected = "commits collapsed")]
+fn and_so_is_one_whose_timeouts_are_shorter_than_the_queue_that_is_aimed_at() {
+    serve_short_timeouts(300, 1);
+}
+
+/// Their own verdicts come too late, but the log's queue stays short for everybody else.
+#[test]
+fn callers_who_give_up_at_once_do_not_fill_the_log() {
+    for timeout_ms in [20, 100, 300] {
+        let mut rig = OverloadHarness { log_capacity: 10, ..OverloadHarness::new(1, 60) };
+        rig.gateway.timeout = Duration::from_millis(timeout_ms);
+        (0..12).for_each(|_| drop(rig.flood(&transact(set(1)))));
+        assert!(rig.log.len() < 500, "the log is {} ms behind", rig.log.len());
+    }
 }
 
 /// With fixed limits the queue outlasted the wait for a resend, and nearly all work was on duplicates
