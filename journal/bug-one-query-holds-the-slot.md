@@ -25,18 +25,21 @@ And at the gateway, a holder that went first also moved the round robin on, so t
 An independent review found that the turns grew only if both long queries did not end. A stream of queries of 2 s starves again every few seconds, and each ends as soon as it is the older, so its holder learns no patience.
 A query of 10 s was stopped every 5 s until it timed out, where before it was never stopped. Now the older is also left to run for its own holder's patience, which is twice its last run. It then ends after 16 s, and one of 30 s after 71.
 
+A second review found that an endless query's turns then doubled without limit, and its holder's next query inherited them. After two minutes or so, another token's queries of 2 s took 100 s in place of 7, and those of 10 s could all time out.
+Now a holder that has been stopped after more than 30 s is given no such turns, since the next would hardly fit in its timeout. Those queries then take 7 s and 15 s again.
+
 ## Not fixed yet
 
 Clients of one token, or with none, still wait for each other.
 
 Beside an endless query and a stream of short ones, a query of 10 s ends after 15 s. But one of 30 s that came second times out: its first turn is too short, and its next too late. So does one of over 90 s that came first,
-which used to end. With a shorter timeout the limits are lower. Nothing tells a long query from an endless one, so this needs queries that can be suspended.
+which used to end. With a shorter timeout the limits are lower. In an endless query's first two minutes, a long one can wait for up to a minute. And a holder that has been stopped after more than 30 s is again stopped every few seconds by a stream of middling queries, until it has left off for two minutes. Nothing tells a long query from an endless one, so this needs queries that can be suspended.
 
 ## Test
 
 `crates/roles/tests/gateway/budgets.rs`: `one_tokens_endless_queries_stop_no_other_tokens`, `two_tokens_endless_queries_stop_no_third_tokens` and `a_query_waits_in_proportion_to_its_own_length_however_many_tokens_run_endless_ones`.
 `crates/stores/tests/replica/main.rs`: `one_tokens_endless_queries_leave_a_thread_for_another_tokens` and `two_tokens_endless_queries_make_way_for_a_third_tokens_and_are_answered_later`.
-In the first file, `a_long_query_ends_beside_an_endless_one_and_a_stream_of_short_ones` and the next two. `and_one_that_needs_a_quarter_of_its_timeout` is expected to fail.
+In the first file, `a_long_query_ends_beside_an_endless_one_and_a_stream_of_short_ones` and the next three. `and_one_that_needs_a_quarter_of_its_timeout` is expected to fail.
 
 ## Cost
 

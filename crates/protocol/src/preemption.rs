@@ -8,7 +8,7 @@
 //!
 //! A stream of short queries never grows more patient, and would stop the younger for ever. So once
 //! that is starving, the older is stopped in its place. Each such turn as the older is at least twice
-//! as long as its holder's last, and so every query ends in time.
+//! as long as its holder's last, until the next could no longer fit in the longest timeout.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,6 +21,9 @@ const LEAST_PATIENCE: (Duration, Duration) =
 /// A holder is starving once it has run in vain for this many times its patience. Runs that double
 /// add up to only one.
 const STARVING: u32 = 2;
+/// Turns that double up to this one fill the longest timeout. A holder that needs more is given no such
+/// turns, or each of its endless queries would keep the older's place until it timed out.
+const LONGEST_TURN: Duration = Duration::from_secs(limits::TIMEOUT.as_secs() / 2);
 
 #[derive(Clone, Copy, Debug, Default)]
 struct HolderRecord {
@@ -54,7 +57,8 @@ impl<H: Ord + Clone> Preemption<H> {
         }
         let younger = record(&running[1].0);
         let limit = STARVING * younger.patience.max(LEAST_PATIENCE.1).max(2 * ran[1]);
-        let has_had_its_turn = ran[0] >= limit.max(record(&running[0].0).patience);
+        let turn = record(&running[0].0).patience;
+        let has_had_its_turn = ran[0] >= limit && (ran[0] >= turn || turn > LONGEST_TURN);
         let is_starving = younger.wasted >= limit && has_had_its_turn;
         if is_starving {
             self.update(now, &running[1].0, Duration::ZERO).wasted = Duration::ZERO;

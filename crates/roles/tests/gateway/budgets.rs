@@ -297,6 +297,66 @@ fn and_one_beside_a_stream_of_middling_ones_and_a_stream_of_short_ones() {
     }
 }
 
+/// Returns how long each query took that needs so long and comes after such a pause, or `None` if it
+/// timed out. Another token starts an endless one whenever its last times out, and a third a short
+/// one every second.
+fn run_in_turn(needs_ms: u64, pause_ms: u64) -> Vec<Option<u64>> {
+    let (mut rig, mut running, mut took) = (BudgetHarness::new(), Vec::new(), Vec::new());
+    rig.gateway.timeout = limits::TIMEOUT;
+    let [long, short] = ["long", "short"].map(|it| codec::fingerprint(&Key::from(it)) as u32);
+    let call_as = |gateway: &mut TestGateway, holder: &str| {
+        gateway.caller.holder = Some(holder.into());
+        gateway.call(read(["whale"]));
+        gateway.calls
+    };
+    let mut endless_call = call_as(&mut rig.gateway, "endless");
+    let (mut long_call, mut due) = (0, pause_ms);
+    while took.len() < 20 {
+        let (asked, now) = (rig.pass(50), rig.gateway.ms());
+        for (call, error) in rig.gateway.ended() {
+            if call == endless_call {
+                endless_call = call_as(&mut rig.gateway, "endless");
+            } else if call == long_call {
+                took.push(error.is_none().then_some(now - due));
+                due = now + pause_ms;
+            }
+        }
+        if now == due {
+            long_call = call_as(&mut rig.gateway, "long");
+        }
+        if now % 1_000 == 0 {
+            call_as(&mut rig.gateway, "short");
+        }
+        for (_, id) in rig.cancelled.drain(..) {
+            running.retain(|(_, it): &(u64, Asked)| it.1.correlation_id != id);
+        }
+        running.extend(asked.into_iter().map(|it| (now, it)));
+        running.retain(|(since, query)| {
+            let QueryRequest { budget, holder, .. } = query.1;
+            if budget < QueryBudget::Unlimited {
+                rig.gateway.answer(query, 0, Err(QueryError::OverBudget(budget)));
+            } else if holder == short || holder == long && now - since >= needs_ms {
+                rig.finish(query, 0);
+            } else {
+                rig.gateway.answer(query, 0, Err(QueryError::InProgress));
+                return true;
+            }
+            false
+        });
+    }
+    took
+}
+
+/// The endless one's turns double, but only while it might still be one that ends.
+#[test]
+fn an_endless_query_does_not_come_to_hold_up_every_long_one_for_its_whole_timeout() {
+    for (needs_ms, pause_ms) in [(10_000, 100), (2_000, 100), (2_000, 20_000)] {
+        let took = run_in_turn(needs_ms, pause_ms);
+        assert!(took.iter().all(Option::is_some), "some timed out: {took:?}");
+        assert!(took[5..].iter().all(|it| *it < Some(needs_ms + 6_000)), "{took:?}");
+    }
+}
+
 // Known issue: one-query-holds-the-slot.
 #[test]
 #[should_panic(expected = "never ended")]
