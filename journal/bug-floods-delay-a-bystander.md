@@ -54,5 +54,5 @@ and `a_large_answer_is_encoded_on_another_thread_while_pings_are_answered`, in `
 
 ## Cost
 
-A save that begins full writes at up to 100 MB a second, not 20, on the disk that the log shares. A large answer over frames changes threads twice, and waits for others of its size.
+A save that begins full writes at up to 100 MB a second, not 20, on the disk that the log shares. A large answer over frames changes threads twice, and waits for others of its size, whoever they are for. Its session's later answers wait behind it, though pongs do not.
 It holds its memory meanwhile, so about a seventh of seed 125's flood is now refused.
