@@ -55,7 +55,7 @@ pub(super) enum LeaderTransfer {
     Considered(Instant),
     /// The leader proposes nothing, so that `to` can catch up. It stops asking well before it
     /// resumes: a successor that campaigned later would depose it, and yet lack the records to win.
-    Begun { to: usize, invites_until: Instant, waits_until: Instant },
+    Begun { to: usize, invites_until: Instant, waits_until: Instant, is_retry: bool },
 }
 
 impl RaftGroup {
@@ -136,6 +136,12 @@ impl RaftGroup {
             (LeaderTransfer::Begun { to, invites_until, .. }, _) if now < invites_until => {
                 self.node.send_timeout_now(to, self.node.last_index())
             }
+            (
+                LeaderTransfer::Begun { to, invites_until, is_retry: false, .. },
+                Some((Advantage::FewerObstacles, fitter)),
+            ) if fitter == to && self.caught_up_too_late(now, to, invites_until) => {
+                self.begin_transfer(now, to, true)
+            }
             (LeaderTransfer::Begun { waits_until, .. }, _) if now < waits_until => {}
             (LeaderTransfer::Begun { .. }, _) | (_, None) => {
                 self.set_transfer(LeaderTransfer::None)
@@ -146,7 +152,7 @@ impl RaftGroup {
                     if advantage == Advantage::FewerStalls {
                         self.stall_detector.note_hand_over(now);
                     }
-                    self.begin_transfer(now, to);
+                    self.begin_transfer(now, to, false);
                 }
             }
         }
@@ -158,7 +164,7 @@ impl RaftGroup {
         let local = self.successors(now).filter(|(_, member)| member.peer.region() == home);
         let fittest = local.min_by_key(|(_, member)| member.fitness).map(|(at, _)| at);
         if let Some(to) = fittest.filter(|_| self.is_leader() && !self.is_transferring()) {
-            self.begin_transfer(now, to);
+            self.begin_transfer(now, to, false);
         }
     }
 
@@ -242,12 +248,20 @@ impl RaftGroup {
         })
     }
 
-    fn begin_transfer(&mut self, now: Instant, to: usize) {
+    /// Whether a successor has every record by now, and yet has not answered the last invitation.
+    /// Its gate may have held them until then. Proposing more would only leave it behind again.
+    fn caught_up_too_late(&self, now: Instant, to: usize, invites_until: Instant) -> bool {
+        let MemberState { round_trip, progress, .. } = &self.members[to];
+        progress.acked.0 == self.node.last_index()
+            && now >= invites_until + FAILURE_TIMEOUT / 2 + round_trip.unwrap_or_default()
+    }
+
+    fn begin_transfer(&mut self, now: Instant, to: usize, is_retry: bool) {
         let round_trip = self.members[to].round_trip.unwrap_or_default();
         let invites_until = now + FAILURE_TIMEOUT / 2 + round_trip / 2;
         let waits_until =
             invites_until + FAILURE_TIMEOUT / 2 + round_trip * 3 / 2 + 2 * self.timer.sync_time;
-        self.set_transfer(LeaderTransfer::Begun { to, invites_until, waits_until });
+        self.set_transfer(LeaderTransfer::Begun { to, invites_until, waits_until, is_retry });
         self.node.send_timeout_now(to, self.node.last_index());
     }
 

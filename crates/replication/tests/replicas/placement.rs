@@ -5,6 +5,7 @@ use std::time::Duration;
 use meridian_model::{Instant, Peer};
 use meridian_protocol::PeerPing;
 use meridian_replication::{FitnessInputs, LinkMonitor};
+use raft::eraftpb::MessageType::{MsgAppend, MsgTimeoutNow};
 
 use crate::harness::{GroupHarness, MERGER, peer};
 
@@ -65,4 +66,22 @@ fn jitter_does_not_move_leadership_round_an_equilateral_triangle() {
 #[test]
 fn with_a_broken_link_leadership_goes_to_the_region_that_reaches_both_others() {
     assert_eq!(settle(1, [Some(40), Some(120), None]), (0, 1));
+}
+
+/// Its records are held up until the invitations have stopped. It then accepts the next one, or none.
+#[test]
+fn a_successor_that_catches_up_too_late_is_invited_once_more() {
+    for accepts in [true, false] {
+        let (mut rig, all) = (GroupHarness::led_by_the_first(MERGER), Vec::from_iter(0..MERGER));
+        rig.measure_links(|_, _| Some(300));
+        rig.loses = |sent| sent.kind == Some(MsgAppend);
+        rig.replicas[0].group.set_low_on_disk(true);
+        let has_room = |rig: &GroupHarness| rig.replicas[0].group.has_room(100);
+        rig.propose(0, "a", &all);
+        assert!(rig.reaches(&all, |rig| !has_room(rig)));
+        (0..50).for_each(|_| rig.step(&all));
+        rig.loses = if accepts { |_| false } else { |sent| sent.kind == Some(MsgTimeoutNow) };
+        assert!(rig.reaches(&all, |rig| has_room(rig) || !rig.leads(0)), "it asks for ever");
+        assert_eq!(!rig.leads(0), accepts);
+    }
 }
