@@ -165,35 +165,35 @@ Independent reviews found these. Each entry says how the bug showed, what caused
 [forged-tokens-stall](bug-forged-tokens-stall.md), [forked-python-client-loses-commits](bug-forked-python-client-loses-commits.md), [founder-supersedes-itself](bug-founder-supersedes-itself.md),
 [free-work-stalls-certifiers](bug-free-work-stalls-certifiers.md), [future-bookmark-blocks-heavy](bug-future-bookmark-blocks-heavy.md), [gate-counts-by-number](bug-gate-counts-by-number.md),
 [grpc-session-deadlock](bug-grpc-session-deadlock.md), [grpc-session-ends-as-refused](bug-grpc-session-ends-as-refused.md), [half-a-budget-stops-large-calls](bug-half-a-budget-stops-large-calls.md),
-[handshakes-wait-behind-a-flood](bug-handshakes-wait-behind-a-flood.md), [headers-exhaust-memory](bug-headers-exhaust-memory.md), [http2-memory-is-uncounted](bug-http2-memory-is-uncounted.md),
-[huge-errors](bug-huge-errors.md), [id-forgotten-below-an-eighth](bug-id-forgotten-below-an-eighth.md), [idle-connections-keep-their-tables](bug-idle-connections-keep-their-tables.md),
-[index-runs-out-of-keys](bug-index-runs-out-of-keys.md), [interrupted-founding](bug-interrupted-founding.md), [lagging-replica-hides-vouch](bug-lagging-replica-hides-vouch.md),
-[last-copy-is-deleted](bug-last-copy-is-deleted.md), [late-message-hides-old-disks](bug-late-message-hides-old-disks.md), [late-region-never-opens](bug-late-region-never-opens.md),
-[late-settle-runs-twice](bug-late-settle-runs-twice.md), [lead-goes-round-in-a-merge](bug-lead-goes-round-in-a-merge.md), [lone-restored-replica-forks](bug-lone-restored-replica-forks.md),
-[lone-s3-archive-starts-empty](bug-lone-s3-archive-starts-empty.md), [lost-bookmark-honoured](bug-lost-bookmark-honoured.md), [many-reads-of-one-entity-expire](bug-many-reads-of-one-entity-expire.md),
-[no-id-calls-lose-outcomes](bug-no-id-calls-lose-outcomes.md), [one-hub-abroad](bug-one-hub-abroad.md), [one-machine-stops-its-region](bug-one-machine-stops-its-region.md),
-[one-slow-store](bug-one-slow-store.md), [one-token-fills-small-nodes](bug-one-token-fills-small-nodes.md), [one-token-fills-the-gateway](bug-one-token-fills-the-gateway.md),
-[over-budget-holds-light-slots](bug-over-budget-holds-light-slots.md), [page-tokens-show-ordinals](bug-page-tokens-show-ordinals.md), [partition-fills-disks](bug-partition-fills-disks.md),
-[paused-mirror-never-level](bug-paused-mirror-never-level.md), [pg-dropped-tables-never-return](bug-pg-dropped-tables-never-return.md), [pg-lost-rows-are-served](bug-pg-lost-rows-are-served.md),
-[pg-one-trigger-unwatched](bug-pg-one-trigger-unwatched.md), [pg-one-value-stops-the-view](bug-pg-one-value-stops-the-view.md), [pg-restore-skips-entries](bug-pg-restore-skips-entries.md),
-[pg-view-ahead-of-log](bug-pg-view-ahead-of-log.md), [plain-takes-other-pages](bug-plain-takes-other-pages.md), [position-zero](bug-position-zero.md),
-[prompt-subscriber-falls-out](bug-prompt-subscriber-falls-out.md), [python-foreign-error-is-invalid](bug-python-foreign-error-is-invalid.md), [python-write-many-too-old](bug-python-write-many-too-old.md),
-[queues-in-series](bug-queues-in-series.md), [quota-hangs-up-on-others](bug-quota-hangs-up-on-others.md), [ready-without-a-store](bug-ready-without-a-store.md),
-[rebuilt-region-waits-for-a-holder](bug-rebuilt-region-waits-for-a-holder.md), [recheck-gives-up](bug-recheck-gives-up.md), [refounded-cluster-takes-old-bookmarks](bug-refounded-cluster-takes-old-bookmarks.md),
-[refusals-come-late](bug-refusals-come-late.md), [regional-writes-close-the-region](bug-regional-writes-close-the-region.md), [rejections-stall-every-hub](bug-rejections-stall-every-hub.md),
-[rejoin-stops-the-others](bug-rejoin-stops-the-others.md), [rejoin-under-endless-load](bug-rejoin-under-endless-load.md), [resend-never-answered](bug-resend-never-answered.md),
-[resend-under-another-holder](bug-resend-under-another-holder.md), [restored-region-forks-log](bug-restored-region-forks-log.md), [restored-region-misses-a-copy](bug-restored-region-misses-a-copy.md),
-[revoked-token-writes-later](bug-revoked-token-writes-later.md), [rewinds-clog-the-link](bug-rewinds-clog-the-link.md), [rust-client-slow-uplink](bug-rust-client-slow-uplink.md),
-[rust-watch-never-catches-up](bug-rust-watch-never-catches-up.md), [s3-late-delete](bug-s3-late-delete.md), [s3-one-bad-listing-deletes-all](bug-s3-one-bad-listing-deletes-all.md),
-[s3-replaced-boot-condemns-archive](bug-s3-replaced-boot-condemns-archive.md), [scrub-never-comes-round](bug-scrub-never-comes-round.md), [search-flood-stops-every-region](bug-search-flood-stops-every-region.md),
-[seeding-collapses-on-a-slow-link](bug-seeding-collapses-on-a-slow-link.md), [seeding-is-not-relayed](bug-seeding-is-not-relayed.md), [seeding-outlasts-its-lease](bug-seeding-outlasts-its-lease.md),
-[seeding-outrun-by-the-log](bug-seeding-outrun-by-the-log.md), [single-node-exits-when-unhealthy](bug-single-node-exits-when-unhealthy.md), [slow-copy-holds-the-slots](bug-slow-copy-holds-the-slots.md),
-[status-healthy-without-a-store](bug-status-healthy-without-a-store.md), [status-waits-for-empty-group](bug-status-waits-for-empty-group.md), [store-ahead-of-log](bug-store-ahead-of-log.md),
-[stores-use-up-open-files](bug-stores-use-up-open-files.md), [strangers-keep-nodes-out](bug-strangers-keep-nodes-out.md), [swapped-shard-folders](bug-swapped-shard-folders.md),
-[text-cuts-search-history](bug-text-cuts-search-history.md), [too-old-on-first-send](bug-too-old-on-first-send.md), [torn-last-block](bug-torn-last-block.md),
-[unreadable-sector-crash-loop](bug-unreadable-sector-crash-loop.md), [vouched-stripes-ship-a-fork](bug-vouched-stripes-ship-a-fork.md), [watch-freezes-silently](bug-watch-freezes-silently.md),
-[watch-repeats-a-timeout](bug-watch-repeats-a-timeout.md), [west-starves-without-a-shared-attribute](bug-west-starves-without-a-shared-attribute.md), [write-resent-to-another-region](bug-write-resent-to-another-region.md),
-[writer-exit-panic](bug-writer-exit-panic.md), [wrong-date-takes-expired-token](bug-wrong-date-takes-expired-token.md).
+[hand-over-misses-its-successor](bug-hand-over-misses-its-successor.md), [handshakes-wait-behind-a-flood](bug-handshakes-wait-behind-a-flood.md), [headers-exhaust-memory](bug-headers-exhaust-memory.md),
+[http2-memory-is-uncounted](bug-http2-memory-is-uncounted.md), [huge-errors](bug-huge-errors.md), [id-forgotten-below-an-eighth](bug-id-forgotten-below-an-eighth.md),
+[idle-connections-keep-their-tables](bug-idle-connections-keep-their-tables.md), [index-runs-out-of-keys](bug-index-runs-out-of-keys.md), [interrupted-founding](bug-interrupted-founding.md),
+[lagging-replica-hides-vouch](bug-lagging-replica-hides-vouch.md), [last-copy-is-deleted](bug-last-copy-is-deleted.md), [late-message-hides-old-disks](bug-late-message-hides-old-disks.md),
+[late-region-never-opens](bug-late-region-never-opens.md), [late-settle-runs-twice](bug-late-settle-runs-twice.md), [lead-goes-round-in-a-merge](bug-lead-goes-round-in-a-merge.md),
+[lone-restored-replica-forks](bug-lone-restored-replica-forks.md), [lone-s3-archive-starts-empty](bug-lone-s3-archive-starts-empty.md), [lost-bookmark-honoured](bug-lost-bookmark-honoured.md),
+[many-reads-of-one-entity-expire](bug-many-reads-of-one-entity-expire.md), [no-id-calls-lose-outcomes](bug-no-id-calls-lose-outcomes.md), [one-hub-abroad](bug-one-hub-abroad.md),
+[one-machine-stops-its-region](bug-one-machine-stops-its-region.md), [one-slow-store](bug-one-slow-store.md), [one-token-fills-small-nodes](bug-one-token-fills-small-nodes.md),
+[one-token-fills-the-gateway](bug-one-token-fills-the-gateway.md), [over-budget-holds-light-slots](bug-over-budget-holds-light-slots.md), [page-tokens-show-ordinals](bug-page-tokens-show-ordinals.md),
+[partition-fills-disks](bug-partition-fills-disks.md), [paused-mirror-never-level](bug-paused-mirror-never-level.md), [pg-dropped-tables-never-return](bug-pg-dropped-tables-never-return.md),
+[pg-lost-rows-are-served](bug-pg-lost-rows-are-served.md), [pg-one-trigger-unwatched](bug-pg-one-trigger-unwatched.md), [pg-one-value-stops-the-view](bug-pg-one-value-stops-the-view.md),
+[pg-restore-skips-entries](bug-pg-restore-skips-entries.md), [pg-view-ahead-of-log](bug-pg-view-ahead-of-log.md), [plain-takes-other-pages](bug-plain-takes-other-pages.md),
+[position-zero](bug-position-zero.md), [prompt-subscriber-falls-out](bug-prompt-subscriber-falls-out.md), [python-foreign-error-is-invalid](bug-python-foreign-error-is-invalid.md),
+[python-write-many-too-old](bug-python-write-many-too-old.md), [queues-in-series](bug-queues-in-series.md), [quota-hangs-up-on-others](bug-quota-hangs-up-on-others.md),
+[ready-without-a-store](bug-ready-without-a-store.md), [rebuilt-region-waits-for-a-holder](bug-rebuilt-region-waits-for-a-holder.md), [recheck-gives-up](bug-recheck-gives-up.md),
+[refounded-cluster-takes-old-bookmarks](bug-refounded-cluster-takes-old-bookmarks.md), [refusals-come-late](bug-refusals-come-late.md), [regional-writes-close-the-region](bug-regional-writes-close-the-region.md),
+[rejections-stall-every-hub](bug-rejections-stall-every-hub.md), [rejoin-stops-the-others](bug-rejoin-stops-the-others.md), [rejoin-under-endless-load](bug-rejoin-under-endless-load.md),
+[resend-never-answered](bug-resend-never-answered.md), [resend-under-another-holder](bug-resend-under-another-holder.md), [restored-region-forks-log](bug-restored-region-forks-log.md),
+[restored-region-misses-a-copy](bug-restored-region-misses-a-copy.md), [revoked-token-writes-later](bug-revoked-token-writes-later.md), [rewinds-clog-the-link](bug-rewinds-clog-the-link.md),
+[rust-client-slow-uplink](bug-rust-client-slow-uplink.md), [rust-watch-never-catches-up](bug-rust-watch-never-catches-up.md), [s3-late-delete](bug-s3-late-delete.md),
+[s3-one-bad-listing-deletes-all](bug-s3-one-bad-listing-deletes-all.md), [s3-replaced-boot-condemns-archive](bug-s3-replaced-boot-condemns-archive.md), [scrub-never-comes-round](bug-scrub-never-comes-round.md),
+[search-flood-stops-every-region](bug-search-flood-stops-every-region.md), [seeding-collapses-on-a-slow-link](bug-seeding-collapses-on-a-slow-link.md), [seeding-is-not-relayed](bug-seeding-is-not-relayed.md),
+[seeding-outlasts-its-lease](bug-seeding-outlasts-its-lease.md), [seeding-outrun-by-the-log](bug-seeding-outrun-by-the-log.md), [single-node-exits-when-unhealthy](bug-single-node-exits-when-unhealthy.md),
+[slow-copy-holds-the-slots](bug-slow-copy-holds-the-slots.md), [status-healthy-without-a-store](bug-status-healthy-without-a-store.md), [status-waits-for-empty-group](bug-status-waits-for-empty-group.md),
+[store-ahead-of-log](bug-store-ahead-of-log.md), [stores-use-up-open-files](bug-stores-use-up-open-files.md), [strangers-keep-nodes-out](bug-strangers-keep-nodes-out.md),
+[swapped-shard-folders](bug-swapped-shard-folders.md), [text-cuts-search-history](bug-text-cuts-search-history.md), [too-old-on-first-send](bug-too-old-on-first-send.md),
+[torn-last-block](bug-torn-last-block.md), [unreadable-sector-crash-loop](bug-unreadable-sector-crash-loop.md), [vouched-stripes-ship-a-fork](bug-vouched-stripes-ship-a-fork.md),
+[watch-freezes-silently](bug-watch-freezes-silently.md), [watch-repeats-a-timeout](bug-watch-repeats-a-timeout.md), [west-starves-without-a-shared-attribute](bug-west-starves-without-a-shared-attribute.md),
+[write-resent-to-another-region](bug-write-resent-to-another-region.md), [writer-exit-panic](bug-writer-exit-panic.md), [wrong-date-takes-expired-token](bug-wrong-date-takes-expired-token.md).
 
 **No bug:**
 [destroyed-region-runs-on](bug-destroyed-region-runs-on.md).
