@@ -6,14 +6,15 @@ Each [bug's entry](README.md#bugs) has its own cost. This is their sum, against 
 
 `meridian bench testing/workloads/peak.toml --scale 0.1 --data-scale 0.01 --duration 20`, on a 32-thread machine that ran nothing else. Three runs of each commit, in turn; medians, with ranges. No run had a breach.
 
-| | 78791c6 | f8df1c1 |
+| | 78791c6 | 4b8e95b |
 |---|---|---|
-| server cores | 8.5 (8.5 to 9.3) | 9.8 (9.6 to 10.9) |
-| cold p99 in east / central / west, ms | 53.9 / 53.6 / 94.1 | 55.0 / 54.3 / 95.0 |
-| update p99, ms | 115.9 / 115.3 / 195.8 | 117.1 / 116.5 / 197.1 |
-| search p99, ms | 10.3 | 10.0 |
+| server cores | 9.3 (9.0 to 9.4) | 11.3 (10.8 to 11.4) |
+| cold p99 in east / central / west, ms | 55.2 / 54.9 / 95.0 | 57.2 / 56.5 / 97.9 |
+| update p99, ms | 116.9 / 116.0 / 196.6 | 120.0 / 120.2 / 200.2 |
+| search p99, ms | 10.7 | 10.3 |
 
-That is 15% more cores. Nearly all of it came with the first fixes: the same comparison at a0f99ac gave 9.0 and 10.3. We have not found out how it divides between the log's extra write for each sync,
+That is 21% more cores. The same comparison gave 9.0 and 10.3 at a0f99ac, and 8.5 and 9.8 at f8df1c1: 15%, with waits 1 ms longer. Whether the rest is the latest fixes' is not known, since the host was busier in two of their three runs.
+So most of it came with the first fixes. We have not found out how that divides between the log's extra write for each sync,
 the index by attribute, the hashes and the gate's extra reports.
 The whole peak, a single node, and PostgreSQL under load were not measured again.
 
@@ -36,7 +37,10 @@ The whole peak, a single node, and PostgreSQL under load were not measured again
 - After a power cut while a replica elsewhere is down, a region's `regional` acks [wait for a fold](bug-restored-region-misses-a-copy.md).
 - Just after a detour has ended a cut, a hub that is starved of blocks is [passed over two round trips later](bug-far-elections.md).
 - In a cluster of one region, a date that is set back [keeps ids for up to 35 minutes more](bug-lone-fast-clock.md), so a full quota frees later.
-- A leader that can send but not receive is [replaced up to 800 ms later](bug-slow-links-inside-a-region.md).
+- A leader that can send but not receive is [replaced up to 800 ms later](bug-slow-links-inside-a-region.md), unless its followers [reach each other](bug-slow-disks-and-broken-links.md).
+- A hand-over that fails [may pause the log for twice as long](bug-hand-over-misses-its-successor.md).
+- A full node without tokens [closes idle connections](bug-one-caller-fills-a-plain-node.md), whoever's they are.
+- A subscriber that is beyond its stream's budget [falls out if that copy is seeded afresh](bug-subscriber-falls-out-in-a-merge.md).
 - A replica that withdraws for a rival which then cannot win [may campaign for half a second longer](bug-slow-disks-and-broken-links.md).
 - On small disks a backlog [merges in parts](bug-partition-fills-disks.md), about 22 s apart, and its region stays closed meanwhile. The parts are [half as large](bug-late-region-holds-up-the-log.md) while a third region is away.
 - A gateway takes a thousand fewer connections for each 4 GiB, and [refuses HTTP/2 streams](bug-http2-memory-is-uncounted.md) past about 6,000 for one holder.
@@ -47,6 +51,9 @@ The whole peak, a single node, and PostgreSQL under load were not measured again
 - A log on a disk that is short of room [copies up to eight bytes](bug-partition-fills-disks.md) for each that is written.
 - Seeding [writes a checkpoint twice](bug-seeding-outrun-by-the-log.md): 194 s against 93 on a very slow disk.
 - Once a burst of transactions has put the stores a quarter of a second behind, they are [paced](bug-commits-collapse.md) until none has waited for 3 s.
+- A region takes [one text of over 150,000 terms every 2 s](bug-index-falls-behind.md), or every 30 s while the indexes lag.
+- Beside other tokens' long and short queries, a long one [may be started again](bug-one-query-holds-the-slot.md) though it came first.
+- A flood of transactions with timeouts of 200 or 300 ms [gets no verdict in time](bug-short-timeouts-collapse.md), where it got some.
 - In a sustained flood, a refused caller is mostly told to [wait for 5 to 10 s](bug-commits-collapse.md).
 - With a region 2 s away, all writes together are [held to about 77 MiB a second](bug-distant-transactions-expire.md).
 - Blind writes of an attribute [wait for up to 800 ms](bug-writes-starve-readers.md) while they starve its readers.

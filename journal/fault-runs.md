@@ -111,4 +111,4 @@ In the last run, 310,070 of the 1.66 million calls that failed ended as `unknown
 in west, and is then refused by the next, cannot say that its first send had no effect. That run also had west refuse 1.7 million updates as overload while it merged.
 
 **20,000 fresh simulator seeds** ran on cda6cec, from all the families. None lost an ack or gave a wrong answer, and the 2,000 that restore a region unannounced all passed. Five made no progress in time:
-one from [a late answer](bug-late-dispute-stops-seeding.md), since fixed; one in [a rebuild](bug-founder-supersedes-itself.md), also fixed; one on [an earlier disk](bug-earlier-disk-stops-its-group.md); and two with [slow disks and broken links](bug-slow-disks-and-broken-links.md).
+one from [a late answer](bug-late-dispute-stops-seeding.md), since fixed; one in [a rebuild](bug-founder-supersedes-itself.md), also fixed; one on [an earlier disk](bug-earlier-disk-stops-its-group.md); and two with [slow disks and broken links](bug-slow-disks-and-broken-links.md), which now pass.
