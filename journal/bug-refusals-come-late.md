@@ -15,6 +15,11 @@ The wait started afresh in each, with up to 1.6 s, or half of the time that was 
 A call [adds up its waits](../crates/roles/src/gateway/call_queue.rs), and both limits are for the sum. Counting from the call's start would be simpler, but would refuse at once one that had waited for its bookmark or its turn.
 A wait that has no limit but half the timeout, as for index credit, does not count towards the 1.6 s.
 
+## What is left
+
+With real processes, on fb86c3f5, refusals still took up to 1.72 s at the client, and 2.68 s in a flood of text that may wait for 2.5. Those times include the front end and the client's own, on busy cores.
+We have not measured how they divide, and no test shows it.
+
 ## Test
 
 `a_write_that_passes_two_queues_is_refused_as_soon_as_any_other`, in `crates/roles/tests/gateway/admission.rs`, and `a_read_that_passes_two_queues_is_refused_as_soon_as_any_other`, in `overload.rs` beside it.
