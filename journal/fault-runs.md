@@ -112,3 +112,5 @@ in west, and is then refused by the next, cannot say that its first send had no 
 
 **20,000 fresh simulator seeds** ran on cda6cec, from all the families. None lost an ack or gave a wrong answer, and the 2,000 that restore a region unannounced all passed. Five made no progress in time:
 one from [a late answer](bug-late-dispute-stops-seeding.md), since fixed; one in [a rebuild](bug-founder-supersedes-itself.md), also fixed; one on [an earlier disk](bug-earlier-disk-stops-its-group.md); and two with [slow disks and broken links](bug-slow-disks-and-broken-links.md), which now pass.
+
+**Another 20,000** ran on fb86c3f, from all the families. One failed: [a stripe whose stores were all outrun](bug-rebase-outruns-every-store.md) while a region was rebuilt. None gave a wrong answer.

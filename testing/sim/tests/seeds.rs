@@ -33,3 +33,10 @@ fn a_region_with_a_dead_machine_a_slow_disk_and_slow_links_acks_in_time() {
 fn so_does_one_with_a_slow_disk_and_many_broken_links() {
     replay(750_021_751);
 }
+
+// Known issue: rebase-outruns-every-store.
+#[test]
+#[should_panic(expected = "still waiting for a region to be rebuilt")]
+fn no_region_skips_folds_that_only_a_rebuilt_one_has_fed() {
+    replay(1_000_070_003);
+}
