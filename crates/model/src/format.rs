@@ -54,7 +54,7 @@ impl Format {
         match self {
             Self::Peer => ("peer", 7),
             Self::Records => ("records", 6),
-            Self::Checkpoints => ("checkpoints", 6),
+            Self::Checkpoints => ("checkpoints", 7),
             Self::Log => ("log", 6),
             Self::Folder => ("folder", 5),
             Self::Tables => ("tables", 4),

@@ -34,9 +34,7 @@ fn so_does_one_with_a_slow_disk_and_many_broken_links() {
     replay(750_021_751);
 }
 
-// Known issue: rebase-outruns-every-store.
 #[test]
-#[should_panic(expected = "still waiting for a region to be rebuilt")]
-fn no_region_skips_folds_that_only_a_rebuilt_one_has_fed() {
+fn a_region_is_rebuilt_three_times_while_the_others_crash() {
     replay(1_000_070_003);
 }

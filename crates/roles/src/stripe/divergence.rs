@@ -72,9 +72,8 @@ impl StripeReplica {
 
     /// How far stores may be fed.
     pub(super) fn feed_head(&self) -> FoldNumber {
-        let base = self.commit_batches.tape.base().into();
         let LogComparison { in_doubt, agreed, .. } = self.comparison;
-        in_doubt.map_or(self.fed.fold, |_| self.fed.fold.min(agreed.max(base)))
+        in_doubt.map_or(self.fed.fold, |_| self.fed.fold.min(agreed.max(self.feed_base())))
     }
 
     /// Takes only those that continue its own. Any other means that one of the two is on a fork.
@@ -93,8 +92,7 @@ impl StripeReplica {
     /// A rebase drops a mirror's batches, which may be the last copy of a branch that `source` has lost.
     pub(super) fn may_rebase(&self, now: Instant, source: Peer) -> bool {
         let agreed = self.comparison.agreeing_sources.get(&source);
-        let has_fed = self.fed.position > Position::ZERO
-            && self.fed.fold > self.commit_batches.tape.base().into();
+        let has_fed = self.fed.position > Position::ZERO && self.fed.fold > self.feed_base();
         !has_fed || agreed.is_some_and(|at| now - *at < AGREEMENT_LIFE)
     }
 

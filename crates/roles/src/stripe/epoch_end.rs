@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_log::dedup_snapshot::{self, DedupSnapshotBuilder};
-use meridian_model::{BatchNumber, Instant, Lane, Origin, Peer, Region};
+use meridian_model::{BatchNumber, Index, Instant, Lane, Origin, Peer, Region};
+use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::EpochEnd;
 use meridian_protocol::{Effect, Message, SendTo};
 use meridian_replication::Tape;
@@ -41,6 +42,10 @@ impl EpochTransition {
     fn epoch_end(&self, log: Origin) -> Option<&EpochEnd> {
         self.epoch_ends.iter().find(|epoch_end| epoch_end.last.origin == log)
     }
+
+    fn end_before(&self, log: Origin) -> Option<&EpochEnd> {
+        self.epoch_ends.iter().find(|epoch_end| epoch_end.last.origin.next() == log)
+    }
 }
 
 impl StripeReplica {
@@ -67,10 +72,24 @@ impl StripeReplica {
             self.backfill.start_again();
             self.comparison.has_other_batches = false;
             // The feed so far names batches that are now gone.
-            self.trim_points.cut(self.fed.fold, &mut self.commit_batches.tape, &mut self.disk);
+            self.trim_points.skip(self.fed.fold, &mut self.commit_batches.tape, &mut self.disk);
             let runs = self.trim_points.runs(self.fed.fold, log.region);
             runs.for_each(|run| batches.log.on_placed(run));
         }
+    }
+
+    /// Whether `source` has dropped some of a mirror's next batches only because its region was
+    /// rebuilt. Nothing then says that they are stored, so they must be fetched from elsewhere.
+    pub(super) fn has_lost(&self, source: Peer, tape: TapeId, base: Index) -> bool {
+        let Some(Some(mirror)) = self.batches.mirrors.get(source.region().index()) else {
+            return false;
+        };
+        let log = self.batches.origin(source.region());
+        let starts_epoch = |end: &EpochEnd| base <= end.length(self.stripe).batches.into();
+        let is_rebuilt = log != Origin::first(log.region);
+        tape == mirror.tape.id()
+            && base > mirror.tape.head()
+            && self.transition.end_before(log).map_or(is_rebuilt, starts_epoch)
     }
 
     /// The leader leaves its checkpoint with every replica in the other regions.
@@ -198,7 +217,7 @@ impl StripeReplica {
     /// The end of the previous epoch, while this replica lacks the dedup snapshot to start from.
     fn unfetched(&self) -> Option<&EpochEnd> {
         let own = self.batches.origin(self.me.region());
-        let epoch_end = self.transition.epoch_ends.iter().find(|it| it.last.origin.next() == own);
+        let epoch_end = self.transition.end_before(own);
         epoch_end.filter(|_| self.batches.log.group.awaits_initial_checkpoint())
     }
 

@@ -54,13 +54,13 @@ impl Feed {
         &mut self,
         now: Instant,
         commit_batches: CommittedTape<'_>,
-        fed: FoldNumber,
+        (base, fed): (FoldNumber, FoldNumber),
         batches: &RegionBatches,
         effects: &mut Vec<Effect>,
     ) {
         let Self { ref cluster, ref shards, ref mut cache, is_pressed, .. } = *self;
         let mut source =
-            FeedSource { cluster, shards, cache, commit_batches, fed, batches, is_pressed };
+            FeedSource { cluster, shards, cache, commit_batches, base, fed, batches, is_pressed };
         self.publisher.tick(now, &mut source, effects);
     }
 
@@ -88,6 +88,7 @@ struct FeedSource<'a> {
     shards: &'a BTreeSet<Buckets>,
     cache: &'a mut FeedCache,
     commit_batches: CommittedTape<'a>,
+    base: FoldNumber,
     fed: FoldNumber,
     batches: &'a RegionBatches,
     is_pressed: bool,
@@ -95,7 +96,7 @@ struct FeedSource<'a> {
 
 impl RecordSource for FeedSource<'_> {
     fn extent(&self) -> (Index, Index) {
-        (self.commit_batches.base(), self.fed.into())
+        (self.base.into(), self.fed.into())
     }
 
     /// Transactions read the key-value store. The others are fed less often, and so more cheaply,

@@ -119,7 +119,7 @@ impl StripeReplica {
         let own_bytes = self.batches.log.group.bytes();
         let own_backlog = own.map_or(Some(0), |own| own.has_backlog.then_some(own_bytes));
         let (log_bytes, mut mirrors) = (self.log_bytes(), Vec::new());
-        let base = self.commit_batches.tape.base().into();
+        let base = self.feed_base();
         // In a cut-off region, no fold will ask for what it needs to count in full again.
         let levels = self.batches.log.group.replica_state() == ReplicaState::Unregistered
             && self.disk_pressure() == DiskPressure::Normal;

@@ -1,4 +1,7 @@
 //! A stripe replica's checkpoints, and the trimming of its tapes behind them.
+//!
+//! Other replicas may skip to any base that this one offers. So **commit batches are dropped only
+//! once they are stored twice,** even those that its own feed has had to skip.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -22,7 +25,8 @@ const UNSNAPSHOTTED_RUNS: usize = 8_192;
 type LastRuns = VecDeque<(FoldNumber, BatchRun)>;
 
 /// The checkpoint of the commit batches' tape.
-pub(crate) type StripeCheckpoint = (Vec<TrimPoint>, BTreeMap<Region, LastRuns>, LogHistory);
+pub(crate) type StripeCheckpoint =
+    (Vec<TrimPoint>, FoldNumber, BTreeMap<Region, LastRuns>, LogHistory);
 
 /// A point at which all the tapes can be cut together.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +40,8 @@ pub(crate) struct TrimPoint {
 #[derive(Debug)]
 pub(super) struct TrimPoints {
     passed: Vec<TrimPoint>,
+    /// The commit batches through here may name batches that this replica lacks.
+    skipped: FoldNumber,
     /// For each region, the batches that have been fed.
     batches: Vec<BatchNumber>,
     last_runs: BTreeMap<Region, LastRuns>,
@@ -47,11 +53,11 @@ pub(super) struct TrimPoints {
 
 impl TrimPoints {
     pub(super) fn recover(commit_batches: &Tape, regions: usize) -> Self {
-        let (passed, last_runs, history): StripeCheckpoint =
+        let (passed, skipped, last_runs, history): StripeCheckpoint =
             commit_batches.checkpoint().map(|(_, state)| records::read(state)).unwrap_or_default();
         let batches = passed.last().map(|last| last.batches.clone());
         let batches = batches.unwrap_or_else(|| vec![BatchNumber::ZERO; regions]);
-        Self { passed, batches, last_runs, history, trimming: None }
+        Self { passed, skipped, batches, last_runs, history, trimming: None }
     }
 
     /// Takes the last runs and the history from the checkpoint that came with a rebase.
@@ -61,15 +67,20 @@ impl TrimPoints {
         tape: &mut Tape,
         disk: &mut DiskQueue,
     ) {
-        (_, self.last_runs, self.history) = sent;
+        (_, _, self.last_runs, self.history) = sent;
         self.save(tape, disk);
     }
 
-    /// Trims the commit batches alone, through a fold that has been fed but is no trim point.
-    pub(super) fn cut(&self, through: FoldNumber, tape: &mut Tape, disk: &mut DiskQueue) {
-        if through > tape.base().into() {
+    /// The fold after which the feed starts.
+    pub(super) fn feed_base(&self, commit_batches: CommittedTape<'_>) -> FoldNumber {
+        self.skipped.max(commit_batches.base().into())
+    }
+
+    /// Starts the feed after a fold that has been passed.
+    pub(super) fn skip(&mut self, through: FoldNumber, tape: &mut Tape, disk: &mut DiskQueue) {
+        if through > self.feed_base(tape.committed()) {
+            self.skipped = through;
             self.save(tape, disk);
-            tape.trim(through.into(), disk);
         }
     }
 
@@ -85,7 +96,7 @@ impl TrimPoints {
         let horizon =
             |fold| Some(CommitBatch::read_header(&commit_batches.get(fold)?).horizon.fold);
         let start = self.passed.last().map(|last| last.fold).and_then(horizon).and_then(horizon);
-        start.unwrap_or_default().max(commit_batches.base().into())
+        start.unwrap_or_default().max(self.feed_base(commit_batches))
     }
 
     pub(super) fn pass(&mut self, fold: FoldNumber, commit_batch: &CommitBatch) {
@@ -105,8 +116,8 @@ impl TrimPoints {
         self.batches[region.index()]
     }
 
-    /// The region's batches that would be trimmed, if the commit batches after `base` might be
-    /// through `fold`. A point that they have skipped is never used, so nothing may wait for that.
+    /// The region's batches that would be trimmed, if the feed after `base` might be
+    /// through `fold`. A point that it has skipped is never used, so nothing may wait for that.
     pub(super) fn through(
         &self,
         base: FoldNumber,
@@ -129,7 +140,8 @@ impl TrimPoints {
         if self.passed.last().is_some_and(|last| last.fold >= fold) {
             return;
         }
-        self.passed.retain(|point| point.fold > commit_batches.base().into());
+        let base = self.feed_base(commit_batches.committed());
+        self.passed.retain(|point| point.fold > base);
         if self.passed.len() >= TRIM_POINTS {
             self.passed = self.passed.iter().step_by(2).cloned().collect();
         }
@@ -139,7 +151,7 @@ impl TrimPoints {
 
     fn save(&self, commit_batches: &mut Tape, disk: &mut DiskQueue) {
         let fold = self.passed.last().map(|last| last.fold).unwrap_or_default();
-        let state = codec::encode(&(&self.passed, &self.last_runs, &self.history));
+        let state = codec::encode(&(&self.passed, self.skipped, &self.last_runs, &self.history));
         commit_batches.set_checkpoint(fold.into(), state, disk);
     }
 }
@@ -156,6 +168,10 @@ impl LogRole for StripeReplica {
 }
 
 impl StripeReplica {
+    pub(super) fn feed_base(&self) -> FoldNumber {
+        self.trim_points.feed_base(self.commit_batches.tape.committed())
+    }
+
     pub(super) fn disk_pressure(&self) -> DiskPressure {
         self.budget.disk_pressure(self.log_bytes(), self.low_on_disk)
     }
@@ -200,7 +216,8 @@ impl StripeReplica {
         let second_hand =
             Some(std::mem::take(&mut self.trimmable)).filter(|_| self.feed.is_pressed);
         let stored_twice = stored_twice.max(second_hand.unwrap_or_default());
-        let base = FoldNumber::from(self.commit_batches.tape.base());
+        let base = self.feed_base();
+        self.commit_batches.tape.trim(base.min(stored_twice).into(), &mut self.disk);
         let mut ahead = self.trim_points.passed.iter().filter(|point| point.fold > base);
         let Some(nearest) = ahead.clone().next() else { return };
         let wanted = if self.feed.is_pressed {

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use meridian_model::{FoldNumber, Index, Peer, Stripe};
 use meridian_protocol::disk::{DiskChange, TapeId};
 use meridian_protocol::records::{self, VerdictBatch};
-use meridian_protocol::status::Status;
 
 use super::Oracle;
 
@@ -39,15 +38,10 @@ impl Oracle {
     }
 
     /// `holder` is about to write these.
-    pub(crate) fn check_redundancy(&self, holder: Peer, status: &Status, changes: &[DiskChange]) {
+    pub(crate) fn check_redundancy(&self, holder: Peer, changes: &[DiskChange]) {
         if self.is_off {
             return;
         }
-        // One that is catching up drops the commit batches whose batches it has had to skip.
-        let is_skip =
-            |it: &DiskChange| matches!(it, DiskChange::Clear { tape: TapeId::Batches(_) });
-        let skips = changes.iter().any(is_skip)
-            || matches!(status, Status::Stripe(stripe) if !stripe.backfilled);
         for change in changes {
             match (holder, change) {
                 (_, DiskChange::Append { tape: TapeId::VerdictBatches, records, .. }) => {
@@ -61,7 +55,7 @@ impl Oracle {
                 (
                     Peer::Stripe { stripe, .. },
                     DiskChange::Trim { tape: TapeId::CommitBatches, through },
-                ) if !skips => {
+                ) => {
                     self.check_stored_twice(holder, stripe, *through);
                 }
                 _ => {}

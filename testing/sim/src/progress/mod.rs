@@ -5,6 +5,7 @@
 
 mod backlogs;
 mod bursts;
+mod rebuilds;
 mod recovery;
 mod texts;
 mod two_regions;

@@ -179,8 +179,7 @@ impl World {
     fn write(&mut self, pid: Pid, changes: Vec<DiskChange>, sync: Option<SyncId>) {
         let (me, now) = (self.processes[pid].peer, self.now());
         self.trace.print(Detail::Wire, now, format_args!("{me} writes {changes:?} {sync:?}"));
-        let volatile = self.processes[pid].volatile.as_ref().expect("it is running");
-        self.oracle.check_redundancy(me, &volatile.status, &changes);
+        self.oracle.check_redundancy(me, &changes);
         for change in &changes {
             // A replica may commit a record and trim it, all between two looks at its status.
             if let DiskChange::Trim { tape, through } = change
