@@ -9,21 +9,28 @@ No answer was wrong. But the hubs went on to trim those folds' verdicts, and no 
 
 ## Cause
 
-By that seed's trace. A replica whose region begins a new epoch [cuts its commit batches](../crates/roles/src/stripe/epoch_end.rs) through all that it has fed, here 86, since they name batches that it has just dropped.
-Unlike a trim, that does not wait until stores have saved them. It is harmless while other replicas keep those folds.
+A replica that nobody can send its next records to takes a *rebase*: it skips to another's base, on the understanding that whatever lies before is stored in two regions. That is true of a trim. But two bases came about in other ways.
 
-But the stripe's replicas in the second region were only at 84, and the third region had just been down. One of them followed the rebuilt replica, and [took its rebase](../crates/roles/src/stripe/mod.rs) to 86. Its neighbours and the third region then took the same
-from it. A rebase is taken on the understanding that whatever it skips is stored in two regions, and nothing checks that.
+- **Commit batches.** A replica whose feed had to skip some folds, because it lacked their batches, cut its commit batches too, whatever the stores had saved. In a rebuilt region that is every replica.
+  In the seed, one cut them through fold 86. The second region's replicas were at 84, without their hubs, and the third region had just been down. So they took its rebase, and passed it on.
+- **A rebuilt region's own batches** start where its last epoch ended. A wiped replica elsewhere, which for a moment heard no other source, skipped to there, and then counted as refilled. We found this by reading, and a test then lost all six copies in turn.
 
-## Not fixed yet
+The simulator's oracle checked that commit batches are trimmed only once stored twice, but excused a replica that was catching up.
 
-No fix has been tried. A replica should take a rebase only if every shard has been saved past it somewhere, and otherwise wait for its hubs, or another replica, to send the folds themselves.
-The hubs must then be shown to keep those folds for it. The other two places that cut commit batches without regard to saves, in `notice_rebases` and at a hole in the feed, need the same look.
+## Fix
+
+- The feed has a base of its own, which is [saved in the checkpoint](../crates/roles/src/stripe/maintenance.rs). Commit batches are dropped only once they are stored twice, so every base on offer is safe to skip to. A rebuilt region can now even supply them.
+- A mirror [ignores a rebuilt region's offer, and its rebase](../crates/roles/src/stripe/epoch_end.rs), for as long as it lacks batches of the ended epoch and that region has not trimmed past them.
+- The oracle's excuse is gone.
+
+We first meant to have a replica check the stores' saves before it takes a rebase. But then a wiped replica could not be refilled while an archive was down in two regions.
 
 ## Test
 
-Expected to fail: `no_region_skips_folds_that_only_a_rebuilt_one_has_fed`, in `testing/sim/tests/seeds.rs`. It replays that seed, so a change to a role may hide it. A fix needs a test that builds the situation on purpose.
+In `testing/sim/src/progress/rebuilds.rs`: `no_region_skips_folds_that_only_a_rebuilt_one_has_fed` and `no_replica_skips_batches_because_a_rebuilt_region_lacks_them`. Without the fix, each ends with stores that never reach the end of the log.
+The seed is replayed in `testing/sim/tests/seeds.rs`.
 
 ## Cost
 
-None.
+The `checkpoints` format is version 7, so older folders and peers are refused. A replica keeps the commit batches that it has skipped until they are stored twice.
+Until a rebuilt region first trims its log, a replica elsewhere that lacks its old batches can get them only from the two other regions, and waits if none of their replicas is in reach.

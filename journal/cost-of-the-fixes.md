@@ -62,6 +62,7 @@ The whole peak, a single node, and PostgreSQL under load were not measured again
 - A [relayed seeding](bug-seeding-is-not-relayed.md) shares a connection with its stripe's batches, and on a narrow link can delay them by a second or so.
 - With a region 2 s away, the near ones [commit far less](bug-far-region-loses-every-turn.md) on a hot attribute that it wants too.
 - A default token's [unsettled ids](bug-unknown-outcome-forgotten.md) can take 13.5 MiB of each table and its checkpoints, where they took 2.
+- Until a rebuilt region first trims its log, [its old batches come only from the other two](bug-rebase-outruns-every-store.md).
 
 ## Formats
 
