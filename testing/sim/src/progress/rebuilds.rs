@@ -28,13 +28,13 @@ async fn write_what_no_store_has(sim: &Sim) {
     assert!(matches!(ack, Some(Reply::Write { position: Some(_) })), "{ack:?}");
 }
 
-fn destroy_west(sim: &Sim, but_for: Option<Peer>) {
-    let west = crash(sim, |it| it.region() == WEST);
-    for peer in west.iter().filter(|peer| Some(**peer) != but_for) {
+fn destroy(sim: &Sim, region: Region, but_for: Option<Peer>) {
+    let lost = crash(sim, |it| it.region() == region);
+    for peer in lost.iter().filter(|peer| Some(**peer) != but_for) {
         sim.world().swap_disk(*peer, Backup::default());
     }
-    sim.world().destroyed(WEST);
-    restart(sim, &west);
+    sim.world().destroyed(region);
+    restart(sim, &lost);
 }
 
 fn mend(sim: &Sim) {
@@ -62,7 +62,7 @@ fn no_region_skips_folds_that_only_a_rebuilt_one_has_fed() {
             |it| matches!(it, Message::Tape(TapeId::CommitBatches, TapeMessage::Records { .. })),
         );
         sim.sleep(A_WHILE).await;
-        destroy_west(sim, Some(replica(WEST, 0)));
+        destroy(sim, WEST, Some(replica(WEST, 0)));
         let operator = sim.clone();
         let rebuild =
             sim.spawn(async move { disaster::rebuild(&operator, WEST, Duration::ZERO).await });
@@ -83,7 +83,7 @@ fn no_region_skips_folds_that_only_a_rebuilt_one_has_fed() {
 fn no_replica_skips_batches_because_a_rebuilt_region_lacks_them() {
     tell(1, spread_out(), async |sim| {
         write_what_no_store_has(sim).await;
-        destroy_west(sim, None);
+        destroy(sim, WEST, None);
         disaster::rebuild(sim, WEST, Duration::ZERO).await;
         let holders = [EAST, CENTRAL].map(|region| [0, 1, 2].map(|lane| replica(region, lane)));
         for wiped in holders.concat() {
@@ -93,6 +93,39 @@ fn no_replica_skips_batches_because_a_rebuilt_region_lacks_them() {
             sim.world().restart(wiped);
             sim.sleep(A_WHILE).await;
             let others = Vec::from_iter(holders.concat().into_iter().filter(|it| *it != wiped));
+            mend_during_a_pause(sim, &others, || starve(sim, &[wiped], None)).await;
+            sim.until(|world| world.status(wiped).is_some_and(|it| it.trouble().is_none())).await;
+        }
+        mend(sim);
+    });
+}
+
+/// East then needs west's old batches, and for a while hears only west, which lacks them.
+#[test]
+fn a_second_rebuild_waits_for_the_batches_that_the_first_region_lost() {
+    tell(1, spread_out(), async |sim| {
+        write_what_no_store_has(sim).await;
+        destroy(sim, WEST, None);
+        disaster::rebuild(sim, WEST, Duration::ZERO).await;
+        for peer in peers(sim, |it| it.lane().is_some()) {
+            sim.until(|world| world.status(peer).is_some_and(|it| it.trouble().is_none())).await;
+        }
+        destroy(sim, EAST, None);
+        let central = crash(sim, |it| is_replica(it) && it.region() == CENTRAL);
+        let operator = sim.clone();
+        let rebuild =
+            sim.spawn(async move { disaster::rebuild(&operator, EAST, Duration::ZERO).await });
+        sim.sleep(3 * A_WHILE).await;
+        restart(sim, &central);
+        sim.join(&[rebuild]).await;
+        // Central's copies were the last, unless east has made its own.
+        for wiped in central {
+            starve(sim, &[wiped], Some(WEST));
+            sim.world().crash(wiped);
+            sim.world().swap_disk(wiped, Backup::default());
+            sim.world().restart(wiped);
+            sim.sleep(A_WHILE).await;
+            let others = peers(sim, |it| is_replica(it) && it.region() == CENTRAL && it != wiped);
             mend_during_a_pause(sim, &others, || starve(sim, &[wiped], None)).await;
             sim.until(|world| world.status(wiped).is_some_and(|it| it.trouble().is_none())).await;
         }
