@@ -208,3 +208,16 @@ that bound a stall, which a busy machine can fail; the `progress` check times th
 
 A planted breach that found no place in the record used to pass, and in a first short run four of 55 found none. Now that fails. So we counted the places for each, widened
 those that had about twenty or fewer, and build the breach ourselves where the record may lack it. Six are tried only if the run was set up for them.
+
+## Two members of one group
+
+In `a_refill_is_half_cut`, west once gave no acks or verdicts for 32 s (`run.py --seed 524 --part 1/4 --nodes 3 --secure`). The scenario had restarted west-1, and paused the leader,
+west-2, 0.4 s later. West-1 had not yet [registered](../crates/replication/src/group/registrations.rs).
+
+The scenario was wrong. Promise 19 covers a group that "has lost or restarted at most one member", and this one had lost one and restarted another. Nor did the two that were left
+"hold a quorum" in the sense of its later sentence, since a node that may be old catches up before it votes (22). And they must not go on. West-1 and west-2 may have acked a write that west-3 lacks,
+and west-1 may be back with a disk from before it. The two cannot tell, and electing a leader would lose that write, against promise 1.
+
+The scenario now waits, just before its second outage, until a node that the first one killed says that it is registered in each of its groups. That wait is checked too: it gets promise 19's 3.6 s, though the
+promise names no time for a registration. It took at most 0.7 s in seven tries, one of them the run above, which then passed. A node that could not register failed the check, and so did one that took 18 s. The draws, the faults and the demand that every region answers are the same,
+and the refill is half cut as early as before.

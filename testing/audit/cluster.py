@@ -1,5 +1,6 @@
 """A running cluster, as its file describes it: where its gateways are, and the operator's commands."""
 
+import contextlib
 import http.client
 import json
 import ssl
@@ -10,6 +11,8 @@ from pathlib import Path
 
 AVOID_SECONDS = 5
 SOCKET_TIMEOUT = 4
+# Where a role's status describes its replicas.
+GROUPS = {"sequencer", "merger", "group"}
 ATTRIBUTES = {
     "indexed": {"status", "carrier"},
     "text": {"description"},
@@ -21,7 +24,8 @@ class Cluster:
     def __init__(self, binary, file):
         self.binary, self.file = str(Path(binary).resolve()), Path(file)
         self.secrets = self.file.with_name("secrets")
-        self.regions, self.homes, self.gateways, self.failed_at = [], {}, {}, {}
+        self.regions, self.homes, self.gateways, self.failed_at = [], {}, [], {}
+        self.addresses = {}
         self.tls, self.tokens, self.roles, self.socket_timeout = None, {}, {}, SOCKET_TIMEOUT
 
     def load(self):
@@ -32,7 +36,8 @@ class Cluster:
         self.regions = file["regions"]
         self.homes = {node["name"]: node["region"] for node in file["nodes"]}
         self.roles = {node["name"]: node["roles"] for node in file["nodes"]}
-        self.gateways = {it["name"]: it["api"] for it in file["nodes"] if "gateway" in it["roles"]}
+        self.addresses = {node["name"]: node["api"] for node in file["nodes"]}
+        self.gateways = [node["name"] for node in file["nodes"] if "gateway" in node["roles"]]
         if file.get("secure"):
             self.trust()
             self.tokens.setdefault("workload", self.tokens["admin"])
@@ -59,13 +64,26 @@ class Cluster:
         return [node for node in nodes if self.failed_at.get(node, since) <= since] or nodes
 
     def connect(self, node):
-        address, timeout = self.gateways[node], self.socket_timeout
+        address, timeout = self.addresses[node], self.socket_timeout
         if self.tls:
             connection = http.client.HTTPSConnection(address, timeout=timeout, context=self.tls)
         else:
             connection = http.client.HTTPConnection(address, timeout=timeout)
         connection.connect()
         return connection
+
+    def is_registered(self, node):
+        """In each of its groups. It is asked directly, since `status` waits for nodes in trouble."""
+        headers = {"Authorization": f"Bearer {self.tokens['admin']}"} if self.tls else {}
+        try:
+            with contextlib.closing(self.connect(node)) as connection:
+                connection.request("GET", "/admin/status", headers=headers)
+                answer = json.load(connection.getresponse())
+        except (OSError, http.client.HTTPException):
+            return False
+        roles = [it["status"] for it in answer.get("roles", [])]
+        groups = (role[it] for role in roles for it in role.keys() & GROUPS)
+        return roles and all(roles) and all(it["replica_state"] == "registered" for it in groups)
 
     def command(self, *words):
         return [self.binary, "--cluster", self.file, "--json", *words]

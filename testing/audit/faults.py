@@ -163,6 +163,14 @@ class Operator(Auditor):
 
         self.expect(f"{region} copes alone", 5, copes)
 
+    def expect_registered(self, node):
+        """A restarted member is its group's one fault until then. It has promise 19's bound."""
+        bound, since = STALL_SECONDS + STALL_TRIPS * ROUND_TRIP_MS / 1000, self.changed_at
+        self.expect(f"{node} is registered", 22, lambda: self.demo.is_registered(node))
+        self.require(
+            f"{node} counted again within {bound} s", 19, self.record.now() < since + bound
+        )
+
     def expect_to_wait(self, region):
         """For a region that has restarted whole, while another is out of reach."""
         advice = f"meridian vouch {region}"

@@ -65,12 +65,17 @@ def a_refill_is_half_cut(op):
     a, b, _ = op.regions()
     (node,) = op.fault(op.random.choice(["wipe", "old_disk"]), f"{a}/log")
     op.wait(1, 2)
+    killed = []
     for kind in op.random.sample(ONE_WAY_CUTS, 2):
         op.heal()
         op.wait(0, 0.3)
         op.fault(kind, node)
         op.slow_disks(op.random.uniform(0, 0.3), node)
-        op.fault(op.random.choice(OUTAGES), f"{b}/log")
+        for restarted in killed:
+            op.expect_registered(restarted)
+        outage = op.random.choice(OUTAGES)
+        victims = op.fault(outage, f"{b}/log")
+        killed = victims if outage == "kill" else []
         op.wait(1, 3)
         op.expect_answers(*REGIONS)
 
