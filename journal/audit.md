@@ -221,3 +221,13 @@ and west-1 may be back with a disk from before it. The two cannot tell, and elec
 The scenario now waits, just before its second outage, until a node that the first one killed says that it is registered in each of its groups. That wait is checked too: it gets promise 19's 3.6 s, though the
 promise names no time for a registration. It took at most 0.7 s in seven tries, one of them the run above, which then passed. A node that could not register failed the check, and so did one that took 18 s. The draws, the faults and the demand that every region answers are the same,
 and the refill is half cut as early as before.
+
+## A verdict that was withheld
+
+A rejection or a decline is not shown if its token expires while the call runs. That send is told of the expiry, and another send of the request gets the verdict, at a position that can be too early for *it*.
+`order_follows_real_time` first called that a breach. It then credited the verdict to any send that was told of an expiry, even one that was turned away on arrival, and so could miss a real breach.
+
+It now credits only a send that can have got that verdict. The position must be in order for that very send. The send must have ended after every write and commit up to that position was first sent. And its node's date must have been moved ahead
+while it ran. Only if it was refused by the *other* nodes' date is any earlier move enough, since a record does not show when a node hears of that. Nor does the record of `observe.py --wrong-dates` say when dates moved.
+
+In a run that moved a region's dates 25 times, the first check raised 6 false alarms. The second credited 222 sends, and this one 19; neither raised any. Two new plants pass the second, and are caught now.

@@ -303,10 +303,22 @@ def newest_before(acks):
     return lambda time: highest[bisect_left(acks, (time,))]
 
 
-def may_withhold_a_verdict(row):
-    """A rejection or a decline is not shown if the token has expired while the call ran."""
-    error = row["got"].get("error") or {}
-    return row["kind"] == "transact" and "the token has expired" in error.get("message", "")
+def may_withhold(r, row, position):
+    """Whether this send may have got the verdict at `position`, and been told of an expiry instead.
+
+    Its token must have been good when it came, and the verdict given before it ended.
+    """
+    message = (row["got"].get("error") or {}).get("message", "")
+    if row["status"] not in (401, 503) or not message.startswith("the token has expired"):
+        return False
+    dates = [it for it in r.faults("wrong date") if it["is_ahead"] and it["end"] < row["end"]]
+    # When a node hears of the others' dates is not known. Its own must have moved during the call.
+    if "by most nodes' date" not in message:
+        own = (it for it in dates if row["node"] in it["nodes"])
+        dates = [it for it in own if row["start"] < it.get("moved_by", row["end"])]
+    earlier = (r.sends.get(id_of(r.log[at])) for at in r.positions if at <= position)
+    first_sent = (min(it["start"] for it in sends) for sends in earlier if sends)
+    return bool(dates) and all(start < row["end"] for start in first_sent)
 
 
 def order_follows_real_time(r):
@@ -319,22 +331,22 @@ def order_follows_real_time(r):
         region: newest_before((row["end"], at) for row, at in regional if row["region"] == region)
         for region in {row["region"] for row, _ in regional}
     }
+
+    def floor_of(start, origins):
+        floors = [within[origin](start) if origin in within else 0 for origin in origins]
+        return max(everywhere(start), min(floors, default=0))
+
     for request, sends in r.sends.items():
         position = r.logged.get(request) or max(row["got"].get("position") or 0 for row in sends)
-        is_verdict = request not in r.logged
-        ran = [
-            row
-            for row in sends
-            if row["status"] not in NO_EFFECT or (is_verdict and may_withhold_a_verdict(row))
-        ]
-        start = min((row["start"] for row in ran), default=0)
-        floor = everywhere(start)
+        start = min((row["start"] for row in sends if row["status"] not in NO_EFFECT), default=0)
         # A verdict that is no commit names no origin, but it is one of the regions that were asked.
-        origins = {row["region"] for row in ran} if is_verdict else {r.log[position]["origin"]}
-        if origins and origins <= within.keys():
-            floor = max(floor, min(within[origin](start) for origin in origins))
+        origins = {row["region"] for row in sends if row["status"] not in NO_EFFECT}
+        origins = {r.log[position]["origin"]} if request in r.logged else origins
+        floor = floor_of(start, origins)
         if position and position <= floor:
-            yield f"it is at {position}, though {floor} was acked before it was sent", sends
+            in_order = (row for row in sends if position > floor_of(row["start"], {row["region"]}))
+            if request in r.logged or not any(may_withhold(r, row, position) for row in in_order):
+                yield f"it is at {position}, though {floor} was acked before it was sent", sends
     for row in r.answered(*QUERIES):
         is_latest = row["sent"].get("latest") and "page" not in row["sent"]
         if is_latest and row["got"]["position"] < everywhere(row["start"]):

@@ -69,7 +69,7 @@ class Operator(Auditor):
     def note_shim_fault(self, fault, how, nodes, **fields):
         with self.change():
             text = f"{fault} {how}on {', '.join(nodes)}"
-            self.note(text, "fault", fault=fault, nodes=nodes, **fields)
+            return self.note(text, "fault", fault=fault, nodes=nodes, **fields)
 
     def slow_disks(self, seconds, node):
         self.demo.shim.slow_syncs(node, seconds)
@@ -85,8 +85,9 @@ class Operator(Auditor):
         self.note_shim_fault("hung disk", "", nodes, spared=spared)
 
     def shift_date(self, seconds, node):
-        self.note_shim_fault("wrong date", f"by {seconds} s ", [node], is_ahead=seconds > 0)
+        row = self.note_shim_fault("wrong date", f"by {seconds} s ", [node], is_ahead=seconds > 0)
         self.demo.shim.shift_date(node, seconds)
+        row["moved_by"] = self.record.now()
 
     def leap(self, seconds, *nodes):
         self.note_shim_fault("leap", f"of {seconds} s ", nodes)

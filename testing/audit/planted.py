@@ -6,6 +6,7 @@ A plant gives the rows that it has altered. If it finds none to alter, the audit
 
 import copy
 import itertools
+import math
 import multiprocessing
 import os
 
@@ -540,7 +541,33 @@ def rewritten_objects(r):
     return [{**last, "digests": dict.fromkeys(names, "")}] if names else []
 
 
+def behind_an_expiry(r, date_moved_at, lasts):
+    """A rejection comes too early in the log, and an earlier send was told that its token expired."""
+    rejections = filter(outcome("rejected"), r.answered("transact"))
+    verdict = next(it for it in rejections if len(r.sends[id_of(it["sent"])]) == 1)
+    last = max(it["end"] for it in r.answered("write"))
+    error = {"code": "unauthenticated", "message": "the token has expired"}
+    n, end = max(r.rows), min(lasts, verdict["end"])
+    send = {"status": 401, "got": {"error": error}, "node": "elsewhere", "start": 0, "end": end}
+    date = {"kind": "fault", "fault": "wrong date", "nodes": ["elsewhere"], "is_ahead": True}
+    return [
+        {**verdict, "start": last, "end": last},
+        {**verdict, **send, "n": n + 1},
+        {**date, "end": date_moved_at, "moved_by": date_moved_at, "n": n + 2},
+    ]
+
+
 def token_plants(r):
+    yield (
+        "an early verdict beside a send whose token had already expired",
+        checks.order_follows_real_time,
+        behind_an_expiry(r, date_moved_at=-1, lasts=math.inf),
+    )
+    yield (
+        "an early verdict beside a send that ended before it was given",
+        checks.order_follows_real_time,
+        behind_an_expiry(r, date_moved_at=1e-6, lasts=2e-6),
+    )
     for status, name in ((401, "a bad token let in"), (403, "a token past its rights")):
         wanted = lambda row, status=status: (
             row.get("denied") == status and row["holder"] != "expired"
