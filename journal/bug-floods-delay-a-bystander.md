@@ -12,7 +12,7 @@ The other three failed in the cluster without tokens, and so did seed 125 later.
 | 109 | `conditions`, with 1,000 tests each, 64 at once at each of three gateways | A write waited 1.05 s. No thread was busy for long, and a sync took 136 ms. |
 | 125 | `histories`, 64 large pages at once, over the Rust client's frames | A search waited 1.07 s, while its node's thread ran without a break. |
 
-Seeds 101 and 103 first failed by the test's own mistake: it sent a huge key outside its token's prefixes, and did not allow the answer `forbidden`. It now allows that, and no longer allows such a request to succeed. Both seeds then passed.
+Seeds 101 and 103 first failed by the test's own mistake: it sent a huge key outside its token's prefixes, and did not allow the answer `forbidden`. It now allows that, and no longer allows such a request to succeed. Both seeds then passed. At first any invalid request with a token could be `forbidden`; now only one that reads a key outside that token's prefixes may be (`only_a_key_outside_the_tokens_prefixes_may_be_forbidden`).
 
 ## Causes and fixes
 

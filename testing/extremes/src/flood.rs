@@ -112,14 +112,7 @@ impl RequestSender {
         let pace = pace(plan, Instant::now() + timeout);
         let outcomes = send(&encoded, self.gateway(plan, 0), pace, timeout).await?;
         let has_token = self.gateway(plan, 0).credentials.is_some();
-        let is_wrong = match plan.caller {
-            Caller::Forger => outcomes[0] != "unauthenticated",
-            _ if plan.is_invalid && outcomes[0] == ANSWERED => true,
-            // Its key is outside the token's prefixes too.
-            _ if plan.is_invalid && has_token && outcomes[0] == "forbidden" => false,
-            _ => ["unknown", "forbidden", "unauthenticated", HUNG_UP].contains(&outcomes[0]),
-        };
-        if is_wrong {
+        if !plan.allows(outcomes[0], has_token) {
             bail!("the request was {}", outcomes[0]);
         }
         counts.extend(outcomes);

@@ -21,7 +21,7 @@ use meridian_model::{
 
 use crate::rng::{EdgeRng, PREFIX, name};
 use crate::subjects::Subject;
-use crate::wire::Wire;
+use crate::wire::{ANSWERED, HUNG_UP, RequestOutcome, Wire};
 
 /// How many are in progress at once in a flood: of requests that cost much, and that cost little.
 const HEAVY: usize = 64;
@@ -260,6 +260,30 @@ impl Plan {
             _ => None,
         };
         CallRequest { call: (self.shape)(self.count, context), bookmark, timeout }
+    }
+
+    /// Whether one of its requests may end so, when it is sent by itself.
+    pub(crate) fn allows(&self, outcome: RequestOutcome, has_token: bool) -> bool {
+        match outcome {
+            _ if self.caller == Caller::Forger => outcome == "unauthenticated",
+            ANSWERED => !self.is_invalid,
+            "forbidden" => {
+                self.is_invalid
+                    && has_token
+                    && self.caller == Caller::Holder
+                    && self.reads_outside_prefixes()
+            }
+            _ => !["unknown", "unauthenticated", HUNG_UP].contains(&outcome),
+        }
+    }
+
+    fn reads_outside_prefixes(&self) -> bool {
+        let Call::Read { entities, .. } = (self.shape)(self.count, RequestContext::LAST) else {
+            return false;
+        };
+        let is_inside =
+            |key: &Key| prefixes().iter().any(|prefix| key.starts_with(prefix.as_str()));
+        !entities.iter().all(|(key, _)| is_inside(key))
     }
 
     fn fit(mut self) -> Self {

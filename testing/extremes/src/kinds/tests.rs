@@ -1,3 +1,6 @@
+use meridian_model::Selection;
+use meridian_model::api::At;
+
 use super::*;
 
 const TURN: RequestContext = RequestContext { nth: 0, ..RequestContext::LAST };
@@ -28,4 +31,20 @@ fn a_count_is_lowered_only_to_near_its_limit() {
     };
     let plan = Plan::new(String::new(), 100 * limits::ENTITIES, entities).fit();
     assert!((limits::ENTITIES * 4 / 5..=limits::ENTITIES).contains(&plan.count));
+}
+
+#[test]
+fn only_a_key_outside_the_tokens_prefixes_may_be_forbidden() {
+    let outside = || connections::huge_errors(&mut EdgeRng::new(1, "huge-errors"));
+    assert!(outside().allows("forbidden", true) && outside().allows("invalid", true));
+    assert!(!outside().allows(ANSWERED, true));
+    assert!(!outside().allows("forbidden", false));
+    assert!(!Plan { caller: Caller::Admin, ..outside() }.allows("forbidden", true));
+
+    let shape = Box::new(|bytes, _| Call::Read {
+        entities: vec![(format!("{PREFIX}{}", "k".repeat(bytes)).into(), Selection::All)],
+        at: At::Recent,
+    });
+    let inside = Plan { shape, ..outside() };
+    assert!(inside.allows("invalid", true) && !inside.allows("forbidden", true));
 }
