@@ -69,7 +69,7 @@ class Operator(Auditor):
     def note_shim_fault(self, fault, how, nodes, **fields):
         with self.change():
             text = f"{fault} {how}on {', '.join(nodes)}"
-            self.note(text, "fault", fault=fault, nodes=nodes, **fields)
+            return self.note(text, "fault", fault=fault, nodes=nodes, **fields)
 
     def slow_disks(self, seconds, node):
         self.demo.shim.slow_syncs(node, seconds)
@@ -85,8 +85,9 @@ class Operator(Auditor):
         self.note_shim_fault("hung disk", "", nodes, spared=spared)
 
     def shift_date(self, seconds, node):
-        self.note_shim_fault("wrong date", f"by {seconds} s ", [node], is_ahead=seconds > 0)
+        row = self.note_shim_fault("wrong date", f"by {seconds} s ", [node], is_ahead=seconds > 0)
         self.demo.shim.shift_date(node, seconds)
+        row["moved_by"] = self.record.now()
 
     def leap(self, seconds, *nodes):
         self.note_shim_fault("leap", f"of {seconds} s ", nodes)
@@ -162,6 +163,14 @@ class Operator(Auditor):
             return refuses and reads and probe.write_regionally()["status"] == 200
 
         self.expect(f"{region} copes alone", 5, copes)
+
+    def expect_registered(self, node):
+        """A restarted member is its group's one fault until then. It has promise 19's bound."""
+        bound, since = STALL_SECONDS + STALL_TRIPS * ROUND_TRIP_MS / 1000, self.changed_at
+        self.expect(f"{node} is registered", 22, lambda: self.demo.is_registered(node))
+        self.require(
+            f"{node} counted again within {bound} s", 19, self.record.now() < since + bound
+        )
 
     def expect_to_wait(self, region):
         """For a region that has restarted whole, while another is out of reach."""
