@@ -3,7 +3,8 @@
 //! It learns of that from its own certifier, or sooner from another hub: a certifier that lacks the
 //! new epoch's blocks could not certify anything later.
 
-use meridian_model::{BlockNumber, Instant};
+use meridian_model::{BlockNumber, Index, Instant, Origin, Peer};
+use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::EpochEnd;
 use meridian_protocol::{Effect, Message, SendTo};
 
@@ -32,6 +33,19 @@ impl Hub {
                 effects.send(peer, Message::EpochEnds(self.epoch_ends.clone()));
             }
         }
+    }
+
+    /// Whether `source` has dropped blocks that this hub has yet to certify, only because its region
+    /// was rebuilt. It may not have their verdicts either.
+    pub(super) fn has_lost(&self, source: Peer, tape: TapeId, base: Index) -> bool {
+        let region = source.region().index();
+        let Some(Some(mirror)) = self.logs.mirrors.get(region) else { return false };
+        let log = self.logs.origin(source.region());
+        let end = self.epoch_ends.iter().find(|end| end.last.origin.next() == log);
+        let is_rebuilt = log != Origin::first(log.region);
+        tape == mirror.tape.id()
+            && base > mirror.tape.head().max(self.certifier.layout.folded[region].number.into())
+            && end.map_or(is_rebuilt, |end| base <= end.last.number.into())
     }
 
     fn close(&mut self, now: Instant, epoch_end: &EpochEnd) {

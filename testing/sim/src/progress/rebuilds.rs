@@ -9,7 +9,9 @@ use meridian_protocol::{Message, TapeMessage};
 
 use super::*;
 use crate::disaster;
-use crate::load::{serial_write, shipment};
+use crate::flood::Flood;
+use crate::load::{SteadyLoad, serial_write, shipment};
+use crate::plan::Scenario;
 use crate::world::Backup;
 
 /// Long enough to give up a source, and to be sent a rebase by the next.
@@ -47,6 +49,16 @@ async fn mend_during_a_pause(sim: &Sim, paused: &[Peer], mend: impl FnOnce()) {
     mend();
     sim.sleep(A_WHILE).await;
     paused.iter().for_each(|peer| sim.world().resume(*peer));
+}
+
+/// It rejoins its group, but is sent west's log only once the `others` have fallen silent.
+async fn wipe_in_a_pause(sim: &Sim, wiped: Peer, others: &[Peer]) {
+    starve(sim, &[wiped], Some(WEST));
+    sim.world().crash(wiped);
+    sim.world().swap_disk(wiped, Backup::default());
+    sim.world().restart(wiped);
+    sim.sleep(A_WHILE).await;
+    mend_during_a_pause(sim, others, || starve(sim, &[wiped], None)).await;
 }
 
 /// Only west's replicas have the last commit batches, and one of them outlives the region. For a while
@@ -87,13 +99,8 @@ fn no_replica_skips_batches_because_a_rebuilt_region_lacks_them() {
         disaster::rebuild(sim, WEST, Duration::ZERO).await;
         let holders = [EAST, CENTRAL].map(|region| [0, 1, 2].map(|lane| replica(region, lane)));
         for wiped in holders.concat() {
-            starve(sim, &[wiped], Some(WEST));
-            sim.world().crash(wiped);
-            sim.world().swap_disk(wiped, Backup::default());
-            sim.world().restart(wiped);
-            sim.sleep(A_WHILE).await;
             let others = Vec::from_iter(holders.concat().into_iter().filter(|it| *it != wiped));
-            mend_during_a_pause(sim, &others, || starve(sim, &[wiped], None)).await;
+            wipe_in_a_pause(sim, wiped, &others).await;
             sim.until(|world| world.status(wiped).is_some_and(|it| it.trouble().is_none())).await;
         }
         mend(sim);
@@ -120,15 +127,56 @@ fn a_second_rebuild_waits_for_the_batches_that_the_first_region_lost() {
         sim.join(&[rebuild]).await;
         // Central's copies were the last, unless east has made its own.
         for wiped in central {
-            starve(sim, &[wiped], Some(WEST));
-            sim.world().crash(wiped);
-            sim.world().swap_disk(wiped, Backup::default());
-            sim.world().restart(wiped);
-            sim.sleep(A_WHILE).await;
             let others = peers(sim, |it| is_replica(it) && it.region() == CENTRAL && it != wiped);
-            mend_during_a_pause(sim, &others, || starve(sim, &[wiped], None)).await;
+            wipe_in_a_pause(sim, wiped, &others).await;
             sim.until(|world| world.status(wiped).is_some_and(|it| it.trouble().is_none())).await;
         }
         mend(sim);
+    });
+}
+
+/// No hub can copy verdicts, so each that is wiped must make them again from the blocks.
+#[test]
+fn no_hub_skips_blocks_because_a_rebuilt_region_lacks_them() {
+    tell(1, spread_out(), async |sim| {
+        write_what_no_store_has(sim).await;
+        let is_hub = |it| matches!(it, Peer::Hub { .. });
+        drop_messages(sim, is_hub, |it| matches!(it, Message::Tape(TapeId::VerdictBatches, _)));
+        destroy(sim, WEST, None);
+        let operator = sim.clone();
+        let rebuild =
+            sim.spawn(async move { disaster::rebuild(&operator, WEST, Duration::ZERO).await });
+        sim.sleep(A_WHILE).await;
+        let holders = peers(sim, |it| is_hub(it) && it.region() != WEST);
+        for wiped in holders.clone() {
+            let others = Vec::from_iter(holders.iter().copied().filter(|it| *it != wiped));
+            wipe_in_a_pause(sim, wiped, &others).await;
+            sim.sleep(A_WHILE).await;
+        }
+        mend(sim);
+        sim.join(&[rebuild]).await;
+    });
+}
+
+// Known issue: small-disks-never-rejoin.
+#[test]
+#[should_panic(expected = "a region with small disks to be healthy")]
+fn a_region_with_an_eighth_of_the_disks_is_rebuilt_while_anothers_stores_are_down() {
+    let mut plan = SimPlan::demo().with_scenario(Scenario::Flood(Flood::Writes));
+    plan.small_region = Some((WEST, 8));
+    tell(1, plan, async |sim| {
+        let stores = crash(sim, |it| matches!(it, Peer::Store { .. }) && it.region() == EAST);
+        let load = SteadyLoad::new(sim);
+        sim.spawn(load.clone().write(EAST, 500, Ack::Global));
+        sim.sleep(10 * A_WHILE).await;
+        load.stop();
+        sim.sleep(A_WHILE).await;
+        destroy(sim, WEST, None);
+        sim.world().await_within("a region with small disks to be healthy", 2 * CONVERGENCE);
+        disaster::rebuild(sim, WEST, Duration::ZERO).await;
+        for peer in peers(sim, |it| it.region() == WEST) {
+            sim.until(|world| world.status(peer).is_some_and(|it| it.trouble().is_none())).await;
+        }
+        restart(sim, &stores);
     });
 }
