@@ -28,6 +28,8 @@ a transaction that was in the log could never be decided.
 - If the log cannot go on without it, as when the third region is down, a replica must still take whatever is folded, and can overflow.
 - If it opens while the others still have backlogs, those pass through its disks a part for each two windows. Four times its disk takes
   about four minutes, and the others stay closed meanwhile. Going faster would close the one region that is open.
+- If it is being rebuilt while another region's stores are down, it waits for those. Its own are seeded ahead of its full replicas, which therefore cannot confirm them, and so cannot count them as the second
+  copy that a trim needs. An independent review also saw a rebuild on an eighth of the disks take over 60 s under steady load, with every store up; we have not looked into why.
 - Hubs do not trim early, so theirs must hold one window of the others' transactions.
 
 ## Test
@@ -35,7 +37,8 @@ a transaction that was in the log could never be decided.
 `testing/sim/src/progress/backlogs.rs`: `a_region_with_smaller_disks_rejoins`, `a_region_with_a_quarter_of_the_disks_rejoins`,
 `a_region_with_smaller_disks_restarts_as_it_catches_up` and `two_larger_backlogs_fit_on_smaller_disks_in_the_end`. For the files,
 `crates/storage/src/log/tests/compaction.rs`: `a_backlog_at_the_front_does_not_fill_the_disk`. Expected to fail:
-`a_region_with_smaller_disks_returns_as_another_goes_down` and `a_region_with_smaller_disks_rejoins_beside_two_other_backlogs`.
+`a_region_with_smaller_disks_returns_as_another_goes_down` and `a_region_with_smaller_disks_rejoins_beside_two_other_backlogs`; and in `rebuilds.rs`,
+`a_region_with_an_eighth_of_the_disks_is_rebuilt_while_anothers_stores_are_down`.
 
 ## Cost
 
