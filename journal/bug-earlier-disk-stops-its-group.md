@@ -38,12 +38,12 @@ Otherwise the group must take it in by itself.
 A hub is given a known copy of its disk. Before it starts, that folder is backed up. It starts and is registered, and is then given a known copy of the backup, just as its region restarts.
 The backup has the very files of the first copy, which never ran on the new disk. So this is the same bug, and `so_has_one_that_must_wait_beside_a_known_copy` finds its three disks equal to those of a story that loses an acked write.
 
-The simulator's operator did not act, because it took the backup for one of the new disk. That was wrong: a host gives a folder its id only when a node starts there. A backup is now of the disk on which its files last ran
-(`a_backup_is_of_the_disk_that_its_files_last_ran_on`). When the operator acts is otherwise unchanged. The seed, `a_region_restarts_just_as_a_hub_gets_its_second_old_disk` in `testing/sim/tests/seeds.rs`, now passes,
-**but only because the operator empties that disk.** The system is no different.
+The simulator's operator does not act, since the backup was not taken from a replaced disk. For a time the simulator labelled it as one that was, and the seed passed only because that disk was then emptied.
+That excused a stall, so it was undone. Both the seed, `a_region_restarts_just_as_a_hub_gets_its_second_old_disk` in `testing/sim/tests/seeds.rs`, and a story that builds its situation on purpose,
+`a_region_that_restarts_goes_on_with_a_hubs_backup_from_just_before_its_move` in `testing/sim/src/restarts.rs`, are expected to fail. A change to a role may redraw the seed, but not the story.
 
 A backup that is taken after the node has started on its new disk, but before it has been registered there, is refused in the same way: `a_group_goes_on_with_a_copy_from_before_a_move_was_taken_in` is expected to fail.
-The files could record each disk that they start on. But such a copy would then vote beside an old disk while its original is out of reach, and lose a write that is safe now. The simulator's operator does not excuse that case.
+The files could record each disk that they start on. But such a copy would then vote beside an old disk while its original is out of reach, and lose a write that is safe now. The simulator's operator does not excuse that case either.
 
 ## Cost
 

@@ -9,8 +9,9 @@ use meridian_model::cluster::ClusterFile;
 use meridian_model::{
     Bookmark, Cluster, ClusterId, Lane, Outcome, Peer, Region, Selection, Stripe,
 };
+use meridian_protocol::ReplicaState::Superseded;
 use meridian_protocol::planted::{Bug, plant};
-use meridian_protocol::status::Status;
+use meridian_protocol::status::{GroupStatus, Status};
 use meridian_protocol::{AdminCommand, Message, Trouble};
 
 use crate::clients::probe::{self, RequiredService};
@@ -273,25 +274,33 @@ fn hubs_that_have_all_restarted_beside_running_stripes_need_no_operator() {
     });
 }
 
-/// Only a backup of an earlier disk may need the operator.
+/// A hub's folder is backed up while it waits to start on a new disk. Once it has been taken in there,
+/// it is given that backup, just as its region restarts. No operator is allowed to help.
+// Known issue: earlier-disk-stops-its-group.
 #[test]
-fn a_backup_is_of_the_disk_that_its_files_last_ran_on() {
-    story(SimPlan::demo, async |sim| {
-        let hub = hubs(sim, EAST)[2];
-        let copy = || {
-            let backup = sim.world().back_up(hub);
-            backup.declared(&mut sim.rng())
+#[should_panic(expected = "the group has stopped beside a superseded hub")]
+fn a_region_that_restarts_goes_on_with_a_hubs_backup_from_just_before_its_move() {
+    let plan = || compact(&["east"], 3);
+    story(plan, async |sim| {
+        let (hub, nemesis) = (hubs(sim, EAST)[2], Nemesis::new(sim));
+        let give_a_copy = |backup: Backup, span| {
+            let (nemesis, disks) = (nemesis.clone(), vec![(hub, backup.declared(&mut sim.rng()))]);
+            sim.spawn(async move { nemesis.damage_disk(disks, span).await })
         };
-        let first = copy();
-        assert!(!sim.world().is_of_a_replaced_disk(hub, &first));
-        sim.world().crash(hub);
-        sim.world().swap_disk(hub, first);
-        let (before_it_starts, snapshot) = (copy(), sim.world().back_up(hub));
-        sim.world().restart(hub);
-        let after_it_starts = copy();
-        assert!(sim.world().is_of_a_replaced_disk(hub, &before_it_starts));
-        assert!(!sim.world().is_of_a_replaced_disk(hub, &snapshot));
-        assert!(!sim.world().is_of_a_replaced_disk(hub, &after_it_starts));
+        let first = sim.world().back_up(hub);
+        let moved = give_a_copy(first, 2 * MOMENT);
+        sim.sleep(MOMENT).await;
+        let second = sim.world().back_up(hub);
+        sim.join(&[moved]).await;
+        commit(sim, EAST).await;
+
+        give_a_copy(second, MOMENT);
+        restart(sim, &peers(sim, EAST), Vec::new()).await;
+        sim.sleep(2 * LONG).await;
+        let is_stuck = |it: &GroupStatus| it.replica_state == Superseded && it.leader.is_none();
+        let has_stopped = sim.world().status(hub).unwrap().groups().any(is_stuck);
+        assert!(!has_stopped, "the group has stopped beside a superseded hub");
+        assert_serves(sim, &[EAST], ALL).await;
     });
 }
 

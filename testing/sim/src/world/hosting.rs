@@ -30,7 +30,6 @@ impl World {
         let (now, process) = (self.now(), &mut self.processes[pid]);
         if process.down == 0 && process.volatile.is_none() {
             let clock = SimClock::new(now, self.plan.drift, &mut self.rng);
-            process.ran_on = Some(process.tapes.image().id());
             match process.start(&self.plan, BootId(self.rng.any()), clock, now) {
                 Ok(()) => self.make_runnable(pid),
                 Err(error) => self.store_failed(pid, &error),

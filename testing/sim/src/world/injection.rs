@@ -14,8 +14,8 @@ use super::process::ProcessInput;
 use super::{Pid, SimEvent, SimProcess, World};
 use crate::rng::SimRng;
 
-/// A copy of one process's disk, and the id of the disk on which its files last ran. The default is
-/// an empty disk.
+/// A copy of one process's disk, and the id of the disk that it was taken from. The default is an
+/// empty disk.
 #[derive(Default)]
 pub(crate) struct Backup(DiskImage, MemoryDisk, Option<u64>);
 
@@ -169,20 +169,20 @@ impl World {
 
     pub(crate) fn back_up(&self, peer: Peer) -> Backup {
         let process = &self.processes[self.pid(peer)];
-        Backup(process.tapes.image(), process.rows.copy(), process.ran_on)
+        let image = process.tapes.image();
+        let source = Some(image.id());
+        Backup(image, process.rows.copy(), source)
     }
 
-    /// Whether the peer has moved to another disk since the files in this backup last ran.
+    /// Whether the peer has moved to another disk since this backup was taken.
     pub(crate) fn is_of_a_replaced_disk(&self, peer: Peer, backup: &Backup) -> bool {
-        let current = self.processes[self.pid(peer)].tapes.image().id();
-        backup.2.is_some_and(|id| id != current) && backup.0.id() != current
+        backup.2.is_some_and(|id| id != self.processes[self.pid(peer)].tapes.image().id())
     }
 
-    pub(crate) fn swap_disk(&mut self, peer: Peer, Backup(image, rows, ran_on): Backup) {
+    pub(crate) fn swap_disk(&mut self, peer: Peer, Backup(image, rows, _): Backup) {
         let process = self.process(peer);
         assert!(process.volatile.is_none(), "a disk is swapped only while its process is down");
         (process.tapes, process.rows) = (SimDisk::holding(image), rows);
-        process.ran_on = ran_on;
     }
 
     /// The store's disk fails after this many more steps of writing; with `None`, it does not.

@@ -51,8 +51,6 @@ pub(crate) struct SimProcess {
     /// A hub or a stripe replica uses the first, and a store the second.
     pub(crate) tapes: SimDisk,
     pub(super) rows: MemoryDisk,
-    /// The id of the disk on which those files last ran. A host gives a copy its id only as it starts.
-    pub(super) ran_on: Option<u64>,
     /// How many faults are keeping it down, keeping it paused, and slowing its disk.
     pub(super) down: u8,
     pub(super) paused: u8,
@@ -95,7 +93,6 @@ impl SimProcess {
             node,
             tapes,
             rows,
-            ran_on: None,
             down: 0,
             paused: 0,
             slowed: 0,
