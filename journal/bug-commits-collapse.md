@@ -164,6 +164,7 @@ In the simulator, a burst of transactions in a flood of plain writes gets about 
 - `testing/sim/src/progress/bursts.rs`: `most_of_the_capacity_is_served_throughout_a_burst_of_transactions` and `all_is_normal_five_seconds_after_it` have the waves. The tests in `gateway/store_pace.rs` show what starts no pace.
 - In the same file, `transactions_that_begin_in_a_flood_of_writes_displace_it` and `and_one_that_is_at_other_gateways`.
 - For the callers who came back: `and_after_a_long_one_at_a_single_gateway` and `and_after_one_of_seven_seconds` there, and `nor_if_verdicts_come_in_bunches` in `overload.rs`, which stands for busy processors.
+  The last fails if bookings are forgotten, the second if they take all of the rate, and the first only with both. The second used to allow 5 s, and then passed without either change; it now allows 3.
 - Expected to fail, in `bursts.rs`: `most_of_the_capacity_goes_to_a_burst_of_transactions_in_a_flood_of_writes`.
 
 No test shows the first cause, which is only processor time, or the change to write credit.

@@ -68,6 +68,7 @@ which any read or write moves to the head, so its searches would wait all the sa
   `slow_indexes_hold_up_no_write_that_has_little_or_no_text` and `one_slow_index_holds_up_no_text`.
 - `crates/roles/tests/gateway/admission.rs`: `while_the_indexes_are_behind_only_those_who_write_much_text_wait` and its
   neighbours. For permits, `the_largest_texts_are_not_all_let_in_at_once_by_many_gateways` and the next two, and the tests in `hub/text_permits.rs`. `the_only_copy_of_an_index_slows_no_writer` is expected to fail.
+  The first of those has thirty gateways and a real hub. It fails if the gateways wait for no permit, and also if the hub grants every one.
 - `testing/sim/src/progress/texts.rs`: `the_leaders_pace_a_burst_of_long_texts_from_many_gateways` and `a_burst_that_the_indexes_are_too_slow_for_does_not_pile_up_before_searches`.
 - `crates/log/tests/backlog.rs`: `it_yields_to_the_indexes_unless_one_region_has_an_index_that_keeps_up`. Also the next two.
 - `crates/stores/tests/index/overtaken.rs`: `new_words_cost_the_same_however_many_came_before`.

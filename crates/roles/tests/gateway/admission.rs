@@ -1,16 +1,20 @@
 //! Who waits for credit, who is refused, and when they are told to come back.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::api::{Ack, Call, Code};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::query::EntityState;
 use meridian_model::*;
+use meridian_protocol::disk::RecoveredDisk;
 use meridian_protocol::records::{Command, Proposal};
 use meridian_protocol::{
-    AppendResult, CertifierProgress, Message, RegionHealth, RegionMetadata, WriteAck,
+    AppendResult, BootId, CertifierProgress, Effect, Input, Message, RegionHealth, RegionMetadata,
+    Role, WriteAck,
 };
+use meridian_roles::{Hub, RoleBudget};
 
 use crate::harness::*;
 
@@ -25,6 +29,8 @@ struct AdmissionHarness {
     health: RegionHealth,
     /// Otherwise the hub does not answer when it is asked for one.
     grants_permits: bool,
+    /// It has asked for one.
+    wants_permit: bool,
     /// The entities of the writes that it has sent.
     sent: Vec<Key>,
     proposals: Vec<Proposal>,
@@ -48,6 +54,7 @@ impl AdmissionHarness {
             index_queue_ms: 0,
             health: RegionHealth::Open,
             grants_permits: false,
+            wants_permit: false,
             sent,
             proposals,
             queries,
@@ -94,6 +101,7 @@ impl AdmissionHarness {
             self.proposals.extend(sent.proposals);
             self.queries.extend(sent.queries);
             for (to, message) in sent.all {
+                self.wants_permit |= matches!(message, Message::AskTextPermit);
                 if self.grants_permits && matches!(message, Message::AskTextPermit) {
                     gateway.hear(to, Message::TextPermit(true));
                 }
@@ -350,6 +358,7 @@ fn short_texts_are_paced_only_beyond_what_their_shards_are_planned_for() {
     assert!(short_texts_sent(1) < 8_000);
 }
 
+/// Thirty gateways are each sent one at the same moment, and ask one real hub for their permits.
 #[test]
 fn the_largest_texts_are_not_all_let_in_at_once_by_many_gateways() {
     const WORDS: usize = 200_000;
@@ -360,14 +369,34 @@ fn the_largest_texts_are_not_all_let_in_at_once_by_many_gateways() {
         roles: roles.clone(),
         ..first.clone()
     }));
-    let sent_by_one = |_| {
-        let mut rig = AdmissionHarness::in_cluster(file.clone(), Duration::ZERO);
+    let (cluster, disk) = (Arc::new(Cluster::new(file.clone()).unwrap()), RecoveredDisk::empty());
+    let mut hub = Hub::new(cluster, HUB, BootId(1), disk, RoleBudget::default(), Instant::ZERO);
+    let mut rigs = [(); 30].map(|()| AdmissionHarness::in_cluster(file.clone(), Duration::ZERO));
+    for rig in &mut rigs {
+        rig.gateway.timeout = Duration::from_secs(20);
         rig.describe(1, "huge", WORDS);
-        rig.pass(100);
-        WORDS * rig.count("huge")
+    }
+    let words_in_10_ms = |_| {
+        for (number, rig) in (0..).zip(&mut rigs) {
+            rig.pass(10);
+            if std::mem::take(&mut rig.wants_permit) {
+                let (from, mut effects) = (Peer::Gateway { region: REGION, number }, Vec::new());
+                let ask = Input::Message { from, message: Message::AskTextPermit };
+                hub.step(rig.gateway.now, ask, &mut effects);
+                for effect in effects {
+                    let Effect::Send { message, .. } = effect else { continue };
+                    rig.gateway.hear(HUB, message);
+                }
+            }
+        }
+        WORDS * rigs.iter_mut().map(|rig| rig.sent.drain(..).count()).sum::<usize>()
     };
-    let words: usize = (0..30).map(sent_by_one).sum();
-    assert!(words <= 3_000_000, "{words} words are more than a second of an index's work");
+    let sent = Vec::from_iter((0..800).map(words_in_10_ms));
+    for words in sent.windows(100).map(|second| second.iter().sum::<usize>()) {
+        assert!(words <= 3_000_000, "{words} words are more than a second of an index's work");
+    }
+    let texts = sent.iter().sum::<usize>() / WORDS;
+    assert_eq!(texts, 4, "one is let in every 2 s");
 }
 
 #[test]

@@ -117,14 +117,14 @@ fn and_after_a_long_one_at_a_single_gateway() {
     });
 }
 
-/// Its last refused callers come back just after it has ended.
+/// Its last refused callers come back just after it has ended. All must be normal within 3 s.
 #[test]
 fn and_after_one_of_seven_seconds() {
     tell(1, SimPlan::demo(), async |sim| {
         let gateways = peers(sim, |it| matches!(it, Peer::Gateway { .. }));
         let seconds = offer_through(sim, &gateways[..1], &[(0.5, 2), (3.0, 7), (0.5, 7)]).await;
         let longest = |seconds: &[Vec<Duration>]| seconds.concat().into_iter().max().unwrap();
-        let (before, after) = (longest(&seconds[..2]), longest(&seconds[14..]));
+        let (before, after) = (longest(&seconds[..2]), longest(&seconds[12..]));
         assert!(after < 3 * before, "transactions are still slow: {after:?}, against {before:?}");
     });
 }
