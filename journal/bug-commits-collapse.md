@@ -148,7 +148,11 @@ The first reproduction passes: 5,011 a second in its last 12 s, against 6,928 be
 ## Not fixed yet
 **One run of conditional transactions in four had not recovered when it ended, 12 s after the burst,** and we have not shown why. It left 38,000 outcomes unknown, against 2,000 to 23,000 in the other three, and the benchmark sends all of those again once a burst is over.
 Its nodes also had only 1.3 to 1.9 of their two cores just then, so something else may have held them up. In the runs of transactions that we counted, starved hubs changed leaders some twenty times, and each change has gateways send everything again.
-No test shows this case, since the simulator has no processors.
+No test shows that slow recovery.
+
+The simulator can now give all nodes [one core](../testing/sim/src/world/shared_core.rs), which charges for each call and each byte of a message. With a capacity of 2,700 a second, a burst at three times that fell short of 70% in some 3 s,
+in each of six seeds. That counts commits by when their transactions began, as above. The log itself stays far busier, with those that began earlier and with some whose callers have given up.
+On a core twice as fast the shortfall is too narrow to test. The model is rough: it has no sockets, and nothing is preempted.
 
 Plain writes are served at over 70% through a burst as a whole, but unevenly: two runs of three had 3 s below that.
 
@@ -165,7 +169,8 @@ In the simulator, a burst of transactions in a flood of plain writes gets about 
 - In the same file, `transactions_that_begin_in_a_flood_of_writes_displace_it` and `and_one_that_is_at_other_gateways`.
 - For the callers who came back: `and_after_a_long_one_at_a_single_gateway` and `and_after_one_of_seven_seconds` there, and `nor_if_verdicts_come_in_bunches` in `overload.rs`, which stands for busy processors.
   The last fails if bookings are forgotten, the second if they take all of the rate, and the first only with both. The second used to allow 5 s, and then passed without either change; it now allows 3.
-- Expected to fail, in `bursts.rs`: `most_of_the_capacity_goes_to_a_burst_of_transactions_in_a_flood_of_writes`.
+- Expected to fail, in `bursts.rs`: `most_of_the_capacity_goes_to_a_burst_of_transactions_in_a_flood_of_writes`, and for cores `and_serves_most_of_it_throughout_a_burst`.
+  `one_shared_core_keeps_up_with_its_capacity` shows that the latter's capacity is real.
 
 No test shows the first cause, which is only processor time, or the change to write credit.
 

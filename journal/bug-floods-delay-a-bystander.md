@@ -50,7 +50,12 @@ Whole seeds, each run once on twelve cores, with the longest wait in ms:
 These fail without their fixes: `a_flush_is_hurried_if_its_writer_has_had_to_stop`, in `crates/storage/src/engine/disk/tests/mod.rs`; `a_save_is_hurried_if_applies_wait_for_it`, in `crates/stores/src/archive/tests.rs`;
 and `a_large_answer_is_encoded_on_another_thread_while_pings_are_answered`, in `crates/server/tests/frames.rs`.
 
-`a_new_client_overtakes_a_flood_of_new_connections`, in `crates/server/tests/addresses.rs`, is expected to fail. The two floods that fill the cores have no test but the extremes, which go by the clock.
+`a_new_client_overtakes_a_flood_of_new_connections`, in `crates/server/tests/addresses.rs`, is expected to fail.
+
+So is `nor_on_a_slow_one`, in `testing/sim/src/progress/bursts.rs`, which sends seed 101's writes to simulated nodes that share one core. The bystander has a gateway to itself, and so waits only for what the flood was let in to do.
+The wait grows with what a byte costs: about 0.5 s at 5 ns, which the test before it has; 0.7 to 1.2 s at 18; and up to 2 s at 30. The test has 50, to be clear of the limit. So it shows the cause, and not the real figure.
+
+Seed 106 has no test but the extremes, which go by the clock. On that shared core, 2,048 such histories kept a bystander's waiting for only 0.24 s. Until it is known where the real one queued, a test could only fail for some other reason.
 
 ## Cost
 

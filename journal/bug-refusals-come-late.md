@@ -18,11 +18,14 @@ A wait that has no limit but half the timeout, as for index credit, does not cou
 ## What is left
 
 With real processes, on fb86c3f5, refusals still took up to 1.72 s at the client, and 2.68 s in a flood of text that may wait for 2.5. Those times include the front end and the client's own, on busy cores.
-We have not measured how they divide, and no test shows it.
+We have not measured how they divide, but one cause is known. Before the role sees a plain write, it waits in [its host's queue](../crates/server/src/host/write_queue.rs), for longer the busier the core is.
+That wait comes off its timeout, but is not counted towards the 1.6 s. With 4,000 writes, and 20 ms for each iteration of the gateway's loop, the last is refused after 1.9 s.
 
 ## Test
 
 `a_write_that_passes_two_queues_is_refused_as_soon_as_any_other`, in `crates/roles/tests/gateway/admission.rs`, and `a_read_that_passes_two_queues_is_refused_as_soon_as_any_other`, in `overload.rs` beside it.
+
+Expected to fail: `and_so_it_is_on_a_busy_core`, in `crates/server/src/host/gateway/tests.rs`, on a clock that the test moves. With iterations of 1 ms the same flood is refused in time, in the test before it.
 
 ## Cost
 

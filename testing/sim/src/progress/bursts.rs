@@ -56,10 +56,21 @@ async fn offer_transactions(sim: &Sim, stages: &[(f64, u32)]) -> Vec<Vec<Duratio
 async fn offer_through(sim: &Sim, gateways: &[Peer], stages: &[(f64, u32)]) -> Vec<Vec<Duration>> {
     let stores = peers(sim, |it| matches!(it, Peer::Store { kind: StoreKind::Kv, .. }));
     stores.iter().for_each(|peer| sim.world().limit_speed(*peer, Some(CAPACITY)));
+    let seconds = offer(sim, gateways, CAPACITY, stages).await;
+    stores.iter().for_each(|peer| sim.world().limit_speed(*peer, None));
+    seconds
+}
+
+async fn offer(
+    sim: &Sim,
+    gateways: &[Peer],
+    capacity: u32,
+    stages: &[(f64, u32)],
+) -> Vec<Vec<Duration>> {
     let (seconds, mut tasks) = (Rc::new(RefCell::new(Vec::new())), Vec::new());
     let shares = stages.iter().flat_map(|(share, length)| (0..*length).map(move |_| *share));
     for (second, share) in shares.enumerate() {
-        let count = (share * f64::from(CAPACITY)) as u32;
+        let count = (share * f64::from(capacity)) as u32;
         seconds.borrow_mut().push(Vec::new());
         for _ in 0..count {
             let (caller, seconds, serial) = (sim.clone(), seconds.clone(), tasks.len());
@@ -74,15 +85,14 @@ async fn offer_through(sim: &Sim, gateways: &[Peer], stages: &[(f64, u32)]) -> V
         }
     }
     sim.join(&tasks).await;
-    stores.iter().for_each(|peer| sim.world().limit_speed(*peer, None));
     seconds.take()
 }
 
 /// In any three of these seconds, enough transactions began and committed for 70% of the capacity.
-fn assert_served(seconds: &[Vec<Duration>]) {
+fn assert_served(seconds: &[Vec<Duration>], capacity: u32) {
     let commits = |it: &Vec<Duration>| it.iter().filter(|it| **it < Duration::MAX).count();
     let commits = Vec::from_iter(seconds.iter().map(commits));
-    let least = 3 * CAPACITY as usize * 7 / 10;
+    let least = 3 * capacity as usize * 7 / 10;
     let is_served = commits.windows(3).all(|it| it.iter().sum::<usize>() >= least);
     assert!(is_served, "commits collapsed: {commits:?}");
 }
@@ -91,7 +101,7 @@ fn assert_served(seconds: &[Vec<Duration>]) {
 fn most_of_the_capacity_is_served_throughout_a_burst_of_transactions() {
     tell(1, SimPlan::demo(), async |sim| {
         let seconds = offer_transactions(sim, &[(0.5, 2), (3.0, 12)]).await;
-        assert_served(&seconds[2..]);
+        assert_served(&seconds[2..], CAPACITY);
     });
 }
 
@@ -171,8 +181,78 @@ fn most_of_the_capacity_goes_to_a_burst_of_transactions_in_a_flood_of_writes() {
         let flood = sim.spawn(flood_with_writes(sim.clone(), gateways));
         let seconds = offer_transactions(sim, &[(0.01, 4), (3.0, 8)]).await;
         sim.join(&[flood]).await;
-        assert_served(&seconds[4..]);
+        assert_served(&seconds[4..], CAPACITY);
     });
+}
+
+/// The transactions that nine nodes can commit in a second, on one core of the speed below.
+const CORES_CAPACITY: u32 = 2_700;
+
+/// Both costs are twice those that match real nodes on two cores.
+async fn offer_on_one_core(sim: &Sim, stages: &[(f64, u32)]) -> Vec<Vec<Duration>> {
+    sim.world().share_one_core(Duration::from_micros(16), Duration::from_nanos(130));
+    offer(sim, &peers(sim, |it| matches!(it, Peer::Gateway { .. })), CORES_CAPACITY, stages).await
+}
+
+#[test]
+fn one_shared_core_keeps_up_with_its_capacity() {
+    tell(1, SimPlan::demo(), async |sim| {
+        let last = offer_on_one_core(sim, &[(1.0, 6)]).await.pop().unwrap();
+        let prompt = last.iter().filter(|it| **it < Duration::from_secs(1)).count();
+        assert!(prompt >= last.len() * 9 / 10, "only {prompt} committed within a second");
+    });
+}
+
+// Known issue: commits-collapse.
+#[test]
+#[should_panic(expected = "commits collapsed")]
+fn and_serves_most_of_it_throughout_a_burst() {
+    tell(1, SimPlan::demo(), async |sim| {
+        let seconds = offer_on_one_core(sim, &[(0.5, 2), (3.0, 12)]).await;
+        assert_served(&seconds[2..], CORES_CAPACITY);
+    });
+}
+
+/// Eight gateways are flooded with regional writes of 2 KB to one entity, as in the extremes' seed
+/// 101. Each has the megabyte of them that a node would let in. A bystander writes at the ninth.
+fn write_beside_a_flood_on_one_core(per_byte: Duration) {
+    tell(1, SimPlan::demo(), async move |sim| {
+        sim.world().share_one_core(Duration::from_micros(8), per_byte);
+        let gateways = peers(sim, |it| matches!(it, Peer::Gateway { .. }));
+        let (load, end) = (SteadyLoad::new(sim), sim.now() + Duration::from_millis(1_500));
+        let flood = Vec::from_iter(gateways[1..].repeat(500).into_iter().map(|gateway| {
+            let (caller, load) = (sim.clone(), load.clone());
+            sim.spawn(async move {
+                while caller.now() < end {
+                    let filler = Some(&[7; 2_097][..]);
+                    let write = serial_write(shipment(0), load.next(), filler, Ack::Regional);
+                    caller.ask(gateway, write, limits::DEFAULT_TIMEOUT).await;
+                }
+            })
+        }));
+        let (mut longest, mut is_acked) = (Duration::ZERO, true);
+        while sim.now() < end {
+            let (began, write) =
+                (sim.now(), serial_write(shipment(1), load.next(), None, Ack::Global));
+            is_acked &= sim.ask(gateways[0], write, limits::DEFAULT_TIMEOUT).await.is_some();
+            longest = longest.max(sim.now() - began);
+        }
+        sim.join(&flood).await;
+        assert!(longest <= Duration::from_secs(1), "the bystander waited {longest:?}");
+        assert!(is_acked, "the bystander was refused");
+    });
+}
+
+#[test]
+fn a_flood_of_writes_keeps_no_bystander_waiting_on_a_fast_core() {
+    write_beside_a_flood_on_one_core(Duration::from_nanos(5));
+}
+
+// Known issue: floods-delay-a-bystander.
+#[test]
+#[should_panic(expected = "the bystander waited")]
+fn nor_on_a_slow_one() {
+    write_beside_a_flood_on_one_core(Duration::from_nanos(50));
 }
 
 /// West is 2 s away, and [`Flood::HeavierWrites`] fill the window in half of that.

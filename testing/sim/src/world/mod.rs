@@ -12,6 +12,7 @@ mod injection;
 mod network;
 mod process;
 mod replacing;
+mod shared_core;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -33,6 +34,7 @@ pub(crate) use network::{Link, NodeIndex, STRAGGLE, between, both_ways, regions_
 use process::ProcessInput;
 pub(crate) use process::{SimProcess, SimRole};
 use replacing::OldMachine;
+use shared_core::SharedCore;
 
 use crate::oracle::{CallContext, Oracle};
 use crate::plan::SimPlan;
@@ -52,6 +54,8 @@ enum SimEvent {
     Arrive(Pid, ProcessInput),
     /// The process gets a core, and takes in whatever has arrived.
     Run(Pid),
+    /// A process has had its turn on the [`SharedCore`].
+    CoreFree,
     /// Its `wake_at` may have come.
     Alarm(Pid),
     Synced(Pid, BootId, SyncId),
@@ -76,6 +80,7 @@ pub(crate) struct World {
     old_machines: BTreeMap<Peer, OldMachine>,
     call_slots: BTreeMap<u64, CallSlot>,
     calls: u64,
+    core: Option<SharedCore>,
     /// What the run is waiting for, and the time by which it must have happened.
     deadline: (&'static str, Duration),
     pub(crate) network: SimNetwork,
@@ -95,6 +100,7 @@ impl World {
             old_machines: BTreeMap::new(),
             call_slots: BTreeMap::new(),
             calls: 0,
+            core: None,
             deadline: ("nothing", Duration::MAX),
             network: SimNetwork::new(&plan, rng.fork()),
             rng,
@@ -180,7 +186,8 @@ impl World {
             assert!(self.now() <= deadline, "no progress: still waiting for {awaited}");
             match event {
                 SimEvent::Arrive(pid, arrival) => self.arrive(pid, arrival),
-                SimEvent::Run(pid) => self.run(pid),
+                SimEvent::Run(pid) => self.await_core(pid),
+                SimEvent::CoreFree => self.pass_core_on(),
                 SimEvent::Alarm(pid) => self.alarm(pid),
                 SimEvent::Synced(pid, boot, sync) => self.synced(pid, boot, sync),
                 SimEvent::Work(pid, boot, job) => self.work(pid, boot, *job),

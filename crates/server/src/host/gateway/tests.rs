@@ -1,0 +1,109 @@
+//! A gateway behind its front end and its host's queue, with a clock that the test moves.
+
+use meridian_model::api::{Ack, PlainWrite};
+use meridian_model::cluster::ClusterFile;
+use meridian_model::{BlockId, Cluster, ClusterId, Epoch, Lane, Peer, Region, ValueRef};
+use meridian_protocol::{
+    CertifierProgress, DiskPressure, Input, LeaderHint, Message, RegionHealth, RegionMetadata,
+};
+use tokio::sync::mpsc;
+
+use super::*;
+use crate::front::FrontEnd;
+use crate::host::run_once;
+
+const EAST: Region = Region(0);
+
+fn hosted_gateway(cluster: &Arc<Cluster>) -> HostedGateway {
+    let (me, now) = (Peer::Gateway { region: EAST, number: 0 }, Instant::ZERO);
+    HostedGateway {
+        role: meridian_roles::gateway::Gateway::new(cluster.clone(), me, BootId(1), now),
+        callers: UnorderedMap::default(),
+        writes: WriteQueue::new(),
+        calls: 0,
+        check_at: now,
+        keyring: None,
+        confirmed_in: None,
+        clock: NodeClock::start(cluster, EAST),
+        metrics: CallMetrics::default(),
+        recipes: Recipes::default(),
+    }
+}
+
+/// The hub says that the region is open, and that its stores are too far behind for plain writes.
+fn news_of_overload() -> Vec<InboxItem> {
+    let (queue, folded) = (Duration::from_millis(300), vec![BlockId::default()]);
+    let leader = Some(LeaderHint { term: 1, lane: Lane(0) });
+    let metadata = RegionMetadata {
+        revision: (BootId(0), 1),
+        epoch: Epoch(0),
+        generations: Default::default(),
+        health: RegionHealth::Open,
+        round_trip: Duration::ZERO,
+        sequencer: leader,
+        stripes: vec![leader],
+        disk_pressure: DiskPressure::Normal,
+        stripe_disk_pressure: Vec::new(),
+    };
+    let mut progress = CertifierProgress { queue, folded, ..CertifierProgress::default() };
+    progress.head.fold.0 = 1;
+    let from = Peer::Hub { region: EAST, lane: Lane(0) };
+    let item = |message| InboxItem::Input(Input::Message { from, message });
+    vec![item(Message::Progress(progress)), item(Message::RegionMetadata(metadata))]
+}
+
+/// 4,000 writes come at once, and each iteration of the gateway's loop takes so long. Returns when
+/// the last was refused, counting from when the host took them in.
+async fn last_refusal(iteration: Duration) -> Duration {
+    let cluster = Cluster::new(ClusterFile::example(ClusterId(1), &["east"], 1, 1)).unwrap();
+    let (cluster, (submit, mut jobs)) = (Arc::new(cluster), mpsc::unbounded_channel());
+    let front = FrontEnd::new(cluster.clone(), move |job| drop(submit.send(job)), 256 << 20);
+    let mut gateway = hosted_gateway(&cluster);
+    let (mut now, mut items) = (Instant::ZERO, Vec::new());
+    while now - Instant::ZERO < Duration::from_secs(1) {
+        now = now + iteration;
+        run_once(&mut gateway, now, &mut news_of_overload(), &mut Vec::new());
+    }
+
+    let changes = [("a", Some(ValueRef::Integer(1)))].into_iter().collect();
+    let write = PlainWrite { idempotency_key: None, entity: "e".into(), changes };
+    let call = Call::Writes { writes: vec![write; 1_000], ack: Ack::Global };
+    let request = CallRequest { call, bookmark: None, timeout: Duration::from_secs(5) };
+    for (front, request) in vec![(front, request); 4] {
+        tokio::spawn(async move { drop(front.call(request, 0).await) });
+    }
+    while items.len() < 4_000 {
+        items.push(InboxItem::Call(Box::new(jobs.recv().await.unwrap())));
+    }
+
+    let (arrived, mut refusals) = (now + iteration, Vec::new());
+    while now - arrived < Duration::from_secs(4) {
+        now = now + iteration;
+        items.extend(news_of_overload());
+        run_once(&mut gateway, now, &mut items, &mut Vec::new());
+        for (_, result) in gateway.role.finished() {
+            assert_eq!(result.unwrap_err().code, Code::Overloaded);
+            refusals.push(now - arrived);
+        }
+    }
+    assert!(refusals.len() > 3_900, "only {} were refused", refusals.len());
+    refusals[refusals.len() - 1]
+}
+
+/// The documented 1.6 s, and a heartbeat.
+const IN_TIME: Duration = Duration::from_millis(1_700);
+
+#[tokio::test]
+async fn a_flood_of_writes_is_refused_in_time() {
+    let last = last_refusal(Duration::from_millis(1)).await;
+    assert!(last <= IN_TIME, "a write was refused after {last:?}");
+}
+
+/// A write's wait in the [`WriteQueue`] does not count towards the 1.6 s.
+// Known issue: refusals-come-late.
+#[tokio::test]
+#[should_panic(expected = "a write was refused after")]
+async fn and_so_it_is_on_a_busy_core() {
+    let last = last_refusal(Duration::from_millis(20)).await;
+    assert!(last <= IN_TIME, "a write was refused after {last:?}");
+}
