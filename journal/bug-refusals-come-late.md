@@ -15,17 +15,19 @@ The wait started afresh in each, with up to 1.6 s, or half of the time that was 
 A call [adds up its waits](../crates/roles/src/gateway/call_queue.rs), and both limits are for the sum. Counting from the call's start would be simpler, but would refuse at once one that had waited for its bookmark or its turn.
 A wait that has no limit but half the timeout, as for index credit, does not count towards the 1.6 s.
 
+Before the role sees a plain write, it waits in [its host's queue](../crates/server/src/host/write_queue.rs), for longer the busier the core is. That came off its timeout, but did not count towards the 1.6 s:
+with 4,000 writes, and 20 ms for each iteration of the gateway's loop, the last was refused after 1.9 s. It now counts too.
+
 ## What is left
 
 With real processes, on fb86c3f5, refusals still took up to 1.72 s at the client, and 2.68 s in a flood of text that may wait for 2.5. Those times include the front end and the client's own, on busy cores.
-We have not measured how they divide, but one cause is known. Before the role sees a plain write, it waits in [its host's queue](../crates/server/src/host/write_queue.rs), for longer the busier the core is.
-That wait comes off its timeout, but is not counted towards the 1.6 s. With 4,000 writes, and 20 ms for each iteration of the gateway's loop, the last is refused after 1.9 s.
+That was before the host's queue was counted. We have not measured how they divide.
 
 ## Test
 
 `a_write_that_passes_two_queues_is_refused_as_soon_as_any_other`, in `crates/roles/tests/gateway/admission.rs`, and `a_read_that_passes_two_queues_is_refused_as_soon_as_any_other`, in `overload.rs` beside it.
 
-Expected to fail: `and_so_it_is_on_a_busy_core`, in `crates/server/src/host/gateway/tests.rs`, on a clock that the test moves. With iterations of 1 ms the same flood is refused in time, in the test before it.
+For the host's queue, `and_so_it_is_on_a_busy_core`, in `crates/server/src/host/gateway/tests.rs`, on a clock that the test moves.
 
 ## Cost
 

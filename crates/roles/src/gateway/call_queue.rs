@@ -58,6 +58,10 @@ pub(super) struct QueueTime {
 }
 
 impl QueueTime {
+    pub(super) fn after(waited: Duration) -> Self {
+        Self { total: waited, light: waited, ..Self::default() }
+    }
+
     /// Returns when the call is to be refused. A light one has its queue's `timeout`.
     pub(super) fn begin(
         &mut self,

@@ -99,10 +99,8 @@ async fn a_flood_of_writes_is_refused_in_time() {
     assert!(last <= IN_TIME, "a write was refused after {last:?}");
 }
 
-/// A write's wait in the [`WriteQueue`] does not count towards the 1.6 s.
-// Known issue: refusals-come-late.
+/// A write's wait in the [`WriteQueue`] counts towards the 1.6 s.
 #[tokio::test]
-#[should_panic(expected = "a write was refused after")]
 async fn and_so_it_is_on_a_busy_core() {
     let last = last_refusal(Duration::from_millis(20)).await;
     assert!(last <= IN_TIME, "a write was refused after {last:?}");
