@@ -100,6 +100,18 @@ fn three_backlogs_fit_on_the_disks_that_merge_them() {
     });
 }
 
+/// They pass through the disks in parts, and each part waits two windows to be trimmed.
+// Known issue: backlogs-merge-slowly.
+#[test]
+#[should_panic(expected = "a region is still closed")]
+fn three_backlogs_are_merged_within_four_times_the_cuts_length() {
+    tell(1, small_disks(), async |sim| {
+        let began = sim.now();
+        fill_backlogs(sim, SteadyLoad::new(sim), &[EAST, CENTRAL, WEST]).await;
+        merge_within(sim, 4 * (sim.now() - began)).await;
+    });
+}
+
 #[test]
 fn five_backlogs_fit_too() {
     tell(1, SimPlan::five_regions().with_scenario(Scenario::Flood(Flood::Writes)), async |sim| {
