@@ -18,7 +18,7 @@ A wait that has no limit but half the timeout, as for index credit, does not cou
 ## What is left
 
 With real processes, on fb86c3f5, refusals still took up to 1.72 s at the client, and 2.68 s in a flood of text that may wait for 2.5. Those times include the front end and the client's own, on busy cores.
-We have not measured how they divide, and no test shows it.
+Later floods, on the same code, saw 1.96 s. We have not measured how they divide, and no test shows it.
 
 ## Test
 
