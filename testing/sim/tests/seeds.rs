@@ -36,6 +36,11 @@ fn so_does_one_with_a_slow_disk_and_many_broken_links() {
 }
 
 #[test]
+fn a_transaction_comes_just_as_its_region_has_caught_up() {
+    replay(750_081_567);
+}
+
+#[test]
 fn a_region_is_rebuilt_three_times_while_the_others_crash() {
     replay(1_000_070_003);
 }
