@@ -156,3 +156,48 @@ impl RegionalWindow {
         self.round_trip * 3 / 2 + QUEUE
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::BlockNumber;
+
+    use super::*;
+
+    const ROUND_TRIP: Duration = Duration::from_millis(120);
+    const BLOCK_MS: u64 = 10;
+    const WRITES_PER_MS: u64 = 25;
+
+    fn at(ms: u64) -> Instant {
+        Instant::ZERO + Duration::from_millis(ms)
+    }
+
+    /// Offers small writes for this time, and acks them in blocks. Returns how many were admitted.
+    fn offer(window: &mut RegionalWindow, during_ms: std::ops::Range<u64>) -> u64 {
+        let mut admitted = 0;
+        for ms in during_ms {
+            for _ in 0..WRITES_PER_MS {
+                if window.opens_at() <= at(ms) {
+                    window.admit(at(ms), 50);
+                    admitted += 1;
+                }
+            }
+            let number = BlockNumber(ms / BLOCK_MS);
+            window.on_acked(at(ms), SealedBlock { number, ..SealedBlock::default() });
+        }
+        admitted
+    }
+
+    /// The others folded two blocks just as the cut began. The region learns of that first, and then
+    /// replays what they did without it, before it sees any of its backlog folded.
+    // Known issue: rejoin-refuses-regional-writes.
+    #[test]
+    #[should_panic(expected = "writers were all but stopped")]
+    fn folds_from_the_start_of_a_cut_do_not_set_the_pace_after_it() {
+        let mut window = RegionalWindow::default();
+        offer(&mut window, 0..10_000);
+        assert_eq!(offer(&mut window, 10_000..20_000), 10_000 * WRITES_PER_MS, "cut off");
+        window.on_folded(at(20_000), ROUND_TRIP, |block| block.number < BlockNumber(2));
+        let (admitted, offered) = (offer(&mut window, 20_000..23_000), 3_000 * WRITES_PER_MS);
+        assert!(admitted > offered / 4, "writers were all but stopped: {admitted} of {offered}");
+    }
+}
