@@ -124,9 +124,9 @@ On ad07341, on one busy machine. The nodes and the generator shared the cores th
 | `hot.toml`, scale 0.02, which has the storm's full 2,000 a second | 10 | 763,132 | 79.6% committed within 1 s, at 1.27 attempts, and the rest were refused. No cold transaction failed; their p99 was 54 / 53 / 94 ms. |
 | `hot-conditions.toml`, the same | 10 | 591,258 | 100%, at 1.07 attempts. The p99 was 52 / 52 / 92 ms, hot or cold. |
 | [`lagging-archive.toml`](reports/lagging-archive-two-cores.json), scale 0.005, with its full 20 minutes | 2 | 4,040,365 | 1.74 million positions behind, and current 138 s after it was let go, through the crash. No transaction failed. The cores were full throughout, so the cold p99 was 470 ms, and 21 updates failed, five minutes after the catch-up. |
-| [`cut-one-machine.toml`](reports/cut-one-machine-ten-cores.json), unscaled | 10 | 67,156,611 | 51.0 million merged in 393 s, with no node over 1.8 GB. **But the load was not served during the merge:** 27.3 million updates went unacked, nearly all in west, the generator ran up to 8 s late, and 26,432 of the others' cold transactions failed. |
+| [`cut-one-machine.toml`](reports/cut-one-machine-ten-cores.json), unscaled | 10 | 67,156,611 | 51.0 million merged in 393 s, with no node over 1.8 GB. **But the load was not served during the merge:** 27.3 million updates went unacked, nearly all in west, the generator ran up to 9 s late, and 26,432 of the others' cold transactions failed. |
 
 So the last does not show that a merge leaves the others alone. It is [a known issue](bug-rejoin-refuses-regional-writes.md), and the workload needs more than ten cores: on 03615c4 it used 11.4 on average.
 
-It was started once more, with a trace of the gateways' admission, to find the cause. That run had ten cores at first, and twelve from its sixth minute. West's nodes, at one thread each, did not keep up even in the cut:
-their leaders changed a dozen times, millions of outcomes were left unknown, and after four minutes no new write reached them, presumably because the generator had met its limit on those. Its backlog was therefore a fraction of the size. We have not found what began that.
+It was started once more, with a trace of the gateways' admission, to find the cause. That run had ten cores at first, and twelve after six minutes. West's nodes, at one thread each, did not keep up even in the cut:
+their leaders changed nine times, millions of outcomes were left unknown, and after four minutes no new write reached them, presumably because the generator had met its limit on those. Its backlog was therefore a fraction of the size. We have not found what began that.
