@@ -129,4 +129,5 @@ On ad07341, on one busy machine. The nodes and the generator shared the cores th
 So the last does not show that a merge leaves the others alone. It is [a known issue](bug-rejoin-refuses-regional-writes.md), and the workload needs more than ten cores: on 03615c4 it used 11.4 on average.
 
 It was started once more, with a trace of the gateways' admission, to find the cause. That run had ten cores at first, and twelve after six minutes. West's nodes, at one thread each, did not keep up even in the cut:
-their leaders changed nine times, millions of outcomes were left unknown, and after four minutes no new write reached them, presumably because the generator had met its limit on those. Its backlog was therefore a fraction of the size. We have not found what began that.
+their leaders changed nine times, 6.3 million outcomes were left unknown, and after four minutes no new write reached them. The generator ran 200 s late at p99 and shed 45 million operations, so the backlog was only 10.8 million.
+**That run ended in an error:** resending never settled 4.7 million of those outcomes. Some resends got `too_old`, which fits [a known issue](bug-unknown-outcome-forgotten.md#what-is-left). Its 12.9 million answers had no breach. We have not found what began the collapse.
