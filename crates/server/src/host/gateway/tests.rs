@@ -105,3 +105,12 @@ async fn and_so_it_is_on_a_busy_core() {
     let last = last_refusal(Duration::from_millis(20)).await;
     assert!(last <= IN_TIME, "a write was refused after {last:?}");
 }
+
+/// Nothing is refused while it is in the [`WriteQueue`], which here takes longer than that to drain.
+// Known issue: refusals-come-late.
+#[tokio::test]
+#[should_panic(expected = "a write was refused after")]
+async fn and_on_a_starved_one() {
+    let last = last_refusal(Duration::from_millis(125)).await;
+    assert!(last <= IN_TIME, "a write was refused after {last:?}");
+}
