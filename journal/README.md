@@ -149,11 +149,11 @@ Independent reviews found these. Each entry says how the bug showed, what caused
 [invented-names-lock-out](bug-invented-names-lock-out.md), [late-dispute-stops-seeding](bug-late-dispute-stops-seeding.md), [late-region-holds-up-the-log](bug-late-region-holds-up-the-log.md),
 [lone-fast-clock](bug-lone-fast-clock.md), [one-caller-fills-a-plain-node](bug-one-caller-fills-a-plain-node.md), [one-link](bug-one-link.md),
 [one-query-holds-the-slot](bug-one-query-holds-the-slot.md), [one-writer-fills-the-cluster](bug-one-writer-fills-the-cluster.md), [pg-entity-too-large](bug-pg-entity-too-large.md),
-[pg-unseen-damage](bug-pg-unseen-damage.md), [refusals-come-late](bug-refusals-come-late.md), [rejoin-refuses-regional-writes](bug-rejoin-refuses-regional-writes.md),
-[restarted-hubs-wait](bug-restarted-hubs-wait.md), [restarted-replaced-machine](bug-restarted-replaced-machine.md), [second-wipe](bug-second-wipe.md),
-[short-timeouts-collapse](bug-short-timeouts-collapse.md), [slow-disks-and-broken-links](bug-slow-disks-and-broken-links.md), [slow-links-inside-a-region](bug-slow-links-inside-a-region.md),
-[small-disks-never-rejoin](bug-small-disks-never-rejoin.md), [subscriber-falls-out-in-a-merge](bug-subscriber-falls-out-in-a-merge.md), [unknown-outcome-forgotten](bug-unknown-outcome-forgotten.md),
-[writes-starve-readers](bug-writes-starve-readers.md).
+[pg-unseen-damage](bug-pg-unseen-damage.md), [pre-read-expires-after-a-leap](bug-pre-read-expires-after-a-leap.md), [refusals-come-late](bug-refusals-come-late.md),
+[rejoin-refuses-regional-writes](bug-rejoin-refuses-regional-writes.md), [restarted-hubs-wait](bug-restarted-hubs-wait.md), [restarted-replaced-machine](bug-restarted-replaced-machine.md),
+[second-wipe](bug-second-wipe.md), [short-timeouts-collapse](bug-short-timeouts-collapse.md), [slow-disks-and-broken-links](bug-slow-disks-and-broken-links.md),
+[slow-links-inside-a-region](bug-slow-links-inside-a-region.md), [small-disks-never-rejoin](bug-small-disks-never-rejoin.md), [subscriber-falls-out-in-a-merge](bug-subscriber-falls-out-in-a-merge.md),
+[unknown-outcome-forgotten](bug-unknown-outcome-forgotten.md), [writes-starve-readers](bug-writes-starve-readers.md).
 
 **Fixed:**
 [archive-refuses-emptied-entity](bug-archive-refuses-emptied-entity.md), [archive-waits-for-its-donors-save](bug-archive-waits-for-its-donors-save.md), [async-client-leaks-ssl-error](bug-async-client-leaks-ssl-error.md),
@@ -178,24 +178,23 @@ Independent reviews found these. Each entry says how the bug showed, what caused
 [partition-fills-disks](bug-partition-fills-disks.md), [paused-mirror-never-level](bug-paused-mirror-never-level.md), [pg-dropped-tables-never-return](bug-pg-dropped-tables-never-return.md),
 [pg-lost-rows-are-served](bug-pg-lost-rows-are-served.md), [pg-one-trigger-unwatched](bug-pg-one-trigger-unwatched.md), [pg-one-value-stops-the-view](bug-pg-one-value-stops-the-view.md),
 [pg-restore-skips-entries](bug-pg-restore-skips-entries.md), [pg-view-ahead-of-log](bug-pg-view-ahead-of-log.md), [plain-takes-other-pages](bug-plain-takes-other-pages.md),
-[position-zero](bug-position-zero.md), [pre-read-expires-after-a-leap](bug-pre-read-expires-after-a-leap.md), [prompt-subscriber-falls-out](bug-prompt-subscriber-falls-out.md),
-[python-foreign-error-is-invalid](bug-python-foreign-error-is-invalid.md), [python-write-many-too-old](bug-python-write-many-too-old.md), [queues-in-series](bug-queues-in-series.md),
-[quota-hangs-up-on-others](bug-quota-hangs-up-on-others.md), [ready-without-a-store](bug-ready-without-a-store.md), [rebase-outruns-every-store](bug-rebase-outruns-every-store.md),
-[rebuilt-region-waits-for-a-holder](bug-rebuilt-region-waits-for-a-holder.md), [recheck-gives-up](bug-recheck-gives-up.md), [refounded-cluster-takes-old-bookmarks](bug-refounded-cluster-takes-old-bookmarks.md),
-[regional-writes-close-the-region](bug-regional-writes-close-the-region.md), [rejections-stall-every-hub](bug-rejections-stall-every-hub.md), [rejoin-stops-the-others](bug-rejoin-stops-the-others.md),
-[rejoin-under-endless-load](bug-rejoin-under-endless-load.md), [resend-never-answered](bug-resend-never-answered.md), [resend-under-another-holder](bug-resend-under-another-holder.md),
-[restored-region-forks-log](bug-restored-region-forks-log.md), [restored-region-misses-a-copy](bug-restored-region-misses-a-copy.md), [revoked-token-writes-later](bug-revoked-token-writes-later.md),
-[rewinds-clog-the-link](bug-rewinds-clog-the-link.md), [rust-client-slow-uplink](bug-rust-client-slow-uplink.md), [rust-watch-never-catches-up](bug-rust-watch-never-catches-up.md),
-[s3-late-delete](bug-s3-late-delete.md), [s3-one-bad-listing-deletes-all](bug-s3-one-bad-listing-deletes-all.md), [s3-replaced-boot-condemns-archive](bug-s3-replaced-boot-condemns-archive.md),
-[scrub-never-comes-round](bug-scrub-never-comes-round.md), [search-flood-stops-every-region](bug-search-flood-stops-every-region.md), [seeding-collapses-on-a-slow-link](bug-seeding-collapses-on-a-slow-link.md),
-[seeding-is-not-relayed](bug-seeding-is-not-relayed.md), [seeding-outlasts-its-lease](bug-seeding-outlasts-its-lease.md), [seeding-outrun-by-the-log](bug-seeding-outrun-by-the-log.md),
-[single-node-exits-when-unhealthy](bug-single-node-exits-when-unhealthy.md), [slow-copy-holds-the-slots](bug-slow-copy-holds-the-slots.md), [status-healthy-without-a-store](bug-status-healthy-without-a-store.md),
-[status-waits-for-empty-group](bug-status-waits-for-empty-group.md), [store-ahead-of-log](bug-store-ahead-of-log.md), [stores-use-up-open-files](bug-stores-use-up-open-files.md),
-[strangers-keep-nodes-out](bug-strangers-keep-nodes-out.md), [swapped-shard-folders](bug-swapped-shard-folders.md), [text-cuts-search-history](bug-text-cuts-search-history.md),
-[too-old-on-first-send](bug-too-old-on-first-send.md), [torn-last-block](bug-torn-last-block.md), [unreadable-sector-crash-loop](bug-unreadable-sector-crash-loop.md),
-[vouched-stripes-ship-a-fork](bug-vouched-stripes-ship-a-fork.md), [watch-freezes-silently](bug-watch-freezes-silently.md), [watch-repeats-a-timeout](bug-watch-repeats-a-timeout.md),
-[west-starves-without-a-shared-attribute](bug-west-starves-without-a-shared-attribute.md), [write-resent-to-another-region](bug-write-resent-to-another-region.md), [writer-exit-panic](bug-writer-exit-panic.md),
-[wrong-date-takes-expired-token](bug-wrong-date-takes-expired-token.md).
+[position-zero](bug-position-zero.md), [prompt-subscriber-falls-out](bug-prompt-subscriber-falls-out.md), [python-foreign-error-is-invalid](bug-python-foreign-error-is-invalid.md),
+[python-write-many-too-old](bug-python-write-many-too-old.md), [queues-in-series](bug-queues-in-series.md), [quota-hangs-up-on-others](bug-quota-hangs-up-on-others.md),
+[ready-without-a-store](bug-ready-without-a-store.md), [rebase-outruns-every-store](bug-rebase-outruns-every-store.md), [rebuilt-region-waits-for-a-holder](bug-rebuilt-region-waits-for-a-holder.md),
+[recheck-gives-up](bug-recheck-gives-up.md), [refounded-cluster-takes-old-bookmarks](bug-refounded-cluster-takes-old-bookmarks.md), [regional-writes-close-the-region](bug-regional-writes-close-the-region.md),
+[rejections-stall-every-hub](bug-rejections-stall-every-hub.md), [rejoin-stops-the-others](bug-rejoin-stops-the-others.md), [rejoin-under-endless-load](bug-rejoin-under-endless-load.md),
+[resend-never-answered](bug-resend-never-answered.md), [resend-under-another-holder](bug-resend-under-another-holder.md), [restored-region-forks-log](bug-restored-region-forks-log.md),
+[restored-region-misses-a-copy](bug-restored-region-misses-a-copy.md), [revoked-token-writes-later](bug-revoked-token-writes-later.md), [rewinds-clog-the-link](bug-rewinds-clog-the-link.md),
+[rust-client-slow-uplink](bug-rust-client-slow-uplink.md), [rust-watch-never-catches-up](bug-rust-watch-never-catches-up.md), [s3-late-delete](bug-s3-late-delete.md),
+[s3-one-bad-listing-deletes-all](bug-s3-one-bad-listing-deletes-all.md), [s3-replaced-boot-condemns-archive](bug-s3-replaced-boot-condemns-archive.md), [scrub-never-comes-round](bug-scrub-never-comes-round.md),
+[search-flood-stops-every-region](bug-search-flood-stops-every-region.md), [seeding-collapses-on-a-slow-link](bug-seeding-collapses-on-a-slow-link.md), [seeding-is-not-relayed](bug-seeding-is-not-relayed.md),
+[seeding-outlasts-its-lease](bug-seeding-outlasts-its-lease.md), [seeding-outrun-by-the-log](bug-seeding-outrun-by-the-log.md), [single-node-exits-when-unhealthy](bug-single-node-exits-when-unhealthy.md),
+[slow-copy-holds-the-slots](bug-slow-copy-holds-the-slots.md), [status-healthy-without-a-store](bug-status-healthy-without-a-store.md), [status-waits-for-empty-group](bug-status-waits-for-empty-group.md),
+[store-ahead-of-log](bug-store-ahead-of-log.md), [stores-use-up-open-files](bug-stores-use-up-open-files.md), [strangers-keep-nodes-out](bug-strangers-keep-nodes-out.md),
+[swapped-shard-folders](bug-swapped-shard-folders.md), [text-cuts-search-history](bug-text-cuts-search-history.md), [too-old-on-first-send](bug-too-old-on-first-send.md),
+[torn-last-block](bug-torn-last-block.md), [unreadable-sector-crash-loop](bug-unreadable-sector-crash-loop.md), [vouched-stripes-ship-a-fork](bug-vouched-stripes-ship-a-fork.md),
+[watch-freezes-silently](bug-watch-freezes-silently.md), [watch-repeats-a-timeout](bug-watch-repeats-a-timeout.md), [west-starves-without-a-shared-attribute](bug-west-starves-without-a-shared-attribute.md),
+[write-resent-to-another-region](bug-write-resent-to-another-region.md), [writer-exit-panic](bug-writer-exit-panic.md), [wrong-date-takes-expired-token](bug-wrong-date-takes-expired-token.md).
 
 **No bug:**
 [destroyed-region-runs-on](bug-destroyed-region-runs-on.md).
