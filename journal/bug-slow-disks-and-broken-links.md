@@ -43,6 +43,9 @@ Promise 19's bound has no term for a disk, and each of these syncs may queue beh
 the bound with every disk. One sync could be saved if a new leader took calls before its first record had committed. It would then have to judge request ids by
 records that might yet be replaced, so we did not try that.
 
+A later sweep had one more in 2,000 (seed 750090436). East is paused, and west's only quorum has a disk whose syncs take up to half a second. West's sequencer and stripe elect new leaders, and 3 s later the merger changes its own.
+A verdict misses its bound of 3.7 s. We have not found why the merger did that.
+
 ## Test
 
 In `crates/replication/tests/replicas/`, by cause:
@@ -53,7 +56,7 @@ In `crates/replication/tests/replicas/`, by cause:
 4. `slow_disks.rs`: `a_leader_keeps_the_lead_if_every_quorum_needs_its_slow_disk`.
 
 The fifth is in `crates/roles/tests/gateway/denials.rs`: `one_leaders_silence_does_not_delay_a_resend_to_the_next`. The two seeds are in `testing/sim/tests/seeds.rs`.
-What is left is shown by `a_quorum_needs_a_disk_whose_every_sync_takes_most_of_a_second`, in `testing/sim/src/progress/two_regions.rs`, which is expected to fail.
+What is left is shown by `a_quorum_needs_a_disk_whose_every_sync_takes_most_of_a_second`, in `testing/sim/src/progress/two_regions.rs`, and by that last seed. Both are expected to fail.
 
 ## Cost
 

@@ -35,6 +35,20 @@ fn so_does_one_with_a_slow_disk_and_many_broken_links() {
     replay(750_021_751);
 }
 
+// Known issue: slow-disks-and-broken-links.
+#[test]
+#[should_panic(expected = "r2/gateway.1 stalled past")]
+fn and_one_whose_only_quorum_has_a_slow_disk_while_another_region_is_paused() {
+    replay(750_090_436);
+}
+
+// Known issue: far-elections.
+#[test]
+#[should_panic(expected = "r2/gateway.1 stalled past")]
+fn every_round_trip_jumps_to_two_seconds_as_forty_links_break() {
+    replay(750_090_266);
+}
+
 #[test]
 fn a_transaction_comes_just_as_its_region_has_caught_up() {
     replay(750_081_567);
