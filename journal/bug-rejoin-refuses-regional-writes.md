@@ -18,7 +18,7 @@ Two further runs printed the state of each gateway's admission every second. The
 2. **Catching up makes the gateway's thread late, and lateness cuts write credit.** After a cut of 610 s, in a run that had gone wrong before, west's gateways were up to 82 ms late, where plain writes yield at 25, though the hubs reported no queue. Credit fell to between
    2,000 and 11,000 writes a second at each, of the 28,000 that it needed. Those writes yield to work that shares their thread, as they are meant to; but the replay does not yield to them.
 
-The second is probably what happened in the first run, which had no such trace. We have not run f8df1c1 on as few cores, nor ad07341 on more, so we do not know whether the changes between them play a part.
+The second is probably what happened in the first run, which had no such trace. With twenty cores, and slightly later code, every update was acked and none of the others' transactions failed. We have not run f8df1c1 on as few as ten.
 
 ## Not fixed yet
 

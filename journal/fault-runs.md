@@ -131,3 +131,6 @@ So the last does not show that a merge leaves the others alone. It is [a known i
 It was started once more, with a trace of the gateways' admission, to find the cause. That run had ten cores at first, and twelve after six minutes. West's nodes, at one thread each, did not keep up even in the cut:
 their leaders changed nine times, 6.3 million outcomes were left unknown, and after four minutes no new write reached them. The generator ran 200 s late at p99 and shed 45 million operations, so the backlog was only 10.8 million.
 **That run ended in an error:** resending never settled 4.7 million of those outcomes. Some resends got `too_old`, which fits [a known issue](bug-unknown-outcome-forgotten.md#what-is-left). Its 12.9 million answers had no breach. We have not found what began the collapse.
+
+**With twenty cores it passed** ([report](reports/cut-one-machine-twenty-cores.json), with every tenth second), on the code after the last fixes. Every update was acked, and 51.0 million were merged in 342 s. All 92,373,572 answers were checked,
+with no breach, and no subscriber fell out. None of east's or central's cold transactions failed; their p99 went from 54 ms to 151 during the merge. West refused transactions until it had caught up, as it may. The nodes used 9.9 cores, and the generator 4.8.
