@@ -6,14 +6,15 @@ Each [bug's entry](README.md#bugs) has its own cost. This is their sum, against 
 
 `meridian bench testing/workloads/peak.toml --scale 0.1 --data-scale 0.01 --duration 20`, on a 32-thread machine that ran nothing else. Three runs of each commit, in turn; medians, with ranges. No run had a breach.
 
-| | 78791c6 | 4b8e95b |
+| | 78791c6 | 9b619b0 |
 |---|---|---|
-| server cores | 9.3 (9.0 to 9.4) | 11.3 (10.8 to 11.4) |
-| cold p99 in east / central / west, ms | 55.2 / 54.9 / 95.0 | 57.2 / 56.5 / 97.9 |
-| update p99, ms | 116.9 / 116.0 / 196.6 | 120.0 / 120.2 / 200.2 |
-| search p99, ms | 10.7 | 10.3 |
+| server cores | 9.8 (9.5 to 10.3) | 11.9 (11.1 to 12.5) |
+| cold p99 in east / central / west, ms | 57.1 / 56.3 / 97.0 | 63.2 / 62.6 / 103.6 |
+| update p99, ms | 119.2 / 118.5 / 199.8 | 127.4 / 126.3 / 206.6 |
+| search p99, ms | 10.6 | 11.6 |
 
-That is 21% more cores. The same comparison gave 9.0 and 10.3 at a0f99ac, and 8.5 and 9.8 at f8df1c1: 15%, with waits 1 ms longer. Whether the rest is the latest fixes' is not known, since the host was busier in two of their three runs.
+That is 22% more cores, and 6 to 8 ms. But the host was busier in two of the later commit's three runs; the third took 11.1 cores, with a cold p99 of 55.7 / 55.6 / 96.2.
+The same comparison gave 9.3 and 11.3 at 4b8e95b, 9.0 and 10.3 at a0f99ac, and 8.5 and 9.8 at f8df1c1: 15 to 21%, with waits 1 to 4 ms longer.
 So most of it came with the first fixes. We have not found out how that divides between the log's extra write for each sync,
 the index by attribute, the hashes and the gate's extra reports.
 The whole peak, a single node, and PostgreSQL under load were not measured again.
