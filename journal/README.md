@@ -147,13 +147,13 @@ Independent reviews found these. Each entry says how the bug showed, what caused
 [floods-delay-a-bystander](bug-floods-delay-a-bystander.md), [forged-record-stops-a-replica](bug-forged-record-stops-a-replica.md), [fork-goes-unnoticed](bug-fork-goes-unnoticed.md),
 [full-stores-stop-searches](bug-full-stores-stop-searches.md), [holders-fill-the-shared-table](bug-holders-fill-the-shared-table.md), [index-falls-behind](bug-index-falls-behind.md),
 [invented-names-lock-out](bug-invented-names-lock-out.md), [late-dispute-stops-seeding](bug-late-dispute-stops-seeding.md), [late-region-holds-up-the-log](bug-late-region-holds-up-the-log.md),
-[lone-fast-clock](bug-lone-fast-clock.md), [one-caller-fills-a-plain-node](bug-one-caller-fills-a-plain-node.md), [one-link](bug-one-link.md),
-[one-query-holds-the-slot](bug-one-query-holds-the-slot.md), [one-writer-fills-the-cluster](bug-one-writer-fills-the-cluster.md), [pg-entity-too-large](bug-pg-entity-too-large.md),
-[pg-unseen-damage](bug-pg-unseen-damage.md), [pre-read-expires-after-a-leap](bug-pre-read-expires-after-a-leap.md), [refusals-come-late](bug-refusals-come-late.md),
-[rejoin-refuses-regional-writes](bug-rejoin-refuses-regional-writes.md), [restarted-hubs-wait](bug-restarted-hubs-wait.md), [restarted-replaced-machine](bug-restarted-replaced-machine.md),
-[second-wipe](bug-second-wipe.md), [short-timeouts-collapse](bug-short-timeouts-collapse.md), [slow-disks-and-broken-links](bug-slow-disks-and-broken-links.md),
-[slow-links-inside-a-region](bug-slow-links-inside-a-region.md), [small-disks-never-rejoin](bug-small-disks-never-rejoin.md), [subscriber-falls-out-in-a-merge](bug-subscriber-falls-out-in-a-merge.md),
-[unknown-outcome-forgotten](bug-unknown-outcome-forgotten.md), [writes-starve-readers](bug-writes-starve-readers.md).
+[lone-fast-clock](bug-lone-fast-clock.md), [old-machine-is-registered-last](bug-old-machine-is-registered-last.md), [one-caller-fills-a-plain-node](bug-one-caller-fills-a-plain-node.md),
+[one-link](bug-one-link.md), [one-query-holds-the-slot](bug-one-query-holds-the-slot.md), [one-writer-fills-the-cluster](bug-one-writer-fills-the-cluster.md),
+[pg-entity-too-large](bug-pg-entity-too-large.md), [pg-unseen-damage](bug-pg-unseen-damage.md), [pre-read-expires-after-a-leap](bug-pre-read-expires-after-a-leap.md),
+[refusals-come-late](bug-refusals-come-late.md), [rejoin-refuses-regional-writes](bug-rejoin-refuses-regional-writes.md), [restarted-hubs-wait](bug-restarted-hubs-wait.md),
+[restarted-replaced-machine](bug-restarted-replaced-machine.md), [second-wipe](bug-second-wipe.md), [short-timeouts-collapse](bug-short-timeouts-collapse.md),
+[slow-disks-and-broken-links](bug-slow-disks-and-broken-links.md), [slow-links-inside-a-region](bug-slow-links-inside-a-region.md), [small-disks-never-rejoin](bug-small-disks-never-rejoin.md),
+[subscriber-falls-out-in-a-merge](bug-subscriber-falls-out-in-a-merge.md), [unknown-outcome-forgotten](bug-unknown-outcome-forgotten.md), [writes-starve-readers](bug-writes-starve-readers.md).
 
 **Fixed:**
 [archive-refuses-emptied-entity](bug-archive-refuses-emptied-entity.md), [archive-waits-for-its-donors-save](bug-archive-waits-for-its-donors-save.md), [async-client-leaks-ssl-error](bug-async-client-leaks-ssl-error.md),

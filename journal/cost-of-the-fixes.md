@@ -52,7 +52,6 @@ The whole peak, a single node, and PostgreSQL under load were not measured again
 - A log on a disk that is short of room [copies up to eight bytes](bug-partition-fills-disks.md) for each that is written.
 - Seeding [writes a checkpoint twice](bug-seeding-outrun-by-the-log.md): 194 s against 93 on a very slow disk.
 - Once a burst of transactions has put the stores a quarter of a second behind, they are [paced](bug-commits-collapse.md) until none has waited for 3 s.
-- A region takes [one text of over 150,000 terms every 2 s](bug-index-falls-behind.md), or every 30 s while the indexes lag.
 - Beside other tokens' long and short queries, a long one [may be started again](bug-one-query-holds-the-slot.md) though it came first.
 - A flood of transactions with timeouts of 200 or 300 ms [gets no verdict in time](bug-short-timeouts-collapse.md), where it got some.
 - In a sustained flood, a refused caller is mostly told to [wait for 5 to 10 s](bug-commits-collapse.md).
@@ -63,6 +62,7 @@ The whole peak, a single node, and PostgreSQL under load were not measured again
 - A [relayed seeding](bug-seeding-is-not-relayed.md) shares a connection with its stripe's batches, and on a narrow link can delay them by a second or so.
 - With a region 2 s away, the near ones [commit far less](bug-far-region-loses-every-turn.md) on a hot attribute that it wants too.
 - A default token's [unsettled ids](bug-unknown-outcome-forgotten.md) can take 13.5 MiB of each table and its checkpoints, where they took 2.
+- A gateway whose thread is starved [refuses writes sooner](bug-refusals-come-late.md), and at worst serves a third fewer.
 - Until a rebuilt region first trims its log, [its old batches come only from the other two](bug-rebase-outruns-every-store.md).
 
 ## Formats
