@@ -21,7 +21,7 @@ with 4,000 writes, and 20 ms for each iteration of the gateway's loop, the last 
 ## What is left
 
 With real processes, on fb86c3f5, refusals still took up to 1.72 s at the client, and 2.68 s in a flood of text that may wait for 2.5. Those times include the front end and the client's own, on busy cores.
-Later floods, on the same code, saw 1.96 s. That was before the host's queue was counted. We have not measured how they divide.
+Later floods, on the same code, saw 1.96 s. That was before the host's queue was counted. Since then, on 5e1b5ca5, the longest was 2.07 s. We have not measured how they divide.
 
 Nothing is refused while it is in the host's queue. If each iteration takes 100 ms or more, a flood can wait longer than 1.6 s there alone.
 
