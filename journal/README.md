@@ -150,10 +150,11 @@ Independent reviews found these. Each entry says how the bug showed, what caused
 [lone-fast-clock](bug-lone-fast-clock.md), [old-machine-is-registered-last](bug-old-machine-is-registered-last.md), [one-caller-fills-a-plain-node](bug-one-caller-fills-a-plain-node.md),
 [one-link](bug-one-link.md), [one-query-holds-the-slot](bug-one-query-holds-the-slot.md), [one-writer-fills-the-cluster](bug-one-writer-fills-the-cluster.md),
 [pg-entity-too-large](bug-pg-entity-too-large.md), [pg-unseen-damage](bug-pg-unseen-damage.md), [pre-read-expires-after-a-leap](bug-pre-read-expires-after-a-leap.md),
-[refusals-come-late](bug-refusals-come-late.md), [rejoin-refuses-regional-writes](bug-rejoin-refuses-regional-writes.md), [restarted-hubs-wait](bug-restarted-hubs-wait.md),
-[restarted-replaced-machine](bug-restarted-replaced-machine.md), [second-wipe](bug-second-wipe.md), [short-timeouts-collapse](bug-short-timeouts-collapse.md),
-[slow-disks-and-broken-links](bug-slow-disks-and-broken-links.md), [slow-links-inside-a-region](bug-slow-links-inside-a-region.md), [small-disks-never-rejoin](bug-small-disks-never-rejoin.md),
-[subscriber-falls-out-in-a-merge](bug-subscriber-falls-out-in-a-merge.md), [unknown-outcome-forgotten](bug-unknown-outcome-forgotten.md), [writes-starve-readers](bug-writes-starve-readers.md).
+[refusals-come-late](bug-refusals-come-late.md), [rejoin-refuses-regional-writes](bug-rejoin-refuses-regional-writes.md), [resend-names-a-later-block](bug-resend-names-a-later-block.md),
+[restarted-hubs-wait](bug-restarted-hubs-wait.md), [restarted-replaced-machine](bug-restarted-replaced-machine.md), [second-wipe](bug-second-wipe.md),
+[short-timeouts-collapse](bug-short-timeouts-collapse.md), [slow-disks-and-broken-links](bug-slow-disks-and-broken-links.md), [slow-links-inside-a-region](bug-slow-links-inside-a-region.md),
+[small-disks-never-rejoin](bug-small-disks-never-rejoin.md), [subscriber-falls-out-in-a-merge](bug-subscriber-falls-out-in-a-merge.md), [unknown-outcome-forgotten](bug-unknown-outcome-forgotten.md),
+[writes-starve-readers](bug-writes-starve-readers.md).
 
 **Fixed:**
 [archive-refuses-emptied-entity](bug-archive-refuses-emptied-entity.md), [archive-waits-for-its-donors-save](bug-archive-waits-for-its-donors-save.md), [async-client-leaks-ssl-error](bug-async-client-leaks-ssl-error.md),

@@ -9,13 +9,23 @@ No data was lost. But that error is how a client learns that its write is gone, 
 
 ## Cause
 
-A resend [waits for its ack](../crates/log/src/stripe/acks.rs) like a new write, and is answered with the next block that is sealed, not with the one that holds the write. A bookmark covers that block and all before it.
+A resend [waited for its ack](../crates/log/src/stripe/acks.rs) like a new write, and was answered with the next block that is sealed, not with the one that holds the write. A bookmark covers that block and all before it.
 Here those had other clients' writes from just before the cut, which were lost.
 
-## Not fixed
+## Fix
 
-No fix has been tried. A stripe's leader would have to remember which block first covered each offset that has no position yet, and a new leader would have to learn that.
+A stripe's leader remembers the sealed blocks that it has been told of, until it knows that they are folded. A resend still waits for the next seal, which shows that the region's log is of the same generation.
+It is then answered with the first of those blocks that covers its write.
+
+## What is left
+
+A leader knows only the seals that it was sent, and at most the oldest 1,024 of those. So a resend still names a later block if its stripe's leader has changed since the first send, or that send asked for a `global` ack.
+The blocks' own headers have the answer, but stripe replicas do not hold those, so a whole fix would change the protocol.
 
 ## Test
 
-None yet.
+In `crates/log/tests/stripe.rs`: `a_resend_is_acked_with_the_block_that_holds_its_write`. Expected to fail: `even_by_a_leader_that_was_not_told_of_that_block`.
+
+## Cost
+
+Up to 40 KiB for each stripe's leader.

@@ -8,8 +8,8 @@ use std::time::Duration;
 use meridian_log::{ClockQuorum, StripeLog, dedup_snapshot};
 use meridian_model::api::{Ack, IdempotencyKey};
 use meridian_model::{
-    BatchNumber, Fingerprint, Instant, KeyHash, Lane, Origin, Peer, Position, Region, RequestId,
-    SealedBlock, Stripe, StripeOffset, ValueRef,
+    BatchNumber, BlockNumber, Fingerprint, Instant, KeyHash, Lane, Origin, Peer, Position, Region,
+    RequestId, SealedBlock, Stripe, StripeOffset, ValueRef,
 };
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{BatchRun, BatchedWrite, StripeGrowth, StripeLength};
@@ -377,6 +377,38 @@ fn a_regional_ack_releases_its_batch_by_way_of_the_log_even_for_a_resend() {
     assert_eq!(released_after(Ack::Global, 0), 0);
     assert_eq!(released_after(Ack::Regional, 0), 1);
     assert_eq!(released_after(Ack::Regional, 1), 2);
+}
+
+/// The later block may be lost with the region though the write is not.
+#[test]
+fn a_resend_is_acked_with_the_block_that_holds_its_write() {
+    let mut leader = StripeHarness::elected();
+    let block = |number| SealedBlock { number: BlockNumber(number), ..SealedBlock::default() };
+    let mut acks_after = |number| {
+        let mut acks = leader.send_first(Ack::Regional, 8);
+        leader.commit();
+        leader.log.on_sealed(block(number), leader.log.length());
+        acks.extend(leader.answers());
+        acks
+    };
+    let first = [Ok(WriteAck::Regional(block(1)))];
+    assert_eq!(acks_after(1), first);
+    assert_eq!(acks_after(2), first, "the resend's ack names a later block");
+}
+
+/// Block 1 holds the write, but only an earlier leader was told so.
+// Known issue: resend-names-a-later-block.
+#[test]
+#[should_panic(expected = "the resend's ack names a later block")]
+fn even_by_a_leader_that_was_not_told_of_that_block() {
+    let mut leader = StripeHarness::elected();
+    let block = |number| SealedBlock { number: BlockNumber(number), ..SealedBlock::default() };
+    leader.send_first(Ack::Global, 8);
+    leader.commit();
+    leader.send_first(Ack::Regional, 8);
+    leader.log.on_sealed(block(2), leader.log.length());
+    let first = [Ok(WriteAck::Regional(block(1)))];
+    assert_eq!(leader.answers(), first, "the resend's ack names a later block");
 }
 
 #[test]

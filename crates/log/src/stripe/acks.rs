@@ -1,6 +1,6 @@
 //! The writes that wait for their ack, by stripe offset, and the responses that wait to be sent.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use meridian_model::api::Ack;
 use meridian_model::{LogPoint, Peer, SealedBlock, StripeOffset};
@@ -16,6 +16,8 @@ const MAX_WAITERS: usize = 200_000;
 /// The most memory that both queues take, with half-empty B-tree nodes.
 #[expect(clippy::disallowed_methods, reason = "it only goes into the sum of a node's memory")]
 pub(super) const BYTES: usize = 4 * MAX_WAITERS * size_of::<(StripeOffset, AckWaiter)>();
+/// The oldest are kept, since those are the ones that a cut-off region may have had folded unawares.
+const MAX_SEALS: usize = 1_024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct AckWaiter {
@@ -29,6 +31,8 @@ type AckQueue = BTreeSet<(StripeOffset, AckWaiter)>;
 pub(super) struct PendingAcks {
     regional: AckQueue,
     global: AckQueue,
+    /// Blocks of one generation that are not known to be folded, each with the last offset it covers.
+    seals: VecDeque<(StripeOffset, SealedBlock)>,
     outbox: BTreeMap<Peer, Vec<AppendResult>>,
 }
 
@@ -56,12 +60,23 @@ impl PendingAcks {
     }
 
     pub(super) fn sealed(&mut self, block: SealedBlock, through: StripeOffset) {
-        while let Some((_, waiter)) = next_through(&mut self.regional, through) {
-            self.answer(waiter, Ok(WriteAck::Regional(block)));
+        if self.seals.back().is_some_and(|(_, last)| !last.shares_generation(block)) {
+            self.seals.clear();
+        }
+        if self.seals.len() < MAX_SEALS && self.seals.back().is_none_or(|(last, _)| *last < through)
+        {
+            self.seals.push_back((through, block));
+        }
+        while let Some((offset, waiter)) = next_through(&mut self.regional, through) {
+            // A resend's write may be in an earlier block, which can outlive this one.
+            let first = self.seals.get(self.seals.partition_point(|(last, _)| *last < offset));
+            let earlier = first.map(|(_, it)| *it).filter(|it| it.number < block.number);
+            self.answer(waiter, Ok(WriteAck::Regional(earlier.unwrap_or(block))));
         }
     }
 
     pub(super) fn placed(&mut self, run: &BatchRun) {
+        while self.seals.pop_front_if(|(last, _)| *last <= run.growth.to.writes).is_some() {}
         while let Some((offset, waiter)) = next_through(&mut self.global, run.growth.to.writes) {
             // If this replica missed the write's run, a resend gets the position once the gap is
             // filled.
