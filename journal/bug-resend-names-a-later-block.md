@@ -19,13 +19,25 @@ It is then answered with the first of those blocks that covers its write.
 
 ## What is left
 
-A leader knows only the seals that it was sent, and at most the oldest 1,024 of those. So a resend still names a later block if its stripe's leader has changed since the first send, or that send asked for a `global` ack.
+A leader knows only the seals that it was sent. The sequencer sends one only while a `regional` ack waits at that stripe, and names its latest block, not the one in which the stripe last grew. So an ack can still name a later block:
+
+- if the stripe's leader has changed since the first send, or that send asked for a `global` ack;
+- if the seal of the write's own block was lost, overtaken or never sent, as when two blocks commit together. This can happen to a first send too;
+- if a new generation has begun since, or the leader already held 1,024 seals;
+- if the leader learns that the block is folded, and so forgets it, while the resend waits for the next seal.
+
 The blocks' own headers have the answer, but stripe replicas do not hold those, so a whole fix would change the protocol.
+
+An independent review found no way for an ack to name a block that lacks its write.
 
 ## Test
 
-In `crates/log/tests/stripe.rs`: `a_resend_is_acked_with_the_block_that_holds_its_write`. Expected to fail: `even_by_a_leader_that_was_not_told_of_that_block`.
+In `crates/log/tests/stripe.rs`: `a_resend_is_acked_with_the_block_that_holds_its_write` and `an_ack_names_a_block_that_holds_its_write_in_the_generation_last_heard_of`.
+Expected to fail: `even_by_a_leader_that_was_not_told_of_that_block` and `even_if_that_block_is_folded_while_the_resend_waits`.
 
 ## Cost
 
 Up to 40 KiB for each stripe's leader.
+
+By reading, not measured: a resend's block may be from an earlier leader of the sequencer, and then makes a gateway's [window](../crates/roles/src/gateway/regional_window.rs) forget the acks that it was tracking, as a change of leader does.
+That affects only the pacing of `regional` writes.

@@ -411,6 +411,65 @@ fn even_by_a_leader_that_was_not_told_of_that_block() {
     assert_eq!(leader.answers(), first, "the resend's ack names a later block");
 }
 
+/// The block is forgotten once it is folded, while the resend still waits for a seal.
+// Known issue: resend-names-a-later-block.
+#[test]
+#[should_panic(expected = "the resend's ack names a later block")]
+fn even_if_that_block_is_folded_while_the_resend_waits() {
+    let mut leader = StripeHarness::elected();
+    let block = |number| SealedBlock { number: BlockNumber(number), ..SealedBlock::default() };
+    leader.send_first(Ack::Regional, 8);
+    leader.commit();
+    let to = leader.log.length();
+    leader.log.on_sealed(block(1), to);
+    assert_eq!(leader.answers(), [Ok(WriteAck::Regional(block(1)))]);
+
+    leader.send_first(Ack::Regional, 8);
+    let growth = StripeGrowth { stripe: Stripe(0), from: StripeLength::default(), to };
+    leader.log.on_placed(&BatchRun { origin: Origin::default(), growth, first: Position(7) });
+    leader.log.on_sealed(block(2), to);
+    let is_later = leader.answers() == [Ok(WriteAck::Regional(block(2)))];
+    assert!(!is_later, "the resend's ack names a later block");
+}
+
+/// Seals come late, twice or never, from two generations, and more of them than a leader keeps.
+#[test]
+fn an_ack_names_a_block_that_holds_its_write_in_the_generation_last_heard_of() {
+    let mut leader = StripeHarness::elected();
+    let mut lengths = vec![leader.log.length()];
+    let mut acks = 0;
+    for round in 1..1_500 {
+        leader.next.sequence = round - 1;
+        leader.write(Ack::Global, 8);
+        leader.commit();
+        lengths.push(leader.log.length());
+        assert_eq!(leader.log.length().writes, StripeOffset(round));
+
+        // Block N holds N writes in generation 0, and half as many in generation 1.
+        let generation = u32::from(round < 200 && round % 16 < 8);
+        let mut seal = |writes: u64| {
+            let mut block = SealedBlock::default();
+            (block.number, block.sealer.generation) =
+                (BlockNumber(writes << generation), generation);
+            let resent = 1 + 1_000_003 % writes;
+            leader.next.sequence = resent - 1;
+            leader.write(Ack::Regional, 8);
+            leader.log.on_sealed(block, lengths[writes as usize]);
+            for answer in leader.answers() {
+                let Ok(WriteAck::Regional(named)) = answer else { panic!("{answer:?}") };
+                assert!(named.shares_generation(block) && named.number <= block.number);
+                assert!(named.number.0 >> generation >= resent);
+                acks += 1;
+            }
+        };
+        if round % 11 != 0 {
+            seal(round);
+        }
+        seal(round - round % 5 / 2);
+    }
+    assert!(acks > 2_500);
+}
+
 #[test]
 fn a_write_that_waits_while_its_position_is_skipped_is_not_told_too_old() {
     let mut leader = StripeHarness::elected();
