@@ -115,8 +115,9 @@ one from [a late answer](bug-late-dispute-stops-seeding.md), since fixed; one in
 
 **Another 20,000** ran on fb86c3f, from all the families. One failed: [a stripe whose stores were all outrun](bug-rebase-outruns-every-store.md) while a region was rebuilt. None gave a wrong answer.
 
-After that was fixed, 3,000 fresh seeds of disasters passed, and one of 1,000 that break links showed [a needless expiry](bug-pre-read-expires-after-a-leap.md). **A last 20,000** ran on the final code, and three failed, as they do before those fixes too.
+After that was fixed, 3,000 fresh seeds of disasters passed, and one of 1,000 that break links showed [a needless expiry](bug-pre-read-expires-after-a-leap.md). **A last 20,000** ran after that fix too, and three failed, as they do without either.
 Two missed the bound on stalls, with [a slow disk](bug-slow-disks-and-broken-links.md) and with [distant regions](bug-far-elections.md). In one, [a group was left with no leader](bug-old-machine-is-registered-last.md). None lost data or gave a wrong answer.
+After [one more fix](bug-resend-names-a-later-block.md), 3,000 fresh seeds passed.
 
 ## The three failures, on few cores
 
