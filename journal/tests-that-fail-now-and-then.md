@@ -36,3 +36,8 @@ and even ones to `connect`, and a closed connection holds its port for a minute.
 | `a_holder_keeps_to_its_connections_and_its_rate` | Its limit grows with the time that really passed. |
 | the transport's sleeps | They pace a sender or model a link. Results are awaited, for up to 20 s. |
 | interop's random sleeps | They choose a fault's moment, and stand for no event. |
+
+## A position that no probe took
+
+`an_idle_region_that_could_decide_nothing_is_not_called_healthy` once ended at position 2, and took that for a probe's. It assumed that the demo's import takes exactly one. But a proposal that is sent again takes a position of its own,
+though it has no effect. That is the likely cause; the run's disks were gone, so it is not proved. The test now compares the positions before the fault and after it.

@@ -10,6 +10,9 @@ use crate::harness::{DemoProcess, TIMEOUT, eventually};
 #[tokio::test]
 async fn an_idle_region_that_could_decide_nothing_is_not_called_healthy() {
     let demo = DemoProcess::with("--idle");
+    // The demo's import takes a position each time that it is sent.
+    let imported = demo.command("status")["position"].take();
+    assert!(imported.as_u64() >= Some(1), "{imported}");
     demo.fault("slow_disk west --ms 12000");
     let undecided = || {
         let findings = demo.command("status")["findings"].take();
@@ -36,5 +39,5 @@ async fn an_idle_region_that_could_decide_nothing_is_not_called_healthy() {
     }
     demo.heal().await;
     eventually("the probes get through", async || undecided().is_empty().then_some(())).await;
-    assert_eq!(demo.command("status")["position"], 1, "no probe takes a position");
+    assert_eq!(demo.command("status")["position"], imported, "no probe takes a position");
 }
