@@ -18,7 +18,7 @@ to list them.
 A boot that was paused, and has been replaced meanwhile, would take its successor's files for orphans. So after each
 listing it asks whether the manifest is still its own, which costs one more request for each save.
 
-A late *delete* cannot be fenced, so [no name is used twice](bug-s3-late-delete.md).
+A late *delete* cannot be fenced, so [no name is used twice](bugs/s3-late-delete.md).
 
 **There is no rename.** A damaged copy cannot be moved aside, and may be the last, so it stays where it is and the
 copy starts in the next numbered generation.

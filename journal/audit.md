@@ -176,7 +176,7 @@ every batch go at once. So an independent review added [clients](../testing/audi
 
 **Two trials failed too.** The audit did not merge an entity that a snapshot had split between pages, as the API says to. And a token with the default quota, whose
 clients seldom settle their ids, got 321 `too_old`s, of which the first came after 193 s; 54 unknown outcomes could then never be settled. Each was at least 75 ids old, so promise 8
-allows it. But memory counts as short from an eighth of a quota, which is sooner than a reader would guess. The check is unchanged, and that token was given 92 MiB, until [ids were kept for longer](bug-unknown-outcome-forgotten.md).
+allows it. But memory counts as short from an eighth of a quota, which is sooner than a reader would guess. The check is unchanged, and that token was given 92 MiB, until [ids were kept for longer](bugs/unknown-outcome-forgotten.md).
 
 **Would it see a real bug?** Each build was told one or two stories.
 

@@ -87,7 +87,7 @@ connection, and three at a search. None failed in any other way. [The first caus
 | later, on a shared machine, half a cluster's kinds at a time | seeds 6 and 7, and three quarters of 8, with a longest wait of 965 ms; and those three kinds by themselves | the rest of 8 was not run |
 
 **Light writes can be sent faster than an index takes them,** at least where the index is short of a core, and a search then waits.
-`--seed 2 --cluster plain --kind light-writes` gave 794 ms with `--seconds 3`, and 1.03 s with 12, on a crowded machine. A slow index did not slow writers then; [now it does](bug-index-falls-behind.md).
+`--seed 2 --cluster plain --kind light-writes` gave 794 ms with `--seconds 3`, and 1.03 s with 12, on a crowded machine. A slow index did not slow writers then; [now it does](bugs/index-falls-behind.md).
 
 A third is mended for sessions. When calls are late, [admission](../crates/roles/src/gateway/admission.rs) lets fewer run, and whoever had the most in
 progress kept the places: a client with one call was refused beside a session with 1,024 small writes. A session's writes past its first four now

@@ -105,19 +105,19 @@ On one machine that other runs shared, with disks in memory. No breach in any.
 | `lagging-archive.toml`, scale 0.01, with its full 20 minutes | 162ba9a | Current 165 s after it was let go. All 7.98 million answers were checked. |
 | `hot.toml` and `hot-conditions.toml`, scale 0.02 | 162ba9a | 79.3% committed within 1 s, at 1.27 attempts, as before the fixes; and 100%. |
 | `cut-one-machine.toml`, unscaled | 1b66a86 | 51.0 million merged in 457 s. **Subscribers fell out 85 times,** and 5% of the answers could be checked only in part. A run before it had three cores, and showed nothing. |
-| the same, after [that was fixed](bug-subscriber-falls-out-in-a-merge.md) | f8df1c1 | 51.0 million merged in 440 s, where it once took 265. Every update was acked, no subscriber fell out, and all 92.7 million answers were checked. The others' cold p99 was 94 ms before, and 191 during the merge. |
+| the same, after [that was fixed](bugs/subscriber-falls-out-in-a-merge.md) | f8df1c1 | 51.0 million merged in 440 s, where it once took 265. Every update was acked, no subscriber fell out, and all 92.7 million answers were checked. The others' cold p99 was 94 ms before, and 191 during the merge. |
 
 In the last run, 310,070 of the 1.66 million calls that failed ended as `unknown`, where earlier runs had about 2,300; each was settled later. A shorter run, on a starved machine, suggests why: a client that gives up on a slow gateway
 in west, and is then refused by the next, cannot say that its first send had no effect. That run also had west refuse 1.7 million updates as overload while it merged.
 
 **20,000 fresh simulator seeds** ran on cda6cec, from all the families. None lost an ack or gave a wrong answer, and the 2,000 that restore a region unannounced all passed. Five made no progress in time:
-one from [a late answer](bug-late-dispute-stops-seeding.md), since fixed; one in [a rebuild](bug-founder-supersedes-itself.md), also fixed; one on [an earlier disk](bug-earlier-disk-stops-its-group.md); and two with [slow disks and broken links](bug-slow-disks-and-broken-links.md), which now pass.
+one from [a late answer](bugs/late-dispute-stops-seeding.md), since fixed; one in [a rebuild](bugs/founder-supersedes-itself.md), also fixed; one on [an earlier disk](bugs/earlier-disk-stops-its-group.md); and two with [slow disks and broken links](bugs/slow-disks-and-broken-links.md), which now pass.
 
-**Another 20,000** ran on fb86c3f, from all the families. One failed: [a stripe whose stores were all outrun](bug-rebase-outruns-every-store.md) while a region was rebuilt. None gave a wrong answer.
+**Another 20,000** ran on fb86c3f, from all the families. One failed: [a stripe whose stores were all outrun](bugs/rebase-outruns-every-store.md) while a region was rebuilt. None gave a wrong answer.
 
-After that was fixed, 3,000 fresh seeds of disasters passed, and one of 1,000 that break links showed [a needless expiry](bug-pre-read-expires-after-a-leap.md). **A last 20,000** ran after that fix too, and three failed, as they do without either.
-Two missed the bound on stalls, with [a slow disk](bug-slow-disks-and-broken-links.md) and with [distant regions](bug-far-elections.md). In one, [a group was left with no leader](bug-old-machine-is-registered-last.md). None lost data or gave a wrong answer.
-After [one more fix](bug-resend-names-a-later-block.md), 3,000 fresh seeds passed.
+After that was fixed, 3,000 fresh seeds of disasters passed, and one of 1,000 that break links showed [a needless expiry](bugs/pre-read-expires-after-a-leap.md). **A last 20,000** ran after that fix too, and three failed, as they do without either.
+Two missed the bound on stalls, with [a slow disk](bugs/slow-disks-and-broken-links.md) and with [distant regions](bugs/far-elections.md). In one, [a group was left with no leader](bugs/old-machine-is-registered-last.md). None lost data or gave a wrong answer.
+After [one more fix](bugs/resend-names-a-later-block.md), 3,000 fresh seeds passed.
 
 ## The three failures, on few cores
 
@@ -130,11 +130,11 @@ On ad07341, on one busy machine. The nodes and the generator shared the cores th
 | [`lagging-archive.toml`](reports/lagging-archive-two-cores.json), scale 0.005, with its full 20 minutes | 2 | 4,040,365 | 1.74 million positions behind, and current 138 s after it was let go, through the crash. No transaction failed. The cores were full throughout, so the cold p99 was 470 ms, and 21 updates failed, five minutes after the catch-up. |
 | [`cut-one-machine.toml`](reports/cut-one-machine-ten-cores.json), unscaled | 10 | 67,156,611 | 51.0 million merged in 393 s, with no node over 1.8 GB. **But the load was not served during the merge:** 27.3 million updates went unacked, nearly all in west, the generator ran up to 9 s late, and 26,432 of the others' cold transactions failed. |
 
-So the last does not show that a merge leaves the others alone. It is [a known issue](bug-rejoin-refuses-regional-writes.md), and the workload needs more than ten cores: on 03615c4 it used 11.4 on average.
+So the last does not show that a merge leaves the others alone. It is [a known issue](bugs/rejoin-refuses-regional-writes.md), and the workload needs more than ten cores: on 03615c4 it used 11.4 on average.
 
 It was started once more, with a trace of the gateways' admission, to find the cause. That run had ten cores at first, and twelve after six minutes. West's nodes, at one thread each, did not keep up even in the cut:
 their leaders changed nine times, 6.3 million outcomes were left unknown, and after four minutes no new write reached them. The generator ran 200 s late at p99 and shed 45 million operations, so the backlog was only 10.8 million.
-**That run ended in an error:** resending never settled 4.7 million of those outcomes. Some resends got `too_old`, which fits [a known issue](bug-unknown-outcome-forgotten.md#what-is-left). Its 12.9 million answers had no breach. We have not found what began the collapse.
+**That run ended in an error:** resending never settled 4.7 million of those outcomes. Some resends got `too_old`, which fits [a known issue](bugs/unknown-outcome-forgotten.md#what-is-left). Its 12.9 million answers had no breach. We have not found what began the collapse.
 
 **With twenty cores it passed** ([report](reports/cut-one-machine-twenty-cores.json), with every tenth second), on the code after the last fixes. Every update was acked, and 51.0 million were merged in 342 s. All 92,373,572 answers were checked,
 with no breach, and no subscriber fell out. None of east's or central's cold transactions failed; their p99 went from 54 ms to 151 during the merge. West refused transactions until it had caught up, as it may. The nodes used 9.9 cores, and the generator 4.8.

@@ -47,7 +47,7 @@ any that is copied, folded or fed fails the usual checks.
 
 ## What is still open
 
-A region that restarts whole [now waits to be compared](bug-restored-region-forks-log.md), so this arises only if an operator wrongly vouches for it.
+A region that restarts whole [now waits to be compared](bugs/restored-region-forks-log.md), so this arises only if an operator wrongly vouches for it.
 The first two are now closed for [disks that are known to be copies](restored-regions.md), and a region of those does not fork at all.
 
 - **If every copy that goes further than the backups is unreachable at the rejoin,** the region is believed. A fold that only it and

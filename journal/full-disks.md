@@ -16,7 +16,7 @@ The disk is the file system's size, or `disk_gb` if that is less (`node/allowanc
 
 A node's logs refuse when together they hold 55% of their part, and leave slow readers behind at 40%. The gap to 100% is not
 caution. On its return a cut-off region must take in the others' logs before its own backlog can be folded and
-trimmed. It used to need room for all of that, and [now takes a part at a time](bug-partition-fills-disks.md). For the same reason a group refuses when *any* live replica is over its budget,
+trimmed. It used to need room for all of that, and [now takes a part at a time](bugs/partition-fills-disks.md). For the same reason a group refuses when *any* live replica is over its budget,
 and not when most are.
 
 Each log used to have a fixed share, a quarter for the hub and the rest for the stripes, so one hot stripe was refused on a disk that was nearly empty.
@@ -34,7 +34,7 @@ A thread reads the free space four times a second (`node/space.rs`). The reserve
 
 | free | what happens |
 |---|---|
-| under the reserve | damaged folders are deleted ([now only once they are replaced](bug-last-copy-is-deleted.md)); replicas hand over the lead, and trim past slow readers; a group with two such replicas is refused at the gateway |
+| under the reserve | damaged folders are deleted ([now only once they are replaced](bugs/last-copy-is-deleted.md)); replicas hand over the lead, and trim past slow readers; a group with two such replicas is refused at the gateway |
 | under half of it | stores are reopened, which deletes any half-made tables, and apply nothing; they still answer |
 | none | a log's write waits and is tried again; a failed *sync* still stops the process |
 
@@ -63,6 +63,6 @@ budget. Where it may not mount, it says so and tests only `disk_gb`.
 
 - A log that is kept for a stalled store takes from the same pool, so its neighbours leave their own slow readers behind sooner than they would alone.
 - The logs do not borrow what the stores leave empty, so beside stores they refuse at 31% of the disk.
-- Key-value, index and archive data has no budget: when it outgrows the disk, [queries are refused](bug-full-stores-stop-searches.md), and in the end writes too.
+- Key-value, index and archive data has no budget: when it outgrows the disk, [queries are refused](bugs/full-stores-stop-searches.md), and in the end writes too.
 
 Memory has [its own page](memory.md).

@@ -55,4 +55,4 @@ At first the fuzzer skipped those messages. It now sends them, and allows only a
 arithmetic overflow, which a release build would not notice. In 60,000 messages there were 608 stops: 491 for a record that did not decode,
 90 for one that contradicted the log, and 27 for a stripe or region that does not exist, caught only by a bounds check.
 
-It follows that the port between nodes must be closed to strangers ([a known issue](bug-forged-record-stops-a-replica.md)).
+It follows that the port between nodes must be closed to strangers ([a known issue](bugs/forged-record-stops-a-replica.md)).

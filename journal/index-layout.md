@@ -60,7 +60,7 @@ The second column was measured before the spool's keys were reused (below). [Lat
 - Of seven planted bugs, one survived at first: a digest that a settlement overtakes. It now has a test of its own.
 
 ## What it costs
-The first two limits have since gone: see [history](bug-text-cuts-search-history.md) and [keys](bug-index-runs-out-of-keys.md).
+The first two limits have since gone: see [history](bugs/text-cuts-search-history.md) and [keys](bugs/index-runs-out-of-keys.md).
 
 - History is memory, so the index keeps 90 s of positions where the key-value store keeps five minutes, and less if its
   recent changes near their limit (512 MiB, or less on a small node).

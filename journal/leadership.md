@@ -112,11 +112,11 @@ None of this has been timed on real machines.
 
 ## What is left
 
-- A voter whose log ended in folds that no quorum could take once stopped two regions. That is [mended](bug-fold-without-its-batch.md).
+- A voter whose log ended in folds that no quorum could take once stopped two regions. That is [mended](bugs/fold-without-its-batch.md).
 - A hub's obstacle that no link shows is found only by the blocks that go unfolded, which takes a round trip and a half second. That is within an election, so
   a starved successor stands aside in time, but only just.
-- One working link between two regions was once not enough. Messages between regions are [now relayed](bug-one-link.md).
-- A region that cannot do without a slow link of its own goes on, but a call crosses that up to six times. So it [may miss the bound](bug-slow-links-inside-a-region.md).
+- One working link between two regions was once not enough. Messages between regions are [now relayed](bugs/one-link.md).
+- A region that cannot do without a slow link of its own goes on, but a call crosses that up to six times. So it [may miss the bound](bugs/slow-links-inside-a-region.md).
   The simulator allows it five such round trips more, of up to 1 s, and nothing for slow disks.
-- **A link seed may still miss the bound,** though that is now rarer, and [rarer again](bug-far-elections.md). The forced patterns that do have regions 1.5 to 2 s apart and dozens of broken links. In them the first winner
+- **A link seed may still miss the bound,** though that is now rarer, and [rarer again](bugs/far-elections.md). The forced patterns that do have regions 1.5 to 2 s apart and dozens of broken links. In them the first winner
   cannot commit the folds that it inherited, or stands aside for an obstacle that passes within a second.

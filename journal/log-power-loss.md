@@ -36,4 +36,4 @@ already tested this way, and the archive's folder now is. No test cuts the power
 **With real processes.** [`power_loss.rs`](../crates/cli/tests/processes/power_loss.rs) runs a demo with a preloaded library that saves what each sync covers. It kills nodes under load,
 leaves their folders with only that, and checks every ack. It loses all that was not synced; partial losses and torn blocks are left to the tests above.
 
-**Still assumed:** that the disk honours a flush. We also assumed that a sector is written whole or not at all, [and no longer do](bug-torn-last-block.md).
+**Still assumed:** that the disk honours a flush. We also assumed that a sector is written whole or not at all, [and no longer do](bugs/torn-last-block.md).

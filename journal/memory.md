@@ -43,12 +43,12 @@ on a cluster of one stripe. A window is now 128 MiB for each stripe, up to the o
 
 The index has a price. On the smallest node with every role, a log holds two million records. By arithmetic, at the quickest
 paces, a store is then left behind after half an hour, and a cut-off region refuses writes after four hours. Both grow with memory.
-[A sparse index](bug-cut-off-region-runs-out-of-records.md) has since removed this limit.
+[A sparse index](bugs/cut-off-region-runs-out-of-records.md) has since removed this limit.
 
 **What is weak.** This is arithmetic on limits; we did not drive a node to all of them and measure it. It still leaves out:
 
 - the allocator's slack, and the one message or record by which any queue may pass its limit;
 - answers that a store is working on, six at most, and the copies of a checkpoint that are on their way to the disk;
 - the filters and indexes of a store's tables, about 2% of its files, once they outgrow the quarter of its memory that is set aside;
-- up to 1,024 strangers at the port for nodes; what HTTP/2 connections hold [is now counted](bug-http2-memory-is-uncounted.md);
+- up to 1,024 strangers at the port for nodes; what HTTP/2 connections hold [is now counted](bugs/http2-memory-is-uncounted.md);
 - half of a frame that is larger than half its pool, of which two can be read at once.

@@ -30,7 +30,7 @@ take a fold at or after the voucher's without holding the block that names it. W
 rise it drops older reports, and works out what it is ready for again. That is the only time that
 readiness goes back. On the normal path it is one comparison for each stripe.
 
-**It votes meanwhile** ([no longer, if it was wiped](bug-second-wipe.md)). Its vote is about its own region's log, which it has whole. Withholding it would
+**It votes meanwhile** ([no longer, if it was wiped](bugs/second-wipe.md)). Its vote is about its own region's log, which it has whole. Withholding it would
 protect no other region's data, and would weaken a cut-off region, which gets no folds. What changes is
 `status`: the disk counts as its group's bad one until it is restocked. The simulator waits for the same.
 

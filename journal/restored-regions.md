@@ -29,7 +29,7 @@ finds no breach in 358,285 states with a restored region, and finds the record l
 
 ## What is weak
 
-The first of these [has since been fixed](bug-restored-region-forks-log.md), at a cost to promise 19, and so has [the last](bug-lost-bookmark-honoured.md).
+The first of these [has since been fixed](bugs/restored-region-forks-log.md), at a cost to promise 19, and so has [the last](bugs/lost-bookmark-honoured.md).
 
 - A snapshot of a whole region's disks that is started *without* `--restored` is still taken for a power loss.
 - A region that was only moved waits for both of the others. `start --moved` says that the copy is complete, and is taken on trust.

@@ -1,0 +1,33 @@
+# Writes go on when no copy of a store has room, and then no search is answered
+
+## How it showed
+
+In an independent review, two floods filled the 1 GB node that held each region's only index and archive. Commits went on, but searches and histories got no answer
+for 131 s, until the run ended, and watches stopped. That breaks promise 19, since every copy could be reached. Nothing was lost.
+
+## Cause
+
+A store with a [full disk](../full-disks.md) stops applying, and still answers at the positions that it has. But only logs report their room to
+[the gateways](../../crates/roles/src/gateway/disk_pressure.rs), so writes are taken for as long as the logs have any. A query with no `at` is asked at
+[the region's head, or near it](../../crates/roles/src/gateway/steps.rs). After one more write no copy has that position, so each such query waits out its timeout,
+and is refused with "no copy of the store answered in time". A search needs every shard, so one full shard stops them all.
+
+Writes are refused only later, once the log that is kept for those copies has reached its budget. With every copy of a key-value, index, archive or stream shard full, on disks of 256 MiB,
+296 large writes were acked before that. Once there was room, the cluster was healthy within 4 s, every one of them was in its history, and `verify` agreed.
+
+## Not fixed
+
+The copies cannot apply what they have no room for, so either writes or fresh queries must stop. No fix has been built. There are two:
+
+- **Refuse writes first.** Stores would report their room, and a gateway would refuse writes while every copy of some shard is into its reserve. They would then stay current, and queries would go on.
+  But one full index would stop all writes sooner than promise 20 allows. And a backlog, or a compaction, can still take the rest of the reserve.
+- **Answer from what the copies have.** A query with no `latest` would be asked at the position where they stopped, if that covers its bookmark. It would no longer be recent,
+  and a client that has written or read anything newer would still be refused.
+
+## Test
+
+`searches_go_on_when_every_copy_of_an_index_has_a_full_disk`, in `crates/cli/tests/processes/full_disks.rs`, is expected to fail. It is written to accept either fix.
+
+## Cost
+
+None.

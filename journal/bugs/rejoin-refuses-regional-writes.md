@@ -1,0 +1,29 @@
+# A region that rejoins can refuse nearly all its `regional` writes
+
+## How it showed
+
+[`cut-one-machine.toml`](../fault-runs.md#the-three-failures-on-few-cores), unscaled, on ad07341, with ten cores for the nine nodes and the generator together. That gives each node one thread.
+West acked 84,000 `regional` writes a second throughout the cut. Within a second of its end that fell, and for the other 320 s of the load it averaged 1,400. An earlier run, on f8df1c1, had every update acked.
+
+The refused calls were tried again, and 40 s later the generator itself was seconds late. From then on, two fifths of east's and central's calls failed too, among them 26,432 cold transactions.
+Their waits rose in step with the generator's lateness, so we take that for the cause; the run cannot show that the cluster would have served them. No ack was lost, and no answer was wrong.
+
+## Cause
+
+Two further runs printed the state of each gateway's admission every second. They showed two things.
+
+1. **Folds from the start of the cut set the pace.** The others fold a few of the region's blocks just as it is cut off, and it learns of that first when it returns. Its [window](../../crates/roles/src/gateway/regional_window.rs) takes those for the
+   rate of folding, and paces writers by it, while the region replays what the others did without it. After a cut of 60 s a gateway that had taken 1.3 MB a second was held to 46 KB, for 3 s. This ends with the backlog's first fold, or after 5.6 s.
+   It cannot be what happened after 610 s, by when the window has dropped its marks for those blocks.
+2. **Catching up makes the gateway's thread late, and lateness cuts write credit.** After a cut of 610 s, in a run that had gone wrong before, west's gateways were up to 82 ms late, where plain writes yield at 25, though the hubs reported no queue. Credit fell to between
+   2,000 and 11,000 writes a second at each, of the 28,000 that it needed. Those writes yield to work that shares their thread, as they are meant to; but the replay does not yield to them.
+
+The second is probably what happened in the first run, which had no such trace. With twenty cores, and slightly later code, every update was acked and none of the others' transactions failed. We have not run f8df1c1 on as few as ten.
+
+## Not fixed yet
+
+No fix has been tried. For the first, a window whose limit has been lifted could stay so until it has seen folds for a whole target delay. The second needs the replay to leave room on its thread.
+
+## Test
+
+Expected to fail, for the first cause: `folds_from_the_start_of_a_cut_do_not_set_the_pace_after_it`, in `crates/roles/src/gateway/regional_window.rs`. No test has the second, since the simulator has no processors.
