@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use crate::trailing::Trailing;
 use crate::{Format, UnknownVersion};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -97,7 +98,11 @@ pub fn from_text<T: DeserializeOwned>(format: Format, text: &str) -> Result<T, D
 
 /// A hash of the value's encoding, the same on every machine.
 pub fn fingerprint<T: Serialize + ?Sized>(value: &T) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(&encode(value))
+    hash(&encode(value))
+}
+
+pub fn hash(bytes: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(bytes)
 }
 
 /// The next value of a running hash.

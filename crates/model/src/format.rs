@@ -1,8 +1,10 @@
 //! Every format that outlives a process or passes between two, each with a version of its own.
 //!
-//! A build reads only the versions that it writes. It refuses any other by name, and never takes
-//! one for corruption. Golden files hold each version's shape and bytes:
+//! A build writes one version of each, and reads a range that ends with it. It refuses any other by
+//! name, and never takes one for corruption. Golden files hold each version's shape and bytes:
 //! `docs/internals/formats.md` says how to change one.
+
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -34,9 +36,9 @@ pub enum Format {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "it has version {found} of the {} format, and this build reads only version {}",
+    "it has version {found} of the {} format, and this build reads only {}",
     format.name(),
-    format.version()
+    format.readable_in_words()
 )]
 pub struct UnknownVersion {
     pub format: Format,
@@ -49,32 +51,41 @@ impl Format {
     const ARCHIVE: Self = Self::Store(StoreKind::Archive);
     const STREAM: Self = Self::Store(StoreKind::Stream);
 
-    /// Raise a version when its format first changes after a release.
-    const fn name_and_version(self) -> (&'static str, u8) {
+    /// The versions that this build reads. Raise the last when its format first changes after a
+    /// release.
+    const fn name_and_versions(self) -> (&'static str, RangeInclusive<u8>) {
         match self {
-            Self::Peer => ("peer", 7),
-            Self::Records => ("records", 6),
-            Self::Checkpoints => ("checkpoints", 7),
-            Self::Log => ("log", 6),
-            Self::Folder => ("folder", 5),
-            Self::Tables => ("tables", 4),
-            Self::Store(StoreKind::Kv) => ("kv", 6),
-            Self::Store(StoreKind::Index) => ("index", 6),
-            Self::Store(StoreKind::Archive) => ("archive", 6),
-            Self::Store(StoreKind::Stream) => ("stream", 6),
-            Self::Postgres => ("postgres", 6),
-            Self::Bookmark => ("bookmark", 6),
-            Self::PageToken => ("page-token", 6),
-            Self::Session => ("session", 6),
+            Self::Peer => ("peer", 8..=8),
+            Self::Records => ("records", 6..=7),
+            Self::Checkpoints => ("checkpoints", 7..=8),
+            Self::Log => ("log", 6..=6),
+            Self::Folder => ("folder", 5..=5),
+            Self::Tables => ("tables", 4..=4),
+            Self::Store(StoreKind::Kv) => ("kv", 6..=6),
+            Self::Store(StoreKind::Index) => ("index", 6..=6),
+            Self::Store(StoreKind::Archive) => ("archive", 6..=6),
+            Self::Store(StoreKind::Stream) => ("stream", 6..=6),
+            Self::Postgres => ("postgres", 6..=6),
+            Self::Bookmark => ("bookmark", 6..=6),
+            Self::PageToken => ("page-token", 6..=6),
+            Self::Session => ("session", 6..=6),
         }
     }
 
     pub const fn name(self) -> &'static str {
-        self.name_and_version().0
+        self.name_and_versions().0
     }
 
+    /// The version that this build writes.
     pub const fn version(self) -> u8 {
-        self.name_and_version().1
+        *self.name_and_versions().1.end()
+    }
+
+    fn readable_in_words(self) -> String {
+        match self.name_and_versions().1.into_inner() {
+            (oldest, newest) if oldest == newest => format!("version {newest}"),
+            (oldest, newest) => format!("versions {oldest} to {newest}"),
+        }
     }
 
     /// The formats that this one contains. Its header states their versions too, so that a folder
@@ -115,7 +126,8 @@ impl Format {
     }
 
     pub fn check(self, found: u8) -> Result<(), UnknownVersion> {
-        if found == self.version() { Ok(()) } else { Err(UnknownVersion { format: self, found }) }
+        let is_readable = self.name_and_versions().1.contains(&found);
+        if is_readable { Ok(()) } else { Err(UnknownVersion { format: self, found }) }
     }
 
     fn with_carried(self) -> impl Iterator<Item = Self> {

@@ -236,7 +236,7 @@ impl CertifierDriver {
             let Some((term, next)) = folds.peek_uncommitted(fold).filter(|_| has_room) else {
                 return;
             };
-            let Some(proposals) = lay_out(previous, &records::read(&next), blocks) else {
+            let Some(proposals) = lay_out(previous, &next, blocks) else {
                 return;
             };
             let horizon = self.window.horizon_for(&proposals.layout);
@@ -394,7 +394,7 @@ impl CertifierDriver {
             // about each fold, and so stay behind.
             let is_near = self.knows_head() && !self.is_far_behind();
             let own = is_near.then(|| folds.committed().get(fold)).flatten();
-            let proposals = own.and_then(|own| lay_out(&self.layout, &records::read(&own), blocks));
+            let proposals = own.and_then(|own| lay_out(&self.layout, &own, blocks));
             match proposals.filter(|proposals| proposals.layout == layout) {
                 Some(proposals) => self.filter.add_fold(&proposals),
                 None => self.filter.skip_through(layout.through),
