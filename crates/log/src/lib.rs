@@ -17,6 +17,7 @@
 //! Neither waits for a store.
 
 mod backlog;
+mod calendar;
 mod clock_quorum;
 mod epoch_ends;
 mod formats;
@@ -29,6 +30,7 @@ mod sequencer;
 mod stripe;
 
 pub use backlog::BacklogLimiter;
+pub use calendar::Calendar;
 pub use clock_quorum::ClockQuorum;
 pub use epoch_ends::EpochEnds;
 pub use formats::describe_formats;

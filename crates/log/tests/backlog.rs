@@ -41,7 +41,7 @@ impl MergerHarness {
         let mut blocks = Tape::open(TapeId::Folds, &empty, 0);
         blocks.extend((0..BLOCKS).map(block), &mut DiskQueue::default());
         let (health, ready_for) = (RegionHealth::Open, vec![BlockNumber(0); 3]);
-        let (reach, queue, borrowed_queue, index_queue, is_short_of_room, log_end) =
+        let (reach, queue, borrowed_queue, index_queue, is_short_of_room, log_end, date) =
             Default::default();
         let report = Readiness {
             health,
@@ -52,6 +52,7 @@ impl MergerHarness {
             index_queue,
             is_short_of_room,
             log_end,
+            date,
         };
         let reports = std::array::from_fn(|_| Some(report.clone()));
         let (backlogs, (folded, now)) = (BacklogLimiter::new(3, 9), Default::default());

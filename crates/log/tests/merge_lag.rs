@@ -18,7 +18,8 @@ fn hubs() -> impl Iterator<Item = Peer> {
 fn readiness(region: Region) -> Readiness {
     let mut ready = vec![BlockNumber::ZERO; 3];
     ready[region.index()] = BlockNumber(5);
-    let (reach, queue, borrowed_queue, index_queue, is_short_of_room, log_end) = Default::default();
+    let (reach, queue, borrowed_queue, index_queue, is_short_of_room, log_end, date) =
+        Default::default();
     let health = RegionHealth::Open;
     Readiness {
         health,
@@ -29,6 +30,7 @@ fn readiness(region: Region) -> Readiness {
         index_queue,
         is_short_of_room,
         log_end,
+        date,
     }
 }
 

@@ -1,4 +1,4 @@
-//! The two clocks. Neither is a wall clock, so setting a machine's date changes nothing.
+//! The three clocks. Only [`Date`] is a wall clock, and no timeout, order or verdict goes by it.
 
 use std::ops::{Add, Sub};
 use std::time::Duration;
@@ -77,4 +77,9 @@ clock! {
     /// records. It never goes back. Where request ids expire by it, a quorum of clocks keeps it
     /// from running fast.
     LogTime
+}
+
+clock! {
+    /// A reading of a wall clock: the time since 1970 began, in UTC. It may be wrong, and may go back.
+    Date
 }

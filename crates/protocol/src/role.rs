@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_model::{Epoch, Instant, LogId, Origin, Peer};
+use meridian_model::{Date, Epoch, Instant, LogId, Origin, Peer};
 use serde::{Deserialize, Serialize};
 
 use crate::Message;
@@ -51,6 +51,8 @@ pub enum Input {
     Admin(AdminCommand),
     /// Whether the disk is now so nearly full that the role should add as little as it can.
     LowOnDisk(bool),
+    /// The machine's date, which a hub is given before each `Tick`.
+    Date(Date),
     DateStepped(DateStep),
     Tick,
 }

@@ -505,7 +505,7 @@ impl Role for StoreReplica {
             Input::Message { from, message } => self.receive(now, from, message),
             Input::Admin(AdminCommand::Hold(held)) => self.held = held,
             Input::LowOnDisk(low_on_disk) => self.low_on_disk = low_on_disk,
-            Input::Admin(_) | Input::Synced(_) | Input::DateStepped(_) => {}
+            Input::Admin(_) | Input::Synced(_) | Input::Date(_) | Input::DateStepped(_) => {}
             Input::Tick => self.tick(now, effects),
         }
     }

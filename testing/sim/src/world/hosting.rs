@@ -143,6 +143,10 @@ impl World {
                 _ => unreachable!("{me} was sent what is meant for another kind of role"),
             }
         }
+        if let Peer::Hub { .. } = me {
+            let date = process.first_date + time;
+            volatile.hosted.role().step(now, Input::Date(date), &mut effects);
+        }
         volatile.hosted.role().step(now, Input::Tick, &mut effects);
         volatile.wake_at = volatile.hosted.role().wake_at();
         effects

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::api::CallRequest;
-use meridian_model::{Index, Instant, LogId, Peer, Region, codec};
+use meridian_model::{Date, Index, Instant, LogId, Peer, Region, codec};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::status::Status;
 use meridian_protocol::{BootId, Input, Message, Role, TapeMessage};
@@ -21,6 +21,9 @@ use super::disk::SimDisk;
 use crate::clients::imported;
 use crate::oracle::CallContext;
 use crate::plan::SimPlan;
+
+/// Every run begins in January 2027.
+pub(crate) const FIRST_DATE: Date = Date::from_micros(1_800_000_000_000_000);
 
 pub(super) enum ProcessInput {
     Input(Input),
@@ -62,6 +65,8 @@ pub(crate) struct SimProcess {
     pub(super) drops: fn(&Message) -> bool,
     /// The most that it can do in a second: positions for a store, and bytes for a tape's disk.
     pub(super) speed: Option<u32>,
+    /// What its machine takes for the date on which the run began.
+    pub(crate) first_date: Date,
     pub(super) volatile: Option<Volatile>,
 }
 
@@ -100,6 +105,7 @@ impl SimProcess {
             starved_of: None,
             drops: |_| false,
             speed: None,
+            first_date: FIRST_DATE,
             volatile: None,
         }
     }
