@@ -110,7 +110,7 @@ class Site(ExitStack):
         return headers
 
     def send(self, call: Json) -> Json:
-        """Sends a call once. It has a `verb` and a `body`, and may have a `region` and a `holder`."""
+        """Sends a call once. It has a `verb` and a `body`, and perhaps a `region` and `holder`."""
         region = call.get("region", 0)
         headers = self.headers(region, call.get("holder", OPERATOR))
         answer: Json = self.http.post(
