@@ -427,6 +427,13 @@ components:
           properties:
             all: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Condition"}}
             any: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Condition"}}
+        - type: object
+          description: A group that is tested on the state that so many of the transaction's writes leave. It cannot be inside another.
+          required: [all, after_writes]
+          additionalProperties: false
+          properties:
+            all: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Condition"}}
+            after_writes: {type: integer, minimum: 0, maximum: 1000}
     Update:
       type: object
       required: [entity]

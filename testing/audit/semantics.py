@@ -26,12 +26,20 @@ def are_equal(a, b):
     return a == b and is_number(a) == is_number(b)
 
 
-def holds(r, condition, before):
+def own_value(r, field, before, made):
+    """A field's value, after the effects that the transaction has `made` so far."""
+    for write in reversed(made):
+        if write["entity"] == field["entity"] and (field["attribute"] in write["set"] or write["remove"]):
+            return write["set"].get(field["attribute"])
+    return r.value(field, before)
+
+
+def holds(r, condition, before, made=()):
     if "all" in condition:
-        return all(holds(r, part, before) for part in condition["all"])
+        return all(holds(r, part, before, made) for part in condition["all"])
     if "any" in condition:
-        return any(holds(r, part, before) for part in condition["any"])
-    value = r.value(condition, before)
+        return any(holds(r, part, before, made) for part in condition["any"])
+    value = own_value(r, condition, before, made)
     if "equals" in condition:
         return are_equal(value, condition["equals"])
     if "not_equals" in condition:
@@ -55,7 +63,7 @@ def added(value, amount):
     return total
 
 
-def effect(r, write, before, prefix=""):
+def effect(r, write, before, made, prefix):
     """What one write does, if anything. Its token may write only the keys that start with `prefix`."""
     entity = write["entity"]
     entity = entity if isinstance(entity, str) else r.value(entity["from"], before)
@@ -65,33 +73,41 @@ def effect(r, write, before, prefix=""):
         raise Declined("wrong_type")
     values = dict(write.get("set", {}))
     for name, amount in write.get("add", {}).items():
-        values[name] = added(r.value({"entity": entity, "attribute": name}, before), amount)
+        found = own_value(r, {"entity": entity, "attribute": name}, before, made)
+        values[name] = added(None if write.get("remove") else found, amount)
     for name, source in write.get("copy", {}).items():
         values[name] = r.value(source, before)
     return {"entity": entity, "set": values, "remove": write.get("remove")}
 
 
+def in_turn(r, writes, before, prefix=""):
+    made = []
+    for write in writes:
+        if done := effect(r, write, before, made, prefix):
+            made.append(done)
+    return made
+
+
 def effects(r, request, before):
     """Nothing, if it should have been declined."""
     try:
-        made = [effect(r, write, before) for write in request.get("writes", [request])]
+        return in_turn(r, request.get("writes", [request]), before)
     except Declined:
         return []
-    return [write for write in made if write]
 
 
 def objections(r, row, before):
     """Each reason for which a transaction may be declined, with the index of its condition."""
+    writes, prefix = row["sent"].get("writes", []), OWN if row["holder"] == "restricted" else ""
     for index, condition in enumerate(row["sent"].get("conditions", [])):
         try:
-            if not holds(r, condition, before):
+            made = in_turn(r, writes[: condition.get("after_writes", 0)], before, prefix)
+            if not holds(r, condition, before, made):
                 return {("condition", index)}
         except Declined as reason:
             return {(str(reason), None)}
-    reasons = set()
-    for write in row["sent"].get("writes", []):
-        try:
-            effect(r, write, before, OWN if row["holder"] == "restricted" else "")
-        except Declined as reason:
-            reasons.add((str(reason), None))
-    return reasons
+    try:
+        in_turn(r, writes, before, prefix)
+    except Declined as reason:
+        return {(str(reason), None)}
+    return set()

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::{
     Changes, Condition, Decline, Edit, Field, FieldRef, Key, KeyScope, Name, Test, Transaction,
@@ -44,6 +44,36 @@ impl<'a> ResolvedEdit<'a> {
     }
 }
 
+/// What the first of a transaction's writes come to.
+#[derive(Default)]
+struct Draft<'a> {
+    writes: usize,
+    steps: Vec<ResolvedEdit<'a>>,
+    bytes: usize,
+    /// Among the first `indexed` steps, the last to change each attribute, or with `None` to remove
+    /// each entity. Few transactions need it, so it is built on demand.
+    last: BTreeMap<(&'a Key, Option<&'a Name>), usize>,
+    indexed: usize,
+}
+
+impl Draft<'_> {
+    fn indexed(&mut self) -> &Self {
+        for (at, step) in self.steps.iter().enumerate().skip(self.indexed) {
+            if step.removes || step.change.is_some() {
+                self.last.insert((step.entity, step.name()), at);
+            }
+        }
+        self.indexed = self.steps.len();
+        self
+    }
+
+    fn last_change(&self, field: FieldRef<'_>) -> Option<&ResolvedEdit<'_>> {
+        assert_eq!(self.indexed, self.steps.len(), "the index must cover every step");
+        let last = |name| self.last.get(&(field.entity, name)).copied();
+        Some(&self.steps[last(None).max(last(Some(field.attribute)))?])
+    }
+}
+
 impl InputValues<'_> {
     /// What the transaction writes, one entity at a time in key order.
     pub fn evaluate(
@@ -54,19 +84,20 @@ impl InputValues<'_> {
         if self.values.iter().flatten().map(Value::size).sum::<usize>() > limits::REQUEST_BYTES {
             return Err(AbortReason::TooLarge);
         }
+        let steps = Vec::with_capacity(2 * transaction.writes.len());
+        let mut draft = Draft { steps, ..Draft::default() };
         for (index, condition) in (0..).zip(&transaction.conditions) {
-            if !self.holds(condition)? {
-                return Err(Decline::Condition { index, found: self.found_for(condition) }.into());
+            let mut state = State { stored: self, draft: None };
+            if let Condition::AfterWrites(writes, _) = condition {
+                self.apply(transaction, *writes as usize, &mut draft)?;
+                state.draft = Some(draft.indexed());
+            }
+            if !state.holds(condition)? {
+                return Err(Decline::Condition { index, found: state.found_for(condition) }.into());
             }
         }
-        let mut steps = Vec::with_capacity(2 * transaction.writes.len());
-        let mut bytes = 0;
-        for intent in &transaction.writes {
-            bytes += self.resolve(intent, &transaction.key_scope, &mut steps)?;
-            if bytes > limits::REQUEST_BYTES {
-                return Err(AbortReason::TooLarge);
-            }
-        }
+        self.apply(transaction, transaction.writes.len(), &mut draft)?;
+        let Draft { steps, bytes, .. } = draft;
         // The log reserved no more than the budget for these writes.
         let cost = bytes + steps.len() * cost::ATTRIBUTE_OVERHEAD;
         if cost > budget as usize {
@@ -80,10 +111,95 @@ impl InputValues<'_> {
         self.values[at].as_ref()
     }
 
+    /// Brings the draft up to this many of the transaction's writes.
+    fn apply<'t>(
+        &'t self,
+        transaction: &'t Transaction,
+        writes: usize,
+        draft: &mut Draft<'t>,
+    ) -> Result<(), AbortReason> {
+        for intent in transaction.writes.iter().take(writes).skip(draft.writes) {
+            draft.writes += 1;
+            let Some(entity) = self.target(&intent.target, &transaction.key_scope)? else {
+                continue;
+            };
+            draft.bytes += self.resolve(entity, intent, draft)?;
+            if draft.bytes > limits::REQUEST_BYTES {
+                return Err(AbortReason::TooLarge);
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the steps of one intent, and returns their size.
+    fn resolve<'t>(
+        &'t self,
+        entity: &'t Key,
+        intent: &'t WriteIntent,
+        draft: &mut Draft<'t>,
+    ) -> Result<usize, AbortReason> {
+        let mut bytes = entity.len();
+        if intent.remove || intent.edits.is_empty() {
+            draft.steps.push(ResolvedEdit { entity, removes: intent.remove, change: None });
+        }
+        for (name, edit) in &intent.edits {
+            let field = FieldRef { entity, attribute: name };
+            let value = match edit {
+                Edit::Set(value) => Some(Cow::Borrowed(value)),
+                Edit::Remove => None,
+                Edit::Copy(source) => self.value(source.as_ref()).map(Cow::Borrowed),
+                Edit::Add(amount) => Some(Cow::Owned(field.sum(self.value(field), amount)?)),
+                Edit::ChainedAdd(amount) => {
+                    let state = State { stored: self, draft: Some(draft.indexed()) };
+                    Some(Cow::Owned(field.sum(state.value(field), amount)?))
+                }
+            };
+            bytes += name.len() + value.as_deref().map_or(0, Value::size);
+            if bytes > limits::REQUEST_BYTES {
+                return Err(AbortReason::TooLarge);
+            }
+            draft.steps.push(ResolvedEdit { entity, removes: false, change: Some((name, value)) });
+        }
+        Ok(bytes)
+    }
+
+    fn target<'t>(
+        &'t self,
+        target: &'t WriteTarget,
+        key_scope: &KeyScope,
+    ) -> Result<Option<&'t Key>, Decline> {
+        let field = match target {
+            WriteTarget::Key(key) => return Ok(Some(key)),
+            WriteTarget::From(field) => field,
+        };
+        let is_inside = |key: &Key| key_scope.admits(key) || Bug::WriteOutsideScope.is_planted();
+        let is_key = |key: &Key| (1..=limits::KEY_BYTES).contains(&key.len()) && is_inside(key);
+        match self.value(field.as_ref()) {
+            None => Ok(None),
+            Some(Value::String(key)) if is_key(key) => Ok(Some(key)),
+            Some(other) => Err(wrong_type(field, other)),
+        }
+    }
+}
+
+/// The stored values, under a draft of the transaction's own writes if there is one.
+struct State<'a> {
+    stored: &'a InputValues<'a>,
+    draft: Option<&'a Draft<'a>>,
+}
+
+impl State<'_> {
+    fn value(&self, field: FieldRef<'_>) -> Option<&Value> {
+        match self.draft.and_then(|draft| draft.last_change(field)) {
+            Some(step) => step.change.as_ref()?.1.as_deref(),
+            None => self.stored.value(field),
+        }
+    }
+
     fn holds(&self, condition: &Condition) -> Result<bool, Decline> {
         let (parts, decisive) = match condition {
             Condition::Test(field, test) => return self.passes(field, test),
-            Condition::All(parts) => (parts, false),
+            Condition::All(parts) | Condition::AfterWrites(_, parts) => (parts, false),
             Condition::Any(parts) => (parts, true),
         };
         for part in parts {
@@ -120,69 +236,6 @@ impl InputValues<'_> {
             }
         });
         found
-    }
-
-    /// Adds the steps of one intent, and returns their size.
-    fn resolve<'t>(
-        &'t self,
-        intent: &'t WriteIntent,
-        key_scope: &KeyScope,
-        steps: &mut Vec<ResolvedEdit<'t>>,
-    ) -> Result<usize, AbortReason> {
-        let Some(entity) = self.target(&intent.target, key_scope)? else { return Ok(0) };
-        let mut bytes = entity.len();
-        if intent.remove || intent.edits.is_empty() {
-            steps.push(ResolvedEdit { entity, removes: intent.remove, change: None });
-        }
-        for (name, edit) in &intent.edits {
-            let value = match edit {
-                Edit::Set(value) => Some(Cow::Borrowed(value)),
-                Edit::Remove => None,
-                Edit::Copy(source) => self.value(source.as_ref()).map(Cow::Borrowed),
-                Edit::Add(amount) => {
-                    Some(Cow::Owned(self.add(FieldRef { entity, attribute: name }, amount)?))
-                }
-            };
-            bytes += name.len() + value.as_deref().map_or(0, Value::size);
-            if bytes > limits::REQUEST_BYTES {
-                return Err(AbortReason::TooLarge);
-            }
-            steps.push(ResolvedEdit { entity, removes: false, change: Some((name, value)) });
-        }
-        Ok(bytes)
-    }
-
-    fn target<'t>(
-        &'t self,
-        target: &'t WriteTarget,
-        key_scope: &KeyScope,
-    ) -> Result<Option<&'t Key>, Decline> {
-        let field = match target {
-            WriteTarget::Key(key) => return Ok(Some(key)),
-            WriteTarget::From(field) => field,
-        };
-        let is_inside = |key: &Key| key_scope.admits(key) || Bug::WriteOutsideScope.is_planted();
-        let is_key = |key: &Key| (1..=limits::KEY_BYTES).contains(&key.len()) && is_inside(key);
-        match self.value(field.as_ref()) {
-            None => Ok(None),
-            Some(Value::String(key)) if is_key(key) => Ok(Some(key)),
-            Some(other) => Err(wrong_type(field, other)),
-        }
-    }
-
-    /// Two integers make an integer; a float on either side makes a float.
-    fn add(&self, field: FieldRef<'_>, amount: &Value) -> Result<Value, Decline> {
-        let found = self.value(field).unwrap_or(&Value::Integer(0));
-        let finite = |sum: f64| sum.is_finite().then_some(Value::Float(sum));
-        let sum = match (found, amount) {
-            (Value::Integer(a), Value::Integer(b)) => a.checked_add(*b).map(Value::Integer),
-            (Value::Float(a), Value::Float(b)) => finite(a + b),
-            (Value::Integer(a), Value::Float(b)) | (Value::Float(b), Value::Integer(a)) => {
-                finite(*a as f64 + b)
-            }
-            _ => return Err(wrong_type(&field.to_owned(), found)),
-        };
-        sum.ok_or_else(|| Decline::Overflow { field: field.to_owned(), found: found.clone() })
     }
 }
 

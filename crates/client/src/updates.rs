@@ -66,7 +66,7 @@ impl Update {
         let changes = edits.iter().map(|(name, edit)| match edit {
             Edit::Set(value) => Ok((name, Some(value.as_ref()))),
             Edit::Remove => Ok((name, None)),
-            Edit::Add(_) | Edit::Copy(_) => Err(not_plain()),
+            Edit::Add(_) | Edit::ChainedAdd(_) | Edit::Copy(_) => Err(not_plain()),
         });
         Ok(PlainWrite {
             idempotency_key: None,

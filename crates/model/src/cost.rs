@@ -166,7 +166,7 @@ fn field(Field { entity, attribute: name }: &Field) -> usize {
 
 fn condition(it: &Condition) -> usize {
     match it {
-        Condition::All(parts) | Condition::Any(parts) => {
+        Condition::All(parts) | Condition::Any(parts) | Condition::AfterWrites(_, parts) => {
             ATTRIBUTE_OVERHEAD + parts.iter().map(condition).sum::<usize>()
         }
         Condition::Test(tested, Test::Absent | Test::Present) => field(tested),
@@ -193,7 +193,7 @@ fn intent(WriteIntent { target, remove, edits }: &WriteIntent) -> usize {
                 Edit::Set(value) => value.size(),
                 Edit::Remove => 0,
                 // An add also reads the attribute, which repeats the key.
-                Edit::Add(amount) => target + amount.size(),
+                Edit::Add(amount) | Edit::ChainedAdd(amount) => target + amount.size(),
                 Edit::Copy(source) => field(source),
             }
     };

@@ -1,20 +1,21 @@
 //! What a transaction asks for.
 //!
 //! It commits at its position if nothing in `reads` was written since it was read and every
-//! condition holds. Conditions, targets and edits all see the state just before that position:
-//! none sees the transaction's own writes.
+//! condition holds. Changes to one attribute apply in turn. Conditions, [`WriteTarget::From`] and
+//! [`Edit::Copy`] see the state just before that position, except in [`Condition::AfterWrites`].
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use crate::{Field, FieldRef, Key, KeyScope, Name, Position, Selection, Value, limits};
+use crate::{Decline, Field, FieldRef, Key, KeyScope, Name, Position, Selection, Value, limits};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Transaction {
     pub reads: Vec<Read>,
     pub conditions: Vec<Condition>,
-    /// Applied in order, so where two touch the same attribute the later one wins.
+    /// Applied in order.
     pub writes: Vec<WriteIntent>,
     /// Where a [`WriteTarget::From`] may point. Any other value is not a key, to this transaction.
     pub key_scope: KeyScope,
@@ -35,6 +36,9 @@ pub enum Condition {
     All(#[serde(deserialize_with = "nested")] Vec<Condition>),
     /// Evaluated in order, until one is true.
     Any(#[serde(deserialize_with = "nested")] Vec<Condition>),
+    /// Like `All`, on the state that this many of the transaction's writes leave. It is never inside
+    /// a group, and counts no fewer writes than one before it.
+    AfterWrites(u32, #[serde(deserialize_with = "nested")] Vec<Condition>),
 }
 
 /// Integers and floats compare by value. An absent attribute is unequal to everything, and fails
@@ -72,12 +76,40 @@ pub enum Edit {
     Set(Value),
     Remove,
     /// Adds a number; an absent attribute counts as 0. The target must be a [`WriteTarget::Key`].
+    ///
+    /// In the log it adds to the stored value, whatever the transaction has written. See
+    /// [`Transaction::chain_adds`].
     Add(Value),
     /// Sets the attribute to another field's value, or removes it if that is absent.
     Copy(Field),
+    /// Adds to what the transaction's earlier changes have left. Only a gateway makes this.
+    #[doc(hidden)]
+    ChainedAdd(Value),
 }
 
 impl Transaction {
+    /// Chains each add to the earlier changes that may be to its attribute. A gateway calls this
+    /// after it has taken the request's fingerprint, and before it logs the transaction.
+    ///
+    /// The amounts are not summed here. Rounding and overflow depend on the stored value, and only
+    /// the certifier knows which entity a [`WriteTarget::From`] is.
+    pub fn chain_adds(&mut self) {
+        let is_add = |(_, edit): &(Name, Edit)| matches!(edit, Edit::Add(_));
+        if !self.writes.iter().flat_map(|it| &it.edits).any(is_add) {
+            return;
+        }
+        let (mut changed, mut has_removed) = (BTreeSet::new(), false);
+        for WriteIntent { remove, edits, .. } in &mut self.writes {
+            has_removed |= *remove;
+            for (name, edit) in edits {
+                let may_follow = !changed.insert(&*name) || has_removed;
+                if may_follow && let Edit::Add(amount) = edit {
+                    *edit = Edit::ChainedAdd(amount.clone());
+                }
+            }
+        }
+    }
+
     /// The fields whose values the certifier needs, sorted and without repeats.
     pub fn inputs(&self) -> Vec<FieldRef<'_>> {
         let mut fields = self.inputs_as_named();
@@ -99,7 +131,7 @@ impl Transaction {
             for (attribute, edit) in &intent.edits {
                 match (edit, &intent.target) {
                     (Edit::Copy(field), _) => fields.push(field.as_ref()),
-                    (Edit::Add(_), WriteTarget::Key(entity)) => {
+                    (Edit::Add(_) | Edit::ChainedAdd(_), WriteTarget::Key(entity)) => {
                         fields.push(FieldRef { entity, attribute })
                     }
                     _ => {}
@@ -110,12 +142,35 @@ impl Transaction {
     }
 }
 
+impl FieldRef<'_> {
+    /// What adding `amount` makes of the value `found` in this field. Two integers make an integer;
+    /// a float on either side makes a float.
+    pub fn sum(self, found: Option<&Value>, amount: &Value) -> Result<Value, Decline> {
+        let found = found.unwrap_or(&Value::Integer(0));
+        let finite = |sum: f64| sum.is_finite().then_some(Value::Float(sum));
+        let sum = match (found, amount) {
+            (Value::Integer(a), Value::Integer(b)) => a.checked_add(*b).map(Value::Integer),
+            (Value::Float(a), Value::Float(b)) => finite(a + b),
+            (Value::Integer(a), Value::Float(b)) | (Value::Float(b), Value::Integer(a)) => {
+                finite(*a as f64 + b)
+            }
+            _ => {
+                return Err(Decline::WrongType {
+                    field: self.to_owned(),
+                    found: Some(found.clone()),
+                });
+            }
+        };
+        sum.ok_or_else(|| Decline::Overflow { field: self.to_owned(), found: found.clone() })
+    }
+}
+
 impl Condition {
     /// Calls `visitor` with every test in the condition, in order.
     pub fn visit<'a>(&'a self, visitor: &mut impl FnMut(&'a Field, &'a Test)) {
         match self {
             Self::Test(field, test) => visitor(field, test),
-            Self::All(parts) | Self::Any(parts) => {
+            Self::All(parts) | Self::Any(parts) | Self::AfterWrites(_, parts) => {
                 parts.iter().for_each(|part| part.visit(visitor));
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! It deliberately works differently from the certifier, so that the two are unlikely to share a
 //! mistake: every test is evaluated before any group, numbers are compared by their whole and
-//! fractional parts, and writes are resolved from the last to the first.
+//! fractional parts, and each value is traced back from the last write to the first.
 
 use std::cell::Cell;
 use std::cmp::Ordering;
@@ -67,7 +67,9 @@ pub(crate) fn tests(condition: &Condition) -> Vec<(&Field, &Test)> {
     while let Some(condition) = unread.pop() {
         match condition {
             Condition::Test(field, test) => tests.push((field, test)),
-            Condition::All(parts) | Condition::Any(parts) => unread.extend(parts.iter().rev()),
+            Condition::All(parts) | Condition::Any(parts) | Condition::AfterWrites(_, parts) => {
+                unread.extend(parts.iter().rev())
+            }
         }
     }
     tests
@@ -100,7 +102,7 @@ impl<'a> StateBefore<'a> {
     /// Why the transaction must be declined, if it must. A false condition's `found` is left empty.
     pub(crate) fn obstacle(&self, transaction: &Transaction) -> Option<Decline> {
         let marks: Vec<TestResult> =
-            transaction.conditions.iter().map(|it| self.mark(it)).collect();
+            transaction.conditions.iter().map(|it| self.mark_in_place(transaction, it)).collect();
         let (index, (mark, sure)) = first_unlike(true, marks);
         self.sure.set(self.is_sure() && sure);
         match mark {
@@ -110,10 +112,75 @@ impl<'a> StateBefore<'a> {
         }
     }
 
+    fn mark_in_place(&self, transaction: &Transaction, condition: &Condition) -> TestResult {
+        let earlier = writes_before(transaction, condition);
+        let own = StateBefore::new(self.look);
+        if let Err(decline) = own.writes_of(earlier, &transaction.key_scope) {
+            return (Err(decline), own.is_sure());
+        }
+        let look = |field: &Field| self.seen_by(transaction, condition, field);
+        let (mark, sure) = StateBefore::new(&look).mark(condition);
+        (mark, sure && own.is_sure())
+    }
+
+    /// The value that one of a transaction's conditions finds, if no write before it is declined.
+    pub(crate) fn get_for(
+        &self,
+        transaction: &Transaction,
+        condition: &Condition,
+        field: &Field,
+    ) -> Option<Value> {
+        self.after(writes_before(transaction, condition), field).unwrap_or_default()
+    }
+
+    fn seen_by(
+        &self,
+        transaction: &Transaction,
+        condition: &Condition,
+        field: &Field,
+    ) -> KnownValue {
+        let own = StateBefore::new(self.look);
+        (own.get_for(transaction, condition, field), own.is_sure())
+    }
+
+    /// What these writes leave in a field.
+    fn after(&self, writes: &[WriteIntent], field: &Field) -> Result<Option<Value>, Decline> {
+        let mut amounts = Vec::new();
+        let start = writes.iter().rev().find_map(|WriteIntent { target, remove, edits }| {
+            let edit = edits.iter().find(|(name, _)| *name == field.attribute).map(|it| &it.1);
+            let is_target = || match target {
+                WriteTarget::Key(key) => *key == field.entity,
+                WriteTarget::From(pointer) => {
+                    self.get(pointer) == Some(field.entity.clone().into())
+                }
+            };
+            if (edit.is_none() && !remove) || !is_target() {
+                return None;
+            }
+            match edit {
+                None | Some(Edit::Remove) => Some(None),
+                Some(Edit::Set(value)) => Some(Some(value.clone())),
+                Some(Edit::Copy(source)) => Some(self.get(source)),
+                Some(Edit::Add(amount) | Edit::ChainedAdd(amount)) => {
+                    amounts.push(amount);
+                    remove.then_some(None)
+                }
+            }
+        });
+        amounts.into_iter().rev().try_fold(
+            start.unwrap_or_else(|| self.get(field)),
+            |found, amount| {
+                sum(found.unwrap_or(Value::Integer(0)), amount, field.clone()).map(Some)
+            },
+        )
+    }
+
     fn mark(&self, condition: &Condition) -> TestResult {
         let marks = |parts: &[Condition]| parts.iter().map(|part| self.mark(part)).collect();
         match condition {
-            Condition::All(parts) => first_unlike(true, marks(parts)).1,
+            Condition::All(parts) | Condition::AfterWrites(_, parts) => {
+                first_unlike(true, marks(parts)).1
+            }
             Condition::Any(parts) => first_unlike(false, marks(parts)).1,
             Condition::Test(field, test) => {
                 let (found, sure) = (self.look)(field);
@@ -124,12 +191,19 @@ impl<'a> StateBefore<'a> {
 
     /// What the transaction writes if it commits, in order of entity.
     pub(crate) fn writes(&self, transaction: &Transaction) -> Result<Vec<Write>, Decline> {
-        let resolved =
-            transaction.writes.iter().map(|intent| self.resolve(intent, &transaction.key_scope));
+        self.writes_of(&transaction.writes, &transaction.key_scope)
+    }
+
+    fn writes_of(
+        &self,
+        writes: &[WriteIntent],
+        key_scope: &KeyScope,
+    ) -> Result<Vec<Write>, Decline> {
+        let resolved = (0..writes.len()).map(|at| self.resolve(&writes[..=at], key_scope));
         let resolved: Vec<_> = resolved.collect::<Result<_, _>>()?;
         // Going backwards, the first write to an attribute wins, and a removal ends the search.
         let mut entities = BTreeMap::<Key, (bool, BTreeMap<&Name, Option<Value>>)>::new();
-        for (intent, resolved) in transaction.writes.iter().zip(resolved).rev() {
+        for (intent, resolved) in writes.iter().zip(resolved).rev() {
             let Some((key, values)) = resolved else { continue };
             let (removed, changes) = entities.entry(key).or_default();
             if !*removed {
@@ -146,13 +220,14 @@ impl<'a> StateBefore<'a> {
         Ok(writes.collect())
     }
 
-    /// The entity and a value for each edit; `None` if the write is skipped.
+    /// The last write's entity, and a value for each of its edits; `None` if it is skipped.
     #[expect(clippy::type_complexity, reason = "it has one caller")]
     fn resolve(
         &self,
-        intent: &WriteIntent,
+        writes: &[WriteIntent],
         key_scope: &KeyScope,
     ) -> Result<Option<(Key, Vec<Option<Value>>)>, Decline> {
+        let intent = writes.last().expect("there is a write to resolve");
         let key = match &intent.target {
             WriteTarget::Key(key) => key.clone(),
             WriteTarget::From(field) => {
@@ -166,14 +241,16 @@ impl<'a> StateBefore<'a> {
             Edit::Set(value) => Ok(Some(value.clone())),
             Edit::Remove => Ok(None),
             Edit::Copy(field) => Ok(self.get(field)),
-            Edit::Add(amount) => {
-                let field = Field::new(&*key, &**name);
-                sum(self.get(&field).unwrap_or(Value::Integer(0)), amount, field).map(Some)
-            }
+            Edit::Add(_) | Edit::ChainedAdd(_) => self.after(writes, &Field::new(&*key, &**name)),
         });
         let values = values.collect::<Result<_, _>>()?;
         Ok(Some((key, values)))
     }
+}
+
+fn writes_before<'a>(transaction: &'a Transaction, condition: &Condition) -> &'a [WriteIntent] {
+    let &Condition::AfterWrites(count, _) = condition else { return &[] };
+    transaction.writes.get(..count as usize).unwrap_or(&transaction.writes)
 }
 
 /// A group comes to its first part that is not `usual`; later parts count for nothing, even if

@@ -62,6 +62,7 @@ struct ConditionFields {
     at_least: Option<Scalar>,
     all: Option<BoundedList<ConditionJson>>,
     any: Option<BoundedList<ConditionJson>>,
+    after_writes: Option<u32>,
 }
 
 impl TryFrom<StrictObject<ConditionFields>> for ConditionJson {
@@ -82,6 +83,12 @@ impl TryFrom<StrictObject<ConditionFields>> for ConditionJson {
         let tests = [tests.next(), tests.next()];
         let parts = |group: BoundedList<Self>| group.0.into_iter().map(|part| part.0).collect();
         match (json.entity, json.attribute, tests, json.all, json.any) {
+            (None, None, [None, _], Some(all), None) if let Some(writes) = json.after_writes => {
+                Ok(Self(Condition::AfterWrites(writes, parts(all))))
+            }
+            _ if json.after_writes.is_some() => {
+                Err("`after_writes` goes with `all`, and only that")
+            }
             (Some(entity), Some(attribute), [Some(test), None], None, None) => {
                 Ok(Self(Condition::Test(Field { entity, attribute }, test)))
             }

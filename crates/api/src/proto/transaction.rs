@@ -18,14 +18,18 @@ impl ProtoMessage<'_> for Condition {
             Self::Test(field, test) => out.embed(1, |out| test.write(out.put(1, field))),
             Self::All(parts) => out.embed(2, |out| _ = out.put(1, parts)),
             Self::Any(parts) => out.embed(3, |out| _ = out.put(1, parts)),
+            Self::AfterWrites(writes, parts) => {
+                out.embed(4, |out| _ = out.put(1, parts).put(2, writes));
+            }
         }
     }
 
     fn read(condition: &ProtoReader<'_>) -> Decoded<Self> {
-        match condition.which(1..=3)? {
+        match condition.which(1..=4)? {
             1 => condition.embedded(1, |test| Ok(Self::Test(test.get(1)?, Test::read(test)?))),
             2 => condition.embedded(2, |group| group.get(1).map(Self::All)),
             3 => condition.embedded(3, |group| group.get(1).map(Self::Any)),
+            4 => condition.embedded(4, |group| Ok(Self::AfterWrites(group.get(2)?, group.get(1)?))),
             _ => invalid("a condition's kind is missing"),
         }
     }
@@ -86,7 +90,7 @@ impl ProtoMessage<'_> for (Name, Edit) {
         match &self.1 {
             Edit::Set(value) => out.put(2, value),
             Edit::Remove => out.put(3, &true),
-            Edit::Add(amount) => out.put(4, amount),
+            Edit::Add(amount) | Edit::ChainedAdd(amount) => out.put(4, amount),
             Edit::Copy(field) => out.put(5, field),
         };
     }

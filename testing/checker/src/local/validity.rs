@@ -128,16 +128,28 @@ impl Validity<'_> {
             })
             && rules::needs(transaction).iter().all(|it| key(&it.entity) && name(&it.attribute))
             && conditions.iter().all(has_no_empty_group)
+            && counts_its_writes_in_order(transaction)
             && tests.iter().all(|(_, test)| can_be_tested(test))
             && writes.iter().all(can_be_written)
     }
 }
 
+fn counts_its_writes_in_order(Transaction { conditions, writes, .. }: &Transaction) -> bool {
+    let counts = conditions.iter().filter_map(|condition| match condition {
+        Condition::AfterWrites(count, _) => Some(*count as usize),
+        _ => None,
+    });
+    counts.chain([writes.len()]).is_sorted()
+}
+
 fn has_no_empty_group(condition: &Condition) -> bool {
     match condition {
         Condition::Test(..) => true,
-        Condition::All(parts) | Condition::Any(parts) => {
-            !parts.is_empty() && parts.iter().all(has_no_empty_group)
+        Condition::All(parts) | Condition::Any(parts) | Condition::AfterWrites(_, parts) => {
+            !parts.is_empty()
+                && parts
+                    .iter()
+                    .all(|it| !matches!(it, Condition::AfterWrites(..)) && has_no_empty_group(it))
         }
     }
 }
@@ -159,7 +171,7 @@ fn can_be_written(WriteIntent { target, remove, edits }: &WriteIntent) -> bool {
         && edited(edits.iter().map(|(name, _)| name.as_str()), usize::from(!remove))
         && edits.iter().all(|(_, edit)| match edit {
             Edit::Set(set) => value(set.as_ref()),
-            Edit::Add(amount) => named.is_some() && number(amount),
+            Edit::Add(amount) | Edit::ChainedAdd(amount) => named.is_some() && number(amount),
             Edit::Remove | Edit::Copy(_) => true,
         })
 }

@@ -29,7 +29,9 @@ impl WrittenValue<'_> {
         let edits = intent.edits.iter().map(|(name, edit)| match edit {
             Edit::Set(value) => (name.as_str(), WrittenValue::Value(Some(value.as_ref()))),
             Edit::Remove => (name.as_str(), WrittenValue::Value(None)),
-            Edit::Add(_) | Edit::Copy(_) => (name.as_str(), WrittenValue::Anything),
+            Edit::Add(_) | Edit::ChainedAdd(_) | Edit::Copy(_) => {
+                (name.as_str(), WrittenValue::Anything)
+            }
         });
         edits.chain(intent.remove.then_some((WHOLE, WrittenValue::Value(None))))
     }

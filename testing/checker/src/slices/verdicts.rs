@@ -195,10 +195,13 @@ impl VerdictCheck<'_> {
         let due = before.obstacle(transaction);
         let right = match (given, &due) {
             (Decline::Condition { index, found }, Some(Decline::Condition { index: due, .. })) => {
-                let named = rules::tests(&transaction.conditions[*due as usize]);
+                let condition = &transaction.conditions[*due as usize];
+                let named = rules::tests(condition);
                 let named = BTreeSet::from_iter(named.into_iter().map(|(field, _)| field));
                 let listed = BTreeSet::from_iter(found.iter().map(|(field, _)| field));
-                let is_true = |(field, value): &(Field, _)| before.get(field) == *value;
+                let is_true = |(field, value): &(Field, _)| {
+                    before.get_for(transaction, condition, field) == *value
+                };
                 let is_whole = || named == listed && found.iter().all(is_true);
                 index == due && if omitted { listed.is_subset(&named) } else { is_whole() }
             }

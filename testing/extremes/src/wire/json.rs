@@ -103,6 +103,9 @@ fn condition(tested: &Condition) -> Json {
     let (tested, test) = match tested {
         Condition::All(parts) => return json!({"all": each(parts)}),
         Condition::Any(parts) => return json!({"any": each(parts)}),
+        Condition::AfterWrites(writes, parts) => {
+            return json!({"all": each(parts), "after_writes": writes});
+        }
         Condition::Test(tested, test) => (tested, test),
     };
     let (word, operand) = match test {
@@ -129,7 +132,7 @@ fn intent(WriteIntent { target, remove, edits }: &WriteIntent) -> Json {
         let (word, operand) = match edit {
             Edit::Set(it) => ("set", value(it)),
             Edit::Remove => ("set", Json::Null),
-            Edit::Add(amount) => ("add", value(amount)),
+            Edit::Add(amount) | Edit::ChainedAdd(amount) => ("add", value(amount)),
             Edit::Copy(source) => ("copy", field(source)),
         };
         json[word][&**name] = operand;

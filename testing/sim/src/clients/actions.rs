@@ -222,9 +222,12 @@ impl SimClient {
     fn any_transaction(&mut self, reads: Vec<Read>, inputs: bool) -> Transaction {
         let rng = &mut self.rng;
         let tests = if inputs { rng.pick(&[0, 1, 1, 2]) } else { 0 };
-        let conditions = (0..tests).map(|_| data::condition(rng, 2)).collect();
+        let mut conditions = Vec::from_iter((0..tests).map(|_| data::condition(rng, 2)));
         let intents = rng.within(u64::from(reads.is_empty())..=3);
         let writes = (0..intents).map(|_| data::intent(rng, inputs)).collect();
+        if let [_, second] = &mut conditions[..] {
+            *second = Condition::AfterWrites(intents.min(2) as u32, vec![second.clone()]);
+        }
         Transaction { reads, conditions, writes, ..Default::default() }
     }
 

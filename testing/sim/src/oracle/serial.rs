@@ -26,7 +26,7 @@ pub(super) fn run(
     transaction: &Transaction,
     position: Position,
 ) -> (Outcome, Vec<Write>) {
-    let before = PriorState { state, at: position.previous() };
+    let before = PriorState { state, at: position.previous(), own: &[] };
     let mut conflicts: Vec<Conflict> =
         transaction.reads.iter().flat_map(|read| before.conflicts(read)).collect();
     conflicts.sort_by(|a, b| (&a.entity, &a.attribute).cmp(&(&b.entity, &b.attribute)));
@@ -37,21 +37,28 @@ pub(super) fn run(
         conflicts.truncate(end.unwrap_or(conflicts.len()));
         return (Outcome::rejected(position, conflicts), Vec::new());
     }
-    match before.check(&transaction.conditions).and_then(|()| before.writes(transaction)) {
+    match before.check(transaction).and_then(|()| before.writes(transaction)) {
         Ok(writes) => (Outcome::Committed { position }, writes),
         Err(reason) => (Outcome::declined(position, reason), Vec::new()),
     }
 }
 
-/// The state just before the transaction.
+/// The state just before the transaction, under any of its own steps.
+#[derive(Clone, Copy)]
 struct PriorState<'a> {
     state: &'a OracleState,
     at: Position,
+    own: &'a [SerialEdit],
 }
 
 impl PriorState<'_> {
     fn value(&self, field: &Field) -> Option<Value> {
-        self.state.value(field, self.at)
+        let mut newest_first = self.own.iter().rev().filter(|(key, _)| *key == field.entity);
+        let own = newest_first.find_map(|(_, step)| match step {
+            None => Some(None),
+            Some((name, value)) => (*name == field.attribute).then(|| value.clone()),
+        });
+        own.unwrap_or_else(|| self.state.value(field, self.at))
     }
 
     fn conflicts(&self, read: &Read) -> Vec<Conflict> {
@@ -82,26 +89,26 @@ impl PriorState<'_> {
         overtaken.map(conflict).collect()
     }
 
-    /// "Every condition holds just before the commit." The first that does not is named.
-    fn check(&self, conditions: &[Condition]) -> Result<(), Decline> {
-        let truths: Vec<Truth> = conditions.iter().map(|condition| self.truth(condition)).collect();
-        match truths.iter().position(|truth| *truth != Ok(true)) {
-            None => Ok(()),
-            Some(at) => {
-                truths[at].clone()?;
-                let fields = fields_in(&conditions[at]);
-                let firsts = (0..fields.len()).filter(|at| !fields[..*at].contains(&fields[*at]));
-                let found = firsts.map(|at| (fields[at].clone(), self.value(&fields[at])));
-                Err(Decline::Condition { index: at as u32, found: found.collect() })
-            }
-        }
+    /// Every condition must hold. The first that does not is named.
+    fn check(&self, transaction: &Transaction) -> Result<(), Decline> {
+        let checks = (0..).zip(&transaction.conditions).map(|(index, condition)| {
+            let writes =
+                if let Condition::AfterWrites(writes, _) = condition { *writes } else { 0 };
+            let own = self.first_steps(transaction, writes as usize)?;
+            let state = PriorState { own: &own, ..*self };
+            let fields = fields_in(condition);
+            let firsts = (0..fields.len()).filter(|at| !fields[..*at].contains(&fields[*at]));
+            let found = firsts.map(|at| (fields[at].clone(), state.value(&fields[at]))).collect();
+            state.truth(condition)?.then_some(()).ok_or(Decline::Condition { index, found })
+        });
+        Vec::from_iter(checks).into_iter().collect()
     }
 
     fn truth(&self, condition: &Condition) -> Truth {
         let truths =
             |parts: &[Condition]| parts.iter().map(|it| self.truth(it)).collect::<Vec<_>>();
         match condition {
-            Condition::All(parts) => {
+            Condition::All(parts) | Condition::AfterWrites(_, parts) => {
                 truths(parts).into_iter().find(|truth| *truth != Ok(true)).unwrap_or(Ok(true))
             }
             Condition::Any(parts) => {
@@ -135,10 +142,7 @@ impl PriorState<'_> {
 
     /// Each attribute gets its last edit since its entity was last removed.
     fn writes(&self, transaction: &Transaction) -> Result<Vec<Write>, Decline> {
-        let mut steps = Vec::new();
-        for intent in &transaction.writes {
-            steps.extend(self.steps(intent, &transaction.key_scope)?);
-        }
+        let steps = self.first_steps(transaction, transaction.writes.len())?;
         let write = |entity: &Key| {
             let newest_first = steps.iter().rev().filter(|(key, _)| key == entity);
             let edits: Vec<_> = newest_first.clone().map_while(|(_, step)| step.as_ref()).collect();
@@ -152,15 +156,29 @@ impl PriorState<'_> {
         Ok(entities.into_iter().map(write).collect())
     }
 
-    fn steps(
+    /// The steps of this many writes.
+    fn first_steps(
+        &self,
+        transaction: &Transaction,
+        writes: usize,
+    ) -> Result<Vec<SerialEdit>, Decline> {
+        let mut steps = Vec::new();
+        for intent in &transaction.writes[..writes] {
+            self.add_steps(intent, &transaction.key_scope, &mut steps)?;
+        }
+        Ok(steps)
+    }
+
+    fn add_steps(
         &self,
         WriteIntent { target, remove, edits }: &WriteIntent,
         key_scope: &KeyScope,
-    ) -> Result<Vec<SerialEdit>, Decline> {
+        steps: &mut Vec<SerialEdit>,
+    ) -> Result<(), Decline> {
         let entity = match target {
             WriteTarget::Key(key) => key.clone(),
             WriteTarget::From(field) => match self.value(field) {
-                None => return Ok(Vec::new()),
+                None => return Ok(()),
                 Some(Value::String(key))
                     if !key.is_empty()
                         && key.len() <= limits::KEY_BYTES
@@ -173,17 +191,20 @@ impl PriorState<'_> {
                 }
             },
         };
-        let mut steps = Vec::from_iter(remove.then(|| (entity.clone(), None)));
+        steps.extend(remove.then(|| (entity.clone(), None)));
         for (name, edit) in edits {
             let value = match edit {
                 Edit::Remove => None,
                 Edit::Set(value) => Some(value.clone()),
                 Edit::Copy(source) => self.value(source),
-                Edit::Add(amount) => Some(self.sum(Field::new(&*entity, &**name), amount)?),
+                Edit::Add(amount) | Edit::ChainedAdd(amount) => Some(
+                    PriorState { own: steps, ..*self }
+                        .sum(Field::new(&*entity, &**name), amount)?,
+                ),
             };
             steps.push((entity.clone(), Some((name.clone(), value))));
         }
-        Ok(steps)
+        Ok(())
     }
 
     /// Two integers make an integer, and any other two numbers a float.
@@ -206,7 +227,9 @@ impl PriorState<'_> {
 fn fields_in(condition: &Condition) -> Vec<Field> {
     match condition {
         Condition::Test(field, _) => vec![field.clone()],
-        Condition::All(parts) | Condition::Any(parts) => parts.iter().flat_map(fields_in).collect(),
+        Condition::All(parts) | Condition::Any(parts) | Condition::AfterWrites(_, parts) => {
+            parts.iter().flat_map(fields_in).collect()
+        }
     }
 }
 
