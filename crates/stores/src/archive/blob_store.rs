@@ -32,6 +32,12 @@ pub trait BlobStore: Send + Sync {
     /// out any file but the manifest.
     fn list(&self, folder: &str) -> Result<BTreeMap<String, u64>>;
 
+    /// Up to `limit` files whose paths sort after `after`, in order. Only a store where a put may
+    /// take effect after it has failed need give any.
+    fn late_arrivals(&self, _after: &str, _limit: usize) -> Result<Vec<String>> {
+        Ok(Vec::new())
+    }
+
     /// A crash may undo the deletion.
     fn delete(&self, path: &str) -> Result<()>;
 }

@@ -33,6 +33,8 @@ pub(super) struct ArchiveSizes {
     /// The postings that each merge moves during one save: several times what a save can add.
     merge_postings: usize,
     page_objects: usize,
+    /// The names in one look for late arrivals. S3 gives a thousand for one request.
+    pub(super) listed_names: usize,
 }
 
 impl ArchiveSizes {
@@ -42,6 +44,7 @@ impl ArchiveSizes {
             block_len: (save_bytes >> 10).clamp(2, 512),
             merge_postings: save_bytes / 16,
             page_objects: (save_bytes >> 11).clamp(2, 256),
+            listed_names: (save_bytes >> 9).clamp(8, 1_000),
         }
     }
 }

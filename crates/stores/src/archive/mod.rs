@@ -7,10 +7,11 @@
 //! index/*.postings     which row groups hold each entity, apart from those of an import
 //! ```
 //!
-//! - An object is immutable and never compacted, so the objects hold each write exactly once.
+//! - An object is immutable and never compacted, so those that the manifest lists hold each write
+//!   exactly once.
 //! - Every file is durable before the manifest lists it, and no name is reused for other contents.
 //! - A file is deleted only when neither the manifest nor any reader here refers to it. For an
-//!   object, that means that its save crashed, or that the whole copy is being replaced.
+//!   object, that means that its save failed, or that the whole copy is being replaced.
 //! - Nothing is decoded before its checksum has been verified.
 
 mod blob_store;
@@ -30,7 +31,7 @@ mod tests;
 mod transfer;
 mod write_buffer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 
@@ -81,6 +82,8 @@ struct ArchiveWriter {
     published: Vec<Weak<Catalog>>,
     /// Some objects or pages may have been kept only for the readers of an old catalog.
     has_orphans: bool,
+    /// Where the search for late arrivals goes on from.
+    swept_through: String,
     incoming: Option<ArchiveRestore>,
     merges: BTreeMap<u8, RunMerge>,
 }
@@ -119,21 +122,48 @@ impl ArchiveWriter {
 
     /// Deletes the files in `folders` that no live catalog lists.
     fn remove_orphans(&self, blobs: &dyn BlobStore, folders: &[&str]) -> Result<()> {
+        folders.iter().try_for_each(|it| self.remove_unlisted(blobs, blobs.list(it)?.into_keys()))
+    }
+
+    fn remove_unlisted(
+        &self,
+        blobs: &dyn BlobStore,
+        paths: impl Iterator<Item = String>,
+    ) -> Result<()> {
+        let mut orphans = BTreeSet::from_iter(paths.filter(|path| is_in_a_folder(path)));
         let in_use: Vec<_> = self.published.iter().filter_map(Weak::upgrade).collect();
-        for folder in folders {
-            let mut orphans = blobs.list(folder)?;
-            for file in in_use.iter().flat_map(|catalog| catalog.files()) {
-                orphans.remove(&file.path);
-            }
-            orphans.keys().try_for_each(|path| blobs.delete(path))?;
+        let incoming = self.incoming.iter().map(|it| &it.catalog);
+        for file in in_use.iter().map(Arc::as_ref).chain(incoming).flat_map(Catalog::files) {
+            orphans.remove(&file.path);
         }
-        Ok(())
+        orphans.iter().try_for_each(|path| blobs.delete(path))
+    }
+
+    /// Deletes files whose put took effect after it had failed, or after its process had died. It
+    /// lists `limit` names around the newest objects, where those nearly always are, and the next
+    /// `limit` of a lap through all the names. So it finds any, however late, at a constant cost.
+    fn remove_late_arrivals(
+        &mut self,
+        blobs: &dyn BlobStore,
+        saved: &Catalog,
+        limit: usize,
+    ) -> Result<()> {
+        let lap = blobs.late_arrivals(&self.swept_through, limit)?;
+        self.swept_through = lap.get(limit - 1).cloned().unwrap_or_default();
+        let recent = saved.objects.iter().nth_back(limit / 2);
+        let recent =
+            blobs.late_arrivals(recent.map_or(object::FOLDER, |it| &it.file.path), limit)?;
+        self.remove_unlisted(blobs, lap.into_iter().chain(recent))
     }
 
     fn remove_all_orphans(&mut self, blobs: &dyn BlobStore) -> Result<()> {
         self.has_orphans = self.published.iter().filter(|it| it.strong_count() > 0).count() > 1;
         self.remove_orphans(blobs, &FOLDERS)
     }
+}
+
+fn is_in_a_folder(path: &str) -> bool {
+    path.split_once('/').is_some_and(|(folder, _)| FOLDERS.contains(&folder))
 }
 
 pub(crate) fn describe_format(formats: &mut impl FormatRegistry) {
@@ -162,8 +192,7 @@ impl Archive {
         let (sizes, mut writer) = (ArchiveSizes::new(&spec.tuning), ArchiveWriter::default());
         let mut files = blobs.list("")?;
         // A manifest always precedes other files, so a lost one cannot make them look like orphans.
-        if !files.keys().any(|path| FOLDERS.iter().any(|folder| path.starts_with(folder)))
-            && !files.contains_key(catalog::MANIFEST)
+        if !files.keys().any(|path| is_in_a_folder(path)) && !files.contains_key(catalog::MANIFEST)
         {
             Catalog::default().commit(&*blobs, sizes)?;
             files = blobs.list("")?;
@@ -294,10 +323,11 @@ impl Store for Archive {
         catalog.commit(&*self.blobs, self.sizes)?;
 
         let (catalog, mut live) = (writer.publish(catalog), lock(&self.live));
-        (live.saved, live.current) = (Arc::clone(&catalog), Some(catalog));
+        (live.saved, live.current) = (Arc::clone(&catalog), Some(Arc::clone(&catalog)));
         live.unsaved.remove_saved(&cut);
         live.spares = cut.into_spares();
         drop(live);
+        writer.remove_late_arrivals(&*self.blobs, &catalog, self.sizes.listed_names)?;
         if writer.has_orphans {
             writer.remove_all_orphans(&*self.blobs)
         } else {

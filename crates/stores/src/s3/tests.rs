@@ -157,6 +157,32 @@ fn a_late_delete_of_an_orphan_takes_no_file_of_a_later_save() {
 }
 
 #[test]
+fn a_put_that_lands_however_late_is_removed_by_later_saves() {
+    for (saves_before_it_lands, saves_to_remove_it) in [(1, 1), (80, 30)] {
+        let server = Arc::<FaultyServer>::default();
+        let objects = || {
+            let all = futures_executor::block_on_stream(server.files.list(None));
+            let paths = all.map(|file| file.unwrap().location);
+            Vec::from_iter(paths.filter(|path| path.extension() == Some("parquet")))
+        };
+        let failing = open(&server.folder());
+        save(&*failing, 20).unwrap();
+        let saved = objects();
+        server.folder().open().unwrap();
+        save(&*failing, 1).unwrap_err();
+        let late = objects().into_iter().find(|path| !saved.contains(path)).unwrap();
+
+        let archive = open(&server.folder());
+        save(&*archive, saves_before_it_lands).unwrap();
+        wait(server.files.put(&late, "rows".into())).unwrap();
+        save(&*archive, saves_to_remove_it).unwrap();
+        let saves = 20 + saves_before_it_lands + saves_to_remove_it;
+        assert_eq!((objects().contains(&late), objects().len()), (false, saves));
+        assert_intact(&server.folder(), saves as u64);
+    }
+}
+
+#[test]
 fn a_late_delete_takes_no_file_of_a_later_seeding() {
     let server = Arc::<FaultyServer>::default();
     let [archive, donor] = [&server, &Arc::default()].map(|server| open(&server.folder()));
