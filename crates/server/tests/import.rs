@@ -18,7 +18,7 @@ fn one_entity() -> BTreeMap<Key, Changes> {
 }
 
 #[tokio::test]
-async fn an_import_leaves_position_zero_empty_and_overtakes_what_was_read_there() {
+async fn an_import_is_the_state_at_position_zero_and_overtakes_what_was_read_before_it() {
     let cluster = TestCluster::importing(Recipes::new(|_| Ok::<_, String>(one_entity()))).await;
     let call = async |call| cluster.call(request(call)).await.map(|it| it.reply);
     let (zero, one, limit) = (Position::ZERO, Position(1), 10);
@@ -34,13 +34,17 @@ async fn an_import_leaves_position_zero_empty_and_overtakes_what_was_read_there(
             at,
         },
     ];
-    let mut answers = Vec::new();
-    for read in reads.clone() {
-        answers.push(call(read).await.unwrap());
-    }
     call(Call::Import { recipe: "one entity".into() }).await.unwrap();
-    for (read, before) in reads.into_iter().zip(answers) {
-        assert_eq!(call(read).await.unwrap(), before);
+    for read in reads {
+        match call(read).await.unwrap() {
+            Reply::Read { position, entities } | Reply::Scan { position, entities, .. } => {
+                assert_eq!((position, entities[0].1.value("n")), (zero, Some(&7.into())));
+            }
+            Reply::History { position, changes, .. } => {
+                assert_eq!((position, changes.len(), changes[0].0), (zero, 1, zero));
+            }
+            other => assert!(matches!(other, Reply::Search { position, .. } if position == zero)),
+        }
     }
     let error =
         call(Call::Events { filter: filter(), after: Some(zero), limit }).await.unwrap_err();

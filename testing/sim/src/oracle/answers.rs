@@ -18,7 +18,8 @@ impl Oracle {
         if self.is_off {
             return;
         }
-        let open = self.open_calls.remove(&id.0).expect("a call is answered once");
+        let mut open = self.open_calls.remove(&id.0).expect("a call is answered once");
+        open.covered = answer.as_ref().map_or(Position::ZERO, |it| it.bookmark.position);
         let (call, is_operation) = (&open.call, OperationId::of_call(&open.call).is_some());
         assert!(answer.is_err() || !open.context.invalid, "bad input was accepted: {call:?}");
         let is_lost = self.covers_a_loss(answer.as_ref().ok().map(|response| &response.bookmark));
@@ -60,11 +61,18 @@ impl Oracle {
 
     pub(super) fn check_held_answers(&mut self) {
         let scanned = self.scan.head;
-        let is_due = |(.., answer): &mut (_, _, Result<Reply, Error>)| {
-            !answer.as_ref().is_ok_and(|reply| position_in(reply) > scanned)
+        let is_due = |(_, open, answer): &mut (_, OpenCall, Result<Reply, Error>)| {
+            let import = open.covered.min(Position(1));
+            !answer.as_ref().is_ok_and(|reply| position_in(reply).max(import) > scanned)
         };
         while let Some((id, open, answer)) = self.held.pop_front_if(is_due) {
             match answer {
+                // Its bookmark says that it is from before any import.
+                Ok(reply) if open.covered == Position::ZERO => {
+                    let state = std::mem::take(&mut self.state);
+                    self.check_reply(id, &open, &reply);
+                    self.state = state;
+                }
                 Ok(reply) => self.check_reply(id, &open, &reply),
                 Err(error) => self.check_error(&open, &error),
             }
@@ -347,6 +355,7 @@ fn may_be_too_old(open: &OpenCall) -> bool {
             matches!(at, At::Exactly(_)) || open.context.continues.is_some()
         }
         Call::Events { after, .. } => after.is_some(),
-        _ => false,
+        // An import has replaced the state that this caller saw.
+        _ => open.bookmark.as_ref().is_some_and(|it| it.position == Position::ZERO),
     }
 }

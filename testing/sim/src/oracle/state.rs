@@ -28,10 +28,8 @@ impl OracleState {
         self.entries.push(entry);
     }
 
-    /// An import is listed at position 0, but takes effect at 1.
     pub(super) fn history(&self, key: &str, at: Position) -> &[(Position, Write)] {
-        let history = self.histories.get(key).filter(|_| at > Position::ZERO);
-        let history = history.map_or(&[][..], Vec::as_slice);
+        let history = self.histories.get(key).map_or(&[][..], Vec::as_slice);
         &history[..history.partition_point(|(position, _)| *position <= at)]
     }
 
