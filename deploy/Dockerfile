@@ -5,7 +5,7 @@
 #     start --json --cluster /etc/meridian/cluster.toml --node east-1 --dir /data
 #
 # A node listens on the addresses in the cluster file, so it needs the host's network. It runs as
-# user 10001, who must be able to read its secrets.
+# user 10001, who must be able to read its secrets. For an orchestrator's probes, see docs/operations/operations.md.
 
 FROM rust:1.95-bookworm AS build
 WORKDIR /src

@@ -109,6 +109,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="MeridianStillCatchingUp", instance="a"}', value: 1}
 
+  - name: a store finds no donor, and another soon does
+    interval: 1m
+    input_series:
+      - {series: 'meridian_role_trouble{instance="a", role="kv/0", trouble="no_donor"}', values: 1x10}
+      - {series: 'meridian_role_trouble{instance="b", role="kv/1", trouble="no_donor"}', values: 1 stale}
+    promql_expr_test:
+      - {<<: *firing, eval_time: 1m}
+      - <<: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="MeridianNoDonor", instance="a"}', value: 1}
+
   - name: a store stops, and another stays a minute behind
     interval: 1m
     input_series:

@@ -88,6 +88,14 @@ groups:
           summary: "{{ $labels.role }} on {{ $labels.instance }} lacks some of its log that another region has."
           runbook: docs/operations/runbook.md#a-disk-is-damaged-lost-or-restored-from-a-backup
 
+      - alert: MeridianNoDonor
+        expr: meridian_role_trouble{trouble="no_donor"}
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.role }} on {{ $labels.instance }} finds no copy to be seeded from. Its shard may have none left."
+          runbook: docs/operations/runbook.md#a-shard-has-no-copy-left
+
       - alert: MeridianRegionWaiting
         expr: count by (region) (meridian_node_info and on (instance) meridian_role_trouble{trouble="uncompared"})
         for: 1m
@@ -105,7 +113,7 @@ groups:
           runbook: docs/operations/runbook.md#a-node-is-slow-or-stuck
 
       - alert: MeridianStillCatchingUp
-        expr: max without (trouble) (meridian_role_trouble{trouble=~"empty|unregistered|superseded|restored|backfilling|starting|seeding"})
+        expr: max without (trouble) (meridian_role_trouble{trouble=~"empty|unregistered|superseded|restored|backfilling|starting|seeding|refilling"})
         for: 30m
         labels: {severity: warning}
         annotations:

@@ -18,6 +18,7 @@ const UNDECIDED: &str = "If nothing else here explains it, look at the links bet
 pub(crate) enum Cause {
     NotBootstrapped,
     Diverged,
+    NoCopyLeft,
     Destroyed,
     Damaged,
     Forked,
@@ -28,6 +29,7 @@ pub(crate) enum Cause {
     Uncompared,
     CutOff,
     Silent,
+    NoDonor,
     OtherRoles,
     FullDisk,
     OverBudget,
@@ -73,7 +75,9 @@ pub fn diagnose(cluster: &Cluster, symptoms: Vec<Symptom>) -> Vec<Finding> {
     }
     let is_explained = |cause: Cause, region| {
         let has = |root: &Cause| groups.contains_key(&(*root, region));
-        cause.root_causes().iter().any(has) || cause.follows_from_a_fork() && has(&Cause::Diverged)
+        cause.root_causes().iter().any(has)
+            || cause.follows_from_a_fork() && has(&Cause::Diverged)
+            || cause == Cause::NoDonor && groups.contains_key(&(Cause::NoCopyLeft, None))
     };
     let roots = groups.iter().filter(|((cause, region), _)| !is_explained(*cause, *region));
     roots.map(|(&(cause, region), group)| finding(cluster, cause, region, group)).collect()
@@ -129,12 +133,14 @@ impl From<Trouble> for Cause {
             Trouble::Leaderless => Self::Leaderless,
             Trouble::Behind => Self::Backlog,
             Trouble::Held => Self::Held,
+            Trouble::NoDonor => Self::NoDonor,
             Trouble::Lagging => Self::Lagging,
             Trouble::Empty
             | Trouble::Unregistered
             | Trouble::Backfilling
             | Trouble::Starting
             | Trouble::Seeding
+            | Trouble::Refilling
             | Trouble::Importing => Self::Recovering,
         }
     }
@@ -162,6 +168,7 @@ impl Cause {
                 Self::Uncompared,
             ],
             Self::OldCopies => &[Self::Forked],
+            Self::NoDonor => &[Self::CutOff],
             Self::Restored => &[Self::Forked, Self::OldCopies],
             Self::Uncompared => &[Self::Destroyed, Self::Forked, Self::OldCopies, Self::Restored],
             Self::CutOff | Self::MostlyEmpty => &[Self::Destroyed],
@@ -205,6 +212,19 @@ impl Cause {
                  are up and in its reach, their disks are older than this one: put back the newer \
                  ones.",
                 "the-global-log-has-forked",
+            ),
+            Self::NoCopyLeft => remedy(
+                "A shard has no copy left",
+                "Waiting will not mend that, and calls that need the shard are refused. Replace no \
+                 more machines. Put back the newest folder that held the shard, from an old disk or \
+                 a backup.",
+                "a-shard-has-no-copy-left",
+            ),
+            Self::NoDonor => remedy(
+                "A store finds no copy to be seeded from, on {who}",
+                "Bring back a node that holds its shard, or the network to one. Empty no disk \
+                 meanwhile, since it may have the last copy.",
+                "a-shard-has-no-copy-left",
             ),
             Self::Destroyed => remedy(
                 "{region} looks destroyed",
@@ -383,6 +403,8 @@ mod tests {
         let mild = [OtherRoles, Stuck, Backlog, Held, Recovering, Lagging, IdsFull, Certificate];
         for cause in severe.into_iter().chain(stalls).chain(mild).chain([
             Damaged,
+            NoCopyLeft,
+            NoDonor,
             MostlyEmpty,
             Diverged,
             Unconfirmed,

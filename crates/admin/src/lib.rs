@@ -10,6 +10,7 @@ mod bootstrap;
 pub mod console;
 mod diagnosis;
 pub mod http;
+mod lost_shards;
 mod rebuild;
 mod stalls;
 mod status;

@@ -141,6 +141,8 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
                 activity,
                 waiting,
                 seedings: 0,
+                lacks_donor: false,
+                refilled: true,
                 log_check: LogCheck::Confirmed,
             })
         }
@@ -305,4 +307,29 @@ async fn nobody_is_told_to_wait_for_a_group_whose_disks_are_mostly_empty() {
     assert_eq!(names(advice_with_empty_disks::<1>().await), [true, false]);
     assert_eq!(names(advice_with_empty_disks::<2>().await), [false, true]);
     assert_eq!(names(advice_with_empty_disks::<3>().await), [false, true]);
+}
+
+/// The headlines and details, if the index's copies in the first so many regions find no donor.
+async fn findings_without_donors<const REGIONS: u8>() -> String {
+    let fake = FakeCluster::altered(&[], 1, |node| {
+        let waits = is_index(&node.roles[0]) && node.roles[0].peer.region().0 < REGIONS;
+        if let (true, Some(Status::Store(store))) = (waits, &mut node.roles[0].status) {
+            (store.activity, store.lacks_donor) = (StoreActivity::Seeding, true);
+        }
+    });
+    let cluster = fake.await.cluster;
+    let findings =
+        meridian_admin::diagnose(&cluster, ClusterStatus::take(&cluster).await.symptoms());
+    findings.iter().map(|it| format!("{}: {}\n", it.headline, it.details.join("; "))).collect()
+}
+
+#[tokio::test]
+async fn a_shard_has_no_copy_left_only_if_every_copy_waits_for_another() {
+    let some = findings_without_donors::<2>().await;
+    assert!(some.contains("finds no copy to be seeded from") && !some.contains("no copy left"));
+    assert_eq!(
+        findings_without_donors::<3>().await,
+        "A shard has no copy left: index/0 has no copy left: the log has been trimmed past all 3 \
+         of them\n"
+    );
 }

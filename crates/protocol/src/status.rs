@@ -44,6 +44,23 @@ impl GroupStatus {
     pub fn has_history(&self) -> bool {
         self.term > self.epoch.first_term()
     }
+
+    fn trouble(&self) -> Option<Trouble> {
+        match (self.replica_state, self.leader) {
+            (ReplicaState::Empty, _) => Some(Trouble::Empty),
+            (ReplicaState::Superseded, _) => Some(Trouble::Superseded),
+            (_, None) if self.outrun => Some(Trouble::OldCopies),
+            // A live leader would have passed on its check, so this one is known by a late message.
+            _ if self.outrun && self.fork_check == ForkCheck::Unchecked => Some(Trouble::OldCopies),
+            (ReplicaState::Restored, _) => Some(Trouble::Restored),
+            _ if matches!(self.fork_check, ForkCheck::Unchecked | ForkCheck::Provisional) => {
+                Some(Trouble::Uncompared)
+            }
+            (ReplicaState::Unregistered | ReplicaState::Vouched, _) => Some(Trouble::Unregistered),
+            (ReplicaState::Registered, None) => Some(Trouble::Leaderless),
+            (ReplicaState::Registered, Some(_)) => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -141,6 +158,10 @@ pub struct StoreStatus {
     /// How often this boot has been re-seeded.
     pub seedings: u64,
     pub log_check: LogCheck,
+    /// It has to be re-seeded, and has asked every other copy in vain.
+    pub lacks_donor: bool,
+    /// Since it started or was seeded, it has saved all that its stripe then had.
+    pub refilled: bool,
 }
 
 /// Whether what a stripe replica or a store holds is known to be from its region's global log.
@@ -271,23 +292,28 @@ impl Status {
         }
     }
 
-    pub fn trouble(&self) -> Option<Trouble> {
-        let in_group = |group: &GroupStatus| match (group.replica_state, group.leader) {
-            (ReplicaState::Empty, _) => Some(Trouble::Empty),
-            (ReplicaState::Superseded, _) => Some(Trouble::Superseded),
-            (_, None) if group.outrun => Some(Trouble::OldCopies),
-            // A live leader would have passed on its check, so this one is known by a late message.
-            _ if group.outrun && group.fork_check == ForkCheck::Unchecked => {
-                Some(Trouble::OldCopies)
-            }
-            (ReplicaState::Restored, _) => Some(Trouble::Restored),
-            _ if matches!(group.fork_check, ForkCheck::Unchecked | ForkCheck::Provisional) => {
-                Some(Trouble::Uncompared)
-            }
-            (ReplicaState::Unregistered | ReplicaState::Vouched, _) => Some(Trouble::Unregistered),
-            (ReplicaState::Registered, None) => Some(Trouble::Leaderless),
-            (ReplicaState::Registered, Some(_)) => None,
+    /// Whether the role holds all that the cluster counts on it for, and has its full vote, so that
+    /// one of its peers may lose a disk. An election, a backlog or a cut does not change that. A
+    /// role that is not refilled always has a [trouble](Self::trouble).
+    pub fn is_refilled(&self) -> bool {
+        let counts = |group: &GroupStatus| {
+            group.fork_check != ForkCheck::Forked
+                && matches!(group.trouble(), None | Some(Trouble::Leaderless))
         };
+        let holds_its_share = match self {
+            Self::Hub(HubStatus { health, .. }) | Self::Gateway(GatewayStatus { health, .. }) => {
+                *health != RegionHealth::Starting
+            }
+            Self::Stripe(stripe) => stripe.backfilled,
+            Self::Store(store) => {
+                store.refilled
+                    && !matches!(store.activity, StoreActivity::Seeding | StoreActivity::Stranded)
+            }
+        };
+        holds_its_share && self.log_check() == LogCheck::Confirmed && self.groups().all(counts)
+    }
+
+    pub fn trouble(&self) -> Option<Trouble> {
         let in_region = |health| match health {
             RegionHealth::Open => None,
             RegionHealth::Behind => Some(Trouble::Behind),
@@ -309,28 +335,33 @@ impl Status {
             Self::Hub(hub) if hub.disk_pressure != DiskPressure::Normal => {
                 on_disk(hub.disk_pressure)
             }
-            Self::Hub(hub) if in_group(&hub.sequencer) == Some(Trouble::Uncompared) => {
+            Self::Hub(hub) if hub.sequencer.trouble() == Some(Trouble::Uncompared) => {
                 Some(Trouble::Uncompared)
             }
             Self::Hub(hub) if hub.health == RegionHealth::CutOff => in_region(hub.health),
             // Its votes count only beside those of every other region.
             Self::Hub(HubStatus { sequencer, merger, round_trips, .. })
-                if in_group(sequencer).is_none()
+                if sequencer.trouble().is_none()
                     && (merger.replica_state, merger.leader)
                         == (ReplicaState::Unregistered, None)
                     && round_trips.len() > 1 =>
             {
                 Some(Trouble::Uncompared)
             }
-            Self::Hub(hub) => self.groups().find_map(in_group).or(in_region(hub.health)),
+            Self::Hub(hub) => {
+                self.groups().find_map(GroupStatus::trouble).or(in_region(hub.health))
+            }
             Self::Stripe(stripe) => {
                 let in_cluster = (!stripe.backfilled).then_some(Trouble::Backfilling);
-                on_disk(stripe.disk_pressure).or(in_group(&stripe.group)).or(in_log).or(in_cluster)
+                on_disk(stripe.disk_pressure).or(stripe.group.trouble()).or(in_log).or(in_cluster)
             }
             Self::Gateway(gateway) => in_region(gateway.health),
             Self::Store(store) => match store.activity {
-                StoreActivity::Following => in_log,
+                StoreActivity::Following => {
+                    in_log.or((!store.refilled).then_some(Trouble::Refilling))
+                }
                 StoreActivity::Importing { .. } => Some(Trouble::Importing),
+                StoreActivity::Seeding if store.lacks_donor => Some(Trouble::NoDonor),
                 StoreActivity::Seeding => Some(Trouble::Seeding),
                 StoreActivity::Stranded => Some(Trouble::Damaged),
                 StoreActivity::Held => Some(Trouble::Held),

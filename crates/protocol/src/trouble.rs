@@ -30,8 +30,10 @@ pub enum Trouble {
     Starting,
     Behind,
     Held,
+    NoDonor,
     Seeding,
     Importing,
+    Refilling,
     /// Found by comparing roles, and never reported by one.
     Lagging,
 }
@@ -80,8 +82,10 @@ impl Trouble {
             Self::Starting => ("starting", "has not caught up since it started"),
             Self::Behind => ("behind", "is in a region that is catching up"),
             Self::Held => ("held", "has been told to stop applying"),
+            Self::NoDonor => ("no_donor", "has to be re-seeded, and finds no copy that can do it"),
             Self::Seeding => ("seeding", "is being re-seeded from another copy"),
             Self::Importing => ("importing", "is building its share of the import"),
+            Self::Refilling => ("refilling", "has yet to catch up with the log, and save that"),
             Self::Lagging => ("lagging", "is behind the log"),
         }
     }

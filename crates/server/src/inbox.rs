@@ -13,6 +13,7 @@ use meridian_storage::failure::RoleFailure;
 use tokio::sync::oneshot;
 
 use crate::lock;
+use crate::status::last_status::LastStatus;
 
 /// Beyond this many messages, further ones are dropped.
 const MESSAGES: usize = 32_768;
@@ -42,6 +43,7 @@ pub(crate) struct Inbox {
     max_bytes: usize,
     /// Its role has stopped for good, since the only copy of its data is damaged.
     pub(crate) is_role_damaged: AtomicBool,
+    pub(crate) last_status: LastStatus,
     /// The role's own log, for the threads that send on its behalf. `u64::MAX` if it has none.
     log: AtomicU64,
 }
@@ -63,6 +65,7 @@ impl Inbox {
             state: Mutex::default(),
             max_bytes,
             is_role_damaged: false.into(),
+            last_status: LastStatus::default(),
             log: u64::MAX.into(),
         }
     }

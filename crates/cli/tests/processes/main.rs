@@ -16,6 +16,7 @@ mod operating;
 mod power_loss;
 mod readme;
 mod rebuilding;
+mod replacing;
 mod restoring;
 mod stalls;
 #[path = "../support/mod.rs"]

@@ -2,6 +2,7 @@
 
 use meridian_admin::{ClusterStatus, http, wait_for};
 use meridian_lab::local::Port;
+use meridian_model::cluster::RoleName;
 use meridian_model::{Attributes, Cluster};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -27,7 +28,9 @@ async fn a_bare_start_bootstraps_itself_serves_and_resumes() {
     gateway.ok("write", json!({"entity": "shipment/1", "set": {"status": "loaded"}})).await;
     gateway.commit_something().await;
     assert_eq!(get(&gateway.0, "/livez").await.0, 200);
-    assert_eq!(get(&gateway.0, "/readyz").await.0, 200);
+    assert_eq!(get(&gateway.0, "/servingz").await.0, 200);
+    let is_ready = async || (get(&gateway.0, "/readyz").await.0 == 200).then_some(());
+    eventually("it is ready", is_ready).await;
     for line in
         ["meridian_position{role=\"hub\"} 2", "meridian_log_sync_seconds_count{role=\"hub\"}"]
     {
@@ -134,6 +137,12 @@ async fn a_cluster_from_init_serves_once_bootstrapped_and_after_its_leader_is_st
     assert!(run(root, "status").1.contains("has not been bootstrapped"));
     assert_eq!(get(&cluster.nodes()[0].api, "/readyz").await.0, 503);
     succeed(root, "init --found");
+    for node in cluster.nodes() {
+        let is_ready = async || (get(&node.api, "/readyz").await.0 == 200).then_some(());
+        eventually(&format!("{} is ready", node.name), is_ready).await;
+        let has_gateway = node.roles.contains(&RoleName::Gateway);
+        assert_eq!(get(&node.api, "/servingz").await.0, if has_gateway { 200 } else { 503 });
+    }
 
     let leader = ClusterStatus::take_settled(&cluster).await.merger_leader().unwrap();
     let host = cluster.host(leader).unwrap();

@@ -117,7 +117,7 @@ async fn every_endpoint_needs_a_valid_token_and_no_log_shows_one() {
         let answer = secured.grpc(method, good, &EMPTY).await;
         assert!(answer.headers().get("grpc-status").is_none_or(|it| it != GRPC_UNAUTHENTICATED));
     }
-    for route in ["GET /livez", "GET /readyz", "GET /v1/openapi.yaml"] {
+    for route in ["GET /livez", "GET /readyz", "GET /servingz", "GET /v1/openapi.yaml"] {
         assert_eq!(secured.http(route, None).await.status(), 200);
     }
     assert!(http::request(secured.address(), "/livez", None, TIMEOUT).await.is_err());

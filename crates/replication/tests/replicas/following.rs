@@ -61,7 +61,7 @@ impl FollowerChain {
             let (mirror, disk) = &mut self.holders[to];
             match message {
                 Message::Tape(_, it) => mirror.receive(now, peer(from), it, &mut disk.queue),
-                Message::Offers { leads, tapes } => {
+                Message::Offers { leads, tapes, .. } => {
                     mirror.follower.offered(now, peer(from), leads, &tapes)
                 }
                 other => panic!("{other:?} has nothing to do with a tape"),
@@ -74,7 +74,7 @@ impl FollowerChain {
             mirror.tick(now, &mut effects);
             if now.as_micros().is_multiple_of(HEARTBEAT.as_micros() as u64) {
                 let tapes = vec![mirror.tape.committed().offer()];
-                let offers = Message::Offers { leads: false, tapes };
+                let offers = Message::Offers { leads: false, backfilled: true, tapes };
                 (0..HOLDERS).for_each(|to| effects.send(peer(to), offers.clone()));
             }
             effects.into_iter().for_each(|effect| self.send(from, effect));

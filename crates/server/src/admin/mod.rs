@@ -1,6 +1,7 @@
 //! The operator's endpoints, which every node serves: health checks, metrics, status and admin
 //! commands.
 
+mod probes;
 mod single_flight;
 pub(crate) mod status_log;
 
@@ -18,11 +19,11 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use meridian_model::cluster::RoleName;
 use meridian_model::{Cluster, Peer};
-use meridian_protocol::status::Status;
-use meridian_protocol::{AdminCommand, Input, RegionHealth};
+use meridian_protocol::{AdminCommand, Input};
 use meridian_storage::space::SpaceMonitor;
 use tokio::sync::oneshot;
 
+use self::probes::ProbeAnswer;
 use self::single_flight::SingleFlight;
 use crate::inbox::InboxItem;
 use crate::metrics::Metrics;
@@ -44,11 +45,12 @@ pub(crate) struct Admin {
     pub(crate) pages: CachedPages,
 }
 
-/// Each of these pages costs every role a loop iteration, and `/readyz` needs no token. So
+/// Each of these pages costs every role a loop iteration, and the probes need no token. So
 /// concurrent requests for a page share one rendering.
 #[derive(Default)]
 pub(crate) struct CachedPages {
-    ready: SingleFlight<(StatusCode, String)>,
+    ready: SingleFlight<ProbeAnswer>,
+    serving: SingleFlight<ProbeAnswer>,
     metrics: SingleFlight<Bytes>,
     /// Without the console's counters, and with them.
     status: [SingleFlight<Bytes>; 2],
@@ -59,6 +61,7 @@ impl Admin {
         Router::new()
             .route("/livez", get("ok\n"))
             .route("/readyz", get(ready))
+            .route("/servingz", get(serving))
             .route("/metrics", get(metrics))
             .route(STATUS_PATH, get(status))
             .route(COMMAND_PATH, post(command))
@@ -104,30 +107,12 @@ impl Admin {
     }
 }
 
-async fn ready(admin: State<Arc<Admin>>) -> (StatusCode, String) {
-    admin.pages.ready.get(readiness(&admin)).await
+async fn ready(admin: State<Arc<Admin>>) -> ProbeAnswer {
+    admin.pages.ready.get(probes::readiness(&admin)).await
 }
 
-/// A node with a gateway is ready if the gateway can serve, even in a cut-off region: a load
-/// balancer must not drop it because a store beside it lags. Any other node is ready if all its
-/// roles are healthy.
-async fn readiness(admin: &Admin) -> (StatusCode, String) {
-    if admin.is_stopping.load(Ordering::Relaxed) {
-        return (StatusCode::SERVICE_UNAVAILABLE, "stopping\n".into());
-    }
-    let roles = admin.roles().await;
-    let trouble = |role: &RoleStatus| {
-        role.trouble().map(|trouble| format!("{} {trouble}\n", RoleName::from(role.peer)))
-    };
-    let troubles: String = roles.iter().filter_map(trouble).collect();
-    let serves = roles.iter().any(|role| {
-        matches!(&role.status, Some(Status::Gateway(gateway)) if gateway.health != RegionHealth::Starting)
-    });
-    if serves || troubles.is_empty() {
-        (StatusCode::OK, format!("ok\n{troubles}"))
-    } else {
-        (StatusCode::SERVICE_UNAVAILABLE, troubles)
-    }
+async fn serving(admin: State<Arc<Admin>>) -> ProbeAnswer {
+    admin.pages.serving.get(probes::serving(&admin)).await
 }
 
 async fn metrics(admin: State<Arc<Admin>>) -> impl IntoResponse {

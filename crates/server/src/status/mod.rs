@@ -1,5 +1,6 @@
 //! The JSON that a node's admin endpoints serve and accept.
 
+pub(crate) mod last_status;
 pub(crate) mod usage;
 
 use std::collections::BTreeMap;

@@ -17,6 +17,7 @@ mod feed;
 mod job;
 mod queries;
 mod recipient;
+mod refill;
 mod routes;
 pub(crate) mod spool;
 mod spooler;
@@ -44,6 +45,7 @@ use job::{Importer, JobKind, JobOutcome};
 pub use job::{JobClass, JobDone, StoreJob};
 use queries::QueryScheduler;
 use recipient::{Destination, Recipient, RestoreProgress};
+use refill::Refill;
 use routes::SeedRoutes;
 pub use spool::Spool;
 use spooler::Spooler;
@@ -73,6 +75,7 @@ pub struct StoreReplica {
     importer: Arc<Importer>,
     follower: Follower,
     confirmation: Confirmation,
+    refill: Refill,
     /// See [`Store::is_disputed`].
     is_disputed: Option<bool>,
     /// The feed's head at the last `Expedite`. `None` for the stores that never send one: a
@@ -192,6 +195,7 @@ impl StoreReplica {
             routes: SeedRoutes::new(me, local.clone()),
             importer: Arc::new(Importer::new(recipes, cluster.shard_buckets(kind, shard))),
             follower,
+            refill: Refill::new(local.clone()),
             confirmation: Confirmation::new(local, store.applied()),
             is_disputed: store.is_disputed(),
             expedited_after: matches!(kind, StoreKind::Index | StoreKind::Archive)
@@ -287,7 +291,10 @@ impl StoreReplica {
 
     fn receive(&mut self, now: Instant, from: Peer, message: Message) {
         match message {
-            Message::Offers { leads, tapes } => {
+            Message::Offers { leads, backfilled, tapes } => {
+                if let Some(feed) = tapes.iter().find(|it| backfilled && it.tape == TapeId::Feed) {
+                    self.refill.offered(from, feed.head.into());
+                }
                 self.confirmation.heard(now, from);
                 self.follower.offered(now, from, leads, &tapes);
             }
@@ -353,6 +360,9 @@ impl StoreReplica {
         let earlier = effects.len();
         effects.append(&mut self.outbox);
         self.check_stranded(now);
+        if self.recipient.is_some() || self.spooler.head().is_some() {
+            self.refill.restart();
+        }
         let may_restore = !self.applying && !self.is_stopped();
         if let Some(recipient) = &mut self.recipient {
             self.queries.refuse_all();
@@ -427,7 +437,8 @@ impl StoreReplica {
             let (records, importer) = (self.backlog.take(), Arc::clone(&self.importer));
             self.jobs.push(StoreJob(JobKind::Apply { records, kind: self.kind, importer }));
         }
-        let is_wanted = self.saved.fold < self.wanted && self.wanted <= self.applied.fold;
+        let is_unsaved = |fold| self.saved.fold < fold && fold <= self.applied.fold;
+        let is_wanted = is_unsaved(self.wanted) || self.refill.target().is_some_and(is_unsaved);
         if !self.saving && (self.urgency >= SaveUrgency::Due || is_wanted) {
             self.saving = true;
             self.jobs.push(StoreJob(JobKind::Save));
@@ -536,6 +547,18 @@ impl Role for StoreReplica {
         };
         let Self { applied, saved, seedings, .. } = *self;
         let waiting = self.queries.waiting() as u64;
-        Status::Store(StoreStatus { applied, saved, activity, waiting, seedings, log_check })
+        let lacks_donor =
+            self.recipient.as_ref().is_some_and(|it| it.lacks_donor(self.siblings.len()));
+        let refilled = self.refill.target().is_some_and(|target| saved.fold >= target);
+        Status::Store(StoreStatus {
+            applied,
+            saved,
+            activity,
+            waiting,
+            seedings,
+            log_check,
+            lacks_donor,
+            refilled,
+        })
     }
 }

@@ -58,7 +58,8 @@ fn run(search_every: u64) -> (u64, usize) {
         let tapes =
             vec![TapeOffer { tape: TapeId::Feed, base: Index::ZERO, head: Index(tick - 1) }];
         let mut inbox = Vec::from_iter(
-            (tick % 100 == 1).then_some((source, Message::Offers { leads: true, tapes })),
+            (tick % 100 == 1)
+                .then_some((source, Message::Offers { leads: true, backfilled: true, tapes })),
         );
         if tick % search_every == 0 {
             let (at, timeout, budget) =

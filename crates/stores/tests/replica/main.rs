@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod expedite;
+mod refill;
 mod seeding;
 mod world;
 

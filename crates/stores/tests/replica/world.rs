@@ -132,6 +132,8 @@ pub(crate) struct ReplicaWorld {
     /// Between any two copies.
     pub(crate) has_no_direct_links: bool,
     pub(crate) dead_relays: Vec<Peer>,
+    /// What the stripe's replicas say of themselves.
+    pub(crate) is_backfilled: bool,
     link_free_at: Instant,
     /// Everything that was sent: from, to, and what.
     pub(crate) sent: Vec<(Peer, Peer, Message)>,
@@ -161,6 +163,7 @@ impl ReplicaWorld {
             capacity: None,
             has_no_direct_links: false,
             dead_relays: Vec::new(),
+            is_backfilled: true,
             link_free_at: Instant::ZERO,
             sent: Vec::new(),
             failed_import: None,
@@ -343,7 +346,11 @@ impl ReplicaWorld {
             let (base, head) = self.feed.extent();
             let tapes = vec![TapeOffer { tape: TapeId::Feed, base, head }];
             for copy in self.copies.keys().filter(|copy| copy.region() == me.region()) {
-                effects.send(*copy, Message::Offers { leads: false, tapes: tapes.clone() });
+                let tapes = tapes.clone();
+                effects.send(
+                    *copy,
+                    Message::Offers { leads: false, backfilled: self.is_backfilled, tapes },
+                );
             }
         }
         self.post(me, effects);

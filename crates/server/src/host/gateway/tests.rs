@@ -62,7 +62,7 @@ async fn last_refusal(iteration: Duration) -> Duration {
     let (mut now, mut items) = (Instant::ZERO, Vec::new());
     while now - Instant::ZERO < Duration::from_secs(1) {
         now = now + iteration;
-        run_once(&mut gateway, now, &mut news_of_overload(), &mut Vec::new());
+        run_once(&mut gateway, now, &mut news_of_overload(), &mut Vec::new(), &Default::default());
     }
 
     let changes = [("a", Some(ValueRef::Integer(1)))].into_iter().collect();
@@ -80,7 +80,7 @@ async fn last_refusal(iteration: Duration) -> Duration {
     while now - arrived < Duration::from_secs(4) {
         now = now + iteration;
         items.extend(news_of_overload());
-        run_once(&mut gateway, now, &mut items, &mut Vec::new());
+        run_once(&mut gateway, now, &mut items, &mut Vec::new(), &Default::default());
         for (_, result) in gateway.role.finished() {
             assert_eq!(result.unwrap_err().code, Code::Overloaded);
             refusals.push(now - arrived);

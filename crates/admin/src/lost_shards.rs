@@ -1,0 +1,32 @@
+//! Finds the shards that have no copy left, which no single copy can know.
+
+use std::collections::BTreeMap;
+
+use meridian_model::Peer;
+use meridian_model::cluster::RoleName;
+use meridian_protocol::Trouble;
+
+use crate::ClusterStatus;
+use crate::diagnosis::{Cause, Symptom};
+
+impl ClusterStatus {
+    /// A copy that does not answer may be whole, so a shard is lost only if all of them wait for a donor.
+    pub(crate) fn lost_shards(&self) -> Vec<Symptom> {
+        let waits = self.roles().filter(|(_, status)| status.trouble() == Some(Trouble::NoDonor));
+        let mut waiting = BTreeMap::<_, Vec<Peer>>::new();
+        for (copy, _) in waits {
+            if let Peer::Store { kind, shard, .. } = copy {
+                waiting.entry((kind, shard)).or_default().push(copy);
+            }
+        }
+        let is_lost = |copies: &Vec<Peer>| copies.len() > self.cluster.siblings(copies[0]).len();
+        let symptom = |copies: Vec<Peer>| {
+            let (shard, count) = (RoleName::from(copies[0]), copies.len());
+            let text = format!(
+                "{shard} has no copy left: the log has been trimmed past all {count} of them"
+            );
+            Symptom { cause: Cause::NoCopyLeft, region: None, node: None, text }
+        };
+        waiting.into_values().filter(is_lost).map(symptom).collect()
+    }
+}

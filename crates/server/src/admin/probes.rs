@@ -1,0 +1,49 @@
+//! The probes for orchestrators and load balancers, which go by the status code alone.
+//!
+//! Neither fails for an election, a backlog, a cut or a busy moment: a node that is dropped for those
+//! only moves its load to others. The body lists every role's trouble, whatever the code.
+
+use std::sync::atomic::Ordering;
+
+use axum::http::StatusCode;
+use meridian_model::Peer;
+use meridian_model::cluster::RoleName;
+
+use super::Admin;
+use crate::status::RoleStatus;
+
+pub(super) type ProbeAnswer = (StatusCode, String);
+
+/// Passes once every role is refilled, so that another machine may be replaced.
+pub(super) async fn readiness(admin: &Admin) -> ProbeAnswer {
+    probe(admin, |_| true).await
+}
+
+/// Passes while the gateway can serve anything, whatever the roles beside it are doing.
+pub(super) async fn serving(admin: &Admin) -> ProbeAnswer {
+    let is_gateway = |peer: &Peer| matches!(peer, Peer::Gateway { .. });
+    if !admin.transport.local.inboxes.keys().any(is_gateway) {
+        return (StatusCode::SERVICE_UNAVAILABLE, "this node has no gateway\n".into());
+    }
+    probe(admin, is_gateway).await
+}
+
+async fn probe(admin: &Admin, counts: impl Fn(&Peer) -> bool) -> ProbeAnswer {
+    if admin.is_stopping.load(Ordering::Relaxed) {
+        return (StatusCode::SERVICE_UNAVAILABLE, "stopping\n".into());
+    }
+    let roles = admin.roles().await;
+    let trouble = |role: &RoleStatus| {
+        role.trouble().map(|trouble| format!("{} {trouble}\n", RoleName::from(role.peer)))
+    };
+    let troubles: String = roles.iter().filter_map(trouble).collect();
+    let is_refilled = |role: &RoleStatus| match &role.status {
+        Some(status) => status.is_refilled(),
+        None => admin.transport.local.inboxes[&role.peer].last_status.was_refilled(),
+    };
+    if roles.iter().filter(|role| counts(&role.peer)).all(is_refilled) {
+        (StatusCode::OK, format!("ok\n{troubles}"))
+    } else {
+        (StatusCode::SERVICE_UNAVAILABLE, troubles)
+    }
+}
