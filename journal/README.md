@@ -1,6 +1,6 @@
 # The journal
 
-One entry for each decision: the problem, the options with their numbers, and the wrong guesses. [Bugs](#bugs) are listed apart, at the end. An entry
+One entry for each decision: the problem, the options with their numbers, and the wrong guesses. [Bugs](bugs/) have a folder of their own. An entry
 describes the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) describes it as it is, and
 [the glossary](../docs/internals/glossary.md#older-words-in-the-journal) translates the entries' older words.
 
@@ -136,66 +136,9 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [checking-every-answer](checking-every-answer.md): the checker. *Holding the record in memory is superseded by the next.*
 - [checking-in-shares](checking-in-shares.md): checking in bounded memory, on many machines.
 - [audit](audit.md): the promises, checked from outside.
+- [checks-from-outside](checks-from-outside.md): what each independent check ran and found, up to 953ad49e.
 
 ## Bugs
 
-Independent reviews found these. Each entry says how the bug showed, what caused it, how it was fixed, which test shows it and what that cost. [cost-of-the-fixes](cost-of-the-fixes.md) adds up the costs.
-
-**Open, in whole or in part** (see [the known issues](../docs/known-issues.md)):
-[backlogs-merge-slowly](bugs/backlogs-merge-slowly.md), [commits-collapse](bugs/commits-collapse.md), [cut-off-region-runs-out-of-ids](bugs/cut-off-region-runs-out-of-ids.md),
-[distant-transactions-expire](bugs/distant-transactions-expire.md), [earlier-disk-stops-its-group](bugs/earlier-disk-stops-its-group.md), [far-elections](bugs/far-elections.md),
-[floods-delay-a-bystander](bugs/floods-delay-a-bystander.md), [forged-record-stops-a-replica](bugs/forged-record-stops-a-replica.md), [fork-goes-unnoticed](bugs/fork-goes-unnoticed.md),
-[full-stores-stop-searches](bugs/full-stores-stop-searches.md), [holders-fill-the-shared-table](bugs/holders-fill-the-shared-table.md), [index-falls-behind](bugs/index-falls-behind.md),
-[invented-names-lock-out](bugs/invented-names-lock-out.md), [late-dispute-stops-seeding](bugs/late-dispute-stops-seeding.md), [late-region-holds-up-the-log](bugs/late-region-holds-up-the-log.md),
-[lone-fast-clock](bugs/lone-fast-clock.md), [old-machine-is-registered-last](bugs/old-machine-is-registered-last.md), [one-caller-fills-a-plain-node](bugs/one-caller-fills-a-plain-node.md),
-[one-link](bugs/one-link.md), [one-query-holds-the-slot](bugs/one-query-holds-the-slot.md), [one-writer-fills-the-cluster](bugs/one-writer-fills-the-cluster.md),
-[pg-entity-too-large](bugs/pg-entity-too-large.md), [pg-unseen-damage](bugs/pg-unseen-damage.md), [pre-read-expires-after-a-leap](bugs/pre-read-expires-after-a-leap.md),
-[refusals-come-late](bugs/refusals-come-late.md), [rejoin-refuses-regional-writes](bugs/rejoin-refuses-regional-writes.md), [resend-names-a-later-block](bugs/resend-names-a-later-block.md),
-[restarted-hubs-wait](bugs/restarted-hubs-wait.md), [restarted-replaced-machine](bugs/restarted-replaced-machine.md), [second-wipe](bugs/second-wipe.md),
-[short-timeouts-collapse](bugs/short-timeouts-collapse.md), [slow-disks-and-broken-links](bugs/slow-disks-and-broken-links.md), [slow-links-inside-a-region](bugs/slow-links-inside-a-region.md),
-[small-disks-never-rejoin](bugs/small-disks-never-rejoin.md), [subscriber-falls-out-in-a-merge](bugs/subscriber-falls-out-in-a-merge.md), [unknown-outcome-forgotten](bugs/unknown-outcome-forgotten.md),
-[writes-starve-readers](bugs/writes-starve-readers.md).
-
-**Fixed:**
-[archive-refuses-emptied-entity](bugs/archive-refuses-emptied-entity.md), [archive-waits-for-its-donors-save](bugs/archive-waits-for-its-donors-save.md), [async-client-leaks-ssl-error](bugs/async-client-leaks-ssl-error.md),
-[backlog-slows-the-others](bugs/backlog-slows-the-others.md), [backlog-waits-for-ever](bugs/backlog-waits-for-ever.md), [barrier-in-a-bookmark](bugs/barrier-in-a-bookmark.md),
-[benchmark-passes-unchecked](bugs/benchmark-passes-unchecked.md), [checkpoint-livelock](bugs/checkpoint-livelock.md), [conditions-collapse-over-budget](bugs/conditions-collapse-over-budget.md),
-[costly-reads-stay-abroad](bugs/costly-reads-stay-abroad.md), [cut-off-region-runs-out-of-records](bugs/cut-off-region-runs-out-of-records.md), [damaged-stamp](bugs/damaged-stamp.md),
-[denied-id-runs-after-sweep](bugs/denied-id-runs-after-sweep.md), [endless-search-for-spares](bugs/endless-search-for-spares.md), [failed-sync-trusted](bugs/failed-sync-trusted.md),
-[far-region-loses-every-turn](bugs/far-region-loses-every-turn.md), [far-region-never-registers](bugs/far-region-never-registers.md), [far-regions-expire-conditions](bugs/far-regions-expire-conditions.md),
-[flipped-start-drops-log-file](bugs/flipped-start-drops-log-file.md), [fold-without-its-batch](bugs/fold-without-its-batch.md), [follower-example-misses-a-fork](bugs/follower-example-misses-a-fork.md),
-[forged-tokens-stall](bugs/forged-tokens-stall.md), [forked-python-client-loses-commits](bugs/forked-python-client-loses-commits.md), [founder-supersedes-itself](bugs/founder-supersedes-itself.md),
-[free-work-stalls-certifiers](bugs/free-work-stalls-certifiers.md), [future-bookmark-blocks-heavy](bugs/future-bookmark-blocks-heavy.md), [gate-counts-by-number](bugs/gate-counts-by-number.md),
-[grpc-session-deadlock](bugs/grpc-session-deadlock.md), [grpc-session-ends-as-refused](bugs/grpc-session-ends-as-refused.md), [half-a-budget-stops-large-calls](bugs/half-a-budget-stops-large-calls.md),
-[hand-over-misses-its-successor](bugs/hand-over-misses-its-successor.md), [handshakes-wait-behind-a-flood](bugs/handshakes-wait-behind-a-flood.md), [headers-exhaust-memory](bugs/headers-exhaust-memory.md),
-[http2-memory-is-uncounted](bugs/http2-memory-is-uncounted.md), [huge-errors](bugs/huge-errors.md), [id-forgotten-below-an-eighth](bugs/id-forgotten-below-an-eighth.md),
-[idle-connections-keep-their-tables](bugs/idle-connections-keep-their-tables.md), [index-runs-out-of-keys](bugs/index-runs-out-of-keys.md), [interrupted-founding](bugs/interrupted-founding.md),
-[lagging-replica-hides-vouch](bugs/lagging-replica-hides-vouch.md), [last-copy-is-deleted](bugs/last-copy-is-deleted.md), [late-message-hides-old-disks](bugs/late-message-hides-old-disks.md),
-[late-region-never-opens](bugs/late-region-never-opens.md), [late-settle-runs-twice](bugs/late-settle-runs-twice.md), [lead-goes-round-in-a-merge](bugs/lead-goes-round-in-a-merge.md),
-[lone-restored-replica-forks](bugs/lone-restored-replica-forks.md), [lone-s3-archive-starts-empty](bugs/lone-s3-archive-starts-empty.md), [lost-bookmark-honoured](bugs/lost-bookmark-honoured.md),
-[many-reads-of-one-entity-expire](bugs/many-reads-of-one-entity-expire.md), [no-id-calls-lose-outcomes](bugs/no-id-calls-lose-outcomes.md), [one-hub-abroad](bugs/one-hub-abroad.md),
-[one-machine-stops-its-region](bugs/one-machine-stops-its-region.md), [one-slow-store](bugs/one-slow-store.md), [one-token-fills-small-nodes](bugs/one-token-fills-small-nodes.md),
-[one-token-fills-the-gateway](bugs/one-token-fills-the-gateway.md), [over-budget-holds-light-slots](bugs/over-budget-holds-light-slots.md), [page-tokens-show-ordinals](bugs/page-tokens-show-ordinals.md),
-[partition-fills-disks](bugs/partition-fills-disks.md), [paused-mirror-never-level](bugs/paused-mirror-never-level.md), [pg-dropped-tables-never-return](bugs/pg-dropped-tables-never-return.md),
-[pg-lost-rows-are-served](bugs/pg-lost-rows-are-served.md), [pg-one-trigger-unwatched](bugs/pg-one-trigger-unwatched.md), [pg-one-value-stops-the-view](bugs/pg-one-value-stops-the-view.md),
-[pg-restore-skips-entries](bugs/pg-restore-skips-entries.md), [pg-view-ahead-of-log](bugs/pg-view-ahead-of-log.md), [plain-takes-other-pages](bugs/plain-takes-other-pages.md),
-[position-zero](bugs/position-zero.md), [prompt-subscriber-falls-out](bugs/prompt-subscriber-falls-out.md), [python-foreign-error-is-invalid](bugs/python-foreign-error-is-invalid.md),
-[python-write-many-too-old](bugs/python-write-many-too-old.md), [queues-in-series](bugs/queues-in-series.md), [quota-hangs-up-on-others](bugs/quota-hangs-up-on-others.md),
-[ready-without-a-store](bugs/ready-without-a-store.md), [rebase-outruns-every-store](bugs/rebase-outruns-every-store.md), [rebuilt-region-waits-for-a-holder](bugs/rebuilt-region-waits-for-a-holder.md),
-[recheck-gives-up](bugs/recheck-gives-up.md), [refounded-cluster-takes-old-bookmarks](bugs/refounded-cluster-takes-old-bookmarks.md), [regional-writes-close-the-region](bugs/regional-writes-close-the-region.md),
-[rejections-stall-every-hub](bugs/rejections-stall-every-hub.md), [rejoin-stops-the-others](bugs/rejoin-stops-the-others.md), [rejoin-under-endless-load](bugs/rejoin-under-endless-load.md),
-[resend-never-answered](bugs/resend-never-answered.md), [resend-under-another-holder](bugs/resend-under-another-holder.md), [restored-region-forks-log](bugs/restored-region-forks-log.md),
-[restored-region-misses-a-copy](bugs/restored-region-misses-a-copy.md), [revoked-token-writes-later](bugs/revoked-token-writes-later.md), [rewinds-clog-the-link](bugs/rewinds-clog-the-link.md),
-[rust-client-slow-uplink](bugs/rust-client-slow-uplink.md), [rust-watch-never-catches-up](bugs/rust-watch-never-catches-up.md), [s3-late-delete](bugs/s3-late-delete.md),
-[s3-one-bad-listing-deletes-all](bugs/s3-one-bad-listing-deletes-all.md), [s3-replaced-boot-condemns-archive](bugs/s3-replaced-boot-condemns-archive.md), [scrub-never-comes-round](bugs/scrub-never-comes-round.md),
-[search-flood-stops-every-region](bugs/search-flood-stops-every-region.md), [seeding-collapses-on-a-slow-link](bugs/seeding-collapses-on-a-slow-link.md), [seeding-is-not-relayed](bugs/seeding-is-not-relayed.md),
-[seeding-outlasts-its-lease](bugs/seeding-outlasts-its-lease.md), [seeding-outrun-by-the-log](bugs/seeding-outrun-by-the-log.md), [single-node-exits-when-unhealthy](bugs/single-node-exits-when-unhealthy.md),
-[slow-copy-holds-the-slots](bugs/slow-copy-holds-the-slots.md), [status-healthy-without-a-store](bugs/status-healthy-without-a-store.md), [status-waits-for-empty-group](bugs/status-waits-for-empty-group.md),
-[store-ahead-of-log](bugs/store-ahead-of-log.md), [stores-use-up-open-files](bugs/stores-use-up-open-files.md), [strangers-keep-nodes-out](bugs/strangers-keep-nodes-out.md),
-[swapped-shard-folders](bugs/swapped-shard-folders.md), [text-cuts-search-history](bugs/text-cuts-search-history.md), [too-old-on-first-send](bugs/too-old-on-first-send.md),
-[torn-last-block](bugs/torn-last-block.md), [unreadable-sector-crash-loop](bugs/unreadable-sector-crash-loop.md), [vouched-stripes-ship-a-fork](bugs/vouched-stripes-ship-a-fork.md),
-[watch-freezes-silently](bugs/watch-freezes-silently.md), [watch-repeats-a-timeout](bugs/watch-repeats-a-timeout.md), [west-starves-without-a-shared-attribute](bugs/west-starves-without-a-shared-attribute.md),
-[write-resent-to-another-region](bugs/write-resent-to-another-region.md), [writer-exit-panic](bugs/writer-exit-panic.md), [wrong-date-takes-expired-token](bugs/wrong-date-takes-expired-token.md).
-
-**No bug:**
-[destroyed-region-runs-on](bugs/destroyed-region-runs-on.md).
+Each file in [bugs/](bugs/) says how a bug showed, what caused it, how it was fixed, which test shows it and what that cost.
+[The known issues](../docs/known-issues.md) lists those that are open, and [cost-of-the-fixes](cost-of-the-fixes.md) adds up the costs.

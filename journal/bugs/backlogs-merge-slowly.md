@@ -4,7 +4,7 @@
 
 An independent review ran the first reproduction of [partition-fills-disks](partition-fills-disks.md) again. All three regions were cut off from each other for 14 s, and each took 154 MiB of
 `regional` writes, on log disks of 256 MiB. Nothing was lost, and the cluster recovered by itself. But it was 81 s after the heal before all three committed a transaction.
-[D11](../../docs/guide/promise-list.md) allows four times the cut's length, which is 56 s. In the simulator, a cut of 7 s takes 47 s to merge.
+[D11](../../testing/audit/promise-list.md) allows four times the cut's length, which is 56 s. In the simulator, a cut of 7 s takes 47 s to merge.
 
 ## Cause
 

@@ -3,7 +3,7 @@
 ## How it showed
 
 In simulator seed 750081567, a region caught up after 25 s of faults. Two milliseconds later its gateway was sent a transaction with old reads, and the verdict was `expired`, though nothing held it up on its way.
-That has no effect, but [D6](../../docs/guide/promise-list.md) says that a read may be of any age.
+That has no effect, but [D6](../../testing/audit/promise-list.md) says that a read may be of any age.
 
 ## Cause
 

@@ -5,7 +5,7 @@
 In an independent check on 5e1b5ca5, a `regional` write in central timed out. Central was then cut off, and a resend 0.1 s after the first send was acked. Central was destroyed and rebuilt.
 The write had been merged, and was in the log. But two later calls with the resend's bookmark got `invalid`, which said that it covered lost writes.
 
-No data was lost. But that error is how a client learns that its write is gone, and one that makes the write again under a new id makes it twice. [D4](../../docs/guide/promise-list.md) says that every other bookmark still works.
+No data was lost. But that error is how a client learns that its write is gone, and one that makes the write again under a new id makes it twice. [D4](../../testing/audit/promise-list.md) says that every other bookmark still works.
 
 ## Cause
 

@@ -1,7 +1,7 @@
 """Records calls through both clients, gRPC and SQL while nodes, PostgreSQL and S3 fail.
 
 Then it checks the record against the log, and plants breaches in it that must be caught. Rules have
-the numbers of docs/guide/promise-list.md. The seed picks the faults, but not their timing.
+the numbers of testing/audit/promise-list.md. The seed picks the faults, but not their timing.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-//! The limits that clients can meet. The README lists the main ones.
+//! The limits that clients can meet. `docs/guide/limits.md` lists the main ones.
 
 use std::time::Duration;
 

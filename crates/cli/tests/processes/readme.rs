@@ -1,4 +1,4 @@
-//! The README's example in Rust. `testing/interop/test_docs.py` runs the others.
+//! The example in the Rust client's guide. `testing/interop/test_docs.py` runs the others.
 
 use meridian_client::{Client, Config, Error, update};
 
@@ -16,9 +16,10 @@ async fn claim(gateway: &str, container: &str) -> Result<bool, Error> {
 
 #[tokio::test]
 async fn of_two_regions_that_race_for_a_slot_exactly_one_gets_it() {
-    let (_, example) = include_str!("../../../../README.md").split_once("```rust\n").unwrap();
+    let (_, example) =
+        include_str!("../../../../docs/guide/rust.md").split_once("```rust\n").unwrap();
     let (example, _) = example.split_once("```").unwrap();
-    assert!(include_str!("readme.rs").contains(example), "the README and this file differ");
+    assert!(include_str!("readme.rs").contains(example), "the guide and this file differ");
 
     let demo = crate::harness::DemoProcess::start();
     let [east, west] = ["east-1", "west-1"].map(|name| {
