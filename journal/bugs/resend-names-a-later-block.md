@@ -12,32 +12,27 @@ No data was lost. But that error is how a client learns that its write is gone, 
 A resend [waited for its ack](../../crates/log/src/stripe/acks.rs) like a new write, and was answered with the next block that is sealed, not with the one that holds the write. A bookmark covers that block and all before it.
 Here those had other clients' writes from just before the cut, which were lost.
 
+## A first fix, which was not whole
+
+A stripe's leader remembered the seals that it had been sent, and answered a resend with the first that covered its write. But it knew only those. An ack still named a later block
+after a change of leader, after a first send that asked for a `global` ack, when two blocks committed together, in a new generation, past 1,024 seals, and when the block was folded while the resend waited.
+
 ## Fix
 
-A stripe's leader remembers the sealed blocks that it has been told of, until it knows that they are folded. A resend still waits for the next seal, which shows that the region's log is of the same generation.
-It is then answered with the first of those blocks that covers its write.
+A seal now says exactly which writes its block holds, and acks only those. A stripe reports the first write that still waits, and [the sequencer](../../crates/log/src/sequencer/seals.rs) finds its block in the headers.
+A write that is folded while it waits is acked with its position. The leader's list of seals has gone.
 
-## What is left
-
-A leader knows only the seals that it was sent. The sequencer sends one only while a `regional` ack waits at that stripe, and names its latest block, not the one in which the stripe last grew. So an ack can still name a later block:
-
-- if the stripe's leader has changed since the first send, or that send asked for a `global` ack;
-- if the seal of the write's own block was lost, overtaken or never sent, as when two blocks commit together. This can happen to a first send too;
-- if a new generation has begun since, or the leader already held 1,024 seals;
-- if the leader learns that the block is folded, and so forgets it, while the resend waits for the next seal.
-
-The blocks' own headers have the answer, but stripe replicas do not hold those, so a whole fix would change the protocol.
-
-An independent review found no way for an ack to name a block that lacks its write.
+An index of every stripe's growth was the other option. It would grow through a cut, by 40 bytes for each stripe in each block, and would be missing after a restart. The search keeps nothing.
 
 ## Test
 
-In `crates/log/tests/stripe.rs`: `a_resend_is_acked_with_the_block_that_holds_its_write` and `an_ack_names_a_block_that_holds_its_write_in_the_generation_last_heard_of`.
-Expected to fail: `even_by_a_leader_that_was_not_told_of_that_block` and `even_if_that_block_is_folded_while_the_resend_waits`.
+In `crates/log/tests/stripe.rs`: `a_resend_is_acked_only_with_the_block_that_holds_its_write`, `a_resend_whose_block_is_folded_while_it_waits_gets_its_position` and
+`an_ack_names_the_block_that_holds_its_write_whatever_order_seals_come_in`. In `sequencer.rs` beside it: `a_waiting_write_is_told_its_own_block_however_long_ago_that_was_sealed`.
 
 ## Cost
 
-Up to 40 KiB for each stripe's leader.
+None for a first send: its block is the last in which its stripe grew, which the sequencer has in memory. A resend takes about twice the logarithm of its block's age in turns, each of which reads at most 32 headers.
+A stripe that was idle adds a turn for each 32 blocks that do not name it.
 
 By reading, not measured: a resend's block may be from an earlier leader of the sequencer, and then makes a gateway's [window](../../crates/roles/src/gateway/regional_window.rs) forget the acks that it was tracking, as a change of leader does.
 That affects only the pacing of `regional` writes.

@@ -6,10 +6,13 @@ use std::time::Duration;
 
 use meridian_log::{BlockHeader, Sequencer};
 use meridian_model::api::IdempotencyKey;
-use meridian_model::{Index, Instant, Lane, LogTime, Origin, Peer, Region, RequestId};
+use meridian_model::{
+    BatchNumber, Index, Instant, Lane, LogTime, Origin, Peer, Region, RequestId, Stripe,
+    StripeOffset,
+};
 use meridian_protocol::disk::TapeId;
-use meridian_protocol::records::{self, Block, Command, Proposal, ReplyTo};
-use meridian_protocol::{CorrelationId, Submission};
+use meridian_protocol::records::{self, Block, Command, Proposal, ReplyTo, StripeLength};
+use meridian_protocol::{CorrelationId, Effect, Message, Seal, StripeReport, Submission};
 use meridian_replication::DiskQueue;
 
 /// The leader of a group of one.
@@ -54,6 +57,34 @@ impl SequencerHarness {
         assert!(effects.is_empty(), "{effects:?}");
     }
 
+    /// The stripe has a batch for each of its writes, and the first to wait for an ack is `awaited`.
+    fn report(&mut self, writes: u64, awaited: Option<u64>) {
+        let (batches, bytes, writes) = (BatchNumber(writes), writes, StripeOffset(writes));
+        let report = StripeReport {
+            leads: Some(1),
+            released: StripeLength { batches, writes, bytes, ..StripeLength::default() },
+            awaits_seal: awaited.is_some(),
+            first_awaited: awaited.map(StripeOffset),
+            ..StripeReport::default()
+        };
+        let from = Peer::Stripe { region: Region(0), stripe: Stripe(0), lane: Lane(0) };
+        self.sequencer.on_report(from, Stripe(0), &report);
+    }
+
+    /// Takes turns for as long as it has work. Gives their number, and the seals that it sent.
+    fn announcements(&mut self) -> (usize, Vec<Seal>) {
+        let (mut turns, mut effects) = (0, Vec::new());
+        while turns == 0 || self.sequencer.wake_at() == Instant::ZERO {
+            self.sequencer.tick(self.now, &mut self.disk, &mut effects);
+            turns += 1;
+        }
+        let seals = effects.into_iter().flat_map(|effect| match effect {
+            Effect::Send { message: Message::Sealed { seals, .. }, .. } => seals,
+            _ => Vec::new(),
+        });
+        (turns, seals.collect())
+    }
+
     /// Lets 5 ms pass, and gives the budgets in the blocks that were sealed.
     fn step(&mut self) -> Vec<u32> {
         self.now = self.now + Duration::from_millis(5);
@@ -96,6 +127,37 @@ fn a_block_is_full_when_its_proposals_could_cost_two_megabytes() {
         (0..2_000).for_each(|_| leader.submit(budget));
         assert_eq!(leader.step().len(), in_a_block);
     }
+}
+
+/// The stripe grows in some blocks, with short and long gaps between them.
+#[test]
+fn a_waiting_write_is_told_its_own_block_however_long_ago_that_was_sealed() {
+    let (mut leader, mut holders) = (SequencerHarness::elected(), Vec::new());
+    for write in 1..=300 {
+        for _ in 0..if write % 100 == 0 { 150 } else { write % 3 } {
+            leader.submit(0);
+            leader.step();
+        }
+        leader.report(write, None);
+        leader.submit(0);
+        leader.step();
+        holders.push(leader.read);
+    }
+    let holder_of = |leader: &mut SequencerHarness, write| {
+        leader.report(300, Some(write));
+        let (turns, seals) = leader.announcements();
+        assert!(turns <= 40, "the search for write {write} took {turns} turns");
+        let holds = |it: &&Seal| (it.after.0 + 1..=it.through.0).contains(&write);
+        seals.iter().find(holds).map(|it| Index::from(it.block.number))
+    };
+    for (write, holder) in (1..).zip(&holders) {
+        assert_eq!(holder_of(&mut leader, write), Some(*holder));
+    }
+
+    leader.sequencer.checkpoint(&mut leader.disk);
+    leader.sequencer.group.trim(holders[99], &mut leader.disk);
+    let found = [1, 100, 101].map(|write| holder_of(&mut leader, write));
+    assert_eq!(found, [None, None, Some(holders[100])]);
 }
 
 #[test]

@@ -8,12 +8,12 @@ use std::time::Duration;
 use meridian_log::{ClockQuorum, StripeLog, dedup_snapshot};
 use meridian_model::api::{Ack, IdempotencyKey};
 use meridian_model::{
-    BatchNumber, BlockNumber, Fingerprint, Instant, KeyHash, Lane, Origin, Peer, Position, Region,
-    RequestId, SealedBlock, Stripe, StripeOffset, ValueRef,
+    BatchNumber, BlockNumber, Epoch, Fingerprint, Instant, KeyHash, Lane, Origin, Peer, Position,
+    Region, RequestId, SealedBlock, Stripe, StripeOffset, ValueRef,
 };
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{BatchRun, BatchedWrite, StripeGrowth, StripeLength};
-use meridian_protocol::{CorrelationId, DenialReason, Effect, Message, WriteAck};
+use meridian_protocol::{CorrelationId, DenialReason, Effect, Message, Seal, WriteAck};
 use meridian_replication::DiskQueue;
 
 /// The leader of a group of one, which commits a write when its disk syncs.
@@ -86,6 +86,16 @@ impl StripeHarness {
         self.log.tick(self.now, &mut self.disk, &mut Vec::new());
     }
 
+    /// Says that this block holds the writes after the first offset, through the second.
+    fn seal(&mut self, block: SealedBlock, after: u64, through: u64) {
+        let seal = Seal { block, after: StripeOffset(after), through: StripeOffset(through) };
+        self.log.on_sealed(Epoch(0), self.log.length(), &[seal]);
+    }
+
+    fn seal_all(&mut self) {
+        self.seal(SealedBlock::default(), 0, self.log.length().writes.0);
+    }
+
     fn answers(&mut self) -> Vec<Result<WriteAck, DenialReason>> {
         let mut effects = Vec::new();
         self.log.send_acks(Default::default(), &mut effects);
@@ -116,7 +126,7 @@ fn a_report_of_an_offset_acks_no_write_that_is_uncommitted() {
     let growth = StripeGrowth { stripe: Stripe(0), from: StripeLength::default(), to };
     let run = BatchRun { origin: Origin::default(), growth, first: Position(7) };
     let report = |leader: &mut StripeHarness| {
-        leader.log.on_sealed(SealedBlock::default(), to);
+        leader.seal(SealedBlock::default(), 0, 2);
         leader.log.on_placed(&run);
         leader.answers()
     };
@@ -139,7 +149,7 @@ fn a_stripe_grows_only_so_far_while_nothing_is_sealed() {
     assert_eq!(leader.answers(), [Err(DenialReason::Overloaded); 8 * 512]);
 
     assert!(leader.log.awaits_seal(), "or it would never report that it may go on");
-    leader.log.on_sealed(SealedBlock::default(), leader.log.length());
+    leader.seal_all();
     leader.write(Ack::Global, 2 << 10);
     assert_eq!((leader.answers(), leader.log.awaits_seal()), (vec![], false));
 }
@@ -154,7 +164,7 @@ fn heavy_writes_are_taken_at_a_fixed_rate_and_never_get_light_ones_refused() {
             leader.write(Ack::Global, 8);
             leader.commit();
             if is_sealed {
-                leader.log.on_sealed(SealedBlock::default(), leader.log.length());
+                leader.seal_all();
             }
         }
         leader.commit();
@@ -236,7 +246,7 @@ fn a_stripe_filled_by_clients_that_each_came_once_has_room_again_when_they_are_f
         let is_refused =
             leader.answers().iter().any(|it| matches!(it, Err(DenialReason::OverQuota { .. })));
         leader.commit();
-        leader.log.on_sealed(SealedBlock::default(), leader.log.length());
+        leader.seal_all();
         is_refused
     };
     while !newcomer_is_refused(&mut leader) {}
@@ -268,7 +278,7 @@ fn clients_come_and_go_in_a_cut(quota_kib: u32, at_once: u32) -> StripeHarness {
             leader.now = leader.now + Duration::from_millis(950);
             leader.commit();
         }
-        leader.log.on_sealed(SealedBlock::default(), leader.log.length());
+        leader.seal_all();
         leader.answers();
     }
     leader
@@ -379,95 +389,75 @@ fn a_regional_ack_releases_its_batch_by_way_of_the_log_even_for_a_resend() {
     assert_eq!(released_after(Ack::Regional, 1), 2);
 }
 
+fn block(number: u64) -> SealedBlock {
+    SealedBlock { number: BlockNumber(number), ..SealedBlock::default() }
+}
+
 /// The later block may be lost with the region though the write is not.
 #[test]
-fn a_resend_is_acked_with_the_block_that_holds_its_write() {
-    let mut leader = StripeHarness::elected();
-    let block = |number| SealedBlock { number: BlockNumber(number), ..SealedBlock::default() };
-    let mut acks_after = |number| {
-        let mut acks = leader.send_first(Ack::Regional, 8);
+fn a_resend_is_acked_only_with_the_block_that_holds_its_write() {
+    for first_ack in [Ack::Global, Ack::Regional] {
+        let mut leader = StripeHarness::elected();
+        leader.send_first(first_ack, 8);
         leader.commit();
-        leader.log.on_sealed(block(number), leader.log.length());
-        acks.extend(leader.answers());
-        acks
-    };
-    let first = [Ok(WriteAck::Regional(block(1)))];
-    assert_eq!(acks_after(1), first);
-    assert_eq!(acks_after(2), first, "the resend's ack names a later block");
+        leader.seal(block(1), 0, 1);
+        leader.write(Ack::Regional, 8);
+        leader.commit();
+        leader.send_first(Ack::Regional, 8);
+        leader.seal(block(2), 1, 2);
+        assert_eq!(leader.answers(), [Ok(WriteAck::Regional(block(2)))], "that is the new write's");
+        assert_eq!(leader.log.first_awaited(), Some(StripeOffset(1)));
+
+        leader.seal(block(1), 0, 1);
+        assert_eq!(leader.answers(), [Ok(WriteAck::Regional(block(1)))]);
+        assert_eq!(leader.log.first_awaited(), None);
+    }
 }
 
-/// Block 1 holds the write, but only an earlier leader was told so.
-// Known issue: resend-names-a-later-block.
 #[test]
-#[should_panic(expected = "the resend's ack names a later block")]
-fn even_by_a_leader_that_was_not_told_of_that_block() {
+fn a_resend_whose_block_is_folded_while_it_waits_gets_its_position() {
     let mut leader = StripeHarness::elected();
-    let block = |number| SealedBlock { number: BlockNumber(number), ..SealedBlock::default() };
-    leader.send_first(Ack::Global, 8);
-    leader.commit();
-    leader.send_first(Ack::Regional, 8);
-    leader.log.on_sealed(block(2), leader.log.length());
-    let first = [Ok(WriteAck::Regional(block(1)))];
-    assert_eq!(leader.answers(), first, "the resend's ack names a later block");
-}
-
-/// The block is forgotten once it is folded, while the resend still waits for a seal.
-// Known issue: resend-names-a-later-block.
-#[test]
-#[should_panic(expected = "the resend's ack names a later block")]
-fn even_if_that_block_is_folded_while_the_resend_waits() {
-    let mut leader = StripeHarness::elected();
-    let block = |number| SealedBlock { number: BlockNumber(number), ..SealedBlock::default() };
     leader.send_first(Ack::Regional, 8);
     leader.commit();
-    let to = leader.log.length();
-    leader.log.on_sealed(block(1), to);
+    leader.seal(block(1), 0, 1);
     assert_eq!(leader.answers(), [Ok(WriteAck::Regional(block(1)))]);
 
     leader.send_first(Ack::Regional, 8);
+    let to = leader.log.length();
     let growth = StripeGrowth { stripe: Stripe(0), from: StripeLength::default(), to };
     leader.log.on_placed(&BatchRun { origin: Origin::default(), growth, first: Position(7) });
-    leader.log.on_sealed(block(2), to);
-    let is_later = leader.answers() == [Ok(WriteAck::Regional(block(2)))];
-    assert!(!is_later, "the resend's ack names a later block");
+    assert_eq!(leader.answers(), [Ok(WriteAck::Global(Position(7)))]);
 }
 
-/// Seals come late, twice or never, from two generations, and more of them than a leader keeps.
+/// Seals come late, twice or never, from two generations.
 #[test]
-fn an_ack_names_a_block_that_holds_its_write_in_the_generation_last_heard_of() {
+fn an_ack_names_the_block_that_holds_its_write_whatever_order_seals_come_in() {
     let mut leader = StripeHarness::elected();
-    let mut lengths = vec![leader.log.length()];
     let mut acks = 0;
     for round in 1..1_500 {
         leader.next.sequence = round - 1;
         leader.write(Ack::Global, 8);
         leader.commit();
-        lengths.push(leader.log.length());
-        assert_eq!(leader.log.length().writes, StripeOffset(round));
 
-        // Block N holds N writes in generation 0, and half as many in generation 1.
+        // Write N is in block N of generation 0, or block 2N of generation 1.
         let generation = u32::from(round < 200 && round % 16 < 8);
-        let mut seal = |writes: u64| {
-            let mut block = SealedBlock::default();
-            (block.number, block.sealer.generation) =
-                (BlockNumber(writes << generation), generation);
-            let resent = 1 + 1_000_003 % writes;
-            leader.next.sequence = resent - 1;
-            leader.write(Ack::Regional, 8);
-            leader.log.on_sealed(block, lengths[writes as usize]);
+        let holder_of = |write: u64| {
+            let mut holder = block(write << generation);
+            holder.sealer.generation = generation;
+            holder
+        };
+        let resent = 1 + 1_000_003 % round;
+        leader.next.sequence = resent - 1;
+        leader.write(Ack::Regional, 8);
+        for write in [round, round - round % 5 / 2, resent, resent] {
+            leader.seal(holder_of(write), write - 1, write);
             for answer in leader.answers() {
-                let Ok(WriteAck::Regional(named)) = answer else { panic!("{answer:?}") };
-                assert!(named.shares_generation(block) && named.number <= block.number);
-                assert!(named.number.0 >> generation >= resent);
+                assert_eq!((write, answer), (resent, Ok(WriteAck::Regional(holder_of(resent)))));
                 acks += 1;
             }
-        };
-        if round % 11 != 0 {
-            seal(round);
         }
-        seal(round - round % 5 / 2);
     }
-    assert!(acks > 2_500);
+    assert_eq!(acks, 1_499);
 }
 
 #[test]

@@ -28,8 +28,9 @@ pub use message::{
     Agreement, AppendResult, CertifierProgress, ConflictProbe, CorrelationId, DenialReason, Detour,
     DiskClaim, DiskPressure, Distance, ForkCheck, Heartbeat, LastWrite, LeaderHint, Message,
     PeerPing, ProbeResults, QueryRequest, RaftEnvelope, Readiness, RegionHealth, RegionMetadata,
-    RelayHop, RelayedSeed, ReplicaState, ScreenRequest, ScreenResponse, SeedMessage, StripeReport,
-    Submission, SyncNotice, TailDigest, TapeDemand, TapeMessage, TapeOffer, TimeCheck, WriteAck,
+    RelayHop, RelayedSeed, ReplicaState, ScreenRequest, ScreenResponse, Seal, SeedMessage,
+    StripeReport, Submission, SyncNotice, TailDigest, TapeDemand, TapeMessage, TapeOffer,
+    TimeCheck, WriteAck,
 };
 pub use outline::BatchOutline;
 pub use preemption::Preemption;

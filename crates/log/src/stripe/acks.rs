@@ -1,12 +1,12 @@
 //! The writes that wait for their ack, by stripe offset, and the responses that wait to be sent.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::api::Ack;
-use meridian_model::{LogPoint, Peer, SealedBlock, StripeOffset};
+use meridian_model::{LogPoint, Peer, Region, StripeOffset};
 use meridian_protocol::records::BatchRun;
 use meridian_protocol::{
-    AppendResult, CorrelationId, DenialReason, Effect, Message, SendTo, WriteAck,
+    AppendResult, CorrelationId, DenialReason, Effect, Message, Seal, SendTo, WriteAck,
 };
 
 use super::locator::position_in;
@@ -16,8 +16,6 @@ const MAX_WAITERS: usize = 200_000;
 /// The most memory that both queues take, with half-empty B-tree nodes.
 #[expect(clippy::disallowed_methods, reason = "it only goes into the sum of a node's memory")]
 pub(super) const BYTES: usize = 4 * MAX_WAITERS * size_of::<(StripeOffset, AckWaiter)>();
-/// The oldest are kept, since those are the ones that a cut-off region may have had folded unawares.
-const MAX_SEALS: usize = 1_024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct AckWaiter {
@@ -31,8 +29,6 @@ type AckQueue = BTreeSet<(StripeOffset, AckWaiter)>;
 pub(super) struct PendingAcks {
     regional: AckQueue,
     global: AckQueue,
-    /// Blocks of one generation that are not known to be folded, each with the last offset it covers.
-    seals: VecDeque<(StripeOffset, SealedBlock)>,
     outbox: BTreeMap<Peer, Vec<AppendResult>>,
 }
 
@@ -49,6 +45,10 @@ impl PendingAcks {
         !self.regional.is_empty()
     }
 
+    pub(super) fn first_awaiting_seal(&self) -> Option<StripeOffset> {
+        self.regional.first().map(|(offset, _)| *offset)
+    }
+
     pub(super) fn wait(&mut self, waiter: AckWaiter, ack: Ack, offset: StripeOffset) {
         let queue = if ack == Ack::Regional { &mut self.regional } else { &mut self.global };
         queue.insert((offset, waiter));
@@ -59,25 +59,24 @@ impl PendingAcks {
         self.global.clear();
     }
 
-    pub(super) fn sealed(&mut self, block: SealedBlock, through: StripeOffset) {
-        if self.seals.back().is_some_and(|(_, last)| !last.shares_generation(block)) {
-            self.seals.clear();
-        }
-        if self.seals.len() < MAX_SEALS && self.seals.back().is_none_or(|(last, _)| *last < through)
-        {
-            self.seals.push_back((through, block));
-        }
-        while let Some((offset, waiter)) = next_through(&mut self.regional, through) {
-            // A resend's write may be in an earlier block, which can outlive this one.
-            let first = self.seals.get(self.seals.partition_point(|(last, _)| *last < offset));
-            let earlier = first.map(|(_, it)| *it).filter(|it| it.number < block.number);
-            self.answer(waiter, Ok(WriteAck::Regional(earlier.unwrap_or(block))));
+    /// Acks only the writes that this very block holds, since a later one may be lost without them.
+    pub(super) fn sealed(&mut self, Seal { block, after, through }: Seal) {
+        let least = AckWaiter {
+            gateway: Peer::Gateway { region: Region(0), number: 0 },
+            correlation_id: CorrelationId(0),
+        };
+        let held = (after.next(), least)..(through.max(after).next(), least);
+        for (_, waiter) in Vec::from_iter(self.regional.extract_if(held, |_| true)) {
+            self.answer(waiter, Ok(WriteAck::Regional(block)));
         }
     }
 
+    /// A position also does for a regional ack.
     pub(super) fn placed(&mut self, run: &BatchRun) {
-        while self.seals.pop_front_if(|(last, _)| *last <= run.growth.to.writes).is_some() {}
-        while let Some((offset, waiter)) = next_through(&mut self.global, run.growth.to.writes) {
+        let through = run.growth.to.writes;
+        while let Some((offset, waiter)) = next_through(&mut self.global, through)
+            .or_else(|| next_through(&mut self.regional, through))
+        {
             // If this replica missed the write's run, a resend gets the position once the gap is
             // filled.
             let position = position_in(run, offset).ok_or(DenialReason::Deferred);
