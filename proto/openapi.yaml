@@ -46,7 +46,7 @@ paths:
       summary: Make up to 1,000 plain writes in one call
       description: |
         They are not atomic. Each is a request of its own, with its own `id` and result, and they may be
-        logged in any order. Any of them may be resent, together or alone. If all are refused, so is the call.
+        logged in any order, except that those to one entity keep theirs. Resend those in the same order. If all are refused, so is the call.
       requestBody:
         required: true
         content:

@@ -18,7 +18,8 @@ use crate::{Client, Error, PreparedRequest, Update};
 impl Client {
     /// Sends up to 1,000 plain writes in one call, and returns each one's result in order.
     ///
-    /// They are not atomic: each succeeds or fails by itself, and they may be logged in any order.
+    /// They are not atomic: each succeeds or fails by itself. Those to one entity keep their order,
+    /// and each of them waits for the ack of the one before.
     /// If the outcome of any is still unknown at the timeout, the error is [`Error::Unknown`], and
     /// sending its request again gives all the results.
     ///
@@ -74,6 +75,13 @@ pub(crate) async fn deliver(
     for round in 0.. {
         let pause =
             retry_after.saturating_mul(1 << round.min(4)).mul_f32(rand::random_range(1.0..1.25));
+        // A write with no key that is in doubt is not resent, so later ones must not pass it.
+        let in_doubt =
+            |at: &usize| writes[*at].idempotency_key.is_none() && is_unknown(&results[*at]);
+        let stuck = Vec::from_iter((0..writes.len()).filter(in_doubt));
+        pending.retain(|at| {
+            !stuck.iter().any(|it| it < at && writes[*it].entity == writes[*at].entity)
+        });
         if pending.is_empty() || Instant::now() + pause >= deadline {
             break;
         }

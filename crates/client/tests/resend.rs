@@ -262,6 +262,33 @@ async fn of_many_writes_only_the_unsettled_are_resent_and_each_may_stay_unknown(
 }
 
 #[tokio::test]
+async fn writes_to_one_entity_keep_their_order_through_refusals_and_doubt() {
+    let (cluster, client) = start().await;
+    cluster.set(0..9, GatewayBehaviour::Slow);
+    let updates = (0..4).map(|n| update("e").set("n", n));
+    let writing = tokio::spawn(async move { client.write_many(updates, Ack::Global).await });
+    // `None` runs the write.
+    let (refused, unknown) = (Some(Code::Overloaded), Some(Code::Unknown));
+    for (n, code) in
+        [(0, refused), (0, None), (1, unknown), (1, None), (2, Some(Code::Invalid)), (3, None)]
+    {
+        cluster.until(|state| !state.held.is_empty()).await;
+        let mut state = cluster.state();
+        let call = state.held.remove(0);
+        let Call::Write { changes, .. } = &call.request.call else { panic!() };
+        assert_eq!((changes.get("n"), state.held.len()), (Some(Some(ValueRef::Integer(n))), 0));
+        match code {
+            Some(code) => call.responder.send(Err(api::Error::new(code, "no"))),
+            None => state.run(call),
+        }
+    }
+    let results = writing.await.unwrap().unwrap();
+    assert_eq!(results[2].as_ref().unwrap_err().code, Code::Invalid);
+    let positions = Vec::from_iter(results.into_iter().flatten());
+    assert!(positions.len() == 3 && positions.is_sorted(), "{positions:?}");
+}
+
+#[tokio::test]
 async fn many_writes_to_a_gateway_that_pauses_take_effect_once() {
     let (cluster, client) = start().await;
     cluster.set([current(&cluster, &client).await], GatewayBehaviour::PausesAfterRunning);

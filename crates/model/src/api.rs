@@ -90,8 +90,8 @@ pub enum Call {
     Import {
         recipe: String,
     },
-    /// Many plain writes, which succeed or fail one by one and in any order. The front end makes
-    /// a [`Call::Write`] of each, so nothing behind it sees this call.
+    /// Many plain writes, which succeed or fail one by one. Those to one entity keep their order.
+    /// The front end makes a [`Call::Write`] of each, so nothing behind it sees this call.
     Writes {
         writes: Vec<PlainWrite>,
         ack: Ack,

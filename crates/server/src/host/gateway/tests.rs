@@ -65,9 +65,13 @@ async fn last_refusal(iteration: Duration) -> Duration {
         run_once(&mut gateway, now, &mut news_of_overload(), &mut Vec::new(), &Default::default());
     }
 
-    let changes = [("a", Some(ValueRef::Integer(1)))].into_iter().collect();
-    let write = PlainWrite { idempotency_key: None, entity: "e".into(), changes };
-    let call = Call::Writes { writes: vec![write; 1_000], ack: Ack::Global };
+    let changes = || [("a", Some(ValueRef::Integer(1)))].into_iter().collect();
+    let write = |n| PlainWrite {
+        idempotency_key: None,
+        entity: format!("e{n}").into(),
+        changes: changes(),
+    };
+    let call = Call::Writes { writes: (0..1_000).map(write).collect(), ack: Ack::Global };
     let request = CallRequest { call, bookmark: None, timeout: Duration::from_secs(5) };
     for (front, request) in vec![(front, request); 4] {
         tokio::spawn(async move { drop(front.call(request, 0).await) });
