@@ -1,7 +1,9 @@
 """Every call, through both clients, against a real cluster."""
 
 import asyncio
+import contextlib
 import inspect
+import random
 from concurrent.futures import ThreadPoolExecutor
 
 import meridian
@@ -14,6 +16,7 @@ from meridian import (
     DeclinedError,
     Entry,
     Invalid,
+    Progress,
     all_of,
     any_of,
     remove,
@@ -44,11 +47,11 @@ class Blocking:
     async def next(self, generator):
         return await anext(generator, None)
 
-    def transact(self, body):
+    def transact(self, body, **options):
         async def run(attempt):
             return await asyncio.to_thread(body, Blocking(attempt, self.loop))
 
-        return self.wait(self.inner.transact(run))
+        return self.wait(self.inner.transact(run, **options))
 
 
 @pytest.fixture(params=["sync", "async"])
@@ -197,6 +200,103 @@ def test_a_function_that_does_not_commit_writes_nothing(client, demo, own):
         with pytest.raises(error):
             client.transact(body)
     assert client.transact(lambda attempt: attempt.read(own)[own]).value == {"count": 3}
+
+
+def test_a_function_does_what_its_steps_would_do_one_by_one(client, own):
+    """The reference is the cluster itself, running each write as a transaction of its own."""
+    names = ["n", "next"]
+
+    def draw(rng, keys):
+        key, name, source = rng.choice(keys), rng.choice(names), rng.choice(keys)
+        start = rng.choice([update(key), update(key), remove(key), update_from(key, "next")])
+        return rng.choice(
+            [
+                start.set(n=rng.choice([None, 1, 2.5, 1e16])),
+                start.set(next=rng.choice([None, *keys])),
+                update(key).copy(name, source=(source, name)),
+                update_from(key, "next").copy("n", source=(source, "n")),
+                update(key).add(n=1).add(n=rng.choice([1, 0.1])),
+                remove(key).add(n=1),
+            ]
+        )
+
+    def run(seed, way, write, read):
+        rng, keys, seen = random.Random(seed), [f"{own}{seed}{way}{n}" for n in range(2)], []
+        for _ in range(6):
+            write(draw(rng, keys))
+            if rng.random() < 0.4:
+                seen.append(read(keys, rng.choice([None, names, "n"])).entities)
+        return repr([[sorted(it.items()) for it in found.values()] for found in seen])
+
+    for seed in range(8):
+        for way in "AB":
+            keys = [f"{own}{seed}{way}{n}" for n in range(2)]
+            assert client.write_if([], [update(key).set(n=7, next=keys[0]) for key in keys])
+        alone = run(seed, "A", lambda it: client.write_if([], [it]), client.read)
+        together = client.transact(lambda it, seed=seed: run(seed, "B", it.write, it.read)).value
+        assert together.replace(f"{seed}B", f"{seed}A") == alone
+        a, b = ([client.get(f"{own}{seed}{way}{n}") for n in range(2)] for way in "AB")
+        assert repr(b).replace(f"{seed}B", f"{seed}A") == repr(a)
+
+
+def test_a_condition_in_a_function_sees_the_writes_before_it(client, own):
+    def board(attempt):
+        attempt.write(update(own).add(aboard=1))
+        attempt.require(when(own, "aboard").at_most(2))
+
+    client.transact(board)
+    client.transact(board)
+    with pytest.raises(DeclinedError) as declined:
+        client.transact(board)
+    assert declined.value.outcome.found == {(own, "aboard"): 3}
+    assert client.write_if([], [update(own).add(aboard=1).add(aboard=1)] * 2)
+    assert client.get(own) == {"aboard": 6}
+
+
+@pytest.mark.parametrize("recent", [False, True])
+@pytest.mark.parametrize("raises", [False, True])
+def test_a_function_that_writes_nothing_is_checked(client, demo, own, recent, raises):
+    rival, seen = demo.client("west"), []
+    client.write(update(own).set(n=1))
+
+    def look(attempt):
+        seen.append(attempt.get(own, "n"))
+        rival.write(update(own).set(n=True))
+        if raises:
+            raise KeyError
+
+    with pytest.raises(KeyError) if raises else contextlib.nullcontext():
+        client.transact(look, recent=recent)
+    assert repr(seen) == ("[1]" if recent else "[1, True]")
+
+
+def test_a_search_in_a_function_must_say_that_it_is_unchecked(client, own):
+    def find(**options):
+        return next(client.search({"carrier": own}, **options)).items
+
+    with pytest.raises(Invalid):
+        client.transact(lambda _: find())
+    assert client.transact(lambda _: find(unchecked=True)).value == find() == []
+
+
+def test_many_writes_to_one_entity_keep_their_order(client, own):
+    sizes = [5000, 1, 100_000, 1, 1]
+    updates = [
+        update(f"{own}{k}").set(n=n, pad="x" * it) for n, it in enumerate(sizes) for k in "ab"
+    ]
+    positions = client.write_many(updates)
+    assert positions[::2] == sorted(positions[::2]) and positions[1::2] == sorted(positions[1::2])
+    assert client.write_many(updates[::-1], regional=True) == [None] * len(updates)
+    assert client.get(own + "a")["n"] == client.get(own + "b")["n"] == 0
+
+
+def test_a_watch_from_the_present_has_its_start_before_any_stream(client, own):
+    before = client.write(update(own).set(n=0))
+    events = client.watch(prefix=own)
+    start = next(events)
+    assert isinstance(start, Progress) and start.position >= before
+    after = client.write(update(own).set(n=1))
+    assert next(event for event in events if isinstance(event, Entry)).position == after
 
 
 def test_a_transaction_and_a_watch_name_their_branch_even_once_the_bookmark_is_forgotten(

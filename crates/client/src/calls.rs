@@ -5,6 +5,7 @@ use meridian_model::api::{self, Ack, At, Call, Code, CopyDigest, Reply};
 use meridian_model::query::EntityState;
 use meridian_model::{Condition, Key, Outcome, Position, Selection, Transaction, Value};
 
+use crate::updates::in_turn;
 use crate::{Client, Error, Update};
 
 /// Some entities, as they were at one position.
@@ -93,7 +94,7 @@ impl Client {
         updates: impl IntoIterator<Item = Update>,
     ) -> Result<Outcome, Error> {
         let conditions = conditions.into_iter().collect();
-        let writes = updates.into_iter().map(Into::into).collect();
+        let writes = updates.into_iter().map(Into::into).flat_map(in_turn).collect();
         self.commit(Transaction { reads: Vec::new(), conditions, writes, ..Default::default() })
             .await
     }

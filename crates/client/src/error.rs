@@ -51,7 +51,7 @@ pub enum Error {
     Contended {
         /// How many times its closure ran.
         attempts: u32,
-        /// Its last rejection or expiry.
+        /// Its last rejection or expiry. A run with nothing to commit expires if its snapshot was stale.
         last: Outcome,
     },
     /// A transaction's closure gave up, with [`Error::abort`].

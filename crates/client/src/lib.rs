@@ -39,7 +39,7 @@
 //! # Consistency
 //!
 //! Every write has a *position* in one global log, and every read is a snapshot at one position.
-//! Transactions that write are strictly serializable, by optimistic concurrency control.
+//! Transactions are strictly serializable, by optimistic concurrency control.
 //!
 //! Reads are served in the client's own region, so they may trail other clients' writes. They never
 //! trail this client's: it sends a *bookmark* (a causal token) with each request, so it reads its
@@ -69,6 +69,7 @@ mod config;
 mod error;
 mod hedge;
 mod link;
+mod own_writes;
 mod pages;
 mod prepared;
 mod resend;

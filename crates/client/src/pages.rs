@@ -5,6 +5,7 @@ use meridian_model::query::Search;
 use meridian_model::{Key, Position, Write, limits};
 
 use crate::calls::wrong_reply;
+use crate::transact::require_outside_transaction;
 use crate::{Client, Error};
 
 /// One page of a search or a history.
@@ -30,6 +31,7 @@ pub struct Pages<T> {
     limit: u32,
     page: Option<PageToken>,
     finished: bool,
+    is_unchecked: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -75,7 +77,7 @@ impl Client {
 impl<T> Pages<T> {
     fn new(client: &Client, query: PagedQuery, unpack: fn(Reply) -> Option<Page<T>>) -> Self {
         let (client, at, limit) = (client.clone(), At::Recent, limits::DEFAULT_PAGE);
-        Self { client, query, unpack, at, limit, page: None, finished: false }
+        Self { client, query, unpack, at, limit, page: None, finished: false, is_unchecked: false }
     }
 
     /// Chooses the snapshot. The default is a recent one that includes this client's own writes.
@@ -93,11 +95,20 @@ impl<T> Pages<T> {
         Self { page: Some(page), ..self }
     }
 
+    /// Allows a search inside a [transaction](Client::transact), where it is otherwise invalid.
+    /// Nothing checks at the commit that it would still find the same entities.
+    pub fn unchecked(self) -> Self {
+        Self { is_unchecked: true, ..self }
+    }
+
     /// Fetches the next page, or returns `None` after the last. After an error it can be called
     /// again, and skips nothing.
     pub async fn next(&mut self) -> Result<Option<Page<T>>, Error> {
         if self.finished {
             return Ok(None);
+        }
+        if matches!(self.query, PagedQuery::Search(_)) && !self.is_unchecked {
+            require_outside_transaction()?;
         }
         let (limit, page, at) = (self.limit, self.page.clone(), self.at);
         let call = match self.query.clone() {

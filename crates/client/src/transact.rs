@@ -7,23 +7,44 @@
 //!
 //! The next attempt reads afresh if the list is truncated or has no values, or if the cluster held
 //! the rejection until the caller's turn and others have committed meanwhile.
+//!
+//! A run that has nothing to commit is checked by reading the same again, at the latest position. If
+//! anything differs, the next attempt starts from there, and needs no check. So a reader needs no
+//! right to write, adds nothing to the log, and cannot be starved by writers.
 
-use meridian_model::api::{At, Call, Code, Reply};
+use std::collections::VecDeque;
+
+use meridian_model::api::{self, At, Call, Code, Reply};
 use meridian_model::query::{Cell, EntityState};
 use meridian_model::{
-    Condition, Conflict, Key, Name, Outcome, Position, Read, Selection, Transaction, Value,
+    Condition, Conflict, Decline, FieldRef, Key, Name, Outcome, Position, Read, Selection,
+    Transaction, Value, WriteIntent,
 };
 use tokio::time::Instant;
 
 use crate::calls::wrong_reply;
+use crate::own_writes::OwnWrites;
+use crate::updates::in_turn;
 use crate::{Client, Error, Snapshot, Update};
+
+tokio::task_local! {
+    /// Set while a transaction's closure runs.
+    static IN_TRANSACTION: ();
+}
+
+/// A search's hits are not checked at the commit, so a closure must not rely on them unawares.
+pub(crate) fn require_outside_transaction() -> Result<(), Error> {
+    let why = "a transaction does not protect a search, so its hits may have changed by the commit; \
+               keep a counter or a list in an entity and read that, or call `Pages::unchecked`";
+    IN_TRANSACTION.try_with(|()| Err(api::Error::invalid(why).into())).unwrap_or(Ok(()))
+}
 
 /// The result of [`Client::transact`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transacted<T> {
     /// What the closure returned on its last run.
     pub value: T,
-    /// Where the transaction committed; or its snapshot, if it only read; or 0, if it did nothing.
+    /// Where the transaction committed; or, if it only read, where that held; or 0, if it did nothing.
     pub position: Position,
     /// How many times the closure ran.
     pub attempts: u32,
@@ -32,7 +53,7 @@ pub struct Transacted<T> {
 /// One run of a transaction's closure.
 ///
 /// Its reads are all from one snapshot, and are checked for conflicts when it commits. Its writes
-/// are buffered until then, so its own reads do not see them.
+/// are buffered until then. Each read, condition and write sees the writes before it.
 #[derive(Debug)]
 pub struct Attempt {
     client: Client,
@@ -40,7 +61,17 @@ pub struct Attempt {
     snapshot: Option<Position>,
     /// What has been read of the snapshot, or learnt from a rejection.
     known: Vec<CachedRead>,
+    /// The calls that read it, if the snapshot may be from before the transaction began.
+    unchecked: Option<Vec<Vec<(Key, Selection)>>>,
     transaction: Transaction,
+    /// What has yet to join `transaction`, since that may take a read.
+    pending: VecDeque<Step>,
+}
+
+#[derive(Debug)]
+enum Step {
+    Require(Condition),
+    Write(WriteIntent),
 }
 
 #[derive(Debug)]
@@ -54,8 +85,10 @@ impl Client {
     /// Runs `body`, and atomically commits what it wrote if nothing that it read has changed since.
     ///
     /// After a conflict, `body` is run again on fresh values, so it should have no other side
-    /// effects. If it returns an error, nothing is written. If it only reads, nothing is sent to
-    /// commit, and it has seen one consistent snapshot. The client's timeout covers all the runs.
+    /// effects. If it returns an error, nothing is written. The client's timeout covers all the runs.
+    ///
+    /// A run that only reads, or that [aborts](Error::abort), is checked too: it is run again if it
+    /// has missed a write that was acked before this call. That takes a round trip between regions.
     ///
     /// ```no_run
     /// # use meridian_client::{Client, Error, update};
@@ -79,15 +112,40 @@ impl Client {
     /// [required](Attempt::require) condition is false; as well as the errors of any call.
     pub async fn transact<T>(
         &self,
+        body: impl AsyncFnMut(&mut Attempt) -> Result<T, Error>,
+    ) -> Result<Transacted<T>, Error> {
+        self.run_until_done(body, At::Latest).await
+    }
+
+    /// Like [`Client::transact`], but a run that only reads, or that aborts, is not checked. It has
+    /// seen one recent snapshot, which may lack other clients' writes. That waits for no other
+    /// region, and works in one that is cut off.
+    pub async fn transact_recent<T>(
+        &self,
+        body: impl AsyncFnMut(&mut Attempt) -> Result<T, Error>,
+    ) -> Result<Transacted<T>, Error> {
+        self.run_until_done(body, At::Recent).await
+    }
+
+    async fn run_until_done<T>(
+        &self,
         mut body: impl AsyncFnMut(&mut Attempt) -> Result<T, Error>,
+        freshness: At,
     ) -> Result<Transacted<T>, Error> {
         let mut attempt = Attempt::new(self);
         let mut attempts = 0;
         loop {
             attempts += 1;
             let is_exhausted = |deadline| attempts >= self.attempts || Instant::now() >= deadline;
-            let value = match body(&mut attempt).await {
-                Ok(value) => value,
+            let result = match IN_TRANSACTION.scope((), async { body(&mut attempt).await }).await {
+                Ok(value) => attempt.take_pending().await.map(|()| value),
+                Err(error) => Err(error),
+            };
+            let transaction = std::mem::take(&mut attempt.transaction);
+            attempt.pending.clear();
+            let has_more = !transaction.writes.is_empty() || !transaction.conditions.is_empty();
+            let value = match result {
+                Ok(value) if has_more => value,
                 // Its snapshot was dropped before it had finished reading.
                 Err(error)
                     if attempt.lost_its_snapshot(&error) && !is_exhausted(attempt.deadline) =>
@@ -95,13 +153,22 @@ impl Client {
                     attempt.start_afresh();
                     continue;
                 }
+                Ok(_) | Err(Error::Aborted(_) | Error::Declined { .. }) => {
+                    let holds =
+                        freshness == At::Recent || attempt.check(&transaction.reads).await?;
+                    let position = attempt.snapshot.unwrap_or_default();
+                    if holds {
+                        return result.map(|value| Transacted { value, position, attempts });
+                    } else if is_exhausted(attempt.deadline) {
+                        return Err(Error::Contended {
+                            attempts,
+                            last: Outcome::Expired { position },
+                        });
+                    }
+                    continue;
+                }
                 Err(error) => return Err(error),
             };
-            let transaction = std::mem::take(&mut attempt.transaction);
-            if transaction.writes.is_empty() && transaction.conditions.is_empty() {
-                let position = attempt.snapshot.unwrap_or_default();
-                return Ok(Transacted { value, position, attempts });
-            }
             attempt.keep_only(&transaction.reads);
             let response = attempt
                 .client()
@@ -148,33 +215,45 @@ impl Attempt {
 
     /// Reads many entities in one round trip. A write to any selected attribute is a conflict, so
     /// select only what the decision depends on.
+    ///
+    /// An attribute that this run has written has the snapshot's position as its version. To know
+    /// its value, this also reads whatever that depends on: the number added to, the source of a
+    /// copy, or the pointer of an [`update_from`](crate::update_from) that may have changed it.
     pub async fn read<K: Into<Key>>(
         &mut self,
         entities: impl IntoIterator<Item = (K, Selection)>,
     ) -> Result<Snapshot, Error> {
         let wanted = Vec::from_iter(entities.into_iter().map(|(key, what)| (key.into(), what)));
+        self.take_pending().await?;
         let position = self.fetch(&wanted).await?;
         let mut entities = Vec::with_capacity(wanted.len());
-        for (entity, attributes) in wanted {
-            let state = self.cached(&entity, &attributes).ok_or_else(wrong_reply)?;
-            entities.push((entity.clone(), select(state, &attributes)));
-            let read = Read { entity, attributes, position };
-            if !self.transaction.reads.contains(&read) {
-                self.transaction.reads.push(read);
-            }
+        for (entity, attributes) in &wanted {
+            let state = self.cached(entity, attributes).ok_or_else(wrong_reply)?;
+            entities.push((entity.clone(), select(state, attributes)));
         }
-        Ok(Snapshot { position, entities })
+        if self.transaction.writes.is_empty() {
+            self.depend_on(wanted);
+            return Ok(Snapshot { position, entities });
+        }
+        self.depend_on(wanted.iter().filter(|(_, what)| *what == Selection::All).cloned());
+        let lay_over = |own: &mut OwnWrites<'_>| {
+            let states = wanted.iter().zip(&entities).map(|(wanted, (entity, stored))| {
+                Ok((entity.clone(), own.entity(wanted, stored, position)?))
+            });
+            states.collect()
+        };
+        Ok(Snapshot { position, entities: self.with_own_writes(lay_over).await? })
     }
 
-    /// Adds a condition, which is evaluated at the commit and so cannot conflict. If it is false,
-    /// the transaction ends with [`Error::Declined`] and is not run again.
+    /// Adds a condition, which is evaluated at the commit, after the writes so far, and so cannot
+    /// conflict. If it is false, the transaction ends with [`Error::Declined`] and is not run again.
     pub fn require(&mut self, condition: Condition) {
-        self.transaction.conditions.push(condition);
+        self.pending.push_back(Step::Require(condition));
     }
 
-    /// Adds a write. Where two touch the same attribute, the later one wins.
+    /// Adds a write, which applies after those so far.
     pub fn write(&mut self, update: Update) {
-        self.transaction.writes.push(update.into());
+        self.pending.push_back(Step::Write(update.into()));
     }
 
     fn new(client: &Client) -> Self {
@@ -183,8 +262,87 @@ impl Attempt {
             deadline: Instant::now() + client.timeout,
             snapshot: None,
             known: Vec::new(),
+            unchecked: Some(Vec::new()),
             transaction: Transaction::default(),
+            pending: VecDeque::new(),
         }
+    }
+
+    /// A step leaves the queue only once it is done, since this future may be dropped.
+    async fn take_pending(&mut self) -> Result<(), Error> {
+        while let Some(step) = self.pending.front() {
+            match step {
+                Step::Require(condition) => {
+                    let condition = match self.transaction.writes.len() {
+                        0 => condition.clone(),
+                        writes => Condition::AfterWrites(writes as u32, vec![condition.clone()]),
+                    };
+                    self.transaction.conditions.push(condition);
+                }
+                Step::Write(intent) => {
+                    let intent = intent.clone();
+                    let resolved = self.with_own_writes(|own| own.resolve(&intent)).await?;
+                    self.transaction.writes.extend(resolved.into_iter().flat_map(in_turn));
+                }
+            }
+            self.pending.pop_front();
+        }
+        Ok(())
+    }
+
+    /// Asks a question of the writes so far, and reads what its answer depends on.
+    async fn with_own_writes<T>(
+        &mut self,
+        ask: impl Fn(&mut OwnWrites<'_>) -> Result<T, Decline>,
+    ) -> Result<T, Error> {
+        loop {
+            let (answer, used) = {
+                let stored = |FieldRef { entity, attribute }: FieldRef<'_>| {
+                    let state = self.cached(entity, &Selection::only([attribute.clone()]))?;
+                    state.value(attribute).cloned()
+                };
+                let mut own = OwnWrites::new(&self.transaction.writes, &stored);
+                (ask(&mut own), own.used())
+            };
+            if used.iter().all(|(entity, names)| self.cached(entity, names).is_some()) {
+                self.depend_on(used);
+                let position = self.snapshot.unwrap_or_default();
+                return answer.map_err(|reason| Error::Declined {
+                    position,
+                    reason,
+                    values_omitted: false,
+                });
+            }
+            self.fetch(&used).await?;
+        }
+    }
+
+    /// Adds attributes that have been fetched to the read set.
+    fn depend_on(&mut self, read: impl IntoIterator<Item = (Key, Selection)>) {
+        for (entity, attributes) in read {
+            let position = self.snapshot.expect("a fetch has chosen the snapshot");
+            let read = Read { entity, attributes, position };
+            if !self.transaction.reads.contains(&read) {
+                self.transaction.reads.push(read);
+            }
+        }
+    }
+
+    /// Moves to a snapshot that has everything acked before the transaction began, and returns
+    /// whether these reads find the same there.
+    async fn check(&mut self, reads: &[Read]) -> Result<bool, Error> {
+        let Some(calls) = self.unchecked.take() else { return Ok(true) };
+        let found = |attempt: &Self| {
+            Vec::from_iter(reads.iter().map(|Read { entity, attributes, .. }| {
+                attempt.cached(entity, attributes).map(|state| select(state, attributes))
+            }))
+        };
+        let before = found(self);
+        (self.snapshot, self.known) = Default::default();
+        for wanted in calls {
+            self.fetch_at(wanted, At::Latest).await?;
+        }
+        Ok(before == found(self))
     }
 
     fn client(&self) -> Client {
@@ -198,8 +356,18 @@ impl Attempt {
         if let (Some(position), []) = (self.snapshot, &unknown[..]) {
             return Ok(position);
         }
-        let at = self.snapshot.map_or(At::Recent, At::Exactly);
+        self.fetch_at(unknown, At::Recent).await
+    }
+
+    /// Reads from the snapshot, which `first` chooses if there is none yet.
+    async fn fetch_at(
+        &mut self,
+        unknown: Vec<(Key, Selection)>,
+        first: At,
+    ) -> Result<Position, Error> {
+        let at = self.snapshot.map_or(first, At::Exactly);
         let Snapshot { position, entities } = self.client().read(unknown.clone(), at).await?;
+        self.unchecked.iter_mut().for_each(|calls| calls.push(unknown.clone()));
         for ((entity, selection), (_, state)) in unknown.into_iter().zip(entities) {
             self.known.push(CachedRead { entity, selection, state });
         }
@@ -217,7 +385,7 @@ impl Attempt {
     }
 
     fn start_afresh(&mut self) {
-        (self.snapshot, self.known, self.transaction) = Default::default();
+        (self.snapshot, self.known, self.unchecked) = (None, Vec::new(), Some(Vec::new()));
     }
 
     /// Forgets what this run did not read, since its rejection will say nothing of that.
@@ -231,7 +399,7 @@ impl Attempt {
 
     /// Turns what is known into the snapshot at a rejection's position.
     fn move_to(&mut self, position: Position, conflicts: Vec<Conflict>) {
-        self.snapshot = Some(position);
+        (self.snapshot, self.unchecked) = (Some(position), None);
         // They are sorted, so an entity's removal comes before what was written since.
         for conflict in &conflicts {
             let known = self.known.iter_mut().filter(|known| known.entity == conflict.entity);

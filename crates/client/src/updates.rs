@@ -1,5 +1,7 @@
 //! Builders for conditions and writes.
 
+use std::collections::BTreeSet;
+
 use meridian_model::api::{Error, PlainWrite};
 use meridian_model::{Condition, Edit, Field, Key, Name, Test, Value, WriteIntent, WriteTarget};
 
@@ -7,7 +9,7 @@ use meridian_model::{Condition, Edit, Field, Key, Name, Test, Value, WriteIntent
 ///
 /// A plain write can only [`set`](Update::set) and [`unset`](Update::unset). The rest needs
 /// [`Client::write_if`](crate::Client::write_if) or [`Client::transact`](crate::Client::transact).
-/// An update may name each attribute once.
+/// Several changes to one attribute apply in turn.
 #[derive(Clone, Debug, PartialEq)]
 #[must_use]
 pub struct Update(WriteIntent);
@@ -20,6 +22,7 @@ pub fn update(entity: impl Into<Key>) -> Update {
 
 /// Starts an update of the entity that an attribute points to: the one whose key is that
 /// attribute's value just before the commit. If the attribute is absent, the update is skipped.
+/// In an [`Attempt`](crate::Attempt), the pointer is read after the earlier updates.
 pub fn update_from(entity: impl Into<Key>, attribute: impl Into<Name>) -> Update {
     let target = WriteTarget::From(Field::new(entity, attribute));
     Update(WriteIntent { target, remove: false, edits: Vec::new() })
@@ -48,13 +51,17 @@ impl Update {
     }
 
     /// Sets an attribute to the value that `source` has just before the commit, or removes it if
-    /// `source` is absent.
+    /// `source` is absent. In an [`Attempt`](crate::Attempt), that is after the earlier updates.
     pub fn copy(self, attribute: impl Into<Name>, source: Field) -> Self {
         self.edit(attribute, Edit::Copy(source))
     }
 
     fn edit(mut self, attribute: impl Into<Name>, edit: Edit) -> Self {
-        self.0.edits.push((attribute.into(), edit));
+        let attribute = attribute.into();
+        if !matches!(edit, Edit::Add(_)) {
+            self.0.edits.retain(|(earlier, _)| *earlier != attribute);
+        }
+        self.0.edits.push((attribute, edit));
         self
     }
 
@@ -74,6 +81,22 @@ impl Update {
             changes: changes.collect::<Result<_, _>>()?,
         })
     }
+}
+
+/// Splits a write wherever it comes back to an attribute, since the cluster takes each once in a write.
+pub(crate) fn in_turn(WriteIntent { target, remove, edits }: WriteIntent) -> Vec<WriteIntent> {
+    let empty = |remove| WriteIntent { target: target.clone(), remove, edits: Vec::new() };
+    let (mut done, mut last, mut names) = (Vec::new(), empty(remove), BTreeSet::new());
+    for (name, edit) in edits {
+        if names.contains(&name) {
+            done.push(std::mem::replace(&mut last, empty(false)));
+            names.clear();
+        }
+        names.insert(name.clone());
+        last.edits.push((name, edit));
+    }
+    done.push(last);
+    done
 }
 
 impl From<Update> for WriteIntent {

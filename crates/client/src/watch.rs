@@ -68,8 +68,8 @@ pub struct Watch {
 impl Client {
     /// Follows the changes to the entities that pass `filter`.
     ///
-    /// Nothing is sent until [`Watch::next`] is first called, so that is when [`Start::Now`]
-    /// starts.
+    /// Nothing is sent until [`Watch::next`] is first called. With [`Start::Now`], that gives an
+    /// [`Event::Progress`] with the position where the watch starts, and nothing after it is skipped.
     ///
     /// ```no_run
     /// # use meridian_client::{Client, Error, Event, Start, model::query::KeyFilter};

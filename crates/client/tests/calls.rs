@@ -4,11 +4,13 @@
 
 use std::time::Duration;
 
-use meridian_client::{Client, Config, Error, Event, Start, remove, update, when};
+use meridian_client::{Client, Config, Error, Event, Start, remove, update, update_from, when};
 use meridian_harness::{GatewayBehaviour, HeldCall, TestCluster, too_old};
 use meridian_model::api::{At, Call, Code, Reply};
 use meridian_model::query::{KeyFilter, Search};
-use meridian_model::{Bookmark, ClusterId, LogPoint, Outcome, Position, Region, Selection, Value};
+use meridian_model::{
+    Bookmark, ClusterId, Field, LogPoint, Outcome, Position, Region, Selection, Value,
+};
 use tokio::task::JoinSet;
 
 fn client(cluster: &TestCluster, region: u8) -> Client {
@@ -204,6 +206,93 @@ async fn a_closure_ends_without_effect_when_it_must() {
     let logged = cluster.position().await;
     let looked = client.transact(async |attempt| attempt.get("g", "n").await).await.unwrap();
     assert_eq!((looked.value, cluster.position().await), (None, logged));
+}
+
+#[tokio::test]
+async fn a_closure_reads_its_own_writes() {
+    let (_cluster, client, _) = start().await;
+    let stored = [
+        update("box").set("slot", "slot/1").set("n", 10),
+        update("slot/1").set("holder", "box"),
+        update("old").set("a", 1).set("b", 1),
+    ];
+    assert!(client.write_if([], stored).await.unwrap().is_committed());
+    let values = |snapshot: meridian_client::Snapshot| {
+        let cells = snapshot.entities.into_iter().flat_map(|(key, state)| {
+            state
+                .cells
+                .into_iter()
+                .filter_map(move |it| Some((key.clone(), it.attribute, it.value?)))
+        });
+        Vec::from_iter(cells)
+    };
+    let everything = ["box", "slot/1", "slot/2", "old"].map(|key| (key, Selection::All));
+    let done = client.transact(async |attempt| {
+        attempt.write(update("box").add("n", 1).add("n", 0.5));
+        attempt.require(when("box", "n").equals(11.5));
+        attempt.write(update_from("box", "slot").unset("holder"));
+        assert_eq!(attempt.get("slot/1", "holder").await?, None);
+        attempt.write(update("box").set("slot", "slot/2"));
+        attempt.write(update_from("box", "slot").copy("load", Field::new("box", "n")));
+        assert_eq!(attempt.get("slot/2", "load").await?, Some(11.5.into()));
+        attempt.write(remove("old").add("a", 5));
+        assert_eq!(attempt.get("old", "a").await?, Some(5.into()));
+        assert_eq!(attempt.get("old", "b").await?, None);
+        attempt.read(everything.clone()).await
+    });
+    let seen = values(done.await.unwrap().value);
+    assert_eq!(seen.len(), 4);
+    assert_eq!(seen, values(client.read(everything, At::Recent).await.unwrap()));
+}
+
+#[tokio::test]
+async fn a_closure_depends_on_what_its_own_values_came_from_and_on_nothing_that_it_overwrote() {
+    let (_cluster, client, rival) = start().await;
+    for (attribute, attempts) in [("overwritten", 1), ("added", 2)] {
+        let mut rivalry = Some(update("e").set(attribute, 7));
+        let done = client.transact(async |attempt| {
+            attempt.write(update("e").set("overwritten", 1).add("added", 1));
+            let seen = attempt.get("e", attribute).await?;
+            if let Some(update) = rivalry.take() {
+                rival.write(update).await?;
+            }
+            Ok(seen)
+        });
+        let done = done.await.unwrap();
+        assert_eq!(done.attempts, attempts);
+        assert_eq!(done.value.as_ref(), client.get("e").await.unwrap().value(attribute));
+    }
+}
+
+#[tokio::test]
+async fn a_closure_that_writes_nothing_or_aborts_is_checked_unless_recent_will_do() {
+    let (_cluster, client, rival) = start().await;
+    for (n, is_recent, aborts) in [(1, false, false), (2, false, true), (3, true, false)] {
+        let mut runs = 0;
+        let body = async |attempt: &mut meridian_client::Attempt| {
+            let seen = attempt.get("e", "n").await?;
+            runs += 1;
+            rival.write(update("e").set("n", n)).await?;
+            if aborts && runs == 1 { Err(Error::abort("stale")) } else { Ok(seen) }
+        };
+        let done = if is_recent {
+            client.transact_recent(body).await
+        } else {
+            client.transact(body).await
+        };
+        let expected = if is_recent { (n - 1, 1) } else { (n, 2) };
+        assert_eq!((done.unwrap().value, runs), (Some(expected.0.into()), expected.1));
+    }
+}
+
+#[tokio::test]
+async fn a_search_in_a_closure_must_say_that_it_is_unchecked() {
+    let (_cluster, client, _) = start().await;
+    let search = || client.search(Search { text: "fish".into(), ..Search::default() });
+    let unaware = client.transact(async |_| search().all().await).await;
+    assert_eq!(unaware.unwrap_err().code(), Some(Code::Invalid));
+    let aware = client.transact(async |_| search().unchecked().all().await).await;
+    assert_eq!(aware.unwrap().value, search().all().await.unwrap());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

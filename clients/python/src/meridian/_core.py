@@ -186,35 +186,32 @@ class Core(Generic[Http, Permits]):
     def prepare_write(self, update: Update) -> PreparedRequest[int]:
         """A `write` for `settle` to send, for a caller that may be cancelled halfway."""
         return PreparedRequest(
-            self._session, "write", update.json, lambda json: int(json["position"])
+            self._session, "write", update._plain(), lambda json: int(json["position"])
         )
 
     def prepare_write_many(
         self, updates: Iterable[Update], *, regional: bool = False
     ) -> PreparedRequest[list[Written]]:
         """The same, for `write_many`."""
-        writes = [update.json for update in updates]
+        writes = [update._plain() for update in updates]
         return Writes(self._session, writes, "regional" if regional else "global")
 
     def prepare_write_if(
         self, conditions: Iterable[Condition], updates: Iterable[Update]
     ) -> PreparedRequest[Outcome]:
         """The same, for `write_if`."""
-        return self._commit([], conditions, updates)
+        writes = [write for update in updates for write in update._writes()]
+        return self._commit([], [condition.json for condition in conditions], writes)
 
     def _write_regional(self, update: Update) -> PreparedRequest[None]:
         return PreparedRequest(
-            self._session, "write", {**update.json, "ack": "regional"}, lambda _: None
+            self._session, "write", {**update._plain(), "ack": "regional"}, lambda _: None
         )
 
     def _commit(
-        self, reads: list[Json], conditions: Iterable[Condition], updates: Iterable[Update]
+        self, reads: list[Json], conditions: list[Json], writes: list[Json]
     ) -> PreparedRequest[Outcome]:
-        body = {
-            "reads": reads,
-            "conditions": [condition.json for condition in conditions],
-            "writes": [update.json for update in updates],
-        }
+        body = {"reads": reads, "conditions": conditions, "writes": writes}
         return PreparedRequest(self._session, "transact", body, parse_outcome)
 
     def _read(

@@ -9,9 +9,8 @@ from typing import Any, Self
 import httpx
 
 from ._core import CALLS_AT_ONCE, TRANSPORT_ERRORS, Core, answered, broken, page_fields
-from ._errors import TooOld
 from ._resend import TOO_MANY_CALLS, Answer, Broken, PreparedRequest, Send, Steps, Written
-from ._transact import BaseAttempt
+from ._transact import BaseAttempt, require_outside_transaction
 from ._types import Change, Event, Outcome, Page, Snapshot, T, Transacted, Value
 from ._updates import Condition, Update
 from ._watch import Cursor
@@ -53,7 +52,7 @@ class Client(Core[httpx.Client, threading.Semaphore]):
         self.settle(self._write_regional(update))
 
     def write_many(self, updates: Iterable[Update], *, regional: bool = False) -> list[Written]:
-        """Up to 1,000 plain writes. Each succeeds or fails by itself, and in any order.
+        """Up to 1,000 plain writes, which succeed or fail one by one, in order for each entity.
 
         It returns each one's position or error. If any is still unknown at the timeout it raises
         `Unknown`, and settling that gives them all.
@@ -68,18 +67,23 @@ class Client(Core[httpx.Client, threading.Semaphore]):
         """
         return self.settle(self.prepare_write_if(conditions, updates))
 
-    def transact(self, body: Callable[["Attempt"], T]) -> Transacted[T]:
+    def transact(self, body: Callable[["Attempt"], T], *, recent: bool = False) -> Transacted[T]:
         """Runs `body`, and atomically commits what it wrote if nothing it read has changed since.
 
         After a conflict it is run again on fresh values, so it should have no other side effects.
         If it raises, nothing is written. Raises `Contended` if it runs out of attempts or of time.
+
+        A run that only reads, or that raises, is checked too: it is run again if it has missed a
+        write that was acked before this call. With `recent` it is not, and so waits for no other
+        region.
         """
-        attempt = Attempt(self)
+        attempt = Attempt(self, recent)
         while True:
             try:
-                value = body(attempt)
-            except TooOld as error:
-                if not attempt._lost_its_snapshot(error):
+                with attempt._running():
+                    value = body(attempt)
+            except Exception as error:
+                if not self._run(attempt._recover(error)):
                     raise
             else:
                 if done := self._run(attempt._finish(value)):
@@ -124,9 +128,15 @@ class Client(Core[httpx.Client, threading.Semaphore]):
         at: int | None = None,
         at_least: int | None = None,
         latest: bool = False,
+        unchecked: bool = False,
     ) -> Iterator[Page[str]]:
-        """The keys that match, `limit` at a time. Every page is from the first one's position."""
+        """The keys that match, `limit` at a time. Every page is from the first one's position.
+
+        Nothing checks a search at a commit, so in a transaction's function it must be `unchecked`.
+        """
         while True:
+            if not unchecked:
+                require_outside_transaction()
             fields = {"limit": limit, **page_fields(at, at_least, latest, page)}
             found = self.settle(self._search(dict(where or {}), text, fields))
             yield found
@@ -160,12 +170,16 @@ class Client(Core[httpx.Client, threading.Semaphore]):
         prefix: str | None = None,
         share: tuple[int, int] | None = None,
     ) -> Generator[Event, None, None]:
-        """Follows the log from `after`, from a snapshot, or from when it is first iterated.
+        """Follows the log from `after`, from a snapshot, or from the present.
+
+        The present is found when it is first iterated, and is the position of its first event.
 
         It waits out failures for as long as they last, and goes on exactly where it was. An error
         means that it is invalid, or cannot go on without a gap. `share=(0, 8)` is the first eighth.
         """
         cursor = Cursor(self._session, after, snapshot, entity, prefix, share)
+        if after is None and not snapshot:
+            yield self._run(cursor.find_present(self))
         while True:
             url, params = cursor.open()
             request = self._state.http.stream(
@@ -207,7 +221,7 @@ class Attempt(BaseAttempt):
     """One run of a transaction's function.
 
     Its reads are all from one snapshot, and are checked when it commits. Its writes are buffered
-    until then, so its reads do not see them.
+    until then. Each read, condition and write sees the writes before it.
     """
 
     _client: Client

@@ -6,18 +6,48 @@ next attempt starts from that without asking a store, which leaves less time for
 
 The next attempt reads afresh if the list is truncated or has no values, or if the cluster held the
 rejection until the caller's turn and others have committed meanwhile.
+
+A run that has nothing to commit is checked by reading the same again, at the latest position. If
+anything differs, the next attempt starts from there, and needs no check. So a reader needs no right
+to write, adds nothing to the log, and cannot be starved by writers.
 """
 
 import time
-from collections.abc import Iterable
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any
 
 from ._core import Core, given, listed
-from ._errors import Contended, DeclinedError, TooOld
+from ._errors import Contended, DeclinedError, Error, Invalid, TooOld
+from ._own_writes import OwnWrites
 from ._resend import PreparedRequest, Steps
-from ._types import Committed, Conflict, Declined, Rejected, Snapshot, T, Transacted, Value
+from ._types import (
+    Committed,
+    Conflict,
+    Declined,
+    Expired,
+    Json,
+    Rejected,
+    Snapshot,
+    T,
+    Transacted,
+    Value,
+)
 from ._updates import Condition, Update
+
+_ATTEMPT: ContextVar["BaseAttempt | None"] = ContextVar("attempt", default=None)
+
+
+def require_outside_transaction() -> None:
+    """A search's hits are not checked at the commit, so a function must not trust them."""
+    if (attempt := _ATTEMPT.get()) and attempt._is_running:
+        raise Invalid(
+            "a transaction does not protect a search, so its hits may have changed by the commit; "
+            "keep a counter or a list in an entity and read that, or pass unchecked=True"
+        )
 
 
 @dataclass
@@ -40,6 +70,12 @@ class _View:
         pairs = ((name, self.values.get(name)) for name in (names or self.values))
         return {name: value for name, value in pairs if value is not None}
 
+    def is_unchanged_in(self, later: "_View") -> bool:
+        """Python would call 1, 1.0 and `True` equal, so values are compared as they print."""
+        names = None if self.whole else [*self.values]
+        before, after = (sorted(it.select(names).items()) for it in (self, later))
+        return repr(before) == repr(after)
+
     def correct(self, conflict: Conflict) -> None:
         if conflict.attribute is None:
             self.values = dict.fromkeys(self.values)
@@ -48,26 +84,45 @@ class _View:
 
 
 class BaseAttempt:
-    def __init__(self, client: Core[Any, Any]) -> None:
-        self._client = client
+    def __init__(self, client: Core[Any, Any], recent: bool) -> None:
+        self._client, self._recent, self._is_running = client, recent, False
         self._deadline = time.monotonic() + client._timeout
         self._runs = 1
         self._anchor = ""
         self._start(None, {})
 
     def require(self, condition: Condition) -> None:
-        """The transaction is declined, and not run again, unless this holds where it commits."""
-        self._conditions.append(condition)
+        """The transaction is declined, and not run again, unless this holds where it commits.
+
+        It is tested after the writes so far.
+        """
+        self._pending.append(condition)
 
     def write(self, update: Update) -> None:
-        """Adds a write. Where two touch the same attribute, the later one wins."""
-        self._updates.append(update)
+        """Adds a write, which applies after those so far."""
+        self._pending.append(update)
+
+    @contextmanager
+    def _running(self) -> Iterator[None]:
+        """A task that the function starts may outlive it, with a copy of its context."""
+        token, self._is_running = _ATTEMPT.set(self), True
+        try:
+            yield
+        finally:
+            self._is_running = False
+            _ATTEMPT.reset(token)
 
     def _start(self, snapshot: int | None, known: dict[str, _View]) -> None:
         self._snapshot, self._known = snapshot, known
         self._seen: dict[str, _View] = {}
-        self._conditions: list[Condition] = []
-        self._updates: list[Update] = []
+        self._unchecked: list[tuple[list[str], list[str] | None]] | None = (
+            [] if snapshot is None else None
+        )
+        """The calls that read `_known`, if the snapshot may predate the transaction."""
+        self._conditions: list[Json] = []
+        self._writes: list[Json] = []
+        self._pending: deque[Condition | Update] = deque()
+        """What has yet to join those two, since that may take a read."""
 
     def _time_left(self) -> float:
         return self._deadline - time.monotonic()
@@ -86,38 +141,123 @@ class BaseAttempt:
         self, entities: str | Iterable[str], attributes: str | Iterable[str] | None
     ) -> Steps[Snapshot]:
         keys, names = listed(entities), None if attributes is None else listed(attributes)
-        unknown = [key for key in keys if not self._known.get(key, _View()).covers(names)]
+        yield from self._take_pending()
+        position = yield from self._fetch(keys, names)
+        stored = {key: self._known[key].select(names) for key in keys}
+        if names is None:
+            for key in keys:
+                self._depend_on(key, None)
+
+        def lay_over(own: OwnWrites) -> dict[str, dict[str, Value]]:
+            return {key: own.entity(key, names, values) for key, values in stored.items()}
+
+        return Snapshot(position, (yield from self._with_own_writes(lay_over)))
+
+    def _fetch(self, keys: list[str], names: list[str] | None, latest: bool = False) -> Steps[int]:
+        """Reads whatever is not yet known, and returns the snapshot's position."""
+        unknown = [key for key in keys if not self._knows(key, names)]
         # The first read to be answered chooses the snapshot. One that raced it is asked again.
         while unknown or self._snapshot is None:
-            prepared = self._client._read(unknown, names, given(at=self._snapshot))
-            found = yield from self._deliver(prepared)
+            at = given(latest=latest or None) if self._snapshot is None else {"at": self._snapshot}
+            found = yield from self._deliver(self._client._read(unknown, names, at))
             if self._snapshot in (None, found.position):
+                if self._unchecked is not None:
+                    self._unchecked.append((unknown, names))
                 self._snapshot, unknown = found.position, []
                 for key, values in found.entities.items():
                     self._known.setdefault(key, _View()).learn(names, values)
-        selected = {key: self._known[key].select(names) for key in keys}
-        for key, values in selected.items():
-            self._seen.setdefault(key, _View()).learn(names, values)
-        return Snapshot(self._snapshot, selected)
+        return self._snapshot
 
-    def _lost_its_snapshot(self, error: TooOld) -> bool:
-        """Whether to run again, because the snapshot was dropped before the run had read it all."""
-        if error.kept is None or self._snapshot is None or self._is_exhausted():
+    def _knows(self, key: str, names: list[str] | None) -> bool:
+        return self._known.get(key, _View()).covers(names)
+
+    def _depend_on(self, key: str, names: list[str] | None) -> None:
+        self._seen.setdefault(key, _View()).learn(names, self._known[key].select(names))
+
+    def _with_own_writes(self, ask: Callable[[OwnWrites], T]) -> Steps[T]:
+        """Asks a question of the writes so far, and reads what its answer depends on."""
+
+        def stored(key: str, name: str) -> Value | None:
+            return self._known.get(key, _View()).values.get(name)
+
+        while True:
+            own = OwnWrites(self._writes, stored, self._snapshot or 0)
+            answer: T | DeclinedError
+            try:
+                answer = ask(own)
+            except DeclinedError as error:
+                answer = error
+            used = [(key, [*names]) for key, names in own.used.items()]
+            if all(self._knows(key, names) for key, names in used):
+                break
+            for key, names in used:
+                yield from self._fetch([key], names)
+        for key, names in used:
+            self._depend_on(key, names)
+        if isinstance(answer, DeclinedError):
+            raise answer
+        return answer
+
+    def _take_pending(self) -> Steps[None]:
+        """Concurrent reads may each do this, so a step is looked at again after any fetch."""
+
+        def resolve_next(own: OwnWrites) -> list[Json]:
+            step = self._pending[0] if self._pending else None
+            return own.resolve(step) if isinstance(step, Update) else []
+
+        while self._pending:
+            writes = yield from self._with_own_writes(resolve_next)
+            self._writes.extend(writes)
+            if self._pending and isinstance(step := self._pending.popleft(), Condition):
+                after = {"all": [step.json], "after_writes": len(self._writes)}
+                self._conditions.append(after if self._writes else step.json)
+
+    def _recover(self, error: Exception) -> Steps[bool]:
+        """Whether to run again, after a run that raised this."""
+        if isinstance(error, DeclinedError) or not isinstance(error, Error):
+            return not (yield from self._check())
+        # The snapshot may have been dropped before the run had read it all.
+        if not isinstance(error, TooOld) or error.kept is None:
+            return False
+        if self._snapshot is None or self._is_exhausted():
             return False
         self._runs += 1
         self._start(None, {})
         return True
 
+    def _check(self) -> Steps[bool]:
+        """Whether a run with nothing to commit stands. If it does not, the next is ready."""
+        calls, self._unchecked = self._unchecked, None
+        if self._recent or not calls:
+            return True
+        self._snapshot, self._known = None, {}
+        for keys, names in calls:
+            position = yield from self._fetch(keys, names, latest=True)
+        if all(view.is_unchanged_in(self._known[key]) for key, view in self._seen.items()):
+            return True
+        if self._is_exhausted():
+            raise Contended(self._runs, Expired(position))
+        self._runs += 1
+        self._start(position, self._known)
+        return False
+
     def _finish(self, value: T) -> Steps[Transacted[T] | None]:
         """Commits the run that returned `value`. `None` if there is to be another."""
-        if not self._updates and not self._conditions:
-            return Transacted(value, self._snapshot or 0, self._runs)
+        try:
+            yield from self._take_pending()
+        except Error as error:
+            if (yield from self._recover(error)):
+                return None
+            raise
+        if not self._writes and not self._conditions:
+            stands = yield from self._check()
+            return Transacted(value, self._snapshot or 0, self._runs) if stands else None
         reads = [
             given(entity=key, attributes=None if view.whole else [*view.values])
             | {"position": self._snapshot}
             for key, view in self._seen.items()
         ]
-        prepared = self._client._commit(reads, self._conditions, self._updates)
+        prepared = self._client._commit(reads, self._conditions, self._writes)
         outcome = yield from self._deliver(prepared)
         if isinstance(outcome, Committed):
             return Transacted(value, outcome.position, self._runs)

@@ -67,7 +67,7 @@ class Transacted(Generic[T]):
 
     value: T
     position: int
-    """Where it committed; or, if it only read, its snapshot; or 0 if it did nothing."""
+    """Where it committed; or, if it only read, where that held; or 0 if it did nothing."""
     attempts: int
 
 

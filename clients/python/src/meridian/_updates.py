@@ -4,14 +4,20 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
 
+from ._errors import Invalid
 from ._types import Json, Value, encode
 
 
 @dataclass(frozen=True)
 class Update:
-    """Changes to one entity. Only `set` and `unset`, of a named entity, make a plain write."""
+    """Changes to one entity. Only `set` and `unset`, of a named entity, make a plain write.
+
+    Several changes to one attribute apply in turn.
+    """
 
     json: Json
+    _earlier: tuple[Json, ...] = ()
+    """The writes before `json`. The cluster takes each attribute once in a write."""
 
     def set(
         self, values: Mapping[str, Value | None] | None = None, /, **named: Value | None
@@ -28,11 +34,25 @@ class Update:
         return self._with("add", {**(amounts or {}), **named})
 
     def copy(self, attribute: str, *, source: tuple[str, str]) -> "Update":
-        """Gives `attribute` the value of an entity's attribute, just before the commit."""
+        """Gives `attribute` the value of an entity's attribute, just before the commit.
+
+        In a transaction's function, that is after the function's earlier writes.
+        """
         return self._with("copy", {attribute: _field(*source)})
 
     def _with(self, kind: str, edits: Json) -> "Update":
-        return Update({**self.json, kind: {**self.json.get(kind, {}), **edits}})
+        others = ("set", "add", "copy") if kind == "add" else {"set", "add", "copy"} - {kind}
+        if any(name in self.json.get(other, ()) for other in others for name in edits):
+            return Update({"entity": self.json["entity"], kind: edits}, (*self._earlier, self.json))
+        return Update({**self.json, kind: {**self.json.get(kind, {}), **edits}}, self._earlier)
+
+    def _writes(self) -> list[Json]:
+        return [*self._earlier, self.json]
+
+    def _plain(self) -> Json:
+        if self._earlier:
+            raise Invalid("only a transaction can add or copy")
+        return self.json
 
 
 def update(entity: str) -> Update:
@@ -41,7 +61,10 @@ def update(entity: str) -> Update:
 
 
 def update_from(entity: str, attribute: str) -> Update:
-    """Updates the entity whose key this attribute holds just before the commit, if it holds one."""
+    """Updates the entity whose key this attribute holds just before the commit, if it holds one.
+
+    In a transaction's function, that is after the function's earlier writes.
+    """
     return Update({"entity": {"from": _field(entity, attribute)}})
 
 

@@ -2,10 +2,11 @@
 
 import json
 from collections.abc import Iterator
+from typing import Any
 
-from ._core import given
-from ._errors import final_error
-from ._resend import Answer, pause, read_json
+from ._core import Core, given
+from ._errors import Refused, final_error
+from ._resend import Answer, Steps, pause, read_json
 from ._session import Session
 from ._types import Change, Entry, Event, Json, Progress, SnapshotPage, parse_entities
 
@@ -43,6 +44,22 @@ class Cursor:
     def _patience(self) -> int:
         is_scanning = self._snapshot and self._after is None
         return 1 << min(self._snapshots, SNAPSHOT_DOUBLINGS) if is_scanning else 1
+
+    def find_present(self, client: Core[Any, Any]) -> Steps[Progress]:
+        """Fixes the start before any stream, which may be lost or held back before its first event.
+
+        Whoever may follow these keys may read this one.
+        """
+        key = self._filter.get("entity") or self._filter.get("prefix") or "-"
+        while True:
+            prepared = client._read(key, "-", {"at_least": 0})
+            try:
+                self._after = (yield from prepared._deliver(READ_TIMEOUT)).position
+            except Refused:
+                yield pause(0)
+            else:
+                self._anchor = self._session.bookmark
+                return Progress(self._after)
 
     def open(self) -> tuple[str, Json]:
         """The URL and the parameters of the next stream."""
