@@ -278,7 +278,11 @@ async fn writes_to_one_entity_keep_their_order_through_refusals_and_doubt() {
         let Call::Write { changes, .. } = &call.request.call else { panic!() };
         assert_eq!((changes.get("n"), state.held.len()), (Some(Some(ValueRef::Integer(n))), 0));
         match code {
-            Some(code) => call.responder.send(Err(api::Error::new(code, "no"))),
+            Some(code) => {
+                // The answer may start the next write, which takes the lock.
+                drop(state);
+                call.responder.send(Err(api::Error::new(code, "no")));
+            }
             None => state.run(call),
         }
     }

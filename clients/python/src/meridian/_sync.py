@@ -179,7 +179,7 @@ class Client(Core[httpx.Client, threading.Semaphore]):
         """
         cursor = Cursor(self._session, after, snapshot, entity, prefix, share)
         if after is None and not snapshot:
-            yield self._run(cursor.find_present(self))
+            self._run(cursor.find_present(self))
         while True:
             url, params = cursor.open()
             request = self._state.http.stream(

@@ -35,6 +35,8 @@ class Cursor:
         self._failover, self._failures = session.failover(), 0
         self._anchor = ""
         self._snapshots = 0
+        self._start: Progress | None = None
+        """The present, until it has been reported."""
 
     @property
     def read_timeout(self) -> float:
@@ -45,7 +47,7 @@ class Cursor:
         is_scanning = self._snapshot and self._after is None
         return 1 << min(self._snapshots, SNAPSHOT_DOUBLINGS) if is_scanning else 1
 
-    def find_present(self, client: Core[Any, Any]) -> Steps[Progress]:
+    def find_present(self, client: Core[Any, Any]) -> Steps[None]:
         """Fixes the start before any stream, which may be lost or held back before its first event.
 
         Whoever may follow these keys may read this one.
@@ -58,8 +60,8 @@ class Cursor:
             except Refused:
                 yield pause(0)
             else:
-                self._anchor = self._session.bookmark
-                return Progress(self._after)
+                self._anchor, self._start = self._session.bookmark, Progress(self._after)
+                return
 
     def open(self) -> tuple[str, Json]:
         """The URL and the parameters of the next stream."""
@@ -85,6 +87,9 @@ class Cursor:
 
     def feed(self, chunk: bytes) -> Iterator[Event]:
         """Yields only whole events, since a stream may break anywhere."""
+        if start := self._start:
+            self._start = None
+            yield start
         unread = self._unread
         searched = max(0, len(unread) - 1)
         unread += chunk

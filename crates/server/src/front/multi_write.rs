@@ -70,7 +70,7 @@ impl MultiWrite {
         let gathered = Gathered { writes, bookmark: None }.into();
         let (responder, arrived) = (Some(responder), Instant::now());
         let all = Arc::new(Self { responder, service, sent, arrived, gathered });
-        firsts.into_iter().for_each(|first| all.start_from(Some(first), None, Duration::ZERO));
+        firsts.into_iter().for_each(|first| all.start_from(Some(first), None, None));
     }
 
     pub(super) fn responder(&self) -> &Responder {
@@ -93,19 +93,20 @@ impl MultiWrite {
         let (next, started) = (write.next, write.started);
         drop(gathered);
         if next.is_some() {
-            self.start_from(next, obstacle, self.arrived.elapsed().saturating_sub(started));
+            self.start_from(next, obstacle, Some(started));
         }
     }
 
     /// Goes through an entity's writes until one starts. One that has less time left than the last
-    /// `took` is refused, since it would probably end as `unknown`.
+    /// took is refused, since it would probably end as `unknown`.
     fn start_from(
         self: &Arc<Self>,
         mut next: Option<usize>,
         mut blocked: Option<Error>,
-        took: Duration,
+        last_started: Option<Duration>,
     ) {
-        let now = if took.is_zero() { Duration::ZERO } else { self.arrived.elapsed() };
+        let now = last_started.map_or(Duration::ZERO, |_| self.arrived.elapsed());
+        let took = now.saturating_sub(last_started.unwrap_or_default());
         while let Some(index) = next {
             let mut gathered = self.gathered();
             let write = &mut gathered.writes[index];
