@@ -19,7 +19,7 @@ could have changed the answer. A write over a lost row leaves that range wrong, 
 An independent review found that the first form of that check took quadratic time, since the server's scan of each range
 ran on to the end of its last key. For an entity of 100,000 attributes the statement took 6.8 s. Each scan now stops at its range's end.
 
-**Not fixed for SQL's readers.** The damaged server runs their queries itself, by plans and indexes that they choose, and
+**For SQL's readers it is a limit of the fault model.** The damaged server runs their queries itself, by plans and indexes that they choose, and
 no code of ours sees which rows were visited.
 
 We tried a `progress` that compares the shards' checksums with a hash of the table, so that each query of `entities` proves its own snapshot. It failed twice over,

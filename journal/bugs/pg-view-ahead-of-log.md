@@ -20,11 +20,23 @@ have failed their checksums, and been discarded.
 
 A shard whose node is down cannot be told, so the view closes only once some shard's node has asked the log.
 
+A later review asked whether that can be closed too. It was reproduced: with every node of the copy down, SQL shows the last position of the lost branch.
+That is a whole snapshot of what was once committed, as a dump would be, and it is now a stated limit. Two fixes were rejected:
+
+- A lease, after which the view refuses. It only shortens the window, trusts the database's clock, and ends SQL's reads whenever a node is down.
+- A view that requires each node's session to hold a lock. It ends those reads too, and all reads of a standby.
+
+Working that out showed something worse. A shard that lagged behind the backup follows the new branch, while one whose node is down stays on the lost one.
+Once the first had passed the second, the view mixed the two: a state that never existed. A shard's position is always the end of a fold, and a new timeline
+starts past every lost position. So a shard that applies a fold now disputes, in the same transaction, any other whose position lies inside that fold.
+A shard that is seeded past that fold does not see it. It can still be mixed with the other, if that is within the five minutes of versions that it was given.
+
 ## Test
 
 `testing/interop/test_postgres.py`: `test_sql_shows_nothing_of_a_copy_that_its_log_disputes`.
 `crates/stores/tests/postgres/meddling.rs`: `a_disputed_copy_stays_closed_to_sql_through_a_restart` and
-`the_tables_of_a_founding_with_more_shards_are_refused_and_kept`.
+`the_tables_of_a_founding_with_more_shards_are_refused_and_kept`; `sql_does_not_mix_this_log_with_a_shard_that_stopped_on_a_lost_branch`.
+The limit is held by `test_sql_shows_a_lost_branch_only_until_one_of_its_nodes_runs`.
 
 ## Cost
 

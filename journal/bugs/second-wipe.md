@@ -20,7 +20,7 @@ An old disk that nobody declares looks like a restart, which cannot wait for a f
 relies on two of a region's three replicas, so whatever this disk has lost, a neighbour has. So after any restart a replica
 counts in full only once it has synced as much of every log as its live neighbours had when it first heard them.
 
-**One case is left.** A `global` ack rests on its origin and on two disks abroad. If both of those are lost before anybody
+**One case is left, as a limit of the fault model.** A `global` ack rests on its origin and on two disks abroad. If both of those are lost before anybody
 has copied them, and the origin is then destroyed, the bytes are gone, whoever votes. To survive that, an ack would need a
 third disk abroad: every lane of one region, or both other regions. Either lets one more failure stop all commits, and three
 wipes would then do the same.

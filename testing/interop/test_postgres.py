@@ -27,6 +27,7 @@ from harness import (
     settled,
     state,
 )
+from servers import Postgres
 
 MAIN = ["gateway", "hub"]
 MAIN += [f"{kind}/{n}" for kind in ["stripe", "kv", "index", "archive", "stream"] for n in (0, 1)]
@@ -305,6 +306,48 @@ def test_sql_shows_nothing_of_a_copy_that_its_log_disputes(tables, stack, tmp_pa
     (tmp_path / "newest").rename(folder)
     main.start()
     assert tables.at(last) == held
+
+
+def test_sql_shows_a_lost_branch_only_until_one_of_its_nodes_runs(tables, stack, tmp_path):
+    cluster = Small(tmp_path, stack, tables.url).found().grow()
+    main, folder, client = cluster.main, tmp_path / "main", cluster.client()
+    tables.at(client.write(update("slot").set(holder="nobody")))
+    main.kill()
+    shutil.copytree(folder, tmp_path / "backup")
+    main.start()
+    lost = settled(client, lambda: client.write(update("slot").set(holder="lost")))
+    tables.at(lost)
+    for node in [main, *cluster.sql]:
+        node.kill()
+    shutil.rmtree(folder)
+    (tmp_path / "backup").rename(folder)
+    main.start()
+
+    # A limit of the fault model: nothing has told the database.
+    assert tables.look()[:2] == (lost, {"slot": {"holder": "lost"}})
+    cluster.sql[0].start()
+    eventually("the view is refused", lambda: tables.query("TABLE meridian.progress") == (None,))
+
+
+@pytest.mark.parametrize("setting", ["fsync", "full_page_writes"])
+def test_a_server_that_may_lose_commits_is_not_used(stack, tmp_path, setting):
+    tables = Tables(stack.enter_context(Postgres()))
+
+    def turn(value):
+        tables.query(f"ALTER SYSTEM SET {setting} = {value}")
+        tables.query("SELECT pg_reload_conf()")
+        eventually("it is reloaded", lambda: tables.query(f"SHOW {setting}") == (value,))
+
+    cluster = Small(tmp_path, stack, tables.url).found().grow()
+    client = cluster.client()
+    tables.at(client.write(update("slot").set(holder="first")))
+    turn("off")
+    last = client.write(update("slot").set(holder="second"))
+    for node in cluster.sql:
+        node.until_logged(f"set {setting} = on")
+    assert tables.look()[1] == {"slot": {"holder": "first"}}
+    turn("on")
+    assert tables.at(last) == {"slot": {"holder": "second"}}
 
 
 def test_it_holds_what_postgresql_cannot_spell(tables, stack, tmp_path):

@@ -26,10 +26,11 @@ const OPTIONS: &str = "-c search_path=meridian -c client_min_messages=warning -c
     -c statement_timeout=0 \
     -c enable_seqscan=off -c enable_hashjoin=off -c enable_mergejoin=off -c enable_bitmapscan=off";
 
-/// A commit must be durable, since the log is trimmed behind it. `pg_temp` is searched last, so
-/// that a caller of `whole_position` cannot shadow its tables.
-const SETTINGS: &str = "SELECT set_config('synchronous_commit', 'on', false)
-        WHERE current_setting('synchronous_commit') = 'off';
+/// A commit must be durable, since the log is trimmed behind it; and a setting of the session's own
+/// outlasts a reload of the server's. `pg_temp` is searched last, so that a caller of
+/// `whole_position` cannot shadow its tables.
+const SETTINGS: &str = "SELECT set_config('synchronous_commit',
+        coalesce(nullif(current_setting('synchronous_commit'), 'off'), 'on'), false);
     SELECT set_config('search_path', current_setting('search_path') || ',pg_temp', false);
     SET default_transaction_isolation = 'read committed'";
 

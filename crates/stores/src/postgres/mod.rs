@@ -16,6 +16,7 @@
 //! - A get or a scan verifies the [ranges] of rows that it has used, so it notices a lost one.
 
 mod connection;
+mod durability;
 mod ranges;
 mod read;
 mod row;

@@ -232,7 +232,7 @@ fn a_write_over_a_lost_row_does_not_hide_the_loss() {
     assert!(matches!(answer, Err(AnswerError::Store(StoreError::Damaged(_)))), "{answer:?}");
 }
 
-// Known issue: pg-unseen-damage.
+// A limit of the fault model: the server itself loses rows.
 #[test]
 #[should_panic(expected = "SQL showed a position without its rows")]
 fn unseen_damage_is_not_shown_to_sql_before_the_node_finds_it() {
@@ -333,6 +333,38 @@ fn a_disputed_copy_stays_closed_to_sql_through_a_restart() {
     assert_eq!((store.is_disputed(), &*disk.sql("TABLE progress")), (Some(true), ""));
     store.set_disputed(false).unwrap();
     assert_eq!(recover(&mut harness, &disk), 30);
+}
+
+/// The second shard is only a row here, as that of a node that is down would be.
+#[test]
+fn sql_does_not_mix_this_log_with_a_shard_that_stopped_on_a_lost_branch() {
+    for (stopped_at, shown) in [(2, "2"), (3, ""), (4, "4")] {
+        let disk = StoreDisk::real();
+        let store = disk.open(&common::spec(StoreKind::Kv, Tuning::default())).unwrap();
+        disk.sql(&format!(
+            "{UNSEEN}; UPDATE shards SET of = 2;
+             INSERT INTO shards (shard, of, cluster, node, position)
+             VALUES (1, 2, 1, 'down', {stopped_at})"
+        ));
+        let write = || vec![common::set("slot", "n", ValueRef::Integer(1))];
+        for _ in 0..3 {
+            common::apply(&*store, LogTime::ZERO, [write(), write()]).unwrap();
+        }
+        assert_eq!(disk.sql("TABLE progress"), shown, "the folds end at 2, 4 and 6");
+    }
+}
+
+#[test]
+fn tables_that_a_crash_would_empty_are_neither_written_nor_opened() {
+    for table in ["versions", "shards"] {
+        let (mut harness, disk, store) = running();
+        disk.sql(&format!("ALTER TABLE {table} SET UNLOGGED"));
+        assert!(matches!(harness.apply(&*store, 1), Err(StoreError::Unreachable(_))));
+        drop(store);
+        assert!(matches!(harness.try_open(&disk), Err(StoreError::Unreachable(_))));
+        disk.sql(&format!("ALTER TABLE {table} SET LOGGED"));
+        assert_eq!(recover(&mut harness, &disk), 30);
+    }
 }
 
 #[test]

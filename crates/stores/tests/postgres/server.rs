@@ -11,7 +11,7 @@ use tempfile::TempDir;
 
 /// It ends when its input closes, which is when this process has gone.
 const SERVE: &str = r#""$0/initdb" data -Umeridian -Atrust -EUTF8 --no-locale -N >&2 &&
-    "$0/pg_ctl" start -sD data -l log -o "-F -h '' -k $PWD -N 300" >&2 && echo up && read -r _
+    "$0/pg_ctl" start -sD data -l log -o "-h '' -k $PWD -N 300" >&2 && echo up && read -r _
     "$0/pg_ctl" stop -sD data -m immediate; rm -r "$PWD""#;
 const NOBODY: u32 = 65_534;
 

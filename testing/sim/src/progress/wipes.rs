@@ -67,7 +67,7 @@ fn a_replica_on_an_undeclared_old_disk_counts_in_full_only_once_it_holds_all_tha
     lose_both_copies(|sim, peer| sim.world().back_up(peer), true);
 }
 
-// Known issue: second-wipe.
+// A limit of the fault model: every disk that held the write is destroyed.
 #[test]
 #[should_panic(expected = "the last copy is gone")]
 fn an_ack_outlives_its_region_and_both_its_copies_abroad() {
