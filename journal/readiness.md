@@ -1,0 +1,36 @@
+# Readiness means refilled
+
+## The problem
+
+An independent review replaced nine machines one at a time, and waited for `/readyz` between them, as an orchestrator does. Each answered 200 after about 0.5 s, with
+"has an empty disk" in the body. At the end every copy of 300,000 acked writes was gone, and `status` said "Catching up". The probe had been written for load balancers, and passed
+whenever the node's gateway could serve.
+
+## Options
+
+| | why not, or what it costs |
+|---|---|
+| Keep `/readyz`, and add a probe for orchestrators | The name that everybody uses would still lose data. |
+| Pass when no role reports a trouble | It fails for every election, backlog and cut, and whenever a role takes half a second to answer. It also passes too early: an empty store that replays an untrimmed log reported no trouble, and one that had applied everything had saved nothing. |
+| Pass before the cluster is founded, so that nodes can start in turn | An empty node cannot tell a new cluster from one that it cannot reach. After a power cut no node can be ready alone either. So orchestrators must start nodes together. |
+| **Pass when every role is refilled; balancers get `/servingz`** | Chosen. Each start of a store costs one early save. |
+
+Hubs and stripe replicas already knew when they counted in full. A store did not. It now takes as its target the highest head that most of its stripe's replicas first offer, and saves
+as soon as it has applied that far. Offers say whether their replica is backfilled: the first to be heard is usually on the same empty machine, and offers nothing. After a seeding the target is set again.
+
+A role that is too busy to answer is taken at its last word for ten seconds. Without that a busy node would flap; with no limit, a hung one would let the next machine be taken.
+
+The first version asked for that save through the field that holds a stripe's request for one, and a test showed that it could displace the request.
+
+## What it gained
+
+The review's script, unchanged, on a busy machine:
+
+| | wait for each node | MiB left: key-value / archive / stream | reads |
+|---|---|---|---|
+| before | about 0.5 s | 0 / 0 / 0 | refused |
+| after | 1.2 to 3.1 s | 224 / 186 / 182 | answered |
+
+## No copy left
+
+No copy can know that by itself. Each says when it has asked all its siblings in vain, and `status` says that the shard is lost when all of them answer and say so.
