@@ -1,6 +1,6 @@
 //! What every command shares: how it finds its cluster, how it prints, and how it exits.
 
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -9,6 +9,8 @@ use meridian_api::trust::Secrets;
 use meridian_model::{Cluster, Token};
 use serde_json::json;
 use tracing_subscriber::EnvFilter;
+
+use crate::output;
 
 /// Where `demo` and a bare `start` keep their data, unless told otherwise.
 pub(crate) const DEMO_DIR: &str = "meridian-demo";
@@ -85,20 +87,16 @@ impl GlobalArgs {
         Ok(text.map(|text| text.parse()).transpose()?)
     }
 
-    /// Prints a result as JSON or as text. A closed pipe is not an error.
+    /// Prints a result as JSON or as text.
     pub(crate) fn print(&self, json: &serde_json::Value, text: &str) {
-        let _ = if self.json {
-            writeln!(io::stdout(), "{json}")
-        } else {
-            writeln!(io::stdout(), "{}", text.trim_end())
-        };
+        let _ = if self.json { output::line(json) } else { output::line(text.trim_end()) };
     }
 
     pub(crate) fn fail(&self, error: &anyhow::Error) -> Exit {
         if self.json {
             self.print(&json!({"error": {"code": "failed", "message": format!("{error:#}")}}), "");
         }
-        eprintln!("error: {error:#}");
+        output::note(format_args!("error: {error:#}"));
         Exit::Error
     }
 

@@ -11,6 +11,7 @@ mod context;
 mod demo;
 mod heap;
 mod init;
+mod output;
 mod rebuild;
 mod secrets;
 mod start;
@@ -70,7 +71,19 @@ enum CliCommand {
 
 fn main() -> ExitCode {
     heap::configure();
-    let Cli { context, command } = Cli::parse();
+    let exit = match Cli::try_parse() {
+        Ok(cli) => run(cli),
+        Err(usage) if usage.use_stderr() => usage.exit(),
+        Err(help) => {
+            let _ = output::written(help.print());
+            Exit::Success
+        }
+    };
+    // Any other code says more: what became of a request.
+    if exit == Exit::Success && output::is_lost() { Exit::Error } else { exit }.into()
+}
+
+fn run(Cli { context, command }: Cli) -> Exit {
     // Polling the status opens a connection to every node at once.
     meridian_server::raise_open_file_limit();
     let result = match command {
@@ -92,13 +105,13 @@ fn main() -> ExitCode {
         CliCommand::Bench(args) => bench::run(&context, args),
         CliCommand::Completions { shell } => completions(shell),
     };
-    result.unwrap_or_else(|error| context.fail(&error)).into()
+    result.unwrap_or_else(|error| context.fail(&error))
 }
 
 fn completions(shell: clap_complete::Shell) -> anyhow::Result<Exit> {
     // The generator panics if it cannot write.
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Cli::command(), "meridian", &mut script);
-    std::io::Write::write_all(&mut std::io::stdout(), &script)?;
+    let _ = output::written(std::io::Write::write_all(&mut std::io::stdout(), &script));
     Ok(Exit::Success)
 }

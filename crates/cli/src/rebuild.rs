@@ -26,7 +26,7 @@ pub(crate) async fn run(context: &GlobalArgs, args: RebuildArgs) -> Result<Exit>
     };
     let progress = |awaited: &str| {
         if !context.json {
-            eprintln!("Waiting for {awaited}.");
+            crate::output::note(format_args!("Waiting for {awaited}."));
         }
     };
     let timeout = Duration::from_secs(timeout);

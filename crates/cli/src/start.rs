@@ -17,7 +17,7 @@ use meridian_server::{
 use meridian_stores::Recipes;
 use serde_json::json;
 
-use crate::attributes::AttributeArgs;
+use crate::attributes::{AttributeArgs, require_well_spelled};
 use crate::context::{Exit, GlobalArgs, START_DIR, read_cluster};
 use crate::heap;
 
@@ -77,6 +77,8 @@ pub(crate) fn run(context: &GlobalArgs, args: StartArgs) -> Result<Exit> {
                 std::thread::spawn(follow_parent);
             }
             let cluster = Arc::new(read_cluster(file)?);
+            require_well_spelled(cluster.attributes())
+                .unwrap_or_else(|error| tracing::warn!("{error}"));
             let secrets = cluster.is_secure().then(|| context.secrets_for(file));
             let protection = secrets.clone().map_or(plain, Protection::Secrets);
             let provenance = match (args.restored, args.moved) {
@@ -137,10 +139,14 @@ fn run_single_node(
     };
     ensure!(file.nodes.len() == 1, "{} belongs to a cluster of several nodes", dir.display());
     ensure!(
-        requested.added_to(file.attributes.clone()) == file.attributes,
+        requested.are_among(&file.attributes),
         "{} was made with other attributes, and they cannot be changed",
         dir.display()
     );
+    match require_well_spelled(&file.attributes) {
+        Err(error) if is_new => return Err(error),
+        spelling => spelling.unwrap_or_else(|error| tracing::warn!("{error}")),
+    }
     (file.nodes[0].api, file.nodes[0].peer) = (listen, "127.0.0.1:0".into());
     let cluster = Arc::new(Cluster::new(file.clone())?);
     let node =

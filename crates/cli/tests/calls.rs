@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "these tests do IO")]
 
+use std::process::Stdio;
 use std::time::Duration;
 
 use meridian_harness::{GatewayBehaviour, TestCluster, region};
@@ -27,10 +28,14 @@ impl Shell {
         Self { cluster, folder }
     }
 
-    async fn run(&self, line: &str, exit: i32) -> String {
+    fn command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_meridian"));
         command.env_clear().current_dir(&self.folder).args(line.split(' '));
-        let output = command.output().await.unwrap();
+        command
+    }
+
+    async fn run(&self, line: &str, exit: i32) -> String {
+        let output = self.command(line).output().await.unwrap();
         assert_eq!(output.status.code(), Some(exit), "{line}: {output:?}");
         String::from_utf8(output.stdout).unwrap()
     }
@@ -136,4 +141,33 @@ async fn a_write_that_is_repeated_in_another_region_is_not_sent() {
     let again = format!("write e n=1 --id {}:1", id["client"].as_str().unwrap());
     shell.run(&again, 4).await;
     assert_eq!(shell.run(&format!("{again} --region west"), 0).await, "written at 1\n");
+}
+
+#[tokio::test]
+async fn output_that_is_lost_is_an_error_and_a_closed_pipe_is_not() {
+    let shell = Shell::open().await;
+    let ending = async |line, stdout: Stdio| {
+        let child = shell.command(line).stdout(stdout).stderr(Stdio::piped()).spawn().unwrap();
+        let output = child.wait_with_output().await.unwrap();
+        (output.status.code(), output.stderr.is_empty())
+    };
+    for line in ["write e n=1", "read e --json", "watch --snapshot", "completions bash", "--help"] {
+        let full = std::fs::OpenOptions::new().write(true).open("/dev/full").unwrap();
+        assert_eq!(ending(line, full.into()).await, (Some(1), false), "{line}");
+        let (_, unread) = std::io::pipe().unwrap();
+        assert_eq!(ending(line, unread.into()).await, (Some(0), true), "{line}");
+    }
+}
+
+#[tokio::test]
+async fn no_cluster_is_founded_with_spaces_around_a_listed_attribute() {
+    let shell = Shell::open().await;
+    let mut init = shell.command("init east=127.0.0.1 --replicas 1 --insecure --transactional");
+    assert!(init.arg("holder, slot,").output().await.unwrap().status.success());
+    let path = shell.folder.path().join("cluster.toml");
+    let written = std::fs::read_to_string(&path).unwrap();
+    assert!(written.contains(r#"transactional = ["holder", "slot"]"#), "{written}");
+    std::fs::write(&path, written.replace(r#""slot""#, r#"" slot""#)).unwrap();
+    let refusal = shell.json("init --found", 1).await;
+    assert!(refusal["error"]["message"].as_str().unwrap().contains(r#"" slot""#), "{refusal}");
 }

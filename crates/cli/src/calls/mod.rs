@@ -133,13 +133,13 @@ impl<'a> CliClient<'a> {
             Error::Unknown { cause, prepared } => (cause, prepared.id().cloned(), Exit::Unknown),
             other => return self.context.fail(&other.into()),
         };
-        eprintln!("error: {cause}");
+        crate::output::note(format_args!("error: {cause}"));
         let mut json = json::error(&cause);
         if let Some(id) = id.filter(|_| cause.code != Code::TooOld) {
             let RequestId { client, sequence } = &id;
-            eprintln!(
+            crate::output::note(format_args!(
                 "to find out, repeat the command within 30 minutes, with --id {client}:{sequence}"
-            );
+            ));
             json["id"] = serde_json::json!(id);
         }
         if self.context.json {

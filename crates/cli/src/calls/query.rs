@@ -6,6 +6,7 @@ use meridian_model::{Key, Name, Position, Selection, limits, query};
 
 use super::ConnectionArgs;
 use super::syntax::{self, SearchTermArg};
+use crate::attributes::listed_name;
 
 /// A command has no bookmark from the one before it. So that people see what they have just
 /// written, it asks for the latest snapshot unless it is told otherwise.
@@ -79,7 +80,7 @@ pub(crate) struct ReadArgs {
     #[arg(required = true)]
     entities: Vec<Key>,
     /// Only these attributes
-    #[arg(short, long, value_delimiter = ',', alias = "attribute")]
+    #[arg(short, long, value_delimiter = ',', value_parser = listed_name, alias = "attribute")]
     attributes: Vec<Name>,
     #[command(flatten)]
     snapshot: SnapshotArgs,

@@ -1,6 +1,6 @@
 //! `meridian watch`.
 
-use std::io::{self, Write as _};
+use std::ops::ControlFlow;
 
 use meridian_api::{json, watch};
 use meridian_client::{Error, Event, Start};
@@ -9,6 +9,7 @@ use meridian_model::query::KeyFilter;
 use meridian_model::{Buckets, Key, Position};
 
 use super::{CliClient, ConnectionArgs, query, show};
+use crate::output;
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  meridian watch --prefix shipment/ --after 800")]
@@ -66,7 +67,7 @@ impl WatchArgs {
                     Reply::Events { through: entry.position, entries: vec![entry], more: false }
                 }
             };
-            if print(cli, reply).is_err() {
+            if print(cli, reply).is_break() {
                 break;
             }
         }
@@ -74,15 +75,12 @@ impl WatchArgs {
     }
 }
 
-/// Fails once whoever reads the output has had enough.
-fn print(cli: &CliClient<'_>, reply: Reply) -> io::Result<()> {
+fn print(cli: &CliClient<'_>, reply: Reply) -> ControlFlow<()> {
     let step = query::response(&cli.client, reply);
     if cli.context.json {
         let events = json::events(&step, &cli.cluster);
-        events
-            .iter()
-            .try_for_each(|event| writeln!(io::stdout(), "{}", serde_json::json!(event.data)))
+        events.iter().try_for_each(|event| output::line(serde_json::json!(event.data)))
     } else {
-        writeln!(io::stdout(), "{}", show::response(&step, &cli.cluster))
+        output::line(show::response(&step, &cli.cluster))
     }
 }

@@ -74,7 +74,11 @@ pub(crate) async fn run(context: &GlobalArgs, args: DemoArgs) -> Result<Exit> {
 async fn serve(context: &GlobalArgs, args: DemoArgs) -> Result<Infallible> {
     let layout = layout(&args)?;
     check_database(&layout).await?;
-    eprintln!("Starting {} nodes in {}", layout.nodes.len(), args.dir.display());
+    crate::output::note(format_args!(
+        "Starting {} nodes in {}",
+        layout.nodes.len(),
+        args.dir.display()
+    ));
     let options = LocalOptions::new(std::env::current_exe()?, &args.dir);
     let options = LocalOptions { seed: rand::random(), ..options };
     let layout = ClusterFile { secure: args.secure, ..layout };
@@ -92,7 +96,7 @@ async fn serve(context: &GlobalArgs, args: DemoArgs) -> Result<Infallible> {
         tokio::time::sleep(CRASH_POLL).await;
         let crashes: BTreeSet<String> = local.crashes().into_iter().collect();
         for crash in crashes.difference(&reported) {
-            eprintln!("{crash}\n`meridian heal` starts it again.");
+            crate::output::note(format_args!("{crash}\n`meridian heal` starts it again."));
         }
         reported = crashes;
     }

@@ -1,6 +1,7 @@
 //! The machines that `init` is told of.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv6Addr;
 
 use anyhow::{Context, Result, ensure};
 use meridian_model::cluster::NodeConfig;
@@ -13,7 +14,8 @@ const UNSTATED_CORES: u16 = 4;
 #[derive(clap::Args)]
 pub(super) struct MachineArgs {
     /// A region's machines, each HOST[:PORT][/CORES[/DISK_GB]]. Clients use PORT (7400), and nodes
-    /// the next. A region may be named again, so a shell can expand east=e{1..40}/1
+    /// the next. A region may be named again, so a shell can expand east=e{1..40}/1. An IPv6
+    /// address goes in brackets
     #[arg(value_name = "REGION=MACHINE,...", value_parser = region)]
     #[arg(required_unless_present_any = ["found", "size"])]
     regions: Vec<(String, Vec<ListedMachine>)>,
@@ -74,7 +76,13 @@ fn region(text: &str) -> Result<(String, Vec<ListedMachine>)> {
     let (name, machines) = text.split_once('=').context("write it as REGION=HOST,HOST,HOST")?;
     let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_".contains(c);
     ensure!(!name.is_empty() && name.chars().all(is_plain), "name a region in letters and digits");
-    let machines = machines.split(',').map(|text| {
+    let machines = machines.split(',').map(str::trim).map(|text| {
+        // Its last group could as well be a port.
+        let is_bare = !text.starts_with('[') && text.matches(':').count() > 1;
+        ensure!(
+            !is_bare,
+            "put the IPv6 address in {text:?} in brackets, as in [::1] or [::1]:7400"
+        );
         machine(text).with_context(|| format!("{text:?} is not HOST[:PORT][/CORES[/DISK_GB]]"))
     });
     Ok((name.to_owned(), machines.collect::<Result<_>>()?))
@@ -86,9 +94,34 @@ fn machine(text: &str) -> Option<ListedMachine> {
     let port = address.rsplit_once(':').filter(|(_, port)| !port.ends_with(']'));
     let (host, port) = port.map_or((address, Ok(PORT)), |(host, port)| (host, port.parse()));
     Some(ListedMachine {
-        host: (!host.is_empty()).then(|| host.to_owned())?,
+        host: is_host(host).then(|| host.to_owned())?,
         port: port.ok().filter(|port| (1..u16::MAX).contains(port))?,
         cores: parts.next().map(str::parse).transpose().ok()?,
         disk_gb: parts.next().map(str::parse).transpose().ok()?,
     })
+}
+
+fn is_host(text: &str) -> bool {
+    match text.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')) {
+        // A zone may follow the address.
+        Some(inner) => inner.split('%').next().is_some_and(|it| it.parse::<Ipv6Addr>().is_ok()),
+        None => {
+            !text.is_empty() && !text.contains(|c: char| c.is_whitespace() || "[]:".contains(c))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_ipv6_address_is_taken_only_in_brackets() {
+        let (_, machines) = region("east=[::1], [fd00::2]:7500/8,e3").unwrap();
+        let found = Vec::from_iter(machines.iter().map(|it| (it.host.as_str(), it.port)));
+        assert_eq!(found, [("[::1]", PORT), ("[fd00::2]", 7500), ("e3", PORT)]);
+        for wrong in ["::1", "fd00::2:7400", "fd00::a/4", "[::1", "[e1]", "[::1]7400", "e1 e2"] {
+            assert!(region(&format!("east={wrong}")).is_err(), "{wrong}");
+        }
+    }
 }

@@ -20,7 +20,7 @@ use meridian_server::write_durably;
 use serde_json::json;
 
 use self::summary::PlanSummary;
-use crate::attributes::AttributeArgs;
+use crate::attributes::{AttributeArgs, require_well_spelled};
 use crate::context::{Exit, GlobalArgs};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -52,6 +52,7 @@ pub(crate) struct InitArgs {
 pub(crate) async fn run(context: &GlobalArgs, args: InitArgs) -> Result<Exit> {
     if args.found {
         let cluster = Arc::new(context.load_cluster()?);
+        require_well_spelled(cluster.attributes())?;
         bootstrap(&wait_for(&cluster, TIMEOUT, ClusterStatus::is_complete).await?).await?;
         wait_for(&cluster, TIMEOUT, ClusterStatus::is_healthy).await?;
         context.print(&json!({"founded": true}), "The cluster is bootstrapped, and ready.");
