@@ -4,8 +4,6 @@
 //! [`bootstrap`] starts a new cluster, and [`rebuild()`] a destroyed region. The [`console`] shows
 //! the status in a browser.
 
-#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this crate does IO")]
-
 mod bootstrap;
 pub mod console;
 mod diagnosis;

@@ -1,7 +1,5 @@
 //! The `meridian` binary. Each command is a module with its own `Args` and a `run`.
 
-#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "commands do IO")]
-
 mod attributes;
 #[cfg(feature = "lab")]
 mod bench;

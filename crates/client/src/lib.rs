@@ -61,7 +61,6 @@
 //! effect: if you must know, use [`Client::prepare`] and [`Client::send`].
 
 #![warn(missing_docs)]
-#![allow(clippy::disallowed_methods, reason = "this crate does IO")]
 
 mod calls;
 mod client;

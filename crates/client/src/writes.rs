@@ -6,6 +6,7 @@ use std::time::Duration;
 use meridian_model::api::{
     self, Ack, Call, CallRequest, CallResponse, Code, PlainWrite, Reply, WriteResult,
 };
+use meridian_model::durations::Scaled;
 use meridian_model::limits;
 use tokio::time::{Instant, sleep};
 
@@ -74,7 +75,7 @@ pub(crate) async fn deliver(
     }
     for round in 0.. {
         let pause =
-            retry_after.saturating_mul(1 << round.min(4)).mul_f32(rand::random_range(1.0..1.25));
+            retry_after.saturating_mul(1 << round.min(4)).scaled(rand::random_range(1.0..1.25));
         // A write with no key that is in doubt is not resent, so later ones must not pass it.
         let in_doubt =
             |at: &usize| writes[*at].idempotency_key.is_none() && is_unknown(&results[*at]);

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use meridian_model::durations::Scaled;
 use meridian_model::{Instant, LogTime, codec};
 use meridian_protocol::credit::{self, Credit};
 use meridian_protocol::timing::HEARTBEAT;
@@ -48,7 +49,7 @@ impl CatchUpCredit {
         if let Ok(time) = codec::decode_prefix::<LogTime>(record) {
             let (gap, kept) = (time - self.time.replace(time).unwrap_or(time), 1.0 - 1.0 / RECORDS);
             let (earlier, took) = self.written;
-            self.written = (earlier * kept + bytes as f64, took.mul_f64(kept) + gap);
+            self.written = (earlier * kept + bytes as f64, took.scaled(kept) + gap);
         }
     }
 }

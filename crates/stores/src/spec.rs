@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use meridian_model::durations::Scaled;
 use meridian_model::{Attributes, Buckets, Cluster, Format, Shard, StoreKind};
 use meridian_storage::engine::{EngineTuning, RESERVED};
 
@@ -82,7 +83,7 @@ impl Tuning {
     pub fn scattered(self, random: u64) -> Self {
         let fraction = 1.0 - (random % 256) as f64 / 1024.0;
         let save_bytes = (self.save_bytes as f64 * fraction) as usize;
-        Self { save_bytes, save_every: self.save_every.mul_f64(fraction), seed: random, ..self }
+        Self { save_bytes, save_every: self.save_every.scaled(fraction), seed: random, ..self }
     }
 
     /// For a store with `bytes` unsaved, whose last save began `age` ago. An import is saved at

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use meridian_model::api::CallRequest;
-use meridian_model::{ClusterId, Position, limits};
+use meridian_model::{ClusterId, Position, durations, limits};
 use tokio::sync::Barrier;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -127,7 +127,7 @@ impl RequestSender {
     ) -> Result<OutcomeCounts> {
         let connections = |plan: &Plan| plan.in_flight / depth(plan);
         let start = Arc::new(Barrier::new(plans.iter().map(|plan| connections(plan)).sum()));
-        let (mut callers, lasts) = (JoinSet::new(), Duration::from_secs_f64(seconds));
+        let (mut callers, lasts) = (JoinSet::new(), durations::seconds(seconds));
         let most_disk_bytes = self.monitor.disk_bytes() + (DISK_BYTES_PER_S * seconds) as u64;
         for plan in plans {
             let alike = plan.is_alike.then(|| self.encode(plan, 0..depth(plan), lasts));

@@ -3,8 +3,6 @@
 //! A [`local`] cluster runs real nodes on this machine, and breaks them from outside. The demo sends
 //! it a little [`traffic`]. The [`mod@bench`] offers it, or any other cluster, a whole workload.
 
-#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this crate does IO")]
-
 pub mod bench;
 mod import;
 pub mod local;

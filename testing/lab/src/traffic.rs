@@ -9,6 +9,7 @@ use std::time::Duration;
 use meridian_client::{Client, Config, Error, update};
 use meridian_freight::{EntityKind, Freight};
 use meridian_model::api::{Ack, Call, Code};
+use meridian_model::durations::Scaled;
 use meridian_model::{Cluster, Key};
 use tokio::time::sleep;
 
@@ -64,7 +65,7 @@ async fn contender(client: Client, freight: Arc<Freight>) {
     loop {
         let container = pick_among(&freight, EntityKind::Container, CONTESTED);
         let _ = reassign(&client, container, pick(&freight, EntityKind::Slot)).await;
-        sleep(CONTENDER_PAUSE.mul_f64(rand::random())).await;
+        sleep(CONTENDER_PAUSE.scaled(rand::random())).await;
     }
 }
 

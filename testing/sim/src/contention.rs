@@ -10,6 +10,7 @@ use std::time::Duration;
 use meridian_model::api::{
     Ack, At, Call, CallRequest, CallResponse, Code, Error, IdempotencyKey, Reply,
 };
+use meridian_model::durations::{self, Scaled};
 use meridian_model::{
     Bookmark, Key, Outcome, Peer, Position, Read, Region, RequestId, Selection, WriteTarget,
 };
@@ -128,7 +129,7 @@ pub(crate) async fn run(sim: &Sim, load: Contention) -> ContentionResult {
         };
         (0..load.reports).for_each(|_| dispatcher.report_position());
         tasks.push(sim.spawn(dispatcher.run(start, rank < BUSIEST)));
-        sim.sleep(Duration::from_secs_f64(-(1.0 - rng.fraction()).ln() / load.per_s)).await;
+        sim.sleep(durations::seconds(-(1.0 - rng.fraction()).ln() / load.per_s)).await;
     }
     sim.join(&tasks).await;
     result.take()
@@ -211,7 +212,7 @@ impl Dispatcher {
                 (RetryPolicy::Plain, answer) | (_, answer @ Ok(_)) => return Some(answer),
                 _ => {
                     let jitter = 1.0 + self.rng.fraction() / 4.0;
-                    let wait = hint.mul_f64(jitter) * (1 << refusals.min(4));
+                    let wait = hint.scaled(jitter) * (1 << refusals.min(4));
                     if self.sim.now() + wait >= self.deadline {
                         return None;
                     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use meridian_model::api::{Ack, At, Call, Reply};
 use meridian_model::{
-    Key, Outcome, Peer, Read, Region, Selection, ValueRef, WriteIntent, WriteTarget,
+    Key, Outcome, Peer, Read, Region, Selection, ValueRef, WriteIntent, WriteTarget, durations,
 };
 
 use crate::clients::{set, transact};
@@ -102,7 +102,7 @@ impl SteadyLoad {
                 load.latencies.borrow_mut().push((began, waited.unwrap_or(Duration::MAX)));
             }));
             let gap = 2.0 * rng.fraction() / f64::from(TRANSACTIONS_PER_S);
-            self.sim.sleep(Duration::from_secs_f64(gap)).await;
+            self.sim.sleep(durations::seconds(gap)).await;
         }
         self.sim.join(&attempts).await;
     }

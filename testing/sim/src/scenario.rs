@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use meridian_model::api::Call;
+use meridian_model::durations::Scaled;
 use meridian_model::{Peer, Region, Shard, StoreKind};
 use meridian_protocol::status::Status;
 use meridian_protocol::{AdminCommand, BootId, RegionHealth};
@@ -141,7 +142,7 @@ pub(crate) async fn storm(
         .await_within("the clients to finish, and bad disks to catch up", length + CONVERGENCE);
     let mut tasks = clients::start(sim, end + Duration::from_secs(1));
     loop {
-        sim.sleep(gap.mul_f64(rng.within(0..=200) as f64 / 100.0)).await;
+        sim.sleep(gap.scaled(rng.within(0..=200) as f64 / 100.0)).await;
         let Some(left) = end.checked_sub(sim.now()) else { return tasks };
         let span = rng.up_to(Duration::from_secs(8)).min(left);
         tasks.push(nemesis.inject(rng.pick(faults), nemesis.choose_victim(), span));

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use meridian_model::Peer;
 use meridian_model::api::Ack;
+use meridian_model::durations::Scaled;
 
 use crate::faults::Nemesis;
 use crate::load::SteadyLoad;
@@ -55,9 +56,9 @@ async fn stall_until(sim: Sim, node: NodeIndex, end: Duration) {
     let (mut rng, nemesis, (least, most)) = (sim.rng(), Nemesis::new(&sim), STALL_MS);
     let freezes = |peer: &Peer| !matches!(peer, Peer::Gateway { .. });
     let peers: Vec<Peer> = sim.plan.cluster.hosted_by(node).filter(freezes).collect();
-    let mean_gap = Duration::from_millis((least + most) / 2).mul_f64((1.0 - SHARE) / SHARE);
+    let mean_gap = Duration::from_millis((least + most) / 2).scaled((1.0 - SHARE) / SHARE);
     loop {
-        let gap = mean_gap.mul_f64(-(1.0 - rng.fraction()).ln());
+        let gap = mean_gap.scaled(-(1.0 - rng.fraction()).ln());
         if sim.now() + gap >= end {
             return;
         }

@@ -3,6 +3,7 @@
 use std::thread;
 use std::time::Duration;
 
+use meridian_model::durations::Scaled;
 use meridian_sim::{Bottleneck, RejoinResult, percentile, rejoin};
 
 /// A third of the cut. With room to spare, nearly all of that goes on gathering speed.
@@ -33,7 +34,7 @@ fn assert_seed_merged(seed: u64, bottleneck: Bottleneck, within_s: u64) {
         merging.len()
     );
     println!("{result}");
-    assert!(failed == 0 && p99 <= before.mul_f64(1.5), "{result}");
+    assert!(failed == 0 && p99 <= before.scaled(1.5), "{result}");
     assert!(merged_in <= Duration::from_secs(within_s), "{result}");
 }
 

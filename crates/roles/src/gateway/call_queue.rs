@@ -10,6 +10,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use meridian_model::api::Error;
+use meridian_model::durations::{self, Scaled};
 use meridian_model::{Instant, Key, limits};
 
 use super::fair_queue::{FairQueue, FlowId};
@@ -125,7 +126,7 @@ impl CallQueue {
         }
         self.holders.entry(task.from.holder.clone()).or_default().push(flow, task.id);
         let persistence = (now - self.was_empty).div_duration_f64(STANDING_QUEUE).min(1.0);
-        TIMEOUT.0 - (TIMEOUT.0 - TIMEOUT.1).mul_f64(persistence)
+        TIMEOUT.0 - (TIMEOUT.0 - TIMEOUT.1).scaled(persistence)
     }
 
     /// For a task that has just been pushed. Tokens and sessions keep their turns.
@@ -153,7 +154,7 @@ impl CallQueue {
         let is_sustained = now - self.was_empty >= SUSTAINED;
         let measured = self.served.per_s(now).max(LEAST_MEASURED_PER_S);
         let per_s = if is_sustained { per_s.min(measured) * FOR_RETRIES } else { per_s };
-        let each = Duration::from_secs_f64(self.holders.len() as f64 / per_s);
+        let each = durations::seconds(self.holders.len() as f64 / per_s);
         let Some(calls) = self.holders.get(&task.from.holder) else { return overloaded() };
         let booked_until = self.booked_until.entry(task.from.holder.clone()).or_default();
         let ahead = (each * calls.len() as u32).max(*booked_until - now).max(RETRY_HINT) + each;
@@ -161,7 +162,7 @@ impl CallQueue {
         // then. But new callers keep up a sustained one, and more early retries would only prolong it.
         let least = if is_sustained { ahead.min(LONGEST_HINT / 2) } else { Duration::ZERO };
         let later = (ahead - least).as_secs_f64() % (LONGEST_HINT - least).as_secs_f64();
-        *booked_until = now + least + Duration::from_secs_f64(later);
+        *booked_until = now + least + durations::seconds(later);
         overloaded().retry_after(RETRY_HINT.max(*booked_until - now))
     }
 

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use meridian_model::Instant;
+use meridian_model::durations::Scaled;
 use meridian_protocol::CorrelationId;
 
 /// The share of gets that take longer than the usual time.
@@ -44,7 +45,7 @@ impl HedgePolicy {
     pub(super) fn record(&mut self, took: Duration) {
         // The steps up and down cancel out just when that share is slower.
         let step = STEP * (f64::from(u8::from(took > self.usual)) - SLOWER_SHARE);
-        self.usual = self.usual.mul_f64(1.0 + step).clamp(USUAL_TIMES.0, USUAL_TIMES.1);
+        self.usual = self.usual.scaled(1.0 + step).clamp(USUAL_TIMES.0, USUAL_TIMES.1);
     }
 
     /// The next get that is late. Each is given once.

@@ -11,7 +11,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use meridian_model::{Instant, SealedBlock};
+use meridian_model::{Instant, SealedBlock, durations};
 
 /// The target, besides the one and a half round trips that a fold may take.
 const QUEUE: Duration = Duration::from_millis(400);
@@ -145,7 +145,7 @@ impl RegionalWindow {
         let (due, bytes) = self.last;
         // Little may have been folded only because little was written through this gateway.
         let least_per_s = LEAST_BYTES.1 as f64 / self.target().as_secs_f64();
-        due + Duration::from_secs_f64(bytes as f64 / self.bytes_per_s.max(least_per_s)).min(MEMORY)
+        due + durations::seconds(bytes as f64 / self.bytes_per_s.max(least_per_s)).min(MEMORY)
     }
 
     fn has_room(&self) -> bool {

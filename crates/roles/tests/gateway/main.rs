@@ -14,5 +14,6 @@ mod positions;
 mod quotas;
 mod retention;
 mod revocation;
+mod starting;
 mod turns;
 mod watchdog;

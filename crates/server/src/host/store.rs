@@ -8,6 +8,7 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use meridian_model::durations::Scaled;
 use meridian_model::query::QueryBudget;
 use meridian_model::{Instant, Peer, Position, StoreKind};
 use meridian_protocol::{BootId, Role};
@@ -115,7 +116,7 @@ impl HostedRole for HostedStore {
             let may_run_inline = is_local_kv && is_past_import;
             if may_run_inline && job.is_small() && self.repaid_at <= started + INLINE_BURST {
                 self.context.run(job);
-                let cost = (host.clock.now() - started).div_f64(INLINE_SHARE);
+                let cost = (host.clock.now() - started).scaled(1.0 / INLINE_SHARE);
                 self.repaid_at = self.repaid_at.max(started) + cost;
                 continue;
             }

@@ -111,7 +111,6 @@ async fn strangers_at_one_address_do_not_evict_a_newcomer_at_another() {
 
 #[cfg(target_os = "linux")]
 #[tokio::test]
-#[expect(clippy::disallowed_types, reason = "it looks at sockets from another runtime")]
 async fn a_handshake_overtakes_a_flood_of_them_from_another_address() {
     const FLOOD: usize = 200;
     let paused = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use meridian_admin::rebuild;
-use meridian_model::{Cluster, Region};
+use meridian_model::{Cluster, Region, durations};
 use tokio::time::sleep_until;
 
 use super::workload::{RunPlan, ScheduledFault};
@@ -37,7 +37,7 @@ pub(crate) async fn run(
     began: Instant,
 ) -> Result<Vec<FaultEpisode>> {
     let episodes = plan.faults().map(|fault| async move {
-        let [start, end] = [fault.at_s, fault.at_s + fault.for_s].map(Duration::from_secs_f64);
+        let [start, end] = [fault.at_s, fault.at_s + fault.for_s].map(durations::seconds);
         let episode = match local {
             Some(local) => apply(fault, start..end.min(plan.duration), local, began).await,
             None => note(fault, start..end, cluster, began).await,

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use meridian_admin::console::OVERVIEW_PATH;
 use meridian_admin::http::{self, HttpEndpoint};
+use meridian_model::durations::Scaled;
 use meridian_model::{Cluster, Region};
 
 use super::progress::RunStage;
@@ -18,7 +19,7 @@ pub(crate) async fn watch(cluster: &Cluster, began: Instant, end: Instant) -> Re
     let nodes = cluster.nodes();
     let gateway = cluster.host(cluster.gateways(Region(0))[0]).expect("a gateway has a host");
     let scrape = |node: usize| {
-        let first = began + EVERY.mul_f64(node as f64 / nodes.len() as f64);
+        let first = began + EVERY.scaled(node as f64 / nodes.len() as f64);
         ask(HttpEndpoint::of(cluster, &nodes[node]), "/metrics", first, end)
     };
     let (scrapes, views) = tokio::join!(

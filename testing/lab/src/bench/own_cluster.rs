@@ -1,11 +1,11 @@
 //! The benchmark's own cluster: its layout, and the folder that it lives in.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use meridian_model::Cluster;
 use meridian_model::cluster::{ClusterFile, NodeConfig, RoleName};
+use meridian_model::durations;
 use tempfile::TempDir;
 
 use super::workload::RunPlan;
@@ -54,7 +54,7 @@ pub(crate) async fn start(
     let options = LocalOptions {
         binary: binary.into(),
         dir: dir.into(),
-        round_trips: round_trips.map(|ms| Duration::from_secs_f64(ms / 1e3)).collect(),
+        round_trips: round_trips.map(|ms| durations::seconds(ms / 1e3)).collect(),
         relay_within_regions: divides_a_region,
         seed: plan.workload.seed,
     };

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use meridian_model::api::{Call, CallRequest, CallResponse, Error};
-use meridian_model::{Bookmark, Cluster, Instant, Peer, Position, UnorderedMap, codec, limits};
+use meridian_model::{
+    Bookmark, Cluster, Instant, Peer, Position, UnorderedMap, codec, durations, limits,
+};
 use meridian_planner::ExpectedLoad;
 use meridian_protocol::disk::SyncId;
 use meridian_protocol::status::Status;
@@ -210,7 +212,7 @@ impl CensusHost {
     fn draw(&mut self) {
         let (now, (gap, (gateway, operation, call))) = (self.queue.now(), self.traffic.draw());
         self.next_call_s += gap;
-        let due = Duration::from_secs_f64(self.next_call_s);
+        let due = durations::seconds(self.next_call_s);
         self.queue.after(due.saturating_sub(now), Due::Draw);
         self.call(gateway, PendingCall { operation, started: now }, call, Duration::ZERO);
     }
@@ -379,7 +381,7 @@ impl CensusHost {
     /// Gives the role's machine some work, and returns how long it is until that is done.
     fn charge(&mut self, pid: RoleIndex, micros: f64) -> Duration {
         let (now, machine) = (self.queue.now(), &mut self.machines[self.roles[pid].node]);
-        let work = Duration::from_secs_f64(micros / 1e6 / machine.cores);
+        let work = durations::seconds(micros / 1e6 / machine.cores);
         machine.busy_until = machine.busy_until.max(now) + work;
         machine.busy_until - now
     }

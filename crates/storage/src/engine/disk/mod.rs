@@ -39,6 +39,7 @@ use manifest::{EngineManifest, Runs};
 use memtable::Memtable;
 use merge_iterator::{BlockSources, MergeIterator};
 use meridian_model::Position;
+use meridian_model::durations;
 use picker::CompactionPicker;
 use run::SortedRun;
 use table::TableFolder;
@@ -300,7 +301,7 @@ impl Engine for DiskEngine {
 
     fn pace(&self, bytes: usize) {
         let seconds = self.shared.picker().pressure() * bytes as f64 / PACED_BYTES_PER_S;
-        thread::sleep(Duration::from_secs_f64(seconds).min(LONGEST_PAUSE));
+        thread::sleep(durations::seconds(seconds).min(LONGEST_PAUSE));
     }
 
     fn seal(&self, metadata: &[u8]) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use meridian_client::{Update, update, update_from, when};
 use meridian_freight::EntityKind;
 use meridian_model::api::{At, Call, Reply};
+use meridian_model::durations::{self, Scaled};
 use meridian_model::{
     Conflict, Key, Outcome, Position, Read, Selection, Transaction, Value, WriteIntent,
 };
@@ -137,7 +138,7 @@ impl RunningOperation {
     }
 
     async fn by_reading(&mut self, wanted: &Move) -> Result<(), OperationFailure> {
-        let think = Duration::from_secs_f64(self.context.plan.workload.transactions.think_ms / 1e3);
+        let think = durations::seconds(self.context.plan.workload.transactions.think_ms / 1e3);
         let mut view = self.look(wanted).await?;
         while view.holder.is_none() {
             if !think.is_zero() {
@@ -166,11 +167,10 @@ impl RunningOperation {
 
     /// Returns whether the workload has callers back off.
     async fn back_off(&mut self) -> bool {
-        let first =
-            Duration::from_secs_f64(self.context.plan.workload.transactions.backoff_ms / 1e3);
+        let first = durations::seconds(self.context.plan.workload.transactions.backoff_ms / 1e3);
         if !first.is_zero() {
             let most = first * (1 << (self.work.rejections - 1).min(10));
-            let rested = tokio::time::Instant::now() + most.mul_f64(self.rng.random());
+            let rested = tokio::time::Instant::now() + most.scaled(self.rng.random());
             tokio::time::sleep_until(rested.min(self.deadline.into())).await;
         }
         !first.is_zero()

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use meridian_freight::{EntityKind, Freight};
+use meridian_model::durations;
 use meridian_planner::ExpectedLoad;
 
 use super::{MOST_SECONDS, ScheduledFault, Workload};
@@ -71,7 +72,7 @@ impl RunPlan {
         Ok(Self {
             scale: load,
             data_scale: data,
-            duration: Duration::from_secs_f64(seconds),
+            duration: durations::seconds(seconds),
             freight,
             hot_containers,
             depots: apportion(count(updates.clients, load), &shares),
@@ -114,7 +115,7 @@ impl RunPlan {
     }
 
     pub fn deadline(&self) -> Duration {
-        Duration::from_secs_f64(self.workload.transactions.deadline_ms / 1e3)
+        durations::seconds(self.workload.transactions.deadline_ms / 1e3)
     }
 
     /// Those that start before the load ends.
@@ -132,7 +133,7 @@ impl RunPlan {
         while let Some(span) = spans.iter().find(|span| span.contains(&calm_s)) {
             calm_s = span.end;
         }
-        Duration::from_secs_f64(calm_s).min(self.duration)
+        durations::seconds(calm_s).min(self.duration)
     }
 
     /// The same plan, with its regions in the order of a cluster's.
