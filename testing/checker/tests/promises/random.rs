@@ -143,8 +143,11 @@ impl RandomRun {
             attributes: run.selection(),
             position: run.past(),
         });
-        let (conditions, writes) =
+        let (mut conditions, writes) =
             (self.some(1, |run| run.condition(3)), self.some(3, Self::intent));
+        if writes.len() == 3 && !conditions.is_empty() {
+            conditions = vec![Condition::AfterWrites(2, conditions)];
+        }
         let transaction = Transaction { reads, conditions, writes, key_scope: self.key_scope() };
         Call::Transact { idempotency_key, transaction }
     }
