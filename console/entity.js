@@ -16,13 +16,13 @@ const STORES = [['index', 'Index', index], ['archive', 'Archive', archive], ['st
 /** Counts look-ups, so that a slow answer cannot replace a later one's. */
 let lookups = 0;
 
-export async function inspect(entity, at, attributes) {
+export async function inspect(entity, snapshot, attributes) {
   const lookup = ++lookups;
   const display = (...children) => lookup === lookups && show('entity', children);
   display(h('p.empty', 'Asking…'));
   let subject;
   try {
-    const { position, entities } = await call('v1/read', { entities: [entity], at });
+    const { position, entities } = await call('v1/read', { entities: [entity], ...snapshot });
     subject = { entity, at: position, state: entities[entity], attributes };
   } catch (error) {
     return display(h('p.empty.bad', error.message));
@@ -74,11 +74,12 @@ async function index({ entity, at, state, attributes }) {
 async function archive({ entity, at, state }) {
   const { items, isWhole } = await pages('v1/history', { entity, at }, 'changes');
   if (items.length === 0) return unasked('It has never been written.');
-  const changes = h('ol.changes', items.slice(-SHOWN_CHANGES).reverse().map(({ position, set, remove }) =>
+  const changes = h('ol.changes', items.slice(-SHOWN_CHANGES).reverse().map(({ position, time, origin, set, remove }) =>
     h('li',
       h('button.link', { 'data-entity': entity, 'data-at': position, title: 'See it as it was then' },
         exactly(position)),
-      h('span', [position === 0 && 'imported', remove && 'removed', ...Object.keys(set ?? {})].filter(Boolean).join(', ')))));
+      h('span', [position === 0 && 'imported', remove && 'removed', ...Object.keys(set ?? {})].filter(Boolean).join(', ')),
+      time && h('time', { datetime: time, title: time }, `${shortly(time)}, from ${origin}`))));
   if (!isWhole) return unasked(`Only its first ${counted(items.length, 'change')} were fetched`, changes);
 
   const replayed = new Map();
@@ -100,7 +101,7 @@ async function stream({ entity, state }) {
   // A later event may have removed some of them, which leaves no version to tell by.
   const agrees = set.every(([name, value]) => !Object.hasOwn(state, name) || holds(state, name, value));
   return checked(agrees,
-    h('p.note', `It was last set at ${exactly(newest)}, from ${event.origin}`),
+    h('p.note', `It was last set at ${exactly(newest)}${event.time ? `, ${shortly(event.time)}` : ''}, from ${event.origin}`),
     list(set));
 }
 
@@ -119,6 +120,9 @@ function holds(state, name, value) {
   const plain = (it) => JSON.stringify(it?.rawJSON ? Number(it.rawJSON) : it);
   return plain(Object.hasOwn(state, name) ? state[name].value : null) === plain(value);
 }
+
+/** An RFC 3339 time in UTC, to the second. */
+const shortly = (time) => `${time.slice(0, 10)} ${time.slice(11, 19)} UTC`;
 
 const unasked = (why, more) => ({ tone: '', verdict: 'nothing to compare', body: [h('p.note', why), more] });
 

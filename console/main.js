@@ -85,8 +85,9 @@ async function setFault(request) {
 function lookUp(entity, at = '') {
   lookup.elements.entity.value = entity;
   lookup.elements.at.value = at;
-  const digits = at.replaceAll(',', '');
-  inspect(entity, digits ? Number(digits) : undefined, overview.attributes);
+  const digits = at.replaceAll(',', '').trim();
+  const snapshot = /^\d*$/.test(digits) ? { at: digits ? Number(digits) : undefined } : { at_time: at.trim() };
+  inspect(entity, snapshot, overview.attributes);
 }
 
 document.addEventListener('click', ({ target }) => {

@@ -120,6 +120,7 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "410": {$ref: "#/components/responses/TooOld"}
         "429": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Refused"}
 
@@ -161,6 +162,7 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "410": {$ref: "#/components/responses/TooOld"}
         "429": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Refused"}
 
@@ -292,6 +294,10 @@ components:
       description: |
         Opaque. Send the newest with each request, to read your own writes and never go back. To
         cover several, join them with commas; the answer's one bookmark then covers them all.
+    Time:
+      type: [string, "null"]
+      format: date-time
+      description: When an entry was merged, in UTC. No later position has an earlier time. `null` for an import, and for what a release that kept no times merged.
     Value:
       description: At most 1 MiB. A number is a 64-bit integer, unless it has a point or an exponent.
       oneOf:
@@ -343,6 +349,10 @@ components:
       allOf: [{$ref: "#/components/schemas/Request"}]
       properties:
         at: {$ref: "#/components/schemas/Position"}
+        at_time:
+          type: string
+          format: date-time
+          description: Exactly the last position merged at or before this time. One that the log has yet to pass waits, or is `refused`. One before the first entry that has a time is `too_old`.
         at_least: {$ref: "#/components/schemas/Position"}
         latest: {type: boolean, description: Include everything globally acked anywhere before the call.}
     PagedQuery:
@@ -619,9 +629,11 @@ components:
           type: array
           items:
             type: object
-            required: [position, set]
+            required: [position, time, origin, set]
             properties:
               position: {$ref: "#/components/schemas/Position"}
+              time: {$ref: "#/components/schemas/Time"}
+              origin: {type: [string, "null"], description: "The region that took it; `null` if `time` is."}
               remove: {const: true, description: The entity was removed first.}
               set: {$ref: "#/components/schemas/Changes"}
         next_page: {type: [string, "null"]}
@@ -629,9 +641,10 @@ components:
     Entry:
       type: object
       description: A committed write or transaction, with all of its writes that match.
-      required: [position, origin, id, writes, bookmark]
+      required: [position, time, origin, id, writes, bookmark]
       properties:
         position: {$ref: "#/components/schemas/Position"}
+        time: {$ref: "#/components/schemas/Time"}
         origin: {type: string, description: The region that took it.}
         id: {oneOf: [{$ref: "#/components/schemas/Id"}, {type: "null"}]}
         writes:

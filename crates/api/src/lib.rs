@@ -33,14 +33,20 @@ pub fn has_effect(call: &Call) -> bool {
     )
 }
 
-/// The snapshot that at most one of `at`, `at_least` and `latest` chooses.
-pub fn snapshot(at: Option<u64>, at_least: Option<u64>, latest: bool) -> Result<At, Error> {
-    match (at, at_least, latest) {
-        (None, None, false) => Ok(At::Recent),
-        (Some(position), None, false) => Ok(At::Exactly(Position(position))),
-        (None, Some(position), false) => Ok(At::AtLeast(Position(position))),
-        (None, None, true) => Ok(At::Latest),
-        _ => Err(Error::invalid("give at most one of `at`, `at_least` and `latest`")),
+/// The snapshot that at most one of `at`, `at_time`, `at_least` and `latest` chooses.
+pub fn snapshot(
+    at: Option<u64>,
+    at_time: Option<&str>,
+    at_least: Option<u64>,
+    latest: bool,
+) -> Result<At, Error> {
+    match (at, at_time, at_least, latest) {
+        (None, None, None, false) => Ok(At::Recent),
+        (Some(position), None, None, false) => Ok(At::Exactly(Position(position))),
+        (None, Some(time), None, false) => time.parse().map(At::Time),
+        (None, None, Some(position), false) => Ok(At::AtLeast(Position(position))),
+        (None, None, None, true) => Ok(At::Latest),
+        _ => Err(Error::invalid("give at most one of `at`, `at_time`, `at_least` and `latest`")),
     }
 }
 

@@ -60,9 +60,12 @@ async fn a_write_is_read_found_listed_and_watched() {
     assert_eq!(read, "shipment/1\n  pallets  12  (version 1)\nslot/7  (absent)\nat position 1\n");
     assert_eq!(shell.json("search status=loaded fish", 0).await["entities"], json!(["shipment/1"]));
     let history = shell.json("history shipment/1 --limit 1 --all", 0).await;
-    assert_eq!(history["changes"][1], json!({"position": 2, "set": {"pallets": null}}));
+    let time = history["changes"][1]["time"].as_str().unwrap();
+    let change = json!({"position": 2, "time": time, "origin": "east", "set": {"pallets": null}});
+    assert_eq!(history["changes"][1], change);
+    assert_eq!(shell.json(&format!("read shipment/1 --at-time {time}"), 0).await["position"], 2);
     let watched = shell.run("watch --after 1 --prefix shipment/ --count 1", 0).await;
-    assert_eq!(watched, "         2  east     shipment/1  pallets=null\n");
+    assert_eq!(watched, format!("         2  {time}  east     shipment/1  pallets=null\n"));
     assert_eq!(shell.json("watch --after 0 --count 1", 0).await["origin"], "east");
 }
 

@@ -1,8 +1,8 @@
 //! Searches and histories, a page at a time. Every page is from the first one's position.
 
 use meridian_model::api::{At, Call, PageToken, Reply};
-use meridian_model::query::Search;
-use meridian_model::{Key, Position, Write, limits};
+use meridian_model::query::{Change, Search};
+use meridian_model::{Key, Position, limits};
 
 use crate::calls::wrong_reply;
 use crate::transact::require_outside_transaction;
@@ -63,8 +63,8 @@ impl Client {
         })
     }
 
-    /// Lists an entity's writes, oldest first, each with its position.
-    pub fn history(&self, entity: impl Into<Key>) -> Pages<(Position, Write)> {
+    /// Lists an entity's writes, oldest first, each with its position, time and origin.
+    pub fn history(&self, entity: impl Into<Key>) -> Pages<Change> {
         Pages::new(self, PagedQuery::History(entity.into()), |reply| match reply {
             Reply::History { position, changes, next_page } => {
                 Some(Page { position, items: changes, next: next_page })

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use meridian_api::watch::{PROGRESS, Start, WatchCursor};
 use meridian_model::api::Reply;
-use meridian_model::query::{EntityState, KeyFilter};
-use meridian_model::{Entry, Key, Position};
+use meridian_model::query::{ChangeEvent, EntityState, KeyFilter};
+use meridian_model::{Key, Position};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{Client, Error};
@@ -31,7 +31,7 @@ pub enum Event {
         partial: bool,
     },
     /// A committed write or transaction, with all of its writes that pass the filter.
-    Entry(Entry),
+    Entry(ChangeEvent),
     /// Nothing else matched through this position. An idle watch has one every second or two.
     Progress(Position),
 }
@@ -45,7 +45,7 @@ impl Event {
     pub fn resume_after(&self) -> Option<Position> {
         match self {
             Self::Snapshot { position, more, .. } => (!more).then_some(*position),
-            Self::Entry(Entry { position, .. }) | Self::Progress(position) => Some(*position),
+            Self::Entry(ChangeEvent { position, .. }) | Self::Progress(position) => Some(*position),
         }
     }
 }

@@ -329,7 +329,7 @@ async fn pages_are_all_from_one_position() {
     let rest = other.search(search).limit(1).resume(first.next.unwrap()).all().await.unwrap();
     assert_eq!([first.items, rest].concat(), ["a", "b", "c"]);
     let history = client.history("b").at(At::Exactly(Position(4))).limit(1).all().await.unwrap();
-    assert_eq!(Vec::from_iter(history.iter().map(|(position, _)| position.0)), [2, 4]);
+    assert_eq!(Vec::from_iter(history.iter().map(|it| it.position.0)), [2, 4]);
 }
 
 #[tokio::test]

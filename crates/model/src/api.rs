@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::query::{Digest, EntityState, KeyFilter, Search};
+use crate::query::{Change, ChangeEvent, Digest, EntityState, KeyFilter, Search};
 use crate::{
-    Bookmark, Changes, Entry, Fingerprint, Key, Name, Outcome, Position, Region, RequestId,
-    Selection, StoreKind, Transaction, Write,
+    Bookmark, Changes, Date, Fingerprint, Key, Name, Outcome, Position, Region, RequestId,
+    Selection, StoreKind, Transaction,
 };
 
 #[derive(Clone, Debug, PartialEq)]
@@ -135,7 +135,7 @@ pub enum Reply {
     },
     History {
         position: Position,
-        changes: Vec<(Position, Write)>,
+        changes: Vec<Change>,
         next_page: Option<PageToken>,
     },
     Scan {
@@ -147,7 +147,7 @@ pub enum Reply {
     },
     /// Every matching entry after the call's `after`, through `through`.
     Events {
-        entries: Vec<Entry>,
+        entries: Vec<ChangeEvent>,
         through: Position,
         /// The log goes on past `through`, so the next call need not wait.
         more: bool,
@@ -231,6 +231,17 @@ impl std::fmt::Display for CallerAddress {
 }
 
 impl Call {
+    /// The choice of snapshot, if this kind of call has one.
+    pub fn at_mut(&mut self) -> Option<&mut At> {
+        match self {
+            Self::Read { at, .. }
+            | Self::Search { at, .. }
+            | Self::History { at, .. }
+            | Self::Scan { at, .. } => Some(at),
+            _ => None,
+        }
+    }
+
     pub fn idempotency_key_mut(&mut self) -> Option<&mut IdempotencyKey> {
         match self {
             Self::Write { idempotency_key, .. } | Self::Transact { idempotency_key, .. } => {
@@ -251,7 +262,7 @@ pub enum Ack {
     Regional,
 }
 
-/// Which snapshot to answer from. All but `Exactly` also cover the request's bookmark.
+/// Which snapshot to answer from. All but `Exactly` and `Time` also cover the request's bookmark.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum At {
     /// Whatever the region has, without waiting for any other.
@@ -261,6 +272,8 @@ pub enum At {
     AtLeast(Position),
     /// Linearizable: includes everything globally acked anywhere before the call.
     Latest,
+    /// Exactly the last position that was merged at or before this time.
+    Time(Date),
 }
 
 /// Where the next page starts, and at which position. Opaque to clients.

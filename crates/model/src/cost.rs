@@ -117,7 +117,8 @@ impl Query {
             Self::Scan { .. }
             | Self::History { .. }
             | Self::Events { .. }
-            | Self::Digest { .. } => 0,
+            | Self::Digest { .. }
+            | Self::PositionAt(_) => 0,
         }
     }
 }

@@ -1,9 +1,14 @@
 //! The three clocks. Only [`Date`] is a wall clock, and no timeout, order or verdict goes by it.
 
+use std::fmt;
 use std::ops::{Add, Sub};
+use std::str::FromStr;
 use std::time::Duration;
 
+use chrono::{DateTime, SecondsFormat, Utc};
 use serde::{Deserialize, Serialize};
+
+use crate::api::{Error, excerpt};
 
 macro_rules! clock {
     ($(#[$doc:meta])* $name:ident) => {
@@ -82,4 +87,26 @@ clock! {
 clock! {
     /// A reading of a wall clock: the time since 1970 began, in UTC. It may be wrong, and may go back.
     Date
+}
+
+/// RFC 3339, in UTC and with six decimals, so that texts sort as their dates do.
+impl fmt::Display for Date {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let date = i64::try_from(self.0).ok().and_then(DateTime::from_timestamp_micros);
+        let date = date.unwrap_or(DateTime::<Utc>::MAX_UTC);
+        f.pad(&date.to_rfc3339_opts(SecondsFormat::Micros, true))
+    }
+}
+
+/// RFC 3339, with any offset. It is rounded down to a microsecond, and up to 1970.
+impl FromStr for Date {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let date = DateTime::parse_from_rfc3339(text).map_err(|why| {
+            let text = excerpt(text);
+            Error::invalid(format!("{text:?} is not a time like 2027-01-05T14:30:00Z: {why}"))
+        })?;
+        Ok(Self(date.timestamp_micros().try_into().unwrap_or(0)))
+    }
 }

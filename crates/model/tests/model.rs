@@ -181,3 +181,12 @@ fn a_bookmark_of_another_release_is_not_called_malformed() {
     let why = "03caa68eb6c08eb8120100fabcb780".parse::<meridian_model::Bookmark>().unwrap_err();
     assert!(why.message.contains("version 3 of the bookmark format"), "{why}");
 }
+
+#[test]
+fn a_date_is_read_with_any_offset_and_written_in_utc() {
+    let again = |text: &str| text.parse::<meridian_model::Date>().map(|date| date.to_string()).ok();
+    assert_eq!(again("2027-01-05T15:30:00+01:00").unwrap(), "2027-01-05T14:30:00.000000Z");
+    assert_eq!(again("2027-01-05T14:30:00.1234569Z").unwrap(), "2027-01-05T14:30:00.123456Z");
+    assert_eq!(again("1901-01-01T00:00:00Z").unwrap(), "1970-01-01T00:00:00.000000Z");
+    assert_eq!([again("2027-01-05T14:30:00"), again("2027-02-30T00:00:00Z")], [None, None]);
+}

@@ -38,7 +38,8 @@ fn leading_fields_are_read_as_they_were_written() {
     assert_eq!(CommitBatch::read_header(&codec::encode(&whole)), header);
 
     let layout = FoldLayout { after, through, time: TIME, ..FoldLayout::default() };
-    let whole = VerdictBatch { layout, horizon, verdicts: Vec::new(), import };
+    let whole =
+        VerdictBatch { layout, horizon, verdicts: Vec::new(), import, ..VerdictBatch::default() };
     assert_eq!(read_prefix::<FoldLayout>(&codec::encode(&whole)), whole.layout);
 }
 

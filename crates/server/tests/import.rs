@@ -41,7 +41,7 @@ async fn an_import_is_the_state_at_position_zero_and_overtakes_what_was_read_bef
                 assert_eq!((position, entities[0].1.value("n")), (zero, Some(&7.into())));
             }
             Reply::History { position, changes, .. } => {
-                assert_eq!((position, changes.len(), changes[0].0), (zero, 1, zero));
+                assert_eq!((position, changes.len(), changes[0].position), (zero, 1, zero));
             }
             other => assert!(matches!(other, Reply::Search { position, .. } if position == zero)),
         }

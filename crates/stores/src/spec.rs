@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meridian_model::durations::Scaled;
-use meridian_model::{Attributes, Buckets, Cluster, Format, Shard, StoreKind};
+use meridian_model::{Attributes, Buckets, Cluster, Format, Name, Shard, StoreKind};
 use meridian_storage::engine::{EngineTuning, RESERVED};
 
 use crate::{IndexTuning, SaveUrgency};
@@ -13,13 +13,16 @@ pub struct StoreSpec {
     pub kind: StoreKind,
     pub buckets: Buckets,
     pub attributes: Attributes,
+    /// Their names, in the cluster file's order.
+    pub regions: Vec<Name>,
     pub tuning: Tuning,
 }
 
 impl StoreSpec {
     pub fn new(cluster: &Cluster, kind: StoreKind, shard: Shard, tuning: Tuning) -> Self {
         let buckets = cluster.shard_buckets(kind, shard);
-        Self { kind, buckets, attributes: cluster.attributes().clone(), tuning }
+        let regions = cluster.regions().map(|region| cluster.region_name(region).into()).collect();
+        Self { kind, buckets, attributes: cluster.attributes().clone(), regions, tuning }
     }
 
     pub(crate) fn format(&self) -> Format {

@@ -17,7 +17,8 @@ use std::time::{Duration, Instant};
 
 use meridian_model::api::{Ack, At, Call, CallRequest, CallResponse, Code, Error, Reply};
 use meridian_model::cluster::ClusterFile;
-use meridian_model::{Bookmark, Cluster, ClusterId, Entry, Position, Region, Selection, ValueRef};
+use meridian_model::query::ChangeEvent;
+use meridian_model::{Bookmark, Cluster, ClusterId, Position, Region, Selection, ValueRef};
 use meridian_server::front::{self, Authenticator, ClientPing, GatewayJob, Responder};
 use meridian_stores::Recipes;
 use node::{TIMEOUT, TestNode};
@@ -178,7 +179,7 @@ impl TestCluster {
     }
 
     /// Every committed entry up to [`Self::position`].
-    pub async fn log(&self) -> Vec<Entry> {
+    pub async fn log(&self) -> Vec<ChangeEvent> {
         let (last, mut after, mut log) = (self.position().await, Position::ZERO, Vec::new());
         while after < last {
             let call =

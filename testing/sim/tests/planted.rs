@@ -164,6 +164,11 @@ fn a_latest_read_that_is_stale() {
 }
 
 #[test]
+fn a_time_that_the_log_has_not_passed() {
+    assert_caught(Bug::AnswerTimeEarly, "before the log passed its time");
+}
+
+#[test]
 fn a_destroyed_regions_tail_that_is_not_cut_off() {
     assert_caught_from(DISASTERS, Bug::KeepUnfoldedTail, "has yet to seal");
 }

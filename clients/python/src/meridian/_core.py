@@ -8,6 +8,7 @@ import re
 import ssl
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from typing import Any, Generic, Self, TypeVar
 
 import httpx
@@ -62,9 +63,21 @@ def given(**fields: Any) -> Json:
     return {name: value for name, value in fields.items() if value is not None}
 
 
-def page_fields(at: int | None, at_least: int | None, latest: bool, page: str | None) -> Json:
+def page_fields(
+    at: int | None,
+    at_time: datetime | str | None,
+    at_least: int | None,
+    latest: bool,
+    page: str | None,
+) -> Json:
     """The cluster refuses a page's token with a snapshot that it does not meet."""
-    return given(at=at, at_least=at_least, latest=latest or None, page=page or None)
+    if isinstance(at_time, datetime):
+        if at_time.utcoffset() is None:
+            raise ValueError("`at_time` needs a time zone")
+        at_time = at_time.astimezone(UTC).isoformat()
+    return given(
+        at=at, at_time=at_time, at_least=at_least, latest=latest or None, page=page or None
+    )
 
 
 @dataclass(frozen=True)
@@ -236,7 +249,7 @@ class Core(Generic[Http, Permits]):
 
     def _history(self, entity: str, fields: Json) -> PreparedRequest[Page[Change]]:
         def parse(json: Json) -> Page[Change]:
-            changes = [Change.parse(entity, it["position"], it) for it in json["changes"]]
+            changes = [Change.parse(entity, it, it) for it in json["changes"]]
             return Page(json["position"], changes, json["next_page"])
 
         return PreparedRequest(self._session, "history", {"entity": entity, **fields}, parse)

@@ -4,6 +4,7 @@ import threading
 import time
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from contextlib import suppress
+from datetime import datetime
 from typing import Any, Self
 
 import httpx
@@ -107,15 +108,17 @@ class Client(Core[httpx.Client, threading.Semaphore]):
         attributes: str | Iterable[str] | None = None,
         *,
         at: int | None = None,
+        at_time: datetime | str | None = None,
         at_least: int | None = None,
         latest: bool = False,
     ) -> Snapshot:
         """Reads up to 1,000 entities from one snapshot: all their attributes, or those named.
 
         The snapshot is a recent one, unless it is exactly `at` a position, `at_least` at one, or
-        the `latest`, which includes everything globally acked anywhere before the call.
+        the `latest`, which includes everything globally acked anywhere before the call. `at_time`
+        is exactly the last position at or before a time, which needs a zone, or is RFC 3339.
         """
-        snapshot = page_fields(at, at_least, latest, None)
+        snapshot = page_fields(at, at_time, at_least, latest, None)
         return self.settle(self._read(entities, attributes, snapshot))
 
     def search(
@@ -126,6 +129,7 @@ class Client(Core[httpx.Client, threading.Semaphore]):
         limit: int = 100,
         page: str | None = None,
         at: int | None = None,
+        at_time: datetime | str | None = None,
         at_least: int | None = None,
         latest: bool = False,
         unchecked: bool = False,
@@ -137,7 +141,7 @@ class Client(Core[httpx.Client, threading.Semaphore]):
         while True:
             if not unchecked:
                 require_outside_transaction()
-            fields = {"limit": limit, **page_fields(at, at_least, latest, page)}
+            fields = {"limit": limit, **page_fields(at, at_time, at_least, latest, page)}
             found = self.settle(self._search(dict(where or {}), text, fields))
             yield found
             if (page := found.next) is None:
@@ -150,12 +154,13 @@ class Client(Core[httpx.Client, threading.Semaphore]):
         limit: int = 100,
         page: str | None = None,
         at: int | None = None,
+        at_time: datetime | str | None = None,
         at_least: int | None = None,
         latest: bool = False,
     ) -> Iterator[Page[Change]]:
         """An entity's writes, oldest first, in pages like those of a search."""
         while True:
-            fields = {"limit": limit, **page_fields(at, at_least, latest, page)}
+            fields = {"limit": limit, **page_fields(at, at_time, at_least, latest, page)}
             found = self.settle(self._history(entity, fields))
             yield found
             if (page := found.next) is None:

@@ -1,7 +1,8 @@
 """What calls answer with, and how each is read from its JSON."""
 
 import base64
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from datetime import datetime
 from typing import Any, Generic, Self, TypeAlias, TypeVar
 
 T = TypeVar("T")
@@ -35,6 +36,10 @@ def parse_entities(json: Json) -> dict[str, dict[str, Value]]:
     }
 
 
+def parse_time(entry: Json) -> datetime | None:
+    return datetime.fromisoformat(time) if (time := entry.get("time")) else None
+
+
 @dataclass(frozen=True)
 class Change:
     """What happened to one entity at one position. A value of `None` removed its attribute."""
@@ -44,11 +49,16 @@ class Change:
     set: dict[str, Value | None]
     removed: bool = False
     """The whole entity was removed first."""
+    time: datetime | None = field(default=None, compare=False)
+    """As in `Entry`. An import has none. Like `origin`, it follows from the position."""
+    origin: str | None = field(default=None, compare=False)
+    """The region that took it. A history gives none for a change with no time."""
 
     @classmethod
-    def parse(cls, entity: str, position: int, json: Json) -> Self:
+    def parse(cls, entity: str, entry: Json, json: Json) -> Self:
         values = {name: decode(value) for name, value in json["set"].items()}
-        return cls(entity, position, values, json.get("remove", False))
+        removed, origin = json.get("remove", False), entry.get("origin")
+        return cls(entity, entry["position"], values, removed, parse_time(entry), origin)
 
 
 @dataclass(frozen=True)
@@ -162,6 +172,8 @@ class Entry:
     origin: str
     id: tuple[str, int] | None
     writes: list[Change]
+    time: datetime | None = field(default=None, compare=False)
+    """When it was merged, in UTC. `None` if that was by a release that kept no times."""
 
 
 @dataclass(frozen=True)

@@ -8,7 +8,7 @@ from ._core import Core, given
 from ._errors import Refused, final_error
 from ._resend import Answer, Steps, pause, read_json
 from ._session import Session
-from ._types import Change, Entry, Event, Json, Progress, SnapshotPage, parse_entities
+from ._types import Change, Entry, Event, Json, Progress, SnapshotPage, parse_entities, parse_time
 
 REFUSALS_MS = 2000
 """How long a gateway may wait out refusals before it ends the stream."""
@@ -118,9 +118,9 @@ class Cursor:
         position = data["position"]
         match kind:
             case None:
-                writes = [Change.parse(it["entity"], position, it) for it in data["writes"]]
+                writes = [Change.parse(it["entity"], data, it) for it in data["writes"]]
                 id = data["id"] and (data["id"]["client"], data["id"]["sequence"])
-                return Entry(position, data["origin"], id, writes)
+                return Entry(position, data["origin"], id, writes, parse_time(data))
             case b"snapshot":
                 return SnapshotPage(
                     position, parse_entities(data), is_first, data["more"], data["partial"]

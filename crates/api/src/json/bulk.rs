@@ -3,8 +3,8 @@
 use base64::display::Base64Display;
 use base64::engine::general_purpose::STANDARD;
 use meridian_model::api::WriteResult;
-use meridian_model::query::EntityState;
-use meridian_model::{Changes, Cluster, Entry, Key, Position, RequestId, ValueRef, Write};
+use meridian_model::query::{Change, ChangeEvent, EntityState};
+use meridian_model::{Changes, Cluster, Date, Key, Position, RequestId, ValueRef, Write};
 use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
 
@@ -87,41 +87,71 @@ fn present(state: &EntityState) -> impl Serialize {
     })
 }
 
-/// A write, led by the name and the value of the one field that identifies it.
-struct WriteJson<'a, T>(&'static str, T, &'a Write);
+struct TimeJson(Date);
 
-impl<T: Serialize> Serialize for WriteJson<'_, T> {
+impl Serialize for TimeJson {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let (Self(name, which, write), mut map) = (self, serializer.serialize_map(None)?);
-        map.serialize_entry(name, which)?;
-        if write.removed {
-            map.serialize_entry("remove", &true)?;
-        }
-        map.serialize_entry("set", &changes(&write.changes))?;
-        map.end()
+        serializer.collect_str(&self.0)
     }
 }
 
-pub(super) fn history(changes: &[(Position, Write)]) -> impl Serialize {
-    LazyArray(|| changes.iter().map(|(at, write)| WriteJson("position", at, write)))
+fn write(write: &Write) -> impl Serialize {
+    #[derive(Serialize)]
+    struct WriteJson<T> {
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        remove: bool,
+        set: T,
+    }
+
+    WriteJson { remove: write.removed, set: changes(&write.changes) }
 }
 
-pub(super) fn entries<'a>(entries: &'a [Entry], cluster: &'a Cluster) -> impl Serialize {
+#[derive(Serialize)]
+struct EventWriteJson<'a, T> {
+    entity: &'a Key,
+    #[serde(flatten)]
+    write: T,
+}
+
+pub(super) fn history<'a>(changes: &'a [Change], cluster: &'a Cluster) -> impl Serialize {
+    #[derive(Serialize)]
+    struct ChangeJson<'a, T> {
+        position: Position,
+        time: Option<TimeJson>,
+        origin: Option<&'a str>,
+        #[serde(flatten)]
+        write: T,
+    }
+
+    LazyArray(move || {
+        changes.iter().map(move |it| ChangeJson {
+            position: it.position,
+            time: it.time.map(TimeJson),
+            origin: it.origin.map(|region| cluster.region_name(region)),
+            write: write(&it.write),
+        })
+    })
+}
+
+pub(super) fn entries<'a>(entries: &'a [ChangeEvent], cluster: &'a Cluster) -> impl Serialize {
     LazyArray(move || entries.iter().map(move |entry| EntryJson { entry, cluster, bookmark: None }))
 }
 
 pub struct EntryJson<'a> {
-    pub(super) entry: &'a Entry,
+    pub(super) entry: &'a ChangeEvent,
     pub(super) cluster: &'a Cluster,
     pub(super) bookmark: Option<String>,
 }
 
 impl Serialize for EntryJson<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Entry { position, origin, id, writes } = self.entry;
-        let writes = LazyArray(|| writes.iter().map(|it| WriteJson("entity", &it.entity, it)));
+        let ChangeEvent { position, time, origin, id, writes } = self.entry;
+        let writes = LazyArray(|| {
+            writes.iter().map(|it| EventWriteJson { entity: &it.entity, write: write(it) })
+        });
         let mut map = serializer.serialize_map(None)?;
         map.serialize_entry("position", position)?;
+        map.serialize_entry("time", &time.map(TimeJson))?;
         map.serialize_entry("origin", self.cluster.region_name(*origin))?;
         map.serialize_entry("id", &id.as_ref().and_then(RequestId::public))?;
         map.serialize_entry("writes", &writes)?;

@@ -188,12 +188,13 @@ body!(ReadBody {
     entities: BoundedList<Key>,
     attributes: AttributeNames,
     at: Option<u64>,
+    at_time: Option<String>,
     at_least: Option<u64>,
     latest: Option<bool>,
 });
 
 fn read(body: ReadBody) -> Result<CallRequest, Error> {
-    let at = snapshot(body.at, body.at_least, body.latest == Some(true))?;
+    let at = snapshot(body.at, body.at_time.as_deref(), body.at_least, body.latest == Some(true))?;
     let (BoundedList(mut keys), selection) = (body.entities, selection(body.attributes));
     // The answer is an object, in which each entity comes once.
     let mut seen = BTreeSet::new();
@@ -219,6 +220,7 @@ body!(SearchBody {
     limit: Option<u32>,
     page: Option<String>,
     at: Option<u64>,
+    at_time: Option<String>,
     at_least: Option<u64>,
     latest: Option<bool>,
 });
@@ -229,7 +231,7 @@ fn search(body: SearchBody) -> Result<CallRequest, Error> {
         search: Search { equals, text: body.text.unwrap_or_default(), ..Default::default() },
         limit: body.limit.unwrap_or(limits::DEFAULT_PAGE),
         page: body.page.map(PageToken),
-        at: snapshot(body.at, body.at_least, body.latest == Some(true))?,
+        at: snapshot(body.at, body.at_time.as_deref(), body.at_least, body.latest == Some(true))?,
     };
     request(call, body.bookmark, body.timeout_ms)
 }
@@ -239,6 +241,7 @@ body!(HistoryBody {
     limit: Option<u32>,
     page: Option<String>,
     at: Option<u64>,
+    at_time: Option<String>,
     at_least: Option<u64>,
     latest: Option<bool>,
 });
@@ -248,7 +251,7 @@ fn history(body: HistoryBody) -> Result<CallRequest, Error> {
         entity: body.entity,
         limit: body.limit.unwrap_or(limits::DEFAULT_PAGE),
         page: body.page.map(PageToken),
-        at: snapshot(body.at, body.at_least, body.latest == Some(true))?,
+        at: snapshot(body.at, body.at_time.as_deref(), body.at_least, body.latest == Some(true))?,
     };
     request(call, body.bookmark, body.timeout_ms)
 }

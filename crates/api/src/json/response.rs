@@ -70,7 +70,7 @@ impl Serialize for ResponseBody<'_> {
                 json!({"next_page": next_page})
             }
             Reply::History { position, changes, next_page } => {
-                page(&mut map, *position, "changes", &bulk::history(changes))?;
+                page(&mut map, *position, "changes", &bulk::history(changes, cluster))?;
                 json!({"next_page": next_page})
             }
             Reply::Scan { position, entities, more, partial } => {

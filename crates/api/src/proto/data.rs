@@ -1,9 +1,9 @@
 //! The messages of `data.proto`.
 
 use meridian_model::api::At;
-use meridian_model::query::{Cell, EntityState, KeyFilter};
+use meridian_model::query::{Cell, ChangeEvent, EntityState, KeyFilter};
 use meridian_model::{
-    Buckets, Changes, Entry, Field, Key, Name, Position, Region, RequestId, Selection, Value,
+    Buckets, Changes, Date, Field, Key, Name, Position, Region, RequestId, Selection, Value,
     ValueRef, Write,
 };
 
@@ -24,6 +24,7 @@ message!((entity: Key = 1, attributes: Selection = 2));
 
 encoded_as! {
     Position as u64: |it| it.0, |it| Ok(Position(it));
+    Date as u64: |it| it.as_micros(), |it| Ok(Date::from_micros(it));
     Value as ValueRef<'_>: Value::as_ref, |it| Ok(it.to_owned());
 }
 
@@ -85,15 +86,19 @@ impl ProtoMessage<'_> for (Key, EntityState) {
     }
 }
 
-impl ProtoMessage<'_> for Entry {
+impl ProtoMessage<'_> for ChangeEvent {
     fn write(&self, out: &mut ProtoWriter<'_>) {
         let id = self.id.as_ref().and_then(RequestId::public);
-        out.put(1, &self.position).put(2, &self.origin).put(3, &id).put(4, &self.writes);
+        out.put(1, &self.position)
+            .put(2, &self.origin)
+            .put(3, &id)
+            .put(4, &self.writes)
+            .put(5, &self.time);
     }
 
     fn read(entry: &ProtoReader<'_>) -> Decoded<Self> {
         let (position, origin) = (entry.get(1)?, entry.get(2)?);
-        Ok(Self { position, origin, id: entry.get(3)?, writes: entry.get(4)? })
+        Ok(Self { position, time: entry.get(5)?, origin, id: entry.get(3)?, writes: entry.get(4)? })
     }
 }
 
@@ -126,17 +131,19 @@ impl ProtoMessage<'_> for At {
             Self::Exactly(position) => out.put(1, position),
             Self::AtLeast(position) => out.put(2, position),
             Self::Latest => out.put(3, &true),
+            Self::Time(date) => out.put(4, date),
         };
     }
 
     fn read(at: &ProtoReader<'_>) -> Decoded<Self> {
-        if at.has_other_than(&[1, 2, 3]) {
+        if at.has_other_than(&[1, 2, 3, 4]) {
             return invalid("the choice of snapshot is of a later release than this gateway");
         }
-        match at.which(1..=3)? {
+        match at.which(1..=4)? {
             1 => at.get(1).map(Self::Exactly),
             2 => at.get(2).map(Self::AtLeast),
             3 if at.get(3)? => Ok(Self::Latest),
+            4 => at.get(4).map(Self::Time),
             _ => Ok(Self::Recent),
         }
     }

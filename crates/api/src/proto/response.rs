@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use meridian_model::api::{CallResponse, Code, CopyDigest, Error, Reply, WriteResult};
-use meridian_model::query::Digest;
-use meridian_model::{Cluster, Outcome, Position, StoreKind, Write};
+use meridian_model::query::{Change, Digest};
+use meridian_model::{Cluster, Outcome, Position, StoreKind};
 use tonic::Status;
 use tonic::metadata::MetadataValue;
 
@@ -180,8 +180,7 @@ fn read_response(number: usize, it: &ProtoReader<'_>) -> Decoded<CallResponse> {
 message!(Error { code = 1, message = 2, retry_after = 3, kept = 4 });
 // `Kept`.
 message!((oldest: Position = 1, newest: Position = 2));
-// `Change`.
-message!((position: Position = 1, write: Write = 2));
+message!(Change { position = 1, write = 2, time = 3, origin = 4 });
 
 encoded_as! {
     // A code from a later release reads as `Unknown`, which assumes the least.

@@ -53,6 +53,8 @@ fn malformed_json_is_invalid_and_the_message_says_why() {
         write    | {"entity": "e", "id": {"client": "c", "sequence": -1}} | id.sequence
         read     | {"entities": "e"}                                      | expected an array
         read     | {"entities": [], "at": 1, "latest": true}              | at most one
+        read     | {"entities": [], "at": 1, "at_time": "2027-01-05"}    | at most one
+        read     | {"entities": [], "at_time": "2027-01-05 14:30"}       | is not a time like
         read     | {"entities": [], "at": 1, "at_least": 1}               | at most one
         read     | {"entities": [], "at": 1.5}                            | at: invalid type
         read     | {"entities": [], "bookmark": "00ff"}                   | bookmark is malformed

@@ -2,7 +2,7 @@
 
 use meridian_client::{Client, Error, Page, Pages};
 use meridian_model::api::{At, Call, CallResponse, PageToken, Reply};
-use meridian_model::{Key, Name, Position, Selection, limits, query};
+use meridian_model::{Date, Key, Name, Position, Selection, limits, query};
 
 use super::ConnectionArgs;
 use super::syntax::{self, SearchTermArg};
@@ -17,6 +17,9 @@ struct SnapshotArgs {
     /// Exactly this position
     #[arg(long, value_name = "POSITION")]
     at: Option<u64>,
+    /// The last position at or before this time, such as 2027-01-05T14:30:00Z
+    #[arg(long, value_name = "TIME")]
+    at_time: Option<Date>,
     /// This position or a later one
     #[arg(long, value_name = "POSITION")]
     at_least: Option<u64>,
@@ -30,9 +33,10 @@ struct SnapshotArgs {
 
 impl SnapshotArgs {
     fn choice(&self, connection: &ConnectionArgs) -> At {
-        match (self.at, self.at_least) {
-            (Some(position), _) => At::Exactly(Position(position)),
-            (_, Some(position)) => At::AtLeast(Position(position)),
+        match (self.at, self.at_time, self.at_least) {
+            (Some(position), ..) => At::Exactly(Position(position)),
+            (_, Some(time), _) => At::Time(time),
+            (.., Some(position)) => At::AtLeast(Position(position)),
             _ if self.recent || (connection.bookmark.is_some() && !self.latest) => At::Recent,
             _ => At::Latest,
         }

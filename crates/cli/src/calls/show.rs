@@ -2,8 +2,10 @@
 
 use meridian_api::{json, verify};
 use meridian_model::api::{CallResponse, CopyDigest, PageToken, Reply};
-use meridian_model::query::EntityState;
-use meridian_model::{Cluster, Conflict, Decline, Entry, Key, Outcome, Position, Value, Write};
+use meridian_model::query::{Change, ChangeEvent, EntityState};
+use meridian_model::{
+    Cluster, Conflict, Date, Decline, Key, Outcome, Position, Region, Value, Write,
+};
 
 pub(super) fn response(response: &CallResponse, cluster: &Cluster) -> String {
     let lines = match &response.reply {
@@ -24,8 +26,9 @@ pub(super) fn response(response: &CallResponse, cluster: &Cluster) -> String {
         }
         Reply::History { position, changes, next_page } => {
             let end = end_of_page(changes.len(), *position, next_page.as_ref());
-            let line =
-                |(at, change): &(Position, Write)| format!("{:>10}  {}", at.0, write(change));
+            let line = |it: &Change| {
+                format!("{} {}", merged(it.position, it.time, it.origin, cluster), write(&it.write))
+            };
             changes.iter().map(line).chain([end]).collect()
         }
         Reply::Events { entries, through, .. } if entries.is_empty() => {
@@ -63,9 +66,16 @@ fn write(write: &Write) -> String {
     removal.into_iter().chain(changes).collect::<Vec<_>>().join(" ")
 }
 
-fn entry(entry: &Entry, cluster: &Cluster) -> Vec<String> {
-    let (position, origin) = (entry.position.0, cluster.region_name(entry.origin));
-    let line = |one: &Write| format!("{position:>10}  {origin:8} {}  {}", one.entity, write(one));
+/// The columns that lead a change or an event.
+fn merged(at: Position, time: Option<Date>, origin: Option<Region>, cluster: &Cluster) -> String {
+    let time = time.map_or("-".into(), |time| time.to_string());
+    let origin = origin.map_or("-", |region| cluster.region_name(region));
+    format!("{:>10}  {time:27}  {origin:8}", at.0)
+}
+
+fn entry(entry: &ChangeEvent, cluster: &Cluster) -> Vec<String> {
+    let merged = merged(entry.position, entry.time, Some(entry.origin), cluster);
+    let line = |one: &Write| format!("{merged} {}  {}", one.entity, write(one));
     entry.writes.iter().map(line).collect()
 }
 

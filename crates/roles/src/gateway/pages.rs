@@ -78,7 +78,8 @@ impl PageCursor {
 
     fn meets(&self, wanted: At) -> bool {
         match wanted {
-            At::Recent => true,
+            // A time is checked once it has been turned into a position.
+            At::Recent | At::Time(_) => true,
             At::Exactly(position) => self.at == position,
             At::AtLeast(position) => self.at >= position,
             At::Latest => self.was_latest,

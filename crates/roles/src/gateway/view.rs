@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meridian_model::api::Error;
 use meridian_model::{
-    Bookmark, Cluster, Epoch, Generations, Instant, Lane, LogId, LogPoint, LogTime, Origin,
+    Bookmark, Cluster, Date, Epoch, Generations, Instant, Lane, LogId, LogPoint, LogTime, Origin,
     Position, Region, SealedBlock, Stripe,
 };
 use meridian_protocol::planted::Bug;
@@ -85,6 +85,15 @@ impl RegionState {
 
     pub(super) fn head(&self) -> Position {
         self.progress.0.head.position.max(self.acked)
+    }
+
+    /// Whether every entry that was merged at or before `date` is at or before the head.
+    pub(super) fn has_passed(&self, date: Date) -> bool {
+        self.date() > Some(date)
+    }
+
+    pub(super) fn date(&self) -> Option<Date> {
+        self.progress.0.date
     }
 
     /// The oldest position that still counts as recent. It is past the import, if the log is.

@@ -17,7 +17,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_certifier::{Certification, Certifier, ConflictWindow, WindowSize, WriteFilter};
 use meridian_log::lay_out;
-use meridian_model::{BlockId, Cluster, FoldNumber, Index, Instant, Peer, Position, Stripe, codec};
+use meridian_model::{
+    BlockId, Cluster, Date, FoldNumber, Index, Instant, Peer, Position, Stripe, codec,
+};
 use meridian_protocol::disk::{RecoveredDisk, TapeId};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{self, BatchRun, FoldLayout, FoldSpan, VerdictBatch, Watermark};
@@ -91,6 +93,8 @@ pub(super) struct CertifierDriver {
     /// Of the last verdict batch.
     pub(super) layout: FoldLayout,
     horizon: Watermark,
+    /// Of the last verdict batch that has one.
+    pub(super) date: Option<Date>,
     /// The folds after the last verdict batch.
     pending: VecDeque<PendingCertification>,
     /// Verdict batches copied from other certifiers, which follow the last one on the tape.
@@ -125,6 +129,7 @@ impl CertifierDriver {
             filter: WriteFilter::new(cluster.stripes().len()),
             layout: FoldLayout { taken, folded: start, ..FoldLayout::default() },
             horizon: Watermark::default(),
+            date: None,
             pending: VecDeque::new(),
             copies: VecDeque::new(),
             copied_this_tick: 0,
@@ -279,6 +284,7 @@ impl CertifierDriver {
         self.weight_this_tick += batch.layout.weight.saturating_sub(self.layout.weight);
         self.copies.pop_front();
         self.window.settle(batch.horizon);
+        self.date = batch.date.0.or(self.date);
         self.tape.extend([record], disk);
         (self.layout, self.horizon) = (batch.layout.clone(), batch.horizon);
         Some((self.head().fold, batch))
@@ -418,13 +424,14 @@ impl CertifierDriver {
         self.pending.clear();
         self.copies.clear();
         self.window = ConflictWindow::new(self.window_size);
-        self.core = core;
+        (self.core, self.date) = (core, None);
         let read = |it: &Self, fold| it.verdict_batches().get(fold).map(|it| records::read(&it));
         let Some(last): Option<VerdictBatch> = read(self, self.head().fold) else { return };
         let after = last.horizon.fold.min(self.checkpointed().into()).max(self.tape.base().into());
         for fold in (after.next().0..=self.head().fold.0).map(FoldNumber) {
             let batch = read(self, fold).expect("it is after the base");
             self.window.advance(fold, &batch.layout, batch.horizon);
+            self.date = batch.date.0.or(self.date);
             self.append_verdicts(fold, &batch);
         }
         self.filter.skip_through(last.layout.through);

@@ -81,7 +81,7 @@ impl RecordSource for CommitBatchSource<'_> {
 /// Encodes each stripe's [`CommitBatch`](records::CommitBatch). Every transactional write passes
 /// through here, so none is cloned. The test compares this with the obvious way.
 fn split(cluster: &Cluster, batch: &VerdictBatch) -> Vec<Bytes> {
-    let VerdictBatch { layout, horizon, verdicts, import } = batch;
+    let VerdictBatch { layout, horizon, verdicts, import, date } = batch;
     let mut parts: Vec<Vec<(&Verdict, &Write)>> = vec![Vec::new(); cluster.stripes().len()];
     for verdict in verdicts {
         for write in &verdict.writes {
@@ -103,7 +103,7 @@ fn split(cluster: &Cluster, batch: &VerdictBatch) -> Vec<Bytes> {
             codec::encode_into(&header, &mut buffer);
             writes.iter().for_each(|(_, write)| codec::encode_into(write, &mut buffer));
         }
-        codec::encode_into(import, &mut buffer);
+        codec::encode_into(&(import, date), &mut buffer);
         Bytes::copy_from_slice(&buffer)
     };
     cluster.stripes().zip(parts).map(commit_batch).collect()
@@ -113,7 +113,7 @@ fn split(cluster: &Cluster, batch: &VerdictBatch) -> Vec<Bytes> {
 mod tests {
     use meridian_model::api::IdempotencyKey;
     use meridian_model::cluster::ClusterFile;
-    use meridian_model::{ClusterId, Entry, Origin, Outcome, Position, Region, RequestId};
+    use meridian_model::{ClusterId, Date, Entry, Origin, Outcome, Position, Region, RequestId};
     use meridian_protocol::CorrelationId;
     use meridian_protocol::records::{
         BatchRun, CommitBatch, LogHash, ReplyTo, StripeGrowth, Watermark,
@@ -156,6 +156,7 @@ mod tests {
             horizon: Watermark { fold: FoldNumber(7), position: after, ..Watermark::default() },
             verdicts: (2..=400).map(verdict).collect(),
             import: Some("recipe".into()),
+            date: codec::Trailing(Some(Date::from_micros(9))),
         };
         for (stripe, commit_batch) in cluster.stripes().zip(split(&cluster, &batch)) {
             let entry = |Verdict { position, origin, idempotency_key, mut writes, .. }| {
@@ -163,12 +164,22 @@ mod tests {
                 let id = idempotency_key.id.public();
                 (!writes.is_empty()).then_some(Entry { position, origin, id, writes })
             };
-            let VerdictBatch { layout, horizon, verdicts, import } = batch.clone();
+            let VerdictBatch { layout, horizon, verdicts, import, date } = batch.clone();
             let runs = Vec::from_iter((stripe == Stripe(1)).then_some(run));
             let entries = verdicts.into_iter().filter_map(entry).collect();
             let time = layout.time;
-            let wanted =
-                CommitBatch { after, through, parent, hash, time, horizon, runs, entries, import };
+            let wanted = CommitBatch {
+                after,
+                through,
+                parent,
+                hash,
+                time,
+                horizon,
+                runs,
+                entries,
+                import,
+                date,
+            };
             assert_eq!(records::read::<CommitBatch>(&commit_batch), wanted);
         }
     }

@@ -167,6 +167,7 @@ impl GatewaySubscriptions {
                     history: certifier.core.history().since(subscriber.known, head.position).into(),
                     timeline: certifier.layout.timeline,
                     time: certifier.layout.time,
+                    date: certifier.date,
                     fresh_from: certifier.fresh_from(),
                     is_imported: certifier.core.is_imported(),
                     folded: certifier.layout.folded.clone(),

@@ -6,13 +6,13 @@
 use std::cell::LazyCell;
 
 use bytes::Bytes;
-use meridian_model::codec::{self, RawBytes};
-use meridian_model::{Bucket, Buckets, LogTime, Position, Region, RequestId};
+use meridian_model::codec::{self, RawBytes, Trailing};
+use meridian_model::{Bucket, Buckets, Date, LogTime, Position, Region, RequestId};
 use meridian_protocol::records::{Batch, BatchRun, BatchedWriteRef, LogHash, Watermark};
 use serde::{Deserialize, Serialize};
 
 /// What the start of a record takes at most, besides its import; and each piece, besides its strings.
-const START_BYTES: usize = 82;
+const START_BYTES: usize = 92;
 const FRAMING_BYTES: usize = 40;
 
 /// A `CommitBatch` that borrows from its encoding. The fields must stay in the same order.
@@ -28,6 +28,7 @@ struct RawCommitBatch<'a> {
     #[serde(borrow)]
     entries: Vec<(EntryHeader<'a>, Vec<RawWrite<'a>>)>,
     import: Option<&'a str>,
+    date: Trailing<Date>,
 }
 
 /// An `Entry`, but for its writes.
@@ -56,7 +57,7 @@ pub(super) fn splice(
     shards: &[Buckets],
     most_bytes: usize,
 ) -> Vec<Bytes> {
-    let RawCommitBatch { after, through, parent, hash, time, runs, entries, import, .. } =
+    let RawCommitBatch { after, through, parent, hash, time, runs, entries, import, date, .. } =
         codec::decode(commit_batch).expect("a tape holds records of one type");
     let batches: Vec<Vec<Bytes>> = runs.iter().map(batches).collect();
     let mut parts = Vec::with_capacity(runs.iter().map(|run| run.growth.writes() as usize).sum());
@@ -75,7 +76,7 @@ pub(super) fn splice(
     let cut = |shard: &Buckets| {
         let is_mine = |(at, _): &(usize, _)| *shard == Buckets::ALL || shard.contains(buckets[*at]);
         let mine = parts.iter().enumerate().filter(is_mine).map(|(_, part)| part);
-        encode((after, through, parent, hash, time, import), &Vec::from_iter(mine))
+        encode((after, through, parent, hash, time, import, date.0), &Vec::from_iter(mine))
     };
     let fitting = most_bytes / (START_BYTES + parts.iter().map(size).sum::<usize>());
     shards.iter().take(fitting.max(1)).map(cut).collect()
@@ -148,6 +149,7 @@ mod tests {
             runs: [10, 21].map(|first| BatchRun { origin, growth, first: Position(first) }).into(),
             entries: [20, 31].map(|n| entry(n, (n * 10..n * 10 + 6).map(write).collect())).into(),
             import: Some("recipe".into()),
+            date: Trailing(Some(Date::from_micros(9))),
             ..CommitBatch::default()
         };
         let shards = [Buckets::part(0, 2), Buckets::ALL, Buckets::part(5, 9)];
@@ -162,9 +164,17 @@ mod tests {
             entries.iter_mut().for_each(|it| it.writes.retain(|it| buckets.holds(&it.entity)));
             entries.retain(|entry| !entry.writes.is_empty());
             entries.sort_by_key(|entry| entry.position);
-            let CommitBatch { after, through, parent, hash, time, import, .. } =
-                commit_batch.clone();
-            let expected = FeedBatch { after, through, parent, hash, time, import, entries };
+            let CommitBatch {
+                after,
+                through,
+                parent,
+                hash,
+                time,
+                import,
+                date: Trailing(date),
+                ..
+            } = commit_batch.clone();
+            let expected = FeedBatch { after, through, parent, hash, time, import, date, entries };
             assert_eq!(spliced, codec::encode(&expected));
         }
     }

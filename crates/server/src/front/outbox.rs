@@ -173,7 +173,7 @@ pub(crate) fn weight(reply: &Reply) -> usize {
         Reply::Search { entities, .. } => {
             entities.iter().map(|key| size_of_val(key) + key.len()).sum()
         }
-        Reply::History { changes, .. } => changes.iter().map(|(_, write)| write.weight()).sum(),
+        Reply::History { changes, .. } => changes.iter().map(|it| it.write.weight()).sum(),
         Reply::Events { entries, .. } => {
             entries.iter().flat_map(|entry| &entry.writes).map(Write::weight).sum()
         }

@@ -7,12 +7,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use meridian_model::codec::Trailing;
 use meridian_model::{LogTime, codec};
 use meridian_protocol::records::Watermark;
 use serde::{Deserialize, Serialize};
 
 use super::FORMAT;
 use super::blob_store::{BlobStore, damaged};
+use super::date_index::DateIndex;
 use super::file::FileRef;
 use super::names::AttributeBits;
 use super::object::ObjectMeta;
@@ -33,6 +35,8 @@ pub(super) struct ArchiveSizes {
     /// The postings that each merge moves during one save: several times what a save can add.
     merge_postings: usize,
     page_objects: usize,
+    /// The marks in one file of the date index: at the most, those of 50 minutes of a busy log.
+    pub(super) date_marks: usize,
     /// The names in one look for late arrivals. S3 gives a thousand for one request.
     pub(super) listed_names: usize,
 }
@@ -44,6 +48,7 @@ impl ArchiveSizes {
             block_len: (save_bytes >> 10).clamp(2, 512),
             merge_postings: save_bytes / 16,
             page_objects: (save_bytes >> 11).clamp(2, 256),
+            date_marks: (save_bytes >> 4).min(1 << 20),
             listed_names: (save_bytes >> 9).clamp(8, 1_000),
         }
     }
@@ -58,6 +63,7 @@ pub(super) struct Catalog {
     pub(super) objects: Vec<Arc<ObjectMeta>>,
     /// Oldest first. Together they index each row group once, apart from those of the import.
     pub(super) runs: Vec<Arc<PostingRun>>,
+    pub(super) dates: DateIndex,
     pages: Vec<FileRef>,
     /// How many of the objects are listed in pages.
     paged: usize,
@@ -67,6 +73,7 @@ pub(super) enum FileSlot {
     Object(usize),
     Run(usize),
     Page(usize),
+    Dates(usize),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +87,8 @@ pub(super) struct ArchiveManifest {
     attributes: AttributeBits,
     /// The CRC of the other fields, in the binary encoding.
     checksum: u32,
+    /// Absent from version 6.
+    dates: Trailing<DateIndex>,
 }
 
 impl ArchiveManifest {
@@ -95,18 +104,22 @@ impl ArchiveManifest {
         }
         let AnyVersion { format } =
             serde_json::from_slice(json).map_err(|why| damaged(MANIFEST, why))?;
-        match Self::parse_as_current(json) {
-            Ok(manifest) if format == FORMAT.version() => Ok(manifest),
-            // The checksum is valid for the current version, so the version number is corrupt.
-            Ok(_) => Err(damaged(MANIFEST, codec::DecodeError::Checksum)),
-            Err(damage) => Err(FORMAT.check(format).map_or_else(StoreError::from, |()| damage)),
+        let mut readable = (0..=FORMAT.version()).rev().filter(|it| FORMAT.check(*it).is_ok());
+        let damage = match Self::parse_as(format, json) {
+            Ok(manifest) => return Ok(FORMAT.check(format).map(|()| manifest)?),
+            Err(damage) => damage,
+        };
+        // If the checksum is valid for another version, then the version number is corrupt.
+        if readable.any(|version| Self::parse_as(version, json).is_ok()) {
+            return Err(damage);
         }
+        Err(FORMAT.check(format).map_or_else(StoreError::from, |()| damage))
     }
 
-    fn parse_as_current(json: &[u8]) -> Result<Self> {
+    fn parse_as(format: u8, json: &[u8]) -> Result<Self> {
         let manifest: Self = serde_json::from_slice(json).map_err(|why| damaged(MANIFEST, why))?;
         let claimed = manifest.checksum;
-        let mut manifest = Self { format: FORMAT.version(), ..manifest };
+        let mut manifest = Self { format, ..manifest };
         manifest.with_checksum();
         if manifest.checksum != claimed {
             return Err(damaged(MANIFEST, codec::DecodeError::Checksum));
@@ -146,6 +159,7 @@ impl Catalog {
             time: manifest.log_time,
             names: manifest.attributes,
             runs: runs.collect::<Result<_, _>>()?,
+            dates: manifest.dates.0.unwrap_or_default(),
             pages: manifest.pages,
             paged: objects.len(),
             objects: [objects, manifest.objects].concat(),
@@ -182,6 +196,7 @@ impl Catalog {
             index: self.runs.iter().map(|run| run.header.clone()).collect(),
             attributes: self.names.clone(),
             checksum: 0,
+            dates: Trailing(Some(self.dates.clone())),
         };
         manifest.with_checksum();
         blobs.put(MANIFEST, json(&manifest).into())
@@ -257,14 +272,16 @@ impl Catalog {
 
     pub(super) fn files(&self) -> impl Iterator<Item = &FileRef> {
         let objects = self.objects.iter().map(|object| &object.file);
-        objects.chain(self.runs.iter().map(|run| &run.header.file)).chain(&self.pages)
+        let runs = self.runs.iter().map(|run| &run.header.file);
+        objects.chain(runs).chain(&self.pages).chain(self.dates.0.iter().map(|it| &it.file))
     }
 
     /// Where each file is listed. Adding files to one list moves none in another.
     pub(super) fn slots(&self) -> Vec<FileSlot> {
         let objects = (0..self.objects.len()).map(FileSlot::Object);
         let runs = (0..self.runs.len()).map(FileSlot::Run);
-        objects.chain(runs).chain((0..self.pages.len()).map(FileSlot::Page)).collect()
+        let dates = (0..self.dates.0.len()).map(FileSlot::Dates);
+        objects.chain(runs).chain((0..self.pages.len()).map(FileSlot::Page)).chain(dates).collect()
     }
 
     pub(super) fn file(&self, slot: FileSlot) -> Option<&FileRef> {
@@ -272,6 +289,7 @@ impl Catalog {
             FileSlot::Object(nth) => self.objects.get(nth).map(|object| &object.file),
             FileSlot::Run(nth) => self.runs.get(nth).map(|run| &run.header.file),
             FileSlot::Page(nth) => self.pages.get(nth),
+            FileSlot::Dates(nth) => self.dates.0.get(nth).map(|it| &it.file),
         }
     }
 }

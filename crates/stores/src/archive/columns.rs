@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use meridian_model::{Position, ValueRef, Write};
+use meridian_model::{Date, Position, ValueRef, Write};
 use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::column::reader::ColumnReaderImpl;
 use parquet::data_type::{BoolType, ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
@@ -17,9 +17,10 @@ use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor};
+use serde::{Deserialize, Serialize};
 
 /// A row is one write to one entity. In `changes`, a null value removes its attribute; any other
-/// has exactly one field set.
+/// has exactly one field set. Objects of version 6 end with `changes`.
 const MESSAGE: &str = "
     message write {
         required binary entity (STRING);
@@ -37,13 +38,22 @@ const MESSAGE: &str = "
                 }
             }
         }
+        optional int64 time (TIMESTAMP(MICROS,true));
+        optional binary origin (STRING);
+        optional group id {
+            required binary client (STRING);
+            required int64 sequence (INTEGER(64,false));
+        }
     }";
 
 static SCHEMA: LazyLock<SchemaDescriptor> = LazyLock::new(|| {
     SchemaDescriptor::new(parse_message_type(MESSAGE).expect("the schema parses").into())
 });
 
-pub(super) const COLUMNS: usize = 9;
+/// The leaves of the write itself, and then those of its [`Provenance`].
+pub(super) const WRITE_COLUMNS: usize = 9;
+pub(super) const PROVENANCE_COLUMNS: usize = 4;
+pub(super) const COLUMNS: usize = WRITE_COLUMNS + PROVENANCE_COLUMNS;
 
 /// The schema's leaves, in order.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,6 +67,10 @@ pub(super) enum Leaf {
     Float,
     Boolean,
     Bytes,
+    Time,
+    Origin,
+    Client,
+    Sequence,
 }
 
 impl Leaf {
@@ -70,6 +84,10 @@ impl Leaf {
         Self::Float,
         Self::Boolean,
         Self::Bytes,
+        Self::Time,
+        Self::Origin,
+        Self::Client,
+        Self::Sequence,
     ];
 
     pub(super) fn of(value: ValueRef<'_>) -> Self {
@@ -90,10 +108,12 @@ impl Leaf {
     fn encoding(self) -> Option<Encoding> {
         match self {
             Self::Entity => Some(Encoding::DELTA_BYTE_ARRAY),
-            Self::Position | Self::Integer => Some(Encoding::DELTA_BINARY_PACKED),
-            Self::String | Self::Bytes => Some(Encoding::DELTA_LENGTH_BYTE_ARRAY),
+            Self::Position | Self::Integer | Self::Time | Self::Sequence => {
+                Some(Encoding::DELTA_BINARY_PACKED)
+            }
+            Self::String | Self::Bytes | Self::Client => Some(Encoding::DELTA_LENGTH_BYTE_ARRAY),
             Self::Removed | Self::Float | Self::Boolean => Some(Encoding::PLAIN),
-            Self::Attribute => None,
+            Self::Attribute | Self::Origin => None,
         }
     }
 
@@ -101,7 +121,7 @@ impl Leaf {
     /// other columns are compact once encoded.
     fn compression(self) -> Compression {
         match self {
-            Self::String | Self::Bytes => Compression::ZSTD(ZstdLevel::default()),
+            Self::String | Self::Bytes | Self::Client => Compression::ZSTD(ZstdLevel::default()),
             _ => Compression::UNCOMPRESSED,
         }
     }
@@ -128,8 +148,10 @@ pub(super) fn file_writer() -> Result<FileWriter> {
                 .set_column_encoding(path(), encoding);
         }
     }
-    // Statistics on the sort key let other readers skip row groups.
+    // Statistics on the sort key and the time let other readers skip row groups.
     let mut sorted = Vec::new();
+    let time = Leaf::Time.column().path().clone();
+    properties = properties.set_column_statistics_enabled(time, EnabledStatistics::Chunk);
     for leaf in [Leaf::Entity, Leaf::Position] {
         let path = leaf.column().path().clone();
         properties = properties.set_column_statistics_enabled(path, EnabledStatistics::Chunk);
@@ -140,7 +162,7 @@ pub(super) fn file_writer() -> Result<FileWriter> {
     FileWriter::new(Vec::new(), SCHEMA.root_schema_ptr(), properties.build().into())
 }
 
-/// One row group as it is stored: the bytes of each column.
+/// One row group as it is stored: the bytes of each column, or none if its object lacks that.
 pub(super) struct ColumnChunks {
     pub(super) rows: usize,
     pub(super) columns: [Bytes; COLUMNS],
@@ -154,10 +176,24 @@ struct DecodedColumn<T> {
     repetition: Vec<i16>,
 }
 
+/// When a write was merged, and where it came from.
+///
+/// An entry with no time has none of this, since a copy may have saved it without its origin and id,
+/// and all copies must give the same answers.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Provenance<'a> {
+    pub(super) time: Date,
+    /// The region's name.
+    pub(super) origin: &'a str,
+    /// The request's client and sequence.
+    pub(super) id: Option<(&'a str, u64)>,
+}
+
 /// A borrowed write.
 #[derive(Clone, Copy)]
 pub(super) struct ArchiveRow<'a> {
     pub(super) position: Position,
+    pub(super) provenance: Option<Provenance<'a>>,
     pub(super) entity: &'a str,
     pub(super) removed: bool,
     pub(super) changes: &'a [(&'a str, Option<ValueRef<'a>>)],
@@ -186,11 +222,12 @@ impl ColumnChunks {
         let removed = self.read::<BoolType>(Leaf::Removed, rows.clone())?.values;
         let attributes = self.read::<ByteArrayType>(Leaf::Attribute, rows.clone())?;
         let values = self.values(rows.clone())?;
+        let provenances = self.provenances(rows.clone())?;
 
         let mut names = attributes.values.iter().map(ByteArray::as_utf8);
         let mut values = values.in_order()?.into_iter().zip(&attributes.definition);
         let lengths = attributes.repetition.chunk_by(|_, next| *next > 0).map(<[i16]>::len);
-        let mut changes = Vec::new();
+        let (mut changes, mut provenances) = (Vec::new(), provenances.in_order()?.into_iter());
         for (((row, position), removed), length) in rows.zip(positions).zip(removed).zip(lengths) {
             changes.clear();
             let own = values.by_ref().take(length).filter(|(_, level)| **level != NO_CHANGES);
@@ -198,7 +235,8 @@ impl ColumnChunks {
                 changes.push((name?, value));
             }
             let (position, entity) = (Position(position.cast_unsigned()), entities[row].as_utf8()?);
-            visit(ArchiveRow { position, entity, removed, changes: &changes });
+            let provenance = provenances.next().flatten();
+            visit(ArchiveRow { position, provenance, entity, removed, changes: &changes });
         }
         Ok(())
     }
@@ -212,6 +250,16 @@ impl ColumnChunks {
             floats: self.read::<DoubleType>(Leaf::Float, rows.clone())?,
             booleans: self.read::<BoolType>(Leaf::Boolean, rows.clone())?,
             bytes: self.read::<ByteArrayType>(Leaf::Bytes, rows)?,
+        })
+    }
+
+    fn provenances(&self, rows: Range<usize>) -> Result<ProvenanceColumns> {
+        let rows = if self.columns[Leaf::Time as usize].is_empty() { 0..0 } else { rows };
+        Ok(ProvenanceColumns {
+            times: self.read::<Int64Type>(Leaf::Time, rows.clone())?,
+            origins: self.read::<ByteArrayType>(Leaf::Origin, rows.clone())?,
+            clients: self.read::<ByteArrayType>(Leaf::Client, rows.clone())?,
+            sequences: self.read::<Int64Type>(Leaf::Sequence, rows)?,
         })
     }
 
@@ -260,7 +308,38 @@ impl ValueColumns {
     }
 }
 
+/// The same rows of the four columns that hold provenances.
+struct ProvenanceColumns {
+    times: DecodedColumn<i64>,
+    origins: DecodedColumn<ByteArray>,
+    clients: DecodedColumn<ByteArray>,
+    sequences: DecodedColumn<i64>,
+}
+
+impl ProvenanceColumns {
+    /// One element for each row.
+    fn in_order(&self) -> Result<Vec<Option<Provenance<'_>>>> {
+        let merges = self.times.by_row().zip(self.origins.by_row());
+        let ids = self.clients.by_row().zip(self.sequences.by_row());
+        let mut all = Vec::with_capacity(self.times.definition.len());
+        for ((time, origin), (client, sequence)) in merges.zip(ids) {
+            let time = time.map(|micros| Date::from_micros(micros.cast_unsigned()));
+            let [origin, client] =
+                [origin, client].map(|it| it.map(ByteArray::as_utf8).transpose());
+            let id = client?.zip(sequence.map(|it| it.cast_unsigned()));
+            all.push(time.zip(origin?).map(|(time, origin)| Provenance { time, origin, id }));
+        }
+        Ok(all)
+    }
+}
+
 impl<T> DecodedColumn<T> {
+    /// Each row's value, for an optional column outside the map.
+    fn by_row(&self) -> impl Iterator<Item = Option<&T>> {
+        let mut values = self.values.iter();
+        self.definition.iter().map(move |level| if *level > 0 { values.next() } else { None })
+    }
+
     /// Interleaves this column's values with those of the other types.
     fn interleave<'a>(
         &'a self,

@@ -46,7 +46,13 @@ pub(super) fn digest(
         for (position, Write { entity, removed, changes }) in unsaved {
             if range.overlaps(&entity) {
                 let changes = &Vec::from_iter(changes.iter());
-                range.add(ArchiveRow { position, entity: &entity, removed, changes });
+                range.add(ArchiveRow {
+                    position,
+                    provenance: None,
+                    entity: &entity,
+                    removed,
+                    changes,
+                });
             }
         }
         for sums in range.sums.values() {
@@ -108,7 +114,7 @@ impl AttributeRange {
     }
 
     fn add(&mut self, row: ArchiveRow<'_>) {
-        let ArchiveRow { position, entity, removed, changes } = row;
+        let ArchiveRow { position, entity, removed, changes, .. } = row;
         let least = if self.first.0 == entity { self.first.1 } else { 0 };
         let end = self.end.as_ref().filter(|end| end.0 == entity).map(|end| end.1);
         let sums = self.sums.entry(entity.into()).or_insert_with(|| {

@@ -5,6 +5,7 @@
 //! pages/*.json         the older part of the manifest's list of objects
 //! objects/*.parquet    one for each save that had writes; several, at position 0, for an import
 //! index/*.postings     which row groups hold each entity, apart from those of an import
+//! index/*.dates        the position that the log had reached at each time
 //! ```
 //!
 //! - An object is immutable and never compacted, so those that the manifest lists hold each write
@@ -17,6 +18,7 @@
 mod blob_store;
 mod catalog;
 mod columns;
+mod date_index;
 mod digest;
 mod file;
 mod folder;
@@ -38,10 +40,12 @@ use std::sync::{Arc, Mutex, Weak};
 pub use blob_store::{BlobStore, Upload};
 pub use catalog::MANIFEST;
 use catalog::{ArchiveSizes, Catalog};
+use columns::Provenance;
+use date_index::DateMark;
 pub(crate) use folder::LocalBlobStore;
 use meridian_model::query::{Query, QueryAnswer, QueryError};
 use meridian_model::{
-    FoldNumber, Format, FormatRegistry, LogTime, Position, StoreKind, Write, codec,
+    FoldNumber, Format, FormatRegistry, LogTime, Name, Position, StoreKind, Write, codec,
 };
 use meridian_protocol::records::{FeedBatch, Watermark};
 use meridian_storage::volume::FileSystem;
@@ -49,9 +53,8 @@ use object::WritesChecksum;
 use postings::RunMerge;
 use snapshot::ArchiveSnapshot;
 use transfer::{ArchiveExport, ArchiveRestore, ChunkBody};
-use write_buffer::{SpareSegments, WriteBuffer};
+use write_buffer::{NewWrite, SpareSegments, WriteBuffer};
 
-use crate::store::writes_of;
 use crate::{
     AnswerResult, Checkpoint, Chunk, Dataset, Medium, QueryMeter, Result, SaveUrgency,
     ScrubThrottle, Store, StoreError, StoreSpec, assert_follows, lock,
@@ -95,6 +98,7 @@ struct ArchiveState {
     /// The same, or one with an unsaved import. `None` during an import or a restore.
     current: Option<Arc<Catalog>>,
     unsaved: WriteBuffer,
+    unsaved_dates: Vec<DateMark>,
     spares: SpareSegments,
     applied: Watermark,
     time: LogTime,
@@ -162,6 +166,15 @@ impl ArchiveWriter {
     }
 }
 
+fn writes_of<'a>(batch: &'a FeedBatch, regions: &'a [Name]) -> impl Iterator<Item = NewWrite<'a>> {
+    batch.entries.iter().flat_map(|entry| {
+        let origin = regions.get(entry.origin.index()).map_or("", Name::as_str);
+        let id = entry.id.as_ref().map(|id| (id.client.as_str(), id.sequence));
+        let provenance = batch.date.map(|time| Provenance { time, origin, id });
+        entry.writes.iter().map(move |write| (entry.position, provenance, write))
+    })
+}
+
 fn is_in_a_folder(path: &str) -> bool {
     path.split_once('/').is_some_and(|(folder, _)| FOLDERS.contains(&folder))
 }
@@ -169,9 +182,10 @@ fn is_in_a_folder(path: &str) -> bool {
 pub(crate) fn describe_format(formats: &mut impl FormatRegistry) {
     formats.shape::<catalog::ArchiveManifest>(FORMAT, "manifest");
     formats.shape::<catalog::ManifestPage>(FORMAT, "page");
-    formats.shape::<Vec<object::RowGroupMeta>>(FORMAT, "directory");
+    formats.shape::<object::Directory>(FORMAT, "directory");
     formats.shape::<Vec<postings::GroupPosting>>(FORMAT, "postings");
     formats.shape::<Vec<postings::FencePointer>>(FORMAT, "fences");
+    formats.shape::<date_index::DateSteps>(FORMAT, "dates");
     formats.shape::<(u64, ChunkBody)>(FORMAT, "chunk");
 }
 
@@ -269,7 +283,7 @@ impl Store for Archive {
                 && let Some((entity, changes)) = entities.next()
             {
                 let write = Write { entity, removed: false, changes };
-                bytes += writes.extend([(Position::ZERO, &write)].into_iter(), &mut spares);
+                bytes += writes.extend([(Position::ZERO, None, &write)].into_iter(), &mut spares);
                 done.fetch_add(1, Ordering::Relaxed);
             }
             catalog.append(&*self.blobs, self.sizes, &writes)?;
@@ -287,7 +301,12 @@ impl Store for Archive {
             live.applied = assert_follows(live.applied, first + nth, batch);
             live.time = live.time.max(batch.time);
 
-            live.unsaved_bytes += live.unsaved.extend(writes_of(batch), &mut live.spares);
+            if let Some(date) = batch.date.filter(|_| batch.through > batch.after) {
+                live.unsaved_dates.push((date, batch.through));
+                live.unsaved_bytes += size_of::<DateMark>();
+            }
+            let writes = writes_of(batch, &self.spec.regions);
+            live.unsaved_bytes += live.unsaved.extend(writes, &mut live.spares);
             self.keeps_up
                 .store(live.unsaved_bytes < self.spec.tuning.save_bytes / 2, Ordering::Relaxed);
         }
@@ -315,16 +334,18 @@ impl Store for Archive {
         let is_full = live.unsaved_bytes >= self.spec.tuning.full_bytes();
         self.keeps_up.store(!is_full, Ordering::Relaxed);
         (live.save_began, live.unsaved_bytes, live.imported) = (live.time, 0, false);
-        let cut = live.unsaved.cut();
+        let (cut, dates) = (live.unsaved.cut(), live.unsaved_dates.clone());
         drop(live);
 
         catalog.append(&*self.blobs, self.sizes, &cut)?;
+        catalog.dates.append(&*self.blobs, self.sizes.date_marks, dates.clone())?;
         catalog.merge(&*self.blobs, self.sizes, &mut writer.merges)?;
         catalog.commit(&*self.blobs, self.sizes)?;
 
         let (catalog, mut live) = (writer.publish(catalog), lock(&self.live));
         (live.saved, live.current) = (Arc::clone(&catalog), Some(Arc::clone(&catalog)));
         live.unsaved.remove_saved(&cut);
+        live.unsaved_dates.drain(..dates.len());
         live.spares = cut.into_spares();
         drop(live);
         writer.remove_late_arrivals(&*self.blobs, &catalog, self.sizes.listed_names)?;
@@ -339,9 +360,18 @@ impl Store for Archive {
         let live = lock(&self.live);
         let catalog = live.current.clone().filter(|_| at <= live.applied.position);
         let (catalog, unsaved) = (catalog.ok_or(QueryError::Unavailable)?, live.unsaved.clone());
+        if let Query::PositionAt(date) = *query
+            && let Some(position) = date_index::position_among(&live.unsaved_dates, date)
+        {
+            return Ok(QueryAnswer::Position(Some(position)));
+        }
         drop(live);
-        let snapshot = ArchiveSnapshot { blobs: &*self.blobs, catalog, unsaved, at, meter };
+        let (blobs, regions) = (&*self.blobs, &self.spec.regions);
+        let snapshot = ArchiveSnapshot { blobs, catalog, unsaved, regions, at, meter };
         match query {
+            Query::PositionAt(date) => {
+                snapshot.catalog.dates.position_at(blobs, meter, *date).map(QueryAnswer::Position)
+            }
             Query::History { entity, after, limit } => snapshot.history(entity, *after, *limit),
             Query::Get(entities) => snapshot.get(entities),
             Query::Digest { changes_after, .. } => {
@@ -376,6 +406,10 @@ impl Store for Archive {
                     }
                 }
                 incoming
+            }
+            ChunkBody::Dates(marks) => {
+                let mut incoming = incoming?;
+                incoming.receive_dates(blobs, self.sizes, marks).map(|()| incoming)?
             }
             ChunkBody::End(mark, time) => {
                 return self.replace(&mut writer, incoming?.end(mark, time)?, true);

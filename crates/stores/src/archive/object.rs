@@ -7,12 +7,13 @@
 use std::num::Wrapping;
 use std::ops::Range;
 
+use meridian_model::codec::Trailing;
 use meridian_model::{Key, LogTime, Position};
 use meridian_protocol::records::Watermark;
 use serde::{Deserialize, Serialize};
 
 use super::blob_store::{BlobStore, damaged};
-use super::columns::{ArchiveRow, COLUMNS, ColumnChunks};
+use super::columns::{ArchiveRow, ColumnChunks, PROVENANCE_COLUMNS, WRITE_COLUMNS};
 use super::file::{FileRef, PartChecksum};
 use super::postings::GroupNumber;
 use crate::Result;
@@ -48,8 +49,23 @@ pub(super) struct RowGroupMeta {
     pub(super) most_position: Position,
     pub(super) rows: usize,
     pub(super) offset: u64,
-    pub(super) lengths: [u32; COLUMNS],
+    pub(super) lengths: [u32; WRITE_COLUMNS],
     pub(super) checksum: u32,
+    /// Zeros if the object lacks these columns. The [`Directory`] has them apart.
+    #[serde(skip)]
+    pub(super) provenance_lengths: [u32; PROVENANCE_COLUMNS],
+}
+
+pub(super) type Directory = (Vec<RowGroupMeta>, Trailing<Vec<[u32; PROVENANCE_COLUMNS]>>);
+
+impl RowGroupMeta {
+    fn column_lengths(&self) -> impl Iterator<Item = usize> {
+        self.lengths.into_iter().chain(self.provenance_lengths).map(|length| length as usize)
+    }
+
+    pub(super) fn stored_bytes(&self) -> usize {
+        self.column_lengths().sum()
+    }
 }
 
 impl ObjectMeta {
@@ -66,7 +82,12 @@ impl ObjectMeta {
     }
 
     pub(super) fn directory(&self, blobs: &dyn BlobStore) -> Result<Vec<RowGroupMeta>> {
-        self.file.unseal(blobs, self.directory.clone(), self.directory_hash)
+        let (mut groups, Trailing(lengths)): Directory =
+            self.file.unseal(blobs, self.directory.clone(), self.directory_hash)?;
+        for (group, lengths) in groups.iter_mut().zip(lengths.unwrap_or_default()) {
+            group.provenance_lengths = lengths;
+        }
+        Ok(groups)
     }
 
     /// Visits a group's rows of the entities from `first` up to, but not including, `end`.
@@ -79,12 +100,14 @@ impl ObjectMeta {
         visit: impl FnMut(ArchiveRow<'_>),
     ) -> Result<()> {
         let path = &self.file.path;
-        let length: u64 = group.lengths.into_iter().map(u64::from).sum();
+        let length = group.stored_bytes() as u64;
         let mut bytes = blobs.read(path, group.offset..group.offset.saturating_add(length))?;
         if crc32c::crc32c(&bytes) != group.checksum {
             return Err(damaged(path, "a row group's checksum does not match"));
         }
-        let columns = group.lengths.map(|length| bytes.split_to(length as usize));
+        let mut lengths = group.column_lengths();
+        let columns =
+            std::array::from_fn(|_| bytes.split_to(lengths.next().expect("each has one")));
         ColumnChunks { rows: group.rows, columns }
             .scan(first, end, visit)
             .map_err(|why| damaged(path, why))

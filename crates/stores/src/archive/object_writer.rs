@@ -1,13 +1,14 @@
 //! Streams an object to the blob store, one row group at a time, so it is never whole in memory.
 
 use bytes::Bytes;
+use meridian_model::codec::Trailing;
 use meridian_model::{Position, codec};
 use parquet::file::properties::DEFAULT_CREATED_BY;
 
 use super::FORMAT;
 use super::blob_store::{BlobStore, Upload};
 use super::catalog::ArchiveSizes;
-use super::columns::{self, FileWriter};
+use super::columns::{self, FileWriter, WRITE_COLUMNS};
 use super::file::PartChecksum;
 use super::names::{AttributeBits, AttributeMask};
 use super::object::{ObjectMeta, RowGroupMeta};
@@ -38,7 +39,12 @@ impl<'a> ObjectWriter<'a> {
     ) -> Result<Option<Self>> {
         let Some((first_position, last_position)) = writes.positions() else { return Ok(None) };
         // Another version of the library may encode the same writes as other bytes.
-        let source = codec::fingerprint(&(writes.fingerprint(), group_bytes, DEFAULT_CREATED_BY));
+        let source = codec::fingerprint(&(
+            writes.fingerprint(),
+            FORMAT.version(),
+            group_bytes,
+            DEFAULT_CREATED_BY,
+        ));
         let groups = first..first;
         let mut object =
             ObjectMeta { first_position, last_position, groups, source, ..ObjectMeta::default() };
@@ -73,7 +79,9 @@ impl<'a> ObjectWriter<'a> {
             rows.clear();
         }
         let Self { mut object, mut upload, mut file, groups, postings, .. } = self;
-        let (start, directory) = (file.bytes_written() as u64, codec::seal(FORMAT, &groups));
+        let lengths = Trailing(Some(Vec::from_iter(groups.iter().map(|it| it.provenance_lengths))));
+        let (start, directory) =
+            (file.bytes_written() as u64, codec::seal(FORMAT, &(&groups, lengths)));
         file.write_all(&directory).expect(ENCODES);
         object.directory = start..file.bytes_written() as u64;
         object.directory_hash = PartChecksum::of(&directory);
@@ -93,13 +101,15 @@ impl<'a> ObjectWriter<'a> {
         // Before the first row group, this also holds the file's magic number.
         let written = self.file.inner_mut();
         let positions = rows.iter().map(|write| write.position());
+        let length_of = |nth| metadata.column(nth).compressed_size() as u32;
         self.groups.push(RowGroupMeta {
             first_entity: rows[0].key(),
             least_position: positions.clone().min().unwrap_or(Position::ZERO),
             most_position: positions.max().unwrap_or(Position::ZERO),
             rows: rows.len(),
             offset: offset as u64,
-            lengths: std::array::from_fn(|nth| metadata.column(nth).compressed_size() as u32),
+            lengths: std::array::from_fn(length_of),
+            provenance_lengths: std::array::from_fn(|nth| length_of(WRITE_COLUMNS + nth)),
             checksum: crc32c::crc32c(&written[written.len() - length..]),
         });
         self.object.rows += rows.len() as u64;

@@ -8,7 +8,7 @@ use parquet::data_type::{
 use parquet::errors::Result;
 use parquet::file::metadata::RowGroupMetaDataPtr;
 
-use super::columns::{FileWriter, Leaf, NO_CHANGES, NULL_VALUE, OTHER_TYPE, PRESENT};
+use super::columns::{FileWriter, Leaf, NO_CHANGES, NULL_VALUE, OTHER_TYPE, PRESENT, Provenance};
 use super::names::{AttributeBits, AttributeMask};
 use super::write_buffer::BufferedWrite;
 
@@ -26,6 +26,13 @@ pub(super) struct RowGroupBuilder {
     floats: Vec<f64>,
     booleans: Vec<bool>,
     bytes: Vec<ByteArray>,
+    /// The definition levels of each row's time and origin, and of its id.
+    has_time: Vec<i16>,
+    has_id: Vec<i16>,
+    times: Vec<i64>,
+    origins: Vec<ByteArray>,
+    clients: Vec<ByteArray>,
+    sequences: Vec<i64>,
 }
 
 /// One entry of a row's `changes` map.
@@ -50,6 +57,15 @@ impl RowGroupBuilder {
         self.entities.push(share(write.entity()));
         self.positions.push(write.position().0.cast_signed());
         self.removed.push(write.removed());
+        let provenance = write.provenance();
+        self.has_time.push(provenance.is_some().into());
+        self.has_id.push(provenance.is_some_and(|it| it.id.is_some()).into());
+        if let Some(Provenance { time, origin, id }) = provenance {
+            self.times.push(time.as_micros().cast_signed());
+            self.origins.push(share(origin.as_bytes()));
+            self.clients.extend(id.map(|(client, _)| share(client.as_bytes())));
+            self.sequences.extend(id.map(|(_, sequence)| sequence.cast_signed()));
+        }
         let mut touched =
             if write.removed() { AttributeMask::REMOVAL } else { AttributeMask::NOTHING };
         let first = self.entries.len();
@@ -80,6 +96,7 @@ impl RowGroupBuilder {
             let mut column = group.next_column()?.expect("the schema has every leaf");
             let levels = self.definition_levels(leaf);
             let (def, rep) = (levels.as_deref(), levels.is_some().then_some(&self.repetition[..]));
+            let (has_time, has_id) = (Some(&self.has_time[..]), Some(&self.has_id[..]));
             match leaf {
                 Leaf::Entity => column.typed::<Binary>().write_batch(&self.entities, def, rep),
                 Leaf::Position => column.typed::<Int64>().write_batch(&self.positions, def, rep),
@@ -90,13 +107,19 @@ impl RowGroupBuilder {
                 Leaf::Float => column.typed::<DoubleType>().write_batch(&self.floats, def, rep),
                 Leaf::Boolean => column.typed::<BoolType>().write_batch(&self.booleans, def, rep),
                 Leaf::Bytes => column.typed::<Binary>().write_batch(&self.bytes, def, rep),
+                Leaf::Time => column.typed::<Int64>().write_batch(&self.times, has_time, None),
+                Leaf::Origin => column.typed::<Binary>().write_batch(&self.origins, has_time, None),
+                Leaf::Client => column.typed::<Binary>().write_batch(&self.clients, has_id, None),
+                Leaf::Sequence => {
+                    column.typed::<Int64>().write_batch(&self.sequences, has_id, None)
+                }
             }?;
             column.close()?;
         }
         group.close()
     }
 
-    /// `None` for the columns outside the map, which have no levels.
+    /// `None` for the columns outside the map.
     fn definition_levels(&self, leaf: Leaf) -> Option<Vec<i16>> {
         let max = leaf.column().max_def_level();
         let level = |entry: &MapEntry| match *entry {
@@ -105,6 +128,7 @@ impl RowGroupBuilder {
             MapEntry::ValueIn(column) if column == leaf => PRESENT,
             MapEntry::ValueIn(_) => OTHER_TYPE,
         };
-        (max > 0).then(|| self.entries.iter().map(|entry| level(entry).min(max)).collect())
+        (leaf.column().max_rep_level() > 0)
+            .then(|| self.entries.iter().map(|entry| level(entry).min(max)).collect())
     }
 }

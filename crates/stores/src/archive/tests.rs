@@ -5,8 +5,8 @@ use std::fs;
 use std::ops::Range;
 
 use bytes::Bytes;
-use meridian_model::query::EntityState;
-use meridian_model::{StoreKind, ValueRef};
+use meridian_model::query::{Change, EntityState};
+use meridian_model::{Date, StoreKind, ValueRef};
 use meridian_storage::volume::sim_volume::{SimVolume, VolumeState};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::RowAccessor;
@@ -42,6 +42,10 @@ fn shipments(numbers: Range<i64>) -> impl Iterator<Item = Write> {
 
 fn history(entity: &str, after: Option<u64>, limit: u32) -> Query {
     Query::History { entity: entity.into(), after: after.map(Position), limit }
+}
+
+fn undated((position, write): (Position, Write)) -> Change {
+    Change { position, time: None, origin: None, write }
 }
 
 fn get(archive: &Archive, entity: &str, at: Position) -> EntityState {
@@ -139,8 +143,44 @@ fn an_outside_reader_of_the_manifest_sees_each_write_once() {
     assert_eq!(
         rows[8].to_string(),
         "{entity: \"shipment/1\", position: 9, removed: false, changes: {\"weight\" -> \
-         {as_string: null, as_integer: 8, as_float: null, as_boolean: null, as_bytes: null}}}"
+         {as_string: null, as_integer: 8, as_float: null, as_boolean: null, as_bytes: null}}, \
+         time: null, origin: null, id: null}"
     );
+}
+
+#[test]
+fn every_time_has_its_position_in_a_few_files_and_in_a_copy_that_was_seeded_in_steps() {
+    const FOLDS: u64 = 2_000;
+    let disks = [(); 2].map(|()| MemoryDisk::default());
+    let [donor, recipient] = disks.each_ref().map(|disk| open(disk).unwrap());
+    for fold in 1..=FOLDS {
+        let (after, through) = (Position(2 * fold - 2), Position(2 * fold));
+        // Most folds write only to other shards.
+        let entry = common::entry(through, vec![set("shipment/1", "weight", 1)]);
+        let entries = Vec::from_iter((fold % 300 == 0).then_some(entry));
+        let date = Some(Date::from_micros(10 * fold));
+        let batch = FeedBatch { after, through, date, entries, ..FeedBatch::default() };
+        donor.apply(FoldNumber(fold), &[batch]).unwrap();
+        if fold % 10 == 0 {
+            donor.save().unwrap();
+        }
+        if fold % 250 == 0 {
+            let lacking = donor.checkpoint_after(recipient.saved().position);
+            restore(&recipient, &mut *lacking.unwrap().unwrap());
+        }
+    }
+    for disk in &disks {
+        assert!(disk.files().keys().filter(|path| path.ends_with(".dates")).count() <= 12);
+        let archive = open(disk).unwrap();
+        for micros in (0..10 * FOLDS).step_by(5) {
+            let query = Query::PositionAt(Date::from_micros(micros));
+            let expected = (micros >= 10).then_some(Position(micros / 10 * 2));
+            assert_eq!(
+                archive.answer(Position(2 * FOLDS), &query),
+                Ok(QueryAnswer::Position(expected))
+            );
+        }
+    }
 }
 
 #[test]
@@ -407,7 +447,7 @@ fn values_of_every_type_and_width_come_back_from_full_row_groups() {
         let writes: Vec<Write> = (0..count).map(write).collect();
         let first = archive.applied().position;
         save(&archive, writes.clone()).unwrap();
-        let changes = (1..).map(|nth| first + nth).zip(writes).collect();
+        let changes = (1..).map(|nth| first + nth).zip(writes).map(undated).collect();
         let answer = archive.answer(first + count, &history(&entity, None, u32::MAX));
         assert!(answer == Ok(QueryAnswer::History { changes, more: false }), "round {round}");
     }
@@ -529,7 +569,7 @@ fn a_row_group_may_outgrow_its_dictionary() {
         .unwrap();
     let at = Position(3_001);
     let answer = archive.answer(at, &history("z", None, 9));
-    assert!(answer == Ok(QueryAnswer::History { changes: vec![(at, wide)], more: false }));
+    assert!(answer == Ok(QueryAnswer::History { changes: vec![undated((at, wide))], more: false }));
     assert_eq!(get(&archive, "e999", at).value("a"), Some(&999.into()));
 }
 

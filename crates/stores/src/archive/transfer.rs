@@ -17,6 +17,7 @@ use super::FORMAT;
 use super::blob_store::{BlobStore, Upload};
 use super::catalog::{ArchiveSizes, Catalog};
 use super::columns::ArchiveRow;
+use super::date_index::DateMark;
 use super::file::FileRef;
 use super::names::AttributeMask;
 use super::object::{ObjectMeta, WritesChecksum};
@@ -36,6 +37,8 @@ pub(super) enum ChunkBody {
     /// The next bytes of an object.
     Of(Arc<ObjectMeta>, Bytes),
     End(Watermark, LogTime),
+    /// The next marks of the date index. Those through a watermark come before whatever reaches it.
+    Dates(Vec<DateMark>),
 }
 
 impl ChunkBody {
@@ -68,7 +71,10 @@ fn scan(
 pub(super) struct ArchiveExport {
     /// Holding the catalog keeps its files from being deleted.
     catalog: Arc<Catalog>,
+    blobs: Arc<dyn BlobStore>,
     begin: Option<ChunkBody>,
+    /// The marks that have been read and not sent, and the position of the last that was read.
+    dates: (VecDeque<DateMark>, Position),
     unsent: VecDeque<(Arc<ObjectMeta>, Arc<dyn BlobStore>)>,
     chunk_bytes: usize,
     chunks: u64,
@@ -84,7 +90,8 @@ impl ArchiveExport {
     ) -> Self {
         let unsent = catalog.objects.iter().map(|it| (Arc::clone(it), Arc::clone(blobs))).collect();
         let (begin, sent) = (Some(ChunkBody::Begin(None)), FileRef::default());
-        Self { catalog, begin, unsent, chunk_bytes, chunks: 0, sent }
+        let (blobs, dates) = (Arc::clone(blobs), Default::default());
+        Self { catalog, blobs, begin, dates, unsent, chunk_bytes, chunks: 0, sent }
     }
 
     /// Leaves out the writes through `after`, unless that is 0: an import may yet be undone there.
@@ -101,12 +108,29 @@ impl ArchiveExport {
                 self.unsent.push_front(rest);
             }
         }
-        Ok(Self { begin: Some(ChunkBody::Begin(Some((after, skipped)))), ..self })
+        let begin = Some(ChunkBody::Begin(Some((after, skipped))));
+        Ok(Self { begin, dates: (VecDeque::new(), after), ..self })
+    }
+
+    /// A chunk's worth of the marks that the next object's watermark covers, or the checkpoint's.
+    fn next_dates(&mut self) -> Result<Vec<DateMark>> {
+        let (unsent, read_through) = &mut self.dates;
+        if unsent.is_empty() {
+            *unsent = self.catalog.dates.next_marks(&*self.blobs, *read_through)?.into();
+            *read_through = unsent.back().map_or(*read_through, |mark| mark.1);
+        }
+        let next = self.unsent.front().map_or(self.catalog.mark, |(object, _)| object.saved.0);
+        let due = unsent.partition_point(|mark| mark.1 <= next.position);
+        Ok(unsent.drain(..due.min(self.chunk_bytes.div_ceil(size_of::<DateMark>()))).collect())
     }
 
     fn next_piece(&mut self) -> Result<ChunkBody> {
         if let Some(begin) = self.begin.take() {
             return Ok(begin);
+        }
+        let dates = self.next_dates()?;
+        if !dates.is_empty() {
+            return Ok(ChunkBody::Dates(dates));
         }
         let Some((object, blobs)) = self.unsent.front().cloned() else {
             return Ok(ChunkBody::End(self.catalog.mark, self.catalog.time));
@@ -131,7 +155,8 @@ fn cut(
     let bytes = object.file.read_next(blobs, &mut FileRef::default(), usize::MAX)?;
     scan(object, bytes, |_, row| {
         if row.position > after {
-            later.extend([(row.position, &row.to_write())].into_iter(), &mut spares);
+            later
+                .extend([(row.position, row.provenance, &row.to_write())].into_iter(), &mut spares);
         }
     })?;
     let (mut catalog, memory) = (Catalog::default(), MemoryDisk::default());
@@ -181,11 +206,27 @@ impl ArchiveRestore {
     }
 
     fn advance(&mut self, mark: Watermark, time: LogTime) -> Result<()> {
-        if mark.fold < self.catalog.mark.fold || mark.position < self.catalog.mark.position {
+        let reached = self.catalog.mark.position.max(self.catalog.dates.last_position());
+        if mark.fold < self.catalog.mark.fold || mark.position < reached {
             return Err(BadCheckpoint);
         }
         (self.catalog.mark, self.catalog.time) = (mark, time);
         Ok(())
+    }
+
+    pub(super) fn receive_dates(
+        &mut self,
+        blobs: &dyn BlobStore,
+        sizes: ArchiveSizes,
+        marks: Vec<DateMark>,
+    ) -> Result<()> {
+        self.chunks += 1;
+        if !marks.is_sorted()
+            || marks.first().is_none_or(|it| it.1 <= self.catalog.dates.last_position())
+        {
+            return Err(BadCheckpoint);
+        }
+        self.catalog.dates.append(blobs, sizes.date_marks, marks)
     }
 
     /// Returns whether the catalog has reached a later watermark.

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use meridian_model::{Changes, Key, Position, Write, codec};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
+use super::columns::Provenance;
 use super::object::WritesChecksum;
 
 const SEGMENT_BYTES: usize = 128 << 10;
@@ -33,19 +34,35 @@ struct Segment {
     text: Vec<u8>,
 }
 
-/// An encoded write: `position removed key_length key changes`.
+pub(super) type NewWrite<'a> = (Position, Option<Provenance<'a>>, &'a Write);
+
+/// An encoded write: `position flags key_length key [provenance_length provenance] changes`.
 #[derive(Clone, Copy)]
 pub(super) struct BufferedWrite<'a>(pub(super) &'a [u8]);
 
 impl<'a> BufferedWrite<'a> {
     const HEADER: usize = 11;
+    const REMOVED: u8 = 1;
+    const HAS_PROVENANCE: u8 = 2;
+    const PROVENANCE_HEADER: usize = size_of::<u32>();
 
-    fn push(position: Position, write: &Write, text: &mut Vec<u8>) {
+    fn size((_, provenance, write): &NewWrite<'_>) -> usize {
+        let provenance =
+            provenance.map_or(0, |it| Self::PROVENANCE_HEADER + codec::encoded_len(&it));
+        Self::HEADER + write.entity.len() + provenance + write.changes.as_bytes().len()
+    }
+
+    fn push((position, provenance, write): NewWrite<'_>, text: &mut Vec<u8>) {
         let length = u16::try_from(write.entity.len()).expect("keys are short");
         text.extend(position.0.to_le_bytes());
-        text.push(write.removed.into());
+        let removed = if write.removed { Self::REMOVED } else { 0 };
+        text.push(removed | provenance.map_or(0, |_| Self::HAS_PROVENANCE));
         text.extend(length.to_le_bytes());
         text.extend_from_slice(write.entity.as_bytes());
+        if let Some(provenance) = provenance {
+            text.extend((codec::encoded_len(&provenance) as u32).to_le_bytes());
+            codec::encode_into(&provenance, text);
+        }
         text.extend_from_slice(write.changes.as_bytes());
     }
 
@@ -54,7 +71,7 @@ impl<'a> BufferedWrite<'a> {
     }
 
     pub(super) fn removed(self) -> bool {
-        self.0[8] != 0
+        self.0[8] & Self::REMOVED != 0
     }
 
     pub(super) fn entity(self) -> &'a [u8] {
@@ -65,8 +82,23 @@ impl<'a> BufferedWrite<'a> {
         Key::from_utf8(self.entity()).expect("it was a key")
     }
 
+    /// The provenance's encoding, if it has one, and then the changes.
+    fn after_key(self) -> (Option<&'a [u8]>, &'a [u8]) {
+        let rest = &self.0[Self::HEADER + self.entity().len()..];
+        if self.0[8] & Self::HAS_PROVENANCE == 0 {
+            return (None, rest);
+        }
+        let (length, rest) = rest.split_first_chunk().expect("it has a provenance");
+        let (provenance, changes) = rest.split_at(u32::from_le_bytes(*length) as usize);
+        (Some(provenance), changes)
+    }
+
+    pub(super) fn provenance(self) -> Option<Provenance<'a>> {
+        self.after_key().0.map(|bytes| codec::decode(bytes).expect("it was encoded here"))
+    }
+
     pub(super) fn changes(self) -> &'a [u8] {
-        &self.0[Self::HEADER + self.entity().len()..]
+        self.after_key().1
     }
 
     pub(super) fn unpack(self) -> (Position, Write) {
@@ -120,28 +152,26 @@ impl WriteBuffer {
     /// Returns the memory that the writes take.
     pub(super) fn extend<'a>(
         &mut self,
-        writes: impl Iterator<Item = (Position, &'a Write)>,
+        writes: impl Iterator<Item = NewWrite<'a>>,
         spares: &mut SpareSegments,
     ) -> usize {
-        let size = |write: &Write| {
-            BufferedWrite::HEADER + write.entity.len() + write.changes.as_bytes().len()
-        };
-        let (mut writes, mut bytes) = (writes.peekable(), 0);
-        while let Some((_, next)) = writes.peek() {
-            let is_full = |last: &Arc<Segment>| last.text.len() + size(next) > SEGMENT_BYTES;
+        let (mut writes, mut bytes) =
+            (writes.map(|it| (BufferedWrite::size(&it), it)).peekable(), 0);
+        while let Some(&(next, _)) = writes.peek() {
+            let is_full = |last: &Arc<Segment>| last.text.len() + next > SEGMENT_BYTES;
             if self.0.last().is_none_or(is_full) {
                 self.0.push(spares.0.pop().unwrap_or_default().into());
             }
             // This copies the segment if a snapshot shares it, which is rare.
             let Segment { hashes, ends, text } = Arc::make_mut(self.0.last_mut().expect("pushed"));
-            text.reserve_exact(SEGMENT_BYTES.max(size(next)) - text.len());
-            while let Some((position, write)) =
-                writes.next_if(|(_, write)| text.len() + size(write) <= text.capacity())
+            text.reserve_exact(SEGMENT_BYTES.max(next) - text.len());
+            while let Some((size, new @ (.., write))) =
+                writes.next_if(|(size, _)| text.len() + size <= text.capacity())
             {
-                BufferedWrite::push(position, write, text);
+                BufferedWrite::push(new, text);
                 hashes.push(hash(&write.entity));
                 ends.push(text.len() as u32);
-                bytes += size(write) + WRITE_OVERHEAD;
+                bytes += size + WRITE_OVERHEAD;
             }
         }
         bytes
@@ -251,7 +281,7 @@ mod tests {
         let mut writes: Vec<_> = (0..5_000).map(write).collect();
         let mut unsaved = WriteBuffer::default();
         unsaved.extend(
-            writes.iter().map(|(position, write)| (*position, write)),
+            writes.iter().map(|(position, write)| (*position, None, write)),
             &mut SpareSegments::default(),
         );
         assert!(unsaved.0.len() > 1);

@@ -18,9 +18,16 @@ pub(super) fn is_over(batch: &FeedBatch, bytes: usize) -> bool {
 /// Each part but the last ends with the entry that brings it to `bytes`. There is at least one
 /// part.
 pub(super) fn split(batch: &FeedBatch, bytes: usize) -> Vec<FeedBatch> {
-    let FeedBatch { after, through, parent, hash, time, .. } = *batch;
-    let empty =
-        |after| FeedBatch { after, through, parent: hash, hash, time, ..FeedBatch::default() };
+    let FeedBatch { after, through, parent, hash, time, date, .. } = *batch;
+    let empty = |after| FeedBatch {
+        after,
+        through,
+        parent: hash,
+        hash,
+        time,
+        date,
+        ..FeedBatch::default()
+    };
     let (mut parts, mut sum) = (Vec::new(), 0);
     let mut part = FeedBatch { parent, import: batch.import.clone(), ..empty(after) };
     for entry in &batch.entries {

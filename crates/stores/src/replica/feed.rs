@@ -1,8 +1,8 @@
 //! A zero-copy decoder for feed records, which takes half the time of the general codec.
 //!
 //! Four stores decode every write, so this does the least that it can. Only the stream passes
-//! entries on unchanged, so only the stream needs their request ids, and their changes validated
-//! again. The other stores iterate over the changes, which would just end early if they were
+//! entries on unchanged, so only the stream needs their changes validated again, and only it and
+//! the archive need request ids. The other stores iterate over the changes, which would just end early if they were
 //! malformed.
 
 use bytes::Bytes;
@@ -26,7 +26,7 @@ pub(super) fn decode(record: &Bytes, kind: StoreKind) -> Option<FeedBatch> {
     let entry = |rest: &mut &[u8]| {
         let (position, origin) = (Position(number(rest)?), Region(*rest.split_off_first()?));
         let id = if flag(rest)? { Some((bytes(rest)?, number(rest)?)) } else { None };
-        let id = match id.filter(|_| is_stream) {
+        let id = match id.filter(|_| is_stream || kind == StoreKind::Archive) {
             Some((client, sequence)) => {
                 Some(RequestId { client: str::from_utf8(client).ok()?.into(), sequence })
             }
@@ -34,9 +34,18 @@ pub(super) fn decode(record: &Bytes, kind: StoreKind) -> Option<FeedBatch> {
         };
         Some(Entry { position, origin, id, writes: list(rest, write)? })
     };
-    let (after, through, parent, hash, time, import) = codec::take(rest).ok()?;
+    let (after, through, parent, hash, time, import, date) = codec::take(rest).ok()?;
     let entries = list(rest, entry)?;
-    rest.is_empty().then_some(FeedBatch { after, through, parent, hash, time, import, entries })
+    rest.is_empty().then_some(FeedBatch {
+        after,
+        through,
+        parent,
+        hash,
+        time,
+        import,
+        date,
+        entries,
+    })
 }
 
 fn number(rest: &mut &[u8]) -> Option<u64> {

@@ -72,7 +72,10 @@ fn job_class_of(QueuedQuery { query, budget, .. }: &QueuedQuery) -> JobClass {
         Query::Digest { .. } => JobClass::Digest,
         _ if *budget > QueryBudget::Light => JobClass::Costly(*budget),
         Query::Get(_) | Query::Conflicts(_) | Query::Events { .. } => JobClass::Urgent,
-        Query::Scan { .. } | Query::Search { .. } | Query::History { .. } => JobClass::Query,
+        Query::Scan { .. }
+        | Query::Search { .. }
+        | Query::History { .. }
+        | Query::PositionAt(_) => JobClass::Query,
     }
 }
 

@@ -6,8 +6,8 @@
 
 use std::ops::Range;
 
-use meridian_model::codec::{self, DecodeError};
-use meridian_model::{Bucket, Buckets, Entry, Position, Region, RequestId, Write};
+use meridian_model::codec::{self, DecodeError, Trailing};
+use meridian_model::{Bucket, Buckets, Date, Entry, Position, Region, RequestId, Write};
 use meridian_storage::varint;
 
 pub(super) const PARTITIONS: u8 = 16;
@@ -24,6 +24,9 @@ pub(super) struct EventBlock {
     bytes: usize,
 }
 
+/// A write, with its entry's origin, id and time.
+type StoredWrite = (Write, Region, Option<RequestId>, Trailing<Date>);
+
 /// An encoded write. Its entity comes first, so the rest is decoded only if that matches.
 pub(super) struct EventRecord<'a> {
     pub(super) position: Position,
@@ -39,7 +42,7 @@ impl<'a> EventRecord<'a> {
         self.bytes.len()
     }
 
-    pub(super) fn decode(&self) -> Result<(Write, Region, Option<RequestId>), DecodeError> {
+    pub(super) fn decode(&self) -> Result<StoredWrite, DecodeError> {
         codec::decode(self.bytes)
     }
 }
@@ -56,13 +59,13 @@ impl EventBlock {
         (offset * u32::from(PARTITIONS) / u32::from(end - start)) as usize
     }
 
-    pub(super) fn push(&mut self, entry: &Entry) {
+    pub(super) fn push(&mut self, entry: &Entry, time: Option<Date>) {
         let offset = |at: usize| u32::try_from(at).expect("an entry is a few megabytes");
         for write in &entry.writes {
             let bucket = Bucket::of(&write.entity);
             let records = &mut self.partitions[self.partition_of(bucket)];
             let start = records.len();
-            codec::encode_into(&(write, entry.origin, &entry.id), records);
+            codec::encode_into(&(write, entry.origin, &entry.id, Trailing(time)), records);
             self.bytes += records.len() - start + size_of::<(Position, Range<u32>, Bucket)>();
             self.spans.push(offset(start)..offset(records.len()));
             self.buckets.push(bucket);

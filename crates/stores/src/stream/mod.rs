@@ -201,7 +201,7 @@ impl Schema for EventStream {
     fn apply(&self, batch: &FeedBatch, _: Horizon) -> Result<()> {
         let mut tail = write(&self.tail);
         for entry in &batch.entries {
-            tail.open.push(entry);
+            tail.open.push(entry, batch.date);
             if tail.open.bytes() >= BLOCK_BYTES.min(self.tuning.save_bytes / 8) {
                 self.close(&mut tail);
             }

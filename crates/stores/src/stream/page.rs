@@ -2,8 +2,9 @@
 
 use std::ops::ControlFlow;
 
-use meridian_model::query::{KeyFilter, QueryAnswer, QueryBudget, QueryError};
-use meridian_model::{Bucket, Buckets, Entry, Position, cost, limits};
+use meridian_model::codec::Trailing;
+use meridian_model::query::{ChangeEvent, KeyFilter, QueryAnswer, QueryBudget, QueryError};
+use meridian_model::{Bucket, Buckets, Position, cost, limits};
 
 use super::block::EventBlock;
 use crate::{AnswerError, AnswerResult, ITEM_WORK, QueryMeter};
@@ -15,7 +16,7 @@ pub(super) struct EventPage<'a> {
     pub(super) buckets: Buckets,
     limit: usize,
     newest: Position,
-    entries: Vec<Entry>,
+    entries: Vec<ChangeEvent>,
     bytes: usize,
     after: Position,
     /// The page has every match through here.
@@ -59,10 +60,16 @@ impl<'a> EventPage<'a> {
             }
             self.bytes += cost::ATTRIBUTE_OVERHEAD + record.bytes();
             self.meter.spend(ITEM_WORK + record.bytes()).and(self.meter.hold(self.bytes))?;
-            let (write, origin, id) = record.decode()?;
+            let (write, origin, id, Trailing(time)) = record.decode()?;
             match self.entries.last_mut().filter(|_| !is_new) {
                 Some(entry) => entry.writes.push(write),
-                None => self.entries.push(Entry { position, origin, id, writes: vec![write] }),
+                None => self.entries.push(ChangeEvent {
+                    position,
+                    time,
+                    origin,
+                    id,
+                    writes: vec![write],
+                }),
             }
         }
         self.through = block.last().unwrap_or(after).clamp(after, self.newest);

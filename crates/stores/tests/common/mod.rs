@@ -4,14 +4,24 @@
 
 use meridian_model::query::{EntityState, KeyFilter, Query, QueryAnswer, Search};
 use meridian_model::{
-    Attributes, Buckets, Changes, Entry, Key, LogTime, Position, Region, Selection, StoreKind,
-    ValueRef, Write,
+    Attributes, Buckets, Changes, Entry, Key, LogTime, Name, Position, Region, Selection,
+    StoreKind, ValueRef, Write,
 };
 use meridian_protocol::records::FeedBatch;
 use meridian_stores::{Checkpoint, SaveUrgency, Store, StoreError, StoreSpec, Tuning};
 
+fn regions() -> Vec<Name> {
+    ["east", "central", "west"].map(Name::from).into()
+}
+
 pub(crate) fn spec(kind: StoreKind, tuning: Tuning) -> StoreSpec {
-    StoreSpec { kind, buckets: Buckets::ALL, attributes: Attributes::freight(), tuning }
+    StoreSpec {
+        kind,
+        buckets: Buckets::ALL,
+        attributes: Attributes::freight(),
+        regions: regions(),
+        tuning,
+    }
 }
 
 pub(crate) fn set(entity: &str, attribute: &str, value: ValueRef<'_>) -> Write {

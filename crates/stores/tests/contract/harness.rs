@@ -34,7 +34,8 @@ impl StoreHarness {
     /// Dropping the store is a crash.
     pub(crate) fn try_open(&self, disk: &StoreDisk) -> Result<Arc<dyn Store>, StoreError> {
         let (kind, attributes, tuning) = (self.kind, attributes(), Tuning::tiny());
-        disk.open(&StoreSpec { kind, buckets: BUCKETS, attributes, tuning })
+        let regions = ["east", "central", "west"].map(Into::into).into();
+        disk.open(&StoreSpec { kind, buckets: BUCKETS, attributes, regions, tuning })
     }
 
     pub(crate) fn open(&self, disk: &StoreDisk) -> Arc<dyn Store> {

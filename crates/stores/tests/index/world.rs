@@ -25,7 +25,13 @@ const NAMES: [&str; 6] = ["status", "size", "title", "notes", "label", "plain"];
 pub(crate) fn spec(tuning: Tuning) -> StoreSpec {
     let (indexed, text) = (INDEXED.map(Name::from).into(), TEXT.map(Name::from).into());
     let attributes = Attributes { indexed, text, ..Attributes::default() };
-    StoreSpec { kind: StoreKind::Index, buckets: Buckets::ALL, attributes, tuning }
+    StoreSpec {
+        kind: StoreKind::Index,
+        buckets: Buckets::ALL,
+        attributes,
+        regions: Vec::new(),
+        tuning,
+    }
 }
 
 pub(crate) struct IndexWorld {

@@ -32,7 +32,13 @@ fn it_is_seeded_by_a_native_copy_and_seeds_one() {
     for seed in 30..34 {
         let mut harness = StoreHarness::new(StoreKind::Kv, seed);
         let (attributes, tuning) = (model::attributes(), Tuning::tiny());
-        let spec = StoreSpec { kind: harness.kind, buckets: traffic::BUCKETS, attributes, tuning };
+        let spec = StoreSpec {
+            kind: harness.kind,
+            buckets: traffic::BUCKETS,
+            attributes,
+            regions: Vec::new(),
+            tuning,
+        };
         let usual =
             || meridian_stores::open(&spec, Medium::Memory(&MemoryDisk::default())).unwrap();
         let copies =

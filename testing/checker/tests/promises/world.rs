@@ -208,7 +208,7 @@ impl CheckerWorld {
     }
 
     /// The whole log so far, as one delivery.
-    pub(crate) fn watch(&mut self) -> &mut Vec<Entry> {
+    pub(crate) fn watch(&mut self) -> &mut Vec<meridian_model::query::ChangeEvent> {
         let call =
             Call::Events { filter: KeyFilter::default(), after: Some(Position(0)), limit: 999 };
         let Reply::Events { entries, .. } = self.send(2, call).reply() else { unreachable!() };

@@ -76,6 +76,7 @@ fn snapshot(at: At, mut body: Json) -> Json {
     match at {
         At::Recent => {}
         At::Exactly(position) => body["at"] = json!(position),
+        At::Time(date) => body["at_time"] = json!(date.to_string()),
         At::AtLeast(position) => body["at_least"] = json!(position),
         At::Latest => body["latest"] = true.into(),
     }

@@ -10,8 +10,8 @@ use std::sync::atomic::AtomicU64;
 
 use meridian_model::query::{Query, QueryAnswer};
 use meridian_model::{
-    Changes, Entry, FoldNumber, Format, FormatRegistry, Key, LogTime, Position, Region, RequestId,
-    Shard, StoreKind, ValueRef, Write,
+    Changes, Date, Entry, FoldNumber, Format, FormatRegistry, Key, LogTime, Position, Region,
+    RequestId, Shard, StoreKind, ValueRef, Write,
 };
 use meridian_protocol::records::FeedBatch;
 use meridian_stores::{Medium, MemoryDisk, Store, StoreSpec, Tuning};
@@ -97,7 +97,8 @@ fn fill(store: &dyn Store) -> &dyn Store {
         let after = Position(fold * WRITES_PER_FOLD);
         let entries = (1..=WRITES_PER_FOLD).map(|nth| entry(after + nth)).collect();
         let (through, time) = (after + WRITES_PER_FOLD, LogTime::from_micros(fold * 600_000));
-        let batch = FeedBatch { after, through, time, entries, ..FeedBatch::default() };
+        let date = (fold > 0).then(|| Date::from_micros(1_800_000_000_000_000 + fold));
+        let batch = FeedBatch { after, through, time, date, entries, ..FeedBatch::default() };
         store.apply(FoldNumber(fold + 1), &[batch]).unwrap();
         store.save().unwrap();
     }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use meridian_model::api::{Ack, At, Call, IdempotencyKey, Reply};
 use meridian_model::{
-    Condition, Field, Key, Name, Outcome, Position, Read, Selection, Test, Transaction, Value,
-    ValueRef, WriteTarget,
+    Condition, Date, Field, Key, Name, Outcome, Position, Read, Selection, Test, Transaction,
+    Value, ValueRef, WriteTarget,
 };
 use meridian_protocol::status::Status;
 
@@ -241,7 +241,12 @@ impl SimClient {
         let back = self.rng.pick(&[0, 0, 3, 20, head.0]).min(head.0);
         let past = Position(head.0 - self.rng.within(0..=back));
         let soon = head + self.rng.within(0..=2);
-        self.rng.pick(&[At::Recent, At::Recent, At::Latest, At::Exactly(past), At::AtLeast(soon)])
+        let time_of = |position| self.sim.world().oracle.time_near(position).as_micros();
+        // An entry's own time, the moment before it, and one that the log may have yet to reach.
+        let times = [time_of(past), time_of(past).saturating_sub(1), time_of(head) + 200_000];
+        let time = At::Time(Date::from_micros(self.rng.pick(&times)));
+        let (exactly, at_least) = (At::Exactly(past), At::AtLeast(soon));
+        self.rng.pick(&[At::Recent, At::Recent, At::Latest, exactly, at_least, time])
     }
 
     /// Follows a search, a history, a scan or a verify, and says whether it came to the end.

@@ -5,8 +5,8 @@
 //! verdict batch.
 
 use meridian_model::api::{Ack, At, Call, CallResponse, Code, CopyDigest, Error, Reply};
-use meridian_model::query::{Cell, Digest, EntityState, KeyFilter, Search};
-use meridian_model::{Entry, Key, Origin, Outcome, Position, Selection, StoreKind, Write};
+use meridian_model::query::{Cell, Change, ChangeEvent, Digest, EntityState, KeyFilter, Search};
+use meridian_model::{Date, Key, Origin, Outcome, Position, Selection, StoreKind};
 use meridian_roles::gateway::CallId;
 
 use super::ids::as_remembered;
@@ -24,6 +24,10 @@ impl Oracle {
         assert!(answer.is_err() || !open.context.invalid, "bad input was accepted: {call:?}");
         let is_lost = self.covers_a_loss(answer.as_ref().ok().map(|response| &response.bookmark));
         answer.iter().for_each(|response| self.check_points(response));
+        if let Some(date) = time_of(call).filter(|_| answer.is_ok()) {
+            let newest = self.log.date();
+            assert!(newest > Some(date), "{call:?} was answered before the log passed its time");
+        }
         let answer = answer.clone().map(|response| response.reply);
         match (call, &answer) {
             (Call::Write { ack: Ack::Regional, .. }, Ok(Reply::Write { position: None })) => {
@@ -174,11 +178,15 @@ impl Oracle {
                 open.context.invalid
                     || self.covers_a_loss(open.bookmark.as_ref())
                     || self.is_lost_on_a_fork(open)
-                    || self.named_position(open) > Some(open.head)
+                    || (time_of(&open.call).is_none()
+                        && self.named_position(open) > Some(open.head))
             }
             (Code::Unauthenticated | Code::Forbidden, _) => false,
             (Code::TooOld, Some(op)) => {
                 idempotency_key_of(&open.call).is_some_and(|it| self.may_be_forgotten(op, &it.id))
+            }
+            (Code::TooOld, None) if error.kept.is_none() => {
+                time_of(&open.call).is_some_and(|date| self.log.position_at(date).is_none())
             }
             (Code::TooOld, None) => error.kept.is_some_and(|(oldest, _)| {
                 may_be_too_old(open)
@@ -212,6 +220,7 @@ impl Oracle {
                 _,
             ) => match at {
                 At::Exactly(position) | At::AtLeast(position) => Some(*position),
+                At::Time(date) => self.log.position_at(*date),
                 At::Recent | At::Latest => None,
             },
             _ => None,
@@ -223,6 +232,10 @@ impl Oracle {
         let OpenCall { call, context, .. } = open;
         let floor = match at {
             At::Exactly(wanted) => return assert_eq!(position, wanted, "the position of {call:?}"),
+            At::Time(date) => {
+                let wanted = self.log.position_at(date);
+                return assert_eq!(Some(position), wanted, "the wrong position for {call:?}");
+            }
             At::Recent => Position::ZERO,
             At::AtLeast(floor) => floor,
             At::Latest => open.acked,
@@ -266,15 +279,9 @@ impl Oracle {
         assert!(right, "wrong hits at {at} for {search:?}: {hits:?}, not {matches:?}");
     }
 
-    fn check_history(
-        &self,
-        key: &str,
-        pages: &PagedQuery,
-        got: &[(Position, Write)],
-        complete: bool,
-    ) {
+    fn check_history(&self, key: &str, pages: &PagedQuery, got: &[Change], complete: bool) {
         let at = pages.position;
-        let rest = &self.state.history(key, at)[pages.changes..];
+        let rest = &self.state.changes(key, at)[pages.changes..];
         let right = if complete { rest == got } else { rest.starts_with(got) };
         assert!(right, "wrong history of {key} at {at}: {got:?}, not {rest:?}");
     }
@@ -296,7 +303,13 @@ impl Oracle {
         assert!(more || rest.next().is_none(), "a scan at {at} ended early, after {got:?}");
     }
 
-    fn check_events(&self, filter: &KeyFilter, after: Position, through: Position, got: &[Entry]) {
+    fn check_events(
+        &self,
+        filter: &KeyFilter,
+        after: Position,
+        through: Position,
+        got: &[ChangeEvent],
+    ) {
         assert!(through >= after, "events after {after} went back to {through}");
         let entries = self.state.events(filter, after, through);
         assert!(got == entries, "wrong events in {after}..={through}: {got:?}, not {entries:?}");
@@ -335,6 +348,16 @@ pub(crate) fn position_in(reply: &Reply) -> Position {
     }
 }
 
+fn time_of(call: &Call) -> Option<Date> {
+    match call {
+        Call::Read { at: At::Time(date), .. }
+        | Call::Search { at: At::Time(date), .. }
+        | Call::History { at: At::Time(date), .. }
+        | Call::Scan { at: At::Time(date), .. } => Some(*date),
+        _ => None,
+    }
+}
+
 fn check_page(length: usize, limit: u32, more: bool) {
     assert!(length <= limit as usize, "a page of {length} is over its limit of {limit}");
     assert!(length > 0 || !more, "an empty page says that there is more");
@@ -352,7 +375,7 @@ fn check_entity(key: &str, at: Position, got: &EntityState, model: &EntityState)
 fn may_be_too_old(open: &OpenCall) -> bool {
     match open.call {
         Call::Search { at, .. } | Call::Scan { at, .. } => {
-            matches!(at, At::Exactly(_)) || open.context.continues.is_some()
+            matches!(at, At::Exactly(_) | At::Time(_)) || open.context.continues.is_some()
         }
         Call::Events { after, .. } => after.is_some(),
         // An import has replaced the state that this caller saw.

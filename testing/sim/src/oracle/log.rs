@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use meridian_model::{
-    BlockId, BlockNumber, Index, LogPoint, LogTime, Origin, Position, Region, Stripe, Timeline,
+    BlockId, BlockNumber, Date, Index, LogPoint, LogTime, Origin, Position, Region, Stripe,
+    Timeline,
 };
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{
@@ -26,12 +27,15 @@ pub(super) enum LogPosition {
 #[derive(Debug)]
 pub(super) struct FoldSpan {
     pub(super) time: LogTime,
+    pub(super) date: Option<Date>,
     pub(super) items: Vec<(Region, LogPosition)>,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct GlobalLog {
     pub(super) head: Position,
+    /// The time and the end of each fold that has a time, and whether it took a position.
+    dates: Vec<(Date, Position, bool)>,
     /// The folds that no certifier has yet written a verdict batch for.
     pub(super) uncertified: VecDeque<FoldSpan>,
     /// That of each position.
@@ -61,6 +65,24 @@ impl GlobalLog {
     /// The region's open log.
     pub(super) fn origin(&self, region: Region) -> Origin {
         self.folded[region.index()].origin
+    }
+
+    /// The newest fold's time.
+    pub(super) fn date(&self) -> Option<Date> {
+        self.dates.last().map(|(date, ..)| *date)
+    }
+
+    /// `None` for position 0, and for one that the log has yet to reach.
+    pub(super) fn time_of(&self, position: Position) -> Option<Date> {
+        let fold = self.dates.get(self.dates.partition_point(|(_, end, _)| *end < position));
+        fold.filter(|_| position > Position::ZERO).map(|(date, ..)| *date)
+    }
+
+    /// The last position that was merged at or before `date`.
+    pub(super) fn position_at(&self, date: Date) -> Option<Position> {
+        let last =
+            self.dates.iter().rfind(|(merged, _, has_entries)| *has_entries && *merged <= date);
+        last.map(|(_, end, _)| *end)
     }
 
     /// How many of a region's blocks are folded.
@@ -104,7 +126,11 @@ impl GlobalLog {
         }
         self.head += items.len() as u64;
         self.timelines.resize(self.head.0 as usize, fold.timeline);
-        self.uncertified.push_back(FoldSpan { time: self.time, items });
+        let proposed = fold.dates.0.map(|dates| dates.proposed);
+        let date = proposed.map(|proposed| proposed.max(self.date().unwrap_or_default()));
+        assert!(date.is_some() || items.is_empty(), "the entries of fold {number} have no time");
+        self.dates.extend(date.map(|date| (date, self.head, !items.is_empty())));
+        self.uncertified.push_back(FoldSpan { time: self.time, date, items });
         closed
     }
 

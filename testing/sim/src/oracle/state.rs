@@ -4,15 +4,15 @@
 
 use std::collections::BTreeMap;
 
-use meridian_model::query::{Cell, EntityState, KeyFilter, Search};
-use meridian_model::{Attributes, Entry, Field, Key, Position, Selection, Value, ValueRef, Write};
+use meridian_model::query::{Cell, Change, ChangeEvent, EntityState, KeyFilter, Search};
+use meridian_model::{Attributes, Field, Key, Position, Selection, Value, ValueRef, Write};
 
 use super::rights::is_inside;
 
 #[derive(Debug, Default)]
 pub(super) struct OracleState {
     histories: BTreeMap<Key, Vec<(Position, Write)>>,
-    entries: Vec<Entry>,
+    entries: Vec<ChangeEvent>,
 }
 
 impl OracleState {
@@ -20,7 +20,7 @@ impl OracleState {
         self.histories.insert(write.entity.clone(), vec![(Position::ZERO, write)]);
     }
 
-    pub(super) fn commit(&mut self, entry: Entry) {
+    pub(super) fn commit(&mut self, entry: ChangeEvent) {
         for write in &entry.writes {
             let history = self.histories.entry(write.entity.clone()).or_default();
             history.push((entry.position, write.clone()));
@@ -31,6 +31,17 @@ impl OracleState {
     pub(super) fn history(&self, key: &str, at: Position) -> &[(Position, Write)] {
         let history = self.histories.get(key).map_or(&[][..], Vec::as_slice);
         &history[..history.partition_point(|(position, _)| *position <= at)]
+    }
+
+    /// The same, with each write's time and origin.
+    pub(super) fn changes(&self, key: &str, at: Position) -> Vec<Change> {
+        let change = |(position, write): (Position, Write)| {
+            let nth = self.entries.binary_search_by_key(&position, |entry| entry.position);
+            let entry = nth.ok().map(|nth| &self.entries[nth]);
+            let (time, origin) = (entry.and_then(|it| it.time), entry.map(|it| it.origin));
+            Change { position, time, origin, write }
+        };
+        self.history(key, at).iter().cloned().map(change).collect()
     }
 
     pub(super) fn entity(&self, key: &str, selection: &Selection, at: Position) -> EntityState {
@@ -80,12 +91,12 @@ impl OracleState {
         filter: &KeyFilter,
         after: Position,
         through: Position,
-    ) -> Vec<Entry> {
+    ) -> Vec<ChangeEvent> {
         let range = after.next()..=through;
         let entries = self.entries.iter().filter(|entry| range.contains(&entry.position));
         let filtered = entries.map(|entry| {
             let writes = entry.writes.iter().filter(|write| filter.matches(&write.entity));
-            Entry { writes: writes.cloned().collect(), id: entry.id.clone(), ..*entry }
+            ChangeEvent { writes: writes.cloned().collect(), id: entry.id.clone(), ..*entry }
         });
         filtered.filter(|entry| !entry.writes.is_empty()).collect()
     }

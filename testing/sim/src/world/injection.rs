@@ -92,6 +92,12 @@ impl World {
         self.arrive(self.pid(peer), ProcessInput::Input(Input::DateStepped(step)));
     }
 
+    /// See [`SimProcess::first_date`].
+    #[cfg(test)]
+    pub(crate) fn set_first_date(&mut self, peer: Peer, date: meridian_model::Date) {
+        self.process(peer).first_date = date;
+    }
+
     /// Gives it a message that has been on its way for long.
     #[cfg(test)]
     pub(crate) fn deliver_late(&mut self, from: Peer, to: Peer, message: Message) {

@@ -31,6 +31,8 @@ use meridian_roles::gateway::CallId;
 use meridian_stores::StoreJob;
 use network::SimNetwork;
 pub(crate) use network::{Link, NodeIndex, STRAGGLE, between, both_ways, regions_of_nodes};
+#[cfg(test)]
+pub(crate) use process::FIRST_DATE;
 use process::ProcessInput;
 pub(crate) use process::{SimProcess, SimRole};
 use replacing::OldMachine;

@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
-use meridian_model::{Entry, Position, RequestId};
+use meridian_model::query::ChangeEvent;
+use meridian_model::{Position, RequestId};
 
 use crate::bench::tally::LoadTally;
 use crate::lock;
@@ -90,7 +91,7 @@ impl SharedStats {
         }
     }
 
-    pub(crate) fn delivered(&self, entries: &[Entry]) {
+    pub(crate) fn delivered(&self, entries: &[ChangeEvent]) {
         let mut acks = lock(&self.acks);
         if acks.followed.is_empty() {
             return;

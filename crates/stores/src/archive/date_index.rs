@@ -1,0 +1,110 @@
+//! Turns a time into a position, exactly and however long ago it was.
+//!
+//! It has a mark for every dated fold that took a position, whichever shards that wrote to. So any
+//! shard can answer for the whole log. A save writes its marks as one file, together with those of
+//! the newest files that are not much larger, so the files are few and a lookup reads one.
+
+use meridian_model::{Date, Position, codec};
+use serde::{Deserialize, Serialize};
+
+use super::blob_store::{BlobStore, damaged};
+use super::file::FileRef;
+use super::postings;
+use crate::{AnswerResult, LOOKUP_WORK, QueryMeter, Result};
+
+/// The work charged for each mark of a file that is read.
+const MARK_WORK: usize = 8;
+
+/// A fold's time, and its last position. In a list of marks, neither ever falls.
+pub(super) type DateMark = (Date, Position);
+
+/// A file's contents: how far each mark is past the one before, in microseconds and positions.
+pub(super) type DateSteps = Vec<(u64, u64)>;
+
+/// Oldest first.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct DateIndex(pub(super) Vec<DateFile>);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct DateFile {
+    pub(super) file: FileRef,
+    first_date: Date,
+    last_position: Position,
+    marks: usize,
+}
+
+/// `None` if all of `marks` are later than `date`.
+pub(super) fn position_among(marks: &[DateMark], date: Date) -> Option<Position> {
+    marks[..marks.partition_point(|mark| mark.0 <= date)].last().map(|mark| mark.1)
+}
+
+impl DateIndex {
+    pub(super) fn last_position(&self) -> Position {
+        self.0.last().map_or(Position::ZERO, |last| last.last_position)
+    }
+
+    /// `marks` follow all that it has. No merge makes a file of more than `max_marks`.
+    pub(super) fn append(
+        &mut self,
+        blobs: &dyn BlobStore,
+        max_marks: usize,
+        mut marks: Vec<DateMark>,
+    ) -> Result<()> {
+        let Some(&(_, last_position)) = marks.last() else { return Ok(()) };
+        while let Some(earlier) =
+            self.0.pop_if(|it| it.marks <= 2 * marks.len() && it.marks + marks.len() <= max_marks)
+        {
+            marks.splice(..0, earlier.read(blobs)?);
+        }
+        let step = |last: &mut (u64, u64), (date, Position(position)): &DateMark| {
+            let before = std::mem::replace(last, (date.as_micros(), *position));
+            Some((last.0.wrapping_sub(before.0), last.1.wrapping_sub(before.1)))
+        };
+        let bytes = codec::encode(&DateSteps::from_iter(marks.iter().scan((0, 0), step)));
+        let ((first_date, Position(first)), hash) = (marks[0], codec::extend_hash(0, &bytes));
+        let path = format!("{}/{first:016}-{hash:016x}.dates", postings::FOLDER);
+        let mut file = FileRef { path: blobs.unused_path(path), ..FileRef::default() };
+        file.extend(&bytes);
+        blobs.put(&file.path, bytes)?;
+        self.0.push(DateFile { file, first_date, last_position, marks: marks.len() });
+        Ok(())
+    }
+
+    /// The last position that was merged at or before `date`, of those that it has.
+    pub(super) fn position_at(
+        &self,
+        blobs: &dyn BlobStore,
+        meter: &QueryMeter,
+        date: Date,
+    ) -> AnswerResult<Option<Position>> {
+        let begun = &self.0[..self.0.partition_point(|it| it.first_date <= date)];
+        let Some(file) = begun.last() else { return Ok(None) };
+        meter.spend(LOOKUP_WORK + MARK_WORK * file.marks)?;
+        Ok(position_among(&file.read(blobs)?, date))
+    }
+
+    /// The marks after `position` in the first file that has any.
+    pub(super) fn next_marks(
+        &self,
+        blobs: &dyn BlobStore,
+        position: Position,
+    ) -> Result<Vec<DateMark>> {
+        let next = self.0.get(self.0.partition_point(|it| it.last_position <= position));
+        let mut marks = next.map_or(Ok(Vec::new()), |file| file.read(blobs))?;
+        marks.retain(|mark| mark.1 > position);
+        Ok(marks)
+    }
+}
+
+impl DateFile {
+    fn read(&self, blobs: &dyn BlobStore) -> Result<Vec<DateMark>> {
+        let bytes = self.file.read_next(blobs, &mut FileRef::default(), usize::MAX)?;
+        let steps: DateSteps =
+            codec::decode(&bytes).map_err(|why| damaged(&self.file.path, why))?;
+        let mark = |last: &mut (u64, u64), step: (u64, u64)| {
+            *last = (last.0.wrapping_add(step.0), last.1.wrapping_add(step.1));
+            Some((Date::from_micros(last.0), Position(last.1)))
+        };
+        Ok(steps.into_iter().scan((0, 0), mark).collect())
+    }
+}

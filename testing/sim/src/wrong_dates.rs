@@ -1,0 +1,88 @@
+//! Entries' times while machines' dates are wrong. The oracle checks each time that is given, and
+//! each read at one.
+
+use std::time::Duration;
+
+use meridian_model::api::{Ack, At, Call, Reply};
+use meridian_model::cluster::ClusterFile;
+use meridian_model::{Cluster, ClusterId, Date, Position, Region, Selection};
+use meridian_protocol::planted::{Bug, plant};
+
+use crate::load::{TIMEOUT, serial_write, shipment};
+use crate::plan::SimPlan;
+use crate::tasks::Sim;
+use crate::world::FIRST_DATE;
+
+const YEAR: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+/// Long enough for every hub to hear of the others' new dates.
+const HEARD: Duration = Duration::from_secs(1);
+const TOLERANCE: Duration = Duration::from_millis(500);
+
+fn three_regions() -> SimPlan {
+    let file = ClusterFile::compact(ClusterId(1), &["east", "central", "west"], 3, 1);
+    SimPlan::quiet(Cluster::new(file).unwrap())
+}
+
+async fn set_dates(sim: &Sim, regions: &[Region], first: Date) {
+    for peer in sim.plan.cluster.peers().filter(|peer| regions.contains(&peer.region())) {
+        sim.world().set_first_date(peer, first);
+    }
+    sim.sleep(HEARD).await;
+}
+
+async fn write(sim: &Sim, region: Region, serial: i64) -> (Position, Date) {
+    let call = serial_write(shipment(0), serial, None, Ack::Global);
+    let reply = sim.ask(sim.plan.cluster.gateways(region)[0], call, TIMEOUT).await;
+    let Some(Reply::Write { position: Some(position) }) = reply else { panic!("{reply:?}") };
+    (position, sim.world().oracle.time_near(position))
+}
+
+async fn position_at(sim: &Sim, region: Region, date: Date) -> Option<Position> {
+    let call = Call::Read { entities: vec![(shipment(0), Selection::All)], at: At::Time(date) };
+    let reply = sim.ask(sim.plan.cluster.gateways(region)[0], call, TIMEOUT).await;
+    reply.as_ref().map(crate::oracle::position_in)
+}
+
+#[test]
+fn one_regions_wrong_dates_move_no_entrys_time() {
+    let story = async |sim: &Sim| {
+        let faults =
+            sim.plan.cluster.regions().flat_map(|it| [(it, FIRST_DATE + YEAR), (it, Date::ZERO)]);
+        for (serial, (region, wrong)) in (1..).zip(faults) {
+            set_dates(sim, &[region], wrong).await;
+            let (position, time) = write(sim, region, serial).await;
+            let now = FIRST_DATE + sim.now();
+            assert!((time - now).max(now - time) < TOLERANCE, "it is {now}, and not {time}");
+            for region in sim.plan.cluster.regions() {
+                assert_eq!(position_at(sim, region, time).await, Some(position));
+            }
+            set_dates(sim, &[region], FIRST_DATE).await;
+        }
+    };
+    crate::measure(0, three_regions(), story).unwrap();
+}
+
+async fn set_every_date_back(sim: &Sim) {
+    let (east, all) = (Region(0), Vec::from_iter(sim.plan.cluster.regions()));
+    set_dates(sim, &all, FIRST_DATE + Duration::from_secs(20)).await;
+    let (_, before) = write(sim, east, 1).await;
+    set_dates(sim, &all, FIRST_DATE).await;
+    let (position, after) = write(sim, east, 2).await;
+    assert!(after >= before);
+    assert_eq!(position_at(sim, east, after).await, None, "more entries may yet have that time");
+    sim.sleep(Duration::from_secs(20)).await;
+    assert_eq!(position_at(sim, east, after).await, Some(position));
+}
+
+#[test]
+fn time_stands_still_while_every_date_is_behind_it() {
+    crate::measure(0, three_regions(), set_every_date_back).unwrap();
+}
+
+#[test]
+fn the_oracle_catches_a_time_that_runs_backwards() {
+    plant(Some(Bug::LetTimeGoBack));
+    let failure = crate::measure(0, three_regions(), set_every_date_back).unwrap_err();
+    plant(None);
+    assert!(failure.message.contains("wrong time of fold"), "{}", failure.message);
+}
