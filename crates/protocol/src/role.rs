@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meridian_model::{Date, Epoch, Instant, LogId, Origin, Peer};
+use meridian_model::{Date, Epoch, FoldNumber, Instant, LogId, Origin, Peer};
 use serde::{Deserialize, Serialize};
 
 use crate::Message;
@@ -82,6 +82,8 @@ pub enum AdminCommand {
     Rebootstrap(BootId, Epoch),
     /// Hand over any leadership, ahead of a planned stop.
     StepDown,
+    /// A store saves, once it has applied this fold.
+    Save(FoldNumber),
     /// A store stops applying its feed, or starts again.
     Hold(bool),
     /// A gateway or a stripe checks that the log can commit, by sending work that takes no

@@ -515,6 +515,7 @@ impl Role for StoreReplica {
         match input {
             Input::Message { from, message } => self.receive(now, from, message),
             Input::Admin(AdminCommand::Hold(held)) => self.held = held,
+            Input::Admin(AdminCommand::Save(fold)) => self.want_saved(fold),
             Input::LowOnDisk(low_on_disk) => self.low_on_disk = low_on_disk,
             Input::Admin(_) | Input::Synced(_) | Input::Date(_) | Input::DateStepped(_) => {}
             Input::Tick => self.tick(now, effects),
