@@ -186,6 +186,7 @@ pub(crate) fn describe_format(formats: &mut impl FormatRegistry) {
     formats.shape::<Vec<postings::GroupPosting>>(FORMAT, "postings");
     formats.shape::<Vec<postings::FencePointer>>(FORMAT, "fences");
     formats.shape::<date_index::DateSteps>(FORMAT, "dates");
+    formats.shape::<Provenance<'_>>(FORMAT, "provenance");
     formats.shape::<(u64, ChunkBody)>(FORMAT, "chunk");
 }
 
