@@ -5,6 +5,7 @@ release answered. Answers may gain fields, and later positions may skip. Nothing
 import copy
 import json
 import re
+import shutil
 import signal
 import tarfile
 from collections import Counter
@@ -70,6 +71,7 @@ class Comparison:
     def __init__(self, site: Site) -> None:
         self.site, self.regions = site, range(len(site.regions))
         self.old = json.loads((site.folder / "answers.json").read_text())
+        self.stamps = {it: it.read_bytes() for it in site.folder.glob("*/**/*.stamp")}
         self.late: list[Json] = self.old["late"]
         """The calls after the recording's survey, and then those of this test."""
         self.entries: list[Json] = []
@@ -196,6 +198,10 @@ class Comparison:
             call["was_answered"] = "answer" in call
         self.site.start(*first_flags)
         self.check_everything()
+        # The one is the disk's identity. The others make the old release refuse the folder.
+        for path, old in self.stamps.items():
+            if "bucket" not in path.parts:
+                assert (path.read_bytes() == old) == (path.name == "node.stamp"), path
         if not self.late:
             self.check_digests()
         self.write_more()
@@ -204,6 +210,7 @@ class Comparison:
         self.check_everything()
         hits = self.site.ask("search", where={"status": "new"}, latest=True)["entities"]
         assert sorted(hits) == [f"new/{it}" for it in range(7)]
+        eventually("rebuilt folders go", lambda: not list(self.site.folder.glob("*/*.outdated")))
 
 
 def unpack(name: str, folder: Path) -> Path:
@@ -234,6 +241,21 @@ def test_a_secured_cluster_that_was_stopped_opens_whole_from_copies(folder: Path
 def test_a_cluster_that_was_killed_under_load_opens_whole(folder: Path) -> None:
     with Site(BINARY, unpack("killed", folder)) as site:
         Comparison(site).run("--moved")
+
+
+@pytest.mark.parametrize("name", ["stopped", "killed"])
+def test_the_archive_rebuilds_every_key_value_store_and_index(folder: Path, name: str) -> None:
+    unpack(name, folder)
+    for store in [*folder.glob("*/kv-*"), *folder.glob("*/index-*")]:
+        shutil.rmtree(store)
+    with Site(BINARY, folder) as site:
+        comparison = Comparison(site)
+        site.start()
+        site.until("status")
+        nodes = json.loads(site.run("status", "--json").stdout)["nodes"]
+        assert re.search(r'"seedings": [1-9]', json.dumps(nodes)), "the log had not been trimmed"
+        site.stop(signal.SIGKILL)
+        comparison.run()
 
 
 def test_a_cut_off_regions_backlog_is_merged(folder: Path) -> None:

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use meridian_model::Peer;
 use meridian_model::cluster::RoleName;
+use meridian_model::{Peer, StoreKind};
 use meridian_protocol::Trouble;
 
 use crate::ClusterStatus;
@@ -11,6 +11,7 @@ use crate::diagnosis::{Cause, Symptom};
 
 impl ClusterStatus {
     /// A copy that does not answer may be whole, so a shard is lost only if all of them wait for a donor.
+    /// One that can be replayed is lost only with its archive.
     pub(crate) fn lost_shards(&self) -> Vec<Symptom> {
         let waits = self.roles().filter(|(_, status)| status.trouble() == Some(Trouble::NoDonor));
         let mut waiting = BTreeMap::<_, Vec<Peer>>::new();
@@ -19,14 +20,19 @@ impl ClusterStatus {
                 waiting.entry((kind, shard)).or_default().push(copy);
             }
         }
-        let is_lost = |copies: &Vec<Peer>| copies.len() > self.cluster.siblings(copies[0]).len();
-        let symptom = |copies: Vec<Peer>| {
+        waiting.retain(|_, copies| copies.len() > self.cluster.siblings(copies[0]).len());
+        let is_lost = |copies: &&Vec<Peer>| {
+            let mut archives = waiting.iter().filter(|((kind, _), _)| *kind == StoreKind::Archive);
+            !matches!(copies[0], Peer::Store { kind, .. } if kind.is_replayable())
+                || archives.any(|(_, archive)| self.cluster.may_seed(copies[0], archive[0]))
+        };
+        let symptom = |copies: &Vec<Peer>| {
             let (shard, count) = (RoleName::from(copies[0]), copies.len());
             let text = format!(
                 "{shard} has no copy left: the log has been trimmed past all {count} of them"
             );
             Symptom { cause: Cause::NoCopyLeft, region: None, node: None, text }
         };
-        waiting.into_values().filter(is_lost).map(symptom).collect()
+        waiting.values().filter(is_lost).map(symptom).collect()
     }
 }

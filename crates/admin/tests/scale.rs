@@ -309,10 +309,15 @@ async fn nobody_is_told_to_wait_for_a_group_whose_disks_are_mostly_empty() {
     assert_eq!(names(advice_with_empty_disks::<3>().await), [false, true]);
 }
 
-/// The headlines and details, if the index's copies in the first so many regions find no donor.
-async fn findings_without_donors<const REGIONS: u8>() -> String {
+/// The headlines and details, if the index's copies in the first so many regions find no donor, and
+/// so do the archive's.
+async fn findings_without_donors<const INDEX: u8, const ARCHIVE: u8>() -> String {
     let fake = FakeCluster::altered(&[], 1, |node| {
-        let waits = is_index(&node.roles[0]) && node.roles[0].peer.region().0 < REGIONS;
+        let waits = match node.roles[0].peer {
+            Peer::Store { kind: StoreKind::Index, region, .. } => region.0 < INDEX,
+            Peer::Store { kind: StoreKind::Archive, region, .. } => region.0 < ARCHIVE,
+            _ => false,
+        };
         if let (true, Some(Status::Store(store))) = (waits, &mut node.roles[0].status) {
             (store.activity, store.lacks_donor) = (StoreActivity::Seeding, true);
         }
@@ -325,11 +330,12 @@ async fn findings_without_donors<const REGIONS: u8>() -> String {
 
 #[tokio::test]
 async fn a_shard_has_no_copy_left_only_if_every_copy_waits_for_another() {
-    let some = findings_without_donors::<2>().await;
-    assert!(some.contains("finds no copy to be seeded from") && !some.contains("no copy left"));
+    for some in [findings_without_donors::<2, 0>().await, findings_without_donors::<3, 2>().await] {
+        assert!(some.contains("finds no copy to be seeded from") && !some.contains("no copy left"));
+    }
+    let lost = "has no copy left: the log has been trimmed past all 3 of them";
     assert_eq!(
-        findings_without_donors::<3>().await,
-        "A shard has no copy left: index/0 has no copy left: the log has been trimmed past all 3 \
-         of them\n"
+        findings_without_donors::<3, 3>().await,
+        format!("A shard has no copy left: index/0 {lost}; archive/0 {lost}\n")
     );
 }

@@ -45,6 +45,15 @@ pub struct UnknownVersion {
     pub found: u8,
 }
 
+impl UnknownVersion {
+    /// Whether it is an older version of a store that can be rebuilt from the archive, so that no
+    /// code need be kept to read it.
+    pub fn is_replaced_by_replay(self) -> bool {
+        matches!(self.format, Format::Store(kind) if kind.is_replayable())
+            && self.found < self.format.version()
+    }
+}
+
 impl Format {
     const KV: Self = Self::Store(StoreKind::Kv);
     const INDEX: Self = Self::Store(StoreKind::Index);
@@ -120,7 +129,10 @@ impl Format {
     pub fn strip_header(self, mut bytes: &[u8]) -> Result<Option<&[u8]>, UnknownVersion> {
         for format in self.with_carried() {
             let Some(found) = bytes.split_off_first() else { return Ok(None) };
-            format.check(*found)?;
+            match format.check(*found) {
+                Err(older) if self == Self::Folder && older.is_replaced_by_replay() => {}
+                checked => checked?,
+            }
         }
         Ok(Some(bytes))
     }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use meridian_model::{FoldNumber, Index, LogHistory, LogId, Peer, Region, codec};
+use meridian_model::{FoldNumber, Index, LogHistory, LogId, Peer, Position, Region, codec};
 use meridian_protocol::Agreement;
 use meridian_protocol::disk::{DiskChange, MetadataKey, RecoveredDisk, TapeId};
 use meridian_protocol::records::{self, FoldSpan, LogHash, Watermark};
@@ -43,8 +43,16 @@ impl CommittedTape<'_> {
     }
 
     /// The same, but what has been trimmed is compared by `history`, which reaches past the base. A
-    /// mark that is then still `Trimmed` has no position that this log lacks.
+    /// mark that is then still `Trimmed` has no position that this log lacks. So it is with one
+    /// that is [midway](Watermark::midway), which no feed can continue.
     pub fn compare_with(self, history: &LogHistory, mark: Watermark) -> Agreement {
+        if let Some(point) = mark.destination() {
+            return match history.point(point.position) {
+                None if point.position > Position::ZERO => Agreement::Ahead,
+                Some(own) if own != point => Agreement::Different,
+                _ => Agreement::Trimmed,
+            };
+        }
         match self.compare(mark) {
             Agreement::Trimmed if history.lacks(mark.point()) => Agreement::Different,
             agreement => agreement,

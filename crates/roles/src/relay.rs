@@ -97,7 +97,7 @@ pub(crate) fn next_hop(
 ) -> Option<Peer> {
     let Peer::Stripe { region: home, stripe, lane } = me else { return None };
     let twin = |store: Peer| Peer::Stripe { region: store.region(), stripe, lane };
-    if !cluster.has(from) || !cluster.siblings(from).contains(&to) || from.region() == to.region() {
+    if !cluster.may_seed(from, to) || from.region() == to.region() {
         None
     } else if from.region() == home {
         (sender == from).then(|| twin(to))

@@ -1,4 +1,4 @@
-//! The damaged folders that have been set aside in a node's folder.
+//! The damaged or outdated folders that have been set aside in a node's folder.
 //!
 //! Most of a damaged folder is sound, and may be the last copy of its data. So it is kept, however
 //! full the disk is, until it is *released*: until a sound copy is known to exist. After that it is
@@ -15,15 +15,35 @@ use crate::lock;
 use crate::space::{SpaceMonitor, size_of_folder};
 use crate::volume::{FileSystem, Volume};
 
-const EXTENSION: &str = "damaged";
 /// An empty file, in a folder that has been released.
 const RELEASED: &str = "released";
 
 /// So that no name is given to another folder while it is being deleted.
 static NAMES: Mutex<()> = Mutex::new(());
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reason {
+    Damaged,
+    /// It is in a format that this build does not read. Once released, it is of use to nobody.
+    Outdated,
+}
+
+impl Reason {
+    fn extension(self) -> &'static str {
+        match self {
+            Self::Damaged => "damaged",
+            Self::Outdated => "outdated",
+        }
+    }
+
+    fn of(folder: &Path) -> Option<Self> {
+        let is_named = |it: &Self| folder.extension().is_some_and(|name| name == it.extension());
+        [Self::Damaged, Self::Outdated].into_iter().find(is_named)
+    }
+}
+
 /// Renames a role's folder, and returns its new path.
-pub fn set_aside(role: &Path, space: &SpaceMonitor) -> io::Result<PathBuf> {
+pub fn set_aside(role: &Path, reason: Reason, space: &SpaceMonitor) -> io::Result<PathBuf> {
     discard_released(&role.with_file_name(""));
     // An operator may have put a released folder back.
     match fs::remove_file(role.join(RELEASED)) {
@@ -31,9 +51,9 @@ pub fn set_aside(role: &Path, space: &SpaceMonitor) -> io::Result<PathBuf> {
         removed => removed.and_then(|()| FileSystem.sync_folder(role))?,
     }
     let aside = space.retry_until_space(|| {
-        let _names = lock(&NAMES);
-        let numbered = (2..).map(|nth| role.with_extension(format!("{nth}.{EXTENSION}")));
-        let mut names = [role.with_extension(EXTENSION)].into_iter().chain(numbered);
+        let (_names, extension) = (lock(&NAMES), reason.extension());
+        let numbered = (2..).map(|nth| role.with_extension(format!("{nth}.{extension}")));
+        let mut names = [role.with_extension(extension)].into_iter().chain(numbered);
         let aside = names.find(|name| !name.exists()).expect("there is no end of names");
         fs::rename(role, &aside).map(|()| aside)
     })?;
@@ -47,17 +67,18 @@ pub fn kept(role: &Path) -> Vec<PathBuf> {
 }
 
 /// Call it only once a sound copy of the role's data is known to exist. Returns whether the folders
-/// should be [discarded](discard_released) now, since they are large.
+/// should be [discarded](discard_released) now, since they are large or outdated.
 pub fn release(role: &Path, space: &SpaceMonitor) -> bool {
-    let mut bytes = 0;
+    let (mut bytes, mut is_outdated) = (0, false);
     for folder in kept(role) {
         bytes += size_of_folder(&folder);
+        is_outdated |= Reason::of(&folder) == Some(Reason::Outdated);
         // The disk may be too full even for that.
         if fs::write(folder.join(RELEASED), "").is_err() {
             let _ = fs::remove_dir_all(folder);
         }
     }
-    bytes > space.reserve()
+    is_outdated || bytes > space.reserve()
 }
 
 pub fn discard_released(node: &Path) {
@@ -71,7 +92,7 @@ fn is_released(folder: &Path) -> bool {
 
 fn folders(node: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     let paths = fs::read_dir(node).into_iter().flatten().flatten().map(|entry| entry.path());
-    paths.filter(|path| path.extension().is_some_and(|it| it == EXTENSION))
+    paths.filter(|path| Reason::of(path).is_some())
 }
 
 #[cfg(test)]
@@ -85,7 +106,7 @@ mod tests {
         let damage = |role: &Path| {
             fs::create_dir_all(role).unwrap();
             fs::write(role.join("data"), "more than the reserve").unwrap();
-            set_aside(role, &space).unwrap()
+            set_aside(role, Reason::Damaged, &space).unwrap()
         };
         let asides = [damage(&one), damage(&one), damage(&ten)];
         let left = || {

@@ -2,13 +2,14 @@
 
 use meridian_model::{Format, FormatRegistry, Region, RequestId, StoreKind, Write};
 
-use crate::{archive, engine_store, index, kv, replica, stream};
+use crate::{archive, engine_store, index, kv, replay, replica, stream};
 
 pub fn describe_formats(formats: &mut impl FormatRegistry) {
     let [kv, index, stream] =
         [StoreKind::Kv, StoreKind::Index, StoreKind::Stream].map(Format::Store);
     formats.shape::<replica::donor::SentChunk>(Format::Peer, "chunk");
     formats.shape::<replica::spool::SegmentBody>(Format::Peer, "spool segment");
+    formats.shape::<replay::Piece>(Format::Peer, "piece of a replay");
 
     for format in [kv, index, stream] {
         formats.shape::<engine_store::transfer::CheckpointChunk<'_>>(format, "chunk");

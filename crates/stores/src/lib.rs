@@ -13,6 +13,7 @@ mod kv;
 #[cfg(feature = "postgres")]
 pub mod postgres;
 mod query_meter;
+mod replay;
 mod replica;
 #[cfg(feature = "s3")]
 pub mod s3;
@@ -34,6 +35,7 @@ pub use kv::{answers, exchange};
 pub use meridian_storage::engine::MemoryDisk;
 pub use meridian_storage::{Result, ScrubThrottle, StoreError};
 pub use query_meter::{ITEM_WORK, LOOKUP_WORK, QueryMeter};
+pub use replay::Replay;
 pub use replica::{
     JobClass, JobDone, REPLICA_BYTES, SEEDING_CHUNKS, Spool, StoreJob, StoreReplica,
 };

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicU64;
 use bytes::Bytes;
 use meridian_model::codec::DecodeError;
 use meridian_model::query::{Query, QueryAnswer, QueryError};
-use meridian_model::{FoldNumber, Position, Write};
+use meridian_model::{Buckets, FoldNumber, Position, Write};
 use meridian_protocol::records::{FeedBatch, Watermark};
 
 use crate::{Dataset, QueryMeter, Result, ScrubThrottle, StoreError};
@@ -24,6 +24,9 @@ pub trait Store: Send + Sync {
     /// Applies the batches of consecutive folds, starting at `first`, and ignores their `import`.
     /// It waits for no save, except that the index may save in the middle of a large fold. Panics
     /// if it would skip or repeat: see [`assert_follows`].
+    ///
+    /// A [`Replay`](crate::Replay) gives one batch at a time, as fold 0, and then an empty one as the
+    /// fold that it has come to.
     fn apply(&self, first: FoldNumber, batches: &[FeedBatch]) -> Result<()>;
 
     fn applied(&self) -> Watermark;
@@ -74,6 +77,16 @@ pub trait Store: Send + Sync {
     /// the sibling then saves each part as it comes.
     fn checkpoint_after(&self, _after: Position) -> Result<Option<Box<dyn Checkpoint>>> {
         self.checkpoint()
+    }
+
+    /// An archive's saved writes to `buckets` after a position, for a [`Replay`](crate::Replay).
+    /// After 0 they begin with the import. `None` if it has not saved that far, or is no archive.
+    fn replay_after(
+        &self,
+        _after: Position,
+        _buckets: Buckets,
+    ) -> Result<Option<Box<dyn Checkpoint>>> {
+        Ok(None)
     }
 
     /// Takes the next chunk of a sibling's checkpoint; number 0 starts over. After the last, the
@@ -139,9 +152,11 @@ impl From<DecodeError> for AnswerError {
 
 /// The watermark after `batch`. Panics unless `batch` directly follows `applied`.
 pub fn assert_follows(applied: Watermark, fold: FoldNumber, batch: &FeedBatch) -> Watermark {
+    let is_replayed = fold == FoldNumber::ZERO || applied.fold == FoldNumber::ZERO;
+    let next = if is_replayed { fold } else { applied.fold.next() };
     assert_eq!(
         (fold, batch.after),
-        (applied.fold.next(), applied.position),
+        (next, applied.position),
         "a store must neither skip nor repeat"
     );
     Watermark { fold, position: batch.through, hash: batch.hash }

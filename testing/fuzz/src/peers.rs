@@ -45,7 +45,13 @@ fn rare_variants(message: &Message) -> Option<Message> {
         }
         Message::Queries(_) => {
             let (at_least, after) = (FoldNumber(1), meridian_model::Position(1));
-            Message::Seeding(SeedMessage::Pull { transfer: 1, chunk: 0, at_least, after })
+            Message::Seeding(SeedMessage::Pull {
+                transfer: 1,
+                chunk: 0,
+                at_least,
+                after,
+                replay: None,
+            })
         }
         Message::Saved(_) => {
             let copy = |region| Peer::Store {

@@ -163,6 +163,19 @@ impl Cluster {
         siblings
     }
 
+    /// Whether two stores may send each other their data: as copies of one shard, or as an archive
+    /// and a store that may replay it.
+    pub fn may_seed(&self, one: Peer, other: Peer) -> bool {
+        let shard_of = |peer| match peer {
+            Peer::Store { kind, shard, .. } if self.has(peer) => Some((kind, shard)),
+            _ => None,
+        };
+        let Some((a, b)) = shard_of(one).zip(shard_of(other)) else { return false };
+        let replays = |to: StoreKind, from| to.is_replayable() && from == StoreKind::Archive;
+        let overlap = self.shard_buckets(a.0, a.1).overlaps(self.shard_buckets(b.0, b.1));
+        (a == b && one != other) || (overlap && (replays(a.0, b.0) || replays(b.0, a.0)))
+    }
+
     pub fn gateways(&self, region: Region) -> Vec<Peer> {
         let gateways = (0..=u16::MAX).map(|number| Peer::Gateway { region, number });
         gateways.take_while(|peer| self.has(*peer)).collect()

@@ -92,6 +92,11 @@ impl StoreKind {
         }
     }
 
+    /// Whether a copy can be rebuilt by replaying the archive.
+    pub const fn is_replayable(self) -> bool {
+        matches!(self, Self::Kv | Self::Index)
+    }
+
     pub fn named(name: &str) -> Option<Self> {
         Self::ALL.into_iter().find(|kind| kind.name() == name)
     }

@@ -1,7 +1,10 @@
 //! A [`Tape`], which is partly in memory and partly on a disk, against a plain list.
 
 use bytes::Bytes;
-use meridian_model::{Index, Lane, Peer, Region};
+use meridian_model::{FoldNumber, Index, Lane, LogHistory, Peer, Position, Region, Timeline};
+use meridian_protocol::Agreement;
+use meridian_protocol::disk::RecoveredDisk;
+use meridian_protocol::records::{LogHash, Watermark};
 use meridian_replication::{RecordSource, Tape};
 use proptest::prelude::*;
 
@@ -116,4 +119,21 @@ proptest! {
             prop_assert!(tape.synced() <= durable.head(), "it claims what a crash would lose");
         }
     }
+}
+
+#[test]
+fn a_store_that_is_midway_is_compared_by_the_point_that_it_is_replaying_towards() {
+    let end = |position, timeline| {
+        let hash = LogHash { timeline: Timeline(timeline), value: 99, log: None };
+        Watermark { fold: FoldNumber(5), position: Position(position), hash }
+    };
+    let mut history = LogHistory::default();
+    [end(10, 7), end(20, 8)].into_iter().for_each(|it| history.push(it.point()));
+    let tape = Tape::open(TAPE, &RecoveredDisk::empty(), usize::MAX);
+    let compare =
+        |end| tape.committed().compare_with(&history, Watermark::midway(Position(3), end));
+    assert_eq!(
+        [end(15, 8), end(15, 7), end(21, 8)].map(compare),
+        [Agreement::Trimmed, Agreement::Different, Agreement::Ahead]
+    );
 }

@@ -20,6 +20,8 @@ pub(crate) enum Stamp<T = ()> {
     Missing,
     Damaged,
     Intact(T),
+    /// Intact, and written by a build with older formats, which could still open the folder.
+    Older(T),
 }
 
 pub(super) fn read<T: DeserializeOwned>(dir: &Path, name: &str) -> Result<Stamp<T>> {
@@ -38,7 +40,11 @@ fn parse<T: DeserializeOwned>(bytes: &[u8], dir: &dyn Display) -> Result<Stamp<T
         _ if bytes.len() <= size_of::<u32>() => Ok(Stamp::Damaged),
         Err(DecodeError::Checksum) => Ok(Stamp::Damaged),
         Err(DecodeError::Version(why)) => bail!("cannot use {dir}: {}", RoleFailure::Version(why)),
-        found => found.map(Stamp::Intact).with_context(|| format!("cannot tell whose {dir} is")),
+        found => {
+            let found = found.with_context(|| format!("cannot tell whose {dir} is"))?;
+            let is_current = bytes.starts_with(&Vec::from_iter(Format::Folder.header()));
+            Ok(if is_current { Stamp::Intact(found) } else { Stamp::Older(found) })
+        }
     }
 }
 
@@ -69,8 +75,9 @@ impl RoleOwner {
     }
 
     fn compare(&self, stamp: Stamp<Self>, dir: &dyn Display) -> Result<Stamp> {
-        let found = match stamp {
-            Stamp::Intact(found) => found,
+        let (found, state) = match stamp {
+            Stamp::Intact(found) => (found, Stamp::Intact(())),
+            Stamp::Older(found) => (found, Stamp::Older(())),
             Stamp::Missing => return Ok(Stamp::Missing),
             Stamp::Damaged => return Ok(Stamp::Damaged),
         };
@@ -81,7 +88,7 @@ impl RoleOwner {
         );
         let [theirs, ours] = [&found, self].map(Self::name);
         ensure!(found == *self, "{dir} belongs to {theirs}, not to {ours}; {advice}");
-        Ok(Stamp::Intact(()))
+        Ok(state)
     }
 
     pub(crate) fn stamp(&self) -> Vec<u8> {

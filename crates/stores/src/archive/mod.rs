@@ -26,6 +26,7 @@ mod names;
 mod object;
 mod object_writer;
 mod postings;
+mod replay;
 mod row_group;
 mod snapshot;
 #[cfg(test)]
@@ -45,12 +46,13 @@ use date_index::DateMark;
 pub(crate) use folder::LocalBlobStore;
 use meridian_model::query::{Query, QueryAnswer, QueryError};
 use meridian_model::{
-    FoldNumber, Format, FormatRegistry, LogTime, Name, Position, StoreKind, Write, codec,
+    Buckets, FoldNumber, Format, FormatRegistry, LogTime, Name, Position, StoreKind, Write, codec,
 };
 use meridian_protocol::records::{FeedBatch, Watermark};
 use meridian_storage::volume::FileSystem;
 use object::WritesChecksum;
 use postings::RunMerge;
+use replay::ReplayExport;
 use snapshot::ArchiveSnapshot;
 use transfer::{ArchiveExport, ArchiveRestore, ChunkBody};
 use write_buffer::{NewWrite, SpareSegments, WriteBuffer};
@@ -232,11 +234,14 @@ impl Archive {
         writer.remove_all_orphans(&*self.blobs)
     }
 
-    fn export(&self) -> Option<ArchiveExport> {
+    /// `None` during an import or a restore.
+    fn saved_catalog(&self) -> Option<Arc<Catalog>> {
         let live = lock(&self.live);
-        let saved = live.current.is_some().then(|| Arc::clone(&live.saved))?;
-        drop(live);
-        Some(ArchiveExport::whole(&self.blobs, saved, self.spec.tuning.chunk_bytes))
+        live.current.is_some().then(|| Arc::clone(&live.saved))
+    }
+
+    fn export(&self) -> Option<ArchiveExport> {
+        Some(ArchiveExport::whole(&self.blobs, self.saved_catalog()?, self.spec.tuning.chunk_bytes))
     }
 
     /// `prefix` is what the donor has left out.
@@ -390,6 +395,19 @@ impl Store for Archive {
     fn checkpoint_after(&self, after: Position) -> Result<Option<Box<dyn Checkpoint>>> {
         let export = self.export().filter(|export| export.mark().position >= after);
         export.map(|export| Ok(Box::new(export.after(after, self.sizes)?) as _)).transpose()
+    }
+
+    fn replay_after(
+        &self,
+        after: Position,
+        buckets: Buckets,
+    ) -> Result<Option<Box<dyn Checkpoint>>> {
+        let (own, blobs) = (self.spec.buckets, Arc::clone(&self.blobs));
+        let holds_them = own.start <= buckets.start && buckets.end <= own.end;
+        let saved = self.saved_catalog().filter(|it| holds_them && it.mark.position >= after);
+        let chunk_bytes = self.spec.tuning.chunk_bytes;
+        Ok(saved
+            .map(|it| Box::new(ReplayExport::new(blobs, it, (buckets, after), chunk_bytes)) as _))
     }
 
     fn restore(&self, chunk: &Chunk) -> Result<()> {

@@ -369,6 +369,8 @@ impl<S: Schema> Store for EngineStore<S> {
         let header = incoming.take(self.spec.format(), chunk)?;
         if chunk.number == 0 {
             self.empty(Watermark::default())?;
+            // If the rest never comes, an import may begin it again.
+            writer.header = StoreHeader { is_valid: true, ..StoreHeader::default() };
         }
         if chunk.last || incoming.bytes() >= self.spec.tuning.save_bytes / 2 {
             self.engine.load(&mut incoming.drain())?;

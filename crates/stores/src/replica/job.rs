@@ -15,6 +15,7 @@ use super::donor::{ChunkJob, ChunkResult};
 use super::feed;
 use super::queries::WaitingQuery;
 use super::recipient::RestoreProgress;
+use super::replayer::{ReplayJob, ReplayOutcome};
 use super::spool::{Segment, Spool, TransferHeader};
 use super::spooler::{SpoolJob, SpoolOutcome};
 use crate::engine_store::parts;
@@ -30,7 +31,7 @@ const SMALL_ANSWER_QUERIES: usize = 32;
 /// Each class has its own threads: its jobs must never wait for those of another class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum JobClass {
-    /// Applies, imports and restores.
+    /// Applies, imports, restores and replays.
     Apply,
     Save,
     /// Light gets, which transactions wait for, and events. No get waits for the disk here.
@@ -108,6 +109,7 @@ pub(super) enum JobKind {
         transfer: u64,
         source: RestoreSource,
     },
+    Replay(Box<ReplayJob>),
     Spool(Box<SpoolJob>),
 }
 
@@ -177,6 +179,12 @@ pub(super) enum JobOutcome {
         applied: Watermark,
         saved: Watermark,
     },
+    /// With no outcome if the replay was abandoned.
+    Replayed {
+        outcome: Option<Box<ReplayOutcome>>,
+        applied: Watermark,
+        saved: Watermark,
+    },
 }
 
 impl JobDone {
@@ -190,9 +198,10 @@ impl JobDone {
 impl StoreJob {
     pub fn job_class(&self) -> JobClass {
         match &self.0 {
-            JobKind::Apply { .. } | JobKind::SetDisputed(_) | JobKind::Restore { .. } => {
-                JobClass::Apply
-            }
+            JobKind::Apply { .. }
+            | JobKind::SetDisputed(_)
+            | JobKind::Restore { .. }
+            | JobKind::Replay(_) => JobClass::Apply,
             JobKind::Save => JobClass::Save,
             JobKind::Answer { class, .. } => *class,
             JobKind::AnswerCostly { request, .. } => JobClass::Costly(request.budget),
@@ -265,6 +274,10 @@ impl StoreJob {
             }
             JobKind::ReadChunk(job) => JobOutcome::ChunkRead(job.run(store)?),
             JobKind::Spool(job) => JobOutcome::Spooled(job.run()?),
+            JobKind::Replay(job) => {
+                let outcome = job.run(store)?.map(Box::new);
+                JobOutcome::Replayed { outcome, applied: store.applied(), saved: store.saved() }
+            }
             JobKind::Restore { transfer, source } => {
                 let progress = match source.restore(store) {
                     Ok(true) => RestoreProgress::Finished,

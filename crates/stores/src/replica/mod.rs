@@ -18,6 +18,7 @@ mod job;
 mod queries;
 mod recipient;
 mod refill;
+mod replayer;
 mod routes;
 pub(crate) mod spool;
 mod spooler;
@@ -46,6 +47,7 @@ pub use job::{JobClass, JobDone, StoreJob};
 use queries::QueryScheduler;
 use recipient::{Destination, Recipient, RestoreProgress};
 use refill::Refill;
+use replayer::{ArchivePart, Replayer};
 use routes::SeedRoutes;
 pub use spool::Spool;
 use spooler::Spooler;
@@ -71,6 +73,9 @@ pub struct StoreReplica {
     /// The stripe's replicas in every region, since none trims what is not saved in two regions.
     stripe: Vec<Peer>,
     siblings: Vec<Peer>,
+    archives: Vec<ArchivePart>,
+    /// Every store that it may seed, or be seeded by.
+    partners: Vec<Peer>,
     routes: SeedRoutes,
     importer: Arc<Importer>,
     follower: Follower,
@@ -94,6 +99,9 @@ pub struct StoreReplica {
     low_on_disk: bool,
     stranded_since: Option<Instant>,
     recipient: Option<Recipient>,
+    /// Runs beside the recipient, while that has no donor.
+    replayer: Option<Replayer>,
+    replays: u64,
     spooler: Spooler,
     /// A sibling has other writes at this copy's positions.
     differs_from_sibling: bool,
@@ -192,6 +200,8 @@ impl StoreReplica {
                 .filter(|peer| matches!(peer, Peer::Stripe { stripe: its, .. } if *its == stripe))
                 .collect(),
             siblings: cluster.siblings(me),
+            archives: replayer::archives_of(cluster, me),
+            partners: cluster.peers().filter(|peer| cluster.may_seed(me, *peer)).collect(),
             routes: SeedRoutes::new(me, local.clone()),
             importer: Arc::new(Importer::new(recipes, cluster.shard_buckets(kind, shard))),
             follower,
@@ -211,6 +221,8 @@ impl StoreReplica {
             low_on_disk: false,
             stranded_since: None,
             recipient: None,
+            replayer: None,
+            replays: 0,
             spooler: Spooler::new(spool, store.applied()),
             differs_from_sibling: false,
             transfer: boot.0,
@@ -271,22 +283,39 @@ impl StoreReplica {
             JobOutcome::ChunkRead(result) => self.donor.chunk_read(result, &mut self.outbox),
             JobOutcome::Spooled(outcome) => self.spooler.done(outcome, &mut self.backlog),
             JobOutcome::Restored { transfer, progress, applied, saved } => {
-                if applied != self.applied {
-                    self.backlog = ApplyQueue::after(applied);
-                    self.confirmation.restart(applied);
-                }
-                (self.applying, self.applied, self.saved) = (false, applied, saved);
+                self.note_seeded(applied, saved);
                 self.differs_from_sibling |= matches!(progress, RestoreProgress::Diverged);
                 let recipient = self.recipient.as_mut().expect("it stays while a restore is out");
                 if recipient.restored(now, transfer, progress) || self.differs_from_sibling {
-                    self.stop_seeding();
                     self.spooler.drop_chunks();
-                    self.confirmation.ask(now, applied, &mut self.outbox);
-                    self.seedings += u64::from(!self.differs_from_sibling);
-                    self.urgency = SaveUrgency::NotNeeded;
+                    self.finish_seeding(now);
+                }
+            }
+            JobOutcome::Replayed { outcome, applied, saved } => {
+                self.note_seeded(applied, saved);
+                let Some(outcome) = outcome else { return };
+                if self.replayer.take_if(|replayer| replayer.done(now, *outcome)).is_some() {
+                    self.spooler.clear();
+                    self.finish_seeding(now);
                 }
             }
         }
+    }
+
+    /// A step of a restore or a replay has ended.
+    fn note_seeded(&mut self, applied: Watermark, saved: Watermark) {
+        if applied != self.applied {
+            self.backlog = ApplyQueue::after(applied);
+            self.confirmation.restart(applied);
+        }
+        (self.applying, self.applied, self.saved) = (false, applied, saved);
+    }
+
+    fn finish_seeding(&mut self, now: Instant) {
+        self.stop_seeding();
+        self.confirmation.ask(now, self.applied, &mut self.outbox);
+        self.seedings += u64::from(!self.differs_from_sibling);
+        self.urgency = SaveUrgency::NotNeeded;
     }
 
     fn receive(&mut self, now: Instant, from: Peer, message: Message) {
@@ -333,12 +362,12 @@ impl StoreReplica {
     }
 
     fn on_seeding(&mut self, now: Instant, (from, via): (Peer, Option<Peer>), it: &SeedMessage) {
-        if !self.siblings.contains(&from) {
+        if !self.partners.contains(&from) {
             return;
         }
         self.routes.heard(from, via, it);
         match *it {
-            SeedMessage::Pull { transfer, chunk, at_least, after } => {
+            SeedMessage::Pull { transfer, chunk, at_least, after, replay } => {
                 let is_sound = self.recipient.is_none() && self.is_confirmed();
                 let fit = is_sound && self.applied.fold >= at_least;
                 // An archive gives only what it has saved.
@@ -346,13 +375,16 @@ impl StoreReplica {
                 if fit && chunk == 0 && self.kind == StoreKind::Archive && is_unsaved {
                     self.want_saved(self.applied.fold);
                 }
-                let request = fit.then_some(SeedRequest { at_least, after });
+                let request = fit.then_some(SeedRequest { at_least, after, replay });
                 self.donor.pulled(now, (from, transfer), chunk, request, &mut self.outbox);
             }
             SeedMessage::Probe { transfer, sent } => {
                 self.donor.probed(now, (from, transfer), sent, &mut self.outbox);
             }
-            _ => self.recipient.iter_mut().for_each(|recipient| recipient.receive(now, from, it)),
+            _ if self.siblings.contains(&from) => {
+                self.recipient.iter_mut().for_each(|recipient| recipient.receive(now, from, it));
+            }
+            _ => self.replayer.iter_mut().for_each(|replayer| replayer.receive(now, from, it)),
         }
     }
 
@@ -363,6 +395,7 @@ impl StoreReplica {
         if self.recipient.is_some() || self.spooler.head().is_some() {
             self.refill.restart();
         }
+        self.replay(now, effects);
         let may_restore = !self.applying && !self.is_stopped();
         if let Some(recipient) = &mut self.recipient {
             self.queries.refuse_all();
@@ -407,11 +440,48 @@ impl StoreReplica {
         }
     }
 
+    /// Replays the archive for as long as the store needs seeding and no sibling will do it. A
+    /// checkpoint is preferred, since its size does not grow with the history.
+    fn replay(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+        let siblings = self.siblings.len();
+        let waiting =
+            self.recipient.as_ref().filter(|it| siblings == 0 || it.lacks_donor(siblings));
+        let Some(base) = waiting.map(Recipient::base).filter(|_| !self.archives.is_empty()) else {
+            if let Some(replayer) = self.replayer.take_if(|_| !self.applying) {
+                self.applying = true;
+                self.jobs.push(replayer.abandon());
+            }
+            return;
+        };
+        let may_apply = !self.applying && !self.is_stopped();
+        if self.replayer.is_none() && may_apply {
+            // Far from the numbers of every earlier transfer.
+            self.replays += 1;
+            let transfer = self.transfer.wrapping_add(self.replays << 32);
+            self.replayer =
+                Some(Replayer::new(now, &self.archives, transfer, self.spooler.staging()));
+        }
+        let Some(replayer) = &mut self.replayer else { return };
+        if may_apply {
+            self.jobs.extend(replayer.job().inspect(|_| self.applying = true));
+        }
+        replayer.tick(now, &mut self.routes, (self.applied.position, base), effects);
+    }
+
+    /// The fold that the feed starts after, if the store cannot follow it.
+    fn stranded_below(&self, now: Instant) -> Option<FoldNumber> {
+        let base = self.follower.stranded_below(now, self.backlog.head).map(FoldNumber::from);
+        base.or(self.applied.destination().map(|_| FoldNumber::ZERO))
+    }
+
     /// Keeps the feed coming, for the spool or for the store.
     fn fetch(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         let (wants_records, head, done) = match self.spooler.head() {
             Some(head) => (self.spooler.wants_records(), head, head),
-            None => (self.recipient.is_none(), self.backlog.head, self.applied.fold.into()),
+            None => {
+                let can_follow = self.recipient.is_none() && self.applied.destination().is_none();
+                (can_follow, self.backlog.head, self.applied.fold.into())
+            }
         };
         if wants_records && !self.is_stopped() {
             self.follower.tick(now, head, done, effects);
@@ -460,7 +530,7 @@ impl StoreReplica {
     /// Starts re-seeding if the feed has been trimmed past this copy, and stops if the feed is back
     /// before the store has been changed.
     fn check_stranded(&mut self, now: Instant) {
-        let base = self.follower.stranded_below(now, self.backlog.head).map(FoldNumber::from);
+        let base = self.stranded_below(now);
         self.stranded_since = base.map(|_| self.stranded_since.unwrap_or(now));
         // A replica of the stripe that has not been heard from yet may still have the records.
         let is_sure = self.stranded_since.is_some_and(|since| now - since >= 2 * FAILURE_TIMEOUT);
@@ -536,20 +606,26 @@ impl Role for StoreReplica {
             self.applied == Watermark::default() && self.follower.offered_head(now).is_none();
         let log_check = if is_unfed { LogCheck::Unconfirmed } else { self.log_check() };
         let needs_seeding = self.recipient.is_some()
+            || (log_check != LogCheck::Diverged && self.applied.destination().is_some())
             || (log_check == LogCheck::Confirmed
                 && self.follower.stranded_below(now, self.backlog.head).is_some());
         let activity = match self.importer.progress() {
             Some((done, of)) => StoreActivity::Importing { done, of },
             None if self.low_on_disk => StoreActivity::LowOnDisk,
             None if self.held => StoreActivity::Held,
-            None if needs_seeding && self.siblings.is_empty() => StoreActivity::Stranded,
+            None if needs_seeding && self.siblings.is_empty() && self.archives.is_empty() => {
+                StoreActivity::Stranded
+            }
             None if needs_seeding || self.spooler.head().is_some() => StoreActivity::Seeding,
             None => StoreActivity::Following,
         };
         let Self { applied, saved, seedings, .. } = *self;
         let waiting = self.queries.waiting() as u64;
-        let lacks_donor =
-            self.recipient.as_ref().is_some_and(|it| it.lacks_donor(self.siblings.len()));
+        let lacks_sibling = |it: &Recipient| it.lacks_donor(self.siblings.len());
+        let lacks_donor = match &self.replayer {
+            Some(replayer) => replayer.lacks_donor(),
+            None => self.archives.is_empty() && self.recipient.as_ref().is_some_and(lacks_sibling),
+        };
         let refilled = self.refill.target().is_some_and(|target| saved.fold >= target);
         Status::Store(StoreStatus {
             applied,

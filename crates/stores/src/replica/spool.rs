@@ -12,11 +12,11 @@ use meridian_protocol::records::Watermark;
 use serde::{Deserialize, Serialize};
 
 use super::donor::CheckpointId;
-use crate::{BlobStore, Chunk, Medium, Result, StoreError, archive};
+use crate::{BlobStore, Chunk, Medium, Result, StoreError, archive, replay};
 
 /// Where a replica keeps what it is seeded with, until its store can take it.
 pub struct Spool {
-    blobs: Arc<dyn BlobStore>,
+    pub(super) blobs: Arc<dyn BlobStore>,
     room: Box<dyn Fn() -> u64 + Send + Sync>,
     /// What an earlier boot left, in order.
     pub(super) found: Vec<Segment>,
@@ -80,6 +80,7 @@ impl Spool {
             Medium::Folder(folder) => Arc::new(archive::LocalBlobStore::flat(folder)?),
             Medium::Memory(disk) => Arc::new(disk.clone()),
         };
+        replay::discard_staged(&*blobs)?;
         let files = blobs.list("")?;
         let mut found =
             Vec::from_iter(files.iter().filter_map(|(path, bytes)| Segment::parse(path, *bytes)));

@@ -18,7 +18,7 @@ use meridian_protocol::records::Watermark;
 use super::ApplyQueue;
 use super::job::{JobKind, RestoreSource, StoreJob};
 use super::spool::{Segment, SegmentBody, SegmentKind, Spool, TransferHeader};
-use crate::{Chunk, Result};
+use crate::{BlobStore, Chunk, Result};
 
 /// Records are written once there are this many bytes of them, or at this interval.
 const SEGMENT_BYTES: usize = 4 << 20;
@@ -127,6 +127,11 @@ impl Spooler {
             spooler.take_feed(applied);
         }
         spooler
+    }
+
+    /// Where a replay keeps its import.
+    pub(super) fn staging(&self) -> Arc<dyn BlobStore> {
+        Arc::clone(&self.spool.blobs)
     }
 
     fn take_feed(&mut self, start: Watermark) {

@@ -31,11 +31,15 @@ impl StoreHarness {
         Self { kind, model, traffic }
     }
 
-    /// Dropping the store is a crash.
-    pub(crate) fn try_open(&self, disk: &StoreDisk) -> Result<Arc<dyn Store>, StoreError> {
+    pub(crate) fn spec(&self) -> StoreSpec {
         let (kind, attributes, tuning) = (self.kind, attributes(), Tuning::tiny());
         let regions = ["east", "central", "west"].map(Into::into).into();
-        disk.open(&StoreSpec { kind, buckets: BUCKETS, attributes, regions, tuning })
+        StoreSpec { kind, buckets: BUCKETS, attributes, regions, tuning }
+    }
+
+    /// Dropping the store is a crash.
+    pub(crate) fn try_open(&self, disk: &StoreDisk) -> Result<Arc<dyn Store>, StoreError> {
+        disk.open(&self.spec())
     }
 
     pub(crate) fn open(&self, disk: &StoreDisk) -> Arc<dyn Store> {

@@ -5,6 +5,7 @@ mod disk;
 mod harness;
 mod increments;
 mod model;
+mod replay;
 mod suite;
 mod traffic;
 
@@ -13,4 +14,9 @@ suite::contract! {
     index: Index,
     archive: Archive,
     stream: Stream,
+}
+
+replay::contract! {
+    replayed_kv: Kv,
+    replayed_index: Index,
 }

@@ -12,6 +12,8 @@ mod harness;
 mod meddling;
 #[path = "../contract/model.rs"]
 mod model;
+#[path = "../contract/replay.rs"]
+mod replay;
 mod server;
 #[path = "../contract/suite.rs"]
 mod suite;
@@ -26,6 +28,7 @@ use disk::StoreDisk;
 use harness::{StoreHarness, chunks};
 
 suite::contract! { kv: Kv }
+replay::contract! { replayed_kv: Kv }
 
 #[test]
 fn it_is_seeded_by_a_native_copy_and_seeds_one() {

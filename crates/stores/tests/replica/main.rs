@@ -4,6 +4,7 @@
 mod common;
 mod expedite;
 mod refill;
+mod replay;
 mod seeding;
 mod world;
 

@@ -7,6 +7,7 @@ mod backlogs;
 mod bursts;
 mod rebuilds;
 mod recovery;
+mod replays;
 mod texts;
 mod two_regions;
 mod wipes;

@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU64;
 
 use meridian_model::query::{Query, QueryAnswer, QueryBudget};
-use meridian_model::{FoldNumber, Position};
+use meridian_model::{Buckets, FoldNumber, Position};
 use meridian_protocol::records::{FeedBatch, Watermark};
 use meridian_stores::{
     AnswerError, Checkpoint, Chunk, Dataset, QueryMeter, SaveUrgency, ScrubThrottle, Store,
@@ -47,6 +47,8 @@ impl Store for CostlyStore<'_> {
         save() -> Result<(), StoreError>;
         checkpoint() -> Result<Option<Box<dyn Checkpoint>>, StoreError>;
         checkpoint_after(after: Position) -> Result<Option<Box<dyn Checkpoint>>, StoreError>;
+        replay_after(after: Position, buckets: Buckets)
+            -> Result<Option<Box<dyn Checkpoint>>, StoreError>;
         restore(chunk: &Chunk) -> Result<(), StoreError>;
         scrub(interval: ScrubThrottle<'_>) -> Result<(), StoreError>;
     }

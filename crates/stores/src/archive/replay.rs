@@ -1,0 +1,96 @@
+//! Reads the saved writes of some buckets in order of position, for a [`Replay`](crate::Replay).
+//!
+//! An object is sorted by entity, so one object's rows at a time are held in memory and sorted.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use meridian_model::{Buckets, LogTime, Position};
+use meridian_protocol::records::Watermark;
+
+use super::blob_store::BlobStore;
+use super::catalog::Catalog;
+use super::object::ObjectMeta;
+use crate::replay::{Piece, Row};
+use crate::{Checkpoint, Chunk, Result};
+
+pub(super) struct ReplayExport {
+    blobs: Arc<dyn BlobStore>,
+    /// Holding the catalog keeps its files from being deleted.
+    catalog: Arc<Catalog>,
+    buckets: Buckets,
+    chunk_bytes: usize,
+    next_object: usize,
+    /// What is left of the last object that was read; where that ends, and when.
+    rows: VecDeque<Row>,
+    read: (Position, LogTime),
+    chunks: u64,
+    sent: Position,
+}
+
+impl ReplayExport {
+    /// The import is included if `after` is 0.
+    pub(super) fn new(
+        blobs: Arc<dyn BlobStore>,
+        catalog: Arc<Catalog>,
+        (buckets, after): (Buckets, Position),
+        chunk_bytes: usize,
+    ) -> Self {
+        let is_known = |it: &Arc<ObjectMeta>| after > Position::ZERO && it.last_position <= after;
+        let next_object = catalog.objects.partition_point(is_known);
+        let (rows, read, chunks) = Default::default();
+        Self { blobs, catalog, buckets, chunk_bytes, next_object, rows, read, chunks, sent: after }
+    }
+
+    fn read_object(&mut self, object: &ObjectMeta) -> Result<()> {
+        let mut rows = Vec::new();
+        for group in object.directory(&*self.blobs)? {
+            object.scan(&*self.blobs, &group, "", None, |row| {
+                let is_new = row.position > self.sent || object.is_imported();
+                if is_new && self.buckets.holds(row.entity) {
+                    rows.push((row.position, row.to_write()));
+                }
+            })?;
+        }
+        // The sort is stable, so a transaction's writes stay in key order.
+        rows.sort_by_key(|(position, _)| *position);
+        (self.rows, self.read) = (rows.into(), (object.last_position, object.saved.1));
+        Ok(())
+    }
+
+    /// About a chunk's worth. Only the import is ever cut inside a position.
+    fn take_rows(&mut self) -> Vec<Row> {
+        let (mut rows, mut bytes) = (Vec::<Row>::new(), 0);
+        while let Some(row) = self.rows.pop_front_if(|(at, _)| {
+            let continues = *at > Position::ZERO && rows.last().is_some_and(|last| last.0 == *at);
+            bytes < self.chunk_bytes || continues
+        }) {
+            bytes += row.1.weight();
+            rows.push(row);
+        }
+        rows
+    }
+}
+
+impl Checkpoint for ReplayExport {
+    fn mark(&self) -> Watermark {
+        self.catalog.mark
+    }
+
+    fn next_chunk(&mut self) -> Result<Chunk> {
+        let mut last = false;
+        if self.rows.is_empty() {
+            match self.catalog.objects.get(self.next_object).cloned() {
+                Some(object) => self.read_object(&object)?,
+                None => (self.read, last) = ((self.mark().position, self.catalog.time), true),
+            }
+            self.next_object += 1;
+        }
+        let (rows, (read, time)) = (self.take_rows(), self.read);
+        let through = rows.last().filter(|_| !self.rows.is_empty()).map_or(read, |(at, _)| *at);
+        let (number, after) = (self.chunks, std::mem::replace(&mut self.sent, through));
+        self.chunks += 1;
+        let (buckets, end) = (self.buckets, self.mark());
+        Ok(Piece { number, buckets, after, rows, through, time, end }.pack(last))
+    }
+}

@@ -1,0 +1,125 @@
+//! A copy whose feed is gone, and whose siblings are too.
+
+use meridian_model::{Peer, Position, StoreKind};
+use meridian_protocol::status::{Status, StoreActivity};
+use meridian_protocol::{Message, Trouble};
+use meridian_stores::BlobStore;
+
+use crate::world::{FAR, ME, NEAR, ReplicaWorld, is_chunk, of_kind};
+
+fn archive(beside: Peer) -> Peer {
+    of_kind(StoreKind::Archive, beside)
+}
+
+/// `me` starts empty behind a trimmed feed, with only archives for company. Returns the copy that it
+/// should come to equal, which is down.
+fn orphaned(seed: u64, me: Peer, archives: &[Peer]) -> (ReplicaWorld, Peer) {
+    let Peer::Store { kind, .. } = me else { panic!("{me} is not a store") };
+    let sibling = of_kind(kind, FAR[1]);
+    let mut world = ReplicaWorld::new(seed, &[archives, &[sibling]].concat());
+    world.fold(Some("300"), Vec::new());
+    for _ in 0..20 {
+        world.write(40);
+        world.run_for(600);
+    }
+    world.catch_up();
+    world.copies[&sibling].store.save().unwrap();
+    world.copies.remove(&sibling);
+    world.trim();
+    world.write(1);
+    world.start(me);
+    (world, sibling)
+}
+
+fn assert_rebuilt_like(world: &mut ReplicaWorld, me: Peer, sibling: Peer) {
+    world.until(|world| world.status(me).seedings > 0);
+    world.write(10);
+    world.catch_up();
+    assert_eq!(world.status(me).activity, StoreActivity::Following);
+    world.start(sibling);
+    world.catch_up();
+    assert_eq!(world.digest(me), world.digest(sibling));
+    assert_eq!(world.status(sibling).seedings, 0);
+    assert!(world.disks[&me].list("").unwrap().keys().all(|path| !path.ends_with(".imported")));
+}
+
+fn chunks_from(world: &ReplicaWorld, donor: Peer) -> usize {
+    world.sent.iter().filter(|(from, _, message)| *from == donor && is_chunk(message)).count()
+}
+
+#[test]
+fn replays_the_nearest_archive_and_then_follows_the_feed() {
+    for me in [ME, of_kind(StoreKind::Index, ME)] {
+        let (mut world, sibling) = orphaned(0, me, &[archive(ME), archive(FAR[0])]);
+        assert_rebuilt_like(&mut world, me, sibling);
+        assert_eq!((world.status(me).seedings, chunks_from(&world, archive(FAR[0]))), (1, 0));
+    }
+}
+
+#[test]
+fn a_replay_goes_on_after_a_crash_and_from_another_archive() {
+    for seed in 0..4 {
+        let me = of_kind([StoreKind::Kv, StoreKind::Index][seed as usize % 2], ME);
+        let (mut world, sibling) = orphaned(seed, me, &FAR.map(archive));
+        world.fault_rate = 0.03 * seed as f64;
+        world.until(|world| world.status(me).saved.position > Position(400));
+        assert!(world.status(me).saved.destination().is_some());
+        let donor = FAR.map(archive).into_iter().max_by_key(|it| chunks_from(&world, *it));
+        world.copies.remove(&donor.unwrap());
+        world.start(me);
+        let (resumed, sent) = (world.status(me).applied.position, world.sent.len());
+        assert!(resumed > Position(400));
+        world.until(|world| {
+            assert!(world.status(me).applied.position >= resumed);
+            world.status(me).applied.destination().is_none()
+        });
+        let claims = world.sent[sent..].iter().filter_map(|(from, _, message)| match message {
+            Message::Saved(mark) if *from == me => mark.destination(),
+            _ => None,
+        });
+        assert_eq!(claims.count(), 0, "half a store counts as no safe copy");
+        assert_rebuilt_like(&mut world, me, sibling);
+    }
+}
+
+#[test]
+fn a_replay_is_relayed_round_a_broken_link() {
+    let (mut world, sibling) = orphaned(0, ME, &[archive(FAR[0])]);
+    world.has_no_direct_links = true;
+    assert_rebuilt_like(&mut world, ME, sibling);
+}
+
+#[test]
+fn a_sibling_that_returns_takes_over_from_a_replay() {
+    let (mut world, sibling) = orphaned(0, ME, &[archive(FAR[0])]);
+    world.until(|world| world.disks[&ME].list("").unwrap().len() > 2);
+    world.copies.remove(&archive(FAR[0]));
+    world.start(sibling);
+    world.catch_up();
+    assert!(chunks_from(&world, sibling) > 0);
+    assert_rebuilt_like(&mut world, ME, sibling);
+}
+
+#[test]
+fn no_archive_is_asked_while_a_sibling_will_do() {
+    let mut world = ReplicaWorld::new(0, &[NEAR, archive(ME)]);
+    world.write(100);
+    world.catch_up();
+    world.trim();
+    world.start(ME);
+    world.catch_up();
+    assert!(!world.sent.iter().any(|(from, to, _)| (*from, *to) == (ME, archive(ME))));
+}
+
+#[test]
+fn it_lacks_a_donor_only_while_no_archive_answers_either() {
+    let (mut world, sibling) = orphaned(0, ME, &[archive(ME)]);
+    world.copies[&archive(ME)].store.save().unwrap();
+    world.copies.remove(&archive(ME));
+    let trouble = |world: &ReplicaWorld| Status::Store(world.status(ME)).trouble();
+    world.until(|world| trouble(world) == Some(Trouble::NoDonor));
+    world.start(archive(ME));
+    world.until(|world| world.status(ME).applied.position > Position::ZERO);
+    assert_eq!(trouble(&world), Some(Trouble::Seeding));
+    assert_rebuilt_like(&mut world, ME, sibling);
+}
