@@ -49,5 +49,6 @@ Certifying a search needs the index at the certifier. Until then, a search insid
 
 Writes are reordered by the gateway's queues, by the stripe leader's pacing of heavy ones, and by resends at two levels. Ordering each of those would have been four mechanisms. Instead the front end starts an entity's next write when the last has ended.
 
-The price is one wait for an ack for each repeat of an entity in a call. A long run can outlast the timeout, and its rest is then refused, with no effect.
+The price is one wait for an ack for each repeat of an entity in a call. A long run can outlast the timeout. On the demo, on a busy machine, 47 of 1,000 writes to one entity ran in 5 s, and 289 with `regional` acks.
+Under kills, a pause and a cut, 21,042 writes to 3,507 entities, a third of them heavy, all kept their order.
 Not built: naming each write's predecessor to the stripe's leader, which could then take a whole run at once.

@@ -174,3 +174,12 @@ async fn no_cluster_is_founded_with_spaces_around_a_listed_attribute() {
     let refusal = shell.json("init --found", 1).await;
     assert!(refusal["error"]["message"].as_str().unwrap().contains(r#"" slot""#), "{refusal}");
 }
+
+#[tokio::test]
+async fn changes_to_one_attribute_apply_in_the_order_of_their_flags() {
+    let shell = Shell::open().await;
+    shell.run("transact --add e.n=1 --set e.n=10 --add e.n=2 --add e.n=3", 0).await;
+    shell.run("transact --copy e.m=e.n --add e.m=1", 0).await;
+    let read = shell.json("read e", 0).await;
+    assert_eq!(["n", "m"].map(|it| read["entities"]["e"][it]["value"].clone()), [15, 16]);
+}

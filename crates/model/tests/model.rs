@@ -95,6 +95,25 @@ fn whatever_nesting_is_valid_can_be_decoded_and_no_more() {
     }
 }
 
+#[test]
+fn conditions_count_the_writes_before_them_in_order_and_outside_groups() {
+    let test = Condition::Test(Field::new("e", "n"), Test::Absent);
+    let after = |writes| Condition::AfterWrites(writes, vec![test.clone()]);
+    let is_valid = |conditions| {
+        let target = meridian_model::WriteTarget::Key("e".into());
+        let writes =
+            vec![meridian_model::WriteIntent { target, remove: true, edits: Vec::new() }; 2];
+        let transaction = Transaction { conditions, writes, ..Default::default() };
+        Call::Transact { idempotency_key: None, transaction }
+            .validate(&Attributes::default())
+            .is_ok()
+    };
+    assert!(is_valid(vec![after(0), after(2), test.clone(), after(2)]));
+    assert!(!is_valid(vec![after(3)]));
+    assert!(!is_valid(vec![after(2), after(1)]));
+    assert!(!is_valid(vec![Condition::Any(vec![after(1)])]));
+}
+
 fn changes_one_by_one(mut bytes: &[u8]) -> Option<Vec<(&str, Option<ValueRef<'_>>)>> {
     let mut changes = Vec::new();
     while !bytes.is_empty() {

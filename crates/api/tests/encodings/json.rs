@@ -17,7 +17,8 @@ const TRANSACTION: &str = r#"{
     {"any": [{"entity": "a", "attribute": "x", "less_than": 1},
              {"entity": "a", "attribute": "x", "at_most": 2.0},
              {"entity": "a", "attribute": "x", "greater_than": -3},
-             {"entity": "a", "attribute": "x", "at_least": 4e0}]}],
+             {"entity": "a", "attribute": "x", "at_least": 4e0}]},
+    {"all": [{"entity": "a", "attribute": "x", "present": true}], "after_writes": 2}],
   "writes": [
     {"entity": {"from": {"entity": "a", "attribute": "x"}}, "remove": true},
     {"entity": "b", "set": {"p": {"base64": "AP8="}, "q": null}, "add": {"r": 1},

@@ -31,6 +31,7 @@ fn transaction() -> Call {
         conditions: vec![
             Condition::All(tests(&[Test::Absent, Test::Present, Test::Absent, equals, differs])),
             Condition::Any(tests(&[below, above].concat())),
+            Condition::AfterWrites(2, tests(&[Test::Present])),
         ],
         writes: vec![
             WriteIntent { target: WriteTarget::From(field()), remove: true, edits: Vec::new() },

@@ -1,7 +1,9 @@
 //! `meridian write` and `meridian transact`.
 
+use std::collections::BTreeSet;
 use std::io;
 
+use clap::{ArgMatches, Args, Command, FromArgMatches};
 use meridian_api::json::Endpoint;
 use meridian_client::{Client, Error};
 use meridian_model::api::{self, Ack, Call, CallResponse, IdempotencyKey};
@@ -40,7 +42,8 @@ impl WriteArgs {
 
 const EXAMPLES: &str = "\
 A FIELD is ENTITY.ATTRIBUTE. In a write, [FIELD] is the entity whose key that field holds.
-Removals are applied first; then sets, adds and copies.
+Removals are applied first; then the changes to each attribute, in the order given.
+Conditions, [FIELD] and copies see the state before them all.
 
 Examples:
   meridian transact --read slot/8.holder@812 --set slot/8.holder=container/3
@@ -55,7 +58,7 @@ pub(crate) struct TransactArgs {
     #[arg(value_name = "JSON", conflicts_with = "TransactionParts")]
     body: Option<String>,
     #[command(flatten)]
-    parts: TransactionParts,
+    parts: PartsInOrder,
     /// An idempotency key, which makes it safe to repeat the command for 30 minutes
     #[arg(long, value_name = "CLIENT:SEQUENCE", value_parser = syntax::idempotency_key)]
     id: Option<IdempotencyKey>,
@@ -85,12 +88,46 @@ struct TransactionParts {
     remove: Vec<WriteIntent>,
 }
 
+/// The parser gives each flag's values by themselves, and their order among the others apart.
+struct PartsInOrder(Transaction);
+
+impl FromArgMatches for PartsInOrder {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        let TransactionParts { read, conditions, set, add, copy, remove } =
+            TransactionParts::from_arg_matches(matches)?;
+        let flags = [("set", set), ("add", add), ("copy", copy)].into_iter();
+        let mut edits =
+            Vec::from_iter(flags.flat_map(|(flag, writes)| {
+                matches.indices_of(flag).into_iter().flatten().zip(writes)
+            }));
+        // Otherwise their order has no effect, and should not make a repeat a different request.
+        let names = BTreeSet::from_iter(edits.iter().map(|(_, write)| &write.edits[0].0));
+        if names.len() < edits.len() {
+            edits.sort_by_key(|(index, _)| *index);
+        }
+        let writes = remove.into_iter().chain(edits.into_iter().map(|(_, write)| write)).collect();
+        Ok(Self(Transaction { reads: read, conditions, writes, ..Default::default() }))
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|parts| *self = parts)
+    }
+}
+
+impl Args for PartsInOrder {
+    fn augment_args(command: Command) -> Command {
+        TransactionParts::augment_args(command)
+    }
+
+    fn augment_args_for_update(command: Command) -> Command {
+        TransactionParts::augment_args_for_update(command)
+    }
+}
+
 impl TransactArgs {
     pub(super) async fn run(self, client: &Client, origin: Origin) -> Result<CallResponse, Error> {
         let Some(mut body) = self.body else {
-            let TransactionParts { read, conditions, set, add, copy, remove } = self.parts;
-            let writes = [remove, set, add, copy].concat();
-            let transaction = Transaction { reads: read, conditions, writes, ..Default::default() };
+            let PartsInOrder(transaction) = self.parts;
             return origin
                 .send(client, Call::Transact { idempotency_key: self.id, transaction })
                 .await;
