@@ -87,14 +87,19 @@ class Site(ExitStack):
         command = [self.binary, "--cluster", self.file, *words]
         return subprocess.run(command, capture_output=True, text=True, timeout=2 * PATIENCE)
 
-    def until(self, *words: str) -> None:
+    def until(self, *words: str, prints: str = "") -> str:
         """Repeats a command until it succeeds."""
         deadline = time.monotonic() + PATIENCE
-        while (done := self.run(*words)).returncode:
+        while (done := self.run(*words)).returncode or prints not in done.stdout:
             for process in self.processes:
                 assert process.child.poll() is None, process.log.read_text()
             assert time.monotonic() < deadline, done.stdout + done.stderr
             time.sleep(0.2)
+        return done.stdout
+
+    def until_healthy(self) -> Json:
+        status: Json = json.loads(self.until("status", "--json", prints='"healthy":true'))
+        return status
 
     def url(self, region: int, verb: str) -> str:
         node = next(it for it in self.nodes if it["region"] == self.regions[region])

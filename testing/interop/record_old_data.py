@@ -201,12 +201,12 @@ class Recorder:
             self.call("write", 0, **self.parcel(), id=self.new_id())
             time.sleep(1)
         link.is_cut = False
-        self.site.until("status")
+        self.site.until_healthy()
         answer = self.call("transact", WEST, **body)
         assert answer["outcome"] == "expired", answer
 
     def fill(self, link: Link | None = None) -> None:
-        self.site.until("status")
+        self.site.until_healthy()
         self.survey["imported"] = self.site.ask("import", recipe=recipe(120))["position"]
         settled = self.parcel() | {"id": {"client": "tidy", "sequence": 1}}
         self.site.ask("write", **settled)

@@ -5,6 +5,7 @@ release answered. Answers may gain fields, and later positions may skip. Nothing
 import copy
 import json
 import re
+import shutil
 import signal
 import tarfile
 from collections import Counter
@@ -77,14 +78,14 @@ class Comparison:
         """What the stream has been seen to hold after the survey."""
 
     def check_everything(self) -> None:
-        self.site.until("status")
+        self.site.until_healthy()
         self.check_bookmarks()
         # First, so that a resend cannot put back what was lost.
         self.check_stream_and_state(settled=False)
         self.check_resends()
         self.check_stream_and_state(settled=True)
         self.check_questions()
-        self.site.until("status")
+        self.site.until_healthy()
         assert self.site.ask("verify", timeout_ms=60_000)["agree"]
         assert not list(self.site.folder.glob("*/*.damaged"))
 
@@ -240,6 +241,20 @@ def test_a_secured_cluster_that_was_stopped_opens_whole_from_copies(folder: Path
 def test_a_cluster_that_was_killed_under_load_opens_whole(folder: Path) -> None:
     with Site(BINARY, unpack("killed", folder)) as site:
         Comparison(site).run("--moved")
+
+
+@pytest.mark.parametrize("name", ["bare", "killed"])
+def test_the_archive_rebuilds_every_key_value_store_and_index(folder: Path, name: str) -> None:
+    unpack(name, folder)
+    for store in [*folder.glob("*/kv-*"), *folder.glob("*/index-*")]:
+        shutil.rmtree(store)
+    with Site(BINARY, folder) as site:
+        comparison = Comparison(site)
+        site.start()
+        nodes = site.until_healthy()["nodes"]
+        assert re.search(r'"seedings": [1-9]', json.dumps(nodes)), "the log had not been trimmed"
+        site.stop(signal.SIGKILL)
+        comparison.run()
 
 
 def test_a_cut_off_regions_backlog_is_merged(folder: Path) -> None:
