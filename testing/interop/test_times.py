@@ -10,8 +10,10 @@ import duckdb
 import pytest
 from meridian import Entry, Refused, TooOld, update
 
-from harness import Cluster, eventually, settled
+from harness import BINARY, Cluster, eventually, settled
+from old_site import Site
 from test_docs import examples
+from test_old_data import unpack
 
 REGIONS = ["east", "central", "west"]
 TICK = timedelta(microseconds=1)
@@ -96,3 +98,26 @@ def test_a_clean_stop_saves_every_write_and_duckdb_reads_each_once(tmp_path: Pat
             assert len(rows) == amount + 1
             assert rows == [(*change, client.name) for change in changes]
         assert client.read("invoice", at_time=page.items[1].time)["invoice"] == {"amount": 1}
+
+
+def test_entries_from_before_times_were_kept_have_none_and_duckdb_reads_them_among_the_rest(
+    tmp_path: Path,
+) -> None:
+    copy = unpack("bare", tmp_path) / "bare/archive-0"
+    [(key,)] = documented_view(copy).execute("SELECT mode(entity) FROM writes").fetchall()
+    with Site(BINARY, tmp_path) as site:
+        site.start()
+        site.ask("transact", writes=[{"entity": key, "set": {"note": "dated"}}])
+        *old, new = site.ask("history", entity=key, latest=True, limit=10_000)["changes"]
+        assert {(it["time"], it["origin"]) for it in old} == {(None, None)}
+        assert site.ask("read", entities=[key], at_time=new["time"])["position"] == new["position"]
+        body = {
+            "entities": [key],
+            "at_time": (datetime.fromisoformat(new["time"]) - TICK).isoformat(),
+        }
+        assert site.send({"verb": "read", "region": 0, "body": body})["error"]["code"] == "too_old"
+        site.stop(signal.SIGTERM)
+    query = "SELECT position, origin FROM writes WHERE entity = ? ORDER BY position"
+    rows = documented_view(copy).execute(query, [key]).fetchall()
+    assert rows == [(it["position"], it["origin"]) for it in [*old, new]]
+    assert new["origin"] == site.regions[0]
