@@ -42,7 +42,8 @@ impl HttpExchange {
             assert_ne!(self.body.read_line(&mut text).await.unwrap(), 0, "the stream ended");
         }
         let (fields, data) = text.split_once("data: ").unwrap();
-        (fields.trim().into(), without_bookmark(serde_json::from_str(data).unwrap()))
+        let data = without_bookmark(serde_json::from_str(data).unwrap());
+        (fields.trim().into(), without_times(data))
     }
 
     async fn entry(&mut self) -> (String, Json) {
@@ -61,10 +62,29 @@ fn without_bookmark(mut json: Json) -> Json {
     json
 }
 
+/// Checks and removes an event's time, and each change's time and origin.
+fn without_times(mut json: Json) -> Json {
+    let take_time = |entry: &mut Json| {
+        let time = entry.as_object_mut().unwrap().remove("time").unwrap();
+        assert_eq!(
+            time,
+            time.as_str().unwrap().parse::<meridian_model::Date>().unwrap().to_string()
+        );
+    };
+    if json.get("writes").is_some() {
+        take_time(&mut json);
+    }
+    for change in json.get_mut("changes").and_then(Json::as_array_mut).into_iter().flatten() {
+        take_time(change);
+        assert_eq!(change.as_object_mut().unwrap().remove("origin").unwrap(), "east");
+    }
+    json
+}
+
 async fn post(cluster: &TestCluster, call: &str, body: impl ToString) -> (u16, Json) {
     let (line, body) = (format!("POST /v1/{call}"), body.to_string());
     let (status, json) = request(cluster, &line, "", body.as_bytes()).await.json().await;
-    (status, without_bookmark(json))
+    (status, without_times(without_bookmark(json)))
 }
 
 async fn write(cluster: &TestCluster, entity: &str, set: Json) {
