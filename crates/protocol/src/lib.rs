@@ -21,6 +21,7 @@ pub mod status;
 pub mod timing;
 mod trouble;
 pub mod turns;
+pub mod work;
 
 pub use fitness::{Advantage, Fitness, Obstacles};
 pub use intervals::{PeerCounts, SendIntervals};

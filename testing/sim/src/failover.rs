@@ -105,7 +105,7 @@ fn hosts(sim: &Sim, with_hub: bool) -> impl Iterator<Item = usize> {
 }
 
 /// Every leader, with the index of the group that it leads and its term.
-fn leaders(sim: &Sim) -> BTreeSet<(Peer, usize, u64)> {
+pub(crate) fn leaders(sim: &Sim) -> BTreeSet<(Peer, usize, u64)> {
     let world = sim.world();
     let led_by = |peer| {
         let groups = world.status(peer).into_iter().flat_map(Status::groups).enumerate();

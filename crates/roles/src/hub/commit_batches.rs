@@ -8,6 +8,7 @@ use meridian_model::{Cluster, FoldNumber, Index, Instant, Peer, Stripe, Write, c
 use meridian_protocol::Effect;
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{self, FoldLayout, Verdict, VerdictBatch};
+use meridian_protocol::work::Work;
 use meridian_replication::{CommittedTape, Publisher, RecordSource};
 
 /// The latest verdict batches are kept split, since every stripe is about to want them.
@@ -28,6 +29,7 @@ impl CommitBatchPublisher {
     }
 
     pub(super) fn learn(&mut self, fold: FoldNumber, batch: &VerdictBatch) {
+        Work::VerdictsLearned.count(batch.verdicts.len());
         let weight =
             |commit_batches: &[Bytes]| commit_batches.iter().map(Bytes::len).sum::<usize>();
         let commit_batches = split(&self.cluster, batch);
@@ -82,6 +84,7 @@ impl RecordSource for CommitBatchSource<'_> {
 /// through here, so none is cloned. The test compares this with the obvious way.
 fn split(cluster: &Cluster, batch: &VerdictBatch) -> Vec<Bytes> {
     let VerdictBatch { layout, horizon, verdicts, import, date } = batch;
+    Work::VerdictsSplit.count(verdicts.len());
     let mut parts: Vec<Vec<(&Verdict, &Write)>> = vec![Vec::new(); cluster.stripes().len()];
     for verdict in verdicts {
         for write in &verdict.writes {

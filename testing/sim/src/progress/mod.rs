@@ -8,6 +8,7 @@ mod bursts;
 mod rebuilds;
 mod recovery;
 mod replays;
+mod returns;
 mod texts;
 mod two_regions;
 mod wipes;

@@ -87,6 +87,7 @@ impl DiskImage {
 struct DiskMedia {
     written: DiskImage,
     durable: DiskImage,
+    bytes_read: usize,
 }
 
 #[derive(Debug, Default)]
@@ -106,7 +107,7 @@ impl TapeReader for SharedMedia {
         max_bytes: usize,
     ) -> Vec<TapeRecord> {
         assert!(!range.is_empty(), "an empty range of {tape:?} was read: {range:?}");
-        let media = self.lock();
+        let mut media = self.lock();
         let (mut records, mut bytes) = (Vec::new(), 0);
         for index in (range.start().0..=range.end().0).map(Index) {
             let Some(record) = media.written.get(tape, index) else {
@@ -120,6 +121,7 @@ impl TapeReader for SharedMedia {
             }
             records.push(record.clone());
         }
+        media.bytes_read += records.iter().map(|it| it.data.len()).sum::<usize>();
         records
     }
 }
@@ -133,7 +135,7 @@ pub(crate) struct SimDisk {
 
 impl SimDisk {
     pub(super) fn holding(image: DiskImage) -> Self {
-        let media = DiskMedia { written: image.clone(), durable: image };
+        let media = DiskMedia { written: image.clone(), durable: image, bytes_read: 0 };
         Self { media: Arc::new(SharedMedia(Mutex::new(media))), ..Self::default() }
     }
 
@@ -191,6 +193,11 @@ impl SimDisk {
         let media = self.media.lock();
         let records = media.durable.0.values().flat_map(|tape| &tape.records);
         records.map(|record| record.data.len() as u64).sum()
+    }
+
+    /// Since its process last started.
+    pub(super) fn bytes_read(&self) -> usize {
+        self.media.lock().bytes_read
     }
 
     pub(super) fn unsynced(&self) -> usize {

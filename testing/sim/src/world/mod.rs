@@ -37,6 +37,8 @@ use process::ProcessInput;
 pub(crate) use process::{SimProcess, SimRole};
 use replacing::OldMachine;
 use shared_core::SharedCore;
+#[cfg(test)]
+pub(crate) use shared_core::{CoreUse, Prices};
 
 use crate::oracle::{CallContext, Oracle};
 use crate::plan::SimPlan;
@@ -56,8 +58,8 @@ enum SimEvent {
     Arrive(Pid, ProcessInput),
     /// The process gets a core, and takes in whatever has arrived.
     Run(Pid),
-    /// A process has had its turn on the [`SharedCore`].
-    CoreFree,
+    /// A process has had its turn on this [`SharedCore`].
+    CoreFree(usize),
     /// Its `wake_at` may have come.
     Alarm(Pid),
     Synced(Pid, BootId, SyncId),
@@ -82,7 +84,7 @@ pub(crate) struct World {
     old_machines: BTreeMap<Peer, OldMachine>,
     call_slots: BTreeMap<u64, CallSlot>,
     calls: u64,
-    core: Option<SharedCore>,
+    cores: Vec<SharedCore>,
     /// What the run is waiting for, and the time by which it must have happened.
     deadline: (&'static str, Duration),
     pub(crate) network: SimNetwork,
@@ -102,7 +104,7 @@ impl World {
             old_machines: BTreeMap::new(),
             call_slots: BTreeMap::new(),
             calls: 0,
-            core: None,
+            cores: Vec::new(),
             deadline: ("nothing", Duration::MAX),
             network: SimNetwork::new(&plan, rng.fork()),
             rng,
@@ -189,7 +191,7 @@ impl World {
             match event {
                 SimEvent::Arrive(pid, arrival) => self.arrive(pid, arrival),
                 SimEvent::Run(pid) => self.await_core(pid),
-                SimEvent::CoreFree => self.pass_core_on(),
+                SimEvent::CoreFree(core) => self.pass_core_on(core),
                 SimEvent::Alarm(pid) => self.alarm(pid),
                 SimEvent::Synced(pid, boot, sync) => self.synced(pid, boot, sync),
                 SimEvent::Work(pid, boot, job) => self.work(pid, boot, *job),

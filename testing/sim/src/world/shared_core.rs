@@ -1,12 +1,12 @@
-//! One processor that every process shares, for the stories in which cores are the limit.
+//! A processor that some processes share, for the stories in which cores are the limit.
 //!
-//! Processes get it in turn, and keep it for as long as their inputs take. Without it, a process
+//! Processes get it in turn, and keep it for as long as their work takes. Without one, a process
 //! waits for under a millisecond, whatever the others do.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use meridian_model::codec;
+use meridian_model::{Peer, codec};
 
 use super::process::ProcessInput;
 use super::{Pid, SimEvent, World};
@@ -15,17 +15,36 @@ use super::{Pid, SimEvent, World};
 const TURN: Duration = Duration::from_micros(3);
 const INPUT: Duration = Duration::from_micros(3);
 
-pub(super) struct SharedCore {
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Prices {
     /// Even if it is refused.
-    per_call: Duration,
-    /// All other work is taken to be in proportion to the messages that bring it.
-    per_byte: Duration,
-    is_busy: bool,
-    waiting: VecDeque<Pid>,
+    pub(crate) per_call: Duration,
+    /// Work with no price of its own is taken to be in proportion to the messages that bring it.
+    pub(crate) per_byte: Duration,
+    /// From a tape's disk. It includes sending those records on.
+    pub(crate) per_byte_read: Duration,
+    pub(crate) per_verdict_learned: Duration,
+    pub(crate) per_verdict_split: Duration,
 }
 
-impl SharedCore {
-    fn cost(&self, input: &ProcessInput) -> Duration {
+/// What a core has been used for.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct CoreUse {
+    pub(crate) longest_turn: Duration,
+    pub(crate) verdicts_learned: usize,
+    pub(crate) verdicts_split: usize,
+}
+
+pub(super) struct SharedCore {
+    users: Vec<Peer>,
+    prices: Prices,
+    is_busy: bool,
+    waiting: VecDeque<Pid>,
+    used: CoreUse,
+}
+
+impl Prices {
+    fn of(&self, input: &ProcessInput) -> Duration {
         match input {
             ProcessInput::Call(..) => self.per_call,
             ProcessInput::Message(.., it) => INPUT + self.per_byte * codec::encoded_len(it) as u32,
@@ -34,33 +53,75 @@ impl SharedCore {
     }
 }
 
+#[cfg(test)]
 impl World {
-    #[cfg(test)]
     pub(crate) fn share_one_core(&mut self, per_call: Duration, per_byte: Duration) {
-        self.core =
-            Some(SharedCore { per_call, per_byte, is_busy: false, waiting: VecDeque::new() });
+        let everybody = self.plan.cluster.peers().collect();
+        self.add_core(everybody, Prices { per_call, per_byte, ..Prices::default() });
+    }
+
+    pub(crate) fn add_core(&mut self, users: Vec<Peer>, prices: Prices) {
+        let (is_busy, waiting, used) = Default::default();
+        self.cores.push(SharedCore { users, prices, is_busy, waiting, used });
+    }
+
+    /// Of this process's core, since the last call.
+    pub(crate) fn take_core_use(&mut self, user: Peer) -> CoreUse {
+        let core = self.core_of(user).expect("it has been given a core");
+        std::mem::take(&mut self.cores[core].used)
+    }
+}
+
+impl World {
+    fn core_of(&self, user: Peer) -> Option<usize> {
+        self.cores.iter().position(|core| core.users.contains(&user))
     }
 
     pub(super) fn await_core(&mut self, pid: Pid) {
-        match &mut self.core {
-            None => self.run(pid),
-            Some(core) => {
-                core.waiting.push_back(pid);
-                if !core.is_busy {
-                    self.pass_core_on();
-                }
-            }
+        let process = &self.processes[pid];
+        let Some(core) = self.core_of(process.peer).filter(|_| process.paused == 0) else {
+            return self.run(pid);
+        };
+        self.cores[core].waiting.push_back(pid);
+        if !self.cores[core].is_busy {
+            self.pass_core_on(core);
         }
     }
 
-    pub(super) fn pass_core_on(&mut self) {
-        let core = self.core.as_mut().expect("it is shared");
-        core.is_busy = !core.waiting.is_empty();
-        if let Some(pid) = core.waiting.pop_front() {
-            let inputs = self.processes[pid].volatile.iter().flat_map(|it| &it.inbox);
-            let work: Duration = inputs.map(|it| core.cost(it)).sum();
-            self.queue.after(TURN + work, SimEvent::CoreFree);
-            self.run(pid);
-        }
+    pub(super) fn pass_core_on(&mut self, core: usize) {
+        let SharedCore { prices, is_busy, waiting, .. } = &mut self.cores[core];
+        *is_busy = !waiting.is_empty();
+        let (prices, Some(pid)) = (*prices, waiting.pop_front()) else { return };
+        let process = &self.processes[pid];
+        let inputs = process.volatile.iter().flat_map(|it| &it.inbox);
+        let for_inputs: Duration = inputs.map(|it| prices.of(it)).sum();
+        let read_before = process.tapes.bytes_read();
+        take_verdict_counts();
+        self.run(pid);
+        let read = self.processes[pid].tapes.bytes_read() - read_before;
+        let [learned, split] = take_verdict_counts();
+        let turn = TURN
+            + for_inputs
+            + prices.per_byte_read * read as u32
+            + prices.per_verdict_learned * learned as u32
+            + prices.per_verdict_split * split as u32;
+        self.queue.after(turn, SimEvent::CoreFree(core));
+        let used = &mut self.cores[core].used;
+        used.longest_turn = used.longest_turn.max(turn);
+        used.verdicts_learned += learned;
+        used.verdicts_split += split;
     }
+}
+
+/// The verdicts learned, and those split, since the last call.
+#[cfg(test)]
+fn take_verdict_counts() -> [usize; 2] {
+    use meridian_protocol::work::Work;
+    [Work::VerdictsLearned, Work::VerdictsSplit].map(Work::take)
+}
+
+/// Only tests have cores, and only there do roles count.
+#[cfg(not(test))]
+fn take_verdict_counts() -> [usize; 2] {
+    [0; 2]
 }
