@@ -8,6 +8,7 @@
 //! Raft. The [`DedupTable`] makes resent requests idempotent.
 
 mod catch_up;
+mod catch_up_pace;
 mod dedup;
 mod disk_queue;
 mod divergence;
@@ -23,6 +24,7 @@ mod router;
 mod tape;
 
 pub use catch_up::CatchUpCredit;
+pub use catch_up_pace::CatchUpPace;
 pub use dedup::{
     DedupResult, DedupTable, Expiry, MemorySize, Refusals, Reservation, Reservations,
     SESSIONS_BYTES,

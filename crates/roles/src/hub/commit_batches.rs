@@ -1,6 +1,11 @@
 //! Splits each verdict batch into a commit batch for each stripe, and serves those to the stripes.
+//!
+//! A batch is split as it is learned, and the parts are kept until every follower has been sent its
+//! own. A stripe replica that is further behind than that copies from its peers, which store theirs.
+//! If none can serve it, the hub splits old batches again: at a bounded pace, and once for all the
+//! stripes that are that far behind.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,37 +14,65 @@ use meridian_protocol::Effect;
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{self, FoldLayout, Verdict, VerdictBatch};
 use meridian_protocol::work::Work;
-use meridian_replication::{CommittedTape, Publisher, RecordSource};
+use meridian_replication::{CatchUpPace, CommittedTape, Publisher, RecordSource};
 
-/// The latest verdict batches are kept split, since every stripe is about to want them.
-const SPLIT_VERDICT_BATCHES: usize = 16;
+/// This many batches stay split after they have been sent, for a stripe that changes its source.
+const SENT_BATCHES: usize = 16;
+/// Past this size, the parts that were made first are dropped, sent or not.
 pub(crate) const SPLIT_BYTES: usize = 8 << 20;
+/// What a part takes in memory, beyond its bytes.
+const PART_OVERHEAD: usize = 64;
+/// Splitting a verdict batch takes this many times as long as reading it.
+const SPLIT_COST: usize = 4;
 
 pub(super) struct CommitBatchPublisher {
     cluster: Arc<Cluster>,
     pub(super) publisher: Publisher,
-    split: VecDeque<(FoldNumber, Vec<Bytes>)>,
-    split_bytes: usize,
+    split: SplitBatches,
+    pace: CatchUpPace,
+}
+
+/// The commit batches of some folds, each by its stripe.
+#[derive(Default)]
+struct SplitBatches {
+    parts: BTreeMap<Index, Vec<Bytes>>,
+    /// The folds, in the order that they were split.
+    order: VecDeque<Index>,
+    bytes: usize,
+}
+
+impl SplitBatches {
+    fn insert(&mut self, fold: Index, parts: Vec<Bytes>) {
+        if self.parts.contains_key(&fold) {
+            return;
+        }
+        self.bytes += weight(&parts);
+        self.drop_first_while(|it, _| it.bytes > SPLIT_BYTES);
+        self.parts.insert(fold, parts);
+        self.order.push_back(fold);
+    }
+
+    fn drop_first_while(&mut self, is_spare: impl Fn(&Self, Index) -> bool) {
+        while let Some(&fold) = self.order.front().filter(|fold| is_spare(self, **fold)) {
+            self.order.pop_front();
+            self.bytes -= weight(&self.parts.remove(&fold).expect("it is in the order"));
+        }
+    }
+}
+
+fn weight(parts: &[Bytes]) -> usize {
+    parts.iter().map(|part| PART_OVERHEAD + part.len()).sum()
 }
 
 impl CommitBatchPublisher {
     pub(super) fn new(cluster: Arc<Cluster>) -> Self {
         let publisher = Publisher::new(TapeId::CommitBatches);
-        Self { cluster, publisher, split: VecDeque::new(), split_bytes: 0 }
+        Self { cluster, publisher, split: SplitBatches::default(), pace: CatchUpPace::default() }
     }
 
     pub(super) fn learn(&mut self, fold: FoldNumber, batch: &VerdictBatch) {
         Work::VerdictsLearned.count(batch.verdicts.len());
-        let weight =
-            |commit_batches: &[Bytes]| commit_batches.iter().map(Bytes::len).sum::<usize>();
-        let commit_batches = split(&self.cluster, batch);
-        self.split_bytes += weight(&commit_batches);
-        while (self.split.len() == SPLIT_VERDICT_BATCHES || self.split_bytes > SPLIT_BYTES)
-            && let Some((_, oldest)) = self.split.pop_front()
-        {
-            self.split_bytes -= weight(&oldest);
-        }
-        self.split.push_back((fold, commit_batches));
+        self.split.insert(fold.into(), split(&self.cluster, batch));
     }
 
     pub(super) fn tick(
@@ -48,16 +81,39 @@ impl CommitBatchPublisher {
         verdict_batches: CommittedTape<'_>,
         effects: &mut Vec<Effect>,
     ) {
-        let mut source =
-            CommitBatchSource { cluster: &self.cluster, split: &self.split, verdict_batches };
-        self.publisher.tick(now, &mut source, effects);
+        let Self { cluster, publisher, split, pace } = self;
+        let mut source = CommitBatchSource { now, cluster, split, pace, verdict_batches };
+        publisher.tick(now, &mut source, effects);
+        let sent = publisher.sent_to_all().unwrap_or(verdict_batches.head());
+        split.drop_first_while(|it, fold| fold <= sent && it.order.len() > SENT_BATCHES);
     }
 }
 
 struct CommitBatchSource<'a> {
+    now: Instant,
     cluster: &'a Cluster,
-    split: &'a VecDeque<(FoldNumber, Vec<Bytes>)>,
+    split: &'a mut SplitBatches,
+    pace: &'a mut CatchUpPace,
     verdict_batches: CommittedTape<'a>,
+}
+
+impl CommitBatchSource<'_> {
+    /// Splits a portion of the verdict batches from `first` on, and returns this stripe's parts.
+    fn split_again(&mut self, reader: Peer, stripe: Stripe, first: Index) -> Vec<Bytes> {
+        let mut batches = self.verdict_batches.read_for(reader, first, CatchUpPace::PORTION_BYTES);
+        if let Some((kept, _)) = self.split.parts.range(first..).next() {
+            batches.truncate((*kept - first) as usize);
+        }
+        let cost = SPLIT_COST * weight(&batches);
+        self.pace.spend(self.now, self.verdict_batches.head(), batches.len() as u64, cost);
+        let own_part = |(fold, batch): (u64, &Bytes)| {
+            let parts = split(self.cluster, &records::read(batch));
+            let own = parts[stripe.index()].clone();
+            self.split.insert(Index(fold), parts);
+            own
+        };
+        (first.0..).zip(&batches).map(own_part).collect()
+    }
 }
 
 impl RecordSource for CommitBatchSource<'_> {
@@ -65,18 +121,29 @@ impl RecordSource for CommitBatchSource<'_> {
         self.verdict_batches.extent()
     }
 
+    fn rationed_until(&self, first: Index) -> Option<Instant> {
+        let is_split = self.split.parts.contains_key(&first);
+        (!is_split).then(|| self.pace.opens_at(self.verdict_batches.head()))
+    }
+
     fn read_for(&mut self, reader: Peer, first: Index, max_bytes: usize) -> Vec<Bytes> {
         let Peer::Stripe { stripe, .. } = reader else {
             unreachable!("only stripes follow commit batches")
         };
-        let part_of = |(fold, batch): (u64, &Bytes)| {
-            let cached = self.split.iter().rfind(|(split, _)| split.0 == fold);
-            let uncached =
-                || split(self.cluster, &records::read(batch)).swap_remove(stripe.index());
-            cached.map_or_else(uncached, |(_, parts)| parts[stripe.index()].clone())
+        if !self.split.parts.contains_key(&first) {
+            return self.split_again(reader, stripe, first);
+        }
+        let folds = first.0..=self.verdict_batches.head().0;
+        let mut parts =
+            folds.map_while(|it| Some(&self.split.parts.get(&Index(it))?[stripe.index()]));
+        let mut read = Vec::from_iter(parts.next().cloned());
+        let mut bytes = weight(&read);
+        let fits = |part: &&Bytes| {
+            bytes += PART_OVERHEAD + part.len();
+            bytes <= max_bytes
         };
-        let verdict_batches = { self.verdict_batches }.read_for(reader, first, max_bytes);
-        (first.0..).zip(&verdict_batches).map(part_of).collect()
+        read.extend(parts.take_while(fits).cloned());
+        read
     }
 }
 

@@ -42,8 +42,8 @@ pub(super) fn batch_source(peer: Peer, home: Region, origin: Region) -> TapeSour
 /// Commit batches come from a hub if possible. Other replicas keep them for longer than hubs do.
 pub(super) fn commit_batch_sources(cluster: &Cluster, me: Peer, peers: &[Peer]) -> Vec<TapeSource> {
     let (home, lane) = (me.region(), feeding_hub(cluster, me));
-    let hubs = lanes_from(cluster, lane)
-        .map(|lane| TapeSource::ranked(Peer::Hub { region: home, lane }, 0));
+    let hub = |lane| TapeSource::ranked(Peer::Hub { region: home, lane }, 0);
+    let hubs = lanes_from(cluster, lane).map(|lane| TapeSource { derives: true, ..hub(lane) });
     let replica =
         |peer: &Peer| TapeSource::ranked(*peer, if peer.region() == home { 1 } else { 2 });
     hubs.chain(peers.iter().map(replica)).collect()
