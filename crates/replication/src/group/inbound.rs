@@ -82,9 +82,7 @@ impl RaftGroup {
             {
                 self.count_ack(now, sender, Index(message.index));
             }
-            MsgAppendResponse
-                if self.config.wide_area && message.term == self.term() && self.is_leader() =>
-            {
+            MsgAppendResponse if message.term == self.term() && self.is_leader() => {
                 self.on_rejection(now, sender, &message);
             }
             MsgHeartbeat => {
@@ -243,10 +241,10 @@ impl RaftGroup {
             return self.campaign(now);
         }
         self.node.become_leader();
+        self.refresh_leader_state(now);
         for (voter, grants) in grants.iter().enumerate() {
             grants.iter().for_each(|(grant, _)| self.start_streaming(now, voter, grant));
         }
-        self.node.broadcast_append();
     }
 
     /// Rejects messages that no correct member sends, some of which would make the library panic.

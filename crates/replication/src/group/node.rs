@@ -4,13 +4,12 @@
 //! group needs other rules, for which there are no hooks. Each method here that goes past the
 //! [`RawNode`] interface says why. Recheck them all when the library is upgraded.
 
+use protobuf::Message as _;
 use raft::eraftpb::{Message as RaftMessage, MessageType};
 use raft::{
-    CAMPAIGN_ELECTION, INVALID_ID, Progress, ProgressState, RawNode, Ready, SnapshotStatus,
-    StateRole,
+    CAMPAIGN_ELECTION, GetEntriesContext, INVALID_ID, Progress, RawNode, Ready, StateRole, Storage,
 };
 
-use super::IN_FLIGHT;
 use super::election::LogEnd;
 use super::storage::RaftStorage;
 
@@ -61,10 +60,6 @@ impl RaftNode {
     pub(super) fn on_persist_ready(&mut self, number: u64) {
         self.0.on_persist_ready(number);
     }
-
-    pub(super) fn finish_snapshot(&mut self, member: usize) {
-        self.0.report_snapshot(raft_id(member), SnapshotStatus::Finish);
-    }
 }
 
 /// Reads. `Ready` and `Status` show only some of these, and the group needs them between steps.
@@ -111,11 +106,6 @@ impl RaftNode {
         self.0.raft.raft_log.find_conflict_by_term(end.index.min(self.last_index()), end.term).0
     }
 
-    /// Whether the library sends this member one message at a time.
-    pub(super) fn is_probing(&self, member: usize) -> bool {
-        self.0.raft.prs().get(raft_id(member)).is_some_and(|it| it.state == ProgressState::Probe)
-    }
-
     /// `step` does not say how it answered, so this looks at the last outgoing message.
     pub(super) fn just_granted_pre_vote(&self) -> bool {
         let last = self.0.raft.msgs.last();
@@ -156,14 +146,15 @@ impl RaftNode {
     }
 
     /// Shown the votes, the library would declare a win at a bare majority, so the group counts
-    /// them. Follow this with [`Self::broadcast_append`].
+    /// them.
+    ///
+    /// There is no way to turn off its appends, so it is told that every member awaits a snapshot.
+    /// It is shown no ack or rejection that would end that wait.
     pub(super) fn become_leader(&mut self) {
         self.0.raft.become_leader();
-    }
-
-    /// The library does this by itself only after a win that it has counted.
-    pub(super) fn broadcast_append(&mut self) {
-        self.0.raft.bcast_append();
+        let me = self.0.raft.id;
+        let others = self.0.raft.mut_prs().iter_mut().filter(|(id, _)| **id != me);
+        others.for_each(|(_, progress)| progress.become_snapshot(u64::MAX));
     }
 
     /// The interface has no way to stop leading or campaigning without naming a successor.
@@ -174,10 +165,8 @@ impl RaftNode {
     /// Asks `to` to campaign once it has the record at `index`. `transfer_leader` would first wait
     /// a round trip to hear that, with proposals blocked, and only a leader may call it.
     pub(super) fn send_timeout_now(&mut self, to: usize, index: u64) {
-        let (from, to, term) = (self.0.raft.id, raft_id(to), self.term());
         let msg_type = MessageType::MsgTimeoutNow;
-        let request = RaftMessage { msg_type, from, to, term, index, ..Default::default() };
-        self.0.raft.msgs.push(request);
+        self.send(to, RaftMessage { msg_type, index, ..Default::default() });
     }
 
     /// Lets the next CheckQuorum pass. It wants a bare majority, and four of nine can be a quorum.
@@ -202,22 +191,10 @@ impl RaftNode {
         self.0.raft.raft_log.maybe_commit(index, term)
     }
 
-    /// For a real ack, which the library is not shown because it would commit at a bare majority.
-    /// The ack must still undo a late rejection, or the same records would be sent for ever.
-    pub(super) fn note_withheld_ack(&mut self, member: usize, index: u64) {
-        let progress = self.progress(member);
-        progress.recent_active = true;
-        progress.next_idx = progress.next_idx.max(index + 1);
-    }
-
-    /// Opens the member's send window, as only an ack can. `index` must be one that a true quorum
-    /// holds, so that whatever the library commits on seeing it is safe.
-    pub(super) fn forge_ack(&mut self, member: usize, index: u64) {
-        if index > self.progress(member).matched {
-            let (from, to, term) = (raft_id(member), self.0.raft.id, self.term());
-            let msg_type = MessageType::MsgAppendResponse;
-            self.step(RaftMessage { msg_type, from, to, term, index, ..Default::default() });
-        }
+    /// How far heartbeats may tell a member to commit. A true quorum must hold `index`, since the
+    /// library would commit it at a bare majority.
+    pub(super) fn set_matched(&mut self, member: usize, index: u64) {
+        self.progress(member).matched = index;
     }
 
     /// For a message that the library is not shown.
@@ -225,40 +202,43 @@ impl RaftNode {
         self.progress(member).recent_active = true;
     }
 
-    /// Sends a member all that follows `index`, as far as its window allows, unless it awaits a
-    /// snapshot. The library would send one message, and the rest only once that was acked. It must
-    /// not be shown this member's rejections, since it would go back to the start of the log.
-    pub(super) fn stream_after(&mut self, member: usize, index: u64) {
-        let (last, progress) = (self.last_index(), self.progress(member));
-        if progress.state == ProgressState::Snapshot {
-            return;
-        }
-        progress.become_replicate();
-        (progress.next_idx, progress.recent_active) = (index + 1, true);
-        for _ in 0..IN_FLIGHT {
-            if self.progress(member).next_idx <= last {
-                self.0.raft.send_append(raft_id(member));
-            }
-        }
+    /// Sends the record after `after`, and those after it while they fit. Returns how many that is,
+    /// and their size.
+    pub(super) fn send_append(&mut self, to: usize, after: u64, max_bytes: u64) -> (u64, usize) {
+        let log = &self.0.raft.raft_log;
+        let entries = log.entries(after + 1, max_bytes, GetEntriesContext::empty(false));
+        let entries = entries.expect("only records that are held are sent");
+        let size = entries.iter().map(|it| it.compute_size() as usize).sum();
+        let records = entries.len() as u64;
+        self.send(to, RaftMessage { entries: entries.into(), ..self.empty_append(after) });
+        (records, size)
     }
 
-    /// Streams to a member whose log is a prefix of this one, unless it has acked already. The
-    /// library would spend a round trip or two probing for that point.
-    pub(super) fn stream_if_prefix(&mut self, member: usize, LogEnd { term, index }: LogEnd) {
-        let is_prefix = self.0.raft.raft_log.match_term(index, term);
-        let matched = index.min(self.committed());
-        let progress = self.progress(member);
-        if is_prefix && progress.state == ProgressState::Probe && progress.matched == 0 {
-            progress.matched = matched;
-            progress.become_replicate();
-            progress.next_idx = index + 1;
-            self.0.raft.send_append(raft_id(member));
-        }
+    pub(super) fn send_empty_append(&mut self, to: usize, after: u64) {
+        self.send(to, self.empty_append(after));
     }
 
-    /// The library never lowers a member's match index, but a restarted one may have lost records.
-    pub(super) fn reset_progress(&mut self, member: usize) {
-        *self.progress(member) = Progress::new(self.last_index() + 1, IN_FLIGHT);
+    fn empty_append(&self, index: u64) -> RaftMessage {
+        let log_term = self.0.raft.raft_log.term(index).expect("it is not before the base");
+        let (msg_type, commit) = (MessageType::MsgAppend, self.committed());
+        RaftMessage { msg_type, index, log_term, commit, ..Default::default() }
+    }
+
+    /// Returns its size.
+    pub(super) fn send_snapshot(&mut self, to: usize) -> usize {
+        let snapshot = self.store().snapshot(0, raft_id(to)).expect("a tape always has one");
+        let (msg_type, size) = (MessageType::MsgSnapshot, snapshot.data.len());
+        self.send(
+            to,
+            RaftMessage { msg_type, snapshot: Some(snapshot).into(), ..Default::default() },
+        );
+        size
+    }
+
+    /// Through the library's queue, so that the message waits for the disk if it must.
+    fn send(&mut self, to: usize, message: RaftMessage) {
+        let (from, to, term) = (self.0.raft.id, raft_id(to), self.term());
+        self.0.raft.msgs.push(RaftMessage { from, to, term, ..message });
     }
 
     /// The library knows nothing of boots, and would send the new one what was meant for the old.
