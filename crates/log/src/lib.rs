@@ -28,6 +28,7 @@ mod merger;
 mod pacer;
 mod sequencer;
 mod stripe;
+mod undecided;
 
 pub use backlog::BacklogLimiter;
 pub use calendar::Calendar;

@@ -42,6 +42,11 @@ impl SequencerHarness {
     /// It must not be refused.
     fn submit(&mut self, budget: u32) {
         self.sent += 1;
+        self.resend(budget);
+    }
+
+    /// The last proposal again, with this budget.
+    fn resend(&mut self, budget: u32) {
         let correlation_id = CorrelationId(self.sent);
         let id = RequestId { client: "c".into(), sequence: self.sent };
         let proposal = Proposal {
@@ -117,6 +122,21 @@ fn heavy_proposals_are_logged_at_a_fixed_rate_and_light_ones_at_once() {
         logged += budgets.iter().filter(|budget| **budget > 500).count();
     }
     assert_eq!(logged, 81, "the first at once, and then ten seconds' worth");
+}
+
+#[test]
+fn a_resend_is_logged_only_with_a_larger_budget_or_after_its_verdict() {
+    let mut leader = SequencerHarness::elected();
+    leader.submit(500);
+    leader.resend(500);
+    assert_eq!(leader.step(), [500], "it was queued");
+    leader.resend(500);
+    leader.resend(600);
+    assert_eq!(leader.step(), [600], "it was sealed");
+    leader.sequencer.set_decided(leader.read.previous().into());
+    leader.resend(500);
+    leader.resend(600);
+    assert_eq!(leader.step(), [500], "only the first has had its verdict");
 }
 
 /// Each may find 2 KiB more than its budget.

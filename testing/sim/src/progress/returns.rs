@@ -164,7 +164,7 @@ fn sequencers_leader(sim: &Sim) -> Peer {
 
 fn assert_harmless(it: &Aftermath) {
     assert!(it.longest_turn <= LONGEST_TURN && it.longest_wait <= LONGEST_WAIT, "{it:?}");
-    assert_eq!((it.changes_of_leader, it.failed), (0, 0), "{it:?}");
+    assert_eq!((it.changes_of_leader, it.failed, it.repeats), (0, 0, 0), "{it:?}");
     assert!(it.caught_up_in < CATCHING_UP, "{it:?}");
 }
 
@@ -203,13 +203,13 @@ fn stripe_replicas_that_return_copy_most_commit_batches_from_their_peers() {
 }
 
 #[test]
-fn handing_over_under_load_fails_no_transaction() {
+fn handing_over_under_load_logs_no_transaction_twice() {
     tell(0, SimPlan::machine_per_lane(), async move |sim| {
         let peak = Peak::begin(sim, Bulk::Read).await;
         let step_down = |world: &mut World, hub| world.send_admin(hub, AdminCommand::StepDown);
         let hub = sequencers_leader(sim);
         let it = peak.end_after(&[hub], step_down).await;
         assert_ne!(sequencers_leader(sim), hub);
-        assert_eq!(it.failed, 0, "{it:?}");
+        assert_eq!((it.failed, it.repeats), (0, 0), "{it:?}");
     });
 }
