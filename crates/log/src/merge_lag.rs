@@ -91,7 +91,10 @@ impl MergeLagDetector {
             report => report.map_or(&[][..], |report| &report.ready),
         };
         let all_ready: Vec<&[BlockNumber]> = (0..reports.len()).map(ready_of).collect();
-        let to_quorum = self.working_quorum(now, ready, &all_ready, links, backlogs);
+        // Nearer voters may answer pings and still accept no fold.
+        let working = self.working_voters(now, ready, &all_ready, links, backlogs);
+        let to_quorum = self.voter_set.round_trip(|at| links.round_trip(working[at]?));
+        let quorum_distance = self.voter_set.round_trip(|at| links.distance(working[at]?));
         let is_in_touch = |at: &usize| !all_ready[*at].is_empty();
         let to_voter = |at: usize| links.round_trip(self.voters[at]).filter(|_| is_in_touch(&at));
         let nearest = self.voter_set.round_trip(to_voter);
@@ -116,30 +119,28 @@ impl MergeLagDetector {
         let is_rejoining = self.voters.iter().any(|voter| links.is_relayed(*voter))
             && nearest.is_some_and(|it| now - self.cut_off_at < TIMEOUT + REJOINING * it);
         let missing = if is_rejoining { 0 } else { missing.max(u16::from(to_quorum.is_none())) };
-        FitnessInputs { missing, to_quorum, ..FitnessInputs::default() }
+        FitnessInputs { missing, to_quorum, quorum_distance, ..FitnessInputs::default() }
     }
 
-    /// The round trip to the nearest quorum that keeps up. Nearer voters may answer pings and still
-    /// accept no fold.
-    fn working_quorum(
+    /// Each voter, if it keeps up.
+    fn working_voters(
         &mut self,
         now: Instant,
         own: &[BlockNumber],
         all_ready: &[&[BlockNumber]],
         links: &LinkMonitor,
         backlogs: &BacklogLimiter,
-    ) -> Option<Duration> {
-        let round_trip =
+    ) -> Vec<Option<Peer>> {
+        let if_working =
             |((voter, lags), theirs): ((&Peer, &mut Vec<LagTimer>), &&[BlockNumber])| {
                 let each = (0..).map(Region).zip(lags).zip(theirs.iter().zip(own));
                 let lags = each.map(|((region, lag), (theirs, own))| {
                     lag.measure(now, [*theirs, *own], backlogs.has_backlog(region))
                 });
                 let lag = lags.max()?;
-                links.round_trip(*voter).filter(|round_trip| lag < TIMEOUT + *round_trip)
+                (lag < TIMEOUT + links.round_trip(*voter)?).then_some(*voter)
             };
         let voters = self.voters.iter().zip(&mut self.lags).zip(all_ready);
-        let round_trips: Vec<Option<Duration>> = voters.map(round_trip).collect();
-        self.voter_set.round_trip(|at| round_trips[at])
+        voters.map(if_working).collect()
     }
 }

@@ -3,18 +3,27 @@
 //! Every heartbeat each end pings the other, and echoes the last ping that it received. So a link
 //! counts as working only while it works both ways. Echoes arrive in a steady stream however long
 //! the round trip is, so a fixed timeout detects a break.
+//!
+//! Pings wait for the role's thread at both ends, so a busy role finds every round trip long. That
+//! is right for timeouts. To place leaders, use [`LinkMonitor::distance`], or they would flee from
+//! the load, and take it along.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use meridian_model::{Instant, Peer, Region};
 use meridian_protocol::PeerPing;
-use meridian_protocol::timing::HEARTBEAT;
+use meridian_protocol::timing::{FAILURE_TIMEOUT, HEARTBEAT};
 
 /// A link whose echoes have stopped for this long is broken.
 const BROKEN: Duration = Duration::from_millis(400);
-/// A round trip is the least of this many samples, which leaves out queueing.
+/// A round trip is the least of this many samples, which leaves out brief queues.
 const SAMPLES: usize = 4;
+/// A distance is the least round trip of the last one or two of these periods.
+const DISTANCE_PERIOD: Duration = Duration::from_secs(5);
+/// The most of a round trip that is put down to busy threads. A ping waits for about three turns,
+/// and a leader whose turns are any longer than this allows is replaced for its silence.
+const BUSY_THREADS: Duration = FAILURE_TIMEOUT.saturating_mul(3);
 /// No timeout is stretched by more than this.
 const LONGEST: Duration = Duration::from_secs(10);
 
@@ -27,6 +36,9 @@ pub(crate) struct PeerLink {
     echoed: Instant,
     /// As of the last heartbeat.
     round_trip: Option<Duration>,
+    /// The least round trip in the last period and in this one, and when this one ends.
+    least: [Option<Duration>; 2],
+    period_ends: Instant,
     /// The round trip of the [detour](crate::Router) that is used in its place.
     detour: Option<Duration>,
 }
@@ -54,6 +66,7 @@ impl LinkMonitor {
         let mut pings = Vec::with_capacity(self.links.len());
         for (peer, link) in &mut self.links {
             link.round_trip = link.measure(now);
+            link.update_least(now);
             pings.push((*peer, link.ping(now)));
         }
         pings
@@ -63,6 +76,15 @@ impl LinkMonitor {
     pub fn round_trip(&self, peer: Peer) -> Option<Duration> {
         let by_link = || self.links.get(&peer).and_then(|link| link.detour.or(link.round_trip));
         if peer == self.me { Some(Duration::ZERO) } else { by_link() }
+    }
+
+    /// The round trip, without what busy threads may have added to it lately.
+    pub fn distance(&self, peer: Peer) -> Option<Duration> {
+        let round_trip = self.round_trip(peer)?;
+        let link = self.links.get(&peer).filter(|link| link.detour.is_none());
+        let least =
+            link.iter().flat_map(|link| link.least).flatten().fold(round_trip, Duration::min);
+        Some(least.max(round_trip.saturating_sub(BUSY_THREADS)))
     }
 
     /// Whether a [detour](crate::Router) is used in place of the link.
@@ -87,11 +109,11 @@ impl LinkMonitor {
         self.links.keys().copied()
     }
 
-    /// How long it takes to hear back from a majority of `peers`, if one can be reached.
+    /// The [distance](Self::distance) to a majority of `peers`, if one can be reached.
     pub fn to_majority_of(&self, peers: impl Iterator<Item = Peer>) -> Option<Duration> {
-        let mut round_trips: Vec<_> = peers.map(|peer| self.round_trip(peer)).collect();
-        round_trips.sort_unstable_by_key(|round_trip| round_trip.unwrap_or(Duration::MAX));
-        *round_trips.get(round_trips.len() / 2)?
+        let mut distances: Vec<_> = peers.map(|peer| self.distance(peer)).collect();
+        distances.sort_unstable_by_key(|distance| distance.unwrap_or(Duration::MAX));
+        *distances.get(distances.len() / 2)?
     }
 
     /// Whether some of these `others` in `region` can be reached, and most of them in no other.
@@ -133,6 +155,13 @@ impl PeerLink {
         // A lone echo may have been delayed since before a break.
         let is_working = now - self.echoed < BROKEN && self.samples.len() > 1;
         self.samples.iter().copied().min().filter(|_| is_working)
+    }
+
+    fn update_least(&mut self, now: Instant) {
+        if now >= self.period_ends {
+            (self.least, self.period_ends) = ([self.least[1], None], now + DISTANCE_PERIOD);
+        }
+        self.least[1] = self.least[1].into_iter().chain(self.round_trip).min();
     }
 
     /// Whether pings are arriving, with or without an echo.

@@ -3,6 +3,10 @@
 //!
 //! A leader's quorum overlaps every other quorum. So if some quorum of machines is healthy, the
 //! leader hears at least one of them, and can transfer to it directly.
+//!
+//! A leader that cannot get its work done goes at once. Any other transfer is *optional*, and since
+//! it costs work itself, it must never be a reaction to load. So none is made while a member
+//! catches up, and a replica that has made one makes no other for minutes.
 
 use std::time::Duration;
 
@@ -23,6 +27,8 @@ const TRAIL: Duration = Duration::from_secs(1);
 const LONGEST_TRAIL: Duration = Duration::from_secs(3);
 /// How long followers take to route around a broken link, on top of the longer path.
 const DETOUR: Duration = Duration::from_millis(500);
+/// A leader with this much more latency than another could not keep calls within their time.
+const FAR_SLOWER: Duration = Duration::from_secs(1);
 
 /// What a role knows of the inputs that its replica would need as leader.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,18 +36,20 @@ pub struct FitnessInputs {
     /// See [`Obstacles::missing_inputs`].
     pub missing: u16,
     /// To the furthest input that is in reach.
-    pub round_trip: Duration,
-    /// To the nearest quorum whose gates would admit its records, if a nearer one's might not.
+    pub distance: Duration,
+    /// The round trip to the nearest quorum whose gates would admit its records, if a nearer one's
+    /// might not; and the distance to it.
     pub to_quorum: Option<Duration>,
+    pub quorum_distance: Option<Duration>,
 }
 
 impl FitnessInputs {
-    /// For a group whose work comes from other groups, each at this round trip or out of reach.
-    pub fn from_groups(round_trips: impl Iterator<Item = Option<Duration>>) -> Self {
-        round_trips.fold(Self::default(), |inputs, round_trip| Self {
-            missing: inputs.missing + u16::from(round_trip.is_none()),
-            round_trip: inputs.round_trip.max(round_trip.unwrap_or_default()),
-            to_quorum: None,
+    /// For a group whose work comes from other groups, each at this distance or out of reach.
+    pub fn from_groups(distances: impl Iterator<Item = Option<Duration>>) -> Self {
+        distances.fold(Self::default(), |inputs, distance| Self {
+            missing: inputs.missing + u16::from(distance.is_none()),
+            distance: inputs.distance.max(distance.unwrap_or_default()),
+            ..inputs
         })
     }
 }
@@ -79,9 +87,11 @@ impl RaftGroup {
         let audience: Vec<Option<Duration>> = if peers().any(|it| it.region() != home) {
             peers().filter(|peer| peer.lane() == self.config.me.lane()).map(to_region).collect()
         } else {
-            self.members.iter().map(|member| member.round_trip).collect()
+            peers().map(|peer| links.distance(peer)).collect()
         };
-        let detour = DETOUR + 2 * self.round_trip;
+        let nearest = || self.voter_set.round_trip(|at| links.distance(self.members[at].peer));
+        let quorum_distance = inputs.quorum_distance.or_else(nearest).unwrap_or(self.round_trip);
+        let detour = DETOUR + 2 * quorum_distance;
         let to_audience: Duration =
             audience.iter().map(|it| it.unwrap_or(detour).min(detour)).sum();
         let would_vote =
@@ -89,7 +99,7 @@ impl RaftGroup {
         let could_win = self.voter_set.includes_quorum(|at| would_vote(&self.members[at]));
         let lacks_quorum = !could_win || !self.may_lead();
         let fitness = &mut self.members[self.me].fitness;
-        fitness.latency = self.round_trip + to_audience + inputs.round_trip;
+        fitness.latency = quorum_distance + to_audience + inputs.distance;
         fitness.obstacles =
             Obstacles { lacks_quorum, missing_inputs: inputs.missing, ..fitness.obstacles };
     }
@@ -149,7 +159,7 @@ impl RaftGroup {
             (LeaderTransfer::None, Some(_)) => self.set_transfer(LeaderTransfer::Considered(now)),
             (LeaderTransfer::Considered(since), Some((advantage, to))) => {
                 if now - since >= self.timeout(advantage, to) {
-                    if advantage == Advantage::FewerStalls {
+                    if self.is_optional(advantage, to) {
                         self.stall_detector.note_hand_over(now);
                     }
                     self.begin_transfer(now, to, false);
@@ -220,9 +230,19 @@ impl RaftGroup {
             Some((advantage, member.fitness, at))
         });
         let (advantage, _, at) = candidates.min()?;
-        let is_futile = advantage == Advantage::FewerStalls
-            && (self.stall_detector.has_handed_over() || self.holds_up_every_quorum());
-        (!is_futile).then_some((advantage, at))
+        let is_futile = advantage == Advantage::FewerStalls && self.holds_up_every_quorum();
+        let must_wait = self.is_optional(advantage, at)
+            && (self.stall_detector.has_handed_over() || self.is_serving_a_catch_up(now));
+        (!is_futile && !must_wait).then_some((advantage, at))
+    }
+
+    fn is_optional(&self, advantage: Advantage, to: usize) -> bool {
+        let gain = self.fitness().latency.saturating_sub(self.members[to].fitness.latency);
+        advantage != Advantage::FewerObstacles && gain < FAR_SLOWER
+    }
+
+    fn is_serving_a_catch_up(&self, now: Instant) -> bool {
+        self.heard_from(now).any(|(_, member)| !self.is_nearly_level(member))
     }
 
     /// Whether this replica's disk is slow, and no quorum can leave it out. A successor would wait
@@ -235,17 +255,27 @@ impl RaftGroup {
     /// The members that could take over now. Each must have been heard from lately: nothing is
     /// proposed during a transfer, so a dead one would never be seen to fall behind.
     fn successors(&self, now: Instant) -> impl Iterator<Item = (usize, &MemberState)> {
-        self.members.iter().enumerate().filter(move |(at, member)| {
+        self.heard_from(now).filter(move |(_, member)| {
             let Obstacles { lacks_quorum, cannot_write, .. } = member.fitness.obstacles;
-            // An ack is a round trip old, and nearer members may commit a record each millisecond.
-            let unacked = member.round_trip.unwrap_or_default().as_millis() as u64;
-            *at != self.me
-                && member.replica_state == ReplicaState::Registered
+            member.replica_state == ReplicaState::Registered
                 && !(lacks_quorum || cannot_write)
+                && self.is_nearly_level(member)
+        })
+    }
+
+    /// The other members that are in reach.
+    fn heard_from(&self, now: Instant) -> impl Iterator<Item = (usize, &MemberState)> {
+        self.members.iter().enumerate().filter(move |(at, member)| {
+            *at != self.me
                 && member.round_trip.is_some()
                 && now - member.heard_at <= FAILURE_TIMEOUT
-                && self.committed - member.progress.acked <= NEARLY_CAUGHT_UP + unacked
         })
+    }
+
+    fn is_nearly_level(&self, member: &MemberState) -> bool {
+        // An ack is a round trip old, and nearer members may commit a record each millisecond.
+        let unacked = member.round_trip.unwrap_or_default().as_millis() as u64;
+        self.committed - member.progress.acked <= NEARLY_CAUGHT_UP + unacked
     }
 
     /// Whether a successor has every record by now, and yet has not answered the last invitation.

@@ -17,8 +17,8 @@ const LATE: Duration = Duration::from_millis(5);
 const LATE_FOR_A_STRIPE: Duration = Duration::from_millis(30);
 /// About how many ticks are averaged: ten seconds' worth.
 const TICKS: f32 = 200.0;
-/// Leading may itself cause the stalls. A replica that has transferred leadership reports its old
-/// rate for this long, so that leadership does not circulate for ever.
+/// Leading may itself cause the stalls. After an optional transfer, a replica reports its old rate
+/// for this long, and makes no other, so that leadership does not circulate for ever.
 const REMEMBERED: Duration = Duration::from_secs(120);
 
 #[derive(Debug)]
