@@ -47,7 +47,7 @@ pub(crate) struct InFlightMessage {
     pub to: usize,
     /// `None` for an empty replica's answer to a candidate.
     pub kind: Option<MessageType>,
-    raft: RaftEnvelope,
+    pub raft: RaftEnvelope,
 }
 
 pub(crate) struct GroupHarness {

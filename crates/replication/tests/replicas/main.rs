@@ -10,6 +10,7 @@ mod old_disks;
 mod placement;
 mod replaced;
 mod restored;
+mod returning;
 mod rivals;
 mod slow_disks;
 mod stalls;
