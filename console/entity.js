@@ -59,7 +59,10 @@ async function index({ entity, at, state, attributes }) {
   const present = (names) => names.filter((name) => Object.hasOwn(state, name));
   const where = present(attributes.indexed).slice(0, MOST_CONDITIONS).map((name) => [name, state[name].value]);
   const prose = present(attributes.text).map((name) => state[name].value).filter((it) => typeof it === 'string');
-  const text = (prose.join(' ').match(/[\p{L}\p{N}]+/gu) ?? []).slice(0, MOST_WORDS).join(' ');
+  // The segmenter cuts a phrase that has no spaces into parts that are short enough to search for.
+  const parts = Array.from(new Intl.Segmenter('en', { granularity: 'word' }).segment(prose.join(' ')), (it) => it.segment);
+  const words = parts.flatMap((part) => part.match(/[\p{L}\p{N}][\p{L}\p{N}\p{M}\p{Cf}]*/gu) ?? []);
+  const text = words.slice(0, MOST_WORDS).join(' ');
   if (where.length === 0 && !text) return unasked('It has no searchable attribute.');
 
   const { items, isWhole } = await pages('v1/search', { where: Object.fromEntries(where), text, at }, 'entities');

@@ -475,8 +475,8 @@ components:
       allOf: [{$ref: "#/components/schemas/PagedQuery"}]
       unevaluatedProperties: false
       properties:
-        where: {type: object, description: Exact values of `indexed` attributes., additionalProperties: {$ref: "#/components/schemas/Value"}}
-        text: {type: string, description: Words that must each occur in some `text` attribute.}
+        where: {type: object, description: "Exact values of `indexed` attributes. Numbers are equal as in a condition: 20 is 20.0.", additionalProperties: {$ref: "#/components/schemas/Value"}}
+        text: {type: string, description: "Words that must each occur in some `text` attribute. Case, accents and Unicode's forms do not matter. Text that is not empty must have a word."}
     HistoryRequest:
       type: object
       allOf: [{$ref: "#/components/schemas/PagedQuery"}]

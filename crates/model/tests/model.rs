@@ -1,5 +1,6 @@
 use meridian_model::api::{Ack, Call, Code};
 use meridian_model::cluster::{ClusterFile, RoleName};
+use meridian_model::query::Search;
 use meridian_model::{
     Attributes, Bookmark, Bucket, Buckets, Changes, Cluster, ClusterId, Condition, Field, Position,
     Region, SealedBlock, StoreKind, Test, Transaction, ValueRef, codec, limits,
@@ -208,4 +209,22 @@ fn a_date_is_read_with_any_offset_and_written_in_utc() {
     assert_eq!(again("2027-01-05T14:30:00.1234569Z").unwrap(), "2027-01-05T14:30:00.123456Z");
     assert_eq!(again("1901-01-01T00:00:00Z").unwrap(), "1970-01-01T00:00:00.000000Z");
     assert_eq!([again("2027-01-05T14:30:00"), again("2027-02-30T00:00:00Z")], [None, None]);
+}
+
+#[test]
+fn a_search_whose_text_has_no_word_or_too_much_to_count_is_invalid() {
+    let check = |text: &str| {
+        let equals = vec![("status".into(), "held".into())];
+        let search = Search { equals, text: text.into(), ..Search::default() };
+        let call = Call::Search { search, limit: 1, page: None, at: Default::default() };
+        call.validate(&Attributes::freight()).map_err(|error| error.code)
+    };
+    let phrase = |letters| "港".repeat(letters);
+    for text in ["", "fish", "☢ isotopes", &phrase(limits::SEARCH_TERMS), &"a".repeat(1 << 20)] {
+        assert_eq!(check(text), Ok(()), "{text:.20}");
+    }
+    let long = "é".repeat(limits::UNICODE_SEARCH_BYTES);
+    for text in ["☢", " ", "--", "\u{301}", &phrase(limits::SEARCH_TERMS + 1), &long] {
+        assert_eq!(check(text), Err(Code::Invalid), "{text:.20}");
+    }
 }

@@ -2,7 +2,7 @@
 
 use meridian_model::{Format, FormatRegistry, Region, RequestId, StoreKind, Write};
 
-use crate::{archive, engine_store, index, kv, replay, replica, stream};
+use crate::{archive, engine_store, index, kv, replay, replica, stream, terms};
 
 pub fn describe_formats(formats: &mut impl FormatRegistry) {
     let [kv, index, stream] =
@@ -20,5 +20,6 @@ pub fn describe_formats(formats: &mut impl FormatRegistry) {
     formats.shape::<(Write, Region, Option<RequestId>)>(stream, "record");
     formats.shape::<stream::size_index::SizeIndex>(stream, "size index");
 
+    terms::describe_format(formats);
     archive::describe_format(formats);
 }

@@ -3,8 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use meridian_model::query::words;
-use meridian_model::{Attributes, ValueRef, codec};
+use meridian_model::{Attributes, Format, FormatRegistry, StoreKind, ValueRef, codec, words};
 
 /// An exact value of an `indexed` attribute, or a word of any `text` attribute.
 ///
@@ -20,6 +19,8 @@ pub(crate) struct TermKinds {
 }
 
 impl TermKinds {
+    const WORDS: Self = Self { exact: false, words: true };
+
     pub(crate) fn of(attributes: &Attributes, name: &str) -> Self {
         Self { exact: attributes.is_indexed(name), words: attributes.is_text(name) }
     }
@@ -34,7 +35,7 @@ impl Term {
     }
 
     /// `word` must come from [`words`].
-    pub fn word(word: &str) -> Self {
+    pub(crate) fn word(word: &str) -> Self {
         Self::default().set_word(word).clone()
     }
 
@@ -50,16 +51,29 @@ impl Term {
             visit(self.set_exact(name, value));
         }
         let (ValueRef::String(text), true) = (value, uses.words) else { return };
+        // ASCII punctuation ends a word in any text, so only some pieces need Unicode's tables.
+        for piece in text.as_bytes().split(|it| it.is_ascii() && !it.is_ascii_alphanumeric()) {
+            if !piece.is_ascii() {
+                let piece = str::from_utf8(piece).expect("it was cut at ASCII characters");
+                words::visit_indexed(piece, |word| visit(self.set_word(word)));
+            } else if !piece.is_empty() {
+                self.0.clear();
+                codec::encode_into(&(Self::WORD, piece.len()), &mut self.0);
+                self.0.extend(piece.iter().map(u8::to_ascii_lowercase));
+                visit(self);
+            }
+        }
+    }
+
+    /// The words that a search for `text` asks for.
+    pub(crate) fn wanted(text: &str) -> Vec<Self> {
         if !text.is_ascii() {
-            return words(text).for_each(|word| visit(self.set_word(&word)));
+            return words::wanted(text).iter().map(|word| Self::word(word)).collect();
         }
-        let runs = text.as_bytes().split(|byte| !byte.is_ascii_alphanumeric());
-        for word in runs.filter(|run| !run.is_empty()) {
-            self.0.clear();
-            codec::encode_into(&(Self::WORD, word.len()), &mut self.0);
-            self.0.extend(word.iter().map(u8::to_ascii_lowercase));
-            visit(self);
-        }
+        let mut terms = Vec::new();
+        Self::default()
+            .visit(TermKinds::WORDS, "", ValueRef::String(text), |it| terms.push(it.clone()));
+        terms
     }
 
     /// The terms of an entity that has these attributes.
@@ -80,8 +94,13 @@ impl Term {
     }
 
     fn set_exact(&mut self, attribute: &str, value: ValueRef<'_>) -> &Self {
-        // The two zeroes are equal, so they must be one term.
-        let value = if value == ValueRef::Float(0.0) { ValueRef::Float(0.0) } else { value };
+        // Numbers that are equal must be one term.
+        let value = match value {
+            ValueRef::Float(float) if float.fract() == 0.0 => {
+                i64::try_from(float as i128).map_or(value, ValueRef::Integer)
+            }
+            _ => value,
+        };
         self.0.clear();
         codec::encode_into(&(Self::EXACT, attribute, value), &mut self.0);
         self
@@ -94,17 +113,71 @@ impl Term {
     }
 }
 
+/// Holds the `index` format to its terms, and so to the Unicode tables that words are made with.
+pub(crate) fn describe_format(formats: &mut impl FormatRegistry) {
+    let format = Format::Store(StoreKind::Index);
+    for number in [-0.0, 20.0, 0.5, 1e19] {
+        let term = Term::exact("n", ValueRef::Float(number));
+        formats.sample(format, &format!("term of {number:?}"), term.as_bytes());
+    }
+    // The other planes are empty, or for private use.
+    let characters = ('\0'..='\u{3ffff}').chain('\u{e0000}'..='\u{e0fff}');
+    let mut terms = Vec::new();
+    for it in characters {
+        let text = format!("a{it}b {it}{it}{it}\u{301} 海{it}");
+        let keep = |term: &Term| terms.extend(term.as_bytes());
+        Term::default().visit(TermKinds::WORDS, "", ValueRef::String(&text), keep);
+    }
+    let hash = codec::fingerprint::<[u8]>(&terms);
+    formats.sample(format, "hash of every character's words", &hash.to_le_bytes());
+}
+
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
+
     use super::*;
 
+    proptest! {
+        #[test]
+        fn the_fast_path_gives_the_words_of_the_general_one(
+            text in "[\\x00-\\x7f]{0,300}|([\\x00-\\x7f]|[é海カก\u{301}\u{338}\u{200d}]|\\PC){0,30}",
+        ) {
+            let (mut fast, mut general) = (Vec::new(), Vec::new());
+            let value = ValueRef::String(&text);
+            Term::default().visit(TermKinds::WORDS, "", value, |it| fast.push(it.clone()));
+            words::visit_indexed(&text, |word| general.push(Term::word(word)));
+            prop_assert_eq!(fast, general);
+            let wanted = Vec::from_iter(words::wanted(&text).iter().map(|word| Term::word(word)));
+            prop_assert_eq!(Term::wanted(&text), wanted);
+        }
+    }
+
     #[test]
-    fn ascii_text_gives_the_words_that_any_text_would() {
-        let every_byte: String = (0..128).flat_map(|byte| [byte as u8 as char, 'Q']).collect();
-        for text in [&every_byte, &"Ab".repeat(100), " a  B ", ""] {
-            let (uses, mut found) = (TermKinds { exact: false, words: true }, Vec::new());
-            Term::default().visit(uses, "", ValueRef::String(text), |it| found.push(it.clone()));
-            assert_eq!(found, Vec::from_iter(words(text).map(|word| Term::word(&word))));
+    fn a_long_word_has_the_same_term_on_either_path() {
+        assert_eq!(Term::wanted(&"Ab".repeat(100)), Term::wanted(&"Áb".repeat(100)));
+    }
+
+    #[test]
+    fn a_float_has_the_term_of_an_integer_only_if_they_are_exactly_equal() {
+        let is_same = |integer, float| {
+            let [a, b] = [ValueRef::Integer(integer), ValueRef::Float(float)];
+            Term::exact("n", a) == Term::exact("n", b)
+        };
+        let (two_to_53, two_to_63) = (9_007_199_254_740_992.0, 9_223_372_036_854_775_808.0);
+        assert!(is_same(20, 20.0) && is_same(0, 0.0) && is_same(0, -0.0));
+        assert!(is_same(1 << 53, two_to_53) && is_same(i64::MIN, -two_to_63));
+        assert!(!is_same((1 << 53) + 1, two_to_53) && !is_same(i64::MAX, two_to_63));
+        assert!(!is_same(20, 20.5) && !is_same(0, f64::MIN_POSITIVE) && !is_same(i64::MIN, -1e300));
+        let huge = |float| Term::exact("n", ValueRef::Float(float));
+        assert_ne!(huge(1e300), huge(2e300));
+    }
+
+    #[test]
+    fn an_exact_string_is_not_folded() {
+        let exact = |text| Term::exact("port", ValueRef::String(text));
+        for other in ["göteborg", "Goteborg", "Go\u{308}teborg"] {
+            assert_ne!(exact("Göteborg"), exact(other));
         }
     }
 }

@@ -9,8 +9,8 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::{
-    Condition, Decline, Edit, Field, Key, KeyScope, Name, Test, Transaction, Value, Write,
-    WriteIntent, WriteTarget, limits,
+    Condition, Decline, Edit, Field, Key, KeyScope, Name, Test, Transaction, Value, ValueRef,
+    Write, WriteIntent, WriteTarget, limits,
 };
 
 /// A field's value, and whether no write in doubt could have changed it.
@@ -265,9 +265,7 @@ fn first_unlike(usual: bool, mut marks: Vec<TestResult>) -> (usize, TestResult) 
 /// `None` if an ordering meets something that is not a number.
 fn passes(found: Option<&Value>, test: &Test) -> Option<bool> {
     use Ordering::{Equal, Greater, Less};
-    let same = |other: &Value| {
-        found.is_some_and(|found| found == other || compare(found, other) == Some(Equal))
-    };
+    let same = |other: &Value| found.is_some_and(|found| equals(found.as_ref(), other.as_ref()));
     let (bound, allowed): (_, &[Ordering]) = match test {
         Test::Absent => return Some(found.is_none()),
         Test::Present => return Some(found.is_some()),
@@ -279,6 +277,13 @@ fn passes(found: Option<&Value>, test: &Test) -> Option<bool> {
         Test::AtLeast(bound) => (bound, &[Greater, Equal]),
     };
     found.map_or(Some(false), |found| Some(allowed.contains(&compare(found, bound)?)))
+}
+
+/// As a condition or a search compares them.
+pub(crate) fn equals(a: ValueRef<'_>, b: ValueRef<'_>) -> bool {
+    let is_number = |it| matches!(it, ValueRef::Integer(_) | ValueRef::Float(_));
+    let are_numbers = is_number(a) && is_number(b);
+    a == b || are_numbers && compare(&a.to_owned(), &b.to_owned()) == Some(Ordering::Equal)
 }
 
 /// Exactly, even where an integer has no float. `None` unless both are numbers.

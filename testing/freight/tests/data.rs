@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_freight::{EntityKind, Freight, Recipe, Zipfian};
-use meridian_model::query::words;
+use meridian_model::words::wanted;
 use meridian_model::{Attributes, Buckets, Changes, Key, ValueRef};
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
@@ -68,7 +68,7 @@ fn shipments_have_the_stated_variety_and_sizes() {
             let value = text(&changes, name);
             assert!(name == "status" || (8..=40).contains(&value.len()), "{name} is {value}");
             match name {
-                "description" => seen.entry(name.into()).or_default().extend(words(value)),
+                "description" => seen.entry(name.into()).or_default().extend(wanted(value)),
                 _ => drop(seen.entry(name.into()).or_default().insert(value.into())),
             }
         }
@@ -98,7 +98,7 @@ fn a_search_finds_the_shipment_that_it_was_made_from() {
     let shipment = freight.get("shipment/3").unwrap();
     assert_eq!(search.equals.len(), 2);
     assert!(search.equals.iter().all(|(name, v)| v.as_str() == Some(text(&shipment, name))));
-    assert!(words(text(&shipment, "description")).any(|word| word == search.text));
+    assert!(wanted(text(&shipment, "description")).contains(&search.text));
 }
 
 #[test]

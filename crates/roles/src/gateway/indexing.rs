@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use meridian_model::api::Call;
 use meridian_model::{
-    Attributes, Cluster, Edit, Instant, Peer, Shard, StoreKind, ValueRef, WriteTarget,
+    Attributes, Cluster, Edit, Instant, Peer, Shard, StoreKind, ValueRef, WriteTarget, words,
 };
 use meridian_protocol::credit::{self, Credit};
 
@@ -108,8 +108,7 @@ impl IndexWork {
             self.terms += 1 + value.map_or(0, ValueRef::size) / TERM_BYTES;
         }
         if let (Some(ValueRef::String(text)), true) = (value, is_text) {
-            let words = text.split(|it: char| !it.is_alphanumeric());
-            self.terms += words.filter(|word| !word.is_empty()).skip(1).count();
+            self.terms += words::estimate(text).saturating_sub(1);
         }
     }
 

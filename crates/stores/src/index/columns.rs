@@ -1,7 +1,7 @@
 //! Numbers the searchable attributes. Their lists are part of the cluster's config hash, so the
 //! numbers never change.
 
-use meridian_model::query::{Search, words};
+use meridian_model::query::Search;
 use meridian_model::{Attributes, Name, ValueRef, Write};
 
 use super::rows::ColumnId;
@@ -69,6 +69,8 @@ impl IndexColumns {
             let columns = column.map_or(&[][..], |column| &self.all[column..=column]);
             (Term::exact(name, value.as_ref()), columns)
         });
-        exact.chain(words(&search.text).map(|word| (Term::word(&word), &self.text[..]))).collect()
+        exact
+            .chain(Term::wanted(&search.text).into_iter().map(|word| (word, &self.text[..])))
+            .collect()
     }
 }

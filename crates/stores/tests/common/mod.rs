@@ -2,10 +2,12 @@
 
 #![allow(dead_code, reason = "each test program uses only some")]
 
+use std::collections::BTreeSet;
+
 use meridian_model::query::{EntityState, KeyFilter, Query, QueryAnswer, Search};
 use meridian_model::{
     Attributes, Buckets, Changes, Entry, Key, LogTime, Name, Position, Region, Selection,
-    StoreKind, ValueRef, Write,
+    StoreKind, Value, ValueRef, Write,
 };
 use meridian_protocol::records::FeedBatch;
 use meridian_stores::{Checkpoint, SaveUrgency, Store, StoreError, StoreSpec, Tuning};
@@ -80,4 +82,27 @@ pub(crate) fn scan(filter: KeyFilter, limit: u32) -> Query {
 
 pub(crate) fn by_text(text: &str) -> Search {
     Search { text: text.into(), ..Search::default() }
+}
+
+/// Whether an entity with these values and texts is a hit. It knows the words of ASCII with
+/// `é`, `ö` and `ß`, and numbers that a float holds exactly.
+pub(crate) fn is_hit<'a>(
+    search: &Search,
+    value: impl Fn(&str) -> Option<&'a Value>,
+    texts: &BTreeSet<Name>,
+) -> bool {
+    let words = |text: &str| {
+        let text = text.to_lowercase().replace('é', "e").replace('ö', "o").replace('ß', "ss");
+        assert!(text.is_ascii(), "the words of {text:?} are not modelled");
+        let words = text.split(|it: char| !it.is_ascii_alphanumeric()).filter(|it| !it.is_empty());
+        Vec::from_iter(words.map(str::to_owned))
+    };
+    let as_float = |value: &Value| match value {
+        Value::Integer(number) => Value::Float(*number as f64),
+        other => other.clone(),
+    };
+    let texts = texts.iter().filter_map(|name| value(name)?.as_str());
+    let known = Vec::from_iter(texts.flat_map(words));
+    search.equals.iter().all(|(name, wanted)| value(name).map(as_float) == Some(as_float(wanted)))
+        && words(&search.text).iter().all(|word| known.contains(word))
 }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use meridian_model::query::{Ordinal, Search, words};
+use meridian_model::query::{Ordinal, Search};
 use meridian_model::{Attributes, Key, Name, Position, Value, ValueRef, Write};
 use meridian_stores::{Term, digest};
 
@@ -47,9 +47,7 @@ impl ReferenceIndex {
 
     pub(crate) fn search(&self, at: Position, search: &Search) -> Vec<(Ordinal, Key)> {
         let matches = |cells: &ReferenceCells| {
-            let texts = || self.attributes.text.iter().filter_map(|name| cells.get(name)?.as_str());
-            search.equals.iter().all(|(name, value)| cells.get(name) == Some(value))
-                && words(&search.text).all(|word| texts().flat_map(words).any(|has| has == word))
+            crate::common::is_hit(search, |name| cells.get(name), &self.attributes.text)
         };
         let hits =
             self.state(at).filter(|(_, key, cells)| search.key_scope.admits(key) && matches(cells));

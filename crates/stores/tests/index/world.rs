@@ -125,6 +125,7 @@ impl IndexWorld {
             ("size", 3) => "0".into(),
             ("size", 4) => Value::Bytes("0".into()),
             ("size", 5) => self.long_word().into(),
+            ("size", 6) => f64::from(self.rng.random_range(0..20)).into(),
             ("size", _) => self.rng.random_range(0..20i64).into(),
             (_, 0) => Value::Bytes("fish".into()),
             (_, choice) => self.phrase(choice % 4).into(),
@@ -135,7 +136,8 @@ impl IndexWorld {
         let word = |_| match self.rng.random_range(0..40) {
             0 => self.long_word(),
             1..10 => format!("rare{}", self.rng.random_range(0..60)),
-            _ => (*["fish", "FISH", "fishes", "Größe"].choose(&mut self.rng).unwrap()).into(),
+            _ => (*["fish", "FISH", "fishes", "Größe", "GROSSE"].choose(&mut self.rng).unwrap())
+                .into(),
         };
         (0..words).map(word).collect::<Vec<_>>().join(", ")
     }

@@ -3,6 +3,7 @@
 //! To find what a search missed, the usual arrangement is turned round: the searches are indexed,
 //! each by one of its terms, and every version of every entity is shown to that index once.
 
+use std::borrow::Cow;
 use std::cell::Cell;
 use std::hash::BuildHasher;
 
@@ -26,6 +27,8 @@ struct SearchChain<'r> {
     at: Position,
     search: Search,
     words: Vec<String>,
+    /// See [`for_each_word`].
+    has_known_words: bool,
     terms: Vec<TermHash>,
     /// Sorted.
     hits: Vec<&'r str>,
@@ -54,7 +57,7 @@ impl<'r> SearchChain<'r> {
     fn of(frame: &Frame<'r>) -> Self {
         let (page, search, hits): (RecordedPage<'_>, Search, _) = { frame.body }.take();
         let mut words = Vec::new();
-        for_each_word(&search.text, |word| words.push(word.to_owned()));
+        let has_known_words = for_each_word(&search.text, |word| words.push(word.to_owned()));
         let values = search.equals.iter().map(|(name, value)| value_term(name, value.as_ref()));
         let terms = values.chain(words.iter().map(|word| word_term(word))).collect();
         let start_is_known = page.token.is_none();
@@ -63,10 +66,11 @@ impl<'r> SearchChain<'r> {
             at: frame.position().expect("it was answered"),
             search,
             words,
+            has_known_words,
             terms,
             hits,
             whole: start_is_known && page.next.is_none(),
-            in_doubt: Cell::new(!start_is_known),
+            in_doubt: Cell::new(!start_is_known || !has_known_words),
         }
     }
 
@@ -88,11 +92,15 @@ impl<'r> SearchChain<'r> {
         if !rules::is_inside(&self.search.key_scope, entity.key) {
             return Some(false);
         }
-        let mut sure = true;
+        let mut sure = self.has_known_words;
         for (name, wanted) in &self.search.equals {
             if !entity.is_sure(name, self.at) {
                 sure = false;
-            } else if entity.cell(name, self.at).1 != Some(wanted.as_ref()) {
+            } else if !entity
+                .cell(name, self.at)
+                .1
+                .is_some_and(|it| rules::equals(it, wanted.as_ref()))
+            {
                 return Some(false);
             }
         }
@@ -101,7 +109,8 @@ impl<'r> SearchChain<'r> {
             if !entity.is_sure(name, self.at) {
                 text_is_sure = false;
             } else if let Some(ValueRef::String(text)) = entity.cell(name, self.at).1 {
-                for_each_word(text, |word| missing.retain(|wanted| *wanted != word));
+                text_is_sure &=
+                    for_each_word(text, |word| missing.retain(|wanted| *wanted != word));
             }
         }
         match missing.is_empty() {
@@ -276,21 +285,39 @@ impl Searchable<'_> {
     }
 }
 
-/// A word is a longest run of letters and digits, in lower case.
-pub(crate) fn for_each_word(text: &str, mut visit: impl FnMut(&str)) {
-    let (mut start, mut is_lower) = (0, true);
-    for (offset, character) in text.char_indices().chain([(text.len(), ' ')]) {
-        if character.is_alphanumeric() {
-            is_lower &= character.is_ascii() && !character.is_ascii_uppercase();
-            continue;
+/// The letters outside ASCII that are modelled, after what they count as.
+const ACCENTED: [(&str, &str); 9] = [
+    ("a", "àáâãäåÀÁÂÃÄÅ"),
+    ("c", "çÇ"),
+    ("e", "èéêëÈÉÊË"),
+    ("i", "ìíîïÌÍÎÏ"),
+    ("n", "ñÑ"),
+    ("o", "òóôõöøÒÓÔÕÖØ"),
+    ("ss", "ß"),
+    ("u", "ùúûüÙÚÛÜ"),
+    ("y", "ýÿÝ"),
+];
+
+/// A word is a longest run of letters and digits, in lower case and without accents. If `text` has
+/// a character that is not modelled, it visits nothing and returns false.
+pub(crate) fn for_each_word(text: &str, mut visit: impl FnMut(&str)) -> bool {
+    let mut text = Cow::Borrowed(text);
+    if !text.is_ascii() {
+        for (plain, letters) in ACCENTED {
+            text = text.replace(|it: char| letters.contains(it), plain).into();
         }
-        match &text[start..offset] {
-            "" => {}
-            word if is_lower => visit(word),
-            word => visit(&word.to_lowercase()),
+        if !text.is_ascii() {
+            return false;
         }
-        (start, is_lower) = (offset + character.len_utf8(), true);
     }
+    for word in text.split(|it: char| !it.is_ascii_alphanumeric()).filter(|it| !it.is_empty()) {
+        if word.bytes().any(|it| it.is_ascii_uppercase()) {
+            visit(&word.to_ascii_lowercase());
+        } else {
+            visit(word);
+        }
+    }
+    true
 }
 
 fn word_term(word: &str) -> TermHash {

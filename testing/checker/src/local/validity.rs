@@ -87,6 +87,7 @@ impl Validity<'_> {
                 for_each_word(&search.text, |_| terms += 1);
                 let is_indexed = |it: &(_, Value)| indexed.contains(&it.0) && value(it.1.as_ref());
                 (1..=limits::SEARCH_TERMS).contains(&terms)
+                    && (search.text.is_empty() || terms > search.equals.len())
                     && search.equals.iter().all(is_indexed)
                     && page(*limit)
                     && self.is_past(*at)

@@ -233,7 +233,7 @@ fn fields_in(condition: &Condition) -> Vec<Field> {
     }
 }
 
-fn same(a: &Value, b: &Value) -> bool {
+pub(super) fn same(a: &Value, b: &Value) -> bool {
     match (Digits::of(a), Digits::of(b)) {
         (None, None) => a == b,
         (a, b) => a == b,

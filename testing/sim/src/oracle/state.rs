@@ -8,6 +8,7 @@ use meridian_model::query::{Cell, Change, ChangeEvent, EntityState, KeyFilter, S
 use meridian_model::{Attributes, Field, Key, Position, Selection, Value, ValueRef, Write};
 
 use super::rights::is_inside;
+use super::serial::same;
 
 #[derive(Debug, Default)]
 pub(super) struct OracleState {
@@ -79,7 +80,10 @@ impl OracleState {
         let matches = |state: &EntityState| {
             let texts = kinds.text.iter().filter_map(|name| state.value(name)?.as_str());
             let found: Vec<String> = texts.flat_map(words).collect();
-            search.equals.iter().all(|(name, value)| state.value(name) == Some(value))
+            search
+                .equals
+                .iter()
+                .all(|(name, value)| state.value(name).is_some_and(|it| same(it, value)))
                 && words(&search.text).all(|word| found.contains(&word))
         };
         let visible = self.entities(at).filter(|(key, _)| is_inside(&search.key_scope, key));
@@ -104,6 +108,7 @@ impl OracleState {
 
 /// The clients write their texts in ASCII.
 fn words(text: &str) -> impl Iterator<Item = String> {
+    assert!(text.is_ascii(), "the oracle knows the words of no other text");
     let words = text.split(|letter: char| !letter.is_ascii_alphanumeric());
     words.filter(|word| !word.is_empty()).map(str::to_ascii_lowercase)
 }
