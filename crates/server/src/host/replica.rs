@@ -1,6 +1,7 @@
 //! Hosts a hub or a stripe replica, with its write-ahead log.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use meridian_model::{Instant, Peer};
 use meridian_protocol::disk::RecoveredDisk;
@@ -24,6 +25,8 @@ pub(super) struct HostedReplica {
 }
 
 impl HostedRole for HostedReplica {
+    const VOTES: bool = true;
+
     fn open(host: &Arc<RoleHost>, boot: BootId) -> Result<Self, RoleFailure> {
         let inbox = Arc::clone(&host.inbox);
         let report = move |synced: Result<_, _>| {
@@ -32,7 +35,8 @@ impl HostedRole for HostedReplica {
         let is_only_copy = !has_peers(&host.cluster, host.me);
         let (disk, found) =
             LogStore::open(&host.dir, &host.space, is_only_copy, host.disk.clone(), report)?;
-        let found = RecoveredDisk { identity: host.identity, ..found };
+        let mut found = RecoveredDisk { identity: host.identity, ..found };
+        found.identity.is_complete &= !host.was_resumed.load(Ordering::Relaxed);
         let (cluster, budget, now) =
             (Arc::clone(&host.cluster), host.resources.budget(host.me), host.clock.now());
         let role = catch(|| -> Box<dyn LogRole + Send> {

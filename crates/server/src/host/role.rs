@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use meridian_model::{Cluster, Instant, Peer, Region};
@@ -16,6 +17,7 @@ use meridian_stores::s3::S3Folder;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 
+use super::date::Pulse;
 use super::throttle::Throttle;
 use crate::inbox::{Inbox, InboxItem};
 use crate::metrics::LoopMetrics;
@@ -27,6 +29,9 @@ use crate::transport::Transport;
 pub(super) trait HostedRole: Send + Sized + 'static {
     /// The level at which the role is told that the disk is low on space.
     const LOW_ON_DISK_AT: SpaceLevel = SpaceLevel::Low;
+
+    /// Whether it votes, and so must be a new boot if its machine may have been resumed.
+    const VOTES: bool = false;
 
     /// The runtime on which the role is opened. Threads that it starts inherit that runtime's
     /// priority.
@@ -105,6 +110,9 @@ pub(crate) struct RoleHost {
     pub(crate) space: Arc<SpaceMonitor>,
     pub(crate) log_pool: Arc<LogPool>,
     pub(crate) clock: NodeClock,
+    pub(crate) pulse: Arc<Pulse>,
+    /// Its machine may have been resumed, which ends what the operator said of its disk.
+    pub(crate) was_resumed: AtomicBool,
     pub(crate) inbox: Arc<Inbox>,
     pub(crate) transport: Arc<Transport>,
     pub(crate) background: Handle,
