@@ -59,8 +59,8 @@ pub enum RebuildRefusal {
 struct RebuildAttempt {
     closes: Origin,
     boots: Vec<BootId>,
-    /// A sequencer may start at any moment, so this attempt must be the last.
-    is_final: bool,
+    /// Its stripes have been bootstrapped, and its hubs are being.
+    is_opening: bool,
 }
 
 #[derive(Debug)]
@@ -94,13 +94,14 @@ impl Rebuild {
             };
         }
         let boots: Vec<BootId> = replicas.iter().map(|(_, group)| group.boot).collect();
-        self.attempt.take_if(|attempt| attempt.boots != boots && !attempt.is_final);
+        // Its commands name the old boots. One may yet arrive, so the hubs abandon its epoch first.
+        self.attempt.take_if(|attempt| attempt.boots != boots);
         let leader = merger_leader(cluster, statuses);
         if self.attempt.is_none() && leader.is_none() {
             return wait(RebuildWait::Merger);
         }
         let attempt =
-            self.attempt.get_or_insert(RebuildAttempt { closes: log, boots, is_final: false });
+            self.attempt.get_or_insert(RebuildAttempt { closes: log, boots, is_opening: false });
         if log.epoch <= attempt.closes.epoch {
             let commands = abandon(&replicas, attempt.closes.epoch);
             if !commands.is_empty() && !Bug::CloseUnabandoned.is_planted() {
@@ -130,10 +131,10 @@ impl RebuildAttempt {
         let commands =
             empty.map(|((peer, _), boot)| (*peer, AdminCommand::Rebootstrap(*boot, epoch)));
         let (hubs, stripes): (Vec<_>, Vec<_>) = commands.partition(|(peer, _)| is_hub(*peer));
-        if !stripes.is_empty() && !self.is_final {
+        if !stripes.is_empty() && !self.is_opening {
             return RebuildStep::Wait(RebuildWait::Stripes, stripes);
         }
-        self.is_final = true;
+        self.is_opening = true;
         RebuildStep::Wait(RebuildWait::Opening, hubs)
     }
 }
@@ -182,8 +183,12 @@ fn sequencing(replicas: &[GroupMember<'_>], epoch: Epoch) -> Option<Peer> {
     let is_bootstrapped =
         |group: &GroupStatus| group.epoch == epoch && group.replica_state != ReplicaState::Empty;
     let bootstrapped = || hubs().filter(|(_, group)| is_bootstrapped(group));
-    let of_a_majority = bootstrapped().nth(hubs().count() / 2);
-    bootstrapped().find(|(_, group)| group.has_history()).or(of_a_majority).map(|(peer, _)| *peer)
+    // One that has restarted counts only beside all the others.
+    let has_restarted = |group: &GroupStatus| group.replica_state == ReplicaState::Unregistered;
+    let of_a_quorum = (bootstrapped().filter(|(_, group)| !has_restarted(group)))
+        .nth(hubs().count() / 2)
+        .or(bootstrapped().nth(hubs().count() - 1));
+    bootstrapped().find(|(_, group)| group.has_history()).or(of_a_quorum).map(|(peer, _)| *peer)
 }
 
 fn is_open(statuses: &StatusSnapshot<'_>, replicas: &[GroupMember<'_>], log: Origin) -> bool {

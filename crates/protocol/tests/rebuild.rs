@@ -115,3 +115,47 @@ fn two_hubs_in_each_of_two_regions_are_a_merger() {
 fn five_hubs_are_no_merger_unless_two_regions_have_two_each() {
     assert!(!finds_a_merger(&[(0, 0), (1, 0), (2, 0), (2, 1), (2, 2)]));
 }
+
+/// The west's hubs are in these states, just after the command has told them to bootstrap epoch 1.
+/// Those that are not registered have restarted since.
+fn step_after_a_restart(hubs: [ReplicaState; 3]) -> RebuildStep {
+    let file = ClusterFile::example(ClusterId(1), &["east", "central", "west"], 3, 1);
+    let (cluster, mut rebuild) = (Cluster::new(file).unwrap(), Rebuild::of(WEST));
+    let mut next = |epoch: Epoch, hubs: Option<[ReplicaState; 3]>| {
+        let mut all = Vec::from_iter(cluster.peers().filter_map(|it| status(it, epoch, hub(0, 0))));
+        for (peer, status) in all.iter_mut().filter(|(peer, _)| peer.region() == WEST) {
+            let (group, state) = match (status, hubs) {
+                (Status::Stripe(stripe), _) => (&mut stripe.group, ReplicaState::Registered),
+                (Status::Hub(hub), None) => (&mut hub.sequencer, ReplicaState::Empty),
+                (Status::Hub(hub), Some(hubs)) => {
+                    let state = hubs[peer.lane().unwrap().index()];
+                    hub.sequencer.boot = BootId(1 + u64::from(state != ReplicaState::Registered));
+                    (&mut hub.sequencer, state)
+                }
+                _ => unreachable!(),
+            };
+            (group.replica_state, group.term, group.abandoned) = (state, epoch.first_term(), false);
+        }
+        rebuild.next(&cluster, &all.iter().map(|(peer, status)| (*peer, status)).collect())
+    };
+    next(Epoch(0), None);
+    let RebuildStep::Wait(RebuildWait::Opening, commands) = next(Epoch(1), None) else { panic!() };
+    assert_eq!(commands.len(), 3);
+    next(Epoch(1), Some(hubs))
+}
+
+#[test]
+fn a_rebuild_starts_again_if_hubs_restart_as_it_opens_and_leave_no_quorum() {
+    use ReplicaState::{Empty, Registered, Unregistered};
+    for hubs in [[Empty; 3], [Registered, Empty, Empty], [Registered, Unregistered, Empty]] {
+        let empty = (0..3).filter(|lane| hubs[usize::from(*lane)] == Empty);
+        let commands = empty.map(|lane| (hub(2, lane), AdminCommand::Abandon(Epoch(1)))).collect();
+        assert_eq!(
+            step_after_a_restart(hubs),
+            RebuildStep::Wait(RebuildWait::Abandonment, commands)
+        );
+    }
+    for hubs in [[Registered, Registered, Empty], [Unregistered; 3]] {
+        assert_eq!(step_after_a_restart(hubs), RebuildStep::Wait(RebuildWait::Opening, Vec::new()));
+    }
+}
