@@ -25,6 +25,7 @@ class Operator(Auditor):
     def __init__(self, demo, record, seed):
         super().__init__(demo, record, seed)
         self.demo, self.changed_at, self.requirements = demo, 0, []
+        self.has_bad_disk = False
 
     @contextlib.contextmanager
     def change(self):
@@ -59,6 +60,7 @@ class Operator(Auditor):
         with self.change():
             nodes = self.demo.ask("fault", *words)["faults"][0]["nodes"]
         self.note(" ".join(words), "fault", fault=kind, nodes=nodes)
+        self.has_bad_disk |= kind in ("wipe", "old_disk")
         return nodes
 
     def heal(self):
@@ -183,8 +185,27 @@ class Operator(Auditor):
         self.note(f"vouch {region}")
         self.demo.ask("vouch", region)
 
+    def vouch_beside_a_bad_disk(self) -> None:
+        """With every node up, promise 19 lets a group wait only if it has an empty or old disk."""
+        advised_since: dict[str, float] = {}
+
+        def is_healthy() -> bool:
+            status, now = self.cluster.status(), self.record.now()
+            for region in REGIONS:
+                if f"meridian vouch {region}" not in str(status):
+                    advised_since.pop(region, None)
+                elif now > advised_since.setdefault(region, now) + STALL_SECONDS:
+                    self.vouch(region)
+                    del advised_since[region]
+            return bool(status.get("healthy"))
+
+        self.expect("healthy beside a bad disk", 22, is_healthy, HEALTH_TIMEOUT)
+
     def recover(self):
         self.heal()
+        if self.has_bad_disk:
+            self.vouch_beside_a_bad_disk()
+        self.has_bad_disk = False
         self.expect_health()
         self.record.add("objects", digests=self.demo.objects())
 

@@ -24,6 +24,7 @@ pub(crate) enum Cause {
     Forked,
     OldCopies,
     MostlyEmpty,
+    ShortOfQuorum,
     Superseded,
     Restored,
     Uncompared,
@@ -157,16 +158,25 @@ impl Cause {
             Self::Leaderless
             | Self::UndecidedTransactions
             | Self::UndecidedWrites
-            | Self::Backlog => {
-                &[Self::Destroyed, Self::Forked, Self::OldCopies, Self::MostlyEmpty, Self::CutOff]
-            }
+            | Self::Backlog => &[
+                Self::Destroyed,
+                Self::Forked,
+                Self::OldCopies,
+                Self::MostlyEmpty,
+                Self::ShortOfQuorum,
+                Self::CutOff,
+            ],
             Self::Recovering => &[
                 Self::Destroyed,
                 Self::Forked,
                 Self::OldCopies,
                 Self::MostlyEmpty,
+                Self::ShortOfQuorum,
                 Self::Uncompared,
             ],
+            Self::ShortOfQuorum => {
+                &[Self::Destroyed, Self::Forked, Self::OldCopies, Self::Uncompared]
+            }
             Self::OldCopies => &[Self::Forked],
             Self::NoDonor => &[Self::CutOff],
             Self::Restored => &[Self::Forked, Self::OldCopies],
@@ -185,6 +195,7 @@ impl Cause {
                 | Self::Forked
                 | Self::OldCopies
                 | Self::MostlyEmpty
+                | Self::ShortOfQuorum
                 | Self::Unconfirmed
                 | Self::UndecidedTransactions
                 | Self::UndecidedWrites
@@ -252,11 +263,19 @@ impl Cause {
                  gives up the regional acks that were not merged.",
                 "a-group-has-no-leader",
             ),
+            Self::ShortOfQuorum => remedy(
+                "Waiting for a missing replica or for your word, after a restart of {who}",
+                "A disk that has restarted may be an old copy, so it counts only beside both other \
+                 replicas of its group. Start the missing one from its newest disk. Or stop any \
+                 node of {region} that may have been put back to an earlier state, and run \
+                 `meridian vouch {region}`.",
+                "a-group-is-short-of-a-quorum",
+            ),
             Self::Superseded => remedy(
-                "Two processes have run as {who}",
-                "Run only the one with the newest disk, and restart it if it has lost its vote. An \
-                 earlier disk, or a backup of one, may leave its groups with no leader. Empty that \
-                 folder only if the newest disk is gone, since it may hold acked writes.",
+                "A later process has run as {who}",
+                "If the disk of that process exists, run the node from it, and from no other. An \
+                 older disk has no vote until both other replicas have taken it in, which they do \
+                 by themselves. If the node has not restarted since it lost its vote, restart it.",
                 "a-machine-is-replaced",
             ),
             Self::Restored => remedy(
@@ -406,6 +425,7 @@ mod tests {
             NoCopyLeft,
             NoDonor,
             MostlyEmpty,
+            ShortOfQuorum,
             Diverged,
             Unconfirmed,
             Uncompared,

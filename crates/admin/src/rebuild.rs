@@ -52,7 +52,14 @@ pub async fn rebuild(
 }
 
 fn describe(status: &ClusterStatus, region: &str, awaited: RebuildWait) -> String {
+    // A region that restarts as it opens, or another that has restarted, may have no quorum.
+    let stopped = status.short_of_a_quorum().first().and_then(|symptom| symptom.region);
     match awaited {
+        RebuildWait::Merger | RebuildWait::EpochEnd | RebuildWait::Opening
+            if let Some(name) = stopped.map(|it| status.cluster.region_name(it)) =>
+        {
+            format!("a missing replica of {name}, or for `meridian vouch {name}`")
+        }
         RebuildWait::Answer(peer) => format!("{} to answer", status.describe(peer)),
         RebuildWait::Merger => "the other regions to elect the merger's leader".into(),
         RebuildWait::Abandonment => format!("{region}'s hubs to abandon its old log"),

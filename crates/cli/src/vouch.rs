@@ -1,4 +1,4 @@
-//! `meridian vouch`: an operator's word that a restarted region's disks are intact.
+//! `meridian vouch`: an operator's word that the disks of a region's running nodes are intact.
 
 use std::sync::Arc;
 
@@ -10,8 +10,9 @@ use crate::context::{Exit, GlobalArgs};
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Never run this for a region that came back from snapshots or backups: acked \
-writes and verdicts could be lost. It holds until the region next restarts. See \
+    after_help = "Run this when `meridian status` says to. First stop any node of the region that was \
+put back to a snapshot or a backup, or whose successor may still exist: otherwise acked writes and \
+verdicts could be lost. It holds for each node until that next restarts. See \
 docs/operations/runbook.md."
 )]
 pub(crate) struct VouchArgs {
@@ -24,7 +25,9 @@ pub(crate) async fn run(context: &GlobalArgs, args: VouchArgs) -> Result<Exit> {
         return Ok(context.usage_error(&format!("the cluster has no region called {name:?}")));
     };
     let replicas = meridian_admin::vouch(&ClusterStatus::take(&cluster).await, region).await?;
-    let text = format!("{replicas} replicas of {name} now take its disks to be intact.");
+    let text = format!(
+        "{replicas} replicas of {name} have been told that their disks are intact. `meridian status` shows whether anything still waits."
+    );
     context.print(&json!({"region": name, "replicas": replicas}), &text);
     Ok(Exit::Success)
 }

@@ -22,6 +22,7 @@ mod read_ahead;
 mod retention;
 mod router;
 mod tape;
+mod vouching;
 
 pub use catch_up::CatchUpCredit;
 pub use catch_up_pace::CatchUpPace;
@@ -40,6 +41,7 @@ pub use publisher::{Publisher, RecordSource};
 pub use retention::Retention;
 pub use router::{Router, StandbyRouter, spares};
 pub use tape::{CommittedTape, Tape};
+pub use vouching::awaiting_word;
 
 /// A follower that lacks more of a regional log than this is seconds behind: it has a backlog.
 const BACKLOG_RECORDS: u64 = 500;

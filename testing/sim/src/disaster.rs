@@ -12,11 +12,12 @@ use std::time::Duration;
 
 use meridian_model::{Lane, Peer, Region, Stripe};
 use meridian_protocol::Trouble;
-use meridian_protocol::rebuild::{Rebuild, RebuildStep, RebuildWait, StatusSnapshot};
+use meridian_protocol::rebuild::{Rebuild, RebuildStep, RebuildWait};
 use meridian_protocol::status::Status;
 
 use crate::clients::{self, probe};
 use crate::faults::{Fault, Nemesis, Scope};
+use crate::operator::statuses;
 use crate::rng::SimRng;
 use crate::scenario::CONVERGENCE;
 use crate::tasks::{Sim, TaskHandle};
@@ -327,8 +328,4 @@ async fn latecomer(sim: Sim, region: Region) {
         world.coverage.note("rebuild: late commands met an unmerged ack");
     }
     held.into_iter().for_each(|(peer, admin)| world.send_admin(peer, admin));
-}
-
-fn statuses<'a>(sim: &Sim, world: &'a World) -> StatusSnapshot<'a> {
-    sim.plan.cluster.peers().filter_map(|peer| Some((peer, world.status(peer)?))).collect()
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use meridian_model::cluster::RoleName;
 use meridian_model::{Cluster, Peer, Region, Shard, StoreKind, Stripe};
-use meridian_protocol::status::{GroupStatus, Status, StoreActivity};
+use meridian_protocol::status::{Status, StoreActivity};
 use meridian_protocol::{AdminCommand, ReplicaState};
 
 use crate::grey::GreyPattern;
@@ -356,54 +356,14 @@ impl Nemesis {
             peers.push(peer);
             if self.weaken(peer) {
                 world.narrate(format_args!("{peer} gets the bad disk"));
-                damaged.push((peer, world.is_of_a_replaced_disk(peer, &disk)));
+                damaged.push(peer);
                 world.swap_disk(peer, disk);
             }
         }
         self.sim.sleep(span).await;
         peers.iter().for_each(|peer| self.sim.world().restart(*peer));
-        for (peer, is_of_a_replaced_disk) in damaged {
-            if is_of_a_replaced_disk {
-                self.empty_if_refused(peer).await;
-            }
+        for peer in damaged {
             self.await_recovery(peer).await;
-        }
-    }
-
-    /// A group cannot tell such a disk from a replaced machine's, and takes it in only if both other
-    /// members are registered. The operator empties it, as `status` says, only if a group can never
-    /// have a leader again: all three are up, one is refused, and another is unregistered. A merger
-    /// that spans regions has other voters, and so has no such excuse.
-    // Known issue: earlier-disk-stops-its-group.
-    async fn empty_if_refused(&self, peer: Peer) {
-        use ReplicaState::{Registered, Superseded, Unregistered};
-        let is_refused = |world: &World| {
-            let mut groups = world.status(peer).into_iter().flat_map(Status::groups);
-            groups.any(|group| group.replica_state == Superseded)
-        };
-        let is_taken_in = |world: &World| {
-            let is_registered = |it: &GroupStatus| it.replica_state == Registered;
-            world.status(peer).is_some_and(|status| status.groups().all(is_registered))
-        };
-        loop {
-            self.sim.until(|world| is_taken_in(world) || is_refused(world)).await;
-            if is_taken_in(&self.sim.world()) {
-                return;
-            }
-            self.sim.sleep(Duration::from_secs(5)).await;
-            let mut world = self.sim.world();
-            let is_stuck = |nth| {
-                let state = |peer| Some(world.status(peer)?.groups().nth(nth)?.replica_state);
-                let states = self.cluster().lanes().map(|lane| state(peer.in_lane(lane)));
-                let states: Option<Vec<_>> = states.collect();
-                state(peer) == Some(Superseded)
-                    && states.is_some_and(|it| it.contains(&Unregistered))
-            };
-            if is_stuck(0) || (self.cluster().regions().len() == 1 && is_stuck(1)) {
-                world.crash(peer);
-                world.swap_disk(peer, Backup::default());
-                world.restart(peer);
-            }
         }
     }
 

@@ -10,6 +10,7 @@ use meridian_protocol::ReplicaState;
 use meridian_protocol::status::Status;
 
 use crate::faults::{Nemesis, Scope};
+use crate::operator::members_beside;
 use crate::rng::SimRng;
 use crate::tasks::Sim;
 use crate::world::{Backup, NodeIndex, World, both_ways};
@@ -55,12 +56,8 @@ pub(crate) async fn run(sim: &Sim, nemesis: &Nemesis, victim: NodeIndex, span: D
 /// The successor must catch up with no help. But an old machine that had yet to catch up was a
 /// second bad disk, and may have been registered last. If the successor says so, it is restarted.
 async fn await_successor(sim: &Sim, peer: Peer, old: &Status, had_caught_up: bool) {
-    let is_member = |other: &Peer| match (peer, *other) {
-        (Peer::Hub { .. }, Peer::Hub { .. }) => true,
-        _ => other.lane().is_some_and(|lane| peer.in_lane(lane) == *other),
-    };
-    let members: Vec<Peer> =
-        sim.plan.cluster.peers().filter(|other| *other != peer && is_member(other)).collect();
+    let mut members = members_beside(&sim.plan.cluster, peer);
+    members.retain(|other| *other != peer);
     let is_superseded = |world: &World| {
         let mut groups = world.status(peer).into_iter().flat_map(Status::groups);
         !had_caught_up && groups.any(|group| group.replica_state == ReplicaState::Superseded)
@@ -69,6 +66,7 @@ async fn await_successor(sim: &Sim, peer: Peer, old: &Status, had_caught_up: boo
     sim.until(|world| is_caught_up(world, peer, old, &members) || is_superseded(world)).await;
     let mut world = sim.world();
     if is_superseded(&world) {
+        world.coverage.note("operator: restarted a successor");
         world.crash(peer);
         world.restart(peer);
     }

@@ -9,16 +9,17 @@ use meridian_model::cluster::ClusterFile;
 use meridian_model::{
     Bookmark, Cluster, ClusterId, Lane, Outcome, Peer, Region, Selection, Stripe,
 };
-use meridian_protocol::ReplicaState::Superseded;
 use meridian_protocol::planted::{Bug, plant};
-use meridian_protocol::status::{GroupStatus, Status};
+use meridian_protocol::status::Status;
 use meridian_protocol::{AdminCommand, Message, Trouble};
+use meridian_replication::awaiting_word;
 
 use crate::clients::probe::{self, RequiredService};
 use crate::clients::transact;
 use crate::faults::{Fault, Nemesis, Scope};
 use crate::flood::Flood;
 use crate::load::{SteadyLoad, TIMEOUT, serial_write, set_serial, shipment};
+use crate::operator::statuses;
 use crate::oracle::{CallContext, OperationId};
 use crate::plan::{Scenario, SimPlan};
 use crate::scenario::{CONVERGENCE, vouch};
@@ -124,6 +125,63 @@ async fn assert_waits(sim: &Sim, region: Region) {
     }
 }
 
+/// The region decides nothing, `status` asks for a word for just these, and that ends the wait.
+async fn assert_waits_until_vouched_for(sim: &Sim, region: Region, restarted: &[Peer]) {
+    sim.sleep(LONG).await;
+    let call = transact(None, Vec::new(), vec![set_serial(shipment(3), 3)]);
+    assert_eq!(sim.ask(sim.plan.cluster.gateways(region)[0], call, LONG).await, None);
+    let awaiting = awaiting_word(&sim.plan.cluster, &statuses(sim, &sim.world()));
+    assert_eq!(awaiting, restarted.iter().copied().filter(|it| it.lane().is_some()).collect());
+    vouch(sim, region);
+    assert_serves(sim, &[region], ALL).await;
+}
+
+fn machine(sim: &Sim, region: Region, nth: usize) -> Vec<Peer> {
+    Nemesis::new(sim).peers(Scope::Node, first_node(sim, region) + nth)
+}
+
+#[test]
+fn a_region_with_one_machine_down_and_one_restarted_waits_until_it_is_vouched_for() {
+    for plan in [SimPlan::demo, || compact(&["east"], 3)] {
+        story(plan, async |sim| {
+            machine(sim, EAST, 2).iter().for_each(|peer| sim.world().crash(*peer));
+            restart(sim, &machine(sim, EAST, 1), Vec::new()).await;
+            assert_waits_until_vouched_for(sim, EAST, &machine(sim, EAST, 1)).await;
+            machine(sim, EAST, 2).iter().for_each(|peer| sim.world().restart(*peer));
+        });
+    }
+}
+
+#[test]
+fn the_word_for_one_region_brings_back_the_merger_while_another_is_away() {
+    story(SimPlan::demo, async |sim| {
+        let links = cut_off(sim, WEST);
+        machine(sim, EAST, 2).iter().for_each(|peer| sim.world().crash(*peer));
+        restart(sim, &machine(sim, EAST, 1), Vec::new()).await;
+        assert_waits_until_vouched_for(sim, EAST, &machine(sim, EAST, 1)).await;
+        assert_serves(sim, &[CENTRAL], ALL).await;
+        machine(sim, EAST, 2).iter().for_each(|peer| sim.world().restart(*peer));
+        sim.world().network.heal(&links);
+    });
+}
+
+#[test]
+fn a_region_that_loses_power_and_one_disk_waits_until_it_is_vouched_for() {
+    for plan in [SimPlan::demo, || compact(&["east"], 3)] {
+        story(plan, async |sim| {
+            commit(sim, EAST).await;
+            let mut lost = machine(sim, EAST, 2);
+            lost.retain(|peer| peer.lane().is_some());
+            lost.iter().for_each(|peer| sim.world().crash(*peer));
+            lost.iter().for_each(|peer| sim.world().swap_disk(*peer, Backup::default()));
+            restart(sim, &peers(sim, EAST), Vec::new()).await;
+            lost.iter().for_each(|peer| sim.world().restart(*peer));
+            let intact = [machine(sim, EAST, 0), machine(sim, EAST, 1)].concat();
+            assert_waits_until_vouched_for(sim, EAST, &intact).await;
+        });
+    }
+}
+
 /// East and central commit a transaction. Central is put back to before that, and meets west. East
 /// is then cut off, or else each of its messages is this much later.
 async fn central_forgets_a_verdict(sim: &Sim, easts_delay: Option<Duration>, loses_a_disk: bool) {
@@ -159,7 +217,12 @@ fn a_verdict_survives_while_the_region_that_has_it_is_away() {
 fn a_verdict_survives_while_the_region_that_has_it_is_distant() {
     const DELAY: Option<Duration> = Some(Duration::from_millis(900));
     story(SimPlan::demo, async |sim| central_forgets_a_verdict(sim, DELAY, false).await);
-    story(SimPlan::demo, async |sim| central_forgets_a_verdict(sim, DELAY, true).await);
+    story(SimPlan::demo, async |sim| {
+        central_forgets_a_verdict(sim, DELAY, true).await;
+        // Its sequencer has one empty disk and two old ones, for which nobody can vouch.
+        assert_serves(sim, &[EAST, WEST], ALL).await;
+        disaster::start_over(sim, first_node(sim, CENTRAL)).await;
+    });
 }
 
 #[test]
@@ -189,12 +252,20 @@ async fn two_regions_outlive_a_blackout(sim: &Sim) {
     commit(sim, WEST).await;
     let empty = peers(sim, WEST).into_iter().map(|peer| (peer, Backup::default()));
     restart(sim, &Vec::from_iter(sim.plan.cluster.peers()), empty.collect()).await;
+    for region in [EAST, CENTRAL] {
+        sim.sleep(LONG / 2).await;
+        let call = transact(None, Vec::new(), vec![set_serial(shipment(3), 3)]);
+        assert_eq!(sim.ask(sim.plan.cluster.gateways(region)[0], call, LONG / 2).await, None);
+        let awaiting = awaiting_word(&sim.plan.cluster, &statuses(sim, &sim.world()));
+        assert!(hubs(sim, region).iter().all(|hub| awaiting.contains(hub)), "{awaiting:?}");
+        vouch(sim, region);
+    }
     assert_serves(sim, &[EAST, CENTRAL], ALL).await;
     disaster::start_over(sim, first_node(sim, WEST)).await;
 }
 
 #[test]
-fn after_a_blackout_two_regions_go_on_once_the_third_is_started_empty() {
+fn after_a_blackout_two_regions_beside_an_empty_one_wait_until_both_are_vouched_for() {
     story(SimPlan::demo, two_regions_outlive_a_blackout);
 }
 
@@ -233,7 +304,7 @@ fn a_cut_off_region_takes_regional_writes_once_it_is_vouched_for_until_it_restar
 }
 
 #[test]
-fn hubs_that_did_not_restart_vouch_for_stripes_that_did() {
+fn stripes_that_restart_under_running_hubs_need_only_one_other_region() {
     story(SimPlan::demo, async |sim| {
         let (links, mut others) = (cut_off(sim, WEST), peers(sim, CENTRAL));
         others.retain(|it| !matches!(it, Peer::Hub { .. }));
@@ -262,24 +333,10 @@ fn hubs_that_have_all_restarted_say_that_they_wait_and_go_on_at_the_operators_wo
     });
 }
 
-// Known issue: restarted-hubs-wait.
-#[test]
-#[should_panic(expected = "stalled past")]
-fn hubs_that_have_all_restarted_beside_running_stripes_need_no_operator() {
-    story(SimPlan::demo, async |sim| {
-        cut_off(sim, WEST);
-        sim.sleep(2 * MOMENT).await;
-        restart(sim, &hubs(sim, CENTRAL), Vec::new()).await;
-        assert_serves(sim, &[EAST, CENTRAL], ALL).await;
-    });
-}
-
 /// A hub's folder is backed up while it waits to start on a new disk. Once it has been taken in there,
-/// it is given that backup, just as its region restarts. No operator is allowed to help.
-// Known issue: earlier-disk-stops-its-group.
+/// it is given that backup, just as its region restarts.
 #[test]
-#[should_panic(expected = "the group has stopped beside a superseded hub")]
-fn a_region_that_restarts_goes_on_with_a_hubs_backup_from_just_before_its_move() {
+fn a_region_that_restarts_with_a_hubs_backup_from_before_its_move_waits_until_it_is_vouched_for() {
     let plan = || compact(&["east"], 3);
     story(plan, async |sim| {
         let (hub, nemesis) = (hubs(sim, EAST)[2], Nemesis::new(sim));
@@ -296,11 +353,7 @@ fn a_region_that_restarts_goes_on_with_a_hubs_backup_from_just_before_its_move()
 
         give_a_copy(second, MOMENT);
         restart(sim, &peers(sim, EAST), Vec::new()).await;
-        sim.sleep(2 * LONG).await;
-        let is_stuck = |it: &GroupStatus| it.replica_state == Superseded && it.leader.is_none();
-        let has_stopped = sim.world().status(hub).unwrap().groups().any(is_stuck);
-        assert!(!has_stopped, "the group has stopped beside a superseded hub");
-        assert_serves(sim, &[EAST], ALL).await;
+        assert_waits_until_vouched_for(sim, EAST, &hubs(sim, EAST)[..2]).await;
     });
 }
 
@@ -394,7 +447,7 @@ fn a_hub_that_missed_some_blocks_does_not_speak_for_those_that_have_lost_them() 
 }
 
 #[test]
-fn after_a_blackout_a_region_that_was_once_rebuilt_goes_on_beside_an_empty_one() {
+fn after_a_blackout_a_region_that_was_once_rebuilt_can_be_vouched_for_beside_an_empty_one() {
     story(SimPlan::demo, async |sim| {
         disaster::start_over(sim, first_node(sim, CENTRAL)).await;
         two_regions_outlive_a_blackout(sim).await;
@@ -568,7 +621,7 @@ fn a_late_message_from_a_dead_leader_does_not_hide_that_the_disks_are_old() {
 #[test]
 fn a_cut_off_region_that_has_lost_power_can_then_lose_any_machine() {
     story(SimPlan::demo, async |sim| {
-        let machine = |nth| Nemesis::new(sim).peers(Scope::Node, first_node(sim, WEST) + nth);
+        let machine = |nth| machine(sim, WEST, nth);
         machine(0).iter().for_each(|peer| sim.world().crash(*peer));
         for serial in 10..30 {
             call(sim, EAST, regional(serial), None).await.unwrap();
@@ -594,7 +647,7 @@ fn a_cut_off_region_that_has_lost_power_can_then_lose_any_machine() {
 fn a_cut_off_region_can_lose_any_machine_after_one_that_is_short_of_room_has_restarted() {
     let small_disks = || SimPlan::demo().with_scenario(Scenario::Flood(Flood::Writes));
     story(small_disks, async |sim| {
-        let machine = |nth| Nemesis::new(sim).peers(Scope::Node, first_node(sim, WEST) + nth);
+        let machine = |nth| machine(sim, WEST, nth);
         let abroad = [hubs(sim, CENTRAL), hubs(sim, WEST)].concat();
         abroad.iter().for_each(|hub| sim.world().starve(*hub, Some(EAST)));
         machine(0).iter().for_each(|peer| sim.world().crash(*peer));
@@ -715,25 +768,60 @@ fn stripes_that_are_restored_under_running_hubs_stall_no_other_region() {
     }
 }
 
-/// West's stripes ship batches that their hubs never hear of, and then lose them. So the hubs vouch
-/// for stripes that go on to use the same numbers. No promise covers that, but it must stay in west.
+/// West's stripes ship batches that their hubs never hear of, and lose them while west is cut off.
+async fn stripes_lose_what_no_block_names(sim: &Sim) -> Vec<Link> {
+    let (hubs, mut stripes) = (hubs(sim, WEST), peers(sim, WEST));
+    stripes.retain(|peer| matches!(peer, Peer::Stripe { .. }));
+    let is_report = |it: &Message| matches!(it, Message::StripeReport(_));
+    hubs.iter().for_each(|hub| sim.world().drop_messages(*hub, is_report));
+    let snapshots = back_up(sim, &stripes);
+    crate::fork::keep_writing(sim, WEST, MOMENT).await;
+    sim.sleep(2 * MOMENT).await;
+    let links = cut_off(sim, WEST);
+    stripes.iter().for_each(|peer| sim.world().crash(*peer));
+    sim.sleep(MOMENT).await;
+    snapshots.into_iter().for_each(|(peer, disk)| sim.world().swap_disk(peer, disk));
+    sim.world().allow_fork(WEST);
+    stripes.iter().for_each(|peer| sim.world().restart(*peer));
+    hubs.iter().for_each(|hub| sim.world().drop_messages(*hub, |_| false));
+    links
+}
+
+#[test]
+fn stripes_that_are_restored_under_running_hubs_give_no_ack_that_a_rebuild_would_lose() {
+    story(SimPlan::demo, async |sim| {
+        let links = stripes_lose_what_no_block_names(sim).await;
+        let ack = sim.ask(sim.plan.cluster.gateways(WEST)[0], regional(2), LONG).await;
+        assert_eq!(ack, None, "an ack on a fork");
+        sim.world().network.heal(&links);
+        assert_serves(sim, &[EAST, CENTRAL], ALL).await;
+        disaster::start_over(sim, first_node(sim, WEST)).await;
+    });
+}
+
+#[test]
+fn stripes_that_have_all_restarted_in_a_cut_say_that_they_wait_and_go_on_at_the_operators_word() {
+    story(SimPlan::demo, async |sim| {
+        let (links, mut stripes) = (cut_off(sim, WEST), peers(sim, WEST));
+        stripes.retain(|peer| matches!(peer, Peer::Stripe { .. }));
+        restart(sim, &stripes, Vec::new()).await;
+        assert_eq!(sim.ask(sim.plan.cluster.gateways(WEST)[0], regional(2), LONG).await, None);
+        for stripe in stripes {
+            let trouble = sim.world().status(stripe).and_then(Status::trouble);
+            assert_eq!(trouble, Some(Trouble::Uncompared), "{stripe}");
+        }
+        vouch(sim, WEST);
+        assert_serves(sim, &[WEST], REGIONAL).await;
+        sim.world().network.heal(&links);
+    });
+}
+
+/// A wrong word lets the stripes use the same numbers again. That must stay in west.
 #[test]
 fn hubs_that_were_out_of_touch_with_restored_stripes_ship_no_block_of_their_fork() {
     story(SimPlan::demo, async |sim| {
-        let (hubs, mut stripes) = (hubs(sim, WEST), peers(sim, WEST));
-        stripes.retain(|peer| matches!(peer, Peer::Stripe { .. }));
-        let is_report = |it: &Message| matches!(it, Message::StripeReport(_));
-        hubs.iter().for_each(|hub| sim.world().drop_messages(*hub, is_report));
-        let snapshots = back_up(sim, &stripes);
-        crate::fork::keep_writing(sim, WEST, MOMENT).await;
-        sim.sleep(2 * MOMENT).await;
-        let links = cut_off(sim, WEST);
-        stripes.iter().for_each(|peer| sim.world().crash(*peer));
-        sim.sleep(MOMENT).await;
-        snapshots.into_iter().for_each(|(peer, disk)| sim.world().swap_disk(peer, disk));
-        sim.world().allow_fork(WEST);
-        stripes.iter().for_each(|peer| sim.world().restart(*peer));
-        hubs.iter().for_each(|hub| sim.world().drop_messages(*hub, |_| false));
+        let links = stripes_lose_what_no_block_names(sim).await;
+        vouch(sim, WEST);
         sim.sleep(3 * MOMENT).await;
         sim.world().network.heal(&links);
         sim.sleep(LONG).await;

@@ -13,7 +13,9 @@ use crate::faults::{Fault, Nemesis, Scope};
 use crate::plan::{NetworkConditions, Scenario};
 use crate::tasks::{Sim, TaskHandle};
 use crate::world::{World, regions_of_nodes};
-use crate::{busy_recovery, disaster, fast_clocks, flood, fork, grey, rollback, snapshots};
+use crate::{
+    busy_recovery, disaster, fast_clocks, flood, fork, grey, operator, rollback, snapshots,
+};
 
 /// What a cluster with nothing broken is given to settle down, however badly it was broken before.
 pub(crate) const CONVERGENCE: Duration = Duration::from_secs(30);
@@ -25,6 +27,7 @@ const RETURN: Duration = Duration::from_secs(2);
 
 /// Runs the plan's scenario to its end.
 pub(crate) async fn run(sim: &Sim) {
+    sim.spawn(operator::attend(sim.clone()));
     let tasks = match sim.plan.scenario.clone() {
         Scenario::Calm => calm(sim),
         Scenario::Single(fault) => single(sim, fault).await,
@@ -82,7 +85,11 @@ pub(crate) fn vouch(sim: &Sim, region: Region) {
 }
 
 /// Sends each replica a command that names its boot.
-fn command(sim: &Sim, peers: impl Iterator<Item = Peer>, command: fn(BootId) -> AdminCommand) {
+pub(crate) fn command(
+    sim: &Sim,
+    peers: impl Iterator<Item = Peer>,
+    command: fn(BootId) -> AdminCommand,
+) {
     for peer in peers {
         let mut world = sim.world();
         let boot = world.status(peer).and_then(|status| Some(status.groups().next()?.boot));

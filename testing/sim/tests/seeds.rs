@@ -18,9 +18,7 @@ fn a_rebuild_ends_though_one_disk_is_slow_and_the_leader_restarts() {
     replay(1_000_021_236);
 }
 
-// Known issue: earlier-disk-stops-its-group.
 #[test]
-#[should_panic(expected = "still waiting for the clients to finish")]
 fn a_region_restarts_just_as_a_hub_gets_its_second_old_disk() {
     replay(1_020_497);
 }

@@ -9,24 +9,21 @@ use std::time::Duration;
 
 use meridian_model::{Index, Instant, Peer};
 use meridian_protocol::timing::FAILURE_TIMEOUT;
-use meridian_protocol::{Effect, ForkCheck, Message, RaftEnvelope, ReplicaState, SendTo};
+use meridian_protocol::{ForkCheck, RaftEnvelope, ReplicaState};
 use protobuf::Message as _;
+use raft::StateRole;
 use raft::eraftpb::MessageType::{self, *};
 use raft::eraftpb::{EntryType, Message as RaftMessage};
-use raft::{StateRole, vote_resp_msg_type};
 
 use super::{GATED_APPENDS, LogEnd, MemberState, RaftGroup, raft_id, storage};
 
-/// An empty replica is taken as proof that the other disks are good only after this long without a
-/// leader.
-const LAST_RESORT: Duration = Duration::from_secs(2);
 /// An append that leaves a gap waits this long for those that it may have overtaken.
 const REORDERING: Duration = Duration::from_millis(25);
 /// In appends. A replica that is catching up has far more waiting than it needs the data for yet.
 const NEAR_THE_GATE: usize = 64;
 
 impl RaftGroup {
-    pub fn receive(&mut self, now: Instant, from: Peer, raft: RaftEnvelope, out: &mut Vec<Effect>) {
+    pub fn receive(&mut self, now: Instant, from: Peer, raft: RaftEnvelope) {
         let sender = self.members.iter().position(|member| member.peer == from);
         let Some(sender) = sender.filter(|sender| *sender != self.me) else { return };
         let message = RaftMessage::parse_from_carllerche_bytes(&raft.body).ok();
@@ -49,8 +46,7 @@ impl RaftGroup {
         match message.msg_type {
             // The campaign may be older than this boot, which may have voted in it and forgotten.
             MsgRequestVote if self.replica_state != ReplicaState::Registered && !for_this_boot => {}
-            MsgRequestVote | MsgRequestPreVote if empty => self.announce_empty(&message, out),
-            MsgTimeoutNow if empty => {}
+            MsgRequestVote | MsgRequestPreVote | MsgTimeoutNow if empty => {}
             MsgTimeoutNow => self.invitation = Some((now, message)),
             MsgRequestPreVote => {
                 self.on_pre_vote(now, sender, message);
@@ -95,18 +91,6 @@ impl RaftGroup {
             MsgAppend if self.tape().is_backed_up() => {}
             MsgAppend if self.config.wide_area => self.hold_at_gate(now, message),
             _ => self.node.step(message),
-        }
-    }
-
-    /// Like [`Self::receive`], for a replica that must stay out of its group for now. An empty one
-    /// still tells candidates that it is empty, which may be what lets the others form a quorum.
-    pub fn abstain(&mut self, now: Instant, from: Peer, raft: RaftEnvelope, out: &mut Vec<Effect>) {
-        let is_vote_request =
-            |it: RaftMessage| matches!(it.msg_type, MsgRequestVote | MsgRequestPreVote);
-        if self.replica_state == ReplicaState::Empty
-            && RaftMessage::parse_from_carllerche_bytes(&raft.body).is_ok_and(is_vote_request)
-        {
-            self.receive(now, from, raft, out);
         }
     }
 
@@ -157,26 +141,13 @@ impl RaftGroup {
         self.gated.truncate(GATED_APPENDS);
     }
 
-    /// An empty replica answers every candidate, to show that it is empty. The answer is no vote.
-    fn announce_empty(&mut self, request: &RaftMessage, effects: &mut Vec<Effect>) {
-        let answer = RaftMessage {
-            msg_type: vote_resp_msg_type(request.msg_type),
-            from: request.to,
-            to: request.from,
-            term: request.term,
-            ..RaftMessage::default()
-        };
-        for (candidate, raft) in self.address(vec![answer]) {
-            effects.send(candidate, Message::Raft(self.tape().id(), raft));
-        }
-    }
-
     /// Records the sender's state, and forgets its earlier boot if it has restarted. Returns
     /// whether to accept the message: a superseded process is heard only while its successor is
     /// silent.
     fn note_peer_boot(&mut self, now: Instant, sender: usize, raft: &RaftEnvelope) -> bool {
+        let claim = raft.disk.as_ref();
         let replica_state =
-            self.weigh(sender, Some(raft.boot), raft.replica_state, raft.incarnation, raft.disk);
+            self.weigh(sender, Some(raft.boot), raft.replica_state, raft.incarnation, claim);
         let member = &mut self.members[sender];
         let is_rival = member.boot.is_some_and(|known| known != raft.boot);
         let is_heard = now - member.heard_at <= FAILURE_TIMEOUT;
@@ -184,7 +155,7 @@ impl RaftGroup {
             return false;
         }
         (member.replica_state, member.fitness) = (replica_state, raft.fitness);
-        (member.heard_at, member.disk) = (now, raft.disk.map(|claim| claim.id));
+        (member.heard_at, member.awaits_registration) = (now, claim.is_some());
         let known = member.boot.replace(raft.boot);
         if is_rival {
             (member.grants, member.log_end) = (Vec::new(), LogEnd::default());
@@ -216,21 +187,12 @@ impl RaftGroup {
         let MemberState { grants, replica_state, .. } = &mut self.members[voter];
         grants.retain(|(earlier, _)| earlier.msg_type != grant.msg_type);
         grants.push((grant, *replica_state));
-        let cast = |(at, member): (usize, &MemberState)| match member.grant(wanted) {
-            _ if at == self.me => Some(self.replica_state()),
-            grant => grant.map(|(_, replica_state)| *replica_state),
-        };
-        let votes: Vec<Option<ReplicaState>> = self.members.iter().enumerate().map(cast).collect();
-        let is_last_resort = self.timer.leaderless_for(now) >= LAST_RESORT + 2 * self.round_trip;
-        let is_good = |at: &usize| self.voter_set.is_proved_good(*at, |it| votes[it]);
-        let trusted = Vec::from_iter((0..votes.len()).filter(|at| is_last_resort && is_good(at)));
-        let weight = |at: usize| match votes[at] {
-            _ if trusted.contains(&at) => ReplicaState::Registered,
-            vote => vote.unwrap_or(ReplicaState::Empty),
+        let weight = |at: usize| match self.members[at].grant(wanted) {
+            _ if at == self.me => self.replica_state(),
+            grant => grant.map_or(ReplicaState::Empty, |(_, replica_state)| *replica_state),
         };
         if self.voter_set.is_quorum(weight) && !self.defer_to_fitter_voter(now, wanted) {
             self.win(now, wanted.0);
-            self.trust(now, trusted.into_iter());
         }
     }
 

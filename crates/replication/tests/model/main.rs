@@ -83,6 +83,8 @@ const THREE: Bounds = Bounds {
     restoration: false,
     is_declared: false,
     replacement: false,
+    revival: false,
+    vouching: false,
 };
 /// Among three, a registration needs everybody else. Among five, a stale leader can go unaware of
 /// one.
@@ -106,12 +108,7 @@ fn three_with_a_bad_disk() {
 fn three_with_one_bad_disk_after_another() {
     check(
         Bounds { elections: 1, terms: 2, restarts: 1, bad_disks: 2, ..THREE },
-        &[
-            (FreshRegistration, Lost),
-            (CommittedRegistration, Lost),
-            (EmptyNamesCampaign, Forked),
-            (JoinFirst, Lost),
-        ],
+        &[(FreshRegistration, Lost), (CommittedRegistration, Lost)],
     );
 }
 
@@ -130,6 +127,18 @@ fn three_with_a_replaced_machine_and_then_a_bad_disk() {
 fn three_with_a_replaced_machine_and_records_enough_to_fork() {
     let bounds = Bounds { elections: 1, terms: 2, records: 3, replacement: true, ..THREE };
     check(bounds, &[(Supersede, Forked)]);
+}
+
+#[test]
+fn three_with_a_replaced_machine_that_is_restarted_or_emptied_beside_a_bad_disk() {
+    let bounds = Bounds { elections: 1, terms: 2, bad_disks: 2, revival: true, ..THREE };
+    let needed = [(MissedBoot, Lost), (EmptyProvesNothing, Lost)];
+    check(Bounds { replacement: true, ..bounds }, &needed);
+}
+
+#[test]
+fn three_with_a_bad_disk_and_an_operators_word_for_the_others() {
+    check(Bounds { restarts: 2, elections: 1, terms: 2, vouching: true, ..THREE }, &[]);
 }
 
 #[test]

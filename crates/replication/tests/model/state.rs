@@ -91,6 +91,7 @@ pub(crate) struct ModelReplica {
     // In its memory.
     /// When it started, until it is registered.
     pub boot: Option<ModelTime>,
+    pub is_vouched: bool,
     pub runs: Option<u8>,
     // Known only to the model.
     pub is_bad: bool,
@@ -109,6 +110,7 @@ impl ModelReplica {
         match self.boot {
             None => Registered,
             Some(_) if self.has_not_joined => Empty,
+            Some(_) if self.is_vouched => Vouched,
             Some(_) if self.is_copy => Restored,
             Some(_) => Unregistered,
         }
@@ -147,7 +149,6 @@ pub(crate) struct ModelState {
     pub restarts: u8,
     pub bad_disks: u8,
     pub disasters: u8,
-    pub was_wiped: bool,
     /// The records that name the ghost's successor, as a set of their serial numbers.
     pub registrations: u8,
 }
@@ -169,8 +170,8 @@ impl ModelState {
         regions.iter_mut().for_each(|region| region.sort_unstable());
         regions.sort_unstable();
         let counts = [self.elections, self.records, self.restarts, self.bad_disks, self.disasters];
-        let Self { campaigns, commit_index, was_wiped, registrations, .. } = *self;
-        (regions, campaigns, commit_index, counts, was_wiped, ghost, registrations)
+        let Self { campaigns, commit_index, registrations, .. } = *self;
+        (regions, campaigns, commit_index, counts, ghost, registrations)
     }
 
     /// Those that can take a step.

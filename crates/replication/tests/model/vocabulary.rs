@@ -21,6 +21,10 @@ pub(crate) struct Bounds {
     pub is_declared: bool,
     /// Whether one of the bad disks may be another machine's, while the old machine runs on.
     pub replacement: bool,
+    /// Whether the old machine may then be restarted, or emptied.
+    pub revival: bool,
+    /// Whether an operator may vouch for a restarted replica whose disk is intact.
+    pub vouching: bool,
 }
 
 impl Bounds {
@@ -58,12 +62,12 @@ pub(crate) enum Safeguard {
     FreshVote,
     /// And its acknowledgement counts only for a record that is.
     FreshAck,
-    /// An empty replica's answer holds only for the campaign that it answers.
-    EmptyNamesCampaign,
-    /// An empty replica syncs that it has caught up, before it acts on that.
-    JoinFirst,
+    /// An empty replica's answer does not show that the other disks are good.
+    EmptyProvesNothing,
     /// A replaced machine does not count where the log has its successor's registration.
     Supersede,
+    /// Nor does it after a restart, since its disk has missed that boot.
+    MissedBoot,
     /// A region that has restarted whole counts only beside every other.
     Witness,
 }
@@ -108,6 +112,7 @@ pub(crate) enum ModelStep {
     SayEmpty {
         campaign: usize,
     },
+    Vouch,
     Restart,
     Wipe,
     /// The oldest copy there is. Old appends can then make it any later one.

@@ -6,7 +6,8 @@
 //! luckiest listener could think so, whether or not that is the leader. A replica syncs before it
 //! speaks, so its lost writes are messages that never came; only a leader sends ahead of its disk.
 //!
-//! A replaced machine goes on as the [`GHOST`], which everybody can hear beside its successor.
+//! A replaced machine goes on as the [`GHOST`], which everybody can hear beside its successor. Once
+//! that is registered, the ghost may be restarted or emptied, which is no member's bad disk.
 
 use meridian_model::{Lane, Peer, Region};
 use meridian_protocol::ReplicaState::{self, Empty, Registered, Restored, Unregistered, Vouched};
@@ -67,7 +68,7 @@ impl Rules {
             self.recoveries(state, me, &mut steps);
             self.faults(state, who, &mut steps);
             for step in steps.drain(..) {
-                if let (Win, _) | (ClaimRegistration, Unregistered | Restored) =
+                if let (Win, _) | (ClaimRegistration, Unregistered | Restored | Vouched) =
                     (step, me.replica_state())
                 {
                     return vec![(who, step)];
@@ -138,6 +139,10 @@ impl Rules {
     /// retire.
     fn recoveries(&self, state: &ModelState, me: &ModelReplica, steps: &mut Vec<ModelStep>) {
         let Some(boot) = me.boot else { return };
+        if self.bounds.vouching && me.replica_state() == Unregistered && !me.is_bad && !me.is_ghost
+        {
+            steps.push(Vouch);
+        }
         let registers = |index| {
             let is_fresh = me.log.serial(index) > boot.records;
             let is_committed =
@@ -146,12 +151,14 @@ impl Rules {
                 && (!me.is_successor || state.is_registration(me.log, index))
                 && (is_committed || self.lacks(CommittedRegistration))
         };
-        if (1..=me.log.len()).any(registers) {
+        // To register the ghost would be to replace its successor, which is the same story again.
+        if (1..=me.log.len()).any(registers) && !me.is_ghost {
             steps.push(ClaimRegistration);
         }
         for campaign in (1..=state.elections as usize).filter(|at| !state.campaigns[*at].saw_empty)
         {
-            if state.was_wiped || (me.replica_state() == Empty && me.is_older_than(campaign)) {
+            let is_empty = me.replica_state() == Empty && me.is_older_than(campaign);
+            if is_empty && self.lacks(EmptyProvesNothing) {
                 steps.push(SayEmpty { campaign });
             }
         }
@@ -159,6 +166,10 @@ impl Rules {
 
     fn faults(&self, state: &ModelState, who: usize, steps: &mut Vec<ModelStep>) {
         if who == GHOST {
+            let is_replaced = state.replicas.iter().any(|it| it.is_successor && it.boot.is_none());
+            if is_replaced && state.replicas[GHOST].boot.is_none() && self.bounds.revival {
+                steps.extend([Restart, Wipe]);
+            }
             return;
         }
         if state.restarts < self.bounds.restarts {
@@ -216,6 +227,12 @@ impl Rules {
                 me.is_successor = true;
                 self.reboot(&mut state, &mut me, if is_clone { Restore } else { Wipe });
             }
+            Vouch => me.is_vouched = true,
+            Restart | Wipe if me.is_ghost => {
+                let (restarts, bad_disks) = (state.restarts, state.bad_disks);
+                self.reboot(&mut state, &mut me, step);
+                (state.restarts, state.bad_disks, me.is_bad) = (restarts, bad_disks, false);
+            }
             Restart | Wipe | Restore => self.reboot(&mut state, &mut me, step),
             Destroy | RestoreRegion => {
                 self.destroy(&mut state, who / self.bounds.lanes, step);
@@ -245,7 +262,7 @@ impl Rules {
 
     fn reboot(&self, state: &mut ModelState, me: &mut ModelReplica, fault: ModelStep) {
         me.boot = Some(ModelTime { records: state.records, elections: state.elections });
-        me.runs = None;
+        (me.runs, me.is_vouched) = (None, false);
         if let Restart = fault {
             state.restarts += 1;
             return;
@@ -253,7 +270,6 @@ impl Rules {
         state.bad_disks += 1;
         (me.term, me.vote, me.log, me.is_bad) = (1, None, ModelLog::default(), true);
         me.has_not_joined = matches!(fault, Wipe);
-        state.was_wiped |= me.has_not_joined && self.lacks(EmptyNamesCampaign);
     }
 
     fn start_campaign(&self, state: &mut ModelState, me: &mut ModelReplica, term: u8) {
@@ -289,7 +305,7 @@ impl Rules {
 
     fn register(&self, me: &mut ModelReplica) {
         (me.boot, me.is_bad, me.is_copy) = (None, false, false);
-        me.has_not_joined &= self.lacks(JoinFirst);
+        (me.has_not_joined, me.is_vouched) = (false, false);
         let promoted = match self.without {
             Some(VoteKeepsReplicaState) => &mut me.votes[..],
             Some(AckKeepsReplicaState) => &mut me.acks[..],
@@ -342,7 +358,8 @@ impl Rules {
     fn weight_in(&self, state: &ModelState, replica: &ModelReplica, log: ModelLog) -> ReplicaState {
         let is_retired =
             replica.is_ghost && (1..=log.len()).any(|at| state.is_registration(log, at));
-        if is_retired && !self.lacks(Supersede) { Empty } else { self.weight(replica) }
+        let safeguard = if replica.boot.is_some() { MissedBoot } else { Supersede };
+        if is_retired && !self.lacks(safeguard) { Empty } else { self.weight(replica) }
     }
 
     fn lacks(&self, safeguard: Safeguard) -> bool {

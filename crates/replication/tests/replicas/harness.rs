@@ -20,7 +20,7 @@ use raft::eraftpb::MessageType::{self, *};
 use crate::disk::{TAPE, TestDisk, TestImage};
 
 const STEP: Duration = Duration::from_millis(10);
-/// Time for several elections, and for the last resort.
+/// Time for several elections.
 const LONG: Duration = Duration::from_secs(10);
 
 /// A group of this size spans the regions.
@@ -45,7 +45,6 @@ pub(crate) struct TestReplica {
 pub(crate) struct InFlightMessage {
     pub from: usize,
     pub to: usize,
-    /// `None` for an empty replica's answer to a candidate.
     pub kind: Option<MessageType>,
     pub raft: RaftEnvelope,
 }
@@ -167,6 +166,11 @@ impl GroupHarness {
         group.on_admin(admin(group.status().boot), &mut disk.queue);
     }
 
+    /// What `meridian vouch` does.
+    pub(crate) fn vouch(&mut self, members: &[usize]) {
+        members.iter().for_each(|member| self.admin(*member, AdminCommand::Vouch));
+    }
+
     pub(crate) fn replica_state(&self, member: usize) -> ReplicaState {
         self.replicas[member].group.replica_state()
     }
@@ -235,11 +239,11 @@ impl GroupHarness {
             |sent: &&InFlightMessage| (sent.from, sent.to, sent.kind) == (from, to, Some(kind));
         let messages: Vec<InFlightMessage> = self.sent.iter().filter(matches).cloned().collect();
         assert!(!messages.is_empty(), "{from} never sent {to} a {kind:?}");
-        messages.into_iter().for_each(|sent| self.deliver(sent, &[]));
+        messages.into_iter().for_each(|sent| self.deliver(sent));
         let answered = self.sent.len();
         (0..2).for_each(|_| self.step(&[to]));
         let answers = self.sent[answered..].iter().filter(|sent| sent.to == from).cloned();
-        answers.collect::<Vec<_>>().into_iter().for_each(|sent| self.deliver(sent, &[]));
+        answers.collect::<Vec<_>>().into_iter().for_each(|sent| self.deliver(sent));
         self.step(&[from]);
     }
 
@@ -252,7 +256,7 @@ impl GroupHarness {
         let (msg_type, term) = (MsgTimeoutNow, self.replicas[to].group.term());
         let body = RaftMessage { msg_type, from, to: to_id, term, ..RaftMessage::default() };
         sent.raft.body = body.write_to_bytes().unwrap().into();
-        self.deliver(sent, &[]);
+        self.deliver(sent);
         self.step(&[to]);
     }
 
@@ -296,10 +300,7 @@ impl GroupHarness {
             }
             let Effect::Send { to, message: Message::Raft(_, raft) } = effect else { continue };
             let body = RaftMessage::parse_from_bytes(&raft.body).unwrap();
-            let is_vote =
-                matches!(body.msg_type, MsgRequestVoteResponse | MsgRequestPreVoteResponse);
-            let kind =
-                (!is_vote || raft.replica_state != ReplicaState::Empty).then_some(body.msg_type);
+            let kind = Some(body.msg_type);
             let to = 3 * to.region().index() + to.lane().unwrap().index();
             let sent = InFlightMessage { from, to, kind, raft };
             self.sent.push(sent.clone());
@@ -307,17 +308,15 @@ impl GroupHarness {
                 from != self.only_candidate && self.only_candidate < self.replicas.len();
             let is_rival = kind == Some(MsgRequestPreVote) && is_shunned;
             if among.contains(&sent.to) && !is_rival && !(self.loses)(&sent) {
-                self.deliver(sent, among);
+                self.deliver(sent);
             }
         }
     }
 
-    pub(crate) fn deliver(&mut self, message: InFlightMessage, among: &[usize]) {
+    pub(crate) fn deliver(&mut self, message: InFlightMessage) {
         let InFlightMessage { from, to, raft, .. } = message;
         let from = peer(self.replicas.len(), from);
         let TestReplica { group, now, .. } = &mut self.replicas[to];
-        let mut effects = Vec::new();
-        group.receive(*now, from, raft, &mut effects);
-        self.post(to, effects, among);
+        group.receive(*now, from, raft);
     }
 }

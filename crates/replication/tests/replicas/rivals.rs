@@ -64,7 +64,7 @@ fn two_candidates_whose_requests_cross_on_a_slow_link_do_not_split_the_vote() {
     };
     let arrives = |rig: &mut GroupHarness, from, to, kind| {
         let is_it = |it: &&InFlightMessage| (it.from, it.to, it.kind) == (from, to, Some(kind));
-        rig.deliver(rig.sent.iter().rfind(is_it).unwrap().clone(), &[]);
+        rig.deliver(rig.sent.iter().rfind(is_it).unwrap().clone());
         rig.step(&[to]);
     };
     [1, 2].into_iter().for_each(|member| asks(&mut rig, member));
@@ -94,7 +94,7 @@ fn a_rival_that_cannot_win_does_not_spoil_every_campaign() {
     };
     let campaigns = |rig: &mut GroupHarness, member: usize| {
         let requests = asks(rig, member).into_iter().filter(|it| it.from == 1 || it.to == 1);
-        requests.for_each(|request| rig.deliver(request, &[]));
+        requests.for_each(|request| rig.deliver(request));
         (0..5).for_each(|_| rig.step(&[0, 1, 2]));
     };
     asks(&mut rig, 1);

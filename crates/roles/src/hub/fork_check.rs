@@ -5,7 +5,7 @@
 //! forgotten one.
 //!
 //! Stripe replicas that kept running cannot vouch for hubs that have all restarted: the hubs may
-//! have gone on committing while those were out of touch. Hubs that kept running do vouch for
+//! have gone on committing while those were out of touch. Hubs that kept running do speak for
 //! stripes, since every ack rests on a block. But the stripes may have shipped batches that no block
 //! names, and lost them. So those hubs too act as if cut off until the stripes have been compared.
 

@@ -14,10 +14,18 @@ use super::process::ProcessInput;
 use super::{Pid, SimEvent, SimProcess, World};
 use crate::rng::SimRng;
 
-/// A copy of one process's disk, and the id of the disk that it was taken from. The default is an
-/// empty disk.
+/// A copy of one process's disk. The default is an empty disk.
 #[derive(Default)]
-pub(crate) struct Backup(DiskImage, MemoryDisk, Option<u64>);
+pub(crate) struct Backup(DiskImage, MemoryDisk, DiskOrigin);
+
+/// What has been done to a replica's disk since it was last registered.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum DiskOrigin {
+    Own,
+    #[default]
+    Emptied,
+    PutBack,
+}
 
 impl Backup {
     /// Its host will know that it is a copy.
@@ -175,20 +183,25 @@ impl World {
 
     pub(crate) fn back_up(&self, peer: Peer) -> Backup {
         let process = &self.processes[self.pid(peer)];
-        let image = process.tapes.image();
-        let source = Some(image.id());
-        Backup(image, process.rows.copy(), source)
+        Backup(process.tapes.image(), process.rows.copy(), DiskOrigin::PutBack)
     }
 
-    /// Whether the peer has moved to another disk since this backup was taken.
-    pub(crate) fn is_of_a_replaced_disk(&self, peer: Peer, backup: &Backup) -> bool {
-        backup.2.is_some_and(|id| id != self.processes[self.pid(peer)].tapes.image().id())
+    /// Whether it has been given no other disk since it was last registered.
+    pub(crate) fn has_own_disk(&self, peer: Peer) -> bool {
+        self.processes[self.pid(peer)].disk_origin == DiskOrigin::Own
     }
 
-    pub(crate) fn swap_disk(&mut self, peer: Peer, Backup(image, rows, _): Backup) {
+    /// Whether it has been given a backup since then.
+    pub(crate) fn was_put_back(&self, peer: Peer) -> bool {
+        self.processes[self.pid(peer)].disk_origin == DiskOrigin::PutBack
+    }
+
+    pub(crate) fn swap_disk(&mut self, peer: Peer, Backup(image, rows, origin): Backup) {
+        self.narrate(format_args!("{peer} is given disk {:x}: {origin:?}", image.id()));
         let process = self.process(peer);
         assert!(process.volatile.is_none(), "a disk is swapped only while its process is down");
-        (process.tapes, process.rows) = (SimDisk::holding(image), rows);
+        (process.tapes, process.rows, process.disk_origin) =
+            (SimDisk::holding(image), rows, origin);
     }
 
     /// The store's disk fails after this many more steps of writing; with `None`, it does not.

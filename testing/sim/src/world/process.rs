@@ -18,6 +18,7 @@ use meridian_stores::{
 use super::NodeIndex;
 use super::clock::SimClock;
 use super::disk::SimDisk;
+use super::injection::DiskOrigin;
 use crate::clients::imported;
 use crate::oracle::CallContext;
 use crate::plan::SimPlan;
@@ -54,6 +55,7 @@ pub(crate) struct SimProcess {
     /// A hub or a stripe replica uses the first, and a store the second.
     pub(crate) tapes: SimDisk,
     pub(super) rows: MemoryDisk,
+    pub(super) disk_origin: DiskOrigin,
     /// How many faults are keeping it down, keeping it paused, and slowing its disk.
     pub(super) down: u8,
     pub(super) paused: u8,
@@ -98,6 +100,7 @@ impl SimProcess {
             node,
             tapes,
             rows,
+            disk_origin: DiskOrigin::Own,
             down: 0,
             paused: 0,
             slowed: 0,

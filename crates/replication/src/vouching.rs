@@ -1,0 +1,47 @@
+//! Tells, from every role's status, which groups are short of a quorum that `meridian vouch` would
+//! give them.
+
+use std::collections::BTreeSet;
+
+use meridian_model::{Cluster, Peer, Region};
+use meridian_protocol::RegionHealth;
+use meridian_protocol::ReplicaState::{self, Empty, Unregistered, Vouched};
+use meridian_protocol::rebuild::StatusSnapshot;
+use meridian_protocol::status::Status;
+
+use crate::VoterSet;
+
+/// The restarted replicas without which their group has no quorum, and that count in full only once
+/// its missing member is back, or an operator has said that their disks are intact.
+pub fn awaiting_word(cluster: &Cluster, statuses: &StatusSnapshot<'_>) -> BTreeSet<Peer> {
+    let in_region = |peer| Some(statuses.get(&peer)?.groups().next()?.replica_state);
+    let in_merger = |peer| match statuses.get(&peer)? {
+        Status::Hub(hub) if hub.health != RegionHealth::CutOff => Some(hub.merger.replica_state),
+        _ => None,
+    };
+    let hubs = cluster.peers().filter(|peer| matches!(peer, Peer::Hub { .. }));
+    let mut awaiting = BTreeSet::from_iter(needed(hubs, in_merger));
+    for first in cluster.peers().filter(|peer| peer.lane().is_some_and(|lane| lane.0 == 0)) {
+        awaiting.extend(needed(cluster.lanes().map(|lane| first.in_lane(lane)), in_region));
+    }
+    awaiting
+}
+
+fn needed(
+    members: impl Iterator<Item = Peer>,
+    state: impl Fn(Peer) -> Option<ReplicaState>,
+) -> Vec<Peer> {
+    let members = Vec::from_iter(members);
+    let voters = VoterSet::of(members.iter().copied().enumerate());
+    let has_quorum_without_word_for = |region: Option<Region>| {
+        voters.is_quorum(|at| match state(members[at]).unwrap_or(Empty) {
+            Unregistered if Some(members[at].region()) != region => Vouched,
+            state => state,
+        })
+    };
+    let is_needed = |peer: &Peer| {
+        state(*peer) == Some(Unregistered) && !has_quorum_without_word_for(Some(peer.region()))
+    };
+    let can_go_on = has_quorum_without_word_for(None);
+    members.iter().copied().filter(|peer| can_go_on && is_needed(peer)).collect()
+}

@@ -1,0 +1,66 @@
+//! The operator who attends every drawn run, and acts only where promise 19 lets a group wait.
+//!
+//! That is a group that `status` says is waiting though all its members are up, one of which really
+//! has been given an empty or an old disk. A group with a member down must wait for that member, and
+//! one that refuses an intact disk has a bug. Each act is counted, under `operator:`.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use meridian_model::{Cluster, Peer};
+use meridian_protocol::AdminCommand;
+use meridian_protocol::ReplicaState::{Empty, Superseded};
+use meridian_protocol::rebuild::{StatusSnapshot, looks_destroyed};
+use meridian_replication::awaiting_word;
+
+use crate::scenario::command;
+use crate::tasks::Sim;
+use crate::world::World;
+
+/// A wait is acted on when it is seen twice, this far apart.
+const ROUNDS: Duration = Duration::from_secs(2);
+
+pub(crate) async fn attend(sim: Sim) {
+    let mut seen = BTreeSet::new();
+    loop {
+        sim.sleep(ROUNDS).await;
+        let waiting = excused(&sim, &sim.world());
+        let lasting = Vec::from_iter(waiting.intersection(&seen).copied());
+        if !lasting.is_empty() {
+            sim.world().narrate(format_args!("the operator vouches for {lasting:?}"));
+            sim.world().coverage.note("operator: vouched beside a bad disk");
+            command(&sim, lasting.into_iter(), AdminCommand::Vouch);
+        }
+        seen = waiting;
+    }
+}
+
+/// The replicas that wait for a word which would be true, and which the promises let them need.
+fn excused(sim: &Sim, world: &World) -> BTreeSet<Peer> {
+    let (cluster, statuses) = (&sim.plan.cluster, statuses(sim, world));
+    let has_bad_disk = |peer: &Peer| {
+        !world.has_own_disk(*peer)
+            && statuses[peer].groups().any(|it| matches!(it.replica_state, Empty | Superseded))
+    };
+    let is_excused = |peer: &Peer| {
+        let members = members_beside(cluster, *peer);
+        members.iter().all(|it| statuses.contains_key(it))
+            && members.iter().any(has_bad_disk)
+            && !world.was_put_back(*peer)
+            && !looks_destroyed(cluster, &statuses, peer.region())
+    };
+    awaiting_word(cluster, &statuses).into_iter().filter(is_excused).collect()
+}
+
+/// The members of a replica's groups, itself included. For a hub, those are all the merger's.
+pub(crate) fn members_beside(cluster: &Cluster, replica: Peer) -> Vec<Peer> {
+    let is_member = |other: &Peer| match (replica, *other) {
+        (Peer::Hub { .. }, Peer::Hub { .. }) => true,
+        _ => other.lane().is_some_and(|lane| replica.in_lane(lane) == *other),
+    };
+    cluster.peers().filter(is_member).collect()
+}
+
+pub(crate) fn statuses<'a>(sim: &Sim, world: &'a World) -> StatusSnapshot<'a> {
+    sim.plan.cluster.peers().filter_map(|peer| Some((peer, world.status(peer)?))).collect()
+}
