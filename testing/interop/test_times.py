@@ -107,6 +107,7 @@ def test_entries_from_before_times_were_kept_have_none_and_duckdb_reads_them_amo
     [(key,)] = documented_view(copy).execute("SELECT mode(entity) FROM writes").fetchall()
     with Site(BINARY, tmp_path) as site:
         site.start()
+        site.until_healthy()
         site.ask("transact", writes=[{"entity": key, "set": {"note": "dated"}}])
         *old, new = site.ask("history", entity=key, latest=True, limit=10_000)["changes"]
         assert {(it["time"], it["origin"]) for it in old} == {(None, None)}
