@@ -612,6 +612,7 @@ components:
           type: boolean
           description: The last entity is larger than a page, and the next page has more of its attributes.
         bookmark: {$ref: "#/components/schemas/Bookmark"}
+        stamp: {$ref: "#/components/schemas/Stamp"}
     Hits:
       type: object
       required: [position, entities, next_page, bookmark]

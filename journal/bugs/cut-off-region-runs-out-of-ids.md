@@ -44,3 +44,7 @@ Three smaller changes were worked through, and none is a fix:
 Eight bytes for each client, and one more pass over a nearly full table each minute. A holder that is borrowing is shown as over its quota, and its clients keep only their latest 64 ids.
 Tokens that are first used in a long cut may find the table's room lent out, but for one default quota. An independent review showed that the second of them is then refused within its quota, once the first has used its own:
 `and_a_second_newcomer_too`, in `crates/replication/tests/dedup.rs`, is expected to fail. The table [cannot know of such tokens](holders-fill-the-shared-table.md). The loan stays, since this takes over 300,000 names, and the bug that it eases took 43,000.
+
+## Closed by stamps
+
+The sections above describe the time before [stamps](../stamps.md). A stripe now forgets names to make room, and stamps rise with the region's own blocks. Loans are gone. Test: `a_cut_off_region_takes_more_clients_than_its_table_holds`.

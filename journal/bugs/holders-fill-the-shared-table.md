@@ -28,3 +28,7 @@ In `crates/replication/tests/dedup.rs`: `no_token_has_a_quota_that_leaves_the_ot
 ## Cost
 
 The largest quota is 96 MiB, and was 112.
+
+## Closed by stamps
+
+The sections above describe the time before [stamps](../stamps.md). When the shared part is full, those who have most forget their oldest names, and nobody who sends stamps is refused. Test: `holders_that_fill_the_table_share_it_evenly_and_none_is_refused`.

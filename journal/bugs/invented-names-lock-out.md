@@ -30,3 +30,7 @@ with many addresses can fill the reserve too. Tokens are the remedy for both.
 
 One address can have 96 MiB, where it could have 112. Each request in the log grows by one to ten bytes before compression, and takes one more
 lookup. The `records`, `checkpoints` and `peer` formats change.
+
+## Closed by stamps
+
+The sections above describe the time before [stamps](../stamps.md). A full quota now forgets its own longest silent names, and refuses no id that has a stamp. Test: `names_invented_at_one_address_keep_out_no_other_client_there`.

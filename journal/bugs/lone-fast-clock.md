@@ -39,3 +39,7 @@ refuse good resends on healthy nodes too, or else believe its clients about its 
 In a cluster of one region, each table of ids and its checkpoints may be up to 14 MiB larger. A burst of new names finds up to a sixteenth of a quota taken, until the next sweep a minute later.
 An id that is used again by mistake is noticed for longer: it gets its first outcome, or `invalid`, where after 35 minutes it used to run.
 A date that is set back on a healthy node keeps ids for up to 35 minutes more, and a crowd that has filled its quota waits that much longer. A fold and a verdict batch are two bytes longer.
+
+## Closed by stamps
+
+The sections above describe the time before [stamps](../stamps.md). No clock now decides whether an id is new, and a silent name is kept for six hours. The claim above that no fix exists assumed that an id's age must come from a clock. Tests: `a_lone_replicas_fast_clock_does_not_age_the_ids_of_a_crowd`, and the one after it.

@@ -30,3 +30,7 @@ In `crates/replication/tests/dedup.rs`: `an_unsettled_id_is_kept_while_its_token
 ## Cost
 
 A default token's clients can hold 13.5 MiB of each table and its checkpoints, where they held 2. Taking room back is a pass over that holder's clients. The `checkpoints` format changes.
+
+## Closed by stamps
+
+The sections above describe the time before [stamps](../stamps.md). `too_old` now says from which position to look, and `find_in_stream` and the command line look there. Tests: `an_unknown_outcome_that_is_crowded_out_can_never_run_again`, and `a_forgotten_outcome_is_found_in_the_stream` in each client.

@@ -27,6 +27,7 @@ class Client:
     def __init__(self, name, home, cluster, record, shared, seed):
         self.name, self.home, self.cluster, self.shared = f"audit-{name}", home, cluster, shared
         self.http, self.random = HttpClient(cluster, record), random.Random(f"{seed}/{name}")
+        self.sends_stamps = random.Random(f"{seed}/{name}/stamps").random() < 0.75
         self.sequences, self.values = itertools.count(1), itertools.count()
         self.bookmark_row, self.last_written, self.first_sends, self.in_doubt = None, HOT[0], [], []
 
@@ -45,7 +46,9 @@ class Client:
         return row
 
     def next_id(self):
-        return {"client": self.name, "sequence": next(self.sequences)}
+        request_id = {"client": self.name, "sequence": next(self.sequences)}
+        stamp = self.http.stamps.get(self.home)
+        return request_id | {"stamp": stamp} if stamp and self.sends_stamps else request_id
 
     def submit(self, kind, sent, **notes):
         """Sends a new request. Some race a copy of themselves, and some are sent again later."""

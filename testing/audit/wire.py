@@ -67,6 +67,8 @@ class HttpClient:
 
     def __init__(self, cluster, record):
         self.cluster, self.record, self.idle, self.holder = cluster, record, {}, "workload"
+        self.stamps = {}
+        """The latest from each region. They are kept out of the record's answers."""
 
     def call(self, node, kind, sent, **notes):
         """The status is 0 if the request never left, and None if it left and no answer came."""
@@ -95,10 +97,16 @@ class HttpClient:
             status = None
             body = self.record.encode({"timeout_ms": TIMEOUT_MS, **sent})
             body = body.replace(f'"client": "{self.holder}:', '"client": "')
-            connection.request("POST", f"/v1/{kind}", body, self._headers(notes["holder"]))
+            region = self.cluster.homes[node]
+            headers = {"meridian-region": self.cluster.regions.index(region)}
+            connection.request(
+                "POST", f"/v1/{kind}", body, self._headers(notes["holder"]) | headers
+            )
             answer = connection.getresponse()
             got, status = self.record.decode(answer.read()), answer.status
             self.idle[node] = connection
+            if "stamp" in got:
+                self.stamps[region] = got.pop("stamp")
         except NETWORK_ERRORS as error:
             # A connection from before a restart says nothing against the node as it is now.
             if not (kept and isinstance(error, ConnectionError | ssl.SSLEOFError)):

@@ -19,7 +19,7 @@ from harness import BINARY, eventually
 from old_site import RECORDINGS, Json, Site
 from servers import S3, Postgres
 
-OPAQUE = {"bookmark", "next_page", "message"}
+OPAQUE = {"bookmark", "stamp", "next_page", "message"}
 """Fields whose text may change. The old bookmarks and page tokens are sent, and must still work."""
 
 

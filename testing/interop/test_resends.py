@@ -13,6 +13,7 @@ import time
 from multiprocessing.pool import ThreadPool
 from urllib.parse import parse_qs, urlsplit
 
+import httpx
 import pytest
 from meridian import (
     AsyncClient,
@@ -73,14 +74,20 @@ FOREIGN = [error(504, 504), error(504, "GatewayTimeout"), error(502, "invalid"),
 
 @pytest.mark.parametrize("lost", [None, (502, [], b"Bad Gateway"), error(504, "unknown"), *FOREIGN])
 def test_a_transaction_whose_answer_is_lost_is_settled_in_another_region(demo, own, lost):
-    with Proxy(demo.url("east-1"), lambda _, forward: forward() and lost) as proxy:
+    def lose(request, forward):
+        return forward() if request.path == "/v1/stamp" else forward() and lost
+
+    with Proxy(demo.url("east-1"), lose) as proxy:
         client = Client(proxy.address, other_regions=[demo.gateways("central")], timeout=30)
         assert client.write_if([], [update(own).add(n=1)])
     assert writes(demo.client("east"), own) == [{"n": 1}]
 
 
 def test_refusals_alone_are_no_doubt_and_overload_is_not_taken_elsewhere(demo, own):
-    with Proxy(demo.url(), lambda *_: error(429, "refused")) as proxy:
+    def refuse(request, forward):
+        return forward() if request.path == "/v1/stamp" else error(429, "refused")
+
+    with Proxy(demo.url(), refuse) as proxy:
         client = Client(proxy.address, other_regions=[demo.url("west-1")], timeout=0.5)
         with pytest.raises(Refused):
             client.write(update(own).set(n=1))
@@ -241,7 +248,9 @@ def scripted(prepared, *answers):
     try:
         while True:
             step, reply = steps.send(reply), None
-            if isinstance(step, Send):
+            if isinstance(step, Send) and step.url.endswith("/stamp"):
+                reply = Answer(200, b'{"stamp": "s", "bookmark": "b"}')
+            elif isinstance(step, Send):
                 sent.append(len(json.loads(step.write())["writes"]) if step.write else 0)
                 reply = left.pop(0) if step.write else Answer(200, b"")
     except (StopIteration, Unknown) as ending:
@@ -268,51 +277,114 @@ def test_many_writes_that_are_forgotten_after_a_send_in_doubt_are_unknown(doubt)
     assert first == 1 and isinstance(second, TooOld)
 
 
-@pytest.mark.parametrize("clock", ["monotonic", "time"])
 @pytest.mark.parametrize("call", ["write", "write_many"])
-def test_a_request_is_not_sent_again_once_its_id_may_be_forgotten(
-    demo, own, monkeypatch, clock, call
+def test_a_resend_keeps_its_stamp_at_any_age_and_an_idle_client_fetches_a_new_one(
+    demo, own, monkeypatch, call
 ):
-    change, answer = update(own).set(n=1), None
-    with Proxy(demo.url(), lambda _, forward: answer or forward()) as proxy:
-        client = Client(proxy.address, timeout=1)
-        prepare = getattr(client, f"prepare_{call}")
-        in_doubt, refused = (prepare(change if call == "write" else [change]) for _ in range(2))
-        answer = 429, [], b'{"error": {"code": "refused", "message": "", "retry_after_ms": 99000}}'
-        with pytest.raises(Refused):
-            client.with_timeout(30).settle(refused)
-        answer = error(504, "unknown")
-        with pytest.raises(Unknown):
-            client.settle(in_doubt)
+    def meddle(request, forward):
+        paths.append(request.path)
+        if request.path == "/v1/stamp":
+            return forward()
+        sent = json.loads(request.body)
+        ids.append(sent.get("writes", [sent])[0]["id"])
+        return (forward() and error(504, "unknown")) if is_losing else forward()
 
-        answer, now = None, getattr(time, clock)
-        monkeypatch.setattr(time, clock, lambda: now() + 31 * 60)
-        with pytest.raises(TooOld):
-            client.settle(in_doubt)
-        assert client.with_timeout(30).settle(refused)
-    assert writes(demo.client("east"), own) == [{"n": 1}]
+    paths, ids, is_losing, change = [], [], True, update(own).set(n=1)
+    with Proxy(demo.url(), meddle) as proxy:
+        client = Client(proxy.address, timeout=30)
+        prepare = getattr(client, f"prepare_{call}")
+        in_doubt, later = (prepare(change if call == "write" else [change]) for _ in range(2))
+        while not ids:
+            with pytest.raises((Unknown, Refused)):
+                client.with_timeout(1).settle(in_doubt)
+        assert demo.client("east").write(update(own).set(n=2))
+
+        is_losing, now = False, time.monotonic
+        monkeypatch.setattr(time, "monotonic", lambda: now() + 31 * 60)
+        paths.clear()
+        assert client.settle(later) and client.settle(in_doubt)
+    assert paths[0] == "/v1/stamp" and ids[-1] == ids[0] and ids[-2]["stamp"] != ids[0]["stamp"]
+    assert sorted(it["n"] for it in writes(demo.client("east"), own)) == [1, 1, 2]
 
 
 @pytest.mark.parametrize("call", ["write", "write_many"])
-def test_a_request_is_not_sent_again_after_a_sleep_during_a_probe(demo, own, monkeypatch, call):
+def test_a_first_send_that_is_too_old_is_given_a_new_stamp(demo, own, call):
     def meddle(request, forward):
-        if request.path == "/livez":
-            if sent:
-                monkeypatch.setattr(time, "time", lambda: now() + 60 * 60)
+        paths.append(request.path)
+        if len(paths) != 2:
             return forward()
-        sent.append(request.path)
-        return forward() and None
+        stale = {"error": {"code": "too_old", "message": "", "look_after": 0}}
+        if call == "write":
+            return 410, [], json.dumps(stale).encode()
+        return 200, [], json.dumps({"results": [stale], "bookmark": ""}).encode()
 
-    sent, now, change = [], time.time, update(own).set(n=1)
-    with Proxy(demo.url(), meddle) as proxy, pytest.raises(Unknown):
-        getattr(Client(proxy.address, timeout=30), call)(change if call == "write" else [change])
-    assert len(sent) == 1
+    paths, change = [], update(own).set(n=1)
+    with Proxy(demo.url(), meddle) as proxy:
+        send = getattr(Client(proxy.address, timeout=30), call)
+        send(change if call == "write" else [change])
+    assert paths[2] == "/v1/stamp" and writes(demo.client("east"), own) == [{"n": 1}]
+
+
+@pytest.mark.parametrize("has_run", [True, False])
+@pytest.mark.parametrize("call", ["write", "transact"])
+def test_a_forgotten_outcome_is_found_in_the_stream(demo, own, call, has_run):
+    def lose(request, forward):
+        if not is_losing or request.path != f"/v1/{call}":
+            return forward()
+        sent.append(json.loads(request.body))
+        if has_run:
+            forward()
+        return error(504, "unknown")
+
+    sent, is_losing, change = [], True, update(own).set(n=1)
+    with Proxy(demo.url(), lose) as proxy:
+        client = Client(proxy.address, timeout=30)
+        is_write = call == "write"
+        prepared = (
+            client.prepare_write(change) if is_write else client.prepare_write_if([], [change])
+        )
+        while not sent or (has_run and not writes(demo.client("east"), own)):
+            with pytest.raises((Unknown, Refused)):
+                client.with_timeout(1).settle(prepared)
+
+        # This makes the cluster forget it.
+        is_losing, settling = False, sent[0]["id"] | {"sequence": 9, "settled_below": 9}
+        body = sent[0] | {"id": settling, "timeout_ms": 30_000}
+        answer = httpx.post(f"{demo.url()}/v1/{call}", json=body, timeout=PATIENCE, trust_env=False)
+        assert answer.status_code == 200
+        with pytest.raises(TooOld):
+            client.settle(prepared)
+        *first, _ = (it.position for page in client.history(own, latest=True) for it in page.items)
+        # The proxy would hold back a watch.
+        assert demo.client("east").find_in_stream(prepared) == (first if has_run else [None])
+
+
+def test_a_write_with_an_id_must_name_its_region(demo, own):
+    def post(node, call, body, **headers):
+        url, body = f"{demo.url(node)}/v1/{call}", body | {"timeout_ms": 30_000}
+        return httpx.post(url, json=body, headers=headers, timeout=PATIENCE, trust_env=False)
+
+    def write(sequence, **stamp):
+        return {
+            "entity": own,
+            "set": {"n": 1},
+            "id": {"client": own, "sequence": sequence, **stamp},
+        }
+
+    stamp = post("east-1", "stamp", {}).json()["stamp"]
+    assert post("east-1", "write", write(1)).status_code == 400
+    assert "error" in post("east-1", "writes", {"writes": [write(1)]}).json()["results"][0]
+    assert post("east-1", "write", write(1, stamp="00")).status_code == 400
+    assert post("west-1", "write", write(1, stamp=stamp)).status_code == 503
+    assert post("east-2", "write", write(1, stamp=stamp)).status_code == 200
+    assert post("east-1", "write", write(2), **{"meridian-region": "0"}).status_code == 200
+    assert writes(demo.client("west"), own) == [{"n": 1}] * 2
 
 
 def test_a_damaged_tls_record_is_a_lost_answer(demo, own, tmp_path):
     def damage_once(request, forward):
         answer = forward()
-        if not damaged:
+        if not damaged and request.path == "/v1/transact":
             damaged.append(request.path)
             os.write(request.connection.fileno(), b"\x17\x03\x03\x00\x20" + bytes(32))
         return answer
@@ -445,6 +517,8 @@ def test_a_write_stays_in_its_region_though_its_probe_is_turned_away(demo, own, 
 
 def test_a_resend_keeps_its_token_though_another_thread_replaces_that(demo, own, tmp_path):
     def lose_first_answer(request, forward):
+        if request.path == "/v1/stamp":
+            return forward()
         shown.append(request.headers["authorization"])
         answer = forward()
         return answer if len(shown) > 1 else None

@@ -370,9 +370,9 @@ impl Cause {
                 "a-store-is-behind",
             ),
             Self::IdsFull => remedy(
-                "Request ids have nearly used up a quota, past which new clients are refused",
-                "Have its clients keep their names and send `settled_below`, or give their token \
-                 a larger `--ids-mib`. A silent client is forgotten after 35 minutes.",
+                "Request ids without stamps have nearly used up a quota, past which new names are refused",
+                "Have its clients put a `stamp` in each id, as the libraries do, or give their \
+                 token a larger `--ids-mib`.",
                 "a-quota-of-request-ids-is-used-up",
             ),
             Self::Certificate => remedy(

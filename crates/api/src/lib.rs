@@ -13,17 +13,11 @@ pub mod watch;
 
 use std::time::Duration;
 
-use meridian_model::api::{At, Call, Code, Error};
-use meridian_model::{Position, limits};
+use meridian_model::api::{At, Call, Error};
+use meridian_model::{Position, Stamp, limits};
 
 /// Every answer names its gateway's region in this header, by a number. A request may name one too.
 pub const REGION_HEADER: &str = "meridian-region";
-
-/// The refusal of a request that is for another region than its gateway's.
-pub fn in_another_region() -> Error {
-    Error::new(Code::Unavailable, "this gateway is not in the region that the request is for")
-        .retry_after(Duration::from_millis(200))
-}
 
 /// Whether a send of `call` that goes unanswered may have changed anything.
 pub fn has_effect(call: &Call) -> bool {
@@ -48,6 +42,11 @@ pub fn snapshot(
         (None, None, None, true) => Ok(At::Latest),
         _ => Err(Error::invalid("give at most one of `at`, `at_time`, `at_least` and `latest`")),
     }
+}
+
+/// No text is no stamp.
+fn parse_stamp(text: &str) -> Result<Option<Stamp>, Error> {
+    (!text.is_empty()).then(|| text.parse()).transpose()
 }
 
 fn timeout(millis: Option<u64>) -> Duration {

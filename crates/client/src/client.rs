@@ -5,12 +5,13 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use meridian_model::api::{self, Call, CallRequest, CallResponse};
-use meridian_model::{Bookmark, Credentials, limits};
+use meridian_model::{Bookmark, Credentials, Stamp, limits};
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::{StdRng, SysRng};
 use tokio::time::timeout;
 
+use crate::calls::wrong_reply;
 use crate::hedge::Hedger;
 use crate::link::Access;
 use crate::prepared::IdAllocator;
@@ -39,6 +40,7 @@ struct ClientShared {
     hedger: Hedger,
     ids: Arc<IdAllocator>,
     bookmark: Mutex<Option<Bookmark>>,
+    stamp: Mutex<Option<Stamp>>,
     /// The id of the process that made it.
     process: u32,
 }
@@ -52,9 +54,9 @@ impl Client {
         Alphanumeric.append_string(&mut random, &mut name, RANDOM_NAME_CHARS);
         let routes = RegionRoutes::new(config.regions, config.prefers_first, &config.access);
         let ids = IdAllocator::new(name.into());
-        let (hedger, bookmark) = Default::default();
+        let (hedger, bookmark, stamp) = Default::default();
         let process = std::process::id();
-        let shared = Arc::new(ClientShared { routes, hedger, ids, bookmark, process });
+        let shared = Arc::new(ClientShared { routes, hedger, ids, bookmark, stamp, process });
         let timeout = config.timeout.min(limits::TIMEOUT);
         Self { shared, timeout, attempts: config.attempts, anchor: None }
     }
@@ -113,6 +115,11 @@ impl Client {
         lock(&self.shared.bookmark).clone()
     }
 
+    /// That of its latest answer, for an id of your own. The client stamps its own ids itself.
+    pub fn last_stamp(&self) -> Option<Stamp> {
+        *lock(&self.shared.stamp)
+    }
+
     /// Makes later calls also include everything that another client's [bookmark](Client::bookmark)
     /// covers. Fails if the bookmark is from another cluster.
     pub fn join_bookmark(&self, other: &Bookmark) -> Result<(), Error> {
@@ -154,15 +161,28 @@ impl Client {
             }
             (anchor, own) => anchor.or(own),
         };
-        let request = CallRequest { call, bookmark, timeout: self.timeout };
-        PreparedRequest { _guard, ..request.into() }
+        let mut prepared =
+            PreparedRequest::from(CallRequest { call, bookmark, timeout: self.timeout });
+        prepared._guard = _guard;
+        prepared
+    }
+
+    /// Fixes a prepared request's stamp before it is sent, and so a plain write's region. Call it
+    /// before you save the [request](PreparedRequest::request) for another process to resend.
+    pub async fn stamp(&self, prepared: &mut PreparedRequest) -> Result<(), Error> {
+        if prepared.takes_new_stamp() {
+            let (response, asked) = self.call_keeping_request(Call::Stamp).await?;
+            prepared.set_stamp(response.stamp.ok_or_else(wrong_reply)?);
+            (prepared.keeps_stamps, prepared.gateway) = (true, asked.gateway);
+        }
+        Ok(())
     }
 
     /// Sends a prepared request, and retries as needed until its timeout.
     ///
     /// After an error with [`Code::Unknown`](api::Code::Unknown), or if this future is dropped,
     /// send the same request again to learn its outcome. If that gives
-    /// [`Code::TooOld`](api::Code::TooOld), it can no longer be learned.
+    /// [`Code::TooOld`](api::Code::TooOld), [look in the stream](Client::find_in_stream).
     ///
     /// # Panics
     ///
@@ -176,6 +196,9 @@ impl Client {
             _ => resend::deliver(routes, hedger, prepared).await?,
         };
         self.absorb(prepared.request.bookmark.as_ref(), &response.bookmark);
+        if response.stamp.is_some() {
+            *lock(&self.shared.stamp) = response.stamp;
+        }
         if let Some(anchor) = &self.anchor {
             *lock(anchor) = Some(Bookmark { unmerged: Vec::new(), ..response.bookmark.clone() });
         }

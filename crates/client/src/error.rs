@@ -15,8 +15,8 @@ pub enum Error {
     /// The call timed out after it was sent, and may yet take effect.
     ///
     /// Do not repeat the call: it would get a new idempotency key, and could take effect twice.
-    /// Send the same request again instead, within 30 minutes. [`Code::TooOld`] then means that its
-    /// outcome can no longer be learned, and not that it had no effect:
+    /// Send the same request again instead. [`Code::TooOld`] then means that its id has been
+    /// forgotten, and [only the stream](crate::Client::find_in_stream) says whether it had any effect:
     ///
     /// ```no_run
     /// # use meridian_client::{Client, Error, update};

@@ -55,7 +55,7 @@ impl HedgeKind {
                 idempotency_key.as_ref().map(|_| Self::Transaction)
             }
             Call::Write { .. } | Call::Writes { .. } => None,
-            Call::Events { .. } | Call::Verify { .. } | Call::Import { .. } => None,
+            Call::Events { .. } | Call::Verify { .. } | Call::Import { .. } | Call::Stamp => None,
         }
     }
 }

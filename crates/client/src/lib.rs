@@ -66,6 +66,7 @@ mod calls;
 mod client;
 mod config;
 mod error;
+mod forgotten;
 mod hedge;
 mod link;
 mod own_writes;

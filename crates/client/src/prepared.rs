@@ -3,17 +3,14 @@
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
-use meridian_api::in_another_region;
-use meridian_model::api::{Call, CallRequest, Code, Error, IdempotencyKey};
-use meridian_model::{Bookmark, Key, RequestId, limits};
-use tokio::time::Instant;
+use meridian_model::api::{Call, CallRequest, Code, Error, IdempotencyKey, in_another_region};
+use meridian_model::{Bookmark, Key, RequestId, Stamp, limits};
 
 use crate::link::IdScope;
 use crate::lock;
 
 /// A request with its idempotency key. However often it is [sent](crate::Client::send), it takes
-/// effect at most once. So it is not sent again once the cluster may have forgotten its key, 30
-/// minutes after the first send that may have run.
+/// effect at most once.
 ///
 /// It is made by [`Client::prepare`](crate::Client::prepare), or from a [`CallRequest`], which is
 /// then sent exactly as it is. Until a prepared request is dropped, the cluster is asked to
@@ -27,9 +24,13 @@ pub struct PreparedRequest {
     pub(crate) gateway: Option<Arc<str>>,
     /// Some send may have taken effect.
     pub(crate) may_have_run: bool,
-    /// When the first such send was. The monotonic clock stops while a machine sleeps.
-    pub(crate) first_sent: Option<(Instant, SystemTime)>,
-    /// Where that send's id is remembered.
+    /// When another process first sent it, if that did not pass on its stamp.
+    unstamped_since: Option<SystemTime>,
+    /// It is a plain write, or asks about one.
+    pub(crate) stays_in_region: bool,
+    /// Its stamps are no longer chosen afresh for each send.
+    pub(crate) keeps_stamps: bool,
+    /// Where the first such send's id is remembered.
     pub(crate) scope: Option<IdScope>,
     /// How long after the timeout an answer may still arrive.
     pub(crate) transfer_time: Duration,
@@ -38,26 +39,80 @@ pub struct PreparedRequest {
 
 impl From<CallRequest> for PreparedRequest {
     fn from(request: CallRequest) -> Self {
-        let (sends, gateway, may_have_run, first_sent, scope, transfer_time, _guard) =
-            Default::default();
-        Self { request, sends, gateway, may_have_run, first_sent, scope, transfer_time, _guard }
+        Self {
+            stays_in_region: matches!(request.call, Call::Write { .. } | Call::Writes { .. }),
+            request,
+            sends: 0,
+            gateway: None,
+            may_have_run: false,
+            unstamped_since: None,
+            keeps_stamps: false,
+            scope: None,
+            transfer_time: Duration::ZERO,
+            _guard: None,
+        }
     }
 }
 
 impl PreparedRequest {
-    /// The request, with the idempotency key and the bookmark that every send carries.
+    /// The request, with the idempotency key and the bookmark that every send carries. The key
+    /// has a stamp once the request has been sent, or [stamped](crate::Client::stamp).
     pub fn request(&self) -> &CallRequest {
         &self.request
     }
 
     /// The id of a write or a transaction, as subscribers will see it.
     pub fn id(&self) -> Option<&RequestId> {
-        match &self.request.call {
-            Call::Write { idempotency_key, .. } | Call::Transact { idempotency_key, .. } => {
-                idempotency_key.as_ref().map(|key| &key.id)
-            }
-            _ => None,
-        }
+        self.request.call.idempotency_key().map(|key| &key.id)
+    }
+
+    /// The key of each write or transaction in it.
+    pub(crate) fn keys(&self) -> impl Iterator<Item = Option<&IdempotencyKey>> {
+        let (one, many) = match &self.request.call {
+            Call::Writes { writes, .. } => (None, &writes[..]),
+            call => (call.idempotency_key().map(Some), &[][..]),
+        };
+        one.into_iter().chain(many.iter().map(|write| write.idempotency_key.as_ref()))
+    }
+
+    fn keys_mut(&mut self) -> impl Iterator<Item = &mut IdempotencyKey> {
+        let (one, many) = match &mut self.request.call {
+            Call::Writes { writes, .. } => (None, &mut writes[..]),
+            call => (call.idempotency_key_mut(), &mut [][..]),
+        };
+        one.into_iter().chain(many.iter_mut().flat_map(|write| &mut write.idempotency_key))
+    }
+
+    /// Whether its next send may have any stamp, since no earlier one can take effect.
+    pub(crate) fn takes_new_stamp(&self) -> bool {
+        self._guard.is_some() && !self.may_have_run && !self.keeps_stamps
+    }
+
+    /// Whether the client made this id. One that its caller gave may be given again, with no stamp.
+    pub(crate) fn owns(&self, id: &RequestId) -> bool {
+        self._guard.as_ref().is_some_and(|guard| guard.covers(id))
+    }
+
+    pub(crate) fn set_stamp(&mut self, stamp: Stamp) {
+        let guard = self._guard.take().expect("only the client's own ids are stamped");
+        self.keys_mut().filter(|key| guard.covers(&key.id)).for_each(|key| key.stamp = Some(stamp));
+        self._guard = Some(guard);
+    }
+
+    pub(crate) fn has_lost_stamp(&self) -> bool {
+        self.unstamped_since.is_some()
+    }
+
+    /// In place of a stamp that was lost, the oldest is safe: it runs nowhere that has forgotten any.
+    pub(crate) fn assume_oldest_stamp(&mut self, Stamp { region, .. }: Stamp) {
+        let oldest = Stamp { region, ..Stamp::default() };
+        self.keys_mut().for_each(|key| _ = key.stamp.get_or_insert(oldest));
+    }
+
+    /// Sends it wherever `first` must be resent.
+    pub(crate) fn follow(&mut self, first: &Self) {
+        (self.gateway, self.scope) = (first.gateway.clone(), first.scope.clone());
+        self.stays_in_region = first.stays_in_region;
     }
 
     /// Whether it is safe to send twice. An import is recognised by its recipe.
@@ -71,15 +126,10 @@ impl PreparedRequest {
         }
     }
 
-    /// Whether it might now run as a new request, though an earlier send has run.
+    /// Whether a release from before stamps might have forgotten it, and left no sign of that.
     pub(crate) fn may_be_forgotten(&self) -> bool {
-        self.first_sent.is_some_and(|(monotonic, wall)| {
-            monotonic.elapsed().max(wall.elapsed().unwrap_or_default()) > limits::RESEND_WINDOW
-        })
-    }
-
-    pub(crate) fn is_plain_write(&self) -> bool {
-        matches!(self.request.call, Call::Write { .. } | Call::Writes { .. })
+        self.unstamped_since
+            .is_some_and(|it| it.elapsed().unwrap_or_default() > limits::RESEND_WINDOW)
     }
 
     /// Fails if a send there would not be recognised as a resend. A cluster that has since been
@@ -89,7 +139,7 @@ impl PreparedRequest {
             Some(first) if first.holder.is_some() && first.holder != there.holder => {
                 Err(Error::new(Code::Forbidden, "only the holder that first sent it can resend it"))
             }
-            Some(first) if first.region != there.region && self.is_plain_write() => {
+            Some(first) if first.region != there.region && self.stays_in_region => {
                 Err(in_another_region())
             }
             _ => Ok(()),
@@ -97,10 +147,12 @@ impl PreparedRequest {
     }
 
     /// Declares that another process sent this request, no earlier than `time`, and did not learn
-    /// its outcome. Sending it then settles it.
+    /// its outcome. Sending it then settles it. If it has lost its stamp, it is too old after 30
+    /// minutes, and may be sooner.
     #[must_use]
     pub fn first_sent_at(mut self, time: SystemTime) -> Self {
-        (self.may_have_run, self.first_sent) = (true, Some((Instant::now(), time)));
+        let lacks_stamp = self.keys().flatten().any(|key| key.stamp.is_none());
+        (self.may_have_run, self.unstamped_since) = (true, lacks_stamp.then_some(time));
         self
     }
 
@@ -148,6 +200,12 @@ struct Sequences {
 pub(crate) struct SequenceGuard {
     ids: Arc<IdAllocator>,
     sequence: u64,
+}
+
+impl SequenceGuard {
+    fn covers(&self, id: &RequestId) -> bool {
+        self.ids.client == id.client && id.sequence >= self.sequence
+    }
 }
 
 impl IdAllocator {

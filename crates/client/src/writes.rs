@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::calls::wrong_reply;
 use crate::hedge::Hedger;
-use crate::resend::{self, DEFAULT_RETRY_AFTER, in_doubt};
+use crate::resend::{self, DEFAULT_RETRY_AFTER, RESTAMPS, in_doubt};
 use crate::routes::RegionRoutes;
 use crate::{Client, Error, PreparedRequest, Update};
 
@@ -59,6 +59,7 @@ pub(crate) async fn deliver(
     let deadline = Instant::now() + prepared.request.timeout.min(limits::TIMEOUT);
     let is_settling = prepared.may_have_run;
     let mut response = resend::deliver(routes, hedger, prepared).await?;
+    let takes_new_stamps = prepared.takes_new_stamp();
     let had_run = std::mem::replace(&mut prepared.may_have_run, true);
     let (writes, ack, results) = match (&prepared.request.call, &mut response.reply) {
         (Call::Writes { writes, ack }, Reply::Writes(results)) if writes.len() == results.len() => {
@@ -66,8 +67,14 @@ pub(crate) async fn deliver(
         }
         _ => return Err(api::Error::new(Code::Unknown, "the gateway's answer is malformed")),
     };
-    let mut pending =
-        Vec::from_iter((0..writes.len()).filter(|at| is_retryable(&writes[*at], &results[*at])));
+    let is_own = |write: &PlainWrite| {
+        write.idempotency_key.as_ref().is_some_and(|key| takes_new_stamps && prepared.owns(&key.id))
+    };
+    let may_restamp = Vec::from_iter(writes.iter().map(is_own));
+    let is_pending = |at: &usize| {
+        is_retryable(&writes[*at], &results[*at]) || (may_restamp[*at] && is_too_old(&results[*at]))
+    };
+    let mut pending = Vec::from_iter((0..writes.len()).filter(is_pending));
     let mut retry_after = longest_retry_after(results);
     let any_ok = results.iter().any(Result::is_ok);
     for result in results.iter_mut().filter(|_| had_run) {
@@ -76,6 +83,7 @@ pub(crate) async fn deliver(
     for round in 0.. {
         let pause =
             retry_after.saturating_mul(1 << round.min(4)).scaled(rand::random_range(1.0..1.25));
+        let Call::Writes { writes, .. } = &mut prepared.request.call else { unreachable!() };
         // A write with no key that is in doubt is not resent, so later ones must not pass it.
         let in_doubt =
             |at: &usize| writes[*at].idempotency_key.is_none() && is_unknown(&results[*at]);
@@ -87,17 +95,21 @@ pub(crate) async fn deliver(
             break;
         }
         sleep(pause).await;
+        for at in pending.iter().filter(|at| is_too_old(&results[**at])) {
+            let key = writes[*at].idempotency_key.as_mut().expect("the client gave it one");
+            key.stamp = response.stamp.or(key.stamp);
+        }
         let call =
             Call::Writes { writes: pending.iter().map(|at| writes[*at].clone()).collect(), ack };
         let (bookmark, timeout) = (prepared.request.bookmark.clone(), deadline - Instant::now());
         let mut rest = PreparedRequest::from(CallRequest { call, bookmark, timeout });
-        (rest.gateway, rest.first_sent) = (prepared.gateway.clone(), prepared.first_sent);
-        rest.scope = prepared.scope.clone();
+        rest.follow(prepared);
         let again = match resend::deliver(routes, hedger, &mut rest).await {
-            Ok(CallResponse { reply: Reply::Writes(again), bookmark })
+            Ok(CallResponse { reply: Reply::Writes(again), bookmark, stamp })
                 if again.len() == pending.len() =>
             {
                 response.bookmark.join(&bookmark);
+                response.stamp = stamp.or(response.stamp);
                 again
             }
             Ok(_) => vec![Err(api::Error::new(Code::Unknown, "a malformed answer")); pending.len()],
@@ -105,14 +117,22 @@ pub(crate) async fn deliver(
         };
         (prepared.sends, retry_after) = (prepared.sends + rest.sends, longest_retry_after(&again));
         let any_ok = again.iter().any(Result::is_ok);
-        for (at, result) in std::mem::take(&mut pending).into_iter().zip(again) {
-            pending.extend(is_retryable(&writes[at], &result).then_some(at));
+        let Call::Writes { writes: sent, .. } = &rest.request.call else { unreachable!() };
+        for (nth, (at, result)) in std::mem::take(&mut pending).into_iter().zip(again).enumerate() {
+            let is_retryable = is_retryable(&sent[nth], &result);
             let had_run = rest.may_have_run || is_unknown(&results[at]);
             results[at] =
                 if had_run { allow_for_earlier_send(result, is_settling, any_ok) } else { result };
+            let is_stale = may_restamp[at] && is_too_old(&results[at]) && round < RESTAMPS;
+            pending.extend((is_retryable || (is_stale && !had_run)).then_some(at));
         }
     }
     Ok(response)
+}
+
+/// Whether a newer stamp might let it run.
+fn is_too_old(result: &WriteResult) -> bool {
+    result.as_ref().is_err_and(|error| error.look_after.is_some())
 }
 
 fn is_unknown(result: &WriteResult) -> bool {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use meridian_client::{Client, Config, Error, PreparedRequest, update};
 use meridian_harness::{EAST, GatewayBehaviour, TestCluster, region, write};
 use meridian_model::api::{self, Ack, Call, CallRequest, Code, Reply};
-use meridian_model::{Position, Region, ValueRef};
+use meridian_model::{Position, Region, RequestId, ValueRef};
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -304,7 +304,7 @@ async fn many_writes_to_a_gateway_that_pauses_take_effect_once() {
 }
 
 #[tokio::test]
-async fn a_request_is_not_sent_again_once_its_key_may_be_forgotten() {
+async fn a_resend_keeps_its_stamp_at_any_age_and_an_idle_client_fetches_a_new_one() {
     let changes = [("n", Some(ValueRef::Integer(1)))].into_iter().collect();
     let one = api::PlainWrite { idempotency_key: None, entity: "e".into(), changes };
     for call in [write(), Call::Writes { writes: vec![one], ack: Ack::Global }] {
@@ -325,9 +325,57 @@ async fn a_request_is_not_sent_again_once_its_key_may_be_forgotten() {
         tokio::time::advance(Duration::from_secs(31 * 60)).await;
         tokio::time::resume();
         cluster.state().calls.clear();
-        assert_eq!(client.send(&mut in_doubt).await.unwrap_err().code, Code::TooOld);
-        assert_eq!(cluster.state().calls.len(), 0);
+        let (first, fetched) = (in_doubt.request().call.clone(), cluster.state().stamps);
         client.send(&mut refused).await.expect("one that never ran may be sent at any age");
+        assert_eq!(cluster.state().stamps, fetched + 1);
+        client.send(&mut in_doubt).await.unwrap();
+        assert_eq!((&in_doubt.request().call, cluster.log().await.len()), (&first, 2));
+    }
+}
+
+fn too_old() -> GatewayBehaviour {
+    let error = api::Error::new(Code::TooOld, "its stamp is stale");
+    GatewayBehaviour::Refusing(api::Error { look_after: Some(Position::ZERO), ..error })
+}
+
+#[tokio::test]
+async fn a_first_send_that_is_too_old_is_given_a_new_stamp() {
+    let changes = [("n", Some(ValueRef::Integer(1)))].into_iter().collect();
+    let one = api::PlainWrite { idempotency_key: None, entity: "e".into(), changes };
+    for call in [write(), Call::Writes { writes: vec![one], ack: Ack::Global }] {
+        let (cluster, client) = start().await;
+        cluster.set(0..9, too_old());
+        let mend = async {
+            cluster.until(|state| !state.calls.is_empty()).await;
+            cluster.set(0..9, GatewayBehaviour::Healthy);
+        };
+        tokio::join!(client.call(call), mend).0.unwrap();
+        assert!(cluster.state().stamps >= 2);
+        assert_eq!(cluster.log().await.len(), 1);
+    }
+}
+
+#[tokio::test]
+async fn a_forgotten_outcome_is_found_in_the_stream() {
+    let (cluster, client) = start().await;
+    let (mut ran, mut lost) = (client.prepare(write()), client.prepare(write()));
+    client.send(&mut ran).await.unwrap();
+    cluster.set(0..9, GatewayBehaviour::Slow);
+    tokio::select! {
+        answer = client.send(&mut lost) => panic!("{answer:?}"),
+        () = cluster.until(|state| !state.held.is_empty()) => {}
+    }
+    cluster.set(0..9, GatewayBehaviour::Healthy);
+
+    // This makes the cluster forget both.
+    let (mut settling, id) = (write(), ran.id().unwrap().clone());
+    let Call::Write { idempotency_key, .. } = &mut settling else { unreachable!() };
+    *idempotency_key = Some(api::IdempotencyKey::new(RequestId { sequence: 9, ..id }, 9));
+    client.call(settling).await.unwrap();
+    let first = cluster.log().await[0].position;
+    for (mut prepared, position) in [(ran, Some(first)), (lost, None)] {
+        assert_eq!(client.send(&mut prepared).await.unwrap_err().code, Code::TooOld);
+        assert_eq!(client.find_in_stream(&prepared).await.unwrap(), [position]);
     }
 }
 

@@ -5,11 +5,11 @@ mod support;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use meridian_log::{ClockQuorum, StripeLog, dedup_snapshot};
+use meridian_log::{StripeLog, dedup_snapshot};
 use meridian_model::api::{Ack, IdempotencyKey};
 use meridian_model::{
     BatchNumber, BlockNumber, Epoch, Fingerprint, Instant, KeyHash, Lane, Origin, Peer, Position,
-    Region, RequestId, SealedBlock, Stripe, StripeOffset, ValueRef,
+    Region, RequestId, SealedBlock, Stamp, Stripe, StripeOffset, ValueRef,
 };
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{BatchRun, BatchedWrite, StripeGrowth, StripeLength};
@@ -32,6 +32,7 @@ struct NextWrite {
     client: u32,
     sequence: u64,
     settled_below: u64,
+    stamp: Option<Stamp>,
     quota_kib: Option<NonZeroU32>,
     correlation_id: u64,
     /// The term that writes are sent to.
@@ -47,7 +48,7 @@ impl StripeHarness {
         let me = Peer::Stripe { region: Region(0), stripe: Stripe(0), lane: Lane(0) };
         let mut disk = DiskQueue::default();
         let group = support::group_of_one(TapeId::Batches(Origin::default()), me, &mut disk);
-        let log = StripeLog::new(group, ClockQuorum::default(), &support::cluster(stripes));
+        let log = StripeLog::new(group, &support::cluster(stripes));
         let mut leader = Self { log, disk, now: Instant::ZERO, next: NextWrite::default() };
         while leader.log.group.leading().is_none() {
             leader.commit();
@@ -64,9 +65,9 @@ impl StripeHarness {
         let entity = "shipment/1".into();
         let changes = [("scan", Some(ValueRef::Bytes(&vec![0; bytes])))].into_iter().collect();
         let fingerprint = Fingerprint::of_write(&id, &entity, &changes);
-        let NextWrite { settled_below, quota_kib, term, correlation_id, .. } = self.next;
+        let NextWrite { settled_below, stamp, quota_kib, term, correlation_id, .. } = self.next;
         let idempotency_key =
-            IdempotencyKey { id, settled_below, quota_kib, address: None, fingerprint };
+            IdempotencyKey { id, settled_below, stamp, quota_kib, address: None, fingerprint };
         let update = BatchedWrite { idempotency_key, entity, changes };
         let gateway = Peer::Gateway { region: Region(0), number: 0 };
         self.log.append(gateway, term, vec![(CorrelationId(correlation_id), ack, update)], false);
@@ -235,76 +236,55 @@ fn a_replica_that_missed_a_position_fetches_it_and_never_says_too_old() {
     assert!(!absent.log.has_gaps());
 }
 
+/// Promise 5. The global position stands still, so only the region's blocks make stamps rise.
 #[test]
-fn a_stripe_filled_by_clients_that_each_came_once_has_room_again_when_they_are_forgotten() {
+fn a_cut_off_region_takes_more_clients_than_its_table_holds() {
     let mut leader = StripeHarness::elected();
-    let newcomer_is_refused = |leader: &mut StripeHarness| {
-        for _ in 0..5_000 {
-            leader.next.client += 1;
-            leader.write(Ack::Regional, 0);
-        }
-        let is_refused =
-            leader.answers().iter().any(|it| matches!(it, Err(DenialReason::OverQuota { .. })));
-        leader.commit();
-        leader.seal_all();
-        is_refused
-    };
-    while !newcomer_is_refused(&mut leader) {}
-    for (minutes, is_refused) in [(30, true), (7, false)] {
-        for _ in 0..minutes * 60 {
-            leader.now = leader.now + Duration::from_millis(950);
-            leader.commit();
-        }
-        assert_eq!(newcomer_is_refused(&mut leader), is_refused);
-    }
-}
-
-/// Promise 5. No clock abroad confirms that time has passed, so no id grows old. For sixteen hours,
-/// new clients come at a rate that would use under half of the quota if they were forgotten.
-fn clients_come_and_go_in_a_cut(quota_kib: u32, at_once: u32) -> StripeHarness {
-    let mut leader = StripeHarness::elected();
-    let replica = |it| Peer::Stripe { region: Region(it), stripe: Stripe(0), lane: Lane(0) };
-    leader.log.clock_quorum = ClockQuorum::among((0..3).map(replica), replica(0));
     leader.next.scope = format!("depot{}", RequestId::SCOPE);
-    leader.next.quota_kib = NonZeroU32::new(quota_kib);
-    for _ in 0..100 {
-        for _ in 0..at_once {
+    leader.next.quota_kib = NonZeroU32::new(16 << 10);
+    let stamp_at = |block| {
+        let mut stamp = Stamp::default();
+        stamp.extent.block = BlockNumber(block);
+        Some(stamp)
+    };
+    for block in 0..100 {
+        leader.next.stamp = stamp_at(block);
+        for _ in 0..4_000 {
             leader.next.client += 1;
             leader.write(Ack::Regional, 0);
         }
         let count = leader.next.client;
         assert_eq!(leader.answers().first(), None, "a new client is refused, of the first {count}");
-        for _ in 0..10 * 60 {
-            leader.now = leader.now + Duration::from_millis(950);
-            leader.commit();
-        }
+        leader.commit();
         leader.seal_all();
         leader.answers();
     }
-    leader
-}
+    assert_eq!(leader.log.length().writes, StripeOffset(400_000));
 
-#[test]
-fn in_a_cut_off_region_clients_that_have_gone_use_up_no_quota_and_are_still_remembered() {
-    let mut leader = clients_come_and_go_in_a_cut(4, 1);
-    leader.next.client = 1;
-    assert!(leader.send_first(Ack::Regional, 0).iter().all(Result::is_ok));
+    // Its caller will look in the stream, so it is told only once all that came before is sealed.
+    (leader.next.client, leader.next.stamp) = (1, stamp_at(0));
+    assert_eq!(leader.send_first(Ack::Regional, 0), []);
     leader.commit();
-    assert_eq!(leader.log.length().writes, StripeOffset(100), "a resend ran again");
-    for _ in 0..11 {
-        leader.next.client += 1_000;
-        leader.write(Ack::Regional, 0);
-        (0..2).for_each(|_| leader.commit());
-    }
-    let is_refusal = |it: &_| matches!(it, Err(DenialReason::OverQuota { .. }));
-    assert!(leader.answers().iter().any(is_refusal), "the quota still holds for the others");
+    leader.seal_all();
+    assert_eq!(leader.answers(), [Err(DenialReason::TooOld)]);
+    assert_eq!(leader.log.length().writes, StripeOffset(400_000), "a resend ran again");
 }
 
-// Known issue: cut-off-region-runs-out-of-ids.
 #[test]
-#[should_panic(expected = "a new client is refused")]
-fn a_cut_off_region_takes_more_clients_than_its_table_holds() {
-    clients_come_and_go_in_a_cut(16 << 10, 4_000);
+fn a_burst_of_names_without_stamps_passes_its_quota_by_a_bounded_number() {
+    let mut leader = StripeHarness::elected();
+    leader.next.scope = format!("depot{}", RequestId::SCOPE);
+    leader.next.quota_kib = NonZeroU32::new(32);
+    let mut burst = || {
+        for _ in 0..20_000 {
+            leader.next.client += 1;
+            leader.write(Ack::Regional, 0);
+        }
+        leader.commit();
+        (leader.log.length().writes, leader.answers().pop().unwrap())
+    };
+    assert_eq!(burst(), (StripeOffset(4_096), Err(DenialReason::Deferred)));
+    assert_eq!(burst(), (StripeOffset(4_096), Err(DenialReason::OverQuota { retry_after_s: 60 })));
 }
 
 #[test]
@@ -338,17 +318,19 @@ fn a_different_write_under_a_used_id_waits_for_the_first_to_commit_and_is_then_d
 #[test]
 fn no_copy_of_a_write_that_was_refused_for_its_quota_is_taken_when_there_is_room() {
     let mut leader = StripeHarness::elected();
+    leader.next.scope = format!("depot{}", RequestId::SCOPE);
     leader.next.quota_kib = NonZeroU32::new(1);
     while leader.answers().is_empty() {
+        leader.next.client += 1;
         leader.write(Ack::Global, 8);
         leader.commit();
     }
     let (refused, correlation_id, taken) =
         (leader.next.sequence, leader.next.correlation_id, leader.log.length().writes);
-    leader.next.settled_below = refused;
+    leader.next.quota_kib = NonZeroU32::new(2);
     leader.write(Ack::Global, 8);
     leader.commit();
-    assert_eq!(leader.log.length().writes, taken.next(), "it makes room by settling");
+    assert_eq!(leader.log.length().writes, taken.next(), "a larger quota has room");
 
     (leader.next.sequence, leader.next.correlation_id) = (refused - 1, correlation_id - 1);
     leader.write(Ack::Global, 8);

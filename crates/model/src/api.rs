@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::query::{Change, ChangeEvent, Digest, EntityState, KeyFilter, Search};
 use crate::{
     Bookmark, Changes, Date, Fingerprint, Key, Name, Outcome, Position, Region, RequestId,
-    Selection, StoreKind, Transaction,
+    Selection, Stamp, StoreKind, Transaction,
 };
 
 #[derive(Clone, Debug, PartialEq)]
@@ -25,6 +25,9 @@ pub struct CallResponse {
     pub reply: Reply,
     /// Covers the request's bookmark and this reply.
     pub bookmark: Bookmark,
+    /// For the ids of the caller's next requests. Only a [`Reply::Writes`] in which no write
+    /// succeeded has none.
+    pub stamp: Option<Stamp>,
 }
 
 impl CallResponse {
@@ -96,6 +99,8 @@ pub enum Call {
         writes: Vec<PlainWrite>,
         ack: Ack,
     },
+    /// Asks for nothing but the answer's [stamp](CallResponse::stamp). Any caller may.
+    Stamp,
 }
 
 /// One of [`Call::Writes`].
@@ -169,6 +174,7 @@ pub enum Reply {
     },
     /// In the order asked.
     Writes(Vec<WriteResult>),
+    Stamp,
 }
 
 /// The sum over one copy of each of a store's shards.
@@ -180,13 +186,16 @@ pub struct CopyDigest {
     pub digest: Digest,
 }
 
-/// Makes a request idempotent: a resend gets the first outcome. The client gives the first two
+/// Makes a request idempotent: a resend gets the first outcome. The client gives the first three
 /// fields, and the server fills in the others.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "StoredKey<RequestId>")]
 pub struct IdempotencyKey {
     pub id: RequestId,
     /// The client will never resend a sequence below this. 0 promises nothing.
     pub settled_below: u64,
+    /// From any recent answer. Every send of the request must have the same.
+    pub stamp: Option<Stamp>,
     /// The quota of its token's holder in each dedup table, if the request had a token.
     pub quota_kib: Option<NonZeroU32>,
     /// Where it came from, if it had no token. Each address then has a quota of its own.
@@ -197,8 +206,59 @@ pub struct IdempotencyKey {
 
 impl IdempotencyKey {
     pub fn new(id: RequestId, settled_below: u64) -> Self {
-        let (quota_kib, address, fingerprint) = Default::default();
-        Self { id, settled_below, quota_kib, address, fingerprint }
+        let (stamp, quota_kib, address, fingerprint) = Default::default();
+        Self { id, settled_below, stamp, quota_kib, address, fingerprint }
+    }
+}
+
+/// An [`IdempotencyKey`] as it is encoded, with its id in any type that has the same encoding.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename = "IdempotencyKey")]
+pub struct StoredKey<Id> {
+    pub id: Id,
+    settled_below: u64,
+    quota_kib: Option<NonZeroU32>,
+    source: KeySource,
+    fingerprint: Fingerprint,
+}
+
+/// The first two are also how records from before stamps have an `Option` of the address.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+enum KeySource {
+    Unknown,
+    Address(CallerAddress),
+    Stamped(Option<CallerAddress>, Stamp),
+}
+
+impl<Id> StoredKey<Id> {
+    pub fn with_id(&self, id: RequestId) -> IdempotencyKey {
+        let Self { settled_below, quota_kib, fingerprint, .. } = *self;
+        let (address, stamp) = match self.source {
+            KeySource::Unknown => (None, None),
+            KeySource::Address(address) => (Some(address), None),
+            KeySource::Stamped(address, stamp) => (address, Some(stamp)),
+        };
+        IdempotencyKey { id, settled_below, stamp, quota_kib, address, fingerprint }
+    }
+}
+
+impl From<StoredKey<RequestId>> for IdempotencyKey {
+    fn from(
+        StoredKey { id, settled_below, quota_kib, source, fingerprint }: StoredKey<RequestId>,
+    ) -> Self {
+        StoredKey { id: (), settled_below, quota_kib, source, fingerprint }.with_id(id)
+    }
+}
+
+impl Serialize for IdempotencyKey {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { ref id, settled_below, stamp, quota_kib, address, fingerprint } = *self;
+        let source = match (address, stamp) {
+            (None, None) => KeySource::Unknown,
+            (Some(address), None) => KeySource::Address(address),
+            (address, Some(stamp)) => KeySource::Stamped(address, stamp),
+        };
+        StoredKey { id, settled_below, quota_kib, source, fingerprint }.serialize(serializer)
     }
 }
 
@@ -238,6 +298,15 @@ impl Call {
             | Self::Search { at, .. }
             | Self::History { at, .. }
             | Self::Scan { at, .. } => Some(at),
+            _ => None,
+        }
+    }
+
+    pub fn idempotency_key(&self) -> Option<&IdempotencyKey> {
+        match self {
+            Self::Write { idempotency_key, .. } | Self::Transact { idempotency_key, .. } => {
+                idempotency_key.as_ref()
+            }
             _ => None,
         }
     }
@@ -288,8 +357,8 @@ pub enum Code {
     Invalid,
     Unauthenticated,
     Forbidden,
-    /// The position or the request id is no longer kept. Whether a request with that id ever ran
-    /// cannot be told; it is not run again.
+    /// The position or the request id is no longer kept. A request with that id is not run again,
+    /// and only the stream can tell whether it ever took effect.
     TooOld,
     /// Too busy: try again later. This send had no effect.
     Overloaded,
@@ -317,6 +386,12 @@ impl Code {
     }
 }
 
+/// The refusal of a request that is for another region than its gateway's.
+pub fn in_another_region() -> Error {
+    Error::new(Code::Unavailable, "this gateway is not in the region that the request is for")
+        .retry_after(Duration::from_millis(200))
+}
+
 /// The start of a text of any length, to be quoted in a message. `{:.64?}` would quote it all.
 pub fn excerpt(text: &str) -> &str {
     &text[..text.floor_char_boundary(64)]
@@ -331,6 +406,9 @@ pub struct Error {
     pub retry_after: Option<Duration>,
     /// With `TooOld` for a position: the oldest and the newest that are kept.
     pub kept: Option<(Position, Position)>,
+    /// With `TooOld` for an id that has a stamp: if the request ever took effect, the stream has its
+    /// id after this position.
+    pub look_after: Option<Position>,
 }
 
 impl Error {
@@ -343,7 +421,7 @@ impl Error {
             message =
                 format!("{}...", &message[..message.floor_char_boundary(Self::MESSAGE_BYTES)]);
         }
-        Self { code, message, retry_after: None, kept: None }
+        Self { code, message, retry_after: None, kept: None, look_after: None }
     }
 
     pub fn invalid(message: impl Into<String>) -> Self {

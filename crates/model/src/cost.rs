@@ -102,7 +102,8 @@ impl Call {
             Self::History { .. }
             | Self::Scan { .. }
             | Self::Events { .. }
-            | Self::Verify { .. } => 0,
+            | Self::Verify { .. }
+            | Self::Stamp => 0,
         }
     }
 }

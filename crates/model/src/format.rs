@@ -30,6 +30,7 @@ pub enum Format {
     Postgres,
     Bookmark,
     PageToken,
+    Stamp,
     /// The frames of the Rust client's upgraded connection.
     Session,
 }
@@ -77,6 +78,7 @@ impl Format {
             Self::Postgres => ("postgres", 6..=6),
             Self::Bookmark => ("bookmark", 6..=6),
             Self::PageToken => ("page-token", 6..=6),
+            Self::Stamp => ("stamp", 1..=1),
             Self::Session => ("session", 6..=6),
         }
     }

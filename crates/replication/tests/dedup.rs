@@ -6,19 +6,19 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use meridian_model::api::IdempotencyKey;
-use meridian_model::{Changes, Fingerprint, LogTime, RequestId, codec};
+use meridian_model::{Changes, Fingerprint, LogExtent, LogTime, Position, RequestId, Stamp, codec};
 use meridian_protocol::{CorrelationId, DenialReason};
 use meridian_replication::{
-    DedupResult, DedupTable, Expiry, MemorySize, Refusals, Reservations, SESSIONS_BYTES,
+    DedupResult, DedupTable, IDS_KEPT_FOR, MemorySize, Refusals, SESSIONS_BYTES,
 };
 use proptest::prelude::*;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// The largest that a certifier remembers.
 const LARGE: usize = 6 << 10;
 const DEFAULT_KIB: u32 = 16 << 10;
 
-#[derive(Debug, PartialEq, Serialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct TestOutcome {
     run: usize,
     weight: usize,
@@ -43,6 +43,27 @@ fn held_by(holder: usize, kib: u32, mut key: IdempotencyKey) -> IdempotencyKey {
 
 fn from(host: u8, key: IdempotencyKey) -> IdempotencyKey {
     IdempotencyKey { address: Some(std::net::IpAddr::from([10, 0, 0, host]).into()), ..key }
+}
+
+fn stamped(position: usize, key: IdempotencyKey) -> IdempotencyKey {
+    let extent = LogExtent { position: Position(position as u64), ..LogExtent::default() };
+    IdempotencyKey { stamp: Some(Stamp { extent, ..Stamp::default() }), ..key }
+}
+
+/// A client that comes once, with a newer stamp than those before it.
+fn visitor(holder: usize, kib: u32, nth: usize) -> IdempotencyKey {
+    stamped(nth, held_by(holder, kib, key_for(nth, 1, 1)))
+}
+
+fn after(span: Duration) -> LogTime {
+    LogTime::ZERO + span
+}
+
+/// Under the rules of the folds from before stamps.
+fn by_age() -> DedupTable<TestOutcome> {
+    let mut table = DedupTable::default();
+    table.sweep_by_age(LogTime::ZERO, 3);
+    table
 }
 
 /// Does as a certifier does with a new request. Returns whether there was room.
@@ -72,12 +93,51 @@ fn is_seen(table: &DedupTable<TestOutcome>, key: &IdempotencyKey) -> bool {
 }
 
 proptest! {
+    /// Names return, time leaps, quotas change, and the table is saved and read again.
     #[test]
-    fn a_request_runs_at_most_once_and_a_quota_is_never_passed(
+    fn no_request_runs_twice_and_none_with_the_newest_stamp_is_turned_away(
+        steps in prop::collection::vec((0..12usize, 0..40u64, 0..20u8, 0..13u32, 1..8u32), 0..600),
+    ) {
+        let (mut table, mut now) = (DedupTable::default(), LogTime::ZERO);
+        let (mut stamps, mut runs) = (BTreeMap::new(), BTreeMap::new());
+        for (step, (client, sequence, event, scale, kib)) in steps.into_iter().enumerate() {
+            now = now + IDS_KEPT_FOR / 2 * u32::from(event == 0);
+            table.sweep(now, IDS_KEPT_FOR);
+            if event == 1 {
+                let status = table.status();
+                table = codec::decode(&codec::encode(&table)).unwrap();
+                prop_assert_eq!(table.status(), status);
+            }
+            // Clients 0 and 1 send no stamps, and 2 only some.
+            let stamp = (client > 2 || (client == 2 && event > 2)).then_some(step);
+            let stamp = *stamps.entry((client, sequence)).or_insert(stamp);
+            let key = held_by(client % 2, kib, key_for(client, sequence, 0));
+            let key = stamp.map_or(key.clone(), |stamp| stamped(stamp, key));
+            let outcome = TestOutcome { run: step, weight: 1 << scale >> 1 };
+            match table.lookup(&key) {
+                DedupResult::New if table.has_room(&key, &outcome) => {
+                    prop_assert_eq!(runs.insert((client, sequence), step), None);
+                    table.insert(now, &key, outcome);
+                    prop_assert!(is_seen(&table, &key));
+                }
+                DedupResult::New => prop_assert_eq!(stamp, None),
+                DedupResult::Seen(first) => prop_assert_eq!(first.run, runs[&(client, sequence)]),
+                DedupResult::Reused => prop_assert!(false),
+                DedupResult::TooOld => prop_assert!(client <= 2 || stamp != Some(step)),
+            }
+            // Counting it all again changes nothing.
+            let status = table.status();
+            table.undo(|_| false);
+            prop_assert_eq!(table.status(), status);
+        }
+    }
+
+    #[test]
+    fn by_age_a_request_runs_at_most_once_and_a_quota_is_never_passed(
         sends in prop::collection::vec((0..3usize, 0..150u64, 0..200u64, 0..13u32, 0..8u8), 0..900),
         kib in 1..200u32,
     ) {
-        let mut table = DedupTable::default();
+        let mut table = by_age();
         let (mut runs, mut settled) = (BTreeMap::new(), [0; 3]);
         for (run, (client, sequence, lag, scale, content)) in sends.into_iter().enumerate() {
             let mut key = held_by(0, kib, key_for(client, sequence, sequence.saturating_sub(lag)));
@@ -104,13 +164,13 @@ proptest! {
 }
 
 #[test]
-fn a_silent_client_is_kept_for_half_an_hour_and_then_dropped() {
+fn by_age_a_silent_client_is_kept_for_half_an_hour_and_then_dropped() {
     let minutes = |count: u64| LogTime::ZERO + Duration::from_secs(60 * count);
     let mut table = DedupTable::default();
     run(&mut table, &key_for(0, 1, 0), 8);
-    table.sweep(minutes(30));
+    table.sweep_by_age(minutes(30), 3);
     assert!(is_seen(&table, &key_for(0, 1, 0)));
-    table.sweep(minutes(40));
+    table.sweep_by_age(minutes(40), 3);
     assert_eq!((table.lookup(&key_for(0, 1, 0)), table.status().bytes), (DedupResult::New, 0));
 }
 
@@ -119,7 +179,7 @@ fn come_once(clients: usize, key_of: impl Fn(usize) -> IdempotencyKey) -> Option
     let mut table = DedupTable::default();
     for client in 0..clients {
         let time = LogTime::ZERO + Duration::from_secs(client as u64);
-        table.sweep_with(time, Expiry::WhenCrowded);
+        table.sweep_by_age(time, 1);
         table.insert(time, &key_of(client), TestOutcome { run: 0, weight: 0 });
     }
     let kept = Vec::from_iter((0..clients).map(|client| is_seen(&table, &key_of(client))));
@@ -128,7 +188,7 @@ fn come_once(clients: usize, key_of: impl Fn(usize) -> IdempotencyKey) -> Option
 }
 
 #[test]
-fn with_no_clock_to_trust_silent_clients_go_oldest_first_and_only_to_make_room() {
+fn by_age_in_one_region_silent_clients_go_oldest_first_and_only_to_make_room() {
     let with_token = |kib| move |client| held_by(0, kib, key_for(client, 1, 0));
     assert_eq!(come_once(2_700, with_token(DEFAULT_KIB)), None);
     assert!(matches!(come_once(4_000, with_token(DEFAULT_KIB)), Some(1_200..1_300)));
@@ -137,22 +197,82 @@ fn with_no_clock_to_trust_silent_clients_go_oldest_first_and_only_to_make_room()
     let of_many_holders = |client| held_by(client % 100, DEFAULT_KIB, key_for(client, 1, 0));
     let mut table = DedupTable::default();
     (0..80_000).for_each(|client| assert!(run(&mut table, &of_many_holders(client), 0)));
-    table.sweep_with(LogTime::ZERO + Duration::from_secs(3_600), Expiry::WhenCrowded);
+    table.sweep_by_age(LogTime::ZERO + Duration::from_secs(3_600), 1);
     assert!((13 << 20..=14 << 20).contains(&table.status().bytes), "{:?}", table.status());
 }
 
 /// The log's time runs ten times too fast, so these clients all come within seven minutes.
-// Known issue: lone-fast-clock.
 #[test]
-#[should_panic(expected = "ids age by the one fast clock")]
 fn a_lone_replicas_fast_clock_does_not_age_the_ids_of_a_crowd() {
-    let dropped = come_once(4_000, |client| held_by(0, DEFAULT_KIB, key_for(client, 1, 0)));
-    assert_eq!(dropped, None, "ids age by the one fast clock");
+    let mut table = DedupTable::default();
+    for client in 0..4_000 {
+        let time = after(Duration::from_secs(client as u64));
+        table.sweep(time, IDS_KEPT_FOR);
+        table.insert(time, &visitor(0, DEFAULT_KIB, client), TestOutcome { run: 0, weight: 0 });
+    }
+    assert!((0..4_000).all(|client| is_seen(&table, &visitor(0, DEFAULT_KIB, client))));
 }
 
 #[test]
-fn a_full_table_refuses_new_clients_and_forgets_no_old_one() {
-    let (mut table, careful) = (DedupTable::default(), usize::MAX);
+fn however_fast_a_clock_is_what_it_ages_is_too_old_and_not_new() {
+    let (mut table, unstamped) = (DedupTable::default(), |it| key_for(1, it, 0));
+    let of_returner = |stamp, sequence| stamped(stamp, key_for(0, sequence, 0));
+    assert!(run(&mut table, &of_returner(7, 1), 0) && run(&mut table, &unstamped(5), LARGE));
+    table.sweep(after(2 * IDS_KEPT_FOR), IDS_KEPT_FOR);
+    assert_eq!((table.status().clients, table.status().bytes), (1, 176));
+    assert!(run(&mut table, &of_returner(8, 2), 0) && run(&mut table, &unstamped(6), 0));
+    for late in [of_returner(7, 1), stamped(7, key_for(2, 1, 0)), unstamped(5), unstamped(4)] {
+        assert_eq!(table.lookup(&late), DedupResult::TooOld, "{late:?}");
+    }
+}
+
+#[test]
+fn a_full_table_forgets_only_its_own_tenants_oldest_names_and_refuses_nobody() {
+    let (mut table, of_fleet) = (DedupTable::default(), |nth| visitor(0, DEFAULT_KIB, nth));
+    assert!(run(&mut table, &visitor(1, DEFAULT_KIB, 0), 0));
+    assert!((0..200_000).all(|nth| run(&mut table, &of_fleet(nth), 0)));
+    assert!(table.status().bytes <= (16 << 20) + 384);
+    assert!((160_000..200_000).all(|nth| is_seen(&table, &of_fleet(nth))));
+    assert!((0..150_000).all(|nth| table.lookup(&of_fleet(nth)) == DedupResult::TooOld));
+    assert!(is_seen(&table, &visitor(1, DEFAULT_KIB, 0)));
+    assert!(run(&mut table, &visitor(1, DEFAULT_KIB, 1), 0), "another's horizon is its own");
+}
+
+#[test]
+fn a_name_that_is_remembered_is_served_with_an_old_stamp_and_all_that_it_has_in_flight() {
+    let mut table = DedupTable::default();
+    let steady = |sequence| stamped(0, held_by(0, DEFAULT_KIB, key_for(usize::MAX, sequence, 1)));
+    for (second, sequence) in (1..=1_000).rev().enumerate() {
+        let (now, outcome) =
+            (after(Duration::from_secs(second as u64)), || TestOutcome { run: 0, weight: 0 });
+        assert_eq!(table.lookup(&steady(sequence)), DedupResult::New);
+        table.insert(now, &steady(sequence), outcome());
+        let crowd = (0..100).map(|nth| visitor(0, DEFAULT_KIB, 1 + 100 * second + nth));
+        crowd.for_each(|key| table.insert(now, &key, outcome()));
+    }
+    assert_eq!(table.lookup(&visitor(0, DEFAULT_KIB, 1)), DedupResult::TooOld);
+    assert!((1..=1_000).all(|sequence| is_seen(&table, &steady(sequence))));
+}
+
+#[test]
+fn only_new_names_without_stamps_are_refused_and_none_of_those_is_ever_new_again() {
+    let (mut table, key) =
+        (DedupTable::default(), |it, nth| held_by(0, DEFAULT_KIB, key_for(it, nth, 0)));
+    let names = fill(&mut table, |client| key(client, 1));
+    assert!(names > 70_000, "{names} names were enough to fill it");
+    assert!(table.status().fullest.ratio() > 0.99);
+    assert_eq!(table.over_quota(&key(names, 1)), DenialReason::OverQuota { retry_after_s: 60 });
+    assert!((names..2 * names).all(|nth| run(&mut table, &visitor(0, DEFAULT_KIB, nth), 0)));
+    table.sweep(after(2 * IDS_KEPT_FOR), IDS_KEPT_FOR);
+    assert!((0..names).all(|client| table.lookup(&key(client, 1)) == DedupResult::TooOld));
+    assert!((0..names).all(|client| run(&mut table, &key(client, 2), 0)));
+    assert!(table.status().bytes <= 16 << 20);
+    assert!(run(&mut table, &held_by(1, DEFAULT_KIB, key_for(0, 1, 0)), 0));
+}
+
+#[test]
+fn by_age_a_full_table_refuses_new_clients_and_forgets_no_old_one() {
+    let (mut table, careful) = (by_age(), usize::MAX);
     run(&mut table, &key_for(careful, 1, 1), 0);
     let names = fill(&mut table, |client| key_for(client, 2, 2));
     assert!(names > 100_000, "{names} requests were enough to fill it");
@@ -167,8 +287,8 @@ fn a_full_table_refuses_new_clients_and_forgets_no_old_one() {
 }
 
 #[test]
-fn the_clients_of_a_full_table_can_neither_go_on_filling_it_nor_be_forgotten() {
-    let (mut table, mut taken) = (DedupTable::default(), Vec::new());
+fn by_age_the_clients_of_a_full_table_can_neither_go_on_filling_it_nor_be_forgotten() {
+    let (mut table, mut taken) = (by_age(), Vec::new());
     for (sequence, weight) in (1..=64).zip([0, LARGE].into_iter().chain([350; 62])) {
         let keys = (0..10_000).map(|client| key_for(client, sequence, 1));
         taken.extend(keys.filter(|key| run(&mut table, key, weight)));
@@ -235,8 +355,8 @@ fn a_long_session_takes_ids_in_any_order_and_settles_them_in_order() {
 }
 
 #[test]
-fn holders_at_their_quotas_leave_the_others_theirs_and_then_a_guaranteed_part() {
-    let mut table = DedupTable::default();
+fn by_age_holders_at_their_quotas_leave_the_others_theirs_and_then_a_guaranteed_part() {
+    let mut table = by_age();
     for holder in 0..60 {
         let names = fill(&mut table, |client| held_by(holder, DEFAULT_KIB, key_for(client, 1, 1)));
         let status = table.status();
@@ -250,24 +370,19 @@ fn holders_at_their_quotas_leave_the_others_theirs_and_then_a_guaranteed_part() 
 }
 
 #[test]
-fn names_invented_at_one_address_keep_out_no_other() {
-    let (mut table, mut reservations) = (DedupTable::default(), Reservations::default());
+fn by_age_names_invented_at_one_address_keep_out_no_other() {
+    let mut table = by_age();
     let names = fill(&mut table, |client| from(1, key_for(client, 1, 1)));
     assert_eq!(table.status().fullest.holder, "10.0.0.1");
     assert!(run(&mut table, &from(2, key_for(names, 1, 1)), LARGE));
-    let outcome = TestOutcome { run: 0, weight: 0 };
-    for key in (1..39_000).map(|client| from(2, key_for(names + client, 1, 1))) {
-        let reservation = reservations.reserve(&table, &key, &outcome).unwrap();
-        assert!(run(&mut table, &key, 0));
-        reservations.release(&key, reservation);
-    }
+    assert!((1..39_000).all(|nth| run(&mut table, &from(2, key_for(names + nth, 1, 1)), 0)));
     assert!(is_seen(&table, &from(2, key_for(0, 1, 1))), "a resend may come from anywhere");
     assert!(!run(&mut table, &from(3, key_for(0, 2, 1)), LARGE), "a name has one quota");
 
     // With the shared part full, a sweep recounts the same, and each address has its guarantee.
     fill(&mut table, |client| from(2, key_for(2 * names + client, 1, 1)));
     let before = table.status();
-    table.sweep(LogTime::ZERO + Duration::from_secs(60));
+    table.sweep_by_age(LogTime::ZERO + Duration::from_secs(60), 3);
     assert_eq!(table.status(), before);
     assert!((0..300).all(|n| run(&mut table, &from(3, key_for(3 * names + n, 1, 1)), 0)));
 
@@ -276,34 +391,39 @@ fn names_invented_at_one_address_keep_out_no_other() {
     assert!(!refusals.covers(&from(2, key_for(1, 1, 0)), CorrelationId(4)));
 }
 
-// Known issue: invented-names-lock-out.
 #[test]
-#[should_panic(expected = "a new client is locked out")]
 fn names_invented_at_one_address_keep_out_no_other_client_there() {
-    let mut table = DedupTable::default();
-    let names = fill(&mut table, |client| from(1, key_for(client, 1, 1)));
-    assert!(run(&mut table, &from(1, key_for(names + 1, 1, 1)), 0), "a new client is locked out");
+    let (mut table, key) =
+        (DedupTable::default(), |host, nth| stamped(nth, from(host, key_for(nth, 1, 1))));
+    assert!(run(&mut table, &key(2, 0), 0));
+    let names = fill(&mut table, |client| from(1, key_for(usize::MAX - client, 1, 1)));
+    assert!((1..names).all(|nth| run(&mut table, &key(1, nth), 0)), "a new client is locked out");
+    assert!(table.status().bytes <= SESSIONS_BYTES as u64);
+    assert!(
+        is_seen(&table, &key(3, 0)),
+        "another address keeps its own, for a resend from anywhere"
+    );
 }
 
 #[test]
-fn a_new_client_is_told_when_there_will_be_room() {
-    let (mut table, key) = (DedupTable::default(), |n| held_by(0, 32, key_for(n, 1, 1)));
+fn by_age_a_new_client_is_told_when_there_will_be_room() {
+    let (mut table, key) = (by_age(), |n| held_by(0, 32, key_for(n, 1, 1)));
     let newcomer = key(fill(&mut table, key));
     let mut now = LogTime::ZERO + Duration::from_secs(10 * 60);
-    table.sweep(now);
+    table.sweep_by_age(now, 3);
     assert_eq!(table.over_quota(&key(0)), DenialReason::OverQuota { retry_after_s: 1 });
     let DenialReason::OverQuota { retry_after_s } = table.over_quota(&newcomer) else { panic!() };
     for left in (1..=retry_after_s).rev() {
         assert!(left <= 60 || !run(&mut table, &newcomer, 0), "it had room {left} s sooner");
         now = now + Duration::from_secs(1);
-        table.sweep(now);
+        table.sweep_by_age(now, 3);
     }
     assert!(run(&mut table, &newcomer, 0));
 }
 
 #[test]
-fn requests_with_no_id_are_never_refused_and_take_no_holders_room() {
-    let mut table = DedupTable::default();
+fn by_age_requests_with_no_id_are_never_refused_and_take_no_holders_room() {
+    let mut table = by_age();
     let made_up = |gateway: usize, sequence| {
         IdempotencyKey::new(RequestId { client: format!("\0{gateway}").into(), sequence }, 1)
     };
@@ -319,38 +439,6 @@ fn requests_with_no_id_are_never_refused_and_take_no_holders_room() {
 }
 
 #[test]
-fn a_burst_that_has_yet_to_commit_cannot_pass_a_quota() {
-    let many_names = |n: u64| key_for(n as usize, 1, 0);
-    let few_names = |n: u64| key_for(n as usize % 40, n, 0);
-    for burst in [&many_names as &dyn Fn(u64) -> IdempotencyKey, &few_names] {
-        let (mut table, mut reservations) = (DedupTable::default(), Reservations::default());
-        let outcome = || TestOutcome { run: 0, weight: 0 };
-        let mut denials = Vec::new();
-        for round in 0..20 {
-            let mut taken = Vec::new();
-            for key in (round * 5_000..(round + 1) * 5_000).map(|n| held_by(0, 32, burst(n))) {
-                match reservations.reserve(&table, &key, &outcome()) {
-                    Ok(reservation) => taken.push((key, reservation)),
-                    Err(denial) => denials.push(denial),
-                }
-            }
-            let other = held_by(1, 32, key_for(round as usize, 1, 0));
-            let reservation = reservations.reserve(&table, &other, &outcome()).unwrap();
-            reservations.release(&other, reservation);
-            for (key, reservation) in taken {
-                table.insert(LogTime::ZERO, &key, outcome());
-                reservations.release(&key, reservation);
-            }
-        }
-        assert!((31 << 10..=32 << 10).contains(&table.status().bytes));
-        assert!(matches!(
-            denials[..],
-            [DenialReason::Deferred, .., DenialReason::OverQuota { .. }]
-        ));
-    }
-}
-
-#[test]
 fn a_refusal_covers_its_own_correlation_id_and_nobody_elses_later_ones() {
     let (mut refusals, of) = (Refusals::default(), |holder| held_by(holder, 1, key_for(0, 1, 0)));
     let id = |boot: u64, n: u64| CorrelationId((boot << 40) + n);
@@ -360,6 +448,7 @@ fn a_refusal_covers_its_own_correlation_id_and_nobody_elses_later_ones() {
     for (holder, other) in [(0, id(7, 6)), (0, id(6, 1)), (1, id(7, 5))] {
         assert!(!refusals.covers(&of(holder), other));
     }
+    assert!(!refusals.covers(&stamped(1, of(0)), id(7, 3)));
 }
 
 #[test]
@@ -373,6 +462,8 @@ fn a_snapshot_is_the_table_as_it_was_however_that_changes_meanwhile() {
             .map(|salt| (codec::fingerprint(&(sequence, salt)) % (salt + sequence / 200)) as usize);
         let key = held_by(holder, DEFAULT_KIB, key_for(client, sequence, sequence / 2));
         assert!(run(table, &key, 0));
+        // Whole names go too.
+        assert!(run(table, &visitor(holder + 1_000, 2, sequence as usize), 0));
     };
     for step_bytes in [1, 100, 1_000, usize::MAX] {
         (0..500).for_each(|_| change(&mut table));
@@ -391,7 +482,12 @@ fn a_snapshot_is_the_table_as_it_was_however_that_changes_meanwhile() {
     }
 
     table.start_snapshot(&());
-    table.sweep(LogTime::ZERO + Duration::from_secs(3_600));
+    let wanted = codec::encode(&(&table, ()));
+    table.sweep(after(2 * IDS_KEPT_FOR), IDS_KEPT_FOR);
+    assert_eq!(table.continue_snapshot(usize::MAX).unwrap(), wanted);
+
+    table.start_snapshot(&());
+    table.sweep_by_age(after(3 * IDS_KEPT_FOR), 3);
     assert!(!table.has_snapshot(), "its sessions are gone");
 }
 
@@ -419,49 +515,29 @@ fn a_request_from_before_the_cluster_was_secured_is_recognised_with_a_token() {
     assert_eq!(table.lookup(&write(with_token(2), "another's")), DedupResult::New);
 
     table.touch(LogTime::ZERO + minutes(20), &write(with_token(2), "e"));
-    table.sweep(LogTime::ZERO + minutes(40));
+    table.sweep_by_age(LogTime::ZERO + minutes(40), 3);
     assert!(is_seen(&table, &write(with_token(2), "e")));
+
+    let mut table = DedupTable::default();
+    assert!(run(&mut table, &stamped(9, from(1, key_for(0, 2, 2))), 0));
+    table.sweep(after(2 * IDS_KEPT_FOR), IDS_KEPT_FOR);
+    assert_eq!(table.lookup(&stamped(9, with_token(2))), DedupResult::TooOld);
 }
 
-// Known issue: holders-fill-the-shared-table.
 #[test]
-#[should_panic(expected = "a holder within its quota was refused")]
-fn seven_holders_at_their_quotas_leave_an_eighth_its_own() {
-    let mut table = DedupTable::default();
-    let mut fill = |holder| fill(&mut table, |it| held_by(holder, DEFAULT_KIB, key_for(it, 1, 1)));
-    let names = Vec::from_iter((0..8).map(&mut fill));
-    assert!(names[7] >= names[0], "a holder within its quota was refused");
-}
-
-/// The log's time stands still, and the leaders' own goes on. Returns how many names each of `later`
-/// holders has room for, once the first has had all that it can borrow.
-fn names_after_a_long_cut(later: usize) -> Vec<usize> {
-    let mut table = DedupTable::default();
-    for hour in 0..8 {
-        table.lend_for_overdue(LogTime::ZERO + Duration::from_secs(3_600 * hour));
-        let first = hour as usize * 100_000;
-        fill(&mut table, |it| held_by(0, DEFAULT_KIB, key_for(first + it, 1, 1)));
+fn holders_that_fill_the_table_share_it_evenly_and_none_is_refused() {
+    let (mut table, names) = (DedupTable::default(), 44_000);
+    assert!(run(&mut table, &visitor(99, DEFAULT_KIB, 0), 0));
+    for holder in 0..10 {
+        let served = (0..names).all(|nth| run(&mut table, &visitor(holder, DEFAULT_KIB, nth), 0));
+        assert!(served, "a holder within its quota was refused");
+        assert!(table.status().bytes <= 112 << 20);
     }
-    let fill = |holder| fill(&mut table, |it| held_by(holder, DEFAULT_KIB, key_for(it, 1, 1)));
-    (1..=later).map(fill).collect()
-}
-
-#[test]
-fn what_a_token_borrows_in_a_cut_leaves_a_newcomer_a_default_quota() {
-    assert!(names_after_a_long_cut(1)[0] >= names_in_a_default_quota());
-}
-
-// Known issue: holders-fill-the-shared-table.
-#[test]
-#[should_panic(expected = "a holder within its quota was refused")]
-fn and_a_second_newcomer_too() {
-    let names = names_after_a_long_cut(2);
-    assert!(names[1] >= names_in_a_default_quota(), "a holder within its quota was refused");
-}
-
-/// Give or take the last, and with [`fill`]'s mix of outcomes.
-fn names_in_a_default_quota() -> usize {
-    fill(&mut DedupTable::default(), |it| held_by(0, DEFAULT_KIB, key_for(it, 1, 1))) - 1
+    for holder in 0..10 {
+        let is_kept = |nth| is_seen(&table, &visitor(holder, DEFAULT_KIB, nth));
+        assert!((names - 25_000..names).all(is_kept), "holder {holder} has less than its share");
+    }
+    assert!(is_seen(&table, &visitor(99, DEFAULT_KIB, 0)), "one that has little gives up nothing");
 }
 
 #[test]
@@ -518,17 +594,20 @@ fn holders_old_ids_leave_the_table_to_others_and_each_keeps_an_eighth() {
     (0..12).for_each(|holder| run_in_turn(&mut table, holder, 10, 38_000));
     assert!(table.status().bytes <= (12 * 2 + 28) << 20);
     assert!((0..12).all(|holder| is_seen(&table, &unsettled(holder, 0, 38_000 - 6_400))));
-    // A sweep recounts what has been kept count of.
+    // That recounts what has been kept count of.
     let counted = table.status();
-    table.sweep(LogTime::ZERO + Duration::from_secs(60));
+    table.undo(|_| false);
     assert_eq!(table.status(), counted);
 }
 
-// Known issue: unknown-outcome-forgotten.
+/// Its stamp says where to look for it in the stream.
 #[test]
-#[should_panic(expected = "its outcome can never be settled")]
-fn an_unknown_outcome_is_kept_however_many_requests_follow_it() {
-    let (mut table, key) = (DedupTable::default(), |it| held_by(0, DEFAULT_KIB, key_for(0, it, 1)));
-    (1..600_000).for_each(|sequence| _ = run(&mut table, &key(sequence), 0));
-    assert!(is_seen(&table, &key(1)), "its outcome can never be settled");
+fn an_unknown_outcome_that_is_crowded_out_can_never_run_again() {
+    let (mut table, key) = (DedupTable::default(), |it| {
+        stamped(it as usize, held_by(0, DEFAULT_KIB, key_for(0, it, 1)))
+    });
+    assert!((1..600_000).all(|sequence| run(&mut table, &key(sequence), 0)));
+    assert_eq!(table.lookup(&key(1)), DedupResult::TooOld);
+    table.sweep(after(2 * IDS_KEPT_FOR), IDS_KEPT_FOR);
+    assert_eq!((table.lookup(&key(1)), table.status().clients), (DedupResult::TooOld, 0));
 }

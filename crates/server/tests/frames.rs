@@ -137,7 +137,7 @@ fn a_large_answer_is_encoded_on_another_thread_while_pings_are_answered() {
                 let (position, entities) = (Position(1), vec!["k".repeat(1 << 20).into()]);
                 let reply = Reply::Search { position, entities, next_page: None };
                 let bookmark = Bookmark::at(ClusterId(1), position);
-                caller.send(Ok(CallResponse { reply, bookmark }));
+                caller.send(Ok(CallResponse { reply, bookmark, stamp: None }));
             }
         };
         let mut socket = TcpStream::connect(serve_stub(gateway, 64 << 20).await.0).await.unwrap();

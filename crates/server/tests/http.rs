@@ -57,6 +57,7 @@ impl HttpExchange {
 }
 
 fn without_bookmark(mut json: Json) -> Json {
+    json.as_object_mut().unwrap().remove("stamp");
     let bookmark = json.as_object_mut().unwrap().remove("bookmark");
     assert_eq!(bookmark.is_some_and(|it| it.is_string()), json.get("error").is_none(), "{json}");
     json
@@ -83,7 +84,9 @@ fn without_times(mut json: Json) -> Json {
 
 async fn post(cluster: &TestCluster, call: &str, body: impl ToString) -> (u16, Json) {
     let (line, body) = (format!("POST /v1/{call}"), body.to_string());
-    let (status, json) = request(cluster, &line, "", body.as_bytes()).await.json().await;
+    let region = "meridian-region: 0\r\n";
+    let (status, json) = request(cluster, &line, region, body.as_bytes()).await.json().await;
+    assert!(json["stamp"].is_string() || status >= 400 || call == "writes", "{json}");
     (status, without_times(without_bookmark(json)))
 }
 

@@ -13,7 +13,8 @@ use meridian_client::{update, when};
 use meridian_model::api::{Ack, At, Call, CallRequest, IdempotencyKey, Reply};
 use meridian_model::query::{KeyFilter, Search};
 use meridian_model::{
-    Bookmark, Key, Name, Outcome, Position, Read, RequestId, Selection, Transaction, Value, limits,
+    Bookmark, Key, Name, Outcome, Position, Read, RequestId, Selection, Stamp, Transaction, Value,
+    limits,
 };
 use tokio::time::{sleep, timeout};
 
@@ -30,6 +31,8 @@ const PAUSE: Duration = Duration::from_millis(20);
 #[derive(Default)]
 pub(crate) struct BystanderRecord {
     head: AtomicU64,
+    /// Of the latest answer to any bystander. All use one gateway.
+    stamp: Mutex<Option<Stamp>>,
     /// For each client, when the last round that it finished began.
     rounds: Mutex<Vec<Option<Instant>>>,
     max_latency: Mutex<Duration>,
@@ -44,6 +47,10 @@ pub(crate) struct BystanderError {
 }
 
 impl BystanderRecord {
+    pub(crate) fn stamp(&self) -> Option<Stamp> {
+        *self.stamp.lock().expect("nothing panics while it is held")
+    }
+
     pub(crate) fn head(&self) -> Position {
         Position(self.head.load(Relaxed))
     }
@@ -213,7 +220,8 @@ impl<'a> Bystander<'a> {
     async fn arrive(&mut self, round: i64) -> Result<()> {
         let (round, entity) = (round as usize, self.entity.clone());
         let id = RequestId { client: format!("{}r{round}", self.name).into(), sequence: 1 };
-        let idempotency_key = (round % 3 != 0).then_some(IdempotencyKey::new(id, 0));
+        let idempotency_key = (round % 3 != 0)
+            .then_some(IdempotencyKey { stamp: self.record.stamp(), ..IdempotencyKey::new(id, 0) });
         let call = if (round / Wire::ALL.len()).is_multiple_of(2) {
             let changes = changes(&[("a".into(), None)]);
             Call::Write { idempotency_key, entity, changes, ack: Ack::Global }
@@ -254,7 +262,10 @@ impl<'a> Bystander<'a> {
     fn idempotency_key(&mut self) -> Option<IdempotencyKey> {
         self.sequence += 1;
         let id = RequestId { client: (&*self.name).into(), sequence: self.sequence };
-        Some(IdempotencyKey::new(id, self.sequence))
+        Some(IdempotencyKey {
+            stamp: self.record.stamp(),
+            ..IdempotencyKey::new(id, self.sequence)
+        })
     }
 
     fn request(&self, call: Call) -> CallRequest {
@@ -274,6 +285,7 @@ impl<'a> Bystander<'a> {
         let answer = self.record.timed(what, exchange).await?;
         let response = answer.map_err(|error| anyhow!("its {what} was answered \"{error}\""))?;
         self.record.head.fetch_max(response.bookmark.position.0, Relaxed);
+        *self.record.stamp.lock().expect("nothing panics while it is held") = response.stamp;
         self.bookmark = Some(response.bookmark);
         Ok(response.reply)
     }

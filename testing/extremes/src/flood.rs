@@ -170,8 +170,14 @@ impl RequestSender {
             return Ok(plan.protocol.get(page, numbers.len()));
         }
         let (head, grown, cluster) = (self.bystanders.head(), self.grown, self.cluster);
-        let context =
-            |nth| RequestContext { nth: if plan.is_alike { 0 } else { nth }, head, grown, cluster };
+        let stamp = self.bystanders.stamp();
+        let context = |nth| RequestContext {
+            nth: if plan.is_alike { 0 } else { nth },
+            head,
+            stamp,
+            grown,
+            cluster,
+        };
         let requests = Vec::from_iter(numbers.map(|nth| plan.request(context(nth), timeout)));
         Ok(plan.protocol.encode(&requests)?.with_repeated_headers(plan.repeated_headers))
     }

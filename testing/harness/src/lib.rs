@@ -66,7 +66,9 @@ pub struct HeldCall {
 }
 
 pub struct Interposer {
-    /// Every call that reached a gateway, with that gateway's number.
+    /// How many calls asked only for a stamp. A gateway answers those however it behaves.
+    pub stamps: usize,
+    /// Every other call that reached a gateway, with that gateway's number.
     pub calls: Vec<(usize, CallRequest)>,
     pub held: Vec<HeldCall>,
     /// How many pings have come. Every session opens with one.
@@ -95,8 +97,9 @@ impl TestCluster {
         }
         let file = Arc::new(Cluster::new(file).unwrap());
         let node = TestNode::start(ID, "east", recipes);
-        let (calls, held, pings, held_pings, behaviours, running) = Default::default();
-        let interposer = Interposer { calls, held, pings, held_pings, behaviours, node, running };
+        let (stamps, calls, held, pings, held_pings, behaviours, running) = Default::default();
+        let interposer =
+            Interposer { stamps, calls, held, pings, held_pings, behaviours, node, running };
         let interposer = Arc::new(Mutex::new(interposer));
         let servers = listeners.into_iter().enumerate().map(|(gateway, listener)| {
             // Weak, so that the node stops with the cluster, whatever connections are left.
@@ -201,7 +204,18 @@ impl Drop for TestCluster {
 
 impl Interposer {
     pub fn run(&self, HeldCall { gateway, request, responder }: HeldCall) {
-        self.forward(scope_to_region(gateway, request), |answer| responder.send(answer));
+        let stamp = request.call.idempotency_key().and_then(|key| key.stamp);
+        let is_write = matches!(request.call, Call::Write { .. });
+        if is_write && stamp.is_some_and(|stamp| stamp.region != region(gateway)) {
+            return responder.send(Err(meridian_model::api::in_another_region()));
+        }
+        self.forward(scope_to_region(gateway, request), move |mut answer| {
+            answer
+                .iter_mut()
+                .flat_map(|it| &mut it.stamp)
+                .for_each(|it| it.region = region(gateway));
+            responder.send(answer);
+        });
     }
 
     fn forward(
@@ -229,6 +243,10 @@ impl Interposer {
             GatewayJob::Ping(ping) => return ping.answer(),
             GatewayJob::Call(request, responder) => HeldCall { gateway, request, responder },
         };
+        if call.request.call == Call::Stamp {
+            self.stamps += 1;
+            return self.run(call);
+        }
         self.calls.push((gateway, call.request.clone()));
         match behaviour {
             Healthy => self.run(call),
@@ -242,7 +260,7 @@ impl Interposer {
             RepliesOnce(reply) => {
                 self.behaviours[gateway] = Healthy;
                 let bookmark = call.request.bookmark.unwrap_or(Bookmark::at(ID, Position::ZERO));
-                call.responder.send(Ok(CallResponse { reply: *reply, bookmark }));
+                call.responder.send(Ok(CallResponse { reply: *reply, bookmark, stamp: None }));
             }
         }
     }
@@ -255,6 +273,7 @@ fn scope_to_region(gateway: usize, mut request: CallRequest) -> CallRequest {
         && !EAST.contains(&gateway)
     {
         key.id.client = format!("{}-{}", key.id.client, region(gateway).0).into();
+        key.stamp.iter_mut().for_each(|stamp| stamp.region = Region(0));
     }
     request
 }

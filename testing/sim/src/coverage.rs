@@ -78,6 +78,7 @@ impl PathCoverage {
             Ok(Reply::Events { .. }) => "answer: events",
             Ok(Reply::Verify { .. }) => "answer: verify",
             Ok(Reply::Verifying { .. }) => "answer: verify, unfinished",
+            Ok(Reply::Stamp) => "answer: stamp",
             Ok(Reply::Import { .. }) => "answer: import",
             Err(Code::TooOld) => "error: too old",
             Err(Code::Overloaded) => "error: overloaded",

@@ -1,4 +1,5 @@
-//! Some clocks race until they have counted more than request ids are kept for. Then requests from
+//! Some clocks race until they have counted more than the half hour in which a resend is
+//! promised its first outcome. Then requests from
 //! before, only minutes old, are resent, and the oracle sees whether any runs again.
 //!
 //! The clocks are a whole region's, which may also be cut off. If there is only one region, they are
@@ -9,7 +10,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use meridian_model::api::{Ack, Call, IdempotencyKey};
-use meridian_model::{Lane, Peer, Region, RequestId, ValueRef, limits};
+use meridian_model::{Lane, Peer, Region, RequestId, ValueRef};
 use meridian_protocol::AdminCommand;
 use meridian_protocol::status::Status;
 
@@ -22,8 +23,7 @@ use crate::tasks::Sim;
 use crate::world::regions_of_nodes;
 
 const RATE: u32 = 10;
-/// Long enough for three scans for idle clients, which come once a minute.
-const SWEEPS: Duration = Duration::from_secs(3 * 60);
+const COUNTED: Duration = Duration::from_secs(38 * 60);
 /// Between the writes that keep the stripes' time moving.
 const INTERVAL: Duration = Duration::from_millis(100);
 const SILENT_CLIENTS: i64 = 8;
@@ -36,7 +36,7 @@ pub(crate) async fn run(sim: &Sim, is_scattered: bool) {
 /// With a `quota_kib`, the silent clients have a token.
 async fn race(sim: &Sim, scope: Scope, is_scattered: bool, quota_kib: Option<NonZeroU32>) {
     let (nemesis, mut rng, cluster) = (Nemesis::new(sim), sim.rng(), &sim.plan.cluster);
-    let span = (limits::RESEND_HORIZON + SWEEPS) / RATE;
+    let span = COUNTED / RATE;
     sim.world().await_within("old requests to be resent", span + 2 * CONVERGENCE);
     let is_alone = cluster.regions().len() == 1;
     let leaders_node = merger_leader(sim).and_then(|leader| cluster.host(leader));
@@ -116,8 +116,7 @@ mod tests {
         }
     }
 
-    /// The token's quota is so small that its few clients are a crowd. So only the clock quorum keeps
-    /// their ids, which the drawn seeds of one region, with room to spare, do not need.
+    /// The token's quota is so small that its few clients are a crowd. The drawn seeds have room to spare.
     #[test]
     fn nor_for_a_crowd_while_one_clock_of_three_races() {
         let file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
@@ -133,7 +132,7 @@ mod tests {
             let story = async |sim: &Sim| {
                 let service = sim.clone();
                 sim.spawn(async move {
-                    for _ in 0..(limits::RESEND_HORIZON + SWEEPS).as_secs() / 30 {
+                    for _ in 0..COUNTED.as_secs() / 30 {
                         service.sleep(POLL).await;
                         let to = service.now();
                         for peer in service.plan.cluster.peers() {

@@ -6,8 +6,8 @@ use std::{iter, thread};
 
 use meridian_protocol::planted::{Bug, plant};
 use meridian_sim::{
-    DEPOSED_LEADERS, DISASTERS, Detail, FAST_CLOCKS, LAGS, REPLACEMENTS, ROLLBACKS,
-    SCATTERED_FAST_CLOCKS, SNAPSHOTS, erosions, run,
+    DEPOSED_LEADERS, DISASTERS, Detail, FORGETFUL, LAGS, REPLACEMENTS, ROLLBACKS, SNAPSHOTS,
+    erosions, run,
 };
 
 /// A small part of the sweep that every change must pass. The search stops at the first catch.
@@ -137,20 +137,24 @@ fn a_different_transaction_under_a_used_id_that_gets_the_first_ones_verdict() {
     assert_caught(Bug::IgnoreFingerprints, "and a serial scan Err(IdReused)");
 }
 
-/// These runs are long, so each search starts at a seed of the shape that it needs.
 #[test]
-fn a_stripe_that_believes_a_racing_clock() {
-    assert_caught_from(FAST_CLOCKS + 1, Bug::BelieveOwnClock, "a resend took effect");
+fn a_stripe_that_forgets_a_name_and_keeps_no_horizon() {
+    assert_caught_from(FORGETFUL, Bug::KeepNoHorizon, "a resend took effect");
 }
 
 #[test]
-fn a_merger_that_believes_a_racing_clock() {
-    assert_caught_from(FAST_CLOCKS + 2, Bug::BelieveOwnClock, "the certifier says Ok(Committed");
+fn a_certifier_that_forgets_a_name_and_keeps_no_horizon() {
+    assert_caught_from(FORGETFUL, Bug::KeepNoHorizon, "the certifier says Ok(Committed");
 }
 
 #[test]
-fn a_racing_clock_that_any_one_peer_may_confirm() {
-    assert_caught_from(SCATTERED_FAST_CLOCKS, Bug::BelieveAnyClockPeer, "a resend took effect");
+fn a_forgotten_id_taken_for_new_once_its_client_has_returned() {
+    assert_caught_from(FORGETFUL, Bug::TrustKnownNames, "a resend took effect");
+}
+
+#[test]
+fn a_forged_stamp_that_is_believed() {
+    assert_caught_from(FORGETFUL, Bug::BelieveStamps, "a stamp from the future");
 }
 
 #[test]

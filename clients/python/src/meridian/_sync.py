@@ -3,13 +3,14 @@
 import threading
 import time
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
-from contextlib import suppress
+from contextlib import closing, suppress
 from datetime import datetime
 from typing import Any, Self
 
 import httpx
 
 from ._core import CALLS_AT_ONCE, TRANSPORT_ERRORS, Core, answered, broken, page_fields
+from ._forgotten import StreamSearch
 from ._resend import TOO_MANY_CALLS, Answer, Broken, PreparedRequest, Send, Steps, Written
 from ._transact import BaseAttempt, require_outside_transaction
 from ._types import Change, Event, Outcome, Page, Snapshot, T, Transacted, Value
@@ -93,10 +94,24 @@ class Client(Core[httpx.Client, threading.Semaphore]):
     def settle(self, prepared: PreparedRequest[T]) -> T:
         """Sends a prepared request until it is answered. It takes effect at most once.
 
-        Raises `TooOld` if its outcome can no longer be learned: at the latest, 30 minutes after it
-        was first sent. It may then have taken effect.
+        Raises `TooOld` if its id has been forgotten. It may then have taken effect, which
+        `find_in_stream` tells.
         """
         return self._run(prepared._deliver(self._timeout))
+
+    def find_in_stream(self, prepared: PreparedRequest[Any]) -> list[int | None]:
+        """Settles a request that got `TooOld`, and so can no longer run.
+
+        Gives the position at which it took effect, or `None` if it never did: one for each of many
+        writes, or else just one. The token must be able to read what the request writes. Raises
+        `TooOld` if the stream no longer goes back to when the request was made.
+        """
+        search = StreamSearch(prepared)
+        search.last = self.settle(search.latest)
+        with closing(self.watch(**search.watch)) as events:
+            while not search.is_over:
+                search.take(next(events))
+        return search.positions
 
     def get(self, entity: str) -> dict[str, Value]:
         """Reads one whole entity, at a recent position that includes this client's own writes."""

@@ -25,10 +25,11 @@ pub enum Endpoint {
     History,
     Verify,
     Import,
+    Stamp,
 }
 
 impl Endpoint {
-    pub const PATHS: [(&str, Self); 8] = [
+    pub const PATHS: [(&str, Self); 9] = [
         ("/v1/write", Self::Write),
         ("/v1/writes", Self::Writes),
         ("/v1/transact", Self::Transact),
@@ -37,9 +38,11 @@ impl Endpoint {
         ("/v1/history", Self::History),
         ("/v1/verify", Self::Verify),
         ("/v1/import", Self::Import),
+        ("/v1/stamp", Self::Stamp),
     ];
 
     pub fn parse(self, body: &[u8]) -> Result<CallRequest, Error> {
+        let or_empty = if body.is_empty() { b"{}" } else { body };
         match self {
             Self::Write => write(parse(body)?),
             Self::Writes => writes(parse(body)?),
@@ -48,13 +51,16 @@ impl Endpoint {
             Self::Search => search(parse(body)?),
             Self::History => history(parse(body)?),
             Self::Verify => {
-                let body = if body.is_empty() { b"{}" } else { body };
-                let VerifyBody { resume, bookmark, timeout_ms } = parse(body)?;
+                let VerifyBody { resume, bookmark, timeout_ms } = parse(or_empty)?;
                 request(Call::Verify { resume: resume.map(PageToken) }, bookmark, timeout_ms)
             }
             Self::Import => {
                 let ImportBody { recipe, bookmark, timeout_ms } = parse(body)?;
                 request(Call::Import { recipe }, bookmark, timeout_ms)
+            }
+            Self::Stamp => {
+                let StampBody { bookmark, timeout_ms } = parse(or_empty)?;
+                request(Call::Stamp, bookmark, timeout_ms)
             }
         }
     }
@@ -95,14 +101,20 @@ struct RequestIdJson {
     client: Key,
     sequence: u64,
     settled_below: Option<u64>,
+    stamp: Option<Key>,
 }
 
-impl From<StrictObject<RequestIdJson>> for IdempotencyKey {
-    fn from(id: StrictObject<RequestIdJson>) -> Self {
-        let RequestIdJson { client, sequence, settled_below } = id.0;
-        Self::new(RequestId { client, sequence }, settled_below.unwrap_or(0))
-    }
+fn idempotency_key(
+    id: Option<StrictObject<RequestIdJson>>,
+) -> Result<Option<IdempotencyKey>, Error> {
+    let Some(StrictObject(RequestIdJson { client, sequence, settled_below, stamp })) = id else {
+        return Ok(None);
+    };
+    let key = IdempotencyKey::new(RequestId { client, sequence }, settled_below.unwrap_or(0));
+    Ok(Some(IdempotencyKey { stamp: crate::parse_stamp(stamp.as_deref().unwrap_or(""))?, ..key }))
 }
+
+body!(StampBody {});
 
 body!(WriteBody {
     entity: Key,
@@ -120,8 +132,12 @@ fn write(body: WriteBody) -> Result<CallRequest, Error> {
     }
     let ack = ack(body.ack)?;
     let changes = changes(body.set.ok_or_else(|| Error::invalid("missing field `set`"))?);
-    let call =
-        Call::Write { idempotency_key: body.id.map(Into::into), entity: body.entity, changes, ack };
+    let call = Call::Write {
+        idempotency_key: idempotency_key(body.id)?,
+        entity: body.entity,
+        changes,
+        ack,
+    };
     request(call, body.bookmark, body.timeout_ms)
 }
 
@@ -157,12 +173,10 @@ fn writes(body: WritesBody) -> Result<CallRequest, Error> {
             "these writes are separate requests: give each an `id` of its own",
         ));
     }
-    let write = |StrictObject(PlainWriteJson { entity, set, id })| PlainWrite {
-        idempotency_key: id.map(Into::into),
-        entity,
-        changes: changes(set),
+    let write = |StrictObject(PlainWriteJson { entity, set, id })| {
+        Ok(PlainWrite { idempotency_key: idempotency_key(id)?, entity, changes: changes(set) })
     };
-    let writes = body.writes.0.into_iter().map(write).collect();
+    let writes = body.writes.0.into_iter().map(write).collect::<Result<_, Error>>()?;
     request(Call::Writes { writes, ack: ack(body.ack)? }, body.bookmark, body.timeout_ms)
 }
 
@@ -180,7 +194,7 @@ fn transact(body: TransactBody) -> Result<CallRequest, Error> {
         writes: objects(body.writes),
         ..Default::default()
     };
-    let call = Call::Transact { idempotency_key: body.id.map(Into::into), transaction };
+    let call = Call::Transact { idempotency_key: idempotency_key(body.id)?, transaction };
     request(call, body.bookmark, body.timeout_ms)
 }
 

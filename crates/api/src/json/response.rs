@@ -38,6 +38,9 @@ pub fn error(error: &Error) -> Json {
     if let Some((oldest, newest)) = error.kept {
         json["kept"] = json!({"oldest": oldest, "newest": newest});
     }
+    if let Some(position) = error.look_after {
+        json["look_after"] = json!(position);
+    }
     json!({"error": json})
 }
 
@@ -86,6 +89,7 @@ impl Serialize for ResponseBody<'_> {
                 json!({"position": position, "unfinished": {"percent": percent, "resume": resume}})
             }
             Reply::Import { position } => json!({"position": position}),
+            Reply::Stamp => json!({}),
         };
         let mut fields = small.as_object().into_iter().flatten();
         fields.try_for_each(|(name, value)| map.serialize_entry(name, value))?;
@@ -93,6 +97,9 @@ impl Serialize for ResponseBody<'_> {
             map.serialize_entry("read_again", &true)?;
         }
         map.serialize_entry("bookmark", &response.bookmark.to_string())?;
+        if let Some(stamp) = response.stamp {
+            map.serialize_entry("stamp", &stamp.to_string())?;
+        }
         map.end()
     }
 }

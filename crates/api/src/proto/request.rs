@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_model::api::{Ack, Call, CallRequest, Error, IdempotencyKey, PageToken, PlainWrite};
 use meridian_model::query::Search;
-use meridian_model::{Bookmark, Transaction, limits};
+use meridian_model::{Bookmark, RequestId, Stamp, Transaction, limits};
 
 use super::BOOKMARK;
 use super::codec::{
@@ -26,6 +26,7 @@ pub(super) mod calls {
     pub(crate) const VERIFY: usize = 9;
     pub(crate) const IMPORT: usize = 10;
     pub(crate) const WRITES: usize = 11;
+    pub(crate) const STAMP: usize = 12;
 }
 use calls::*;
 
@@ -45,6 +46,7 @@ pub fn encode_request(request: &CallRequest, timeout: Duration, bytes: &mut Vec<
         Call::Verify { .. } => VERIFY,
         Call::Import { .. } => IMPORT,
         Call::Writes { .. } => WRITES,
+        Call::Stamp => STAMP,
     };
     ProtoWriter { bytes, cluster: None }.embed(number, |out| {
         write_call(&request.call, out);
@@ -55,7 +57,7 @@ pub fn encode_request(request: &CallRequest, timeout: Duration, bytes: &mut Vec<
 /// Decodes a `Request`.
 pub fn decode_request(bytes: &[u8]) -> Result<CallRequest, Error> {
     decode(bytes, |request| {
-        let number = request.which(WRITE..=WRITES)?;
+        let number = request.which(WRITE..=STAMP)?;
         request.embedded(number, |call| read_request(number, call))
     })
 }
@@ -77,6 +79,7 @@ impl UnaryMethod {
             "Verify" => VERIFY,
             "Import" => IMPORT,
             "Writes" => WRITES,
+            "Stamp" => STAMP,
             _ => return None,
         }))
     }
@@ -142,6 +145,7 @@ fn write_call(call: &Call, out: &mut ProtoWriter<'_>) {
         Call::Events { filter, after, limit } => out.put(1, filter).put(2, after).put(3, limit),
         Call::Verify { resume } => out.put(1, resume),
         Call::Import { recipe } => out.put(1, recipe),
+        Call::Stamp => out,
     };
 }
 
@@ -172,6 +176,7 @@ fn read_request(number: usize, it: &ProtoReader<'_>) -> Decoded<CallRequest> {
         EVENTS => Call::Events { filter: it.get(1)?, after: it.get(2)?, limit: limit(3)? },
         VERIFY => Call::Verify { resume: it.get(1)? },
         IMPORT => Call::Import { recipe: it.get(1)? },
+        STAMP => Call::Stamp,
         _ => return invalid("the call is missing, or is of a later release than this gateway"),
     };
     let timeout = crate::timeout(Some(it.get(TIMEOUT)?).filter(|millis| *millis > 0));
@@ -187,6 +192,7 @@ message!(PlainWrite { entity = 1, changes = 2, idempotency_key = 12 });
 
 encoded_as! {
     Bookmark as &str: Bookmark::to_string, |it| Ok(it.parse()?);
+    Stamp as &str: Stamp::to_string, |it| Ok(it.parse()?);
     PageToken as String: |it| it.0.as_str(), |it| Ok(PageToken(it));
     Ack as u64: |it| u64::from(*it == Ack::Regional), |it| match it {
         0 => Ok(Ack::Global),
@@ -198,10 +204,17 @@ encoded_as! {
 /// Two fields: `id`, and `settled_below` with the next number.
 impl ProtoField<'_> for IdempotencyKey {
     fn put(&self, number: usize, out: &mut ProtoWriter<'_>) {
-        out.put(number, &self.id).put(number + 1, &self.settled_below);
+        out.embed(number, |id| {
+            self.id.write(id);
+            id.put(3, &self.stamp);
+        });
+        out.put(number + 1, &self.settled_below);
     }
 
     fn get(request: &ProtoReader<'_>, number: usize) -> Decoded<Self> {
-        Ok(Self::new(request.get(number)?, request.get(number + 1)?))
+        let read =
+            |id: &ProtoReader<'_>| Ok((RequestId::read(id)?, crate::parse_stamp(id.get(3)?)?));
+        let (id, stamp) = request.embedded(number, read)?;
+        Ok(Self { stamp, ..Self::new(id, request.get(number + 1)?) })
     }
 }

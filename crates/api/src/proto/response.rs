@@ -19,6 +19,8 @@ use super::request::calls::*;
 pub const ERROR_TRAILER: &str = "meridian-error-bin";
 /// The number of `error` in `Response`.
 const ERROR: usize = 15;
+/// The number of `stamp`, in every reply.
+const STAMP_FIELD: usize = 13;
 
 /// The error codes in the order of their numbers, each with the gRPC status that carries it.
 const CODES: [(Code, tonic::Code); 7] = [
@@ -70,12 +72,11 @@ pub fn encode_session(
 /// request, so it becomes [`Code::Unknown`].
 pub fn decode_response(bytes: &[u8]) -> Result<CallResponse, Error> {
     let budget = FieldBudget::unlimited();
-    let answer =
-        ProtoReader::new(bytes, &budget).and_then(|it| match it.which(WRITE..=WRITES)? {
-            0 if it.has(ERROR) => it.get(ERROR).map(Err),
-            _ if it.has(ERROR) => invalid("it has both a reply and an error"),
-            number => it.embedded(number, |reply| read_response(number, reply)).map(Ok),
-        });
+    let answer = ProtoReader::new(bytes, &budget).and_then(|it| match it.which(WRITE..=STAMP)? {
+        0 if it.has(ERROR) => it.get(ERROR).map(Err),
+        _ if it.has(ERROR) => invalid("it has both a reply and an error"),
+        number => it.embedded(number, |reply| read_response(number, reply)).map(Ok),
+    });
     answer.unwrap_or_else(|error| {
         let message = format!("the gateway's answer is malformed: {}", error.message);
         Err(Error::new(Code::Unknown, message))
@@ -114,6 +115,7 @@ fn write_answer(answer: &Result<CallResponse, Error>, out: &mut ProtoWriter<'_>)
         Reply::Verify { .. } | Reply::Verifying { .. } => VERIFY,
         Reply::Import { .. } => IMPORT,
         Reply::Writes(_) => WRITES,
+        Reply::Stamp => STAMP,
     };
     out.embed(number, |out| write_response(response, out));
 }
@@ -145,8 +147,9 @@ fn write_response(response: &CallResponse, out: &mut ProtoWriter<'_>) {
             out.put(1, position)
         }
         Reply::Import { position } => out.put(1, position),
+        Reply::Stamp => out,
     };
-    out.put(BOOKMARK, &response.bookmark);
+    out.put(STAMP_FIELD, &response.stamp).put(BOOKMARK, &response.bookmark);
 }
 
 fn read_response(number: usize, it: &ProtoReader<'_>) -> Decoded<CallResponse> {
@@ -172,12 +175,13 @@ fn read_response(number: usize, it: &ProtoReader<'_>) -> Decoded<CallResponse> {
         }
         VERIFY => Reply::Verify { position: it.get(1)?, copies: it.get(2)? },
         IMPORT => Reply::Import { position: it.get(1)? },
+        STAMP => Reply::Stamp,
         _ => return invalid("the reply is missing"),
     };
-    Ok(CallResponse { reply, bookmark: it.get(BOOKMARK)? })
+    Ok(CallResponse { reply, bookmark: it.get(BOOKMARK)?, stamp: it.get(STAMP_FIELD)? })
 }
 
-message!(Error { code = 1, message = 2, retry_after = 3, kept = 4 });
+message!(Error { code = 1, message = 2, retry_after = 3, kept = 4, look_after = 5 });
 // `Kept`.
 message!((oldest: Position = 1, newest: Position = 2));
 message!(Change { position = 1, write = 2, time = 3, origin = 4 });

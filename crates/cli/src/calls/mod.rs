@@ -13,7 +13,7 @@ use anyhow::{Context as _, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use meridian_api::{json, verify};
 use meridian_client::{Client, Config, Error};
-use meridian_model::api::{CallResponse, Code, Reply};
+use meridian_model::api::{CallResponse, Code, IdempotencyKey, Reply};
 use meridian_model::{Bookmark, Cluster, Outcome, Region, RequestId, limits};
 
 use self::repeats::Origin;
@@ -130,17 +130,21 @@ impl<'a> CliClient<'a> {
     fn fail(&self, error: Error) -> Exit {
         let (cause, id, exit) = match error {
             Error::Failed(cause) => (cause, None, Exit::Error),
-            Error::Unknown { cause, prepared } => (cause, prepared.id().cloned(), Exit::Unknown),
+            Error::Unknown { cause, prepared } => {
+                (cause, prepared.request().call.idempotency_key().cloned(), Exit::Unknown)
+            }
             other => return self.context.fail(&other.into()),
         };
         crate::output::note(format_args!("error: {cause}"));
         let mut json = json::error(&cause);
-        if let Some(id) = id.filter(|_| cause.code != Code::TooOld) {
+        if let Some(IdempotencyKey { id, stamp, .. }) = id.filter(|_| cause.code != Code::TooOld) {
             let RequestId { client, sequence } = &id;
+            let option = stamp.map_or(String::new(), |stamp| format!(" --stamp {stamp}"));
             crate::output::note(format_args!(
-                "to find out, repeat the command within 30 minutes, with --id {client}:{sequence}"
+                "to find out, repeat the command with --id {client}:{sequence}{option}"
             ));
             json["id"] = serde_json::json!(id);
+            stamp.inspect(|stamp| json["id"]["stamp"] = stamp.to_string().into());
         }
         if self.context.json {
             self.context.print(&json, "");

@@ -74,7 +74,8 @@ impl PagingArgs {
 
 /// With the bookmark of the call that `client` has just made.
 pub(super) fn response(client: &Client, reply: Reply) -> CallResponse {
-    CallResponse { reply, bookmark: client.bookmark().expect("every answer has a bookmark") }
+    let bookmark = client.bookmark().expect("every answer has a bookmark");
+    CallResponse { reply, bookmark, stamp: client.last_stamp() }
 }
 
 #[derive(clap::Args)]

@@ -1,12 +1,32 @@
-//! Makes it safe to repeat a command with the `--id` that it printed. The name in that id says when,
-//! where and as whom the request was first sent, since only there and then is it remembered.
+//! Makes it safe to repeat a command with the `--id` and `--stamp` that it printed. The name in that
+//! id says when, where and as whom the request was first sent.
 
 use std::time::{Duration, UNIX_EPOCH};
 
 use meridian_api::trust::claimed_holder;
 use meridian_client::{Client, Error};
-use meridian_model::api::{self, Call, CallResponse, Code};
-use meridian_model::{Cluster, Region, codec};
+use meridian_model::api::{self, Call, CallResponse, Code, IdempotencyKey, Reply};
+use meridian_model::{Cluster, Outcome, Region, Stamp, codec};
+
+use super::{query, syntax};
+
+const NO_EFFECT: &str = "its id has been forgotten, and the stream shows that it had no effect";
+
+#[derive(clap::Args)]
+pub(super) struct IdArgs {
+    /// An idempotency key, which makes it safe to repeat the command; for a write, in the same region
+    #[arg(long, value_name = "CLIENT:SEQUENCE", value_parser = syntax::idempotency_key)]
+    id: Option<IdempotencyKey>,
+    /// The id's stamp: that of a recent answer, and the same each time that the id is used
+    #[arg(long, requires = "id")]
+    stamp: Option<Stamp>,
+}
+
+impl IdArgs {
+    pub(super) fn key(self) -> Option<IdempotencyKey> {
+        self.id.map(|key| IdempotencyKey { stamp: self.stamp, ..key })
+    }
+}
 
 #[derive(Clone, Copy)]
 pub(super) struct Origin {
@@ -56,6 +76,20 @@ impl Origin {
             Err(api::Error::new(Code::Unknown, "it was first sent with another holder's token"))
         } else {
             client.send(&mut prepared).await
+        };
+        let answer = match answer {
+            Err(forgotten) if forgotten.look_after.is_some() => {
+                match client.find_in_stream(&prepared).await.as_deref() {
+                    Ok(&[Some(position)]) if is_plain => {
+                        Ok(Reply::Write { position: Some(position) })
+                    }
+                    Ok(&[Some(position)]) => Ok(Reply::Transact(Outcome::Committed { position })),
+                    Ok(_) => return Err(api::Error::new(Code::TooOld, NO_EFFECT).into()),
+                    Err(_) => Err(forgotten),
+                }
+                .map(|reply| query::response(client, reply))
+            }
+            answer => answer,
         };
         answer.map_err(|cause| Error::Unknown { cause, prepared: prepared.into() })
     }

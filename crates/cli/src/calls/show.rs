@@ -39,6 +39,7 @@ pub(super) fn response(response: &CallResponse, cluster: &Cluster) -> String {
         Reply::Verifying { position, percent, .. } => {
             vec![format!("{percent}% read at {position}")]
         }
+        Reply::Stamp => Vec::new(),
         Reply::Import { position } => vec![format!("imported at {position}")],
     };
     lines.join("\n")

@@ -6,10 +6,10 @@ use std::io;
 use clap::{ArgMatches, Args, Command, FromArgMatches};
 use meridian_api::json::Endpoint;
 use meridian_client::{Client, Error};
-use meridian_model::api::{self, Ack, Call, CallResponse, IdempotencyKey};
+use meridian_model::api::{self, Ack, Call, CallResponse};
 use meridian_model::{Condition, Key, Name, Read, Transaction, Value, WriteIntent};
 
-use super::repeats::Origin;
+use super::repeats::{IdArgs, Origin};
 use super::{ConnectionArgs, syntax};
 
 #[derive(clap::Args)]
@@ -23,9 +23,8 @@ pub(crate) struct WriteArgs {
     /// A regional ack works in a cut-off region, but is lost if that is destroyed before it rejoins
     #[arg(long, default_value = "global", value_parser = ["global", "regional"])]
     ack: String,
-    /// An idempotency key, which makes it safe to repeat the command for 30 minutes, in the same region
-    #[arg(long, value_name = "CLIENT:SEQUENCE", value_parser = syntax::idempotency_key)]
-    id: Option<IdempotencyKey>,
+    #[command(flatten)]
+    id: IdArgs,
     #[command(flatten)]
     pub(super) connection: ConnectionArgs,
 }
@@ -36,7 +35,7 @@ impl WriteArgs {
         let changes =
             self.changes.iter().map(|(name, new)| (name, new.as_ref().map(Value::as_ref)));
         let changes = changes.collect();
-        Call::Write { idempotency_key: self.id, entity: self.entity, changes, ack }
+        Call::Write { idempotency_key: self.id.key(), entity: self.entity, changes, ack }
     }
 }
 
@@ -59,9 +58,8 @@ pub(crate) struct TransactArgs {
     body: Option<String>,
     #[command(flatten)]
     parts: PartsInOrder,
-    /// An idempotency key, which makes it safe to repeat the command for 30 minutes
-    #[arg(long, value_name = "CLIENT:SEQUENCE", value_parser = syntax::idempotency_key)]
-    id: Option<IdempotencyKey>,
+    #[command(flatten)]
+    id: IdArgs,
     #[command(flatten)]
     pub(super) connection: ConnectionArgs,
 }
@@ -129,7 +127,7 @@ impl TransactArgs {
         let Some(mut body) = self.body else {
             let PartsInOrder(transaction) = self.parts;
             return origin
-                .send(client, Call::Transact { idempotency_key: self.id, transaction })
+                .send(client, Call::Transact { idempotency_key: self.id.key(), transaction })
                 .await;
         };
         if body == "-" {
@@ -138,7 +136,7 @@ impl TransactArgs {
         }
         let mut request = Endpoint::Transact.parse(body.as_bytes())?;
         if let Call::Transact { idempotency_key, .. } = &mut request.call {
-            *idempotency_key = self.id.or(idempotency_key.take());
+            *idempotency_key = self.id.key().or(idempotency_key.take());
         }
         request.bookmark.iter().try_for_each(|bookmark| client.join_bookmark(bookmark))?;
         match self.connection.timeout_ms {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use meridian_admin::{ClusterStatus, POLL, http, wait_for};
 pub(crate) use meridian_lab::local::REGIONS;
-use meridian_model::Cluster;
+use meridian_model::{Cluster, Stamp};
 use meridian_protocol::Trouble;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -165,7 +165,15 @@ impl HttpGateway {
         }
     }
 
+    /// A write's id names this gateway's region by its oldest stamp, which every resend then has.
     pub(crate) async fn call(&self, call: &str, body: &Value) -> (u16, Value) {
+        let mut body = body.clone();
+        if call == "write" && body["id"].is_object() && body["id"]["stamp"].is_null() {
+            let (code, answer) = self.send("stamp", b"{}".into()).await;
+            let Some(stamp) = answer["stamp"].as_str() else { return (code, answer) };
+            let region = stamp.parse::<Stamp>().unwrap().region;
+            body["id"]["stamp"] = Stamp { region, ..Stamp::default() }.to_string().into();
+        }
         self.send(call, body.to_string().into()).await
     }
 

@@ -1,4 +1,5 @@
-//! A token that makes the cluster remember too much is refused, and no other is.
+//! A token whose ids have no stamps can make the cluster remember too much. It is then refused new
+//! names of that kind, and no other request is.
 
 use futures_util::future::join_all;
 use meridian_admin::http::{self, HttpEndpoint};
@@ -33,7 +34,9 @@ impl SecuredCluster {
             let answers = join_all(names.iter().map(send)).await;
             if let Some(refused) = answers.iter().position(|(code, _)| *code != 200) {
                 assert_eq!(answers[refused].1["error"]["code"], "refused");
-                assert_eq!(wave, (1 << 20) / 384 / 100, "it had all of its quota");
+                // A stripe's leader takes all of the wave that passes the quota.
+                let last = (3 << 18) / 176 / 100;
+                assert!((last..=last + 1).contains(&wave), "it was refused in wave {wave}");
                 return names[refused].clone();
             }
         }
@@ -51,7 +54,7 @@ async fn past_its_quota_of_ids_only_that_token_is_refused_and_status_names_it() 
     let [greedy, modest] =
         ["greedy", "modest"].map(|it| secured.token(&format!("{it} --write= --ids-mib 1")));
     for call in CALLS {
-        let first = secured.decided(&greedy, call, &request(call, "careful", 1)).await.1;
+        assert_eq!(secured.decided(&greedy, call, &request(call, "careful", 1)).await.0, 200);
         let refused = secured.fill(&greedy, call).await;
 
         let read = json!({"entities": ["counter"], "attributes": [refused], "latest": true});
@@ -59,9 +62,12 @@ async fn past_its_quota_of_ids_only_that_token_is_refused_and_status_names_it() 
         assert_eq!(found["entities"]["counter"], json!({}), "a refusal has no effect");
         assert_eq!(secured.decided(&modest, call, &request(call, &refused, 1)).await.0, 200);
 
-        // Its own resends are still answered, and its clients that keep their names go on.
-        let resent = secured.decided(&greedy, call, &request(call, "careful", 1)).await.1;
-        assert_eq!(resent["position"], first["position"]);
+        // Its oldest id has made way and does not run again. Known names go on, and so do stamps.
+        assert_eq!(secured.decided(&greedy, call, &request(call, "careful", 1)).await.0, 410);
+        let mut stamped = request(call, &refused, 1);
+        stamped["id"]["stamp"] =
+            secured.post(&greedy, "/v1/stamp", &json!({})).await.1["stamp"].take();
+        assert_eq!(secured.decided(&greedy, call, &stamped).await.0, 200);
         assert_eq!(secured.decided(&greedy, call, &request(call, "careful", 2)).await.0, 200);
     }
 
@@ -76,5 +82,6 @@ async fn past_its_quota_of_ids_only_that_token_is_refused_and_status_names_it() 
     let metrics = String::from_utf8_lossy(&metrics);
     let mut gauges =
         metrics.lines().filter(|line| line.starts_with("meridian_dedup_quota_used_ratio{"));
-    assert!(gauges.any(|line| line.contains(r#"holder="greedy""#) && line.contains("} 0.99")));
+    let is_full = |line: &str| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap() > 0.99;
+    assert!(gauges.any(|line| line.contains(r#"holder="greedy""#) && is_full(line)));
 }

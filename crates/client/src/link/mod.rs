@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use meridian_api::frames;
 use meridian_api::proto::SESSION_REQUESTS;
-use meridian_model::Key;
 use meridian_model::api::{Call, CallRequest, CallResponse, Code, Error};
+use meridian_model::{Key, Stamp};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, oneshot};
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
@@ -35,6 +35,9 @@ const BATCH_THRESHOLD: usize = 48;
 /// The time between such batches. Plain writes can afford more, as the gateway batches them anyway.
 const WRITE_BATCH_DELAY: Duration = Duration::from_millis(4);
 const BATCH_DELAY: Duration = Duration::from_millis(1);
+
+/// An older stamp is not given to a new request, which might then be taken for a forgotten one.
+const STAMP_LIFE: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct LinkTiming {
@@ -101,6 +104,8 @@ struct LinkShared {
 struct LinkState {
     phase: LinkPhase,
     scope: IdScope,
+    /// That of the latest answer, and when it came.
+    stamp: Option<(Stamp, Instant)>,
     why_closed: Option<Box<Error>>,
     /// Whole frames, for the driver to take.
     outgoing: Vec<u8>,
@@ -141,6 +146,11 @@ impl GatewayLink {
     /// Known once the link is up.
     pub(crate) fn scope(&self) -> IdScope {
         lock(&self.shared.state).scope.clone()
+    }
+
+    pub(crate) fn recent_stamp(&self) -> Option<Stamp> {
+        let (stamp, heard) = lock(&self.shared.state).stamp?;
+        (heard.elapsed() < STAMP_LIFE).then_some(stamp)
     }
 
     pub(crate) fn unanswered(&self) -> usize {
@@ -206,8 +216,15 @@ impl LinkShared {
         let Some(caller) = lock(&self.state).unanswered.remove(&tag) else { return };
         self.permits.add_permits(1);
         let answer = frames::read_answer(body);
-        if answer.as_ref().is_err_and(|error| error.code == Code::Overloaded) {
-            lock(&self.state).overloaded = Some(Instant::now());
+        match &answer {
+            Err(error) if error.code == Code::Overloaded => {
+                lock(&self.state).overloaded = Some(Instant::now());
+            }
+            // The stamp may be what was wrong.
+            Err(_) | Ok(CallResponse { stamp: None, .. }) => lock(&self.state).stamp = None,
+            Ok(CallResponse { stamp: Some(stamp), .. }) => {
+                lock(&self.state).stamp = Some((*stamp, Instant::now()));
+            }
         }
         // The caller may have stopped waiting.
         let _ = caller.send(answer);

@@ -1,29 +1,25 @@
-//! Stops one fast clock from making request ids expire early.
+//! Stops one fast clock from making the global log's time run fast.
 //!
-//! Dedup tables forget ids by log time, which the leader advances. So the leader asks its *clock
-//! peers*, the other replicas in every region, for their clock readings. Log time advances no
+//! Transactions expire, and old versions are dropped, by log time, which the merger's leader
+//! advances. So it asks its *clock peers*, the other hubs, for their readings. Log time advances no
 //! faster than the leader's clock, nor than a quorum of all the clocks: two of three in each of two
 //! regions. **Unless the leader's clock and a whole quorum are fast, log time gains on true time,
 //! over any span, by at most one [`LEEWAY`] for each peer, plus one.** That holds however messages
 //! are lost, delayed or repeated, and however often the leader changes.
 //!
-//! Without a quorum log time stands still, since forgetting late is safe. More than a quorum cannot
+//! Without a quorum log time stands still, since expiring late is safe. More than a quorum cannot
 //! be required: that may be all that is left of the cluster.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meridian_model::{Instant, LogTime, Peer, limits};
-use meridian_protocol::planted::Bug;
+use meridian_model::{Instant, LogTime, Peer};
 use meridian_protocol::{BootId, Effect, Message, SendTo, TimeCheck};
 use meridian_replication::VoterSet;
 
 /// How far one reading may let log time advance past its value in the request. So time that passed
-/// while a peer was unreachable is not added later, when it would age newer ids too.
+/// while a peer was unreachable is not added later.
 const LEEWAY: Duration = Duration::from_secs(10);
-
-/// The date can make ids age this many times more slowly than the leader's clock runs.
-const SLOWEST: u32 = 16;
 
 /// One peer's latest reading in this term, and the log time that it allows.
 #[derive(Debug)]
@@ -44,8 +40,6 @@ pub struct ClockQuorum {
     /// The latest time that a quorum allows.
     allowed: LogTime,
     next_check: Instant,
-    /// How far the date says that this machine's clock has run ahead, less what has been made up for.
-    gained: Duration,
 }
 
 impl ClockQuorum {
@@ -57,7 +51,7 @@ impl ClockQuorum {
     }
 
     /// Forgets all readings, and from now on accepts only responses to this term's requests.
-    pub(crate) fn start(&mut self, term: u64) {
+    fn start(&mut self, term: u64) {
         (self.term, self.readings, self.next_check) = (term, BTreeMap::new(), Instant::ZERO);
         self.allowed = LogTime::ZERO;
     }
@@ -101,26 +95,12 @@ impl ClockQuorum {
     fn is_allowed(&self, time: LogTime) -> bool {
         let allows = |peer| self.readings.get(peer).is_some_and(|last| last.allows >= time);
         self.voter_set.includes_quorum(|at| self.peers.get(at).is_none_or(allows))
-            || Bug::BelieveAnyClockPeer.is_planted()
-    }
-
-    /// For a cluster of one region, whose clocks may all be fast. Whoever set the date back had a
-    /// better one.
-    pub fn on_date_set_back(&mut self, by: Duration) {
-        self.gained = self.gained.saturating_add(by).min(limits::RESEND_HORIZON);
-    }
-
-    /// How much of `elapsed` request ids may age by. They never stop, since the date may be wrong.
-    pub(crate) fn correct(&mut self, elapsed: Duration) -> Duration {
-        let withheld = self.gained.min(elapsed - elapsed / SLOWEST);
-        self.gained -= withheld;
-        elapsed - withheld
     }
 
     /// The time for a record that comes `elapsed`, by the leader's clock, after the one at `time`.
     pub(crate) fn advance(&self, time: LogTime, elapsed: Duration) -> LogTime {
         let claimed = time.advanced(elapsed);
-        if self.peers.is_empty() || Bug::BelieveOwnClock.is_planted() {
+        if self.peers.is_empty() {
             return claimed;
         }
         claimed.min(self.allowed.max(time))

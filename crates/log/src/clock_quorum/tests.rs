@@ -100,7 +100,7 @@ fn two_fast_machines_do_not_age_ids() {
         check.time = quorum.advance(check.time, STEP * 10);
     }
     let aged = check.time - LogTime::ZERO;
-    assert!(aged < meridian_model::limits::RESEND_HORIZON, "ids aged {aged:?} in four minutes");
+    assert!(aged < Duration::from_secs(35 * 60), "the log aged {aged:?} in four minutes");
 }
 
 /// The seconds that the time gains in a minute, with the leader's clock first. A rate of `None` is
@@ -126,7 +126,7 @@ fn sets() -> impl Iterator<Item = (u32, bool)> {
 }
 
 #[test]
-fn ids_age_early_only_if_the_leader_and_two_clocks_in_each_of_two_regions_are_fast() {
+fn time_runs_fast_only_if_the_leader_and_two_clocks_in_each_of_two_regions_are_fast() {
     for (fast, is_quorum) in sets() {
         let gained =
             gain(std::array::from_fn(|nth| Some(if fast >> nth & 1 == 1 { 5 } else { 1 })));
@@ -142,14 +142,4 @@ fn two_good_clocks_in_each_of_two_regions_keep_the_time_going() {
             assert_eq!(gain(std::array::from_fn(rate)), 60, "with only {good:09b}");
         }
     }
-}
-
-#[test]
-fn a_wrong_date_keeps_ids_for_a_bounded_time() {
-    let (mut quorum, year) = (ClockQuorum::default(), Duration::from_secs(365 * 24 * 3_600));
-    quorum.on_date_set_back(year);
-    let aged: Duration = (0..HOUR).map(|_| quorum.correct(STEP)).sum();
-    assert_eq!(aged, STEP * HOUR - limits::RESEND_HORIZON);
-    quorum.on_date_set_back(year);
-    assert_eq!(quorum.correct(STEP), STEP / SLOWEST);
 }

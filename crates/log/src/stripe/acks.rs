@@ -21,6 +21,14 @@ pub(super) const BYTES: usize = 4 * MAX_WAITERS * size_of::<(StripeOffset, AckWa
 pub(super) struct AckWaiter {
     pub gateway: Peer,
     pub correlation_id: CorrelationId,
+    /// It waits for another write's offset, only to be told that its own id has been forgotten.
+    pub is_too_old: bool,
+}
+
+impl AckWaiter {
+    pub(super) fn new(gateway: Peer, correlation_id: CorrelationId) -> Self {
+        Self { gateway, correlation_id, is_too_old: false }
+    }
 }
 
 type AckQueue = BTreeSet<(StripeOffset, AckWaiter)>;
@@ -61,10 +69,8 @@ impl PendingAcks {
 
     /// Acks only the writes that this very block holds, since a later one may be lost without them.
     pub(super) fn sealed(&mut self, Seal { block, after, through }: Seal) {
-        let least = AckWaiter {
-            gateway: Peer::Gateway { region: Region(0), number: 0 },
-            correlation_id: CorrelationId(0),
-        };
+        let least =
+            AckWaiter::new(Peer::Gateway { region: Region(0), number: 0 }, CorrelationId(0));
         let held = (after.next(), least)..(through.max(after).next(), least);
         for (_, waiter) in Vec::from_iter(self.regional.extract_if(held, |_| true)) {
             self.answer(waiter, Ok(WriteAck::Regional(block)));
@@ -85,7 +91,8 @@ impl PendingAcks {
     }
 
     pub(super) fn answer(&mut self, waiter: AckWaiter, result: Result<WriteAck, DenialReason>) {
-        let AckWaiter { gateway, correlation_id } = waiter;
+        let AckWaiter { gateway, correlation_id, is_too_old } = waiter;
+        let result = if is_too_old { Err(DenialReason::TooOld) } else { result };
         self.outbox.entry(gateway).or_default().push(AppendResult { correlation_id, result });
     }
 

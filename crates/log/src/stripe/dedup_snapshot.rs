@@ -8,7 +8,7 @@
 use bytes::Bytes;
 use meridian_model::{BatchNumber, codec};
 use meridian_protocol::records::{BatchRun, StripeLength};
-use meridian_replication::{CommittedTape, DedupResult, Expiry};
+use meridian_replication::{CommittedTape, DedupResult, IDS_KEPT_FOR};
 
 use super::StripeState;
 use super::locator::{WriteLocation, WriteLocator};
@@ -52,7 +52,7 @@ impl DedupSnapshotBuilder {
         let enough = self.state.length.bytes.saturating_add(bytes);
         while self.state.length.batches < self.through && self.state.length.bytes < enough {
             let batch = batches.get(self.state.length.batches.next())?;
-            self.state.apply(&batch, Expiry::OnTime, |dedup, time, write, location| {
+            self.state.apply(&batch, IDS_KEPT_FOR, |dedup, time, write, location| {
                 let key = &write.idempotency_key();
                 if matches!(dedup.lookup(key), DedupResult::New | DedupResult::TooOld) {
                     dedup.insert(time, key, location);

@@ -1,44 +1,46 @@
 //! The dedup table: remembers each request's outcome by idempotency key, so that a resend takes
 //! effect once.
 //!
-//! A request is forgotten in only two ways. Either its client settles it (by `settled_below`) or
-//! sends many later ones, after which it is [`DedupResult::TooOld`] and never runs; or its client
-//! is silent for longer than [`limits::RESEND_HORIZON`]: see [`Expiry`]. **A full table refuses new requests, and
-//! forgets nothing more.** Each token's holder, or else each address, has its own [`quota`].
+//! **A request that has been forgotten is [`DedupResult::TooOld`], and never runs again.** No clock
+//! has a part in that. There are two ways to be forgotten:
 //!
-//! The table is deterministic, so replicas that make the same calls agree.
+//! - Its client settles it (by `settled_below`), or sends many later ones while room is short. The
+//!   client's floor then covers its sequence ([`session`], [`reclaim`]).
+//! - Its client's whole name makes way for newer ones ([`forgetting`]). Its stamp is then no newer
+//!   than the horizon; or, if it had none, the floor is kept for ever.
+//!
+//! Each token's holder, or else each address, has its own [`quota`]. The table is deterministic, so
+//! replicas that make the same calls agree.
 
+mod by_age;
 mod entries;
-mod overdue;
+mod forgetting;
 mod quota;
 mod reclaim;
 mod refusals;
-mod reservations;
 mod session;
 mod snapshot;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 use meridian_model::api::{CallerAddress, IdempotencyKey};
-use meridian_model::{Key, LogTime, RequestId, limits};
+use meridian_model::{Key, LogExtent, LogTime, RequestId};
 use meridian_protocol::DenialReason;
 use meridian_protocol::planted::Bug;
 use meridian_protocol::status::{DedupStatus, QuotaUse};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use self::entries::DedupEntry;
-use self::overdue::OverdueIds;
+pub use self::forgetting::IDS_KEPT_FOR;
 pub use self::quota::SESSIONS_BYTES;
-use self::quota::{DedupQuota, Headroom};
+use self::quota::{DedupQuota, GATEWAYS, SHARED_BYTES, permanent_part};
 pub use self::refusals::Refusals;
-pub use self::reservations::{Reservation, Reservations};
-use self::session::{ClientSession, SESSION_BYTES};
+use self::session::{ClientSession, shrunk_bytes};
 use self::snapshot::IncrementalSnapshot;
 
-const SWEEP_EVERY: Duration = Duration::from_secs(60);
+/// Room for a name without stamps comes only with a larger quota, so there is no hurry to retry.
+const RETRY_UNSTAMPED_AFTER_S: u16 = 60;
 
 /// A remembered outcome: 16 bytes, and whatever those point to.
 pub trait MemorySize: Serialize {
@@ -57,22 +59,6 @@ pub enum DedupResult<'a, T> {
     TooOld,
 }
 
-/// When a client is dropped, once it has been silent for [`limits::RESEND_HORIZON`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Expiry {
-    OnTime,
-    /// Only once its room is wanted, since the log's time may be running fast.
-    WhenCrowded,
-}
-
-impl Expiry {
-    /// One region's clocks may all be fast together, and a single node has no other to go by.
-    pub fn among(regions: usize) -> Self {
-        let is_wary = regions == 1 && !Bug::BelieveOwnClock.is_planted();
-        if is_wary { Self::WhenCrowded } else { Self::OnTime }
-    }
-}
-
 /// The clients of one holder, or all those that have no token.
 #[derive(Debug, Serialize, Deserialize)]
 struct QuotaAccount<T> {
@@ -89,13 +75,16 @@ struct Usage {
     bytes: usize,
     /// The part of `bytes` that is for entries before their clients' latest.
     forgettable: usize,
-    /// No client has been silent from before this.
+    /// No client has been silent from before this. Only [`by_age`] goes by it.
     oldest: LogTime,
+    /// The part of `bytes` that names without stamps would still take once they had shrunk.
+    #[serde(skip)]
+    permanent: usize,
 }
 
 impl Usage {
     fn new(oldest: LogTime) -> Self {
-        Self { bytes: 0, forgettable: 0, oldest }
+        Self { bytes: 0, forgettable: 0, oldest, permanent: 0 }
     }
 }
 
@@ -103,53 +92,95 @@ impl<T> QuotaAccount<T> {
     fn bytes(&self) -> usize {
         self.usage.values().map(|usage| usage.bytes).sum()
     }
+
+    fn quotas<'a>(&'a self, name: &'a str) -> impl Iterator<Item = (DedupQuota<'a>, &'a Usage)> {
+        self.usage.iter().map(move |(&address, usage)| {
+            let bytes = address.map_or(self.quota, |_| quota::MOST_BYTES);
+            (DedupQuota { account: name, address, bytes }, usage)
+        })
+    }
+
+    fn borrowed(&self, name: &str) -> usize {
+        self.quotas(name).map(|(quota, usage)| quota.borrowed(usage)).sum()
+    }
 }
 
-impl<T: MemorySize> QuotaAccount<T> {
-    /// Drops overdue clients, oldest first, while their quota is crowded. Recount afterwards.
-    fn make_room(
-        &mut self,
-        name: &str,
-        holders_bytes: &mut usize,
-        is_overdue: impl Fn(&ClientSession<T>) -> bool,
-    ) {
-        let mut overdue = Vec::from_iter(self.clients.iter().filter(|it| is_overdue(it.1)));
-        overdue.sort_by_key(|(_, session)| session.active);
-        let mut dropped_through = BTreeMap::new();
-        for (client, session @ &ClientSession { address, .. }) in overdue {
-            let bytes = address.map_or(self.quota, |_| quota::MOST_BYTES);
-            let used = &mut self.usage.get_mut(&address).expect("each client is charged").bytes;
-            if (DedupQuota { account: name, address, bytes }).is_crowded(*used, *holders_bytes) {
-                *used -= session.charge(client);
-                *holders_bytes -= session.charge(client);
-                dropped_through.insert(address, session.active);
-            }
+/// For each account, the newest stamp of all the names that it has forgotten.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "StoredHorizons", into = "StoredHorizons")]
+struct Horizons(BTreeMap<Key, LogExtent>);
+
+/// Checkpoints from before stamps have a boolean in this place, which means nothing now.
+#[derive(Serialize, Deserialize)]
+enum StoredHorizons {
+    False,
+    True,
+    Kept(BTreeMap<Key, LogExtent>),
+}
+
+impl From<Horizons> for StoredHorizons {
+    fn from(horizons: Horizons) -> Self {
+        Self::Kept(horizons.0)
+    }
+}
+
+impl From<StoredHorizons> for Horizons {
+    fn from(stored: StoredHorizons) -> Self {
+        match stored {
+            StoredHorizons::Kept(horizons) => Self(horizons),
+            StoredHorizons::False | StoredHorizons::True => Self::default(),
         }
-        self.clients.retain(|_, it| dropped_through.get(&it.address) < Some(&it.active));
     }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct DedupTable<T> {
     accounts: BTreeMap<Key, QuotaAccount<T>>,
     /// Of all the accounts but the gateways'.
     holders_bytes: usize,
     /// The part of that which is [borrowed](DedupQuota::borrowed).
     borrowed: usize,
-    /// Some account has been nearly full since the last sweep.
-    is_nearly_full: bool,
+    horizons: Horizons,
     swept: LogTime,
+    /// The part of `holders_bytes` that is [permanent](Usage::permanent).
+    #[serde(skip)]
+    permanent: usize,
+    /// The step of the log that is being applied is under the rules of [`by_age`].
+    #[serde(skip)]
+    expires_by_age: bool,
     #[serde(skip)]
     snapshot: Option<IncrementalSnapshot>,
-    #[serde(skip)]
-    overdue: OverdueIds,
 }
 
 impl<T> Default for DedupTable<T> {
     fn default() -> Self {
-        let (accounts, holders_bytes, borrowed, is_nearly_full, swept, snapshot, overdue) =
-            Default::default();
-        Self { accounts, holders_bytes, borrowed, is_nearly_full, swept, snapshot, overdue }
+        let (accounts, holders_bytes, borrowed, horizons, swept) = Default::default();
+        let (permanent, expires_by_age, snapshot) = Default::default();
+        Self {
+            accounts,
+            holders_bytes,
+            borrowed,
+            horizons,
+            swept,
+            permanent,
+            expires_by_age,
+            snapshot,
+        }
+    }
+}
+
+impl<T: Serialize> Serialize for DedupTable<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de, T: MemorySize + Deserialize<'de>> Deserialize<'de> for DedupTable<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut table = Self::deserialize(deserializer)?;
+        table.count_permanent();
+        Ok(table)
     }
 }
 
@@ -160,7 +191,8 @@ impl<T: MemorySize> DedupTable<T> {
 
     /// The key that a request had, if it first came before the cluster was secured.
     fn before_tokens(&self, key: &IdempotencyKey) -> Option<IdempotencyKey> {
-        key.quota_kib.and(self.accounts.first_key_value()).filter(|(name, _)| name.is_empty())?;
+        let firsts = [self.accounts.keys().next(), self.horizons.0.keys().next()];
+        key.quota_kib.and(firsts.into_iter().flatten().find(|name| name.is_empty()))?;
         let mut old = IdempotencyKey { quota_kib: None, ..key.clone() };
         old.id.client = key.id.client.split_once(RequestId::SCOPE)?.1.into();
         let is_known =
@@ -169,40 +201,55 @@ impl<T: MemorySize> DedupTable<T> {
     }
 
     fn lookup_exactly(&self, key: &IdempotencyKey) -> DedupResult<'_, T> {
-        let Some(session) = self.session(key) else { return DedupResult::New };
+        let unknown = |horizon: Option<LogExtent>| match key.stamp {
+            Some(stamp) if Some(stamp.extent) <= horizon => DedupResult::TooOld,
+            _ => DedupResult::New,
+        };
+        let Some(session) = self.session(key) else { return unknown(self.horizon(key)) };
         match session.get(key.id.sequence) {
             Some(_) if Bug::ForgetIds.is_planted() => DedupResult::New,
             Some(it) if it.fingerprint == key.fingerprint => DedupResult::Seen(&it.outcome),
             Some(it) if Bug::IgnoreFingerprints.is_planted() => DedupResult::Seen(&it.outcome),
             Some(_) => DedupResult::Reused,
             None if session.has_forgotten(key.id.sequence) => DedupResult::TooOld,
-            None => DedupResult::New,
+            None if Bug::TrustKnownNames.is_planted() => DedupResult::New,
+            None => unknown(session.horizon()),
         }
     }
 
-    /// Whether a request that is [`DedupResult::New`] may be remembered with this outcome.
-    pub fn has_room(&self, key: &IdempotencyKey, outcome: &T) -> bool {
-        let (room, bytes) = (self.room(key, 0, 0), DedupEntry::bytes_for(outcome));
-        // With room to spare, there is no need to look for its session.
-        room.is_ample_for(SESSION_BYTES + key.id.client.len() + bytes)
-            || room.takes(self.growth(key, bytes, room), bytes)
+    /// Whether the request would give its holder one more name that can never be forgotten.
+    pub fn adds_permanent_name(&self, key: &IdempotencyKey) -> bool {
+        key.stamp.is_none()
+            && DedupQuota::of(key).account != GATEWAYS
+            && self.session(key).is_none_or(|session| session.newest().is_some())
     }
 
-    /// The denial for a request that has no room. A known client can make room by settling. A new
-    /// one must wait until the oldest that shares its quota has been dropped.
+    /// Whether a request that is [`DedupResult::New`] may be remembered with this outcome. One with
+    /// a stamp always may.
+    pub fn has_room(&self, key: &IdempotencyKey, outcome: &T) -> bool {
+        if self.expires_by_age {
+            return self.has_room_by_age(key, outcome);
+        }
+        !self.adds_permanent_name(key) || {
+            let (quota, more) = (self.quota(key), shrunk_bytes(&key.id.client));
+            self.usage(quota).map_or(0, |it| it.permanent) + more <= permanent_part(quota.bytes)
+                && self.permanent + more <= permanent_part(SHARED_BYTES)
+        }
+    }
+
+    /// The denial for a request that has no room, or that [`Refusals`] cover.
     pub fn over_quota(&self, key: &IdempotencyKey) -> DenialReason {
-        let is_shut_out = self.session(key).is_none() && self.room(key, 0, 0).free < SESSION_BYTES;
-        let usage = self.usage(DedupQuota::of(key)).filter(|_| is_shut_out);
-        let dropped = usage.map(|usage| usage.oldest + limits::RESEND_HORIZON + SWEEP_EVERY);
-        let wait = dropped.map_or(Duration::ZERO, |dropped| dropped - self.swept);
-        let longest = limits::RESEND_HORIZON + SWEEP_EVERY;
-        DenialReason::OverQuota { retry_after_s: wait.as_secs().clamp(1, longest.as_secs()) as u16 }
+        if self.expires_by_age {
+            return self.over_quota_by_age(key);
+        }
+        let retry_after_s = if self.adds_permanent_name(key) { RETRY_UNSTAMPED_AFTER_S } else { 1 };
+        DenialReason::OverQuota { retry_after_s }
     }
 
     /// Records the outcome of a request that was [`DedupResult::New`]. It has run, so this cannot
     /// fail.
     pub fn insert(&mut self, time: LogTime, key: &IdempotencyKey, outcome: T) {
-        let (quota, client) = (self.quota(key), &key.id.client);
+        let (quota, client, horizon) = (self.quota(key), &key.id.client, self.horizon(key));
         let new =
             || QuotaAccount { quota: 0, usage: BTreeMap::new(), clients: IndexMap::default() };
         let account = match self.accounts.get_mut(quota.account) {
@@ -210,37 +257,47 @@ impl<T: MemorySize> DedupTable<T> {
             None => self.accounts.entry(quota.account.into()).or_insert_with(new),
         };
         let usage = account.usage.entry(quota.address).or_insert(Usage::new(time));
-        let room = quota.room(usage.bytes, usage.forgettable, self.holders_bytes);
+        let mut room = quota.room(usage.bytes, self.holders_bytes);
+        if !self.expires_by_age {
+            // Old names make way, so they must not cost a client the requests that it has in flight.
+            room.free = quota.bytes;
+        }
         let bytes = quota.address.map_or(account.quota, |_| quota.bytes);
         let borrowed = DedupQuota { bytes, ..quota }.borrowed(usage);
         let known = account.clients.get_index_of(client);
         let at = known.unwrap_or_else(|| {
-            account.clients.insert_full(client.clone(), ClientSession::new(quota.address)).0
+            let session = ClientSession::new(key, quota.address, horizon);
+            account.clients.insert_full(client.clone(), session).0
         });
         let session = &mut account.clients[at];
         if let Some(snapshot) = &mut self.snapshot {
             snapshot.preserve(quota.account, at, (client, session));
         }
         let before = known.map_or(0, |_| session.charge(client));
+        let was_permanent = known.map_or(0, |_| session.permanent(client));
         usage.forgettable -= session.forgettable();
         session.add(time, key, outcome, room);
-        session.heard = self.overdue.now;
         usage.forgettable += session.forgettable();
         let after = session.charge(client);
         usage.bytes = usage.bytes + after - before;
+        let permanent = session.permanent(client) - was_permanent;
+        usage.permanent += permanent;
         if quota.address.is_none() {
             account.quota = quota.bytes;
         }
-        if quota.account != quota::GATEWAYS {
+        if quota.account != GATEWAYS {
             self.holders_bytes = self.holders_bytes + after - before;
             self.borrowed = self.borrowed + quota.borrowed(usage) - borrowed;
-            self.is_nearly_full |= room.is_nearly_full;
+            self.permanent += permanent;
             self.reclaim(quota);
+        }
+        if !self.expires_by_age {
+            self.make_room(quota, client);
         }
     }
 
-    /// Counts a request that was answered from the table as its client's latest. So no sweep can
-    /// make a duplicate of it look new.
+    /// Counts a request that was answered from the table as its client's latest. So a duplicate
+    /// of it does not look new once the name has been forgotten.
     pub fn touch(&mut self, time: LogTime, key: &IdempotencyKey) {
         let old = self.before_tokens(key);
         let key = old.as_ref().unwrap_or(key);
@@ -251,47 +308,21 @@ impl<T: MemorySize> DedupTable<T> {
             if let Some(snapshot) = &mut self.snapshot {
                 snapshot.preserve(name, at, (client, session));
             }
-            session.active = time;
+            session.touch(time, key);
         }
     }
 
-    /// Drops the clients that have long been silent. Call it at every step of the log.
-    pub fn sweep(&mut self, time: LogTime) {
-        self.sweep_with(time, Expiry::OnTime);
-    }
-
-    pub fn sweep_with(&mut self, time: LogTime, expiry: Expiry) {
-        if time - self.swept < SWEEP_EVERY {
-            return;
-        }
-        (self.swept, self.snapshot) = (time, None);
-        for (name, account) in &mut self.accounts {
-            let is_overdue = |it: &ClientSession<T>| time - it.active > limits::RESEND_HORIZON;
-            if expiry == Expiry::OnTime || name == quota::GATEWAYS {
-                account.clients.retain(|_, session| !is_overdue(session));
-            } else {
-                account.make_room(name, &mut self.holders_bytes, is_overdue);
-            }
-            account.clients.shrink_to(2 * account.clients.len());
-        }
-        self.recount();
-    }
-
-    /// Whether somebody has used enough of a quota to be waiting for a sweep, now or soon.
-    pub fn is_nearly_full(&self) -> bool {
-        self.is_nearly_full
-    }
-
+    /// The fullest quota is the one that is nearest to refusing names without stamps.
     pub fn status(&self) -> DedupStatus {
         let used = |holder: &str, bytes: usize, quota: usize| QuotaUse {
             holder: holder.into(),
             bytes: bytes as u64,
-            quota_bytes: quota as u64,
+            quota_bytes: permanent_part(quota) as u64,
         };
-        let shared = used("", self.holders_bytes, quota::SHARED_BYTES);
-        let own = self.holders_quotas().map(|(quota, &Usage { bytes, .. })| match quota.address {
-            Some(address) => used(&address.to_string(), bytes, quota.bytes),
-            None => used(quota.account, bytes, quota.bytes),
+        let shared = used("", self.permanent, SHARED_BYTES);
+        let own = self.holders_quotas().map(|(quota, usage)| match quota.address {
+            Some(address) => used(&address.to_string(), usage.permanent, quota.bytes),
+            None => used(quota.account, usage.permanent, quota.bytes),
         });
         let accounts = self.accounts.values();
         DedupStatus {
@@ -334,6 +365,10 @@ impl<T: MemorySize> DedupTable<T> {
         self.accounts.get(DedupQuota::of(key).account)?.clients.get(&key.id.client)
     }
 
+    fn horizon(&self, key: &IdempotencyKey) -> Option<LogExtent> {
+        self.horizons.0.get(DedupQuota::of(key).account).copied()
+    }
+
     /// The quota that a request's client is charged to, wherever the request came from.
     fn quota<'a>(&self, key: &'a IdempotencyKey) -> DedupQuota<'a> {
         let session = if key.quota_kib.is_none() { self.session(key) } else { None };
@@ -346,30 +381,8 @@ impl<T: MemorySize> DedupTable<T> {
 
     /// Every quota but the gateways', with its usage.
     fn holders_quotas(&self) -> impl Iterator<Item = (DedupQuota<'_>, &Usage)> {
-        let holders = self.accounts.iter().filter(|(name, _)| *name != quota::GATEWAYS);
-        holders.flat_map(|(name, account)| {
-            account.usage.iter().map(|(&address, usage)| {
-                let bytes = address.map_or(account.quota, |_| quota::MOST_BYTES);
-                (DedupQuota { account: name, address, bytes }, usage)
-            })
-        })
-    }
-
-    /// As it would be if the request's holder had `own` bytes more, and all holders `all` more.
-    fn room(&self, key: &IdempotencyKey, own: usize, all: usize) -> Headroom {
-        let quota = self.quota(key);
-        let (used, forgettable) = self.usage(quota).map_or((0, 0), |it| (it.bytes, it.forgettable));
-        let used = used.saturating_sub(self.overdue.lent_to(quota.account));
-        quota.room(used + own, forgettable, self.holders_bytes + all)
-    }
-
-    /// What the request's account would be charged for `bytes` more in its session.
-    fn growth(&self, key: &IdempotencyKey, bytes: usize, room: Headroom) -> usize {
-        let client = &key.id.client;
-        match self.session(key) {
-            Some(it) => it.charge_with(key, bytes, room).saturating_sub(it.charge(client)),
-            None => ClientSession::<T>::new(None).charge_with(key, bytes, room),
-        }
+        let holders = self.accounts.iter().filter(|(name, _)| *name != GATEWAYS);
+        holders.flat_map(|(name, account)| account.quotas(name))
     }
 
     fn recount(&mut self) {
@@ -386,9 +399,18 @@ impl<T: MemorySize> DedupTable<T> {
         }
         self.holders_bytes = self.holders_quotas().map(|(_, usage)| usage.bytes).sum();
         self.borrowed = self.holders_quotas().map(|(quota, usage)| quota.borrowed(usage)).sum();
-        let all = self.holders_bytes;
-        let is_any =
-            self.holders_quotas().any(|(it, usage)| it.room(usage.bytes, 0, all).is_nearly_full);
-        self.is_nearly_full = is_any;
+        self.count_permanent();
+    }
+
+    /// For usages that have just been made or read.
+    fn count_permanent(&mut self) {
+        for QuotaAccount { usage, clients, .. } in self.accounts.values_mut() {
+            for (client, session) in clients {
+                if let Some(usage) = usage.get_mut(&session.address) {
+                    usage.permanent += session.permanent(client);
+                }
+            }
+        }
+        self.permanent = self.holders_quotas().map(|(_, usage)| usage.permanent).sum();
     }
 }

@@ -6,8 +6,8 @@
 //! | every client of a cluster that has no tokens | [`MOST_BYTES`] for each caller's address |
 //! | the gateways, for requests that came with no id | a part of their own, and they are never refused |
 //!
-//! Quotas may add up to more than the table. If holders fill what they share, each can still have
-//! [`GUARANTEED_BYTES`], from a reserve. So can each address.
+//! Quotas may add up to more than the table. If holders fill what they share, those who have most
+//! give way.
 //!
 //! Without tokens there is one account, since a resend may come from another address. Each client is
 //! charged to the address from which it first came.
@@ -16,7 +16,6 @@ use meridian_model::RequestId;
 use meridian_model::api::{CallerAddress, IdempotencyKey};
 
 use super::Usage;
-use super::session::SESSION_BYTES;
 
 pub(super) const SHARED_BYTES: usize = 112 << 20;
 /// The largest quota, which leaves the rest a token's worth. Each address has it, since one may be a
@@ -44,14 +43,13 @@ pub(super) struct DedupQuota<'a> {
 pub(super) struct Headroom {
     /// Until it is at its quota, or the table is full for it.
     pub free: usize,
-    /// Until it has used half of its quota, for entries that must be kept.
-    ample: usize,
     /// The most that one client may keep, if that is more than its latest entries.
     pub spare: usize,
-    /// The account has used an eighth of what it could have.
-    pub is_nearly_full: bool,
-    /// A gateway's ids are kept only while their calls last, and serve every holder at once.
-    is_never_refused: bool,
+}
+
+/// How much of a quota may go to names that can never be forgotten. The rest is for recent outcomes.
+pub(super) fn permanent_part(quota: usize) -> usize {
+    quota / 4 * 3
 }
 
 impl<'a> DedupQuota<'a> {
@@ -77,18 +75,13 @@ impl<'a> DedupQuota<'a> {
         }
     }
 
-    /// Whether it is half way to being nearly full, or all holders have an eighth of the table.
-    pub(super) fn is_crowded(self, used: usize, all: usize) -> bool {
-        16 * used > self.bytes || 8 * all > SHARED_BYTES
-    }
-
     /// The forgettable bytes past an eighth of the quota. They are kept only while there is room.
     pub(super) fn borrowed(self, usage: &Usage) -> usize {
         usage.forgettable.min(usage.bytes.saturating_sub(self.bytes / 8))
     }
 
     /// For an account that has `used` bytes, when all holders together have `all`.
-    pub(super) fn room(self, used: usize, forgettable: usize, all: usize) -> Headroom {
+    pub(super) fn room(self, used: usize, all: usize) -> Headroom {
         let is_gateways = self.account == GATEWAYS;
         let shared = SHARED_BYTES.saturating_sub(all);
         let reserve = (SHARED_BYTES + RESERVE_BYTES).saturating_sub(all);
@@ -99,30 +92,11 @@ impl<'a> DedupQuota<'a> {
         let mark = (used + free).max((6 * self.bytes).min(used + shared)).div_ceil(8);
         Headroom {
             free,
-            ample: (self.bytes / 2).saturating_sub(used.saturating_sub(forgettable)).min(free),
             spare: match is_gateways {
                 true if 8 * used >= used + free => 0,
                 false if used >= mark => (mark + mark / 8).saturating_sub(used),
                 _ => usize::MAX,
             },
-            is_nearly_full: 8 * used >= used + free,
-            is_never_refused: is_gateways,
         }
-    }
-}
-
-impl Headroom {
-    pub(super) fn is_ample_for(self, growth: usize) -> bool {
-        growth <= self.ample
-    }
-
-    /// Whether the account may grow by `growth`, for an entry of `bytes`.
-    ///
-    /// Large entries are kept out of the second half of a quota, so that one client cannot fill a
-    /// shared account with a few requests. They are rejections and declines, so refusing one holds
-    /// up no commit.
-    pub(super) fn takes(self, growth: usize, bytes: usize) -> bool {
-        let free = if bytes > SESSION_BYTES { self.ample } else { self.free };
-        self.is_never_refused || growth <= free
     }
 }

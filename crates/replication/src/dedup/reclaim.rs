@@ -1,4 +1,4 @@
-//! Takes back [borrowed](DedupQuota::borrowed) room before anybody is refused for want of it.
+//! Takes back [borrowed](DedupQuota::borrowed) room before any whole name is forgotten for want of it.
 //!
 //! A client drops its own oldest entries as it adds new ones, but a silent one would keep them.
 //! Finding those takes a pass over a holder's clients, so it is done only when it frees much.
@@ -62,7 +62,7 @@ impl<T: MemorySize> DedupTable<T> {
 }
 
 /// The highest level above which the `sizes` have `wanted` in all.
-fn level(mut sizes: Vec<usize>, wanted: usize) -> usize {
+pub(super) fn level(mut sizes: Vec<usize>, wanted: usize) -> usize {
     sizes.sort_unstable();
     let sums = sizes.iter().rev().scan(0, |sum, size| {
         *sum += size;

@@ -5,15 +5,16 @@
 //!
 //! A gateway's correlation ids rise, so it is enough to keep the highest that was refused, for each
 //! holder or address, and each boot of a gateway. An earlier request from that holder which arrives later is
-//! refused too, and may be sent afresh.
+//! refused too, unless it has a stamp, and may be sent afresh.
 
 use std::collections::BTreeMap;
 
 use meridian_model::api::{CallerAddress, IdempotencyKey};
-use meridian_model::{Key, LogTime, limits};
+use meridian_model::{Key, LogTime};
 use meridian_protocol::CorrelationId;
 use serde::{Deserialize, Serialize};
 
+use super::by_age::HORIZON;
 use super::quota::DedupQuota;
 
 /// An account, an address in it, and a boot of a gateway.
@@ -24,13 +25,14 @@ pub struct Refusals(BTreeMap<Slot, (CorrelationId, LogTime)>);
 
 impl Refusals {
     pub fn covers(&self, key: &IdempotencyKey, id: CorrelationId) -> bool {
-        !self.0.is_empty() && self.0.get(&slot(key, id)).is_some_and(|it| id <= it.0)
+        let may_be_refused = key.stamp.is_none() && !self.0.is_empty();
+        may_be_refused && self.0.get(&slot(key, id)).is_some_and(|it| id <= it.0)
     }
 
     pub fn add(&mut self, time: LogTime, key: &IdempotencyKey, id: CorrelationId) {
         let slot = slot(key, id);
         if !self.0.contains_key(&slot) {
-            self.0.retain(|_, (_, last)| time - *last <= limits::RESEND_HORIZON);
+            self.0.retain(|_, (_, last)| time - *last <= HORIZON);
         }
         let (highest, last) = self.0.entry(slot).or_insert((id, time));
         (*highest, *last) = (id.max(*highest), time);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use meridian_model::api::{CallerAddress, IdempotencyKey};
-use meridian_model::{LogTime, RequestId};
+use meridian_model::{LogExtent, LogTime, RequestId};
 use serde::{Deserialize, Serialize};
 
 use super::MemorySize;
@@ -15,12 +15,13 @@ pub(super) const LATEST: usize = 64;
 /// The most that a client of a nearly full account keeps beyond its latest. It covers all that a
 /// gateway can have in flight.
 const CLIENT_BYTES: usize = 2 << 20;
-/// The least that a client is charged. The unused part is reserved for it, so a client with a few
-/// requests in flight can go on however full its account is.
+/// The least that a client is charged. It covers a few requests in flight.
 pub(super) const SESSION_BYTES: usize = 384;
 /// The memory of a session without its name and its entries; and of an entry without its weight.
 const OVERHEAD_BYTES: usize = 128;
 const ENTRY_BYTES: usize = 32;
+/// The least that a name is charged once it has shrunk.
+const SHRUNK_BYTES: usize = 176;
 /// The most words in a [`SequenceSet`], and the memory of each. They cover half a million sequences.
 const WORDS: usize = 8 << 10;
 const WORD_BYTES: usize = 32;
@@ -34,22 +35,55 @@ impl<T: MemorySize> DedupEntry<T> {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct ClientSession<T> {
     pub active: LogTime,
-    /// The same by the leaders' own time. See [`super::overdue`].
-    #[serde(skip)]
-    pub heard: LogTime,
     /// The address that is charged for it, in a cluster without tokens.
     pub address: Option<CallerAddress>,
     floor: u64,
     /// Of the entries.
     bytes: usize,
     entries: Entries<T>,
+    marks: SessionMarks,
+}
+
+/// What tells a forgotten request from a new one, beside the floor.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "StoredMarks", into = "StoredMarks")]
+struct SessionMarks {
+    /// The account's horizon when this session began. It covers the name's earlier sessions, and
+    /// what the account forgets later is not this name's.
+    horizon: Option<LogExtent>,
+    /// The newest stamp of its requests. `None` if any had no stamp.
+    newest: Option<LogExtent>,
     /// The unsettled requests whose entries have been dropped, if this is a gateway's own name. That
     /// stands for many callers, so one's requests must not take the floor past another's.
     dropped: Option<Box<SequenceSet>>,
 }
 
+/// The first two are from before stamps, when this was an `Option` of the dropped sequences.
+#[derive(Serialize, Deserialize)]
+enum StoredMarks {
+    None,
+    Dropped(Box<SequenceSet>),
+    All(Option<LogExtent>, Option<LogExtent>, Option<Box<SequenceSet>>),
+}
+
+impl From<SessionMarks> for StoredMarks {
+    fn from(SessionMarks { horizon, newest, dropped }: SessionMarks) -> Self {
+        Self::All(horizon, newest, dropped)
+    }
+}
+
+impl From<StoredMarks> for SessionMarks {
+    fn from(stored: StoredMarks) -> Self {
+        match stored {
+            StoredMarks::None => Self::default(),
+            StoredMarks::Dropped(dropped) => Self { dropped: Some(dropped), ..Self::default() },
+            StoredMarks::All(horizon, newest, dropped) => Self { horizon, newest, dropped },
+        }
+    }
+}
+
 /// A sparse bitmap.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct SequenceSet(BTreeMap<u64, u64>);
 
 impl SequenceSet {
@@ -74,15 +108,54 @@ impl SequenceSet {
 }
 
 impl<T: MemorySize> ClientSession<T> {
-    pub(super) fn new(address: Option<CallerAddress>) -> Self {
+    /// For a name's first request, which has yet to be added.
+    pub(super) fn new(
+        first: &IdempotencyKey,
+        address: Option<CallerAddress>,
+        horizon: Option<LogExtent>,
+    ) -> Self {
+        let newest = first.stamp.map(|stamp| stamp.extent);
         Self {
             active: LogTime::ZERO,
-            heard: LogTime::ZERO,
             address,
             floor: 0,
             bytes: 0,
             entries: Entries::default(),
-            dropped: None,
+            marks: SessionMarks { horizon, newest, dropped: None },
+        }
+    }
+
+    pub(super) fn horizon(&self) -> Option<LogExtent> {
+        self.marks.horizon
+    }
+
+    pub(super) fn newest(&self) -> Option<LogExtent> {
+        self.marks.newest
+    }
+
+    /// Whether it is only a floor, which must be kept.
+    pub(super) fn is_shrunk(&self) -> bool {
+        self.marks.newest.is_none() && self.entries.len() == 0
+    }
+
+    /// Forgets every request, and raises the floor past them all.
+    pub(super) fn shrink(&mut self) {
+        let last = std::mem::take(&mut self.entries).iter().last().map(|entry| entry.sequence);
+        let dropped = self.marks.dropped.take().and_then(|it| it.0.keys().last().copied());
+        let highest = last.max(dropped.map(|word| word * 64 + 63));
+        self.floor = self.floor.max(highest.map_or(0, |it| it.saturating_add(1)));
+        self.bytes = 0;
+    }
+
+    /// The part of its charge that would be left if it were forgotten.
+    pub(super) fn permanent(&self, client: &str) -> usize {
+        if self.marks.newest.is_none() { shrunk_bytes(client) } else { 0 }
+    }
+
+    pub(super) fn touch(&mut self, time: LogTime, key: &IdempotencyKey) {
+        self.active = time;
+        if let (Some(newest), Some(stamp)) = (&mut self.marks.newest, key.stamp) {
+            *newest = stamp.extent.max(*newest);
         }
     }
 
@@ -92,7 +165,7 @@ impl<T: MemorySize> ClientSession<T> {
 
     /// For a sequence with no entry: whether it may once have had one.
     pub(super) fn has_forgotten(&self, sequence: u64) -> bool {
-        sequence < self.floor || self.dropped.as_ref().is_some_and(|it| it.contains(sequence))
+        sequence < self.floor || self.marks.dropped.as_ref().is_some_and(|it| it.contains(sequence))
     }
 
     pub(super) fn entries_mut(&mut self) -> impl Iterator<Item = &mut DedupEntry<T>> {
@@ -101,7 +174,11 @@ impl<T: MemorySize> ClientSession<T> {
 
     /// What it counts for against its quota.
     pub(super) fn charge(&self, client: &str) -> usize {
-        charge(client, self.bytes + self.dropped.as_ref().map_or(0, |it| it.0.len() * WORD_BYTES))
+        let words = self.marks.dropped.as_ref().map_or(0, |it| it.0.len());
+        match self.is_shrunk() {
+            true => shrunk_bytes(client),
+            false => charge(client, self.bytes + words * WORD_BYTES),
+        }
     }
 
     /// The part of its charge that is for entries before the [`LATEST`], which may be forgotten.
@@ -139,7 +216,7 @@ impl<T: MemorySize> ClientSession<T> {
         let (count, freed) = self.surplus(key, bytes, room);
         self.floor = self.floor.max(key.settled_below);
         if key.id.client.starts_with(RequestId::GATEWAY_PREFIX) {
-            let dropped = self.dropped.get_or_insert_default();
+            let dropped = self.marks.dropped.get_or_insert_default();
             let sequences = self.entries.iter().take(count).map(|entry| entry.sequence);
             sequences.filter(|it| *it >= self.floor).for_each(|it| dropped.insert(it));
             self.floor = dropped.trim(self.floor);
@@ -147,7 +224,9 @@ impl<T: MemorySize> ClientSession<T> {
         } else if let Some(last) = self.entries.drop_oldest(count) {
             self.floor = self.floor.max(last.saturating_add(1));
         }
-        (self.active, self.bytes) = (time, self.bytes - freed + bytes);
+        self.bytes = self.bytes - freed + bytes;
+        self.marks.newest = key.stamp.and(self.marks.newest);
+        self.touch(time, key);
         self.entries.insert(DedupEntry { sequence, fingerprint: key.fingerprint, outcome });
     }
 
@@ -180,4 +259,8 @@ impl<T: MemorySize> ClientSession<T> {
 
 fn charge(client: &str, entries_bytes: usize) -> usize {
     SESSION_BYTES.max(OVERHEAD_BYTES + client.len() + entries_bytes)
+}
+
+pub(super) fn shrunk_bytes(client: &str) -> usize {
+    SHRUNK_BYTES.max(OVERHEAD_BYTES + client.len())
 }

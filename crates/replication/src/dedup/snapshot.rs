@@ -25,9 +25,9 @@ pub(super) struct IncrementalSnapshot {
 
 #[derive(Debug)]
 struct AccountCursor {
-    /// What comes before its sessions, until that has been written.
+    /// What comes before the sessions that remain, until that has been written.
     start: Vec<u8>,
-    /// The sessions that remain, by their index. Only a sweep changes one's index.
+    /// The sessions that remain, by their index. No index changes until they are all encoded.
     sessions: Range<usize>,
     /// What those of them that have changed used to be.
     originals: BTreeMap<usize, Vec<u8>>,
@@ -46,15 +46,45 @@ impl IncrementalSnapshot {
             originals.entry(index).or_insert_with(|| encode(&session));
         }
     }
+
+    /// Call it before any of an account's sessions is removed.
+    pub(super) fn finish_account<T: Serialize>(&mut self, name: &str, account: &QuotaAccount<T>) {
+        if let Some(cursor) = self.accounts.get_mut(name) {
+            let mut encoded = std::mem::take(&mut cursor.start);
+            cursor.encode_sessions(account, &mut encoded, usize::MAX);
+            cursor.start = encoded;
+        }
+    }
+}
+
+impl AccountCursor {
+    /// Stops once `encoded` has `enough` bytes.
+    fn encode_sessions<T: Serialize>(
+        &mut self,
+        account: &QuotaAccount<T>,
+        encoded: &mut Vec<u8>,
+        enough: usize,
+    ) {
+        while encoded.len() < enough
+            && let Some(index) = self.sessions.next()
+        {
+            match self.originals.remove(&index) {
+                Some(original) => encoded.extend(original),
+                None => {
+                    let session = account.clients.get_index(index).expect("none has been removed");
+                    codec::encode_into(&session, encoded);
+                }
+            }
+        }
+    }
 }
 
 impl<T: Serialize> DedupTable<T> {
     /// Starts a snapshot of the table, followed by `more`. Until it is finished, only
-    /// [`DedupTable::insert`], [`DedupTable::touch`] and [`DedupTable::sweep`] may change the
-    /// table. A sweep may abandon it.
+    /// [`DedupTable::insert`], [`DedupTable::touch`] and the sweeps may change the table.
+    /// [`DedupTable::sweep_by_age`] may abandon it.
     pub fn start_snapshot(&mut self, more: &impl Serialize) {
-        let end =
-            encode(&(self.holders_bytes, self.borrowed, self.is_nearly_full, self.swept, more));
+        let end = encode(&(self.holders_bytes, self.borrowed, &self.horizons, self.swept, more));
         // Sessions are charged for more than their encoding, so this is seldom copied to grow.
         let room = self.accounts.values().map(QuotaAccount::bytes).sum::<usize>();
         let mut encoded = Vec::with_capacity(room + end.len());
@@ -77,20 +107,14 @@ impl<T: Serialize> DedupTable<T> {
         let IncrementalSnapshot { encoded, accounts, .. } = self.snapshot.as_mut()?;
         let enough = encoded.len().saturating_add(bytes);
         while let Some(mut first) = accounts.first_entry() {
-            let clients = &self.accounts[first.key()].clients;
-            let AccountCursor { start, sessions, originals } = first.get_mut();
-            encoded.append(start);
-            for index in sessions {
-                match originals.remove(&index) {
-                    Some(original) => encoded.extend(original),
-                    None => {
-                        let session = clients.get_index(index).expect("only a sweep removes one");
-                        codec::encode_into(&session, encoded);
-                    }
-                }
-                if encoded.len() >= enough {
-                    return None;
-                }
+            let account = self.accounts.get(first.key());
+            let cursor = first.get_mut();
+            encoded.append(&mut cursor.start);
+            if let Some(account) = account {
+                cursor.encode_sessions(account, encoded, enough);
+            }
+            if !cursor.sessions.is_empty() {
+                return None;
             }
             first.remove();
         }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use meridian_model::api::Error;
 use meridian_model::{
-    Bookmark, Cluster, Date, Epoch, Generations, Instant, Lane, LogId, LogPoint, LogTime, Origin,
-    Position, Region, SealedBlock, Stripe,
+    BlockNumber, Bookmark, Cluster, Date, Epoch, Generations, Instant, Lane, LogExtent, LogId,
+    LogPoint, LogTime, Origin, Position, Region, SealedBlock, Stamp, Stripe,
 };
 use meridian_protocol::planted::Bug;
 use meridian_protocol::timing::VOUCH_TIMEOUT;
@@ -29,6 +29,7 @@ const LEEWAY: Duration = Duration::from_millis(25);
 struct HubReport {
     revision: (BootId, u64),
     generations: Generations,
+    sealed: BlockNumber,
     health: RegionHealth,
     round_trip: Duration,
     heard: Instant,
@@ -105,6 +106,22 @@ impl RegionState {
 
     pub(super) fn log(&self) -> Option<LogId> {
         self.progress.0.head.hash.log
+    }
+
+    /// It leaves out what only an ack has shown, which the region's other gateways may never hear of.
+    pub(super) fn stamp(&self) -> Stamp {
+        let block =
+            self.hubs.iter().flatten().map(|report| report.sealed).max().unwrap_or_default();
+        let extent = LogExtent { position: self.progress.0.head.position, block };
+        Stamp { log: self.log(), region: self.home.region, extent }
+    }
+
+    pub(super) fn has_heard_a_hub(&self) -> bool {
+        self.hubs.iter().any(Option::is_some)
+    }
+
+    pub(super) fn has_folded_since(&self, time: Instant) -> bool {
+        self.progress.1 > time
     }
 
     /// Returns whether a hub's progress is from this founding, and this branch of its log.
@@ -210,7 +227,7 @@ impl RegionState {
 
     /// Returns whether a leader has changed.
     pub(super) fn on_metadata(&mut self, now: Instant, lane: Lane, latest: RegionMetadata) -> bool {
-        let RegionMetadata { revision, generations, health, .. } = latest;
+        let RegionMetadata { revision, generations, sealed, health, .. } = latest;
         let last = &mut self.hubs[lane.index()];
         if last
             .as_ref()
@@ -219,7 +236,7 @@ impl RegionState {
             return false;
         }
         let round_trip = latest.round_trip.min(Duration::from_secs(10));
-        *last = Some(HubReport { revision, generations, health, round_trip, heard: now });
+        *last = Some(HubReport { revision, generations, sealed, health, round_trip, heard: now });
         let known = self.stripes.iter_mut().zip(latest.stripes);
         let mut changed = false;
         for (known, claimed) in known.chain([(&mut self.sequencer, latest.sequencer)]) {

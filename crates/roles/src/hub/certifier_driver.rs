@@ -84,6 +84,7 @@ pub(super) struct FoldInputs<'a> {
 pub(super) struct CertifierDriver {
     cluster: Arc<Cluster>,
     window_size: WindowSize,
+    ids_kept_for: Duration,
     pub(super) tape: Tape,
     pub(super) follower: Follower,
     publisher: Publisher,
@@ -121,6 +122,7 @@ impl CertifierDriver {
         let taken = vec![0; start.len()];
         let mut driver = Self {
             window_size: budget.window_size,
+            ids_kept_for: budget.ids_kept_for,
             tape: Tape::open(TapeId::VerdictBatches, disk, budget.tail_bytes),
             follower: Follower::new(TapeId::VerdictBatches, sources),
             publisher: Publisher::new(TapeId::VerdictBatches),
@@ -425,6 +427,7 @@ impl CertifierDriver {
         self.copies.clear();
         self.window = ConflictWindow::new(self.window_size);
         (self.core, self.date) = (core, None);
+        self.core.ids_kept_for = Some(self.ids_kept_for);
         let read = |it: &Self, fold| it.verdict_batches().get(fold).map(|it| records::read(&it));
         let Some(last): Option<VerdictBatch> = read(self, self.head().fold) else { return };
         let after = last.horizon.fold.min(self.checkpointed().into()).max(self.tape.base().into());

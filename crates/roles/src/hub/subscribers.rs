@@ -138,6 +138,7 @@ impl GatewaySubscriptions {
     ) {
         self.gateways.retain(|_, subscriber| now - subscriber.heard < LEASE);
         self.wake_at = Instant::NEVER;
+        self.metadata.iter_mut().for_each(|last| last.sealed = metadata.sealed);
         let has_changed = self.metadata.as_ref() != Some(&metadata);
         self.revision.1 += u64::from(has_changed);
         metadata.revision = self.revision;

@@ -96,7 +96,8 @@ fn encode(start: impl Serialize, parts: &[&SplicePart<'_>]) -> Bytes {
 }
 
 fn plain(position: Position, origin: Region, update: BatchedWriteRef<'_>) -> SplicePart<'_> {
-    let BatchedWriteRef { id: id @ (RawBytes(client), _), entity, changes, .. } = update;
+    let BatchedWriteRef { key, entity, changes } = update;
+    let id @ (RawBytes(client), _) = key.id;
     let is_public = client.first() != Some(&(RequestId::GATEWAY_PREFIX as u8));
     let header = EntryHeader { position, origin, id: is_public.then_some(id) };
     (header, RawWrite { entity, removed: false, changes })

@@ -132,6 +132,7 @@ pub(crate) fn metadata(term: Option<u64>) -> RegionMetadata {
         revision: (BootId(0), term.unwrap_or(0)),
         epoch: Epoch(0),
         generations: Generations::default(),
+        sealed: Default::default(),
         health: RegionHealth::Open,
         round_trip: Duration::ZERO,
         sequencer: leader,

@@ -14,6 +14,7 @@ mod positions;
 mod quotas;
 mod retention;
 mod revocation;
+mod stamps;
 mod starting;
 mod turns;
 mod watchdog;

@@ -8,9 +8,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use meridian_model::Bookmark;
-use meridian_model::Key;
 use meridian_model::api::{CallRequest, CallResponse, Code, Error, Reply, WriteResult};
+use meridian_model::{Bookmark, Key, Stamp};
 
 use super::errors::CallResult;
 use super::responder::{Responder, ResponseTarget};
@@ -34,6 +33,7 @@ struct Gathered {
     writes: Vec<WriteState>,
     /// Covers the writes that succeeded.
     bookmark: Option<Bookmark>,
+    stamp: Option<Stamp>,
 }
 
 struct WriteState {
@@ -67,7 +67,7 @@ impl MultiWrite {
                 result: None,
             });
         }
-        let gathered = Gathered { writes, bookmark: None }.into();
+        let gathered = Gathered { writes, ..Gathered::default() }.into();
         let (responder, arrived) = (Some(responder), Instant::now());
         let all = Arc::new(Self { responder, service, sent, arrived, gathered });
         firsts.into_iter().for_each(|first| all.start_from(Some(first), None, None));
@@ -80,7 +80,8 @@ impl MultiWrite {
     pub(super) fn answer(self: Arc<Self>, index: usize, answer: CallResult) {
         let mut gathered = self.gathered();
         let result = match answer {
-            Ok(CallResponse { reply: Reply::Write { position }, bookmark }) => {
+            Ok(CallResponse { reply: Reply::Write { position }, bookmark, stamp }) => {
+                gathered.stamp = stamp;
                 gathered.bookmark.get_or_insert_with(|| bookmark.clone()).join(&bookmark);
                 Ok(position)
             }
@@ -152,7 +153,7 @@ impl Drop for MultiWrite {
         else {
             return;
         };
-        let Gathered { writes, bookmark } = std::mem::take(gathered);
+        let Gathered { writes, bookmark, stamp } = std::mem::take(gathered);
         let lost = || Err(Error::new(Code::Unknown, "the gateway stopped before it answered"));
         let results = Vec::from_iter(writes.into_iter().map(|it| it.result.unwrap_or_else(lost)));
         let is_refused = |it: &WriteResult| it.as_ref().is_err_and(|error| error.code.is_refusal());
@@ -162,7 +163,7 @@ impl Drop for MultiWrite {
             [Err(first), ..] if results.iter().all(is_refused) => Err(first.clone()),
             _ => {
                 let bookmark = bookmark.unwrap_or_else(|| self.sent.clone());
-                Ok(CallResponse { reply: Reply::Writes(results), bookmark })
+                Ok(CallResponse { reply: Reply::Writes(results), bookmark, stamp })
             }
         });
     }

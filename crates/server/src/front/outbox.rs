@@ -188,6 +188,7 @@ pub(crate) fn weight(reply: &Reply) -> usize {
         | Reply::Transact(_)
         | Reply::Verify { .. }
         | Reply::Verifying { .. }
+        | Reply::Stamp
         | Reply::Import { .. } => 0,
     }
 }
@@ -204,7 +205,11 @@ mod tests {
         let budget = MemoryBudget::new(10 << 20);
         let entities = vec![Key::from("k".repeat(1 << 20))];
         let reply = Reply::Search { position: Position(1), entities, next_page: None };
-        let answer = Ok(CallResponse { reply, bookmark: Bookmark::at(ClusterId(1), Position(1)) });
+        let answer = Ok(CallResponse {
+            reply,
+            bookmark: Bookmark::at(ClusterId(1), Position(1)),
+            stamp: None,
+        });
         let outboxes: Vec<_> = (0..100).map(|_| SessionOutbox::new(budget.clone())).collect();
         outboxes.iter().for_each(|outbox| outbox.push(0, answer.clone()));
         let is_answered =

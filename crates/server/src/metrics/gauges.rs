@@ -111,7 +111,7 @@ impl Gauges {
         self.set("dedup_clients", "Clients in the dedup table", role, *clients as f64);
         self.set("dedup_bytes", "Size of the dedup table", role, *bytes as f64);
         let labels = [role, &[("holder", fullest.holder.to_string())][..]].concat();
-        let help = "Fraction used of the fullest dedup quota";
+        let help = "Fraction used of the fullest quota of client names without stamps";
         self.set("dedup_quota_used_ratio", help, &labels, fullest.ratio());
     }
 

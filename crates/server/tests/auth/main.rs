@@ -61,6 +61,10 @@ impl Service for StubGateway {
             GatewayJob::Call(request, caller) if matches!(request.call, Call::Read { .. }) => {
                 caller.send(answer(Reply::Read { position: Position(1), entities: Vec::new() }));
             }
+            GatewayJob::Call(request, caller) if request.call == Call::Stamp => {
+                let stamp = Some(Default::default());
+                caller.send(answer(Reply::Stamp).map(|it| CallResponse { stamp, ..it }));
+            }
             job => drop(self.hold.send(job)),
         }
     }
@@ -71,7 +75,7 @@ impl Service for StubGateway {
 }
 
 fn answer<E>(reply: Reply) -> Result<CallResponse, E> {
-    Ok(CallResponse { reply, bookmark: Bookmark::at(ClusterId(1), Position(1)) })
+    Ok(CallResponse { reply, bookmark: Bookmark::at(ClusterId(1), Position(1)), stamp: None })
 }
 
 struct Connection(BufReader<MaybeTlsStream>);
@@ -405,7 +409,11 @@ async fn a_query_that_outwaits_its_token_is_not_answered() {
     gateway.revoke("a");
     let (position, entities) = (Position(2), vec!["later".into()]);
     let reply = Reply::Search { position, entities, next_page: None };
-    caller.send(Ok(CallResponse { reply, bookmark: Bookmark::at(ClusterId(1), position) }));
+    caller.send(Ok(CallResponse {
+        reply,
+        bookmark: Bookmark::at(ClusterId(1), position),
+        stamp: None,
+    }));
     assert_eq!(thief.status().await, 401);
 }
 

@@ -104,7 +104,7 @@ impl Validity<'_> {
             Call::Events { filter: only, after, limit } => {
                 filter(only) && page(*limit) && *after <= Some(self.known)
             }
-            Call::Verify { resume: None } => true,
+            Call::Stamp | Call::Verify { resume: None } => true,
             Call::Writes { .. } => unreachable!("they are recorded one by one"),
             // Tokens and recipes are opaque.
             Call::Search { .. } | Call::History { .. } => false,

@@ -86,14 +86,14 @@ impl Recorder {
     /// result for each is recorded as the wrong kind of reply.
     fn each_write(&mut self, exchange: &Exchange<'_>, writes: &[PlainWrite], ack: Ack) {
         for (index, write) in writes.iter().enumerate() {
-            let result = exchange.result.and_then(|CallResponse { reply, bookmark }| {
+            let result = exchange.result.and_then(|CallResponse { reply, bookmark, .. }| {
                 let reply = match reply {
                     Reply::Writes(results) if results.len() == writes.len() => {
                         Reply::Write { position: *results[index].as_ref()? }
                     }
                     _ => Reply::Writes(Vec::new()),
                 };
-                Ok(CallResponse { reply, bookmark: bookmark.clone() })
+                Ok(CallResponse { reply, bookmark: bookmark.clone(), stamp: None })
             });
             let (call, result) = (&write.clone().into_call(ack), result.as_ref().map_err(|it| *it));
             self.exchange(&Exchange { call, result, ..*exchange });

@@ -16,7 +16,7 @@ use std::time::Duration;
 use meridian_model::api::{Call, CallRequest, IdempotencyKey};
 use meridian_model::{
     Attributes, BlockNumber, Bookmark, ClusterId, Epoch, Key, KeyScope, Origin, Position, Region,
-    RequestId, SealedBlock, cost, limits,
+    RequestId, SealedBlock, Stamp, cost, limits,
 };
 
 use crate::rng::{EdgeRng, PREFIX, name};
@@ -146,6 +146,7 @@ pub(crate) struct RequestContext {
     pub nth: usize,
     /// The latest position that is known.
     pub head: Position,
+    pub stamp: Option<Stamp>,
     /// The position at which the last subject was complete.
     pub grown: Position,
     pub cluster: ClusterId,
@@ -156,6 +157,7 @@ impl RequestContext {
     const LAST: Self = Self {
         nth: 1 << 24,
         head: Position(1 << 32),
+        stamp: None,
         grown: Position(1 << 32),
         cluster: ClusterId(1),
     };
@@ -358,7 +360,7 @@ impl IdPattern {
 
     /// `family` keeps one plan's ids apart from another's.
     fn id(self, family: usize, context: RequestContext) -> Option<IdempotencyKey> {
-        let RequestContext { nth, head, .. } = context;
+        let RequestContext { nth, head, stamp, .. } = context;
         let (client, sequence, settled_below) = match self {
             Self::None => return None,
             Self::NewClients => (nth, 1, 0),
@@ -369,6 +371,9 @@ impl IdPattern {
         };
         // A token's holder is put before the name, and counts towards its length.
         let client = format!("{family:08x}{}", name(client, limits::CLIENT_BYTES - 32)).into();
-        Some(IdempotencyKey::new(RequestId { client, sequence }, settled_below))
+        Some(IdempotencyKey {
+            stamp,
+            ..IdempotencyKey::new(RequestId { client, sequence }, settled_below)
+        })
     }
 }

@@ -51,6 +51,7 @@ pub(super) fn encode(request: &CallRequest) -> (String, Bytes) {
         Call::Search(it) => message("Search", &it),
         Call::History(it) => message("History", &it),
         Call::Verify(it) => message("Verify", &it),
+        Call::Stamp(it) => message("Stamp", &it),
         Call::Import(it) => message("Import", &it),
         Call::Scan(it) => {
             message("Watch", &watch(it.filter, Some(Start::Snapshot(true)), it.bookmark))

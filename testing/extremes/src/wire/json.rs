@@ -48,6 +48,7 @@ pub(super) fn encode(request: &CallRequest) -> (String, Bytes) {
             ("history", snapshot(*at, json!({"entity": entity, "limit": limit})))
         }
         Call::Verify { .. } => ("verify", json!({})),
+        Call::Stamp => ("stamp", json!({})),
         Call::Import { recipe } => ("import", json!({"recipe": recipe})),
         Call::Scan { filter, .. } => return (watch(filter) + "&snapshot=true", Bytes::new()),
         Call::Events { filter, after, .. } => {
@@ -67,8 +68,9 @@ fn watch(KeyFilter { prefix, buckets, .. }: &KeyFilter) -> String {
 }
 
 fn id(idempotency_key: &Option<IdempotencyKey>) -> Json {
-    idempotency_key.as_ref().map_or(Json::Null, |IdempotencyKey { id, settled_below, .. }| {
-        json!({"client": id.client, "sequence": id.sequence, "settled_below": settled_below})
+    idempotency_key.as_ref().map_or(Json::Null, |IdempotencyKey { id, settled_below, stamp, .. }| {
+        let (client, stamp) = (&id.client, stamp.map(|stamp| stamp.to_string()));
+        json!({"client": client, "sequence": id.sequence, "settled_below": settled_below, "stamp": stamp})
     })
 }
 

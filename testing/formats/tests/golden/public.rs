@@ -7,7 +7,7 @@ use meridian_model::api::{Call, CallRequest, Error, IdempotencyKey};
 use meridian_model::cluster::RoleName;
 use meridian_model::{
     Bookmark, Bucket, Changes, Cluster, ClusterId, Fingerprint, Format, FormatRegistry, LogTime,
-    Peer, Position, RequestId, StoreKind, Transaction, Value, ValueRef, codec,
+    Peer, Position, RequestId, Stamp, StoreKind, Transaction, Value, ValueRef, codec,
 };
 use meridian_protocol::Message;
 use meridian_protocol::records::{
@@ -24,6 +24,9 @@ pub(crate) fn describe(formats: &mut impl FormatRegistry) {
     formats.shape::<Bookmark>(Format::Bookmark, "bookmark");
     let text = Bookmark::at(ClusterId(7), Position(812)).to_string();
     formats.sample(Format::Bookmark, "text", text.as_bytes());
+
+    formats.shape::<Stamp>(Format::Stamp, "stamp");
+    formats.sample(Format::Stamp, "text", Stamp::default().to_string().as_bytes());
 
     // These are encoded inside plain bytes, where a tracer cannot follow.
     let stores = StoreKind::ALL.map(Format::Store);

@@ -20,6 +20,9 @@ const CRATES: [&str; 9] = [
 const EXEMPT: &[&str] = &[
     // These copy the bytes of other types, and their own test holds them to that.
     "meridian_roles::stripe::splice::",
+    // The golden files show these, by way of the types that are converted from them.
+    "meridian_replication::dedup::StoredHorizons",
+    "meridian_replication::dedup::session::StoredMarks",
     // Calls cross the wire as protobuf or JSON. Only the benchmark's own record holds them encoded.
     "meridian_model::api::",
     // These are only ever JSON or TOML, which name their fields.

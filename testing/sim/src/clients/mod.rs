@@ -7,17 +7,18 @@ mod actions;
 mod data;
 pub(crate) mod probe;
 mod reuse;
+mod stamps;
 mod token;
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 pub(crate) use actions::Action;
 pub(crate) use data::{imported, set, transact};
 use meridian_model::api::{Call, CallRequest, CallResponse, Code, Error, IdempotencyKey, Reply};
-use meridian_model::{Bookmark, Peer, Position, Region, RequestId};
+use meridian_model::{Bookmark, Peer, Position, Region, RequestId, Stamp};
 use meridian_roles::gateway::CallId;
 pub(crate) use token::SimToken;
 
@@ -48,6 +49,8 @@ struct ClientIdentity {
     unsettled: BTreeSet<u64>,
     /// Whether it tells the cluster what it will never resend.
     settles: bool,
+    /// The fraction of its ids that have stamps, where the tables forget.
+    stamped: f64,
     token: Option<SimToken>,
 }
 
@@ -72,6 +75,8 @@ pub(crate) struct SimClient {
     shared_bookmarks: Rc<RefCell<TrackedBookmark>>,
     /// A probe keeps to one gateway until that fails it.
     gateway_index: usize,
+    /// The latest from each region, where the tables forget.
+    stamps: Option<BTreeMap<Region, Stamp>>,
     /// How far it has watched.
     cursor: Option<Position>,
     /// Its operations whose outcomes are still unknown, and those that it knows the end of.
@@ -95,6 +100,10 @@ pub(crate) fn start(sim: &Sim, end: Duration) -> Vec<TaskHandle> {
                 let holder = std::mem::replace(&mut identity.name, "desk".into());
                 identity.token = Some(SimToken::draw(&mut client.rng, &holder));
             }
+            if sim.plan.forgets_after.is_some() {
+                client.stamps = Some(BTreeMap::new());
+                client.identity.borrow_mut().stamped = client.rng.pick(&[0.0, 0.9, 1.0, 1.0, 1.0]);
+            }
             clients.push(client);
         }
     }
@@ -105,8 +114,14 @@ impl SimClient {
     pub(crate) fn new(sim: &Sim, region: Region, name: &str) -> Self {
         let mut rng = sim.rng();
         let (name, settles) = (format!("r{region}-{name}"), rng.chance(0.6));
-        let identity =
-            ClientIdentity { name, last: 0, unsettled: BTreeSet::new(), settles, token: None };
+        let identity = ClientIdentity {
+            name,
+            last: 0,
+            unsettled: BTreeSet::new(),
+            settles,
+            stamped: 0.0,
+            token: None,
+        };
         Self {
             identity: Rc::new(identity.into()),
             sim: sim.clone(),
@@ -115,6 +130,7 @@ impl SimClient {
             session: TrackedBookmark::default(),
             shared_bookmarks: Rc::default(),
             gateway_index: 0,
+            stamps: None,
             cursor: None,
             unknown_outcomes: Vec::new(),
             finished: Vec::new(),
@@ -140,12 +156,15 @@ impl SimClient {
     }
 
     fn idempotency_key(&mut self) -> IdempotencyKey {
-        let identity = &mut *self.identity.borrow_mut();
+        let mut identity = self.identity.borrow_mut();
         identity.last += 1;
-        identity.unsettled.insert(identity.last);
+        let last = identity.last;
+        identity.unsettled.insert(last);
         let oldest = identity.unsettled.first().filter(|_| identity.settles);
         let id = RequestId { client: identity.name.as_str().into(), sequence: identity.last };
-        IdempotencyKey::new(id, oldest.copied().unwrap_or(0))
+        let key = IdempotencyKey::new(id, oldest.copied().unwrap_or(0));
+        drop(identity);
+        self.name_and_stamp(key)
     }
 
     /// `None` if its token forbids the call.
@@ -172,6 +191,7 @@ impl SimClient {
         let Some(sequence) = sequence else {
             return self.send(&mut operation).await.ok();
         };
+        self.perhaps_forge(&operation);
         if self.rng.chance(DUPLICATES) {
             let region = self.resend_region(&operation);
             self.duplicate(&operation, region, Duration::from_secs(4));
@@ -211,6 +231,9 @@ impl SimClient {
             answer = Err(Error::new(Code::Unknown, "the answer was lost"));
         }
         operation.in_doubt |= answer.as_ref().is_err_and(|error| error.code == Code::Unknown);
+        if let Err(error) = &answer {
+            self.refresh_stamp(error).await;
+        }
         let response =
             answer.inspect_err(|error| self.drop_if_lost(&mut operation.session, error))?;
         // Its bookmark covers only what the client knew when it first sent the request.
@@ -271,7 +294,12 @@ impl SimClient {
         (CallRequest { call, bookmark: session.bookmark.clone(), timeout }, context)
     }
 
-    fn learn(&mut self, call: &Call, CallResponse { reply, bookmark }: CallResponse) -> Reply {
+    fn learn(
+        &mut self,
+        call: &Call,
+        CallResponse { reply, bookmark, stamp }: CallResponse,
+    ) -> Reply {
+        self.keep_stamp(stamp);
         let TrackedBookmark { bookmark: known, cover } = &mut self.session;
         *known = Some(bookmark);
         cover.position = cover.position.max(position_in(&reply));

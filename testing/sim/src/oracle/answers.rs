@@ -56,7 +56,7 @@ impl Oracle {
 
     /// A point that is not in the log would have a good bookmark refused. With none as late as the
     /// answer, the bookmark would be honoured even if the log lost that.
-    fn check_points(&self, CallResponse { reply, bookmark }: &CallResponse) {
+    fn check_points(&self, CallResponse { reply, bookmark, .. }: &CallResponse) {
         let is_true = bookmark.points.iter().all(|point| self.log.has(*point));
         assert!(is_true, "not durable: {bookmark:?} names a point that is not in the log");
         let named = bookmark.points.iter().map(|point| point.position).max().unwrap_or_default();
@@ -128,6 +128,7 @@ impl Oracle {
                 check_page(entries.len(), *limit, false);
                 self.check_events(filter, after.unwrap_or(*through), *through, entries);
             }
+            (Call::Stamp, Reply::Stamp) => {}
             (Call::Verify { .. }, Reply::Verifying { percent, .. }) => assert!(*percent < 100),
             (Call::Verify { .. }, Reply::Verify { copies, .. }) => self.check_digests(copies),
             (Call::Import { .. }, Reply::Import { position }) => {
@@ -172,7 +173,8 @@ impl Oracle {
                 }
             }
             (Code::Overloaded, Some(op)) if is_about_quota(error) => {
-                self.operations[op].may_pass_its_quota()
+                let key = idempotency_key_of(&open.call);
+                self.operations[op].may_pass_its_quota() && key.is_some_and(|it| it.stamp.is_none())
             }
             (Code::Invalid, _) => {
                 open.context.invalid
@@ -183,7 +185,7 @@ impl Oracle {
             }
             (Code::Unauthenticated | Code::Forbidden, _) => false,
             (Code::TooOld, Some(op)) => {
-                idempotency_key_of(&open.call).is_some_and(|it| self.may_be_forgotten(op, &it.id))
+                idempotency_key_of(&open.call).is_some_and(|it| self.may_be_forgotten(op, it))
             }
             (Code::TooOld, None) if error.kept.is_none() => {
                 time_of(&open.call).is_some_and(|date| self.log.position_at(date).is_none())
@@ -335,6 +337,7 @@ impl Oracle {
 pub(crate) fn position_in(reply: &Reply) -> Position {
     match reply {
         Reply::Writes(_) => unreachable!("a gateway takes writes one by one"),
+        Reply::Stamp => Position::ZERO,
         Reply::Write { position } => position.unwrap_or_default(),
         Reply::Transact(outcome) => outcome.position(),
         Reply::Read { position, .. }

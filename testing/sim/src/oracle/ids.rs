@@ -1,9 +1,10 @@
 //! What a request may be answered when it is resent, or when another request has used its id.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use meridian_model::api::{Call, IdempotencyKey};
-use meridian_model::{Decline, Key, Outcome, Region, RequestId, Value};
+use meridian_model::{Decline, Key, LogExtent, Outcome, Region, RequestId, Value};
 
 use super::{OperationId, Oracle, idempotency_key_of};
 
@@ -18,6 +19,9 @@ pub(super) struct UsedIds {
     settled: BTreeMap<Key, u64>,
     /// For each client and sequence, the requests that have been sent under it.
     requests: BTreeMap<Key, BTreeMap<u64, BTreeSet<OperationId>>>,
+    /// When each id was sent, with its stamp. Only clients' ids are listed.
+    sent: Vec<(Duration, RequestId, Option<LogExtent>)>,
+    now: Duration,
 }
 
 impl UsedIds {
@@ -27,16 +31,47 @@ impl UsedIds {
         *settled = idempotency_key.settled_below.max(*settled);
         let sequences = self.requests.entry(client.clone()).or_default();
         sequences.entry(*sequence).or_default().insert(op.clone());
+        let stamp = idempotency_key.stamp.map(|stamp| stamp.extent);
+        let is_forged = client.ends_with(".forged");
+        self.sent.extend(
+            idempotency_key.id.public().filter(|_| !is_forged).map(|id| (self.now, id, stamp)),
+        );
     }
 }
 
 impl Oracle {
+    pub(crate) fn set_time(&mut self, now: Duration) {
+        self.ids.now = now;
+    }
+
+    /// A table that forgot such a request would take newer ones for forgotten.
+    pub(super) fn check_stamp(&self, key: &IdempotencyKey) {
+        let is_past = key.stamp.is_none_or(|stamp| stamp.extent.position <= self.head());
+        assert!(is_past, "a stamp from the future was logged: {key:?}");
+    }
+
+    /// Whether a table that forgets within seconds may have forgotten something that covers this id.
+    fn may_be_past_horizon(&self, op: &OperationId, key: &IdempotencyKey) -> bool {
+        let Some(kept_for) = self.plan.forgets_after else { return false };
+        // The leaders' clocks drift, and a small quota forgets at once.
+        let least =
+            if self.operations[op].may_pass_its_quota() { Duration::ZERO } else { kept_for / 2 };
+        let mut old = self.ids.sent.iter().filter(|(at, ..)| *at + least <= self.ids.now);
+        key.id.public().is_none()
+            || old.any(|(_, id, stamp)| {
+                key.stamp.is_some_and(|own| Some(own.extent) <= *stamp)
+                    || (id.client == key.id.client && id.sequence >= key.id.sequence)
+            })
+    }
+
     /// Whether its client has moved on from this id, so that a resend may get `too_old`. Only a small
     /// quota is ever short enough of room to forget what has not been settled.
-    pub(super) fn may_be_forgotten(&self, op: &OperationId, id: &RequestId) -> bool {
+    pub(super) fn may_be_forgotten(&self, op: &OperationId, key: &IdempotencyKey) -> bool {
+        let id = &key.id;
         let mut later = self.ids.requests[&id.client].range(id.sequence + 1..);
         id.sequence < self.ids.settled[&id.client]
             || (self.operations[op].may_pass_its_quota() && later.nth(LATER_REQUESTS - 1).is_some())
+            || self.may_be_past_horizon(op, key)
     }
 
     /// The other requests that have been sent under this one's id.

@@ -1,4 +1,5 @@
-//! One process's monotonic clock. It starts anywhere, runs at its own rate, and may leap or race.
+//! One process's monotonic clock. It starts anywhere, runs at its own rate, and may leap, race or
+//! stop.
 
 use std::time::Duration;
 
@@ -17,6 +18,8 @@ pub(super) struct SimClock {
     rate: u64,
     /// The same while it is not racing.
     usual_rate: u64,
+    /// When its machine was suspended, if it is.
+    stopped: Option<Duration>,
 }
 
 impl SimClock {
@@ -25,7 +28,13 @@ impl SimClock {
         // A real process starts near zero, where "never" and "just now" are easily confused.
         let origin = if rng.chance(0.5) { 0 } else { rng.within(0..=1 << 40) };
         let rate = rng.within(PER_MILLE - drift..=PER_MILLE + drift);
-        Self { started: now, origin: Instant::from_micros(origin), rate, usual_rate: rate }
+        Self {
+            started: now,
+            origin: Instant::from_micros(origin),
+            rate,
+            usual_rate: rate,
+            stopped: None,
+        }
     }
 
     pub(super) fn read(&self, now: Duration) -> Instant {
@@ -44,6 +53,17 @@ impl SimClock {
     pub(super) fn race(&mut self, now: Duration, times: u32) {
         (self.origin, self.started) = (self.read(now), now);
         self.rate = self.usual_rate * u64::from(times);
+    }
+
+    /// The time until [`Self::go_on`] will not have passed for it. Nothing may read it meanwhile.
+    pub(super) fn stop(&mut self, now: Duration) {
+        self.stopped.get_or_insert(now);
+    }
+
+    pub(super) fn go_on(&mut self, now: Duration) {
+        if let Some(stopped) = self.stopped.take() {
+            (self.origin, self.started) = (self.read(stopped), now);
+        }
     }
 
     pub(super) fn leap(&mut self, span: Duration) {

@@ -88,6 +88,7 @@ impl World {
             return;
         }
         self.trace.absorb(self.queue.now(), &pid.to_le_bytes());
+        self.oracle.set_time(self.queue.now());
         let effects = self.step(pid);
         for effect in effects {
             match effect {

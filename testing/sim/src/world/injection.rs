@@ -49,13 +49,21 @@ impl World {
         self.boot(pid);
     }
 
+    /// Where the dedup tables forget, its clock stops too, as a suspended machine's does.
     pub(crate) fn pause(&mut self, peer: Peer) {
-        self.process(peer).paused += 1;
+        let (now, stops_clock) = (self.now(), self.plan.forgets_after.is_some());
+        let process = self.process(peer);
+        process.paused += 1;
+        process.volatile.iter_mut().filter(|_| stops_clock).for_each(|it| it.clock.stop(now));
     }
 
     pub(crate) fn resume(&mut self, peer: Peer) {
         let pid = self.pid(peer);
-        self.processes[pid].paused -= 1;
+        let (now, process) = (self.now(), &mut self.processes[pid]);
+        process.paused -= 1;
+        if process.paused == 0 {
+            process.volatile.iter_mut().for_each(|it| it.clock.go_on(now));
+        }
         self.make_runnable(pid);
     }
 

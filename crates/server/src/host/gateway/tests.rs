@@ -38,6 +38,7 @@ fn news_of_overload() -> Vec<InboxItem> {
         revision: (BootId(0), 1),
         epoch: Epoch(0),
         generations: Default::default(),
+        sealed: Default::default(),
         health: RegionHealth::Open,
         round_trip: Duration::ZERO,
         sequencer: leader,

@@ -1,0 +1,96 @@
+//! Finds out from the stream whether a request whose id has been forgotten ever took effect.
+
+use std::collections::BTreeMap;
+
+use meridian_model::api::{self, At, Call, IdempotencyKey, Reply};
+use meridian_model::query::KeyFilter;
+use meridian_model::{Key, Position, Selection, Stamp, WriteTarget};
+
+use crate::calls::wrong_reply;
+use crate::{Client, Error, Event, PreparedRequest, Start};
+
+impl Client {
+    /// Settles a request whose resend got [`Code::TooOld`](api::Code::TooOld), and so can no longer
+    /// run. Gives the position at which it took effect, or `None` if it never did: one for each of
+    /// many writes, or else just one. A transaction that writes nothing has no effect.
+    ///
+    /// It reads the stream from the request's stamp onward, so its token must be able to read what
+    /// the request writes. It fails with `TooOld` if the stream no longer goes back that far.
+    pub async fn find_in_stream(
+        &self,
+        prepared: &PreparedRequest,
+    ) -> Result<Vec<Option<Position>>, Error> {
+        let call = &prepared.request.call;
+        let keys = prepared.keys().collect::<Option<Vec<&IdempotencyKey>>>().unwrap_or_default();
+        let stamps = keys.iter().map(|key| key.stamp.map(|stamp| stamp.extent.position));
+        let Some(Some(after)) = stamps.min() else {
+            return Err(api::Error::invalid("only a request with a stamp can be looked for").into());
+        };
+        let (client, written) = (self.anchored(), written_keys(call));
+        let last = client.latest_where_sent(prepared, written.first().copied()).await?;
+        let mut found = BTreeMap::from_iter(keys.iter().map(|key| (&key.id, None)));
+        let (mut watch, mut through) = (client.watch(filter(&written), Start::After(after)), after);
+        while through < last && found.values().any(Option::is_none) {
+            let event = watch.next().await?;
+            through = event.resume_after().unwrap_or(through);
+            if let Event::Entry(entry) = event
+                && let Some(position) = entry.id.and_then(|id| found.get_mut(&id))
+            {
+                position.get_or_insert(entry.position);
+            }
+        }
+        Ok(keys.iter().map(|key| found[&key.id]).collect())
+    }
+
+    /// A position that the request cannot come after. Only a plain write's own region knows of the
+    /// writes that it has yet to merge.
+    async fn latest_where_sent(
+        &self,
+        sent: &PreparedRequest,
+        entity: Option<&Key>,
+    ) -> Result<Position, Error> {
+        let entity = entity.cloned().unwrap_or_else(|| "-".into());
+        let entities = vec![(entity, Selection::Only(vec!["-".into()]))];
+        let mut read = self.prepare(Call::Read { entities, at: At::Latest });
+        read.follow(sent);
+        let response = self.send(&mut read).await?;
+        let region = |stamp: Option<Stamp>| stamp.map(|stamp| stamp.region);
+        let own = sent.keys().flatten().next().and_then(|key| key.stamp);
+        match response.reply {
+            _ if read.stays_in_region && region(own) != region(response.stamp) => {
+                Err(api::in_another_region().into())
+            }
+            Reply::Read { position, .. } => Ok(position),
+            _ => Err(wrong_reply()),
+        }
+    }
+}
+
+/// Enough of the keys that the call writes to meet each of its entries in the stream.
+fn written_keys(call: &Call) -> Vec<&Key> {
+    match call {
+        Call::Write { entity, .. } => vec![entity],
+        Call::Writes { writes, .. } => writes.iter().map(|write| &write.entity).collect(),
+        Call::Transact { transaction, .. } => {
+            let named = transaction.writes.iter().find_map(|write| match &write.target {
+                WriteTarget::Key(key) => Some(key),
+                WriteTarget::From(_) => None,
+            });
+            named.into_iter().collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+fn filter(keys: &[&Key]) -> KeyFilter {
+    match (keys.iter().min(), keys.iter().max()) {
+        (Some(first), Some(last)) if first == last => {
+            KeyFilter { entity: Some((*first).clone()), ..KeyFilter::default() }
+        }
+        (Some(first), Some(last)) => {
+            let shared = first.chars().zip(last.chars()).take_while(|(one, other)| one == other);
+            KeyFilter { prefix: shared.map(|(it, _)| it).collect(), ..KeyFilter::default() }
+        }
+        _ => KeyFilter::default(),
+    }
+}

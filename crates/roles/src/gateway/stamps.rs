@@ -1,0 +1,65 @@
+//! Checks the stamp of a request's id before the request is logged.
+//!
+//! A dedup table that forgot a name with a stamp from the future would take every newer name for a
+//! forgotten one. So no stamp is logged until the logs have come as far as it says.
+
+use std::time::Duration;
+
+use meridian_model::api::{Call, Error, Reply, in_another_region};
+use meridian_model::{Instant, LogId, Stamp};
+use meridian_protocol::planted::Bug;
+
+use super::{Gateway, Task, unavailable};
+
+/// Another gateway's stamp can be ahead of this one's by an idle fold, and a trip abroad.
+const AHEAD_FOR: Duration = Duration::from_secs(1);
+
+impl Gateway {
+    /// `None` until a hub has said how far the region's log has come.
+    pub(super) fn give_stamp(&mut self) -> Option<Reply> {
+        let has_heard = self.view.has_heard_a_hub();
+        self.has_early_bookmark |= !has_heard;
+        has_heard.then_some(Reply::Stamp)
+    }
+
+    /// Returns whether the task must wait for the gateway to hear of what its stamp says.
+    pub(super) fn await_stamp(&mut self, now: Instant, task: &Task) -> Result<bool, Error> {
+        let Some(stamp) = task.call.idempotency_key().and_then(|key| key.stamp) else {
+            return Ok(false);
+        };
+        let own = self.view.stamp();
+        if LogId::conflict(stamp.log, own.log) {
+            return Err(Error::invalid(
+                "the id's stamp is from another cluster, or another founding of this one; give a new \
+                 request a new stamp",
+            ));
+        }
+        if matches!(task.call, Call::Write { .. }) && stamp.region != own.region {
+            let exists = stamp.region.index() < self.cluster.regions().len();
+            let no_region = || Error::invalid("the id's stamp names a region that does not exist");
+            return Err(if exists { in_another_region() } else { no_region() });
+        }
+        if self.has_reached(stamp, task) || Bug::BelieveStamps.is_planted() {
+            return Ok(false);
+        }
+        if now - task.started > AHEAD_FOR + self.view.round_trip {
+            return Err(unavailable("the id's stamp is ahead of this region's log"));
+        }
+        self.has_early_bookmark = true;
+        self.wants_progress |= now == task.started;
+        Ok(true)
+    }
+
+    fn has_reached(&self, Stamp { log, extent, .. }: Stamp, task: &Task) -> bool {
+        let (own, head) = (self.view.stamp(), self.view.head());
+        // Once the request has a position, every new stamp is newer, whatever block this one names.
+        // That may be one that was lost with its region.
+        let will_be_placed =
+            matches!(task.call, Call::Transact { .. }) || self.view.has_folded_since(task.started);
+        let is_in_log = log.is_none() || own.log.is_some();
+        is_in_log
+            && (extent.position < head
+                || (extent.position == head
+                    && (will_be_placed || extent.block <= own.extent.block)))
+    }
+}

@@ -1,0 +1,109 @@
+//! The stamps that a gateway gives, and those that it lets into the log.
+
+use meridian_model::api::{Ack, Call, Code, IdempotencyKey};
+use meridian_model::{BlockNumber, LogExtent, LogId, LogTime, Position, Region, RequestId, Stamp};
+use meridian_protocol::{CertifierProgress, Message, RegionHealth, RegionMetadata};
+
+use crate::harness::{TestGateway, cluster, metadata, progress, set, transact, write};
+
+const LOG: Option<LogId> = Some(LogId(5));
+
+fn stamp(position: u64, block: u64) -> Stamp {
+    let extent = LogExtent { position: Position(position), block: BlockNumber(block) };
+    Stamp { log: LOG, region: Region(0), extent }
+}
+
+/// Each fold comes a moment after the last.
+fn hear(gateway: &mut TestGateway, fold: u64, own: Stamp, health: RegionHealth) {
+    let time = LogTime::from_micros(fold);
+    let mut progress = CertifierProgress { time, ..progress(fold, own.extent.position.0) };
+    progress.head.hash.log = LOG;
+    gateway.hear_hub(
+        progress,
+        RegionMetadata { sealed: own.extent.block, health, ..metadata(Some(1)) },
+    );
+}
+
+fn with(stamp: Stamp, mut call: Call) -> Call {
+    let (Call::Write { idempotency_key, .. } | Call::Transact { idempotency_key, .. }) = &mut call
+    else {
+        unreachable!()
+    };
+    let key = IdempotencyKey::new(RequestId { client: "depot".into(), sequence: 1 }, 0);
+    *idempotency_key = Some(IdempotencyKey { stamp: Some(stamp), ..key });
+    call
+}
+
+/// Whether the call reaches the log within two seconds, or else its error. The gateway stays at
+/// position 10 and block 7. In an open region, empty folds go on.
+fn fate(call: Call, health: RegionHealth) -> Result<(), Code> {
+    let mut gateway = TestGateway::new(cluster(3, 1, 1));
+    hear(&mut gateway, 1, stamp(10, 7), health);
+    gateway.wait(100);
+    gateway.tick();
+    gateway.call(call);
+    for step in 2..22 {
+        gateway.wait(100);
+        hear(
+            &mut gateway,
+            if health == RegionHealth::Open { step } else { 1 },
+            stamp(10, 7),
+            health,
+        );
+        let is_logged =
+            |it: &(_, Message)| matches!(it.1, Message::Append { .. } | Message::Submit(..));
+        if gateway.tick().all.iter().any(is_logged) {
+            return Ok(());
+        } else if let Some(result) = gateway.result() {
+            return Err(result.unwrap_err().code);
+        }
+    }
+    panic!("it is still waiting");
+}
+
+#[test]
+fn stamps_keep_rising_in_a_region_that_is_cut_off() {
+    let mut gateway = TestGateway::new(cluster(3, 1, 1));
+    for block in [7, 8] {
+        hear(&mut gateway, 1, stamp(10, block), RegionHealth::CutOff);
+        gateway.call(Call::Stamp);
+        assert_eq!(gateway.result().unwrap().unwrap().stamp, Some(stamp(10, block)));
+    }
+}
+
+#[test]
+fn a_stamp_from_the_future_is_refused_and_never_logged() {
+    let regional = |stamp| with(stamp, write("e", 1, Ack::Regional));
+    for (stamp, expected) in [
+        (stamp(10, 7), Ok(())),
+        (stamp(9, 900), Ok(())),
+        (stamp(10, 8), Err(Code::Unavailable)),
+        (stamp(11, 0), Err(Code::Unavailable)),
+    ] {
+        assert_eq!(fate(regional(stamp), RegionHealth::CutOff), expected, "{stamp:?}");
+    }
+    let early = with(stamp(11, 0), transact(set(1)));
+    assert_eq!(fate(early, RegionHealth::Open), Err(Code::Unavailable));
+}
+
+#[test]
+fn a_stamp_that_names_a_lost_block_is_served_once_its_region_is_open() {
+    assert_eq!(
+        fate(with(stamp(10, 900), write("e", 1, Ack::Regional)), RegionHealth::Open),
+        Ok(())
+    );
+}
+
+#[test]
+fn only_a_transaction_may_have_another_regions_stamp_and_nothing_another_clusters() {
+    let abroad = Stamp { region: Region(2), ..stamp(10, 900) };
+    let foreign = Stamp { log: Some(LogId(6)), ..stamp(1, 1) };
+    for (call, expected) in [
+        (with(abroad, transact(set(1))), Ok(())),
+        (with(abroad, write("e", 1, Ack::Global)), Err(Code::Unavailable)),
+        (with(foreign, transact(set(1))), Err(Code::Invalid)),
+        (with(foreign, write("e", 1, Ack::Regional)), Err(Code::Invalid)),
+    ] {
+        assert_eq!(fate(call.clone(), RegionHealth::Open), expected, "{call:?}");
+    }
+}
