@@ -52,7 +52,7 @@ function row(overview, region, index, isBusy) {
   const [tone, health] = HEALTH[region.health];
   const isLinked = region.health === 'open' || region.health === 'behind';
   const logging = (region.calls.write ?? 0) + (region.calls.transact ?? 0) > 0;
-  const applying = isLinked && overview.positions_per_s > 0;
+  const applying = isLinked && overview.entries_per_s > 0;
   const wire = (column, isFlowing, isWhole = true) =>
     h(`i.wire.${isWhole ? (isFlowing ? 'flowing' : '') : 'broken'}`, { style: `grid-column: ${column}` });
   const rate = (perSecond) => roughly(region.is_measured ? perSecond : null);
@@ -102,9 +102,9 @@ function store(kind, name, { roles, unreachable, trouble, position, behind }, ov
 }
 
 /** What fills a store's bar. A second's worth of lag is normal, so that is always a sliver. */
-function widestLag({ regions, positions_per_s }) {
+function widestLag({ regions, entries_per_s }) {
   const lags = regions.flatMap(({ stages }) => Object.keys(STORES).map((kind) => stages[kind].behind));
-  return Math.max(100, 10 * positions_per_s, ...lags);
+  return Math.max(100, 10 * entries_per_s, ...lags);
 }
 
 const fitted = (text) => h('b.fitted', { style: `--length: ${text.length}` }, text);
@@ -117,12 +117,12 @@ function lagText(behind) {
   return behind === 0 ? 'caught up' : `${roughly(behind)} behind`;
 }
 
-function merger({ regions, position, positions_per_s, merger_leader }) {
+function merger({ regions, position, entries_per_s, merger_leader }) {
   const style = `grid-column: merger; grid-row: 2 / span ${regions.length}`;
   return h(`div.merger.${merger_leader ? '' : 'warn'}`, { style },
     h('span', 'global position'),
     fitted(exactly(position)),
-    h('span', `${roughly(positions_per_s)} a second`),
+    h('span', `${roughly(entries_per_s)} a second`),
     h('small', merger_leader ? `led by ${merger_leader}` : 'no leader known'));
 }
 

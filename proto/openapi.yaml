@@ -288,7 +288,13 @@ components:
   schemas:
     Key: {type: string, minLength: 1, maxLength: 512, examples: [container/MSKU1234567]}
     Name: {type: string, minLength: 1, maxLength: 128, examples: [status]}
-    Position: {type: integer, format: int64, minimum: 0, description: A place in the global log.}
+    Position:
+      type: integer
+      format: int64
+      minimum: 0
+      description: |
+        A place in the global log, under 2^53. Positions rise, but may skip. One that was skipped or
+        lost is `invalid`. The one just before an entry's never is.
     Bookmark:
       type: string
       description: |

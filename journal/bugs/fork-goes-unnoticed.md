@@ -68,14 +68,11 @@ It now goes by what each hub said last (`nor_one_that_comes_before_the_hubs_have
 A fourth found that a hub which did not come back from a restore left its gateway with a lost timeline, and so got a good bookmark from another region refused. A gateway now forgets a silent hub's timeline once it hears from another
 (`nor_does_a_hub_that_has_not_come_back_from_the_restore`).
 
+Two cases were then called impossible to fix: a position that comes with no bookmark, and a lost bookmark in a region that is cut off. Both are closed by [a gap at each timeline](../position-gaps.md).
+
 ## What is left
 
-**A position that comes with no bookmark.** No fix is possible. A restored cluster cannot know how many positions it has lost, or that it has lost any, so it must use them again, or else leave a gap after every power cut, and positions are promised to be dense.
-A read at the lost position 5 and one at the new position 5 are then the same request, and one of them has to be served. Only a bookmark tells them apart. `Last-Event-ID` is such a position.
-
-**A region that is cut off or behind,** and a bookmark that is ahead of it, from after more timelines than the region has seen since the backup. No fix is possible. At worst the region has heard no fold since the restore, and is just as it was
-when the lost branch began. A good bookmark from after the cut looks the same, since the others may have had as many elections meanwhile, and promise 5 has the region take a `regional` write with that. Dates would order the two, but a wrong clock would then
-get good bookmarks refused. The answer's bookmark keeps the point, and is refused later.
+This is a limit of the fault model, and no longer counted as a bug.
 
 **The writes that a cluster takes after it is resumed from a snapshot of its memory, and before its date is set.** Until something from outside differs, the leader is the very process that it was, and gives the same timeline to the same positions. A lost
 bookmark for one of those is honoured. Two sides that meet still notice the fork, by the running hash.
@@ -109,7 +106,9 @@ For the second review's: `and_one_that_looks_like_a_good_one_from_after_the_cut`
 For the third's: `and_one_on_a_timeline_that_it_has_never_heard_of`, `and_then_refuses_the_bookmark_of_a_lost_regional_ack_too`, `a_date_that_keeps_jumping_refuses_no_good_regional_bookmark_even_in_a_cut_off_region`, `so_is_a_jump_of_both_clocks` in `crates/server/src/host/date.rs`,
 and `a_new_generation_fails_no_call_if_the_hubs_are_only_behind_an_ack` and `a_lost_timeline_that_had_no_position_gets_no_good_bookmark_refused` in `crates/roles/tests/gateway/positions.rs`.
 
-Expected to fail: `so_is_a_position_from_that_branch_that_comes_with_no_bookmark`, `and_one_from_more_timelines_than_there_have_been_since` and `a_cluster_that_is_resumed_from_a_snapshot_of_its_memory_refuses_a_lost_bookmark`.
+For the gaps: `so_is_a_position_from_that_branch_that_comes_with_no_bookmark`, `and_one_from_more_timelines_than_there_have_been_since`, and all of [`divergence/positions.rs`](../../testing/sim/src/divergence/positions.rs).
+
+Expected to fail, to mark the limit: `a_cluster_that_is_resumed_from_a_snapshot_of_its_memory_refuses_a_lost_bookmark`.
 
 ## Cost
 

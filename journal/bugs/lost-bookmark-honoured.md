@@ -35,4 +35,7 @@ Each fold's layout has the last block of each, and a gateway answers `invalid` t
 A few bytes in each block and bookmark, and about a dozen for each remembered generation in every verdict batch and progress message. The `records`, `checkpoints`, `peer` and `bookmark` formats changed.
 
 Each retired generation takes about 20 bytes of the hubs' checkpoints, for ever. A write that survived in its stripe, but whose block did not, is merged
-although its bookmark is refused. If a whole generation was lost, its bookmarks wait and time out until the log passes their numbers, and are `invalid` from then on.
+although its bookmark is refused. The error used to say that the write was lost, which an independent review found to be false there. A bookmark names a block and not its writes, so a gateway cannot tell; and to drop
+the batch instead would drop writes that had survived a power cut. So the error now says that it may have been lost, and to settle it by its id
+(`a_write_whose_bookmark_is_refused_may_yet_be_merged_and_its_id_settles_that` in [`divergence.rs`](../../testing/sim/src/divergence.rs)).
+If a whole generation was lost, its bookmarks wait and time out until the log passes their numbers, and are `invalid` from then on.

@@ -4,6 +4,7 @@ import itertools
 import random
 import threading
 import time
+from bisect import bisect_right, insort
 
 from wire import HttpClient
 
@@ -15,6 +16,8 @@ SLOTS = [f"{PREFIX}slot/{n}" for n in range(16)]
 # No imported entity has any of these, so a search finds only what the audit wrote.
 STATUSES, CARRIERS = ["audit-a", "audit-b", "audit-c"], ["audit-x", "audit-y"]
 WORDS = ["auditone", "audittwo", "auditthree", "auditfour"]
+# Every log leaps over this position before its first write.
+SKIPPED = 10**12
 FOREIGN_BOOKMARK = "0192f3cca9b6adfb1502004160866c"
 FINAL = (200, 409)
 # Of the 30 minutes that are promised, this leaves some for a resend that is refused at first.
@@ -210,7 +213,8 @@ class Client:
     def snapshot(self):
         """Picks a region to query, and a snapshot to ask for."""
         known = self.shared.position
-        past = max(0, known - int(self.random.expovariate(1 / self.random.choice([20, 5000]))))
+        back = int(self.random.expovariate(1 / self.random.choice([20, 5000])))
+        past = self.shared.seen_by(known - back)
         which = self.random.choice(
             [{}, {}, {}, {"latest": True}, {"at": past}, {"at_least": known}]
         )
@@ -250,9 +254,7 @@ class Client:
     def swap_bookmarks(self):
         if self.bookmark_row and self.bookmark_row["kind"] != "join":
             self.shared.bookmarks[self.name] = self.bookmark_row
-            self.shared.position = max(
-                self.shared.position, self.bookmark_row["got"].get("position") or 0
-            )
+            self.shared.see(self.bookmark_row["got"].get("position") or 0)
         self.bookmark_row = self.random.choice([*self.shared.bookmarks.values(), None])
 
     def misbehave(self):
@@ -262,6 +264,9 @@ class Client:
         wrong += [("write", {"entity": key, "set": {"a": 1}, "bookmark": FOREIGN_BOOKMARK})]
         wrong += [("read", {"entities": [key], "bookmark": FOREIGN_BOOKMARK})]
         wrong += [("transact", {"reads": [{"entity": key, "position": 10**15}], "writes": writes})]
+        skipped = {"entity": key, "position": SKIPPED}
+        wrong += [("transact", {"reads": [skipped], "writes": writes})]
+        wrong += [("read", {"entities": [key], self.random.choice(["at", "at_least"]): SKIPPED})]
         self.call(*self.random.choice(wrong), bookmarked=False, bad=True)
 
     def work(self, mix):
@@ -287,6 +292,8 @@ class SharedState:
 
     def __init__(self, regions, opened_at):
         self.opened_at = self.position = opened_at
+        # Positions that answers gave, in order. Any other may have been skipped.
+        self.seen = [opened_at]
         # The fraction of would-be regional acks that are asked for. The rest become global.
         self.regional_share = 1
         self.bookmarks, self.closed, self.served_at = (
@@ -294,6 +301,16 @@ class SharedState:
             threading.Event(),
             dict.fromkeys(regions, 0),
         )
+
+    def see(self, position: int) -> None:
+        if position > self.opened_at:
+            insort(self.seen, position)
+            self.position = max(self.position, position)
+
+    def seen_by(self, position: int) -> int:
+        """The latest position that is known to exist at or before this one."""
+        count = bisect_right(self.seen, position)
+        return self.seen[count - 1] if count else 0
 
 
 COMMON_ACTIONS = {

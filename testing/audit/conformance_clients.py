@@ -97,7 +97,7 @@ class ConformanceClient(Client):
         self.call("read", {"entities": LEDGERS, **named, **which}, region)
 
     def long_ago(self):
-        return self.random.randint(self.shared.opened_at, self.shared.position)
+        return self.random.choice(self.shared.seen)
 
     def look_far_back(self):
         kind, sent = self.random.choice(

@@ -9,16 +9,19 @@ import itertools
 import math
 import multiprocessing
 import os
+from collections.abc import Callable
 
 import api_checks
 import checks
 from adversarial_clients import CRATES
 from conformance_clients import LEDGER
 from demo import REGIONS
-from replay import id_of
+from replay import Replay, id_of
 
 # By this far into a run, an archive has saved an object.
 FIRST_OBJECT_SECONDS = 30
+# No run has this many entries in a row that a watch does not show.
+LEAST_GAP = 1_000_000
 WORKERS = min(4, os.cpu_count())
 # The workers inherit these when they fork, since the record is too large to send to them.
 TRIALS = []
@@ -69,6 +72,14 @@ def acked_as(r, ack):
     return wanted
 
 
+def acked_after_the_last_gap(r: Replay) -> Callable[[dict], bool]:
+    """The log begins with a gap, so every run has one."""
+    steps = zip([0, *r.positions], r.positions)
+    resumed = max(position for before, position in steps if position - before > LEAST_GAP)
+    is_acked = acked_as(r, "global")
+    return lambda entry: entry["position"] >= resumed and is_acked(entry)
+
+
 def outcome(name):
     return lambda row: row["got"]["outcome"] == name
 
@@ -96,6 +107,11 @@ def plants(r):
         "a lost global ack",
         checks.acks_are_durable,
         in_every_watch(r, acked_as(r, "global"), lambda _: []),
+    )
+    yield (
+        "a lost ack just after a gap in the positions",
+        checks.acks_are_durable,
+        in_every_watch(r, acked_after_the_last_gap(r), lambda _: []),
     )
     yield (
         "a lost regional ack",

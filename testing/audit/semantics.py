@@ -29,7 +29,9 @@ def are_equal(a, b):
 def own_value(r, field, before, made):
     """A field's value, after the effects that the transaction has `made` so far."""
     for write in reversed(made):
-        if write["entity"] == field["entity"] and (field["attribute"] in write["set"] or write["remove"]):
+        if write["entity"] == field["entity"] and (
+            field["attribute"] in write["set"] or write["remove"]
+        ):
             return write["set"].get(field["attribute"])
     return r.value(field, before)
 

@@ -13,7 +13,9 @@ use futures_util::future::join_all;
 use meridian_admin::console::{ConsoleNode, OVERVIEW_PATH};
 use meridian_admin::{ClusterStatus, http};
 use meridian_model::cluster::{ClusterFile, NodeConfig, RoleName};
-use meridian_model::{Cluster, ClusterId, Epoch, FoldNumber, Index, Peer, Position, StoreKind};
+use meridian_model::{
+    Cluster, ClusterId, EntryCounts, Epoch, FoldNumber, Index, Peer, Position, StoreKind,
+};
 use meridian_protocol::records::Watermark;
 use meridian_protocol::status::*;
 use meridian_protocol::{BootId, DiskPressure, ForkCheck, RegionHealth, ReplicaState};
@@ -116,6 +118,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
             merger: group,
             blocks: Vec::new(),
             certified: mark,
+            entries: EntryCounts::unbroken(mark.position),
             backlog: 0,
             round_trips: Vec::new(),
             relayed: Vec::new(),

@@ -82,7 +82,7 @@ fn summarize(status: &ClusterStatus, region: Region) -> RegionSummary<'_> {
     let lag = |wanted| {
         let copies =
             here().filter(|(peer, _)| matches!(peer, Peer::Store { kind, .. } if *kind == wanted));
-        (wanted, copies.map(|(_, store)| status.head() - store.position()).max())
+        (wanted, copies.map(|(_, store)| status.entries_after(store.position())).max())
     };
     let gateways = cluster.gateways(region).into_iter().filter_map(|peer| cluster.host(peer));
     let gateway = gateways.min_by_key(|host| status.nodes[*host].is_err());

@@ -49,23 +49,35 @@ impl Shell {
 async fn a_write_is_read_found_listed_and_watched() {
     let shell = Shell::open().await;
     let write = "write shipment/1 status=loaded pallets=12 description=fish --region west";
-    assert_eq!(shell.run(write, 0).await, "written at 1\n");
+    let written = shell.run(write, 0).await;
+    let [first, second] = [1, 2].map(|nth| shell.cluster.nth(nth));
+    assert_eq!(written, format!("written at {first}\n"));
     assert_eq!(region(shell.cluster.state().calls[0].0), Region(2));
     assert_eq!(
         shell.json("write shipment/1 pallets=null --ack regional", 0).await["position"],
         Json::Null
     );
 
-    let read = shell.run("read shipment/1 slot/7 -a pallets --at 1", 0).await;
-    assert_eq!(read, "shipment/1\n  pallets  12  (version 1)\nslot/7  (absent)\nat position 1\n");
+    let read = shell.run(&format!("read shipment/1 slot/7 -a pallets --at {first}"), 0).await;
+    assert_eq!(
+        read,
+        format!(
+            "shipment/1\n  pallets  12  (version {first})\nslot/7  (absent)\nat position {first}\n"
+        )
+    );
     assert_eq!(shell.json("search status=loaded fish", 0).await["entities"], json!(["shipment/1"]));
     let history = shell.json("history shipment/1 --limit 1 --all", 0).await;
     let time = history["changes"][1]["time"].as_str().unwrap();
-    let change = json!({"position": 2, "time": time, "origin": "east", "set": {"pallets": null}});
+    let change =
+        json!({"position": second, "time": time, "origin": "east", "set": {"pallets": null}});
     assert_eq!(history["changes"][1], change);
-    assert_eq!(shell.json(&format!("read shipment/1 --at-time {time}"), 0).await["position"], 2);
-    let watched = shell.run("watch --after 1 --prefix shipment/ --count 1", 0).await;
-    assert_eq!(watched, format!("         2  {time}  east     shipment/1  pallets=null\n"));
+    assert_eq!(
+        shell.json(&format!("read shipment/1 --at-time {time}"), 0).await["position"],
+        second.0
+    );
+    let watched =
+        shell.run(&format!("watch --after {first} --prefix shipment/ --count 1"), 0).await;
+    assert_eq!(watched, format!("{second}  {time}  east     shipment/1  pallets=null\n"));
     assert_eq!(shell.json("watch --after 0 --count 1", 0).await["origin"], "east");
 }
 
@@ -73,10 +85,17 @@ async fn a_write_is_read_found_listed_and_watched() {
 async fn the_exit_code_says_what_happened() {
     let shell = Shell::open().await;
     let claim = "transact --if slot/8.holder=null --set slot/8.holder=container/3";
-    assert_eq!(shell.run(claim, 0).await, "committed at 1\n");
+    let committed = shell.run(claim, 0).await;
+    let [first, third] = [1, 3].map(|nth| shell.cluster.nth(nth));
+    assert_eq!(committed, format!("committed at {first}\n"));
     assert_eq!(shell.json(claim, 3).await["outcome"], "declined");
     let stale = shell.run("transact --read slot/8.holder@0 --remove slot/8", 3).await;
-    assert_eq!(stale, "rejected at 3\n  slot/8.holder was written at 1, and is \"container/3\"\n");
+    assert_eq!(
+        stale,
+        format!(
+            "rejected at {third}\n  slot/8.holder was written at {first}, and is \"container/3\"\n"
+        )
+    );
     shell.run(r#"transact {"writes":[{"entity":"slot/8","remove":true}]}"#, 0).await;
 
     assert_eq!(shell.json("write slot/8 holder=x", 1).await["error"]["code"], "invalid");
@@ -90,7 +109,7 @@ async fn the_exit_code_says_what_happened() {
     shell.cluster.set(0..3, GatewayBehaviour::Healthy);
     shell.cluster.release();
     let again = format!("write e n=1 --id {}:{}", id["client"].as_str().unwrap(), id["sequence"]);
-    assert_eq!(shell.run(&again, 0).await, "written at 5\n");
+    assert_eq!(shell.run(&again, 0).await, format!("written at {}\n", shell.cluster.nth(5)));
 }
 
 #[tokio::test]
@@ -143,7 +162,10 @@ async fn a_write_that_is_repeated_in_another_region_is_not_sent() {
     shell.cluster.release();
     let again = format!("write e n=1 --id {}:1", id["client"].as_str().unwrap());
     shell.run(&again, 4).await;
-    assert_eq!(shell.run(&format!("{again} --region west"), 0).await, "written at 1\n");
+    assert_eq!(
+        shell.run(&format!("{again} --region west"), 0).await,
+        format!("written at {}\n", shell.cluster.nth(1))
+    );
 }
 
 #[tokio::test]

@@ -39,8 +39,11 @@ async fn bookmarks_are_carried_handed_over_and_pruned() {
     assert_eq!(cluster.state().calls[1].1.bookmark, Some(handed));
     let bookmark = reader.bookmark().unwrap();
     let log = Some(bookmark.log.expect("it names its founding"));
-    let points = vec![LogPoint { position: Position(1), ..bookmark.points[0] }];
-    assert_eq!(bookmark, Bookmark { log, points, ..Bookmark::at(cluster.file.id(), Position(1)) });
+    let points = vec![LogPoint { position: cluster.nth(1), ..bookmark.points[0] }];
+    assert_eq!(
+        bookmark,
+        Bookmark { log, points, ..Bookmark::at(cluster.file.id(), cluster.nth(1)) }
+    );
     assert!(reader.join_bookmark(&Bookmark::at(ClusterId(8), Position(1))).is_err());
 }
 
@@ -113,8 +116,8 @@ async fn a_rerun_sees_exactly_the_snapshot_at_its_rejection_without_reading_agai
             Ok(seen)
         });
         let done = done.await.unwrap();
-        assert_eq!((done.attempts, done.position, reads(&cluster)), (2, Position(4), 1));
-        assert_eq!(done.value, client.read(wanted, At::Exactly(Position(3))).await.unwrap());
+        assert_eq!((done.attempts, done.position, reads(&cluster)), (2, cluster.nth(4), 1));
+        assert_eq!(done.value, client.read(wanted, At::Exactly(cluster.nth(3))).await.unwrap());
     }
 }
 
@@ -319,7 +322,7 @@ async fn racing_increments_are_all_counted() {
 
 #[tokio::test]
 async fn pages_are_all_from_one_position() {
-    let (_cluster, client, other) = start().await;
+    let (cluster, client, other) = start().await;
     for key in ["a", "b", "c", "b", "b"] {
         client.write(update(key).set("status", "loaded")).await.unwrap();
     }
@@ -328,8 +331,11 @@ async fn pages_are_all_from_one_position() {
     client.write(update("c").unset("status")).await.unwrap();
     let rest = other.search(search).limit(1).resume(first.next.unwrap()).all().await.unwrap();
     assert_eq!([first.items, rest].concat(), ["a", "b", "c"]);
-    let history = client.history("b").at(At::Exactly(Position(4))).limit(1).all().await.unwrap();
-    assert_eq!(Vec::from_iter(history.iter().map(|it| it.position.0)), [2, 4]);
+    let history = client.history("b").at(At::Exactly(cluster.nth(4))).limit(1).all().await.unwrap();
+    assert_eq!(
+        Vec::from_iter(history.iter().map(|it| it.position.0)),
+        [2, 4].map(|nth| cluster.nth(nth).0)
+    );
 }
 
 #[tokio::test]

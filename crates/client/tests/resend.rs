@@ -46,7 +46,7 @@ async fn a_write_to_a_gateway_that_pauses_takes_effect_once() {
     cluster.set([paused], GatewayBehaviour::PausesAfterRunning);
     let mut prepared = client.prepare(write());
     let response = client.send(&mut prepared).await.unwrap();
-    assert_eq!(response.reply, Reply::Write { position: Some(Position(1)) });
+    assert_eq!(response.reply, Reply::Write { position: Some(cluster.nth(1)) });
     assert_eq!((prepared.sends(), cluster.log().await.len()), (2, 1));
     assert_ne!(current(&cluster, &client).await, paused);
 }
@@ -80,7 +80,7 @@ async fn a_killed_gateway_is_skipped() {
         cluster.until(|state| !state.held.is_empty()).await;
         cluster.kill(killed);
     });
-    assert_eq!(position.unwrap(), Position(1));
+    assert_eq!(position.unwrap(), cluster.nth(1));
     cluster.release();
     assert_eq!(cluster.log().await.len(), 1, "the late original has the resend's id");
 }
@@ -113,7 +113,7 @@ async fn a_write_in_doubt_stays_in_its_region_and_is_settled_later() {
 
     cluster.set(EAST, GatewayBehaviour::Healthy);
     let settled = client.send(&mut prepared.with_timeout(LONG)).await.unwrap();
-    assert_eq!(settled.reply, Reply::Write { position: Some(Position(1)) });
+    assert_eq!(settled.reply, Reply::Write { position: Some(cluster.nth(1)) });
     assert_eq!(cluster.log().await.len(), 1);
 }
 
@@ -125,12 +125,12 @@ async fn a_write_in_doubt_does_not_leave_a_dead_region_but_a_transaction_does() 
     cluster.set([first], GatewayBehaviour::PausesAfterRunning);
     let (plain, ()) = tokio::join!(client.write(update("e").set("n", 1)), async {
         cluster.until(|state| !state.held.is_empty()).await;
-        assert_eq!(cluster.position().await, Position(1));
+        assert_eq!(cluster.position().await, cluster.nth(1));
         assert!(client.write_if([], [update("f").set("n", 1)]).await.unwrap().is_committed());
         client.write(update("g").set("n", 1)).await.unwrap();
         cluster.set(EAST, GatewayBehaviour::Healthy);
     });
-    assert_eq!(plain.unwrap(), Position(1));
+    assert_eq!(plain.unwrap(), cluster.nth(1));
     let regions_sent = |key: &str| {
         let is_for = |call: &Call| match call {
             Call::Write { entity, .. } => entity == key,
@@ -226,7 +226,7 @@ async fn concurrent_writes_each_land_once_through_a_failover() {
     }
     let (written, log) = (writes.join_all().await, cluster.log().await);
     for (n, position) in written {
-        let logged = &log[position.0 as usize - 1].writes[0];
+        let logged = &log[log.binary_search_by_key(&position, |it| it.position).unwrap()].writes[0];
         assert_eq!(logged.get("n"), Some(Some(ValueRef::Integer(n))));
     }
     assert_eq!(log.len(), 3_000);
@@ -255,7 +255,7 @@ async fn of_many_writes_only_the_unsettled_are_resent_and_each_may_stay_unknown(
 
     cluster.set(0..9, GatewayBehaviour::Healthy);
     let other = Client::new(Config::for_cluster(&cluster.file, Region(0)).timeout(LONG));
-    let positions = [1, 2, 3, 4].map(|at| Ok(Some(Position(at))));
+    let positions = [1, 2, 3, 4].map(|at| Ok(Some(cluster.nth(at))));
     assert_eq!(other.send(&mut prepared).await.unwrap().reply, Reply::Writes(positions.into()));
     assert_eq!(cluster.log().await.len(), 4);
     assert_eq!(regions_called(&cluster).len(), 1);
@@ -299,8 +299,8 @@ async fn many_writes_to_a_gateway_that_pauses_take_effect_once() {
     let updates = ["a", "b", ""].map(|key| update(key).set("n", 1));
     let mut results = client.write_many(updates, Ack::Global).await.unwrap();
     assert_eq!(results.pop().unwrap().unwrap_err().code, Code::Invalid);
-    assert_eq!(results, [1, 2].map(|at| Ok(Some(Position(at)))));
-    assert_eq!(client.bookmark().unwrap().position, Position(2));
+    assert_eq!(results, [1, 2].map(|at| Ok(Some(cluster.nth(at)))));
+    assert_eq!(client.bookmark().unwrap().position, cluster.nth(2));
 }
 
 #[tokio::test]

@@ -41,8 +41,16 @@ impl MergerHarness {
         let mut blocks = Tape::open(TapeId::Folds, &empty, 0);
         blocks.extend((0..BLOCKS).map(block), &mut DiskQueue::default());
         let (health, ready_for) = (RegionHealth::Open, vec![BlockNumber(0); 3]);
-        let (reach, queue, borrowed_queue, index_queue, is_short_of_room, log_end, date) =
-            Default::default();
+        let (
+            reach,
+            queue,
+            borrowed_queue,
+            index_queue,
+            is_short_of_room,
+            log_end,
+            date,
+            live_timeline,
+        ) = Default::default();
         let report = Readiness {
             health,
             ready: ready_for,
@@ -53,6 +61,7 @@ impl MergerHarness {
             is_short_of_room,
             log_end,
             date,
+            live_timeline,
         };
         let reports = std::array::from_fn(|_| Some(report.clone()));
         let (backlogs, (folded, now)) = (BacklogLimiter::new(3, 9), Default::default());

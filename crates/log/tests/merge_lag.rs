@@ -18,7 +18,7 @@ fn hubs() -> impl Iterator<Item = Peer> {
 fn readiness(region: Region) -> Readiness {
     let mut ready = vec![BlockNumber::ZERO; 3];
     ready[region.index()] = BlockNumber(5);
-    let (reach, queue, borrowed_queue, index_queue, is_short_of_room, log_end, date) =
+    let (reach, queue, borrowed_queue, index_queue, is_short_of_room, log_end, date, live_timeline) =
         Default::default();
     let health = RegionHealth::Open;
     Readiness {
@@ -31,6 +31,7 @@ fn readiness(region: Region) -> Readiness {
         is_short_of_room,
         log_end,
         date,
+        live_timeline,
     }
 }
 

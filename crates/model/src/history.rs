@@ -1,40 +1,22 @@
 //! Tells a position from the same position on another branch of the global log.
 //!
-//! A cluster that is put back to older disks uses its last positions again, and its Raft terms too.
-//! It cannot know whether it has. So each of the merger's leaders begins a **timeline**, under a
-//! number drawn at random, and each position belongs to the timeline of the fold that assigned it. A
+//! A cluster that is put back to older disks uses its last Raft terms again, and cannot know whether
+//! it has. So each of the merger's leaders begins a [`Timeline`], and each position belongs to the
+//! timeline of the fold that assigned or skipped it. A
 //! leader only appends, so **two logs that have the same timeline at a position are the same
 //! through it.** The list of timelines outlives trimming, like PostgreSQL's timeline history.
 //!
 //! None is ever forgotten, since a point on it could then be neither trusted nor refused. Each takes
-//! about ten bytes, and one that takes no position is not listed.
+//! about twenty bytes, and one that takes no position is not listed.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, SealedBlock};
+use crate::{EntryCounts, Position, SealedBlock, Timeline};
 
 /// The most timelines, and the most retired generations, in one part of a history.
 const PAGE: usize = 4_096;
-
-/// The folds of one leader in one term, or until its date was stepped. The upper half counts the
-/// timelines so far, and the lower half is drawn.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Timeline(pub u64);
-
-impl Timeline {
-    pub fn next(self, drawn: u32) -> Self {
-        Self(((self.count() + 1) << u32::BITS) | u64::from(drawn))
-    }
-
-    /// Whether a log that has come to this timeline can never go on in `other`.
-    pub fn supersedes(self, other: Self) -> bool {
-        self != other && self.count() >= other.count()
-    }
-
-    fn count(self) -> u64 {
-        self.0 >> u32::BITS
-    }
-}
+/// How many timelines an [`EntryCounts`] covers.
+const COUNTED: usize = 32;
 
 /// A position on one branch of the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,6 +26,16 @@ pub struct LogPoint {
 }
 
 impl LogPoint {
+    /// Whether its timeline begins by leaping over it.
+    pub fn is_skipped(self) -> bool {
+        self.position < self.timeline.floor()
+    }
+
+    /// How many entries its own timeline has, after `earlier` and through here.
+    pub fn entries_since(self, earlier: Position) -> u64 {
+        self.position.distance_from(earlier.max(self.timeline.floor()))
+    }
+
     /// Whether this is further along the same timeline.
     pub fn continues(self, earlier: Self) -> bool {
         self.timeline == earlier.timeline && self.position > earlier.position
@@ -108,6 +100,19 @@ impl LogHistory {
         (position <= self.end).then_some(LogPoint { position, ..*start })
     }
 
+    /// `entries` is how many the log has through `end`.
+    pub fn entry_counts(&self, mut end: Position, mut entries: u64) -> EntryCounts {
+        let mut ends = vec![(end, entries)];
+        for start in self.starts[..self.begun_by(end)].iter().rev().take(COUNTED) {
+            let before = start.position.previous();
+            let own = LogPoint { position: end, ..*start }.entries_since(before);
+            (end, entries) = (before, entries.saturating_sub(own));
+            ends.push((end, entries));
+        }
+        ends.reverse();
+        EntryCounts(ends)
+    }
+
     /// Whether the point's position is known to be on another timeline.
     pub fn contradicts(&self, point: LogPoint) -> bool {
         self.point(point.position).is_some_and(|own| own != point)
@@ -160,6 +165,7 @@ impl LogHistory {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Date;
 
     fn point(position: u64, timeline: u32) -> LogPoint {
         LogPoint { position: Position(position), timeline: Timeline(timeline.into()) }
@@ -182,6 +188,25 @@ mod tests {
         assert!(held.into_iter().all(|point| !log.lacks(point)));
         assert!([point(6, 7), point(5, 8), point(5, 3)].into_iter().all(|it| log.contradicts(it)));
         assert!(log.lacks(point(10, 3)) && !log.contradicts(point(10, 3)));
+    }
+
+    #[test]
+    fn entries_are_counted_across_gaps() {
+        let next = |timeline: Timeline| timeline.next(Date::ZERO, Date::ZERO, u64::MAX).0;
+        let (mut log, mut timeline) = (history([point(3, 7)]), Timeline(7));
+        let mut positions = Vec::from_iter((1..=3).map(Position));
+        for entries in (0..COUNTED as u64 + 1).map(|nth| 1 + nth % 3) {
+            timeline = next(timeline);
+            positions.extend((1..=entries).map(|nth| timeline.floor() + nth));
+            log.push(LogPoint { position: timeline.floor() + entries, timeline });
+        }
+        let counts = log.entry_counts(log.end, positions.len() as u64);
+        let asked = positions[3..].iter().flat_map(|it| [*it, it.next(), *it + 1_000]);
+        for position in asked.chain([Position::ZERO, timeline.floor()]) {
+            let later = positions.iter().filter(|it| **it > position).count();
+            assert_eq!(counts.after(position), later as u64, "after {position}");
+        }
+        assert_eq!(counts.after(Position(1)), counts.after(positions[3]));
     }
 
     #[test]

@@ -22,8 +22,8 @@ macro_rules! number {
     };
 }
 
-/// An index in a sequence. Items are numbered from 1, so 0 means "before the first".
-macro_rules! counter {
+/// A place in a sequence. Items are numbered from 1, so 0 means "before the first".
+macro_rules! ordinal {
     ($(#[$doc:meta])* $name:ident) => {
         number!($(#[$doc])* $name(u64));
 
@@ -53,6 +53,13 @@ macro_rules! counter {
                 *self = *self + count;
             }
         }
+    };
+}
+
+/// An ordinal that skips no number, so that a difference is a count.
+macro_rules! counter {
+    ($(#[$doc:meta])* $name:ident) => {
+        ordinal!($(#[$doc])* $name);
 
         /// How far `self` is ahead of `other`; 0 if it is not.
         impl Sub for $name {
@@ -96,11 +103,20 @@ macro_rules! member {
     };
 }
 
-counter! {
-    /// An entry's index in the global log, and so also a version and a snapshot. Positions are
-    /// dense. `S(n)` is the state after position `n`, and `S(0)` is the starting state.
+ordinal! {
+    /// An entry's place in the global log, and so also a version and a snapshot. `S(n)` is the state
+    /// after position `n`, and `S(0)` is the starting state. Positions rise, but each
+    /// [timeline](crate::Timeline) begins by skipping some, so they cannot be subtracted.
     Position
 }
+
+impl Position {
+    /// Includes skipped positions. To count entries, use [`crate::EntryCounts`].
+    pub fn distance_from(self, earlier: Self) -> u64 {
+        self.0.saturating_sub(earlier.0)
+    }
+}
+
 counter! {
     /// A plain write's index in one region's log for one stripe.
     StripeOffset

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use meridian_model::{BlockId, Epoch, Index, Key, Name, Peer, Position, Stripe};
+use meridian_model::{BlockId, EntryCounts, Epoch, Index, Key, Name, Peer, Position, Stripe};
 use serde::{Deserialize, Serialize};
 
 use crate::records::Watermark;
@@ -71,6 +71,8 @@ pub struct HubStatus {
     /// For each region, the last block that this hub holds.
     pub blocks: Vec<BlockId>,
     pub certified: Watermark,
+    /// Through `certified`.
+    pub entries: EntryCounts,
     /// Entries of this region's log that are sealed but have no position yet.
     pub backlog: u64,
     /// To each region; `None` if it cannot be reached.

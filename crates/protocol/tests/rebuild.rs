@@ -40,6 +40,7 @@ fn status(peer: Peer, epoch: Epoch, leader: Peer) -> Option<(Peer, Status)> {
     let status = match peer {
         Peer::Hub { .. } => Status::Hub(HubStatus {
             ids: Default::default(),
+            entries: Default::default(),
             hottest: Vec::new(),
             health: RegionHealth::Open,
             sequencer: group(None),

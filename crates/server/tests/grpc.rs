@@ -59,7 +59,7 @@ async fn unary_calls_answer_or_carry_a_typed_error() {
     let cluster = TestCluster::start().await;
     let mut client = connect(&cluster).await;
     let written = client.write(write("a", 1 << 20)).await.unwrap().into_inner();
-    assert_eq!(written.position, Some(1));
+    assert_eq!(written.position, Some(cluster.nth(1).0));
     let own = v1::ReadRequest { bookmark: written.bookmark, ..read("a") };
     let found = client.read(own).await.unwrap().into_inner();
     assert!(found.entities[0].cells[0].value == write("a", 1 << 20).set[0].value);
@@ -120,6 +120,28 @@ async fn large_answers_do_not_pile_up_behind_a_session() {
 }
 
 #[tokio::test]
+async fn a_skipped_position_is_an_invalid_argument() {
+    let cluster = TestCluster::start().await;
+    let mut client = connect(&cluster).await;
+    let skipped = client.write(write("a", 1)).await.unwrap().into_inner().position.unwrap() - 2;
+    for snapshot in [v1::at::Snapshot::Exactly(skipped), v1::at::Snapshot::AtLeast(skipped)] {
+        let at = Some(v1::At { snapshot: Some(snapshot) });
+        let status = client.read(v1::ReadRequest { at, ..read("a") }).await.unwrap_err();
+        assert_eq!(status.code(), tonic::Code::InvalidArgument);
+    }
+    let start = Some(v1::watch_request::Start::After(skipped));
+    let watch = async {
+        client
+            .watch(v1::WatchRequest { start, ..Default::default() })
+            .await?
+            .into_inner()
+            .message()
+            .await
+    };
+    assert_eq!(watch.await.unwrap_err().code(), tonic::Code::InvalidArgument);
+}
+
+#[tokio::test]
 async fn a_paged_snapshot_is_at_one_position_and_the_log_follows_it() {
     let cluster = TestCluster::start().await;
     let writes = (0..2_500).map(|n| Some(v1::request::Call::Write(write(&n.to_string(), 1))));
@@ -133,7 +155,7 @@ async fn a_paged_snapshot_is_at_one_position_and_the_log_follows_it() {
     let entry = loop {
         match stream.message().await.unwrap().unwrap().kind.unwrap() {
             Kind::Snapshot(page) => {
-                assert_eq!(page.position, 2_500);
+                assert_eq!(page.position, cluster.nth(2_500).0);
                 keys.extend(page.entities.into_iter().map(|entity| entity.key));
             }
             Kind::Events(events) if events.entries.is_empty() => {}
@@ -141,7 +163,10 @@ async fn a_paged_snapshot_is_at_one_position_and_the_log_follows_it() {
         }
     };
     assert!(keys.len() == 2_500 && keys.is_sorted_by(|a, b| a < b));
-    assert_eq!((entry.position, entry.origin.unwrap().name.as_str()), (2_501, "east"));
+    assert_eq!(
+        (entry.position, entry.origin.unwrap().name.as_str()),
+        (cluster.nth(2_501).0, "east")
+    );
 }
 
 /// A session whose messages are sent one by one.

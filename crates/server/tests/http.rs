@@ -104,35 +104,45 @@ async fn writes_reads_searches_and_histories_have_the_documented_shapes() {
     let loaded = json!({"entity": "shipment/1", "set": {"status": "loaded"}, "ack": "global",
         "id": {"client": "depot-17", "sequence": 42}, "timeout_ms": 900});
     for _ in 0..2 {
-        assert_eq!(post(cluster, "write", &loaded).await, (200, json!({"position": 1})));
+        assert_eq!(
+            post(cluster, "write", &loaded).await,
+            (200, json!({"position": cluster.nth(1)}))
+        );
     }
     assert_eq!(cluster.state().calls[0].1.timeout, Duration::from_millis(900));
     let found = post(cluster, "history", json!({"entity": "shipment/1"})).await.1;
     assert_eq!(
         found,
-        json!({"position": 1, "changes": [{"position": 1, "set": {"status": "loaded"}}], "next_page": null})
+        json!({"position": cluster.nth(1), "changes": [{"position": cluster.nth(1), "set": {"status": "loaded"}}], "next_page": null})
     );
     let set = json!({"carrier": "x", "description": "Fish, frozen", "gone": null});
     let regional = json!({"entity": "shipment/1", "set": set, "ack": "regional"});
     assert_eq!(post(cluster, "write", regional).await, (200, json!({"position": null})));
 
     let read = json!({"entities": ["shipment/1", "slot/7"], "attributes": ["status", "gone"]});
-    let status = json!({"status": {"value": "loaded", "version": 1}});
+    let status = json!({"status": {"value": "loaded", "version": cluster.nth(1)}});
     let found = post(cluster, "read", read).await.1;
-    assert_eq!(found, json!({"position": 2, "entities": {"shipment/1": status, "slot/7": {}}}));
+    assert_eq!(
+        found,
+        json!({"position": cluster.nth(2), "entities": {"shipment/1": status, "slot/7": {}}})
+    );
     let whole = post(cluster, "read", json!({"entities": ["shipment/1"], "latest": true})).await.1;
     assert_eq!(whole["entities"]["shipment/1"].as_object().unwrap().len(), 3);
-    let earlier = post(cluster, "read", json!({"entities": ["shipment/1"], "at": 1})).await.1;
-    assert_eq!(earlier, json!({"position": 1, "entities": {"shipment/1": status}}));
+    let earlier =
+        post(cluster, "read", json!({"entities": ["shipment/1"], "at": cluster.nth(1)})).await.1;
+    assert_eq!(earlier, json!({"position": cluster.nth(1), "entities": {"shipment/1": status}}));
 
     let search = json!({"where": {"status": "loaded", "carrier": "x"}, "text": "frozen fish",
         "limit": 100, "page": null});
     let found = post(cluster, "search", search).await;
-    assert_eq!(found, (200, json!({"position": 2, "entities": ["shipment/1"], "next_page": null})));
+    assert_eq!(
+        found,
+        (200, json!({"position": cluster.nth(2), "entities": ["shipment/1"], "next_page": null}))
+    );
     let first = post(cluster, "history", json!({"entity": "shipment/1", "limit": 1})).await.1;
     let rest = json!({"entity": "shipment/1", "page": first["next_page"]});
     let found = post(cluster, "history", rest).await.1;
-    assert_eq!(found["changes"], json!([{"position": 2, "set": set}]));
+    assert_eq!(found["changes"], json!([{"position": cluster.nth(2), "set": set}]));
 }
 
 #[tokio::test]
@@ -144,23 +154,26 @@ async fn verdicts_have_the_documented_shapes() {
             "conditions": [{"entity": "slot/8", "attribute": "holder", "equals": null}],
             "writes": [{"entity": "slot/8", "set": {"holder": "container/3"}}]})
     };
-    let committed = json!({"outcome": "committed", "position": 1});
-    assert_eq!(post(cluster, "transact", claim("slot/7")).await, (200, committed));
-    let rejected = json!({"outcome": "rejected", "position": 2, "conflicts":
-        [{"entity": "slot/8", "attribute": "holder", "overtaken_at": 1, "value": "container/3"}]});
+    let first = post(cluster, "transact", claim("slot/7")).await;
+    assert_eq!(first, (200, json!({"outcome": "committed", "position": cluster.nth(1)})));
+    let rejected = json!({"outcome": "rejected", "position": cluster.nth(2), "conflicts":
+        [{"entity": "slot/8", "attribute": "holder", "overtaken_at": cluster.nth(1), "value": "container/3"}]});
     assert_eq!(post(cluster, "transact", claim("slot/8")).await, (409, rejected));
-    let declined = json!({"outcome": "declined", "position": 3, "reason": "condition", "condition": 0,
+    let declined = json!({"outcome": "declined", "position": cluster.nth(3), "reason": "condition", "condition": 0,
         "found": [{"entity": "slot/8", "attribute": "holder", "value": "container/3"}]});
     assert_eq!(post(cluster, "transact", claim("slot/7")).await, (409, declined));
-    let expired = Reply::Transact(Outcome::Expired { position: Position(4) });
+    let expired = Reply::Transact(Outcome::Expired { position: cluster.nth(4) });
     cluster.set([0], GatewayBehaviour::RepliesOnce(expired.into()));
-    let expired = json!({"outcome": "expired", "position": 4});
+    let expired = json!({"outcome": "expired", "position": cluster.nth(4)});
     assert_eq!(post(cluster, "transact", claim("slot/7")).await, (409, expired));
 
     let from = json!({"from": {"entity": "slot/8", "attribute": "holder"}});
     post(cluster, "transact", json!({"writes": [{"entity": from, "remove": true}]})).await;
     let history = post(cluster, "history", json!({"entity": "container/3"})).await.1;
-    assert_eq!(history["changes"], json!([{"position": 4, "remove": true, "set": {}}]));
+    assert_eq!(
+        history["changes"],
+        json!([{"position": cluster.nth(4), "remove": true, "set": {}}])
+    );
 }
 
 #[tokio::test]
@@ -175,7 +188,8 @@ async fn values_and_bookmarks_come_back_as_they_went() {
     for (name, value) in set.as_object().unwrap() {
         assert_eq!(&read.1["entities"]["e"][name]["value"], value);
     }
-    assert_eq!(cluster.state().calls[1].1.bookmark.as_ref().unwrap().position, Position(1));
+    let carried = cluster.state().calls[1].1.bookmark.clone().unwrap();
+    assert_eq!(carried.position, cluster.nth(1));
     write(cluster, "e", json!({"large": "\u{1}".repeat(1 << 20)})).await;
 }
 
@@ -261,23 +275,56 @@ async fn bad_input_gets_an_error_and_harms_nothing() {
 async fn a_watch_shows_matching_entries_and_resumes_exactly() {
     let cluster = &TestCluster::start().await;
     write(cluster, "shipment/0", json!({"n": 0})).await;
-    let mut stream = watch(cluster, "after=1&prefix=shipment/", "").await;
+    let mut stream =
+        watch(cluster, &format!("after={}&prefix=shipment/", cluster.nth(1)), "").await;
     assert!(stream.head.contains("content-type: text/event-stream"));
-    assert_eq!(stream.event().await, ("event: progress\nid: 1".into(), json!({"position": 1})));
+    assert_eq!(
+        stream.event().await,
+        (format!("event: progress\nid: {}", cluster.nth(1)), json!({"position": cluster.nth(1)}))
+    );
     write(cluster, "slot/1", json!({"n": 1})).await;
     let id = json!({"client": "depot-17", "sequence": 42});
     post(cluster, "write", json!({"entity": "shipment/1", "set": {"n": 2}, "id": id})).await;
     let writes = json!([{"entity": "shipment/1", "set": {"n": 2}}]);
-    let event = json!({"position": 3, "origin": "east", "id": id, "writes": writes});
-    assert_eq!(stream.entry().await, ("id: 3".into(), event));
+    let event = json!({"position": cluster.nth(3), "origin": "east", "id": id, "writes": writes});
+    assert_eq!(stream.entry().await, (format!("id: {}", cluster.nth(3)), event));
 
     write(cluster, "shipment/2", json!({"n": 3})).await;
-    let mut resumed = watch(cluster, "after=0&prefix=shipment/", "Last-Event-ID: 3\r\n").await;
-    assert_eq!(resumed.entry().await.0, "id: 4");
-    assert_eq!(watch(cluster, "after=0&entity=slot/1", "").await.entry().await.0, "id: 2");
+    let last_event = format!("Last-Event-ID: {}\r\n", cluster.nth(3));
+    let mut resumed = watch(cluster, "after=0&prefix=shipment/", &last_event).await;
+    assert_eq!(resumed.entry().await.0, format!("id: {}", cluster.nth(4)));
+    assert_eq!(
+        watch(cluster, "after=0&entity=slot/1", "").await.entry().await.0,
+        format!("id: {}", cluster.nth(2))
+    );
     let share = (0..64).find(|part| Buckets::part(*part, 64).holds("shipment/2")).unwrap();
     let found = watch(cluster, &format!("after=0&share={share}/64"), "").await.entry().await.0;
-    assert_eq!(found, "id: 4");
+    assert_eq!(found, format!("id: {}", cluster.nth(4)));
+}
+
+#[tokio::test]
+async fn a_skipped_position_is_invalid_wherever_it_is_sent_but_the_one_before_an_entry_is_not() {
+    let cluster = &TestCluster::start().await;
+    write(cluster, "e", json!({"n": 1})).await;
+    let before = cluster.nth(1).previous();
+    for (position, status) in [(before, 200), (before.previous(), 400), (Position(1), 400)] {
+        let queries = [
+            ("read", json!({"entities": ["e"]})),
+            ("history", json!({"entity": "e"})),
+            ("search", json!({"where": {"status": "loaded"}})),
+        ];
+        for ((call, query), field) in queries.iter().flat_map(|it| [(it, "at"), (it, "at_least")]) {
+            let mut body = query.clone();
+            body[field] = json!(position);
+            assert_eq!(post(cluster, call, &body).await.0, status, "{body}");
+        }
+        let take = json!({"reads": [{"entity": "f", "position": position}],
+            "writes": [{"entity": "g", "set": {"n": 1}}]});
+        assert_eq!(post(cluster, "transact", take).await.0, status);
+        assert_eq!(watch(cluster, &format!("after={position}"), "").await.status, status);
+        let last_event = format!("Last-Event-ID: {position}\r\n");
+        assert_eq!(watch(cluster, "after=0", &last_event).await.status, status);
+    }
 }
 
 #[tokio::test]
@@ -286,10 +333,11 @@ async fn a_snapshot_is_followed_by_what_came_after_it() {
     write(cluster, "a", json!({"n": 1})).await;
     let mut stream = watch(cluster, "snapshot=true", "").await;
     write(cluster, "a", json!({"n": 2})).await;
-    let entities = json!({"a": {"n": {"value": 1, "version": 1}}});
-    let page = json!({"position": 1, "entities": entities, "more": false, "partial": false});
-    assert_eq!(stream.event().await, ("event: snapshot\nid: 1".into(), page));
-    assert_eq!(stream.entry().await.0, "id: 2");
+    let entities = json!({"a": {"n": {"value": 1, "version": cluster.nth(1)}}});
+    let page =
+        json!({"position": cluster.nth(1), "entities": entities, "more": false, "partial": false});
+    assert_eq!(stream.event().await, (format!("event: snapshot\nid: {}", cluster.nth(1)), page));
+    assert_eq!(stream.entry().await.0, format!("id: {}", cluster.nth(2)));
 }
 
 #[tokio::test]
@@ -333,10 +381,16 @@ async fn many_writes_succeed_or_fail_one_by_one_and_are_resent_safely() {
     for _ in 0..2 {
         let (status, json) = post(&cluster, "writes", &body).await;
         let [first, second, third] = &json["results"].as_array().unwrap()[..] else { panic!() };
-        assert_eq!((status, first, third), (200, &json!({"position": 1}), &json!({"position": 2})));
+        assert_eq!(
+            (status, first, third),
+            (200, &json!({"position": cluster.nth(1)}), &json!({"position": cluster.nth(2)}))
+        );
         assert_eq!(second["error"]["code"], "invalid");
     }
-    assert_eq!(post(&cluster, "write", write(3, "n")).await, (200, json!({"position": 2})));
+    assert_eq!(
+        post(&cluster, "write", write(3, "n")).await,
+        (200, json!({"position": cluster.nth(2)}))
+    );
     let regional = json!({"writes": [write(4, "n")], "ack": "regional"});
     let found = post(&cluster, "writes", regional).await.1;
     assert_eq!(found, json!({"results": [{"position": null}]}));

@@ -58,10 +58,13 @@ async fn an_import_is_the_state_at_position_zero_and_overtakes_what_was_read_bef
     };
     let (attribute, value) = (Some("n".into()), Some(7.into()));
     let conflict = Conflict { entity: "e".into(), attribute, overtaken_at: one, value };
-    assert_eq!(having_read("e").await, Reply::Transact(Outcome::rejected(one + 1, vec![conflict])));
+    assert_eq!(
+        having_read("e").await,
+        Reply::Transact(Outcome::rejected(cluster.nth(1), vec![conflict]))
+    );
     assert_eq!(
         having_read("other").await,
-        Reply::Transact(Outcome::Committed { position: one + 2 })
+        Reply::Transact(Outcome::Committed { position: cluster.nth(2) })
     );
 }
 

@@ -15,6 +15,7 @@ use crate::mesh::ShuffleStage;
 use crate::record::FrameHeader;
 use crate::rules::KnownValue;
 use crate::shuffle::{ShuffleFiles, ShuffleWriter};
+use crate::slicing::Slicing;
 
 /// Names one send, far from its frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -85,32 +86,26 @@ pub(crate) enum ReportedBy {
     History,
 }
 
-/// Cuts the log into equal runs of positions. The last also has any past `top`.
-#[derive(Clone, Copy)]
-pub(crate) struct Slicing {
-    pub count: u16,
-    pub top: Position,
-}
-
 /// One thread's writer of facts, which routes each to its slice.
 pub(crate) struct FactWriter<'a> {
     writer: ShuffleWriter<'a>,
-    slicing: Slicing,
+    slicing: &'a Slicing,
 }
 
 impl<'a> FactWriter<'a> {
-    pub(crate) fn new(slices: &'a ShuffleFiles<'a>, slicing: Slicing) -> Self {
+    pub(crate) fn new(slices: &'a ShuffleFiles<'a>, slicing: &'a Slicing) -> Self {
         Self { writer: ShuffleWriter::new(slices, ShuffleStage::Slices), slicing }
     }
 
     pub(crate) fn emit(&mut self, position: Position, who: impl Into<SendId>, fact: &Fact) {
-        let (count, top) = (u64::from(self.slicing.count), self.slicing.top.0);
         let slice = match fact {
-            Fact::Held { value, .. } => codec::fingerprint(value) % count,
-            _ => (position.0 / (top / count).saturating_add(1)).min(count - 1),
+            Fact::Held { value, .. } => {
+                (codec::fingerprint(value) % u64::from(self.slicing.count)) as u16
+            }
+            _ => self.slicing.slice_of(position),
         };
         let told = (position, who.into(), fact);
-        self.writer.add(slice as u16, |block| codec::encode_into(&told, block));
+        self.writer.add(slice, |block| codec::encode_into(&told, block));
     }
 
     pub(crate) fn finish(self) -> io::Result<()> {

@@ -16,6 +16,7 @@ mod rules;
 mod setup;
 mod shuffle;
 mod slices;
+mod slicing;
 
 pub use mesh::Mesh;
 pub use passes::check;

@@ -10,7 +10,7 @@ use std::sync::Mutex;
 
 use meridian_model::Bucket;
 
-use crate::facts::{FactWriter, Slicing};
+use crate::facts::FactWriter;
 use crate::imported::ImportedEntities;
 use crate::local::{Partitioner, RunOverview, Sketch};
 use crate::partition::{self, PartitionSummary};
@@ -18,6 +18,7 @@ use crate::record::{RecordedHistory, SpoolReader};
 use crate::setup::Partition;
 use crate::shuffle::ShuffleFiles;
 use crate::slices::{self, Edges};
+use crate::slicing::Slicing;
 use crate::{CheckReport, CheckResources, Mesh, Setup, lock};
 
 /// A partition takes about twice this much memory while it is checked.
@@ -42,7 +43,7 @@ pub fn check(
 
     let [partitions, slices] = [(); 2].map(|()| ShuffleFiles::new(count, mesh, resources.folder));
     let (partitions, slices) = (partitions?, slices?);
-    let slicing = Slicing { count, top: overview.top };
+    let slicing = &overview.positions.cut_into(count);
     let files = [&partitions, &slices];
     let store = |set, number, block: &_| files[set as usize].store(number, block);
     let mut report = mesh.deliver(store, || checker.partition(reader, sketch, files, slicing))?;
@@ -93,7 +94,7 @@ impl Checker<'_> {
         reader: SpoolReader,
         sketch: Sketch,
         [partitions, slices]: [&ShuffleFiles<'_>; 2],
-        slicing: Slicing,
+        slicing: &Slicing,
     ) -> io::Result<CheckReport> {
         let clock = self.mesh.number() as u16;
         let facts = || FactWriter::new(slices, slicing);
@@ -135,7 +136,7 @@ impl Checker<'_> {
         &self,
         overview: &RunOverview,
         [partitions, slices]: [&ShuffleFiles<'_>; 2],
-        slicing: Slicing,
+        slicing: &Slicing,
     ) -> io::Result<(CheckReport, PartitionSummary)> {
         let mut lists = self.list_imported(slicing.count)?;
         let with_imported = |number: u16| (number, std::mem::take(&mut lists[usize::from(number)]));

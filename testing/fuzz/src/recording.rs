@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_api::json::Endpoint;
-use meridian_model::api::{CallRequest, CallResponse};
+use meridian_model::api::{At, Call, CallRequest, CallResponse};
 use meridian_model::cluster::ClusterFile;
-use meridian_model::{Cluster, ClusterId, Instant, Peer, Region, codec};
+use meridian_model::{Cluster, ClusterId, Instant, Peer, Position, Region, codec};
 use meridian_protocol::disk::{DiskChange, RecoveredDisk, TapeId};
 use meridian_protocol::{AdminCommand, BootId, Effect, Input, Message, Role, TapeMessage};
 use meridian_roles::gateway::{CallId, Gateway};
@@ -76,6 +76,18 @@ pub(crate) fn recording() -> &'static Recording {
     &RECORDING
 }
 
+/// The positions in [`CALLS`] count the log's entries from 1.
+fn count_from(first: Position, call: &mut Call) {
+    let place = |nth: &mut Position| *nth = first.previous() + nth.0;
+    match call {
+        Call::History { at: At::AtLeast(nth), .. } => place(nth),
+        Call::Transact { transaction, .. } => {
+            transaction.reads.iter_mut().for_each(|read| place(&mut read.position));
+        }
+        _ => {}
+    }
+}
+
 impl Recording {
     fn make() -> Self {
         let file = ClusterFile::example(ClusterId(7), &["a", "b", "c"], 3, 1);
@@ -101,6 +113,9 @@ impl Recording {
         while roles[gateway].finished < self.requests.len() {
             now = now + HOP;
             if now - Instant::ZERO >= FIRST_CALL && roles[gateway].finished == calls {
+                if let Some(first) = roles[gateway].responses.first() {
+                    count_from(first.bookmark.position, &mut self.requests[calls].call);
+                }
                 let call = Stimulus::Call(self.requests[calls].clone());
                 inboxes.entry(GATEWAY).or_default().push(call);
                 calls += 1;

@@ -199,7 +199,7 @@ fn exercise(store: &dyn Store) -> Result<(), StoreError> {
     answers(store);
     for mut batch in feed() {
         let (applied, after) = (store.applied(), batch.after);
-        let shifted = |position: Position| applied.position + (position - after);
+        let shifted = |position: Position| applied.position + position.distance_from(after);
         batch.entries.iter_mut().for_each(|it| it.position = shifted(it.position));
         (batch.after, batch.through) = (applied.position, shifted(batch.through));
         store.apply(applied.fold.next(), &[batch])?;

@@ -7,11 +7,13 @@ use std::time::{Duration, Instant};
 use meridian_admin::{ClusterStatus, bootstrap, wait_for};
 use meridian_model::api::{Call, CallRequest, CallResponse, Error};
 use meridian_model::cluster::ClusterFile;
-use meridian_model::{Bookmark, Cluster, ClusterId};
+use meridian_model::{Bookmark, Cluster, ClusterId, Position};
 use meridian_server::{Node, Protection, Provenance, RunningNode};
 use meridian_stores::Recipes;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
+
+use crate::TestCluster;
 
 /// Long enough that only a broken node runs into it, however busy the machine is.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
@@ -84,6 +86,22 @@ impl TestNode {
             answer.iter().for_each(|response| join(&mut seen.lock().unwrap(), &response.bookmark));
             done(answer);
         });
+    }
+}
+
+impl TestCluster {
+    /// The position of the log's `nth` entry, from 1 and after any import. Some answer must have had a position by now.
+    pub fn nth(&self, mut nth: u64) -> Position {
+        let seen = self.state().node.seen.lock().unwrap().clone().expect("a call was answered");
+        // It has the furthest point of each timeline.
+        let (last, earlier) = seen.points.split_last().expect("an answer had a position");
+        for end in earlier {
+            match nth.checked_sub(end.entries_since(Position::ZERO)) {
+                Some(later @ 1..) => nth = later,
+                _ => return end.timeline.floor() + nth,
+            }
+        }
+        last.timeline.floor() + nth
     }
 }
 

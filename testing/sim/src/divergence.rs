@@ -31,6 +31,8 @@ use crate::tasks::Sim;
 use crate::world::{Backup, Link, World, regions_of_nodes};
 use crate::{DISASTERS, Detail, LAGS, ROLLBACKS, SNAPSHOTS};
 
+mod positions;
+
 const EAST: Region = Region(0);
 const CENTRAL: Region = Region(1);
 const WEST: Region = Region(2);
@@ -177,7 +179,7 @@ fn a_fork_between_regions_stops_both_sides_until_one_is_emptied() {
 fn outlive_the_log(plan: SimPlan, newer: fn(Peer) -> bool, run_on: bool) {
     run(plan, async move |sim| {
         let mut disks = back_up(sim, |peer| !newer(peer));
-        claim(sim, "first").await;
+        let first = claim(sim, "first").await.position;
         sim.sleep(SAVING).await;
         disks.extend(back_up(sim, |peer| newer(peer) && !run_on));
         put_back(sim, disks).await;
@@ -201,7 +203,11 @@ fn outlive_the_log(plan: SimPlan, newer: fn(Peer) -> bool, run_on: bool) {
         for store in sim.plan.cluster.peers().filter(|peer| is_store(*peer)) {
             let world = sim.world();
             let Some(Status::Store(status)) = world.status(store) else { unreachable!() };
-            assert_eq!((status.saved.position.0, status.seedings), (1, 0), "it keeps what it has");
+            assert_eq!(
+                (status.saved.position, status.seedings),
+                (first, 0),
+                "it keeps what it has"
+            );
         }
     });
 }
@@ -357,7 +363,7 @@ fn meet_after_trimming(
 ) {
     run(demo(true), async move |sim| {
         let before = back_up(sim, |_| true);
-        claim(sim, "first").await;
+        let first = claim(sim, "first").await.position;
         sim.sleep(NOTICING).await;
         let first_branch = back_up(sim, |peer| peer.region() == CENTRAL);
         let links = fork(sim, before).await;
@@ -376,7 +382,7 @@ fn meet_after_trimming(
                 Some(Status::Store(store)) => store.applied.position,
                 _ => continue,
             };
-            assert_eq!(position, Position(1), "{peer} has not kept its branch");
+            assert_eq!(position, first, "{peer} has not kept its branch");
         }
         put_back(sim, empty_disks(sim, in_central)).await;
         let third = claim(sim, "third").await;
@@ -422,6 +428,34 @@ fn a_regional_acks_bookmark_is_judged_rightly_after_any_number_of_restarts() {
             }
         });
     }
+}
+
+/// The hubs lose the block that acked the write, but its stripe still has it, and it is sealed again.
+#[test]
+fn a_write_whose_bookmark_is_refused_may_yet_be_merged_and_its_id_settles_that() {
+    run(SimPlan::demo(), async |sim| {
+        claim(sim, "before").await;
+        let links = isolate(sim, EAST);
+        sim.sleep(NOTICING).await;
+        let mut disks = back_up(sim, |peer| peer.region() == EAST && is_hub(peer));
+        let mut send = write("doubted", Ack::Regional);
+        let Call::Write { idempotency_key, .. } = &mut send else { unreachable!() };
+        let id = RequestId { client: "depot".into(), sequence: 1 };
+        *idempotency_key = Some(IdempotencyKey::new(id, 0));
+        let doubted = call(sim, EAST, send.clone(), None).await.unwrap().bookmark;
+        disks.extend(back_up(sim, |peer| peer.region() == EAST && !is_hub(peer)));
+        put_back(sim, disks).await;
+        sim.world().network.heal(&links);
+        sim.sleep(10 * NOTICING).await;
+
+        assert_eq!(read(sim, EAST, None).await, owner("doubted"));
+        let refusal = read(sim, EAST, Some(&doubted)).await.unwrap_err();
+        assert_eq!(refusal.code, Code::Invalid);
+        assert!(refusal.message.contains("may have been lost"), "{refusal:?}");
+        let later = claim(sim, "later").await;
+        let settled = call(sim, EAST, send, Some(&later)).await.unwrap().bookmark;
+        assert_eq!(read(sim, EAST, Some(&settled)).await, owner("later"), "it ran twice");
+    });
 }
 
 /// Tries until the answer is not a refusal.
@@ -493,9 +527,7 @@ fn so_is_every_call_that_goes_on_from_that_branch_however_long_the_log_is() {
     }
 }
 
-// Known issue: fork-goes-unnoticed.
 #[test]
-#[should_panic(expected = "a read from the lost branch was trusted")]
 fn so_is_a_position_from_that_branch_that_comes_with_no_bookmark() {
     run(single_node(), async |sim| {
         let before = back_up(sim, |_| true);
@@ -809,6 +841,41 @@ fn a_cut_off_region_serves_its_snapshot_though_its_hubs_missed_an_election() {
     });
 }
 
+/// The new branch has no fold yet, so east is just as it was when the lost one began.
+#[test]
+fn a_restored_region_that_has_heard_no_fold_takes_no_bookmark_that_is_ahead_of_it() {
+    run(SimPlan::demo(), async |sim| {
+        let kept = claim(sim, "before").await;
+        sim.sleep(NOTICING).await;
+        let before = back_up(sim, |_| true);
+        let lost = claim(sim, "first").await;
+        isolate(sim, EAST);
+        put_back(sim, before).await;
+        sim.sleep(NOTICING).await;
+        vouch(sim, EAST);
+        assert_eq!(fate(sim, EAST, write("second", Ack::Regional), Some(&kept)).await, Ok(()));
+        for call_made in [write("third", Ack::Regional), read_at(At::Exactly(kept.position))] {
+            let answer = call(sim, EAST, call_made, Some(&lost)).await;
+            assert_eq!(answer.err().map(|error| error.code), Some(Code::Unavailable));
+        }
+    });
+}
+
+#[test]
+fn a_cut_off_region_whose_machines_restart_in_turn_still_takes_a_good_bookmark_from_abroad() {
+    run(SimPlan::demo(), async |sim| {
+        claim(sim, "before").await;
+        sim.sleep(NOTICING).await;
+        isolate(sim, EAST);
+        for node in 0..3 {
+            put_back(sim, back_up(sim, |peer| sim.plan.cluster.host(peer) == Some(node))).await;
+            sim.sleep(3 * NOTICING).await;
+        }
+        let good = call(sim, CENTRAL, write("first", Ack::Global), None).await.unwrap().bookmark;
+        call(sim, EAST, write("second", Ack::Regional), Some(&good)).await.unwrap();
+    });
+}
+
 /// Loses some timelines and two writes, makes `writes_since` others, and then cuts east off. Returns
 /// the lost bookmark.
 async fn lose_and_cut_off(sim: &Sim, writes_since: usize, lost_timelines: usize) -> Bookmark {
@@ -863,9 +930,7 @@ fn and_one_on_a_timeline_that_it_has_never_heard_of() {
     });
 }
 
-// Known issue: fork-goes-unnoticed.
 #[test]
-#[should_panic(expected = "a write went on from a lost bookmark")]
 fn and_one_from_more_timelines_than_there_have_been_since() {
     run(SimPlan::demo(), async |sim| {
         let lost = lose_and_cut_off(sim, 0, 5).await;
@@ -973,7 +1038,7 @@ fn a_date_that_keeps_jumping_refuses_no_good_regional_bookmark_even_in_a_cut_off
     }
 }
 
-// Known issue: fork-goes-unnoticed.
+// A limit of the fault model: nothing tells the process that it has been resumed.
 #[test]
 #[should_panic(expected = "a lost bookmark was honoured")]
 fn a_cluster_that_is_resumed_from_a_snapshot_of_its_memory_refuses_a_lost_bookmark() {

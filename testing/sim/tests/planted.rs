@@ -123,6 +123,16 @@ fn a_batch_applied_twice() {
 }
 
 #[test]
+fn an_entry_that_is_lost_in_a_gap() {
+    assert_caught(Bug::SkipAfterGap, "wrong events");
+}
+
+#[test]
+fn a_skipped_position_that_is_trusted() {
+    assert_caught(Bug::TrustSkippedPosition, "bad input was accepted");
+}
+
+#[test]
 fn a_resend_that_runs_again() {
     assert_caught(Bug::ForgetIds, "a resend took effect");
 }

@@ -15,7 +15,7 @@ use crate::ClusterStatus;
 const WINDOW: Duration = Duration::from_secs(4);
 
 pub(crate) struct RateTracker {
-    head: SampleWindow<Position>,
+    entries: SampleWindow<u64>,
     nodes: Vec<NodeCounters>,
 }
 
@@ -44,12 +44,12 @@ struct LatencySummary {
 impl RateTracker {
     pub(crate) fn new(nodes: usize) -> Self {
         let nodes = (0..nodes).map(|_| Default::default()).collect();
-        Self { head: SampleWindow::default(), nodes }
+        Self { entries: SampleWindow::default(), nodes }
     }
 
     /// Takes the counters out of the answers of the nodes just polled.
     pub(crate) fn record(&mut self, now: Instant, status: &mut ClusterStatus, asked: &[usize]) {
-        self.head.push(now, status.head());
+        self.entries.push(now, status.entries_after(Position::ZERO));
         for &node in asked {
             let NodeCounters { asked, tallies: window } = &mut self.nodes[node];
             *asked += 1;
@@ -66,9 +66,9 @@ impl RateTracker {
         self.nodes[node].asked
     }
 
-    pub(crate) fn positions_per_s(&self) -> Option<f64> {
-        let (before, after, seconds) = self.head.ends()?;
-        Some(after.0.saturating_sub(before.0) as f64 / seconds)
+    pub(crate) fn entries_per_s(&self) -> Option<f64> {
+        let (before, after, seconds) = self.entries.ends()?;
+        Some(after.saturating_sub(*before) as f64 / seconds)
     }
 
     pub(crate) fn activity(&self, nodes: &[usize]) -> RecentActivity {

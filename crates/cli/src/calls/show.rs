@@ -32,7 +32,7 @@ pub(super) fn response(response: &CallResponse, cluster: &Cluster) -> String {
             changes.iter().map(line).chain([end]).collect()
         }
         Reply::Events { entries, through, .. } if entries.is_empty() => {
-            vec![format!("{:>10}  (progress)", through.0)]
+            vec![format!("{:>15}  (progress)", through.0)]
         }
         Reply::Events { entries, .. } => entries.iter().flat_map(|e| entry(e, cluster)).collect(),
         Reply::Verify { position, copies } => verification(*position, copies, cluster),
@@ -71,7 +71,7 @@ fn write(write: &Write) -> String {
 fn merged(at: Position, time: Option<Date>, origin: Option<Region>, cluster: &Cluster) -> String {
     let time = time.map_or("-".into(), |time| time.to_string());
     let origin = origin.map_or("-", |region| cluster.region_name(region));
-    format!("{:>10}  {time:27}  {origin:8}", at.0)
+    format!("{:>15}  {time:27}  {origin:8}", at.0)
 }
 
 fn entry(entry: &ChangeEvent, cluster: &Cluster) -> Vec<String> {

@@ -1,8 +1,8 @@
 //! Which branch of the global log a gateway is on.
 //!
-//! A position means nothing without its branch, since a cluster that is put back uses positions
-//! again. So every bookmark, global ack and store's answer names a [`LogPoint`], and **the gateway
-//! relies on none that it has not found on its own branch.**
+//! A cluster that is put back loses its last positions. So every bookmark, global ack and store's
+//! answer names a [`LogPoint`], and **the gateway relies on none that it has not found on its own
+//! branch.** A position that comes by itself is known for lost if the branch has skipped it.
 
 use std::collections::BTreeMap;
 
@@ -22,6 +22,8 @@ pub(super) struct Branch {
     /// When each hub was last heard, the timeline that it is on, and how long the log was when it
     /// came to that.
     latest: BTreeMap<Lane, (Instant, LogPoint)>,
+    /// Each hub's last [`CertifierProgress::may_be_restored`].
+    restored: BTreeMap<Lane, bool>,
 }
 
 impl Branch {
@@ -65,6 +67,7 @@ impl Branch {
         });
         let known = self.latest.get(&lane).filter(|(_, it)| it.timeline == progress.timeline);
         self.latest.insert(lane, (now, known.map_or(latest(progress), |(_, it)| *it)));
+        self.restored.insert(lane, progress.may_be_restored);
         self.history.extend(part) && self.reach(self.history.end()) && !part.is_full_page()
     }
 
@@ -118,6 +121,21 @@ impl Branch {
         Ok(bookmark.points.iter().any(|point| !self.has(*point)))
     }
 
+    /// Whether some hub's timeline is past all that can have been lost. A point that is ahead of the
+    /// branch, and that is not ruled out, is then from a later part of it.
+    pub(super) fn rules_out_every_loss(&self) -> bool {
+        self.latest.keys().any(|lane| !self.restored[lane])
+    }
+
+    /// `None` if the position is too far on to tell yet.
+    pub(super) fn has_skipped(&self, position: Position) -> Option<bool> {
+        let is_near_tip = (self.tip.timeline.floor()..=self.tip.position).contains(&position);
+        if is_near_tip || position == Position::ZERO {
+            return Some(false);
+        }
+        self.point(position).map(LogPoint::is_skipped)
+    }
+
     fn has_lost(&self, point: LogPoint) -> bool {
         self.history.contradicts(point) || self.latest.values().any(|(_, it)| it.rules_out(point))
     }
@@ -148,7 +166,15 @@ fn latest(progress: &CertifierProgress) -> LogPoint {
 
 pub(super) fn lost() -> Error {
     Error::invalid(
-        "the bookmark or page token covers writes that were lost when the cluster was put back to \
-         older disks, or gave up one side of a fork; go on without it",
+        "the bookmark or page token covers writes that may have been lost when the cluster was put \
+         back to older disks, or gave up one side of a fork; settle each by its id, and go on without \
+         the bookmark",
     )
+}
+
+pub(super) fn skipped(position: Position) -> Error {
+    Error::invalid(format!(
+        "position {position} is not in the log: it was skipped, or lost when the cluster was put back \
+         to older disks; read again, and use a position that an answer gave"
+    ))
 }

@@ -12,7 +12,7 @@ use meridian_protocol::planted::Bug;
 use meridian_protocol::timing::VOUCH_TIMEOUT;
 use meridian_protocol::{BootId, CertifierProgress, LeaderHint, RegionHealth, RegionMetadata};
 
-use super::branch::Branch;
+use super::branch::{self, Branch};
 use super::unavailable;
 
 /// A hub's report of the region's health is valid for this long.
@@ -95,6 +95,24 @@ impl RegionState {
 
     pub(super) fn date(&self) -> Option<Date> {
         self.progress.0.date
+    }
+
+    /// How many the log has, as far as the hubs have said.
+    pub(super) fn entries(&self) -> u64 {
+        self.progress.0.entries
+    }
+
+    /// Refuses a position that the log has skipped. Returns whether it is known not to have.
+    pub(super) fn has_position(&self, position: Position) -> Result<bool, Error> {
+        match (self.branch.has_skipped(position), position) {
+            _ if Bug::TrustSkippedPosition.is_planted() => Ok(true),
+            (Some(true), Position(1)) => match self.is_imported() {
+                Some(false) => Err(branch::skipped(position)),
+                is_imported => Ok(is_imported.is_some()),
+            },
+            (Some(true), _) => Err(branch::skipped(position)),
+            (has_skipped, _) => Ok(has_skipped.is_some()),
+        }
     }
 
     /// The oldest position that still counts as recent. It is past the import, if the log is.
@@ -330,8 +348,8 @@ impl RegionState {
                 return Ok(false);
             }
             return Err(Error::invalid(
-                "the bookmark covers regional writes that were lost when their region was \
-                 destroyed or restored; go on without it",
+                "the bookmark covers regional writes that may have been lost when their region was \
+                 destroyed or restored; settle each by its id, and go on without the bookmark",
             ));
         }
         if Bug::IgnoreBookmark.is_planted() {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use meridian_model::{Cluster, HistoryLength, Instant, Outcome, Peer, Region};
+use meridian_model::{Cluster, HistoryLength, Instant, Outcome, Peer, Region, Timeline};
 use meridian_protocol::records::{Verdict, Watermark};
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{
@@ -52,6 +52,8 @@ pub(super) struct GatewaySubscriptions {
     /// See [`CertifierProgress::queue`].
     pub(super) queue: Duration,
     pub(super) index_queue: Duration,
+    /// See [`meridian_log::Merger::live_timeline`].
+    pub(super) live_timeline: Option<Timeline>,
     /// The verdicts for all gateways of all regions.
     decided: RateMeter,
     metadata: Option<RegionMetadata>,
@@ -167,6 +169,10 @@ impl GatewaySubscriptions {
                     head,
                     history: certifier.core.history().since(subscriber.known, head.position).into(),
                     timeline: certifier.layout.timeline,
+                    may_be_restored: self
+                        .live_timeline
+                        .is_none_or(|it| certifier.layout.timeline < it),
+                    entries: certifier.layout.entries(),
                     time: certifier.layout.time,
                     date: certifier.date,
                     fresh_from: certifier.fresh_from(),

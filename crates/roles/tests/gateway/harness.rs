@@ -118,7 +118,10 @@ pub(crate) fn point(position: u64) -> LogPoint {
 pub(crate) fn progress(fold: u64, position: u64) -> CertifierProgress {
     let head =
         Watermark { fold: FoldNumber(fold), position: Position(position), ..Watermark::default() };
-    CertifierProgress { head, folded: vec![BlockId::default()], ..CertifierProgress::default() }
+    let folded = vec![BlockId::default()];
+    let mut progress = CertifierProgress { head, entries: position, folded, ..Default::default() };
+    progress.history.push(head.point());
+    progress
 }
 
 pub(crate) fn commit(proposals: impl Iterator<Item = Proposal>, position: Position) -> Verdicts {

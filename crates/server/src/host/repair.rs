@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use meridian_model::query::{Query, QueryAnswer, QueryBudget, QueryError, VerifyId};
-use meridian_model::{Instant, Peer, Position, limits};
+use meridian_model::{Instant, LogPoint, Peer, Position, limits};
 use meridian_protocol::status::{GroupStatus, Status, StoreActivity};
 use meridian_protocol::{
     CorrelationId, Effect, Message, QueryRequest, RegionHealth, ReplicaState, Role, SendTo,
@@ -35,7 +35,7 @@ pub(super) struct Repair {
 #[derive(Clone, Copy)]
 struct SiblingRead {
     id: u64,
-    at: Position,
+    at: LogPoint,
     changes_after: Position,
 }
 
@@ -49,24 +49,25 @@ impl Repair {
     pub(super) fn observe(&mut self, item: &InboxItem) {
         let InboxItem::Message { from, message, .. } = item else { return };
         let Message::Answers { applied, answers } = message else { return };
-        let applied = applied.position;
         if self.siblings.first() != Some(from) {
             return;
         }
         let (id, changes_after) = (rand::random(), Position::ZERO);
-        let read = *self.read.get_or_insert(SiblingRead { id, at: applied, changes_after });
+        let read = *self.read.get_or_insert(SiblingRead { id, at: *applied, changes_after });
+        let has_moved = applied.position > read.at.position;
         for (_, answer) in answers.iter().filter(|(id, _)| id.0 == read.id) {
             // A stream has dropped its oldest events, and will drop more while it reads the rest.
             if let Err(QueryError::TooOld { oldest, .. }) = *answer
-                && oldest <= read.at
+                && oldest <= read.at.position
             {
-                let changes_after = read.changes_after.max(oldest + (read.at - oldest) / 8);
+                let changes_after =
+                    read.changes_after.max(oldest + read.at.entries_since(oldest) / 8);
                 self.read = Some(SiblingRead { changes_after, ..read });
             }
             // A copy that moves on is following the log, so it is not stale.
             let is_whole = matches!(answer, Ok(QueryAnswer::Digest(_)));
-            self.is_sibling_sound |= is_whole && applied > read.at;
-            if applied > read.at && answer.is_ok() {
+            self.is_sibling_sound |= is_whole && has_moved;
+            if has_moved && answer.is_ok() {
                 self.fruitless_checks = 0;
             }
         }
@@ -117,7 +118,7 @@ impl Repair {
         let Some(sibling) = self.siblings.first() else { return };
         let (id, at, query) = match self.read {
             Some(SiblingRead { id, at, changes_after }) => {
-                (id, at, Query::Digest { verify_id: VerifyId(id), changes_after })
+                (id, at.position, Query::Digest { verify_id: VerifyId(id), changes_after })
             }
             // Any answer tells where the sibling is.
             None => (0, Position::ZERO, Query::Get(Vec::new())),
@@ -154,7 +155,7 @@ mod tests {
                 Query::Digest { .. } => Err(QueryError::TooOld { oldest, newest: applied }),
                 _ => Err(QueryError::Unsupported),
             };
-            let applied = meridian_model::LogPoint { position: applied, ..Default::default() };
+            let applied = LogPoint { position: applied, ..Default::default() };
             let message =
                 Message::Answers { applied, answers: vec![(asked[0].correlation_id, answer)] };
             repair.observe(&InboxItem::Message { from, log: None, message });

@@ -61,11 +61,15 @@ impl Gauges {
         let waiting = "Calls, writes or queries that a role has yet to answer";
         set("position", "The global log position that a role has reached", status.position().0);
         match status {
-            Status::Hub(hub) => set(
-                "backlog_entries",
-                "Entries in the regional log that are not yet merged",
-                hub.backlog,
-            ),
+            Status::Hub(hub) => {
+                let help = "Entries in the regional log that are not yet merged";
+                set("backlog_entries", help, hub.backlog);
+                set(
+                    "log_entries",
+                    "Entries in the global log, as far as a hub has come",
+                    hub.entries.total(),
+                );
+            }
             Status::Stripe(stripe) => set("waiting", waiting, stripe.waiting),
             Status::Gateway(gateway) => {
                 set("waiting", waiting, gateway.waiting);

@@ -82,7 +82,7 @@ pub(super) fn write_image<'a>(
     into.clear();
     codec::encode_into(&(IMAGE, removed_at), into);
     for (version, whole) in cells {
-        varint::put(position - version, into);
+        varint::put(position.distance_from(version), into);
         into.extend_from_slice(whole);
     }
 }

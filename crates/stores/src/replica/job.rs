@@ -312,6 +312,10 @@ fn apply(
     if Bug::ApplyTwice.is_planted() {
         batches.iter_mut().for_each(|batch| batch.entries.extend_from_within(..));
     }
+    for batch in batches.iter_mut().filter(|_| Bug::SkipAfterGap.is_planted()) {
+        let first = batch.hash.timeline.floor().next();
+        batch.entries.retain(|entry| entry.position != first);
+    }
     for run in batches.chunk_by(|_, next| next.import.is_none()) {
         if let Some(recipe) = &run[0].import {
             importer.import(store, recipe)?;

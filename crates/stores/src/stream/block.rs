@@ -104,7 +104,7 @@ impl EventBlock {
         codec::encode_into(&self.buckets, row);
         let mut last = Position::ZERO;
         for (position, span) in self.positions.iter().zip(&self.spans) {
-            varint::put(*position - std::mem::replace(&mut last, *position), row);
+            varint::put(position.distance_from(std::mem::replace(&mut last, *position)), row);
             varint::put(span.len() as u64, row);
         }
     }

@@ -169,7 +169,8 @@ impl EventStream {
         view.check(after)?;
         let (mut sum, mut done) = (0_u64, after);
         while done < view.at {
-            view.meter.report_progress(done - after, view.at - after)?;
+            let [read, all] = [done, view.at].map(|end| lock(&self.size_index).between(after, end));
+            view.meter.report_progress(read, all)?;
             let _ = self.walk(view, Buckets::ALL, done, view.at, |block, seen| {
                 for record in block.select(Buckets::ALL, seen, view.at) {
                     sum = sum.wrapping_add(digest::write(record.position, &record.decode()?.0));

@@ -53,6 +53,12 @@ impl SizeIndex {
         unwatched.floor
     }
 
+    /// The bytes of the steps that end after one position, and by another.
+    pub(super) fn between(&self, after: Position, through: Position) -> u64 {
+        let steps = self.steps.iter().filter(|(last, _)| after < *last && *last <= through);
+        steps.map(|(_, bytes)| bytes).sum()
+    }
+
     fn bytes(&self) -> u64 {
         self.steps.iter().map(|step| step.1).sum()
     }

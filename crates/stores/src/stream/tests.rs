@@ -56,7 +56,7 @@ fn kept(store: &dyn Store) -> u64 {
         assert!(positions.into_iter().eq(after + 1..=through));
         after = through;
     }
-    newest - oldest
+    newest.distance_from(oldest)
 }
 
 #[test]

@@ -13,6 +13,7 @@ use crate::rebuild::pages::entity_bytes;
 use crate::rebuild::timeline::Timeline;
 use crate::rebuild::transactions::{outcome_of, transaction_of};
 use crate::record::{Frame, FrameCursor, FrameKind, RecordedHistory};
+use crate::slicing::UsedPositions;
 
 /// Of one machine's spool. Its prefix maxima rise with each fold, and not with each answer.
 #[derive(Default)]
@@ -36,8 +37,8 @@ pub(crate) struct Sketch {
 pub(crate) struct RunOverview {
     pub bytes: u64,
     pub threads: u64,
-    /// The furthest position that any answer named.
-    pub top: Position,
+    /// Those that any answer named.
+    pub positions: UsedPositions,
     /// The position of the final reads.
     pub end: Option<Position>,
     pub watches: Watches,
@@ -81,7 +82,7 @@ impl Sketch {
         if is_ack {
             self.acked.raise(answered, position);
         }
-        self.overview.top = self.overview.top.max(position);
+        self.overview.positions.note(position);
         self.overview.end = self.overview.end.max(frame.head.closing.then_some(position));
     }
 
@@ -150,7 +151,8 @@ impl RunOverview {
     pub(crate) fn add(&mut self, other: Self) {
         self.bytes += other.bytes;
         self.threads += other.threads;
-        (self.top, self.end) = (self.top.max(other.top), self.end.max(other.end));
+        self.positions.add(other.positions);
+        self.end = self.end.max(other.end);
         self.watches.extend(other.watches);
         self.untargeted.extend(other.untargeted);
     }

@@ -77,8 +77,8 @@ impl RandomRun {
     }
 
     fn past(&mut self) -> Position {
-        let head = self.world.system.head().0;
-        Position(self.rng.random_range(head.saturating_sub(15)..=head))
+        let (system, entries) = (&self.world.system, self.world.system.entries());
+        system.before_head(entries - self.rng.random_range(entries.saturating_sub(15)..=entries))
     }
 
     fn selection(&mut self) -> Selection {
@@ -189,6 +189,9 @@ impl RandomRun {
     fn step(&mut self) {
         let client = self.rng.random_range(0..6);
         self.world.system.lag = self.rng.random_range(0..5);
+        if self.world.ops.len().is_multiple_of(23) {
+            self.world.system.gap = 1 << 44;
+        }
         self.world.system.forced =
             self.rng.random_bool(0.03).then_some(|position| Outcome::Expired { position });
         match self.rng.random_range(0..24) {

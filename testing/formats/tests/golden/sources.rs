@@ -27,6 +27,7 @@ const EXEMPT: &[&str] = &[
     "meridian_model::api::",
     // These are only ever JSON or TOML, which name their fields.
     "meridian_model::cluster::file::",
+    "meridian_model::entry_counts::",
     "meridian_protocol::role::AdminCommand",
     "meridian_protocol::status::",
     "meridian_protocol::trouble::",

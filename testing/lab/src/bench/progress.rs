@@ -49,8 +49,10 @@ impl RunStage {
             }
             let built = built(&status, position);
             self.show(built);
-            let progress =
-                built + status.roles().map(|(_, it)| it.position().0 as f64).sum::<f64>();
+            let entries = status.entries_after(Position::ZERO);
+            let applied =
+                status.roles().map(|(_, it)| entries - status.entries_after(it.position()));
+            let progress = built + applied.sum::<u64>() as f64;
             if progress > furthest {
                 (furthest, advanced) = (progress, Instant::now());
             } else if advanced.elapsed() > STUCK {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use meridian_admin::http::{AdminConnection, HttpEndpoint};
-use meridian_model::{Cluster, Peer, Position};
+use meridian_model::{Cluster, EntryCounts, Peer, Position};
 use meridian_protocol::status::Status;
 use meridian_server::{NodeStatus, STATUS_PATH, Usage};
 use rand::{RngExt, SeedableRng};
@@ -49,6 +49,8 @@ pub(crate) struct NodeSample {
     /// Entries of its region's log that have no position yet, if it runs a hub.
     pub backlog: u64,
     pub positions: Vec<(Peer, Position)>,
+    /// Of the global log, if it runs a hub.
+    pub entries: EntryCounts,
 }
 
 impl ClusterSample {
@@ -56,6 +58,11 @@ impl ClusterSample {
     pub(crate) fn head(&self) -> Position {
         let positions = self.nodes.iter().flatten().flat_map(|node| &node.positions);
         positions.map(|(_, position)| *position).max().unwrap_or_default()
+    }
+
+    /// How many entries the furthest certifier has after this position.
+    pub(crate) fn entries_after(&self, position: Position) -> u64 {
+        self.nodes.iter().flatten().map(|node| node.entries.after(position)).max().unwrap_or(0)
     }
 }
 
@@ -67,12 +74,17 @@ impl NodeSample {
             Status::Hub(hub) => hub.backlog,
             _ => 0,
         };
+        let entries = |(_, status): (_, &Status)| match status {
+            Status::Hub(hub) => Some(hub.entries.clone()),
+            _ => None,
+        };
         Self {
             at,
             usage: node.usage,
             is_healthy: roles().filter(|(_, role)| role.trouble().is_none()).count()
                 == node.roles.len(),
             backlog: roles().map(backlog).sum(),
+            entries: roles().find_map(entries).unwrap_or_default(),
             positions: roles().map(|(peer, status)| (peer, status.position())).collect(),
         }
     }

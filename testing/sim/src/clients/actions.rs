@@ -238,8 +238,9 @@ impl SimClient {
 
     fn any_snapshot(&mut self) -> At {
         let head = self.sim.world().oracle.head();
-        let back = self.rng.pick(&[0, 0, 3, 20, head.0]).min(head.0);
-        let past = Position(head.0 - self.rng.within(0..=back));
+        let entries = self.sim.world().oracle.entries();
+        let back = self.rng.pick(&[0, 0, 3, 20, entries]).min(entries);
+        let past = self.sim.world().oracle.position_after(entries - self.rng.within(0..=back));
         let soon = head + self.rng.within(0..=2);
         let time_of = |position| self.sim.world().oracle.time_near(position).as_micros();
         // An entry's own time, the moment before it, and one that the log may have yet to reach.
@@ -279,8 +280,9 @@ impl SimClient {
     /// Resumes where it left off, or now and then from somewhere else.
     async fn watch(&mut self) {
         if self.rng.chance(0.15) {
-            let head = self.sim.world().oracle.head();
-            self.cursor = self.rng.chance(0.7).then(|| Position(self.rng.within(0..=head.0)));
+            let oracle = &self.sim.world().oracle;
+            let seen = self.rng.chance(0.7).then(|| self.rng.within(0..=oracle.entries()));
+            self.cursor = seen.map(|entries| oracle.position_after(entries));
         }
         let (filter, limit) = (data::filter(&mut self.rng), self.rng.pick(&[1, 3, 100, 100]));
         let call = Call::Events { filter, after: self.cursor, limit };
@@ -296,7 +298,9 @@ impl SimClient {
             let changes = [("holder", Some(ValueRef::String("nobody")))].into_iter().collect();
             Call::Write { idempotency_key, entity, changes, ack: Ack::Global }
         } else {
-            let reads = reads_at(&[(entity, Selection::All)], Position(1 << 40));
+            let is_skipped = self.identity.borrow().last.is_multiple_of(2);
+            let position = Position(if is_skipped { 1 << 40 } else { 1 << 53 });
+            let reads = reads_at(&[(entity, Selection::All)], position);
             Call::Transact { idempotency_key, transaction: self.any_transaction(reads, false) }
         };
         let sequence = self.identity.borrow().last;

@@ -29,6 +29,7 @@ impl Oracle {
             assert!(newest > Some(date), "{call:?} was answered before the log passed its time");
         }
         let answer = answer.clone().map(|response| response.reply);
+        self.check_gaps(&open, &answer);
         match (call, &answer) {
             (Call::Write { ack: Ack::Regional, .. }, Ok(Reply::Write { position: None })) => {
                 // Unless its log is doomed, or it was on its way while that was being closed.
@@ -61,6 +62,19 @@ impl Oracle {
         assert!(is_true, "not durable: {bookmark:?} names a point that is not in the log");
         let named = bookmark.points.iter().map(|point| point.position).max().unwrap_or_default();
         assert!(named >= position_in(reply), "{bookmark:?} names no branch for {reply:?}");
+    }
+
+    /// A skipped position is neither given to a client nor taken from one.
+    fn check_gaps(&self, open: &OpenCall, answer: &Result<Reply, Error>) {
+        let used = match answer {
+            Ok(reply) if open.context.continues.is_some() => vec![position_in(reply)],
+            Ok(reply) => {
+                [position_in(reply)].into_iter().chain(self.named_position(open)).collect()
+            }
+            Err(error) => error.kept.map_or(Vec::new(), |(oldest, newest)| vec![oldest, newest]),
+        };
+        let skipped = used.into_iter().find(|position| self.log.has_skipped(*position));
+        assert_eq!(skipped, None, "a skipped position is in {:?} or {answer:?}", open.call);
     }
 
     pub(super) fn check_held_answers(&mut self) {
@@ -182,6 +196,7 @@ impl Oracle {
                     || self.is_lost_on_a_fork(open)
                     || (time_of(&open.call).is_none()
                         && self.named_position(open) > Some(open.head))
+                    || self.named_position(open).is_some_and(|it| self.log.has_skipped(it))
             }
             (Code::Unauthenticated | Code::Forbidden, _) => false,
             (Code::TooOld, Some(op)) => {

@@ -11,10 +11,11 @@ use meridian_model::{
 };
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::{
-    Batch, BatchedWrite, Block, Fold, Proposal, StripeGrowth, StripeLength,
+    Batch, BatchedWrite, Block, Command, Fold, Proposal, StripeGrowth, StripeLength,
 };
 use serde::de::DeserializeOwned;
 
+use super::Oracle;
 use super::records::{FinalRecords, GlobalTapeId};
 
 #[derive(Debug)]
@@ -23,12 +24,12 @@ pub(super) enum LogPosition {
     Proposal(Proposal),
 }
 
-/// One fold's part of the global log: an item for each position.
+/// One fold's part of the global log: an item for each entry.
 #[derive(Debug)]
 pub(super) struct FoldSpan {
     pub(super) time: LogTime,
     pub(super) date: Option<Date>,
-    pub(super) items: Vec<(Region, LogPosition)>,
+    pub(super) items: Vec<(Position, Region, LogPosition)>,
 }
 
 #[derive(Debug, Default)]
@@ -38,8 +39,8 @@ pub(super) struct GlobalLog {
     dates: Vec<(Date, Position, bool)>,
     /// The folds that no certifier has yet written a verdict batch for.
     pub(super) uncertified: VecDeque<FoldSpan>,
-    /// That of each position.
-    timelines: Vec<Timeline>,
+    /// That of each entry.
+    points: Vec<LogPoint>,
     fold: Index,
     time: LogTime,
     /// For each region, the last block that is folded.
@@ -58,8 +59,29 @@ impl GlobalLog {
         }
     }
 
-    pub(super) fn has(&self, LogPoint { position, timeline }: LogPoint) -> bool {
-        self.timelines.get(position.previous().0 as usize) == Some(&timeline)
+    pub(super) fn has(&self, point: LogPoint) -> bool {
+        self.timeline_of(point.position) == Some(point.timeline)
+    }
+
+    pub(super) fn has_skipped(&self, position: Position) -> bool {
+        (Position(1)..self.head).contains(&position) && self.timeline_of(position).is_none()
+    }
+
+    /// The position just before an entry's counts as being on that entry's timeline, if it has no other.
+    fn timeline_of(&self, position: Position) -> Option<Timeline> {
+        let next = self.points.get(self.points.partition_point(|it| it.position < position))?;
+        (next.position <= position.next()).then_some(next.timeline)
+    }
+
+    /// Entries take consecutive positions above their timeline's floor, but for an import that comes first.
+    fn append(&mut self, timeline: Timeline, item: &LogPosition) -> Position {
+        let is_import =
+            matches!(item, LogPosition::Proposal(Proposal { command: Command::Import { .. }, .. }));
+        let leaps = self.head < timeline.floor() && !(is_import && self.points.is_empty());
+        self.head = if leaps { timeline.floor() } else { self.head }.next();
+        assert!(self.head < Position(1 << 53), "JSON cannot hold position {}", self.head);
+        self.points.push(LogPoint { position: self.head, timeline });
+        self.head
     }
 
     /// The region's open log.
@@ -124,8 +146,8 @@ impl GlobalLog {
                 items.extend(block.proposals.iter().map(|p| (region, LogPosition::Proposal(p))));
             }
         }
-        self.head += items.len() as u64;
-        self.timelines.resize(self.head.0 as usize, fold.timeline);
+        let place = |(region, item)| (self.append(fold.timeline, &item), region, item);
+        let items: Vec<_> = items.into_iter().map(place).collect();
         let proposed = fold.dates.0.map(|dates| dates.proposed);
         let date = proposed.map(|proposed| proposed.max(self.date().unwrap_or_default()));
         assert!(date.is_some() || items.is_empty(), "the entries of fold {number} have no time");
@@ -176,5 +198,20 @@ impl GlobalLog {
             "no disk to spare: fold {fold} is final, but only {holders:?} have {at} of {tape_id:?}"
         );
         record
+    }
+}
+
+impl Oracle {
+    /// How many the global log has.
+    pub(crate) fn entries(&self) -> u64 {
+        self.log.points.len() as u64
+    }
+
+    /// A position of the state after so many entries. Where a gap follows, that has two, and an odd
+    /// count gets the later.
+    pub(crate) fn position_after(&self, entries: u64) -> Position {
+        let position = |nth: u64| self.log.points.get(nth as usize).map(|it| it.position);
+        let before_next = position(entries).filter(|_| entries % 2 == 1).map(Position::previous);
+        before_next.or_else(|| position(entries.checked_sub(1)?)).unwrap_or_default()
     }
 }

@@ -303,7 +303,8 @@ impl World {
         let (before, is_apply) = (store.applied().position, job.job_class() == JobClass::Apply);
         match job.run(&CostlyStore(&**store)) {
             Ok(done) => {
-                let applied = if is_apply { store.applied().position - before } else { 0 };
+                let applied =
+                    if is_apply { store.applied().point().entries_since(before) } else { 0 };
                 let delay = self.rng.up_to(SCHEDULING) + self.processes[pid].work_time(applied);
                 let done = ProcessInput::Done(boot, Box::new(done));
                 self.queue.after(delay, SimEvent::Arrive(pid, done));

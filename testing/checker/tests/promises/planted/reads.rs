@@ -171,6 +171,19 @@ fn a_bookmark_covers_too_little() {
 }
 
 #[test]
+fn an_entry_beside_a_gap_is_left_out_of_the_stream() {
+    let leap = |world: &mut CheckerWorld| {
+        world.write(0, 2, "held", Global);
+        world.system.gap = 1 << 47;
+        world.write(0, 3, "held", Global);
+        world.watch();
+    };
+    for nth in [4, 5] {
+        planted(MissingEvent, leap, |world| _ = world.watch().remove(nth));
+    }
+}
+
+#[test]
 fn the_stream_is_wrong() {
     caught(MissingEvent, |world| _ = world.watch().remove(1));
     caught(SplitEvent, |world| _ = world.watch()[3].writes.pop());

@@ -126,11 +126,11 @@ fn current_at(episode: &FaultEpisode, samples: &[ClusterSample]) -> Option<Durat
 /// The most that any node it hit had yet to merge, and to apply, as last seen before its end.
 fn count_entries_behind(episode: &FaultEpisode, samples: &[ClusterSample]) -> (u64, u64) {
     let before = &samples[..samples.partition_point(|sample| sample.at <= episode.span.end)];
-    let head = before.last().map(ClusterSample::head).unwrap_or_default();
+    let after = |position| before.last().map_or(0, |sample| sample.entries_after(position));
     let last_seen =
         |node: &usize| before.iter().rev().find_map(|sample| sample.nodes[*node].as_ref());
     let hit = episode.nodes.iter().filter_map(last_seen);
     hit.fold((0, 0), |(unmerged, behind), node| {
-        (node.backlog.max(unmerged), (head - node.position()).max(behind))
+        (node.backlog.max(unmerged), after(node.position()).max(behind))
     })
 }

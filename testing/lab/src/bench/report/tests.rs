@@ -1,7 +1,7 @@
 //! Reports on made-up runs, whose true figures are known.
 
 use meridian_model::cluster::ClusterFile;
-use meridian_model::{ClusterId, Peer, Region};
+use meridian_model::{ClusterId, EntryCounts, Peer, Region};
 use meridian_server::Usage;
 use serde_json::{Value, json};
 
@@ -46,6 +46,9 @@ impl MadeUpRun {
             usage: Usage { cpu_seconds: now as f64 / 2e3, resident_bytes: 1 << 20 },
             is_healthy: true,
             backlog: 0,
+            entries: EntryCounts::unbroken(Position(
+                cluster.hosted_by(node).map(|it| applied(it, now)).max().unwrap(),
+            )),
             positions: cluster.hosted_by(node).map(|it| (it, Position(applied(it, now)))).collect(),
         };
         let sample = |now| ClusterSample {
