@@ -10,7 +10,7 @@ use meridian_admin::{ClusterStatus, bootstrap, new_cluster_id, wait_for};
 #[cfg(feature = "lab")]
 use meridian_lab::local::{control::DemoControl, follow_parent};
 use meridian_model::cluster::{self, ClusterFile};
-use meridian_model::{Attributes, Cluster};
+use meridian_model::{Attributes, Cluster, Region};
 use meridian_server::{
     Node, Protection, Provenance, cluster_of_folder, memory_share, write_durably,
 };
@@ -165,13 +165,15 @@ fn run_single_node(
         ConsoleNode { cluster: Arc::clone(&cluster), node: 0, secrets: None, demo: None };
     node.run(console::routes(console_node), recipes(), async {
         let status = wait_for_ever(&cluster, ClusterStatus::is_complete).await;
+        // The stores may have outlived the log, and nothing can refill the only hub.
+        let has_log = status.hubs(Region(0)).any(|hub| hub.merger.has_history());
+        ensure!(
+            has_log || founding.exists(),
+            "{} has held a cluster, but its log is gone. Restore the folder from a backup, or \
+             empty it to start a new cluster",
+            dir.display()
+        );
         if !status.has_history() {
-            ensure!(
-                founding.exists(),
-                "{} has held a cluster, but its log is gone. Restore the folder from a backup, or \
-                 empty it to start a new cluster",
-                dir.display()
-            );
             bootstrap(&status).await.context("cannot bootstrap the cluster")?;
         }
         if founding.exists() {
