@@ -121,6 +121,23 @@ def test_an_entity_is_shown_exactly_by_all_four_stores_now_and_as_it_was(busy, p
     expect(page.locator("[data-view=archive] .pill")).to_have_text("differs")
 
 
+def test_an_entity_is_shown_at_a_time_and_as_it_was_imported(busy, page):
+    client, key = busy.client("west"), "shipment/2"
+    settled(client, lambda: client.write(update(key).set(seen="in the console")))
+    changes = [change for it in client.history(key, limit=10_000) for change in it.items]
+    [seen] = (change for change in changes if "seen" in change.set)
+    visit(page, busy.url("east-1"))
+    look_up(page, key, seen.time.isoformat())
+    expect(page.locator("[data-view=kv]")).to_contain_text("in the console")
+    expect(page.locator("[data-view=archive]")).to_contain_text(
+        f"{seen.time:%Y-%m-%d %H:%M:%S} UTC, from west"
+    )
+    look_up(page, key, changes[0].position)
+    expect(page.locator(".view .pill").first).to_have_text("at 0")
+    expect(page.locator("[data-view=kv] dt")).to_have_text(sorted(changes[0].set))
+    expect(page.locator("[data-view=archive] .pill")).to_have_text("agrees")
+
+
 def test_a_thousand_nodes_fit_and_regions_out_of_sight_are_said_to_be(busy, page):
     def enlarge(route):
         overview = route.fetch().json() | {"faults": None, "sweep_s": 27}
