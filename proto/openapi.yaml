@@ -21,7 +21,7 @@ paths:
     post:
       operationId: write
       summary: Set or remove attributes of one entity
-      description: Resend it with the same `id`, and only to the region that it first went to.
+      description: With an `id`, it must name its region, by the id's `stamp` or the header `meridian-region`, unless the cluster has only one. Any other region refuses it.
       requestBody:
         required: true
         content:
@@ -248,6 +248,24 @@ paths:
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
 
+  /v1/stamp:
+    post:
+      operationId: stamp
+      summary: Give only a stamp, for a client that has no recent one
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/StampRequest"}
+            example: {}
+      responses:
+        "200":
+          description: Any token may ask.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Stamped"}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "429": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Refused"}
+
 components:
   securitySchemes:
     token:
@@ -304,6 +322,9 @@ components:
       type: [string, "null"]
       format: date-time
       description: When an entry was merged, in UTC. No later position has an earlier time. `null` for an import, and for what a release that kept no times merged.
+    Stamp:
+      type: string
+      description: Opaque. Put that of a recent answer in each new id, and keep it in every resend.
     Value:
       description: At most 1 MiB. A number is a 64-bit integer, unless it has a point or an exponent.
       oneOf:
@@ -336,13 +357,14 @@ components:
       items: {$ref: "#/components/schemas/Name"}
     Id:
       type: object
-      description: With it, a request takes effect once however often it is sent, for 30 minutes. A different request under the same id is `invalid`, or runs as new where the first cannot be seen.
+      description: With it, a request takes effect at most once, however often and however late it is sent. A different request under the same id is `invalid`, or runs as new where the first cannot be seen.
       required: [client, sequence]
       additionalProperties: false
       properties:
         client: {type: string, minLength: 1, maxLength: 128}
         sequence: {type: integer, format: int64, minimum: 0}
         settled_below: {type: integer, format: int64, minimum: 0, description: No sequence below this will be resent.}
+        stamp: {$ref: "#/components/schemas/Stamp"}
 
     Request:
       type: object
@@ -496,6 +518,10 @@ components:
       unevaluatedProperties: false
       properties:
         resume: {type: string, description: "From an unfinished answer, within two minutes."}
+    StampRequest:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Request"}]
+      unevaluatedProperties: false
     ImportRequest:
       type: object
       allOf: [{$ref: "#/components/schemas/Request"}]
@@ -510,6 +536,7 @@ components:
       properties:
         position: {type: [integer, "null"], format: int64, description: "`null` for a regional ack."}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
+        stamp: {$ref: "#/components/schemas/Stamp"}
     WriteResults:
       type: object
       required: [results, bookmark]
@@ -525,12 +552,20 @@ components:
                   position: {type: [integer, "null"], format: int64, description: "`null` for a regional ack."}
               - $ref: "#/components/schemas/Error"
         bookmark: {$ref: "#/components/schemas/Bookmark"}
+        stamp: {$ref: "#/components/schemas/Stamp"}
+    Stamped:
+      type: object
+      required: [stamp, bookmark]
+      properties:
+        stamp: {$ref: "#/components/schemas/Stamp"}
+        bookmark: {$ref: "#/components/schemas/Bookmark"}
     Reached:
       type: object
       required: [position, bookmark]
       properties:
         position: {$ref: "#/components/schemas/Position"}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
+        stamp: {$ref: "#/components/schemas/Stamp"}
     Committed:
       type: object
       required: [outcome, position, bookmark]
@@ -538,6 +573,7 @@ components:
         outcome: {const: committed}
         position: {$ref: "#/components/schemas/Position"}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
+        stamp: {$ref: "#/components/schemas/Stamp"}
     Rejected:
       type: object
       description: Something that it read was written since.
@@ -546,6 +582,7 @@ components:
         outcome: {const: rejected}
         position: {$ref: "#/components/schemas/Position"}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
+        stamp: {$ref: "#/components/schemas/Stamp"}
         read_again: {const: true, description: "It was held until the caller's turn on a hot field, and others have committed since: read afresh."}
         truncated: {const: true, description: "The list stopped once its keys and names had passed 4 KiB, or the whole had passed 2 MiB."}
         values_omitted: {const: true, description: "This answers a resend, and the values were too large to remember. No conflict has a `value`."}
@@ -569,6 +606,7 @@ components:
         outcome: {const: declined}
         position: {$ref: "#/components/schemas/Position"}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
+        stamp: {$ref: "#/components/schemas/Stamp"}
         reason: {enum: [condition, wrong_type, overflow]}
         condition: {type: [integer, "null"], description: "The first that was false, from 0."}
         values_omitted: {const: true, description: "This answers a resend, and `found` was too large to remember. It has no `value`s, and may lack some fields."}
@@ -589,6 +627,7 @@ components:
         outcome: {const: expired}
         position: {$ref: "#/components/schemas/Position"}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
+        stamp: {$ref: "#/components/schemas/Stamp"}
     Entities:
       type: object
       description: By key, and then by attribute. An absent entity is `{}`.
@@ -607,6 +646,7 @@ components:
         position: {$ref: "#/components/schemas/Position"}
         entities: {$ref: "#/components/schemas/Entities"}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
+        stamp: {$ref: "#/components/schemas/Stamp"}
     SnapshotPage:
       type: object
       required: [position, entities, more, partial, bookmark]
@@ -627,6 +667,7 @@ components:
         entities: {type: array, items: {$ref: "#/components/schemas/Key"}}
         next_page: {type: [string, "null"]}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
+        stamp: {$ref: "#/components/schemas/Stamp"}
     History:
       type: object
       required: [position, changes, next_page, bookmark]
@@ -645,6 +686,7 @@ components:
               set: {$ref: "#/components/schemas/Changes"}
         next_page: {type: [string, "null"]}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
+        stamp: {$ref: "#/components/schemas/Stamp"}
     Entry:
       type: object
       description: A committed write or transaction, with all of its writes that match.
@@ -678,6 +720,7 @@ components:
             percent: {type: integer, minimum: 0, maximum: 100}
             resume: {type: string}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
+        stamp: {$ref: "#/components/schemas/Stamp"}
     Verification:
       type: object
       required: [position, agree, differing, copies, bookmark]
@@ -698,6 +741,7 @@ components:
               terms: {$ref: "#/components/schemas/Digest"}
               changes: {$ref: "#/components/schemas/Digest"}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
+        stamp: {$ref: "#/components/schemas/Stamp"}
     Error:
       type: object
       required: [error]
@@ -709,6 +753,9 @@ components:
             code: {enum: [invalid, unauthenticated, forbidden, too_old, refused, unknown]}
             message: {type: string}
             retry_after_ms: {type: integer, minimum: 0}
+            look_after:
+              $ref: "#/components/schemas/Position"
+              description: With `too_old` for an id that has a stamp. If its request ever took effect, the stream has the id after this position.
             kept:
               type: object
               description: With `too_old`, the positions that are kept.

@@ -13,7 +13,7 @@ twice ([why](../request-ids.md#a-clock-that-races)). A cut-off region hears no o
 ## Fix, in part
 
 Going by the region's own clocks would trade a refusal for a wrong answer, so the ids must be kept. But those clocks may say whose room an id takes.
-A client that has been silent for 37 minutes by them, and that the log's time has not yet dropped, [no longer counts against its token's quota](../../crates/replication/src/dedup/overdue.rs).
+A client that has been silent for 37 minutes by them, and that the log's time has not yet dropped, no longer counts against its token's quota.
 The room is lent from the part of the table that no holder's quota claims, in equal shares. It lasts until the ids are dropped, 35 minutes after the cut.
 So one default token can have some 260,000 names where it had 43,000, and one of two 130,000. Nothing is forgotten sooner, whatever the clocks do.
 

@@ -44,7 +44,5 @@ pub const PAGE: u32 = 10_000;
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Longer timeouts are shortened to this.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
-/// For this long after its first send, a request may be sent again.
+/// For this long, a resend gets its first outcome, while its token is within its quota.
 pub const RESEND_WINDOW: Duration = Duration::from_secs(30 * 60);
-/// How long a silent client's outcomes are kept. It leaves time for the last resend to arrive.
-pub const RESEND_HORIZON: Duration = Duration::from_secs(35 * 60);

@@ -79,7 +79,7 @@ impl LogTime {
 
 clock! {
     /// Time as a log records it: the sum of the intervals that its leaders measured between
-    /// records. It never goes back. Where request ids expire by it, a quorum of clocks keeps it
+    /// records. It never goes back. In the global log, a quorum of clocks keeps it
     /// from running fast.
     LogTime
 }
