@@ -1,5 +1,7 @@
 # Surviving old and empty disks with a library that cannot
 
+An empty disk [no longer proves its neighbours good](missed-boots.md), as it does below.
+
 **The problem.** Raft is safe only if a replica never forgets a vote or a record. We promise to
 survive a disk that comes back empty or as an old copy, and an old copy looks like a good one.
 

@@ -53,7 +53,7 @@ Each row has no breach, and has one without the rule.
 ## What is not covered
 
 - **A machine resumed from a snapshot of its memory,** unless its member has been vouched for since. It has the boot and the incarnation of a process that went on to
-  promise more, and to a member that missed those promises it is that process. No protocol can tell; start it from its disk instead.
-- An old machine that is *restarted* [is now fenced too](bugs/restarted-replaced-machine.md), unless its successor is an undeclared clone of its disk.
+  promise more, and to a member that missed those promises it is that process. No protocol can tell, unless [its clocks jump](missed-boots.md).
+- An old machine that is *restarted* [is now fenced too](bugs/restarted-replaced-machine.md).
   If it is vouched for after its successor, it is the successor that is fenced, until it is restarted.
 - A group of one replica has nobody to tell the two apart.

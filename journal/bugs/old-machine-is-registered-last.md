@@ -12,11 +12,11 @@ a replica stops counting a member's earlier process as soon as such a record is 
 
 With two members unregistered, an election needs all three. The one with the longest log does not count the successor, and the old machine is gone. The successor has not seen that record, so `status` says only that there is no leader.
 
-## Not fixed
+## Now a stated rule
 
-No fix has been built. The successor could be counted as though it had restarted, which is what an operator does. But nothing tells it from a replaced machine whose real successor is out of reach. If that successor is a clone,
-counting it [can overwrite an acked write](restarted-replaced-machine.md), which today takes a restart of the old machine.
+Nothing tells the successor from a replaced machine whose real successor is out of reach, and counting that [can overwrite an acked write](restarted-replaced-machine.md). So this is the second exception to promise 19.
+The successor now learns from its peers that it has no vote, `status` asks for `meridian vouch`, and that ends the wait. See [missed-boots](../missed-boots.md).
 
 ## Test
 
-In `crates/replication/tests/replicas/replaced.rs`: `a_group_goes_on_though_a_replaced_machine_began_to_be_registered` is expected to fail, and `it_does_once_the_successor_is_restarted` shows the way out.
+In `crates/replication/tests/replicas/replaced.rs`: `a_group_that_began_to_register_a_replaced_machine_waits_until_it_is_vouched_for`.

@@ -9,9 +9,9 @@ An independent review had those replicas hear nothing while the hubs helped to c
 
 Hubs commit transactions without their stripes. So a stripe replica knows how far the hubs had got, but not that they got no further.
 
-## Not fixed yet
+## Now a stated rule
 
-The fork is closed: stripe replicas no longer vouch for hubs. But now three hubs that restart together wait like a whole region, which goes beyond promise 19's one exception. A right answer comes first.
+The fork is closed: stripe replicas no longer vouch for hubs. But now three hubs that restart together wait like a whole region, which falls under promise 19's second exception: their quorum would rest on disks that may be old.
 
 These ways to let them go on were worked through, and none was built:
 
@@ -33,7 +33,7 @@ and one hub's proof would not speak for the other two, which is how [one of the 
 ## Test
 
 In `testing/sim/src/restarts.rs`, `most_of_a_stripe_that_was_out_of_touch_does_not_vouch_for_hubs` and `nor_does_a_whole_stripe_that_was_out_of_touch` show that the fork is closed.
-`hubs_that_have_all_restarted_beside_running_stripes_need_no_operator` is expected to fail.
+`hubs_that_have_all_restarted_say_that_they_wait_and_go_on_at_the_operators_word` shows the wait and its end.
 
 ## Cost
 

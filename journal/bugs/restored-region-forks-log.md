@@ -44,7 +44,8 @@ allows, and looks just like two restarts. The runbook says to stop all of a regi
 Promise 19 lets one holder in each region be down, so the comparison waits only for most. [The absent one may alone have newer records](restored-region-misses-a-copy.md). `--restored` waits for every holder.
 And [hubs can vouch for stripes that have lost unsealed batches](vouched-stripes-ship-a-fork.md).
 
-The comparison also assumes that no message outlives a restoration. One simulated run in 1,000 broke that, with a report that was 2.6 s late and reached a hub's next boot, which TCP cannot do. The scenario's restoration now takes longer than any message.
+The comparison also assumed that no message outlives a restoration. One simulated run in 1,000 broke that, with a report that was 2.6 s late and reached a hub's next boot. The scenario's restoration was lengthened to 5 s, which hid it.
+It takes 1 s again. 2,100 seeds then passed, but a story that delays the last messages of the lost branch stalled the region at once. A stripe's report, a seal and a sequencer's word now each name the boot that they are for, and `late_messages_from_a_lost_branch_neither_seal_nor_ack_anything` fails without that.
 
 ## Test
 

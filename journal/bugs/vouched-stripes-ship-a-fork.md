@@ -18,8 +18,15 @@ That region must be rebuilt, and loses the `regional` acks that it gave meanwhil
 If the only holder of the lost batches is down, such stripes pass their comparison, and go on giving `regional` acks. Should that holder give its tail to both other regions before they have a new batch, the region stays behind until it is rebuilt, and loses those acks.
 No `global` ack is lost, and the tail is never read (`stripes_that_are_restored_under_running_hubs_lose_no_global_ack_to_an_absent_holder` in [`divergence.rs`](../../testing/sim/src/divergence.rs)). To withhold the acks would also stop a cut-off region whose stripes had only restarted.
 
+## The acks, too
+
+That left `regional` acks which were sure to be lost, and which promise 1 does not excuse: they were given after the restore, in a region that was not restored whole. So a stripe no longer leads on its sequencer's word.
+The word only lets it compare its log with one region and not both. If a holder is absent it is provisional, and gives no ack until most holders of some region have followed it.
+The price is that a stripe whose replicas all restart in a cut-off region waits for `meridian vouch`. After a wrong word, the fork still stays at home.
+
 ## Test
 
+`stripes_that_are_restored_under_running_hubs_give_no_ack_that_a_rebuild_would_lose`, which got an ack before, and
 `hubs_that_were_out_of_touch_with_restored_stripes_ship_no_block_of_their_fork` in [`restarts.rs`](../../testing/sim/src/restarts.rs).
 
 ## Cost

@@ -50,6 +50,7 @@ impl LoneHub {
         let batches = BatchNumber(control_records);
         let length = StripeLength { batches, control_records, ..StripeLength::default() };
         let report = StripeReport {
+            to_boot: BOOT,
             leads: Some(1),
             length,
             released: length,
@@ -102,6 +103,7 @@ fn a_hub_is_no_longer_ready_for_batches_that_a_wiped_replica_had() {
         hub(REMOTE),
         Heartbeat {
             ping,
+            to_boot: None,
             leads: true,
             tapes,
             readiness: None,

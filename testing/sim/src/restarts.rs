@@ -617,6 +617,32 @@ fn a_late_message_from_a_dead_leader_does_not_hide_that_the_disks_are_old() {
     });
 }
 
+/// What west's replicas last told each other reaches their next boots, which have lost its subject.
+#[test]
+fn late_messages_from_a_lost_branch_neither_seal_nor_ack_anything() {
+    for late_by in [1_050, 1_400, 2_000, 2_600, 3_400].map(Duration::from_millis) {
+        story(SimPlan::demo, async move |sim| {
+            let (west, cut) = (peers(sim, WEST), cut_off(sim, WEST));
+            sim.sleep(MOMENT).await;
+            let snapshots = back_up(sim, &west);
+            let (load, nodes) = (SteadyLoad::new(sim), Nemesis::new(sim));
+            sim.spawn(load.clone().write(WEST, 8, Ack::Regional));
+            sim.sleep(MOMENT).await;
+            let nodes = nodes.nodes(Scope::Region, first_node(sim, WEST));
+            let links = both_ways(&nodes, &nodes);
+            links.iter().for_each(|(a, b)| sim.world().network.slow(*a, *b, late_by));
+            sim.sleep(MOMENT / 8).await;
+            links.iter().for_each(|(a, b)| sim.world().network.speed_up(*a, *b, late_by));
+            sim.world().network.conditions.reorders = true;
+            restart(sim, &west, snapshots).await;
+            sim.world().network.heal(&cut);
+            sim.sleep(4 * MOMENT).await;
+            load.stop();
+            assert_serves(sim, &[EAST, CENTRAL, WEST], ALL).await;
+        });
+    }
+}
+
 /// One machine lacks some of what its neighbours hold, and no fold can tell it that it has caught up.
 #[test]
 fn a_cut_off_region_that_has_lost_power_can_then_lose_any_machine() {

@@ -21,8 +21,8 @@ use crate::scenario::{CONVERGENCE, vouch};
 use crate::tasks::{Sim, TaskHandle};
 use crate::world::{Backup, Link, NodeIndex, STRAGGLE, World, regions_of_nodes};
 
-/// Longer than any message is in flight, even a straggler.
-const RESTORING: Duration = STRAGGLE.saturating_add(Duration::from_secs(1));
+/// Shorter than a straggler is in flight, so that messages from the lost branch reach the new boots.
+const RESTORING: Duration = Duration::from_secs(1);
 const DEPOSING: Duration = Duration::from_millis(500);
 
 pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {

@@ -187,7 +187,19 @@ async fn damaged_folders_are_kept_on_a_full_disk_until_a_sound_copy_is_known() {
     assert!(alone.stop(Signal::TERM));
     assert_eq!(kept(), folders.len());
 
+    // The other two have restarted beside an empty disk, so west waits for a word.
     let (_healing, _) = spawn(demo.root.path(), "heal");
+    let is_asked_for = async || {
+        let problems = demo.problems().await;
+        let waiting = problems
+            .iter()
+            .filter(|it| it.contains("on west") && it.contains("no quorum without it"));
+        // A hub and two stripe replicas on each.
+        (waiting.count() == 6).then_some(())
+    };
+    eventually("status asks for it", is_asked_for).await;
+    assert_eq!(kept(), folders.len());
+    demo.command("vouch west");
     let load = BackgroundLoad::new(&demo);
     load.during(eventually("they are deleted", async || (kept() == 0).then_some(()))).await;
     demo.heal().await;

@@ -7,8 +7,8 @@
 //! may be anywhere in a backlog, and is searched for a little in each turn.
 
 use meridian_model::{Index, Origin, Peer, SealedBlock, Stripe, StripeOffset};
-use meridian_protocol::Seal;
 use meridian_protocol::records::StripeGrowth;
+use meridian_protocol::{BootId, Seal, StripeReport};
 use meridian_replication::CommittedTape;
 
 use crate::BlockHeader;
@@ -22,7 +22,7 @@ pub(super) struct SealAnnouncer {
     /// The last block in which the stripe grew, if this boot has applied it.
     last: Option<Seal>,
     /// The stripe's leader, while something waits there, and how far it has been answered.
-    awaiting: Option<(Peer, Option<StripeOffset>)>,
+    awaiting: Option<((Peer, BootId), Option<StripeOffset>)>,
     /// The first write that waits, unless it has been answered since.
     awaited: Option<StripeOffset>,
     search: Option<SealSearch>,
@@ -33,8 +33,9 @@ impl SealAnnouncer {
         self.last = Some(seal(block, growth));
     }
 
-    pub(super) fn on_report(&mut self, from: Peer, is_waiting: bool, first: Option<StripeOffset>) {
-        (self.awaiting, self.awaited) = (is_waiting.then_some((from, None)), first);
+    pub(super) fn on_report(&mut self, from: Peer, report: &StripeReport) {
+        let StripeReport { boot, awaits_seal, first_awaited: first, .. } = *report;
+        (self.awaiting, self.awaited) = (awaits_seal.then_some(((from, boot), None)), first);
         self.search.take_if(|search| Some(search.offset) != first);
     }
 
@@ -52,7 +53,7 @@ impl SealAnnouncer {
         blocks: CommittedTape<'_>,
         (origin, stripe): (Origin, Stripe),
         sealed: StripeOffset,
-    ) -> Option<(Peer, Vec<Seal>)> {
+    ) -> Option<((Peer, BootId), Vec<Seal>)> {
         let (leader, sent) = self.awaiting.as_mut()?;
         if let Some(offset) = self.awaited.take_if(|offset| *offset <= sealed)
             && self.search.is_none()
