@@ -6,7 +6,7 @@ import subprocess
 import threading
 import time
 
-from auditor import ANSWER_TIMEOUT, Auditor
+from auditor import ANSWER_TIMEOUT, HEALTH_TIMEOUT, Auditor
 from authorization_clients import HOLDERS
 from demo import REGIONS, ROUND_TRIP_MS
 from liveness import started
