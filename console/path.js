@@ -74,7 +74,7 @@ function row(overview, region, index, isBusy) {
     stage('sequencer', hub, exactly(region.backlog), 'in the backlog', isBacklogged && 'waiting to merge'),
     wire('to-merger', logging || isBacklogged, isLinked),
     wire('to-certifier', applying, isLinked),
-    stage('certifier', hub, exactly(region.position), lagText(region.behind), !isLinked && 'stalled'),
+    stage('certifier', hub, tail(region.position), lagText(region.behind), !isLinked && 'stalled'),
     wire('to-stores', applying),
     h('div.stores', { style: 'grid-column: stores' },
       Object.entries(STORES).map(([kind, name]) => store(kind, name, region.stages[kind], overview))));

@@ -61,7 +61,7 @@ async fn a_call_that_names_their_keys_anywhere_is_forbidden() {
         ];
         let reads = [
             ("read", json!({"entities": ["ours/5", key]})),
-            ("read", json!({"entities": [key], "at": 1})),
+            ("read", json!({"entities": [key], "at": 0})),
             ("history", json!({"entity": key})),
         ];
         let writes = [
