@@ -1,6 +1,6 @@
 # From the repository's root:
 #
-#   docker build -f deploy/Dockerfile -t meridian .
+#   docker build -f deploy/Dockerfile --build-arg MERIDIAN_COMMIT=$(git rev-parse --short=8 HEAD) -t meridian .
 #   docker run --network host -v /etc/meridian:/etc/meridian:ro -v meridian:/data meridian \
 #     start --json --cluster /etc/meridian/cluster.toml --node east-1 --dir /data
 #
@@ -10,6 +10,7 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY . .
+ARG MERIDIAN_COMMIT
 RUN cargo build --profile dist --locked && strip --strip-debug target/dist/meridian
 
 FROM debian:bookworm-slim

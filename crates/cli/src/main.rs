@@ -17,14 +17,27 @@ mod status;
 mod vouch;
 
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use clap::{CommandFactory, Parser, Subcommand};
+use git_version::git_version;
 
 use crate::context::{Exit, GlobalArgs};
 
+/// A macro finds it, and not a build script, so that a new commit rebuilds only this binary.
+const COMMIT: &str = match option_env!("MERIDIAN_COMMIT") {
+    Some(given) => given,
+    None => git_version!(
+        args = ["--always", "--abbrev=8", "--dirty", "--exclude=*"],
+        fallback = "unknown"
+    ),
+};
+static VERSION: LazyLock<String> =
+    LazyLock::new(|| format!("{} ({COMMIT})", env!("CARGO_PKG_VERSION")));
+
 /// Write an entity once, and read it back consistently from four stores in three regions.
 #[derive(Parser)]
-#[command(name = "meridian", version)]
+#[command(name = "meridian", version = VERSION.as_str())]
 struct Cli {
     #[command(flatten)]
     context: GlobalArgs,

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 
@@ -41,6 +41,17 @@ async fn assert_refuses(root: &Path, format: &str) {
     assert_eq!(exit.code(), Some(1), "{said}");
     assert!(said.contains(&format!("version 3 of the {format} format")), "{said}");
     assert!(!said.contains("panicked") && !said.contains("damaged"), "{said}");
+}
+
+#[test]
+fn the_version_names_the_commit() {
+    let mut git = Command::new("git");
+    let head = git.args(["rev-parse", "--short=8", "HEAD"]).output().map(|it| it.stdout);
+    let head = String::from_utf8(head.unwrap_or_default()).unwrap();
+    let known = option_env!("MERIDIAN_COMMIT").or(head.lines().next()).unwrap_or("unknown");
+    let said = meridian(Path::new("."), "--version").output().unwrap().stdout;
+    let said = String::from_utf8(said).unwrap().replace("-dirty", "");
+    assert_eq!(said, format!("meridian {} ({known})\n", env!("CARGO_PKG_VERSION")));
 }
 
 #[tokio::test]
