@@ -155,6 +155,17 @@ async fn a_damaged_store_with_no_other_copy_stops_alone_and_is_left_alone() {
     assert!(status.contains("stream/0 on local-1 has stopped, since its only copy"), "{status}");
 }
 
+#[tokio::test]
+async fn a_damaged_key_value_store_with_no_other_copy_is_set_aside_and_rebuilt() {
+    let node = SingleNode::stopped().await;
+    flip_a_bit(&node.path("kv-0/manifest"));
+    let before = contents(&node.path("kv-0"));
+    node.serves_its_write().await;
+    let mut kept = contents(&node.path("kv-0.damaged"));
+    kept.remove(Path::new("released"));
+    assert!(kept == before);
+}
+
 /// Takes no real space.
 fn make_large(folder: &Path) {
     File::create(folder.join("ballast")).unwrap().set_len(2 << 30).unwrap();
