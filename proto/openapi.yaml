@@ -727,12 +727,12 @@ components:
       properties:
         position: {$ref: "#/components/schemas/Position"}
         agree: {type: boolean}
-        differing: {type: array, items: {enum: [state, terms, changes]}}
+        differing: {type: array, items: {enum: [state, terms, changes, tombstones, order]}}
         copies:
           type: array
           items:
             type: object
-            required: [region, store, copy, state, terms, changes]
+            required: [region, store, copy, state, terms, changes, tombstones, order]
             properties:
               region: {type: string}
               store: {enum: [kv, index, archive, stream]}
@@ -740,6 +740,8 @@ components:
               state: {$ref: "#/components/schemas/Digest"}
               terms: {$ref: "#/components/schemas/Digest"}
               changes: {$ref: "#/components/schemas/Digest"}
+              tombstones: {$ref: "#/components/schemas/Digest"}
+              order: {$ref: "#/components/schemas/Digest"}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
         stamp: {$ref: "#/components/schemas/Stamp"}
     Error:

@@ -9,15 +9,15 @@ use meridian_model::query::Digest;
 /// One digest on which the copies differ.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Disagreement<'a> {
-    /// `state`, `terms` or `changes`.
+    /// One of [`Digest::NAMES`].
     pub digest: &'static str,
     /// Each value that was given, with the copies that gave it. The most common is first.
     pub groups: Vec<(u64, Vec<&'a CopyDigest>)>,
 }
 
 /// A digest's sums, by name.
-pub fn sums(digest: Digest) -> [(&'static str, Option<u64>); 3] {
-    [("state", digest.state), ("terms", digest.terms), ("changes", digest.changes)]
+pub fn sums(digest: Digest) -> impl Iterator<Item = (&'static str, Option<u64>)> {
+    Digest::NAMES.into_iter().zip(digest.sums())
 }
 
 /// Empty if every digest that two copies both give is the same in both.

@@ -131,7 +131,7 @@ async fn a_repeat_that_settles_nothing_is_unknown_and_a_late_one_is_not_sent() {
 async fn verify_fails_and_names_the_copy_that_differs() {
     let shell = Shell::open().await;
     let copy = |region, kind, state, terms| {
-        let digest = Digest { state, terms, changes: None };
+        let digest = Digest { state, terms, ..Digest::default() };
         CopyDigest { region: Region(region), kind, copy: 0, digest }
     };
     assert!(shell.run("verify", 0).await.ends_with("copies agree at position 0\n"));
@@ -151,6 +151,14 @@ async fn verify_fails_and_names_the_copy_that_differs() {
     assert!(shell.run("verify", 1).await.ends_with("0000000000000003  west/index.0\n"));
     script(&copies);
     assert_eq!(shell.json("verify", 1).await["differing"], json!(["terms"]));
+
+    for (nth, name) in Digest::NAMES.into_iter().enumerate() {
+        for (copy, sum) in copies.iter_mut().zip([1, 1, 1, 2]) {
+            copy.digest = Digest::from_sums(std::array::from_fn(|it| (it == nth).then_some(sum)));
+        }
+        script(&copies);
+        assert_eq!(shell.json("verify", 1).await["differing"], json!([name]));
+    }
 }
 
 #[tokio::test]

@@ -77,7 +77,7 @@ impl Format {
             Self::Store(StoreKind::Stream) => ("stream", 6..=7),
             Self::Postgres => ("postgres", 6..=6),
             Self::Bookmark => ("bookmark", 6..=6),
-            Self::PageToken => ("page-token", 6..=6),
+            Self::PageToken => ("page-token", 6..=7),
             Self::Stamp => ("stamp", 1..=1),
             Self::Session => ("session", 6..=6),
         }

@@ -11,6 +11,17 @@ pub fn cell(entity: &str, attribute: &str, value: ValueRef<'_>, version: Positio
     of_value(xxh3_64_with_seed(attribute.as_bytes(), seed), Some(value))
 }
 
+/// For `tombstones`: the removal of one attribute, or with `None` of the whole entity.
+pub fn tombstone(entity: &str, attribute: Option<&str>, version: Position) -> u64 {
+    let seed = xxh3_64_with_seed(entity.as_bytes(), version.0);
+    attribute.map_or(seed, |name| of_value(xxh3_64_with_seed(name.as_bytes(), seed), None))
+}
+
+/// For `order`: an entity, and its ordinal among its shard's hits.
+pub fn place(entity: &str, ordinal: u64) -> u64 {
+    xxh3_64_with_seed(entity.as_bytes(), ordinal)
+}
+
 /// For `terms`: an entity and one of its distinct terms.
 pub fn term(entity: &str, term: &Term) -> u64 {
     hashed_term(entity, term_hash(term.as_bytes()))

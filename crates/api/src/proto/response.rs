@@ -212,14 +212,15 @@ impl ProtoMessage<'_> for WriteResult {
 
 impl ProtoMessage<'_> for CopyDigest {
     fn write(&self, out: &mut ProtoWriter<'_>) {
-        let Digest { state, terms, changes } = self.digest;
+        let Digest { state, terms, changes, tombstones, order } = self.digest;
         out.put(1, &self.region).put(2, &self.kind).put(3, &self.copy);
         out.put(4, &state.map(Fixed64)).put(5, &terms.map(Fixed64)).put(6, &changes.map(Fixed64));
+        out.put(7, &tombstones.map(Fixed64)).put(8, &order.map(Fixed64));
     }
 
     fn read(copy: &ProtoReader<'_>) -> Decoded<Self> {
         let sum = |number| copy.get::<Option<Fixed64>>(number).map(|sum| sum.map(|it| it.0));
-        let digest = Digest { state: sum(4)?, terms: sum(5)?, changes: sum(6)? };
+        let digest = Digest::from_sums([sum(4)?, sum(5)?, sum(6)?, sum(7)?, sum(8)?]);
         Ok(Self { region: copy.get(1)?, kind: copy.get(2)?, copy: copy.get(3)?, digest })
     }
 }

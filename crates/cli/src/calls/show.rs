@@ -2,6 +2,7 @@
 
 use meridian_api::{json, verify};
 use meridian_model::api::{CallResponse, CopyDigest, PageToken, Reply};
+use meridian_model::query::Digest;
 use meridian_model::query::{Change, ChangeEvent, EntityState};
 use meridian_model::{
     Cluster, Conflict, Date, Decline, Key, Outcome, Position, Region, Value, Write,
@@ -134,11 +135,14 @@ fn verification(position: Position, copies: &[CopyDigest], cluster: &Cluster) ->
     let name = |copy: &CopyDigest| {
         format!("{}/{}.{}", cluster.region_name(copy.region), copy.kind, copy.copy)
     };
-    let mut lines = vec![format!("{:22}{:18}{:18}changes", "copy", "state", "terms")];
+    let row = |name: String, cells: [String; 5]| {
+        let cells = cells.map(|cell| format!("{cell:18}")).concat();
+        format!("{name:22}{}", cells.trim_end())
+    };
+    let mut lines = vec![row("copy".into(), Digest::NAMES.map(Into::into))];
     for copy in copies {
-        let [state, terms, changes] = verify::sums(copy.digest)
-            .map(|(_, sum)| sum.map_or("-".into(), |sum| format!("{sum:016x}")));
-        lines.push(format!("{:22}{state:18}{terms:18}{changes}", name(copy)));
+        let sums = copy.digest.sums().map(|sum| sum.map_or("-".into(), |it| format!("{it:016x}")));
+        lines.push(row(name(copy), sums));
     }
     let disagreements = verify::disagreements(copies);
     if disagreements.is_empty() {

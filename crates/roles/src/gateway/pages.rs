@@ -5,7 +5,7 @@
 //! wrong answer.
 
 use meridian_model::api::{At, Call, Error, PageToken};
-use meridian_model::codec::DecodeError;
+use meridian_model::codec::{DecodeError, Trailing};
 use meridian_model::query::{Search, VerifyId};
 use meridian_model::{ClusterId, Format, Key, LogId, LogPoint, Position, Shard, codec, limits};
 use serde::{Deserialize, Serialize};
@@ -28,8 +28,9 @@ pub(crate) struct PageCursor {
 pub(crate) enum ResumePoint {
     Hit(Shard, Key),
     Change(Position),
-    /// Not a page, but a `verify` that is under way; with the position that changes count from.
-    Verify(VerifyId, Position),
+    /// Not a page, but a `verify` that is under way; with the positions that changes and tombstones
+    /// count from.
+    Verify(VerifyId, Position, Trailing<Position>),
 }
 
 impl PageCursor {

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use meridian_model::query::{Query, QueryAnswer, QueryBudget, QueryError, VerifyId};
+use meridian_model::query::{DigestFloors, Query, QueryAnswer, QueryBudget, QueryError, VerifyId};
 use meridian_model::{Instant, LogPoint, Peer, Position, limits};
 use meridian_protocol::status::{GroupStatus, Status, StoreActivity};
 use meridian_protocol::{
@@ -118,7 +118,9 @@ impl Repair {
         let Some(sibling) = self.siblings.first() else { return };
         let (id, at, query) = match self.read {
             Some(SiblingRead { id, at, changes_after }) => {
-                (id, at.position, Query::Digest { verify_id: VerifyId(id), changes_after })
+                // Every row is read, whether or not its tombstones count.
+                let floors = DigestFloors { changes_after, removals_after: at.position };
+                (id, at.position, Query::Digest { verify_id: VerifyId(id), floors })
             }
             // Any answer tells where the sibling is.
             None => (0, Position::ZERO, Query::Get(Vec::new())),
@@ -151,7 +153,7 @@ mod tests {
                 panic!("it asks once");
             };
             let answer = match asked[0].query {
-                Query::Digest { changes_after, .. } if changes_after >= oldest => outcome.clone(),
+                Query::Digest { floors, .. } if floors.changes_after >= oldest => outcome.clone(),
                 Query::Digest { .. } => Err(QueryError::TooOld { oldest, newest: applied }),
                 _ => Err(QueryError::Unsupported),
             };

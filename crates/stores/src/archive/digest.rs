@@ -7,8 +7,8 @@
 
 use std::collections::BTreeMap;
 
-use meridian_model::query::Digest;
-use meridian_model::{Key, Position, Write};
+use meridian_model::query::{Digest, DigestFloors};
+use meridian_model::{Key, Write};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::columns::ArchiveRow;
@@ -17,14 +17,14 @@ use super::snapshot::ArchiveSnapshot;
 use crate::{AnswerResult, digest};
 
 /// A cell's memory in a B-tree whose nodes are about half full.
-const CELL_BYTES: usize = 2 * size_of::<(u64, u64)>();
+const CELL_BYTES: usize = 2 * size_of::<(u64, CellHash)>();
 
 /// An entity, and the hash of an attribute's name. The range that includes hash 0 sums the writes.
 type AttributeBound = (Key, u64);
 
 pub(super) fn digest(
     snapshot: &ArchiveSnapshot<'_>,
-    changes_after: Position,
+    floors: DigestFloors,
     memory: usize,
 ) -> AnswerResult<Digest> {
     // Only outside readers use the Parquet footers, so nothing else would notice corruption in one.
@@ -32,12 +32,12 @@ pub(super) fn digest(
         file.scrub(snapshot.blobs, &mut |_| true)?;
         snapshot.meter.report_progress(0, 1)?;
     }
-    let (mut state, mut changes, mut rows) = (0_u64, 0_u64, 0);
+    let (mut state, mut changes, mut tombstones, mut rows) = (0_u64, 0_u64, 0_u64, 0);
     let all_rows = snapshot.catalog.objects.iter().map(|object| object.rows).sum();
     let mut next = Some(AttributeBound::default());
     while let Some(first) = next {
         let sums = BTreeMap::new();
-        let mut range = AttributeRange { first, end: None, sums, bytes: 0, memory, changes_after };
+        let mut range = AttributeRange { first, end: None, sums, bytes: 0, memory, floors };
         for object in &snapshot.catalog.objects {
             range.replay(snapshot, object)?;
             snapshot.meter.report_progress(rows, all_rows)?;
@@ -56,13 +56,20 @@ pub(super) fn digest(
             }
         }
         for sums in range.sums.values() {
-            state = sums.cells.values().fold(state, |sum, cell| sum.wrapping_add(*cell));
+            for cell in sums.cells.values() {
+                match cell {
+                    CellHash::Present(hash) => state = state.wrapping_add(*hash),
+                    CellHash::Removed(hash) => tombstones = tombstones.wrapping_add(*hash),
+                }
+            }
+            tombstones = tombstones.wrapping_add(sums.removal);
             changes = changes.wrapping_add(sums.changes);
             rows += sums.rows;
         }
         next = range.end;
     }
-    Ok(Digest { state: Some(state), terms: None, changes: Some(changes) })
+    let (state, changes, tombstones) = (Some(state), Some(changes), Some(tombstones));
+    Ok(Digest { state, changes, tombstones, ..Digest::default() })
 }
 
 /// The attributes from `first` up to, but not including, `end`.
@@ -72,14 +79,21 @@ struct AttributeRange {
     sums: BTreeMap<Key, EntitySums>,
     bytes: usize,
     memory: usize,
-    changes_after: Position,
+    floors: DigestFloors,
+}
+
+enum CellHash {
+    Present(u64),
+    Removed(u64),
 }
 
 /// One entity's part of the sums.
 #[derive(Default)]
 struct EntitySums {
-    /// The hash of each attribute that is present, by the hash of its name.
-    cells: BTreeMap<u64, u64>,
+    /// The hash of each attribute that is present or lately removed, by the hash of its name.
+    cells: BTreeMap<u64, CellHash>,
+    /// The hash of the whole entity's last removal, if that counts.
+    removal: u64,
     changes: u64,
     rows: u64,
 }
@@ -121,9 +135,13 @@ impl AttributeRange {
             self.bytes += EntitySums::weight(entity);
             EntitySums::default()
         });
+        let counts_removals = position > self.floors.removals_after;
         if least == 0 {
             sums.rows += 1;
-            if position > self.changes_after {
+            if removed && counts_removals {
+                sums.removal = digest::tombstone(entity, None, position);
+            }
+            if position > self.floors.changes_after {
                 let write = digest::write(position, &row.to_write());
                 sums.changes = sums.changes.wrapping_add(write);
             }
@@ -137,8 +155,10 @@ impl AttributeRange {
             if hash < least || end.is_some_and(|end| end <= hash) {
                 continue;
             }
-            match value {
-                Some(it) => sums.cells.insert(hash, digest::cell(entity, name, it, position)),
+            let tombstone = || CellHash::Removed(digest::tombstone(entity, Some(name), position));
+            let present = |it| CellHash::Present(digest::cell(entity, name, it, position));
+            match value.map(present).or_else(|| counts_removals.then(tombstone)) {
+                Some(cell) => sums.cells.insert(hash, cell),
                 None => sums.cells.remove(&hash),
             };
         }

@@ -380,9 +380,9 @@ impl Store for Archive {
             }
             Query::History { entity, after, limit } => snapshot.history(entity, *after, *limit),
             Query::Get(entities) => snapshot.get(entities),
-            Query::Digest { changes_after, .. } => {
+            Query::Digest { floors, .. } => {
                 let memory = self.spec.tuning.save_bytes;
-                Ok(QueryAnswer::Digest(digest::digest(&snapshot, *changes_after, memory)?))
+                Ok(QueryAnswer::Digest(digest::digest(&snapshot, *floors, memory)?))
             }
             _ => Err(QueryError::Unsupported.into()),
         }

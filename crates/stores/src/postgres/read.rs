@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use meridian_model::query::{KeyFilter, QueryError};
+use meridian_model::query::{DigestFloors, KeyFilter, QueryError};
 use meridian_model::{Buckets, FoldNumber, Key, Name, Position, Selection, limits};
 use tokio_postgres::Row;
 
@@ -289,14 +289,15 @@ impl PgQuery<'_> {
         Ok(page.finish())
     }
 
-    pub(crate) fn digest(&mut self, spec: &StoreSpec) -> AnswerResult {
+    pub(crate) fn digest(&mut self, spec: &StoreSpec, floors: DigestFloors) -> AnswerResult {
+        let mut sums = DigestBuilder::new(&spec.attributes, floors, self.removals_after)?;
         let ((start, end), at) = (smallints(spec.buckets), bigint(self.at));
         let count = self.conn.row(COUNT, &[&start, &end, &at])?.ok_or_else(PgLease::lost)?;
-        let (count, mut sums) =
-            (column::<i64>(&count, "count")?, DigestBuilder::new(&spec.attributes));
+        let count = column::<i64>(&count, "count")?;
         for (row, done) in self.conn.query(DIGEST, &[&start, &end, &at])?.zip(0..) {
             self.meter.report_progress(done, count as u64)?;
             let EntityVersion { entity, state, .. } = row::version(&row?)?;
+            sums.add_removal(&entity, state.removed_at);
             state.cell_refs().for_each(|cell| sums.add(&entity, cell));
         }
         Ok(sums.into())

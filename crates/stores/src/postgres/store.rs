@@ -123,7 +123,9 @@ impl Store for Postgres {
                 let after = (after.as_ref(), after_attribute.as_ref());
                 Ok(reader.scan((self.spec.buckets, filter), after, *limit)?)
             }
-            (Ok(mut reader), Query::Digest { .. }) => Ok(reader.digest(&self.spec)?),
+            (Ok(mut reader), Query::Digest { floors, .. }) => {
+                Ok(reader.digest(&self.spec, *floors)?)
+            }
             (Ok(_), _) => Err(QueryError::Unsupported),
         };
         let conn = snapshot.end()?;

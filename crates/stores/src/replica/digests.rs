@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_model::query::{Query, QueryAnswer, QueryError, VerifyId};
+use meridian_model::query::{DigestFloors, Query, QueryAnswer, QueryError, VerifyId};
 use meridian_model::{Instant, Peer, Position, limits};
 use meridian_protocol::CorrelationId;
 
@@ -33,8 +33,8 @@ pub(super) struct DigestJobs {
 }
 
 struct DigestJob {
-    /// The digest's position, and its `changes_after`. A `verify` may restart at later ones.
-    scope: (Position, Position),
+    /// The digest's position, and its floors. A `verify` may restart at later ones.
+    scope: (Position, DigestFloors),
     stage: DigestStage,
     meter: Arc<QueryMeter>,
     /// Each with the deadline for its reply.
@@ -57,8 +57,8 @@ impl Drop for DigestJob {
 impl DigestJobs {
     /// Returns whether the query was accepted. The store must have reached its position.
     pub(super) fn ask(&mut self, now: Instant, request: &QueuedQuery, until: Instant) -> bool {
-        let Query::Digest { verify_id: id, changes_after } = request.query else { return false };
-        let scope = (request.at, changes_after);
+        let Query::Digest { verify_id: id, floors } = request.query else { return false };
+        let scope = (request.at, floors);
         if self.known.get(&id).is_none_or(|job| job.scope < scope) && self.make_room(id) {
             let (stage, meter, waiters) = (DigestStage::Queued, Arc::default(), Vec::new());
             self.known.insert(id, DigestJob { scope, stage, meter, waiters, asked_at: now });
@@ -103,8 +103,8 @@ impl DigestJobs {
             if matches!(job.stage, DigestStage::Queued) && self.in_flight < JobClass::Digest.width()
             {
                 (job.stage, self.in_flight) = (DigestStage::Reading, self.in_flight + 1);
-                let ((at, changes_after), meter) = (job.scope, Arc::clone(&job.meter));
-                let query = Query::Digest { verify_id: *id, changes_after };
+                let ((at, floors), meter) = (job.scope, Arc::clone(&job.meter));
+                let query = Query::Digest { verify_id: *id, floors };
                 jobs.push(StoreJob(JobKind::Digest { at, query, meter }));
             }
             let is_done = matches!(job.stage, DigestStage::Done(_));

@@ -255,8 +255,8 @@ impl Schema for EventStream {
                 });
                 page.finish(walked)
             }
-            Query::Digest { changes_after, .. } => {
-                Ok(QueryAnswer::Digest(self.digest(view, *changes_after)?))
+            Query::Digest { floors, .. } => {
+                Ok(QueryAnswer::Digest(self.digest(view, floors.changes_after)?))
             }
             _ => Err(QueryError::Unsupported.into()),
         }

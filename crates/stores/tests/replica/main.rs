@@ -11,7 +11,9 @@ mod world;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use meridian_model::query::{KeyFilter, Query, QueryAnswer, QueryBudget, QueryError, VerifyId};
+use meridian_model::query::{
+    DigestFloors, KeyFilter, Query, QueryAnswer, QueryBudget, QueryError, VerifyId,
+};
 use meridian_model::{FoldNumber, Index, Peer, Position, Region, Selection, Value, codec};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::FeedBatch;
@@ -216,7 +218,8 @@ fn queries_for_a_far_position_give_way_to_one_for_the_next() {
 #[test]
 fn a_digest_outlasts_its_queries_and_is_given_only_to_its_own_verify() {
     let mut world = following(3);
-    let digest_of = |id| Query::Digest { verify_id: VerifyId(id), changes_after: Position(3) };
+    let floors = DigestFloors { changes_after: Position(3), removals_after: Position(u64::MAX) };
+    let digest_of = |id| Query::Digest { verify_id: VerifyId(id), floors };
     let ask = |world: &mut ReplicaWorld, id, verify| {
         world.ask([id], 3, &digest_of(verify));
         world.until(|world| world.answers().contains_key(&id));

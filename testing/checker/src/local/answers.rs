@@ -93,10 +93,11 @@ fn check_bookmark(
 /// Every store that gives a sum gives the same one.
 pub(super) fn check_digests(frame: &Frame<'_>, findings: &BreachCollector) {
     let digests: Vec<Digest> = { frame.body }.take();
-    let agree = |sum: fn(&Digest) -> Option<u64>| {
-        digests.iter().filter_map(sum).min() == digests.iter().filter_map(sum).max()
+    let agree = |nth: usize| {
+        let sums = digests.iter().filter_map(|it| it.sums()[nth]);
+        sums.clone().min() == sums.max()
     };
-    if !(agree(|it| it.state) && agree(|it| it.terms) && agree(|it| it.changes)) {
+    if !(0..Digest::NAMES.len()).all(agree) {
         breach!(findings, StoresDisagree, [frame.offset], "{digests:?}");
     }
 }

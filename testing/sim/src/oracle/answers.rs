@@ -339,10 +339,10 @@ impl Oracle {
                 assert!(listed, "verify leaves out r{region}'s {kind}: {copies:?}");
             }
         }
-        let sums: [fn(&Digest) -> Option<u64>; 3] = [|d| d.state, |d| d.terms, |d| d.changes];
-        for sum in sums {
-            let sums: Vec<u64> = copies.iter().filter_map(|copy| sum(&copy.digest)).collect();
-            let agree = sums.len() >= 2 && sums.iter().all(|sum| *sum == sums[0]);
+        for (nth, name) in Digest::NAMES.into_iter().enumerate() {
+            let sums: Vec<u64> = copies.iter().filter_map(|copy| copy.digest.sums()[nth]).collect();
+            let kinds = if name == "order" { 1 } else { 2 };
+            let agree = sums.len() >= kinds && sums.iter().all(|sum| *sum == sums[0]);
             assert!(agree, "the stores disagree: {copies:?}");
         }
     }
