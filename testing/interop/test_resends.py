@@ -381,6 +381,21 @@ def test_a_write_with_an_id_must_name_its_region(demo, own):
     assert writes(demo.client("west"), own) == [{"n": 1}] * 2
 
 
+def test_a_write_that_is_resent_abroad_when_its_region_has_died_does_not_run_again(demo, own):
+    def post(node, call, **body):
+        url = f"{demo.url(node)}/v1/{call}"
+        return httpx.post(url, json=body, timeout=PATIENCE, trust_env=False)
+
+    id = {"client": own, "sequence": 1, "stamp": post("east-1", "stamp").json()["stamp"]}
+    write, west = {"id": id, "entity": own, "set": {"n": 1}}, demo.client("west")
+    eventually("it is acked", lambda: post("east-1", "write", **write).status_code == 200)
+    with demo.fault("kill", "east"):
+        settled(west, lambda: west.write(update(own).set(n=2)))
+        assert post("west-1", "write", **write).json()["error"]["code"] == "refused"
+        assert writes(west, own) == [{"n": 1}, {"n": 2}]
+    eventually("the demo is healthy", demo.is_healthy)
+
+
 def test_a_damaged_tls_record_is_a_lost_answer(demo, own, tmp_path):
     def damage_once(request, forward):
         answer = forward()

@@ -5,6 +5,7 @@
 use std::process::Stdio;
 use std::time::Duration;
 
+use meridian_api::json::Endpoint;
 use meridian_harness::{GatewayBehaviour, TestCluster, region};
 use meridian_model::api::{Code, CopyDigest, Error, Reply};
 use meridian_model::query::Digest;
@@ -125,6 +126,29 @@ async fn a_repeat_that_settles_nothing_is_unknown_and_a_late_one_is_not_sent() {
     let late = shell.json("transact --add e.n=1 --id cli-1700000000-a:1", 4).await;
     assert_eq!(late["error"]["code"], "too_old");
     assert_eq!(shell.cluster.log().await, []);
+}
+
+#[tokio::test]
+async fn a_forgotten_outcome_is_found_in_the_stream() {
+    for (has_run, exit) in [(true, 0), (false, 1)] {
+        let shell = Shell::open().await;
+        shell.cluster.set(0..9, GatewayBehaviour::Slow);
+        let id = shell.json("transact --add e.n=1 --timeout-ms 1500", 4).await["id"].take();
+        let [client, stamp] = ["client", "stamp"].map(|name| id[name].as_str().unwrap());
+        shell.cluster.set(0..9, GatewayBehaviour::Healthy);
+        if has_run {
+            shell.cluster.release();
+        }
+        let first = shell.cluster.log().await.first().map(|entry| entry.position);
+
+        // This makes the cluster forget it.
+        let id = json!({"client": client, "sequence": 9, "settled_below": 9, "stamp": stamp});
+        let settling = json!({"id": id, "writes": [{"entity": "e", "add": {"n": 1}}]});
+        let settling = Endpoint::Transact.parse(settling.to_string().as_bytes()).unwrap();
+        shell.cluster.call(settling).await.unwrap();
+        let again = format!("transact --add e.n=1 --id {client}:1 --stamp {stamp}");
+        assert_eq!(shell.json(&again, exit).await["position"], json!(first));
+    }
 }
 
 #[tokio::test]

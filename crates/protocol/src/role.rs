@@ -40,6 +40,7 @@ pub trait Role {
 }
 
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly every input is a message")]
 pub enum Input {
     /// The host guarantees that `from` is in the cluster file. It has not validated `message`.
     Message {
@@ -58,13 +59,11 @@ pub enum Input {
 }
 
 /// The date has jumped. That is the only sign of a machine that has been resumed from a snapshot of
-/// its memory, or of a lone clock that runs fast. It may come late or not at all.
+/// its memory. It may come late or not at all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DateStep {
     /// How long after 1970 it is now.
     pub to: Duration,
-    /// How far it was set back, if it was.
-    pub back: Duration,
 }
 
 /// What an operator can tell a role. A role ignores those that are not for it.

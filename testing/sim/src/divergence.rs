@@ -777,7 +777,7 @@ fn a_gateway_that_ran_on_refuses_a_lost_bookmark_before_any_new_write() {
 /// Every hub begins another timeline, if it leads.
 async fn step_dates(sim: &Sim, to: u64) {
     let peers = sim.plan.cluster.peers();
-    let step = DateStep { to: Duration::from_secs(to), back: Duration::ZERO };
+    let step = DateStep { to: Duration::from_secs(to) };
     peers.for_each(|peer| sim.world().step_date(peer, step));
     sim.sleep(Duration::from_millis(10)).await;
 }

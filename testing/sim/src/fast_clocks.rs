@@ -136,9 +136,7 @@ mod tests {
                         service.sleep(POLL).await;
                         let to = service.now();
                         for peer in service.plan.cluster.peers() {
-                            service
-                                .world()
-                                .step_date(peer, DateStep { to, back: POLL * (RATE - 1) });
+                            service.world().step_date(peer, DateStep { to });
                         }
                     }
                 });

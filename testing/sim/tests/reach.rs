@@ -1,6 +1,8 @@
 //! A sweep proves something only about the paths that it reaches.
 
-use meridian_sim::{DEPOSED_LEADERS, REPLACEMENTS, ROLLBACKS, SNAPSHOTS, WIDE, assert_sweep};
+use meridian_sim::{
+    DEPOSED_LEADERS, FORGETFUL, REPLACEMENTS, ROLLBACKS, SNAPSHOTS, WIDE, assert_sweep,
+};
 
 #[test]
 fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
@@ -15,7 +17,6 @@ fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
         "election: sequencer",
         "election: stripe",
         "error: id reused",
-        "error: over quota",
         "error: too old",
         "fault: call lost with its gateway",
         "fault: store died while saving",
@@ -30,12 +31,23 @@ fn a_short_sweep_passes_and_reaches_every_kind_of_recovery() {
         "verdict: expired",
         "verdict: id forgotten",
         "verdict: id reused",
-        "verdict: over quota",
         "verdict: over budget",
         "verdict: rejected",
         "verdict: repeated for a resend",
     ];
     assert_sweep(0..320, &paths);
+}
+
+#[test]
+fn nothing_runs_twice_though_tables_forget_within_seconds_and_paused_clocks_stop() {
+    let paths = [
+        "answer: stamp",
+        "client: too old for a table that forgets",
+        "error: over quota",
+        "verdict: id forgotten",
+        "verdict: over quota",
+    ];
+    assert_sweep(FORGETFUL..FORGETFUL + 160, &paths);
 }
 
 #[test]

@@ -82,7 +82,7 @@ impl DateWatch {
         let expected = self.base.1 + (now - self.base.0);
         (date.abs_diff(expected) >= STEP || was_stopped).then(|| {
             self.base = (now, date);
-            let step = DateStep { to: date, back: expected.saturating_sub(date) };
+            let step = DateStep { to: date };
             ClockJump { step, may_be_resume: was_stopped || date > expected }
         })
     }
@@ -92,9 +92,9 @@ impl DateWatch {
 mod tests {
     use super::*;
 
-    /// Each reading is of both clocks. Each step is where to, how far back, and whether it may be a
+    /// Each reading is of both clocks. Each step is where to, and whether it may be a
     /// resume. All are in seconds. The process runs only at the readings, unless `is_only_busy`.
-    fn steps_of(readings: &[(u64, u64)], is_only_busy: bool) -> Vec<(u64, u64, bool)> {
+    fn steps_of(readings: &[(u64, u64)], is_only_busy: bool) -> Vec<(u64, bool)> {
         let mut watch = DateWatch::new(Instant::ZERO, Duration::from_secs(900));
         let (pulse, at) = (Pulse::default(), |now| Instant::ZERO + Duration::from_secs(now));
         let steps = readings.iter().filter_map(|&(now, date)| {
@@ -102,22 +102,22 @@ mod tests {
             (first..=now).for_each(|second| _ = pulse.read(at(second)));
             watch.step(at(now), Duration::from_secs(date), &pulse)
         });
-        steps.map(|it| (it.step.to.as_secs(), it.step.back.as_secs(), it.may_be_resume)).collect()
+        steps.map(|it| (it.step.to.as_secs(), it.may_be_resume)).collect()
     }
 
-    fn steps(readings: &[(u64, u64)]) -> Vec<(u64, u64, bool)> {
+    fn steps(readings: &[(u64, u64)]) -> Vec<(u64, bool)> {
         steps_of(readings, false)
     }
 
     #[test]
     fn each_step_is_noticed_once_in_either_direction() {
         let readings = [(0, 900), (4, 905), (5, 2_000), (9, 2_004), (10, 7), (11, 8)];
-        assert_eq!(steps(&readings), [(2_000, 0, true), (7, 1_998, false)]);
+        assert_eq!(steps(&readings), [(2_000, true), (7, false)]);
     }
 
     #[test]
     fn so_is_a_jump_of_both_clocks() {
-        assert_eq!(steps(&[(1, 901), (600, 1_500), (601, 1_501)]), [(1_500, 0, true)]);
+        assert_eq!(steps(&[(1, 901), (600, 1_500), (601, 1_501)]), [(1_500, true)]);
     }
 
     #[test]
@@ -128,6 +128,6 @@ mod tests {
     #[test]
     fn minutes_of_readings_show_no_step_until_the_small_ones_add_up() {
         let readings = Vec::from_iter((1..=340).map(|now| (now, 900 + now - now / 60)));
-        assert_eq!(steps(&readings), [(1_195, 5, false)]);
+        assert_eq!(steps(&readings), [(1_195, false)]);
     }
 }

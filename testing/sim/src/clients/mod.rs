@@ -102,7 +102,11 @@ pub(crate) fn start(sim: &Sim, end: Duration) -> Vec<TaskHandle> {
             }
             if sim.plan.forgets_after.is_some() {
                 client.stamps = Some(BTreeMap::new());
-                client.identity.borrow_mut().stamped = client.rng.pick(&[0.0, 0.9, 1.0, 1.0, 1.0]);
+                let identity = &mut *client.identity.borrow_mut();
+                let is_tight = identity.token.as_ref().is_some_and(SimToken::has_small_quota);
+                let shares: &[f64] =
+                    if is_tight { &[0.0, 0.0, 1.0] } else { &[0.0, 0.9, 1.0, 1.0] };
+                identity.stamped = client.rng.pick(shares);
             }
             clients.push(client);
         }

@@ -8,7 +8,8 @@ use meridian_model::{BlockNumber, Position, Stamp};
 
 use super::{ClientOperation, SimClient};
 
-const NAMES: usize = 4;
+/// More than a small quota has room for, if they have no stamps.
+const NAMES: usize = 6;
 /// The fraction of stamped requests that are followed by one with a stamp from the future.
 const FORGERIES: f64 = 0.03;
 
