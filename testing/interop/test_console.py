@@ -12,6 +12,7 @@ from playwright.sync_api import expect
 from harness import Cluster, eventually, settled
 
 SOME = re.compile(r"^[1-9]")
+LAST_DIGITS = re.compile(r"^…\d{3},\d{3}$")
 DOZENS = re.compile(r"^([2-9]\d|\d{3})$")
 FEW = re.compile(r"^\d$")
 
@@ -52,8 +53,10 @@ def test_it_shows_the_traffic_and_asks_nobody_but_its_own_node(busy, page):
     visit(page, busy.url("east-1"))
     expect(page.locator(".node.healthy")).to_have_count(9)
     for region in ["east", "central", "west"]:
-        for name in ["gateway", "stripe", "certifier", "kv", "index", "archive", "stream"]:
+        for name in ["gateway", "stripe"]:
             expect(stage(page, region, name).locator("b")).to_have_text(SOME)
+        for name in ["certifier", "kv", "index", "archive", "stream"]:
+            expect(stage(page, region, name).locator("b")).to_have_text(LAST_DIGITS)
     expect(page.locator(".chart").first.locator(".trace").first).to_have_attribute(
         "d", re.compile("L")
     )
