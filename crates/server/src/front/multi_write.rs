@@ -144,7 +144,7 @@ fn obstacle(error: &Error) -> Option<Error> {
 
 fn behind_another() -> Error {
     let why = "the earlier writes to its entity did not end in time; resend it after them";
-    Error::new(Code::Unavailable, why)
+    Error::new(Code::Unavailable, why).retry_after(Duration::ZERO)
 }
 
 impl Drop for MultiWrite {
