@@ -60,6 +60,7 @@ impl MergerHarness {
             index_queue,
             is_short_of_room,
             log_end,
+            resigned: None,
             date,
             live_timeline,
         };

@@ -30,6 +30,7 @@ fn readiness(region: Region) -> Readiness {
         index_queue,
         is_short_of_room,
         log_end,
+        resigned: None,
         date,
         live_timeline,
     }

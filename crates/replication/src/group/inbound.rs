@@ -81,6 +81,8 @@ impl RaftGroup {
             MsgAppendResponse if message.term == self.term() && self.is_leader() => {
                 self.on_rejection(now, sender, &message);
             }
+            // They would put off the election for as long as they went on arriving.
+            MsgHeartbeat | MsgAppend if self.resigned() == Some(message.term) => {}
             MsgHeartbeat => {
                 // The leader's commit index may assume records that only an earlier boot held.
                 if !for_this_boot || message.commit > self.node.last_index() {

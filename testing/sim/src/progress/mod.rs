@@ -5,6 +5,7 @@
 
 mod backlogs;
 mod bursts;
+mod congestion;
 mod rebuilds;
 mod recovery;
 mod replays;

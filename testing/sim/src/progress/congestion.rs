@@ -1,0 +1,74 @@
+//! One region's links abroad are narrowed to about half of what they carry. They lose nothing, so
+//! all that crosses them comes later and later, the leader's heartbeats included.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use meridian_model::api::Reply;
+use meridian_model::{Value, WriteTarget};
+
+use super::*;
+use crate::clients::{set, transact};
+use crate::load::{SteadyLoad, TIMEOUT, set_serial, shipment};
+
+/// In each region.
+const PER_S: u32 = 100;
+const VALUE_BYTES: usize = 2_000;
+const NARROWED_FOR: Duration = Duration::from_secs(12);
+
+/// Offers transactions while `is_on`, and notes when each verdict comes.
+async fn offer(
+    sim: Sim,
+    region: Region,
+    serials: SteadyLoad,
+    is_on: Rc<Cell<bool>>,
+    verdicts: Rc<RefCell<Vec<Duration>>>,
+) {
+    let mut calls = Vec::new();
+    while is_on.get() {
+        let (serial, photo) = (serials.next(), Value::Bytes(vec![0; VALUE_BYTES].into()));
+        let photo = set(WriteTarget::Key(shipment(-1 - serial % 64)), "photo", Some(photo));
+        let call = transact(None, Vec::new(), vec![set_serial(shipment(serial), serial), photo]);
+        let (caller, verdicts) = (sim.clone(), verdicts.clone());
+        calls.push(sim.spawn(async move {
+            let reply = caller.ask(gateway(&caller, region), call, TIMEOUT).await;
+            if matches!(reply, Some(Reply::Transact(_))) {
+                verdicts.borrow_mut().push(caller.now());
+            }
+        }));
+        sim.sleep(Duration::from_secs(1) / PER_S).await;
+    }
+    sim.join(&calls).await;
+}
+
+fn others_go_on(seed: u64, congested: Region, bytes_per_s: u32) {
+    tell(seed, SimPlan::demo(), async move |sim| {
+        let (serials, is_on) = (SteadyLoad::new(sim), Rc::new(Cell::new(true)));
+        let regions = [EAST, CENTRAL, WEST].map(|region| {
+            let verdicts = Rc::new(RefCell::new(Vec::new()));
+            let load = offer(sim.clone(), region, serials.clone(), is_on.clone(), verdicts.clone());
+            (region, verdicts, sim.spawn(load))
+        });
+        sim.sleep(Duration::from_secs(1)).await;
+        let links = links_abroad(sim, congested);
+        sim.world().network.limit_bandwidth(&links, Some(bytes_per_s));
+        sim.sleep(NARROWED_FOR).await;
+        for (region, verdicts, _) in regions.iter().filter(|it| it.0 != congested) {
+            let times = [&verdicts.borrow()[..], &[sim.now()]].concat();
+            let longest = times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
+            assert!(longest <= bound(sim), "{region:?} had no verdict for {longest:?}");
+        }
+        is_on.set(false);
+        sim.world().network.limit_bandwidth(&links, None);
+        sim.join(&regions.map(|(.., load)| load)).await;
+    });
+}
+
+#[test]
+fn a_congested_region_that_leads_holds_up_no_other() {
+    std::thread::scope(|scope| {
+        for (seed, bytes_per_s) in [(0, 60_000), (1, 100_000), (2, 140_000), (3, 180_000)] {
+            scope.spawn(move || others_go_on(seed, CENTRAL, bytes_per_s));
+        }
+    });
+}
