@@ -181,13 +181,16 @@ fn split(cluster: &Cluster, batch: &VerdictBatch) -> Vec<Bytes> {
 
 #[cfg(test)]
 mod tests {
+    use meridian_model::Lane;
     use meridian_model::api::IdempotencyKey;
     use meridian_model::cluster::ClusterFile;
     use meridian_model::{ClusterId, Date, Entry, Origin, Outcome, Position, Region, RequestId};
-    use meridian_protocol::CorrelationId;
+    use meridian_protocol::disk::RecoveredDisk;
     use meridian_protocol::records::{
         BatchRun, CommitBatch, LogHash, ReplyTo, StripeGrowth, Watermark,
     };
+    use meridian_protocol::{CorrelationId, Message, TapeMessage};
+    use meridian_replication::{DiskQueue, Tape};
 
     use super::*;
 
@@ -204,6 +207,40 @@ mod tests {
             result: Ok(Outcome::Committed { position: Position(nth) }),
             writes: (0..nth % 7).map(write).collect(),
         }
+    }
+
+    #[test]
+    fn old_batches_are_split_once_for_stripes_that_are_behind_and_a_portion_in_each_turn() {
+        let (stripes, folds, verdicts) = (5, 300, 40);
+        let file = ClusterFile::example(ClusterId(1), &["east"], 1, stripes);
+        let mut hub = CommitBatchPublisher::new(Arc::new(Cluster::new(file).unwrap()));
+        let verdicts_in_a_fold = (0..verdicts as u64).map(verdict).collect();
+        let batch =
+            codec::encode(&VerdictBatch { verdicts: verdicts_in_a_fold, ..Default::default() });
+        let portion = CatchUpPace::PORTION_BYTES / batch.len() * verdicts;
+        let mut tape = Tape::open(TapeId::VerdictBatches, &RecoveredDisk::empty(), 0);
+        tape.extend(vec![batch; folds], &mut DiskQueue::default());
+        for stripe in (0..stripes).map(Stripe) {
+            let (after, rewind) = (Index(u64::from(stripes - 1 - stripe.0) * 7), true);
+            let replica = Peer::Stripe { region: Region(0), stripe, lane: Lane(0) };
+            let follow = TapeMessage::Follow { after, done: after, rewind };
+            hub.publisher.requested(Instant::ZERO, replica, &follow);
+        }
+        let (mut sent, mut split) = (Vec::new(), Vec::new());
+        for millis in 0..900 {
+            hub.tick(Instant::from_micros(millis * 1_000), tape.committed(), &mut sent);
+            split.push(Work::VerdictsSplit.take());
+        }
+        assert!(split.iter().all(|in_a_turn| *in_a_turn <= portion), "{split:?}");
+        assert_eq!(split.iter().sum::<usize>(), folds * verdicts);
+        let records = |effect: &Effect| match effect {
+            Effect::Send {
+                message: Message::Tape(_, TapeMessage::Records { records, .. }),
+                ..
+            } => records.len(),
+            other => panic!("{other:?}"),
+        };
+        assert_eq!(sent.iter().map(records).sum::<usize>(), 5 * folds - (7 + 14 + 21 + 28));
     }
 
     #[test]

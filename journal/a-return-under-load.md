@@ -1,0 +1,89 @@
+# A machine's return must add no work that feeds itself
+
+**The problem.** On 108 machines at the whole peak, losing a hub cost 0.6 s. Its return, 15 s later, began a storm in which 312,000
+transactions failed. An independent review traced it on real processes. The sequencer's leader filled the returner's window of 256 appends, up to
+64 MiB, from disk in one turn of 0.6 to 1.3 s, and was deposed. Three reactions kept that going: each successor sent the window again, leadership fled from
+whoever was busiest, and each change of leader logged every pending transaction again. In one second, 13,309 of 17,505 verdicts were repeats.
+
+**The rule.** No turn's work may depend on how far behind anybody is, and no reaction to slowness may add work.
+
+## How the simulator sees it
+
+Its roles had cost no time, so no turn was ever long. Now [a hub can have a core](../testing/sim/src/world/shared_core.rs) that charges for the bytes that it
+receives or reads from disk, and for each verdict that it learns or splits. In [the stories](../testing/sim/src/progress/returns.rs) a thousand transactions a
+second each stand for forty, and keep every hub 64% busy. All four failed on the code as it was.
+
+They show the trigger and the repeats, but **not the whole storm:** the stalled leader kept its place, probably because the returner was too busy to vote.
+The fleeing is shown apart, [on a bare group](../crates/replication/tests/replicas/returning.rs).
+
+## What each change gained
+
+Simulated time, one seed. Turns are those of the hubs that stayed. Each row adds one change, and a dash is a figure that it does not touch.
+
+| | a hub returns after 15 s: longest turn | longest wait | a lane's stripes return after 6 s: verdicts split again | a hand-over: verdicts repeated |
+|---|---|---|---|---|
+| as it was | 444 ms | 528 ms | 6,978 | 16 |
+| old commit batches come from peers, or are split once | 443 | 524 | 577 | - |
+| Raft's catch-up is paced | **7.7** | **62** | - | 21 |
+| sequencers drop copies | 6.9 | 60 | 407 | **0** |
+
+The second row's first two figures are from an earlier form of the story, and its third was taken with the next change in. The hub caught up in 21 s before and
+18 s after: its own certifier sets that, and not the pace.
+
+## Catching up
+
+- **Smaller appends,** one line, were tried by the review. That ends the long turn, but bounds neither the rate nor all followers together.
+- **Steering the library,** by refusing its reads or resizing its window, was considered. It sends from three places of its own, its reads do not say whom they are
+  for, and each heartbeat's answer opens a full window by one more append.
+- **[The group sends for itself.](../crates/replication/src/group/streaming.rs)** Chosen. It replaced the forged acks, and three ways round the library's probing.
+
+A follower may have 4 MiB of committed records on the way, which over 120 ms is 35 MB/s, against about 4 at the peak. [One pace](../crates/replication/src/catch_up_pace.rs)
+covers all followers of a group. A fixed rate alone would never end behind a log that grows faster, so growth cuts the pauses short.
+
+**A wrong guess:** that an empty append could stand in for the one real append that the library let through on each heartbeat. A hub that is stuck at its gate judged
+by the last waiting append's records that it should copy verdicts instead. With an empty one last it did not, and east's p99 in a rejoin went from 58 to 143 ms. It now goes by the index.
+
+Other tapes keep their own limits: 256 KiB a follower in a turn, and a window. One shared pace of 32 MiB/s there would have slowed a region's rejoin, whose three hubs each
+took 17 MB/s from one source. That was reckoned, not run.
+
+## Commit batches
+
+Storing them on hubs would make "split once" exact, but add about 30% to a hub's writes, always, for a rare fault. A stripe's peers store them already. So a replica that is
+over 500 folds behind prefers those. When a hub must split again, it serves whoever is furthest behind first, so the stripes gather into one pack and share each split.
+A replica more than 8 MiB behind that pack costs a further split.
+
+## Leadership
+
+Pings wait for the role's thread, so a leader always looked furthest: 618 ms against 329, on loopback. Fitness now uses [a distance](../crates/replication/src/links.rs), the least
+round trip of the last 5 to 10 s. Whatever a round trip exceeds that by, past 690 ms, counts at once, since no thread that slow stays leader. A transfer that gains under a
+second of latency waits while any member catches up, and a replica makes one in two minutes.
+
+**A wrong guess:** that the least should be forgotten when a link breaks, so that a sudden slowing is believed at once. At 300 ms each way some links seemed to break and
+others did not. Replicas then disagreed about equal links, and a region that had needed no election missed promise 19's bound.
+
+A limit of one transfer a minute for the whole group was not built. It would let leadership go round for ever, only slowly, and the rule for stalls already had the memory that was needed.
+
+## Copies
+
+A sequencer's leader [remembers](../crates/log/src/undecided.rs) what is queued, or sealed and undecided. A new one reads that from the last 2 MiB of blocks, so followers pay nothing
+meanwhile. "Decided" means by any hub. Were it the leader's own certifier, one that had fallen behind would keep a gateway that missed a verdict from ever asking again.
+
+## A congested leader
+
+With the leading region's links narrowed to 30 to 90% of what its blocks need, commits trickled on, and the allowance grew with the measured round trip. The longest that another region
+then went without a verdict, on four widths, where promise 19 allows 3.6 s:
+
+| | 60 kB/s | 100 | 140 | 180 |
+|---|---|---|---|---|
+| with all the changes above | 5.8 s | 6.9 | 3.9 | 5.1 |
+| a leader goes by its oldest record, and the round trips that it was elected with | 2.8 | 4.1 | 3.1 | 1.9 |
+| and other hubs pass on that it has resigned | 1.2 | 1.0 | 1.3 | 1.6 |
+
+The second change matters because a leader's last seconds of heartbeats are still in the queue when it steps down.
+
+## What is left
+
+- The returner's own turns are bounded by constants, but large ones: it copies 64 verdict batches in each. At the stories' prices that took up to 0.8 s.
+- Each Raft group has its own pace, so a thread that leads several groups may spend that share on each.
+- A follower of a tape that changes source on a narrow link is still [sent records that are queued elsewhere](bugs/rewinds-clog-the-link.md).
+- If every link out of a congested leader's region is as slow as its own, the news of its resignation is as late as its heartbeats.
