@@ -81,9 +81,13 @@ then went without a verdict, on four widths, where promise 19 allows 3.6 s:
 
 The second change matters because a leader's last seconds of heartbeats are still in the queue when it steps down.
 
+Those four runs flattered it. Of sixteen, the longest waits were 0.8 to 3.4 s, and one was over 4. There the new leader had stopped folding to hand back to a hub behind the congested
+link, whose reports were seconds old and whose long round trip excused its lag. A leader that is committing now passes over a member that has acked nothing in its term.
+
 ## What is left
 
 - The returner's own turns are bounded by constants, but large ones: it copies 64 verdict batches in each. At the stories' prices that took up to 0.8 s.
 - Each Raft group has its own pace, so a thread that leads several groups may spend that share on each.
 - A follower of a tape that changes source on a narrow link is still [sent records that are queued elsewhere](bugs/rewinds-clog-the-link.md).
+- A successor may lack a record for each millisecond of its round trip, so a congested one that has acked something can still be chosen.
 - If every link out of a congested leader's region is as slow as its own, the news of its resignation is as late as its heartbeats.

@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use meridian_model::{Instant, Peer};
+use meridian_model::{Index, Instant, Peer};
 use meridian_protocol::timing::FAILURE_TIMEOUT;
 use meridian_protocol::{Advantage, Fitness, Obstacles, ReplicaState};
 
@@ -260,6 +260,8 @@ impl RaftGroup {
             member.replica_state == ReplicaState::Registered
                 && !(lacks_quorum || cannot_write)
                 && self.is_nearly_level(member)
+                // One behind a congested link may still be sending reports from an earlier term.
+                && (member.progress.acked > Index::ZERO || !self.has_committed_in_term())
         })
     }
 

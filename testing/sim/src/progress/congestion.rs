@@ -67,7 +67,7 @@ fn others_go_on(seed: u64, congested: Region, bytes_per_s: u32) {
 #[test]
 fn a_congested_region_that_leads_holds_up_no_other() {
     std::thread::scope(|scope| {
-        for (seed, bytes_per_s) in [(0, 60_000), (1, 100_000), (2, 140_000), (3, 180_000)] {
+        for (seed, bytes_per_s) in (0..12).zip([60_000, 100_000, 140_000, 180_000].repeat(3)) {
             scope.spawn(move || others_go_on(seed, CENTRAL, bytes_per_s));
         }
     });
