@@ -89,7 +89,8 @@ were found in sweeps, and have no test of their own. `testing/sim/src/progress/t
 `a_near_region_votes_but_accepts_no_fold_as_the_other_moves_away`. `crates/replication/tests/replicas/slow_disks.rs`:
 `slow_disks_elect_a_leader_and_keep_it`. `crates/replication/tests/replicas/rivals.rs`: `one_that_knows_it_cannot_win_declines_a_candidates_invitation`.
 `crates/log/tests/merge_lag.rs`: `nobody_lags_until_a_detour_that_ends_a_cut_has_had_time_to_carry_the_blocks`. `rivals.rs` also has `the_late_heartbeats_of_a_leader_that_has_resigned_hold_up_no_pre_vote`, and `crates/replication/tests/router.rs` has `batches_take_a_detour_as_soon_as_their_receiver_is_heard_by_it`.
-What is left is shown by `one_good_link_between_two_distant_regions`, in `grey.rs`, and by that seed, in `seeds.rs`. Both are expected to fail.
+What is left is shown by that seed, in `seeds.rs`, which is expected to fail. `one_good_link_between_two_distant_regions`, in `grey.rs`, failed in one run of 75.
+It has passed all its 500 since [leaders were judged by their oldest record](../a-return-under-load.md#a-congested-leader). Which change did that was not traced.
 
 ## Cost
 

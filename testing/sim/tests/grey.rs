@@ -77,11 +77,8 @@ fn one_good_link_between_two_regions() {
 }
 
 /// Finding the detour takes up to 6 s of the 13. If it leads to the region without the leader, a
-/// commit may take seven crossings more. That passes the bound in about one run in 75. No story forces
-/// it yet, so this tries seeds until one shows it.
-// Known issue: far-elections.
+/// commit may take seven crossings more. No story forces that, so this tries many seeds.
 #[test]
-#[should_panic(expected = "stalled past")]
 fn one_good_link_between_two_distant_regions() {
     const SEEDS: u64 = 500;
     let next_seed = AtomicU64::new(0);
