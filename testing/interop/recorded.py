@@ -15,6 +15,7 @@ import tempfile
 import time
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from concurrent.futures import Future
 from contextlib import ExitStack, contextmanager
 from functools import partial
@@ -187,10 +188,19 @@ def breaches(record):
         if position and call["kind"] != "sql" and not call.get("is_attempt"):
             positions.append((call, position))
     yield from disorder(positions)
+    yield from idle_callers(record["calls"])
     yield from (("15 invented entry", entries) for entries in placed.values())
     yield from (("17 wrong watch", k) for k, it in record["watches"].items() if it != record["log"])
     if not record["is_sound"]:
         yield "15 the stores differ, or a node stopped by itself", None
+
+
+def idle_callers(calls: list[dict]) -> Iterator[tuple[str, object]]:
+    """A caller whose every request is turned away would break no other rule."""
+    changes = [it for it in calls if "outcome" in it]
+    served = {(it["caller"], it["kind"]) for it in changes if it["outcome"] == "committed"}
+    for idle in {(it["caller"], it["kind"]) for it in changes} - served:
+        yield "19 nothing committed", idle
 
 
 def disorder(positions):
@@ -228,6 +238,7 @@ def missed_plants(record):
         "15 invented entry": lambda: spoilt["calls"].remove(commit()),
         "17 wrong watch": lambda: spoilt["watches"]["Grpc-west"].pop(5),
         "18 wrong history": lambda: last("history")["changes"].pop(0),
+        "19 nothing committed": lambda: commit().update(caller="idle", outcome="no effect"),
         "D15 had an effect": lambda: commit().update(outcome="no effect"),
         "D35 wrong SQL view": lambda: last("sql")["entities"].update({KEYS[0]: {}}),
     }

@@ -94,10 +94,17 @@ class Python:
             tag = begin(seen.position, seen.entities)
             for key in keys:
                 attempt.write(meridian.update(key).set(by=tag))
+            assert {attempt.get(key, "by") for key in keys} == {tag}, "it missed its own writes"
 
         return self.result(self.settle(lambda: self.hasty().transact(body)))
 
     def read(self, keys, latest):
+        """A function that writes nothing must be as fresh as a `latest` read."""
+        if latest and random.random() < 0.5:
+            with suppress(meridian.Refused, meridian.Unknown, meridian.Contended):
+                done = self.hasty().transact(lambda attempt: attempt.read(keys).entities)
+                return done.position, done.value
+            return None
         with suppress(meridian.Refused):
             seen = self.hasty().read(keys, latest=latest)
             return seen.position, seen.entities
@@ -137,6 +144,7 @@ class CommandLine(ReadsThenCommits):
             status, answer = self.run(*words, *used_id)
             if status == 4 and not used_id:
                 used_id.append("--id={client}:{sequence}".format(**answer["id"]))
+                used_id.append(f"--stamp={answer['id']['stamp']}")
             if "error" in answer:
                 return [UNKNOWN if status == 4 else NO_EFFECT]
             return [(answer.get("outcome", "committed"), answer["position"])]
@@ -197,6 +205,7 @@ class Grpc(ReadsThenCommits):
         addresses = (url.removeprefix("http://") for url in demo.gateways(region))
         self.channels = [grpc.insecure_channel(address, options) for address in addresses]
         self.name, self.sequence, self.bookmark, self.types = secrets.token_hex(), 0, "", messages()
+        self.stamp = ""
 
     def invoke(self, shape, method, request, timeout=4):
         stub = getattr(random.choice(self.channels), shape)(
@@ -226,6 +235,7 @@ class Grpc(ReadsThenCommits):
         responses = self.exchange(method, [request | common for request in requests])
         if answered := [it.bookmark for it in responses if not isinstance(it, tuple)]:
             self.bookmark = ",".join(answered)
+            self.stamp = next(it.stamp for it in responses if not isinstance(it, tuple))
         return responses
 
     def change(self, method, requests):
@@ -241,9 +251,14 @@ class Grpc(ReadsThenCommits):
             results = map(result, self.call(method, *doubts))
             return [next(results) if old == UNKNOWN else old for old in known]
 
+        if not self.stamp:
+            [answer] = self.exchange("Stamp", [{}])
+            if isinstance(answer, tuple):
+                return [NO_EFFECT] * len(requests)
+            self.stamp = answer.stamp
         for request in requests:
             self.sequence += 1
-            request["id"] = {"client": self.name, "sequence": self.sequence}
+            request["id"] = {"client": self.name, "sequence": self.sequence, "stamp": self.stamp}
         return until_settled(send)
 
     def write(self, tags, regional):
