@@ -148,7 +148,7 @@ class AdversarialClient(Client):
             first["got"]["position"],
             {**sent, "page": first["got"]["next_page"], "limit": 9},
         )
-        good = [{}, {"at": at}, {"at_least": at}, {"at_least": at // 2}]
+        good = [{}, {"at": at}, {"at_least": at}, {"at_least": self.shared.seen_by(at - 1)}]
         wrong = [{"at": at - 1}, {"at": at + 1}, {"at_least": at + 1}, another]
         (good if "latest" in which else wrong).append({"latest": True})
         for ways, notes in ((good, {}), (wrong, {"bad": True})):

@@ -72,7 +72,7 @@ def the_past_is_kept(r):
     """All of it for reads, histories and these watches; and 90 s of it, by a true clock, for searches."""
     leapt_at = min((row["end"] for row in r.faults("leap", "racing clock")), default=float("inf"))
     for row in r.of(*QUERIES):
-        if row["status"] != 410:
+        if row["status"] != 410 or "at_time" in row["sent"]:
             continue
         earlier, kept = r.rows.get(row.get("after_page")), row["got"]["error"].get("kept")
         position = earlier["got"]["position"] if earlier else row["sent"].get("at")

@@ -11,6 +11,7 @@ from clients import COMMON_ACTIONS, FINAL, ORDINARY_MIXES, PREFIX, Client, Share
 from conformance_clients import CONFORMANCE_MIXES, ConformanceClient
 from contention_clients import CONTENTION_MIXES, ContentionClient
 from liveness import started
+from order_clients import ORDER_MIXES, OrderClient
 
 ANSWER_TIMEOUT = 30
 HEALTH_TIMEOUT = 180
@@ -83,6 +84,7 @@ class Auditor:
             ContentionClient: CONTENTION_MIXES,
             ConformanceClient: CONFORMANCE_MIXES,
             AdversarialClient: ADVERSARIAL_MIXES,
+            OrderClient: ORDER_MIXES,
         }
         for region in self.cluster.regions:
             for kind, mixes in mixes_by_kind.items():

@@ -8,6 +8,7 @@ from collections import Counter
 
 import api_checks
 import checks
+import order_checks
 import planted
 from adversarial_clients import CRATES
 from replay import Replay, id_of
@@ -20,7 +21,7 @@ def check_record(rows):
     replay = Replay(rows)
     describe(replay)
     passed = True
-    for check in checks.CHECKS + api_checks.API_CHECKS:
+    for check in checks.CHECKS + api_checks.API_CHECKS + order_checks.ORDER_CHECKS:
         breaches = list(check(replay))
         print(f"{check.__name__}: {len(breaches) or 'no'} breaches")
         for what, evidence in breaches[:SHOWN]:
@@ -55,6 +56,7 @@ def describe(replay):
     print(f"refusals by a full wait queue: {sum('waiting to write' in it for it in errors)}")
     print(f"verifies: {sum('agree' in row['got'] for row in replay.of('verify'))}")
     describe_adversarial(replay)
+    describe_order(replay)
     if waits := [
         (wait, requirement["bound"]) for requirement, wait, _ in checks.stalls(replay) if wait
     ]:
@@ -76,6 +78,19 @@ def describe_adversarial(replay):
     conflicts = (row["got"].get("conflicts") for row in replay.of("transact"))
     lone = sum(len(it) == 1 and it[0]["entity"] in CRATES for it in conflicts if it)
     print(f"rejections for one attribute that is seldom written: {lone}")
+
+
+def describe_order(replay: Replay) -> None:
+    kinds = {
+        "guessed positions": replay.guess_of,
+        "reads at a time": lambda row: "at_time" in row["sent"],
+        "conditions after writes": lambda row: "after_writes" in str(row["sent"].get("conditions")),
+        "stamped ids": lambda row: "stamp" in row["sent"].get("id", {}),
+    }
+    for name, is_one in kinds.items():
+        statuses = Counter(row["status"] for row in replay.of(*checks.CALLS) if is_one(row))
+        print(f"{name}: {dict(statuses.most_common())}")
+    print(f"repeats of an entity in one call: {len([*order_checks.repeats_in_one_call(replay)])}")
 
 
 def straddles(replay):

@@ -1,14 +1,16 @@
 """The promises. Each check yields what is wrong, and the row or entry that shows it."""
 
 import json
+import unicodedata
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
+from functools import cache
 from itertools import accumulate
 
 from authorization_clients import HOLDERS
 from clients import FINAL
-from replay import id_of, net
-from semantics import effects, objections
+from replay import Replay, id_of, net
+from semantics import effects, first_objection, objections, own_value
 from wire import SUFFIX_LETTERS
 
 QUERIES = ("read", "search", "history")
@@ -47,6 +49,11 @@ def essentials(got, without_values):
     return got
 
 
+def is_past_quota(r: Replay, row: dict) -> bool:
+    """Whether its token had been sent as many names as its quota is sure to hold."""
+    return any(it["holder"] == row["holder"] and it["end"] < row["end"] for it in r.full_quotas)
+
+
 def resends_run_once(r):
     for position, entry in r.log.items():
         if r.logged[id_of(entry)] != position:
@@ -67,7 +74,7 @@ def resends_run_once(r):
             claims[client].append((min(row["start"] for row in sends), floor))
     settled = {client: newest_before(floors) for client, floors in claims.items()}
     for (client, sequence), sends in r.sends.items():
-        for row in (row for row in sends if row["status"] == 410):
+        for row in (row for row in sends if row["status"] == 410 and not is_past_quota(r, row)):
             if client not in settled or settled[client](row["end"]) <= sequence:
                 yield "its id was forgotten, though its client had not settled it", row
 
@@ -101,7 +108,9 @@ def twins_are_told_apart(r):
 def doubts_are_settled(r):
     for sends in r.sends.values():
         statuses = {row["status"] for row in sends}
-        if sends[-1].get("is_twin") and 400 in statuses:
+        if (sends[-1].get("is_twin") or r.guess_of(sends[-1])) and 400 in statuses:
+            continue
+        if 410 in statuses and is_past_quota(r, sends[-1]):
             continue
         if statuses & {None, 504} and not statuses & set(FINAL):
             yield "still unknown", sends[-1]
@@ -142,10 +151,12 @@ def rejections_are_needed(r):
         if got["outcome"] == "declined" and reason not in objections(r, row, before):
             yield f"it could be declined only for {objections(r, row, before)}", row
         told = got.get("conflicts", got.get("found", []))
+        made = first_objection(r, row, before)[1] if "found" in got else ()
+        values = [own_value(r, it, before, made) for it in told]
         if got.get("values_omitted"):
-            if sum(size_on_the_wire(r.value(it, before)) + 8 for it in told) <= 1024:
+            if sum(size_on_the_wire(value) + 8 for value in values) <= 1024:
                 yield "it leaves out values that are small", row
-        elif any(it.get("value") != r.value(it, before) for it in told):
+        elif [it.get("value") for it in told] != values:
             yield "it was told a value that the attribute did not have", row
 
 
@@ -182,7 +193,8 @@ def reads_are_snapshots(r):
             at not in (None, position) or position < row["sent"].get("at_least", 0)
         ):
             yield "it is not the position that was asked for", row
-        if row["status"] == 410 and "kept" not in row["got"]["error"]:
+        is_by_time = "at_time" in row["sent"]
+        if row["status"] == 410 and "kept" not in row["got"]["error"] and not is_by_time:
             yield "too old, with no range", row
 
 
@@ -193,9 +205,16 @@ def with_earlier_pages(r, row, part):
     return listed + row["got"][part], positions | {row["got"]["position"]}
 
 
+@cache
+def words(text: str) -> set[str]:
+    """Whatever their case, form or accents. The audit's are all Latin, with spaces between."""
+    letters = unicodedata.normalize("NFKD", text.casefold())
+    return set("".join(it for it in letters if not unicodedata.combining(it)).split())
+
+
 def matches(state, search):
     values = {name: field["value"] for name, field in state.items()}
-    has_words = set(search.get("text", "").split()) <= set(values.get("description", "").split())
+    has_words = words(search.get("text", "")) <= words(values.get("description", ""))
     return has_words and search.get("where", {}).items() <= values.items()
 
 
@@ -361,7 +380,8 @@ def bookmarks_are_honoured(r):
             covers[row["n"]] = tuple(map(max, zip(*(covers[part] for part in row["parts"]))))
             continue
         floor, at_risk, lost = covers[row["bookmark_row"]]
-        if row["status"] == 400 and not (at_risk or row.get("bad") or row.get("is_twin")):
+        is_excused = at_risk or row.get("bad") or row.get("is_twin")
+        if row["status"] == 400 and not (is_excused or r.guess_of(row)):
             yield "a good request was called invalid", row
         if row["status"] not in FINAL:
             continue

@@ -86,7 +86,8 @@ class Client:
     def resend(self, first):
         region = self.resend_region(first["kind"])
         sent = {name: part for name, part in first["sent"].items() if name != "timeout_ms"}
-        return self.call(first["kind"], sent, region, bookmarked=False)["status"] in (*FINAL, 410)
+        status = self.call(first["kind"], sent, region, bookmarked=False)["status"]
+        return status in (*FINAL, 410) or (status == 400 and "guess" in first)
 
     def settle_one(self):
         if self.in_doubt and self.resend(self.in_doubt[-1]):
@@ -138,7 +139,9 @@ class Client:
 
     def write_many(self):
         """One call to `/v1/writes`. Its writes are later resent alone, and sometimes together."""
-        keys = self.random.choices(SHIPMENTS, k=self.random.randint(2, 12))
+        self.write_to(self.random.choices(SHIPMENTS, k=self.random.randint(2, 12)))
+
+    def write_to(self, keys: list[str]) -> None:
         writes = [{"entity": key, "set": self.shipment(), "id": self.next_id()} for key in keys]
         options = {"ack": self.allowed_ack(self.random.choice(["global", "regional"]))}
         # A plain write to a transactional attribute must fail, and take no other with it.

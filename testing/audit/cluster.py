@@ -85,6 +85,14 @@ class Cluster:
         groups = (role[it] for role in roles for it in role.keys() & GROUPS)
         return roles and all(roles) and all(it["replica_state"] == "registered" for it in groups)
 
+    def is_ready(self, node: str) -> bool:
+        try:
+            with contextlib.closing(self.connect(node)) as connection:
+                connection.request("GET", "/readyz")
+                return connection.getresponse().status == 200
+        except (OSError, http.client.HTTPException):
+            return False
+
     def command(self, *words):
         return [self.binary, "--cluster", self.file, "--json", *words]
 

@@ -25,7 +25,10 @@ class Operator(Auditor):
     def __init__(self, demo, record, seed):
         super().__init__(demo, record, seed)
         self.demo, self.changed_at, self.requirements = demo, 0, []
-        self.has_bad_disk = False
+        self.bad_disks: dict[str, str] = {}
+        """The fault of each node's disk, until the cluster is next healthy."""
+        self.advised_since: dict[str, float] = {}
+        record.add("date", seconds=time.time())
 
     @contextlib.contextmanager
     def change(self):
@@ -60,7 +63,8 @@ class Operator(Auditor):
         with self.change():
             nodes = self.demo.ask("fault", *words)["faults"][0]["nodes"]
         self.note(" ".join(words), "fault", fault=kind, nodes=nodes)
-        self.has_bad_disk |= kind in ("wipe", "old_disk")
+        if kind in ("wipe", "old_disk"):
+            self.bad_disks |= dict.fromkeys(nodes, kind)
         return nodes
 
     def heal(self):
@@ -185,27 +189,28 @@ class Operator(Auditor):
         self.note(f"vouch {region}")
         self.demo.ask("vouch", region)
 
-    def vouch_beside_a_bad_disk(self) -> None:
-        """With every node up, promise 19 lets a group wait only if it has an empty or old disk."""
-        advised_since: dict[str, float] = {}
-
-        def is_healthy() -> bool:
-            status, now = self.cluster.status(), self.record.now()
-            for region in REGIONS:
-                if f"meridian vouch {region}" not in str(status):
-                    advised_since.pop(region, None)
-                elif now > advised_since.setdefault(region, now) + STALL_SECONDS:
-                    self.vouch(region)
-                    del advised_since[region]
-            return bool(status.get("healthy"))
-
-        self.expect("healthy beside a bad disk", 22, is_healthy, HEALTH_TIMEOUT)
+    def vouch_if_asked(self, regions: set[str]) -> dict:
+        """Follows the runbook once `status` has asked for a while. Returns that status."""
+        status, now = self.cluster.status(), self.record.now()
+        asking = (it for it in regions if f"meridian vouch {it}" in str(status))
+        self.advised_since = {it: self.advised_since.get(it, now) for it in asking}
+        for region in [it for it, at in self.advised_since.items() if now > at + STALL_SECONDS]:
+            old = [it for it in self.demo.machines(region) if self.bad_disks.get(it) == "old_disk"]
+            for node in old:
+                self.fault("kill", node)
+            self.vouch(region)
+            if old:
+                self.heal()
+            del self.advised_since[region]
+        return status
 
     def recover(self):
+        """With every node up, promise 19 lets a group wait only if it has an empty or old disk."""
         self.heal()
-        if self.has_bad_disk:
-            self.vouch_beside_a_bad_disk()
-        self.has_bad_disk = False
+        if regions := {self.demo.homes[node] for node in self.bad_disks}:
+            is_healthy = lambda: self.vouch_if_asked(regions).get("healthy")
+            self.expect("healthy beside a bad disk", 22, is_healthy, HEALTH_TIMEOUT)
+        self.bad_disks.clear()
         self.expect_health()
         self.record.add("objects", digests=self.demo.objects())
 
@@ -213,12 +218,14 @@ class Operator(Auditor):
         self.fault("wipe", region)
         return self.record.now()
 
-    def rebuild(self, region, destroyed_at, survivor, interrupted=False):
+    def rebuild(self, region, destroyed_at, survivor, interrupted=False, has_restarted=False):
         """First notes how far the log had come: what the region acked beyond that may be lost."""
         probe, reads = self.probe(survivor), []
         latest = {"entities": ["audit/hot/0"], "latest": True}
 
         def reads_latest():
+            if has_restarted:
+                self.vouch_if_asked({survivor})
             reads.append(probe.call("read", latest))
             return reads[-1]["status"] == 200
 
@@ -310,6 +317,20 @@ def a_region_loses_power_while_another_is_away(op):
     op.expect_progress(a, b)
 
 
+def a_machine_restarts_while_its_neighbour_is_down(op: Operator) -> None:
+    """The restarted disk may be an old copy, so its groups wait until they are told that it is not."""
+    a, b, c = op.regions()
+    down, restarted = op.random.sample(op.demo.hosts(op.random.choice(["hub", "stripe"]), a), 2)
+    op.fault("kill", down)
+    op.wait(1, 2)
+    op.revive(*op.fault("kill", restarted))
+    advice = f"meridian vouch {a}"
+    op.expect(f"status says `{advice}`", 19, lambda: advice in str(op.cluster.status()))
+    op.expect_answers(b, c)
+    op.vouch(a)
+    op.expect_answers(a)
+
+
 def bad_disks_in_turn(op):
     region = op.regions()[0]
     for kind in op.random.sample(["wipe", "old_disk", "old_disk"], 3):
@@ -390,6 +411,7 @@ OVERLAPPING_FAULTS = [
     everything_dies_twice,
     a_cut_off_region_loses_power_and_a_disk,
     a_region_loses_power_while_another_is_away,
+    a_machine_restarts_while_its_neighbour_is_down,
     bad_disks_in_turn,
     a_bad_disk_and_a_blackout,
     crashes_during_a_refill,

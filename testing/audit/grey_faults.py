@@ -3,11 +3,15 @@
 import itertools
 import time
 from collections import Counter
+from collections.abc import Iterator
+from functools import partial
 
+from auditor import ANSWER_TIMEOUT
 from authorization_clients import WRITE_ONLY
-from clients import PREFIX
+from clients import PREFIX, Client
 from contention_clients import HOTTEST, ContentionClient
 from demo import REGIONS
+from faults import Operator
 from liveness import started
 from targeted_faults import OUTAGES, merger_leader
 
@@ -16,8 +20,8 @@ BLOCKED_DIALS = ["bar_out", "bar_in"]
 MINUTE, HOUR, DAY, YEAR = 60, 3600, 86_400, 365 * 86_400
 CROWD = 20
 STOP_SECONDS = 2
-# What docs/operations/security.md says that a MiB holds.
-QUOTA_CLIENTS = 2**20 // 384
+# What docs/operations/security.md says that a MiB holds: clients, and names without stamps.
+QUOTA_CLIENTS, QUOTA_NAMES = 2**20 // 384, 2**20 * 3 // 4 // 176
 
 
 def leaders(op):
@@ -193,9 +197,66 @@ def a_crowd_contends_for_one_field(op):
     op.require(what, 21, is_fair and 2 * crowded.total() >= calm.total() > 0)
 
 
+def numbers_of_names(op: Operator, holder: str) -> Iterator[int]:
+    """Notes in the record when a holder has taken as many as its quota is sure to keep."""
+
+    def noted(number: int) -> int:
+        if number == int(0.9 * QUOTA_CLIENTS):
+            op.record.add("full quota", holder=holder)
+        return number
+
+    return map(noted, itertools.count())
+
+
+def a_token_is_forgotten_and_resends(op: Operator) -> None:
+    """It stamps a new name for each request. None is refused, and after crashes none runs again."""
+    region, write = op.regions()[0], {"entity": f"{PREFIX}roamed", "set": {"a": 1}}
+    op.mint("roamer", rights="workload", quota=["--ids-mib", "1"])
+    roamers, numbers = [op.probe(region) for _ in range(64)], numbers_of_names(op, "roamer")
+    requests = [("write", {**write, "ack": "regional"}), ("transact", {"writes": [write]})]
+    firsts: list[dict] = []
+
+    def roam(probe: Client) -> None:
+        probe.http.holder = "roamer"
+        while region not in probe.http.stamps:
+            probe.call("read", {"entities": [write["entity"]]}, None, False)
+        while (number := next(numbers)) < 2 * len(requests) * QUOTA_CLIENTS:
+            kind, sent = requests[number % len(requests)]
+            name = {"client": f"roamer:audit-roamer-{number}", "stamp": probe.http.stamps[region]}
+            send = partial(probe.call, kind, {**sent, "id": name | {"sequence": 1}}, None, False)
+            # A refusal for overload passes. One for want of room would not.
+            until = op.record.now() + ANSWER_TIMEOUT
+            while (row := send())["status"] == 429 and op.record.now() < until:
+                pass
+            (probe.in_doubt if row["status"] in (None, 504) else firsts).append(row)
+            if row["status"] == 429:
+                return
+
+    def is_forgotten(first: dict) -> bool:
+        return roamers[0].call(first["kind"], first["sent"], None, False)["status"] == 410
+
+    for thread in [started(roam, probe) for probe in roamers]:
+        thread.join()
+    op.require("no name stayed refused", 8, not any(it["status"] == 429 for it in firsts))
+    acked = [it for it in firsts if it["status"] == 200]
+    for probe in roamers:
+        probe.in_doubt += op.random.sample(acked, 20)
+    resending = [started(op.settle, probe) for probe in roamers]
+    for target in (f"{region}/stripe", "merger", "all"):
+        op.fault("kill", target)
+        op.wait(0.2, 1)
+        op.heal()
+        op.wait(0.5, 2)
+    for thread in resending:
+        thread.join()
+    for kind, _ in requests:
+        oldest = next(it for it in acked if it["kind"] == kind)
+        op.expect(f"its first {kind} is too old", 8, partial(is_forgotten, oldest))
+
+
 def a_token_uses_up_its_quota(op):
     """It takes a new name for each write. Only it is refused, by the next leader too, and never a resend."""
-    region, numbers, acked = op.regions()[0], itertools.count(), []
+    region, numbers, acked = op.regions()[0], numbers_of_names(op, "waster"), []
     op.mint("waster", rights="workload", quota=["--ids-mib", "1"])
     write = {"entity": f"{PREFIX}waste", "set": {"a": 1}, "ack": "regional"}
 
@@ -207,7 +268,7 @@ def a_token_uses_up_its_quota(op):
         return row["status"]
 
     def fill(probe):
-        for _ in range(QUOTA_CLIENTS):
+        for _ in range(QUOTA_NAMES):
             if waste(probe) == 429:
                 return
 
@@ -215,7 +276,7 @@ def a_token_uses_up_its_quota(op):
     wasters = [op.probe(region) for _ in range(32)]
     for thread in [started(fill, probe) for probe in wasters]:
         thread.join()
-    is_fair = 0.9 * QUOTA_CLIENTS < len(acked) < 1.1 * QUOTA_CLIENTS
+    is_fair = 0.9 * QUOTA_NAMES < len(acked) < 1.1 * QUOTA_NAMES
     op.require(f"its quota held {len(acked)} clients", 23, is_fair)
     op.revive(*op.fault("kill", f"{region}/stripe"))
     op.expect_progress(*REGIONS)
@@ -272,4 +333,9 @@ GREY_FAULTS = [
     a_region_is_restarted_gracefully,
     a_crowd_contends_for_one_field,
 ]
-SECURED = [a_token_uses_up_its_quota, a_token_is_revoked, the_authority_is_replaced]
+SECURED = [
+    a_token_is_forgotten_and_resends,
+    a_token_uses_up_its_quota,
+    a_token_is_revoked,
+    the_authority_is_replaced,
+]

@@ -9,19 +9,19 @@ import itertools
 import math
 import multiprocessing
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import api_checks
 import checks
+import order_checks
 from adversarial_clients import CRATES
 from conformance_clients import LEDGER
 from demo import REGIONS
+from order_clients import LEAST_GAP, TALLIES
 from replay import Replay, id_of
 
 # By this far into a run, an archive has saved an object.
 FIRST_OBJECT_SECONDS = 30
-# No run has this many entries in a row that a watch does not show.
-LEAST_GAP = 1_000_000
 WORKERS = min(4, os.cpu_count())
 # The workers inherit these when they fork, since the record is too large to send to them.
 TRIALS = []
@@ -526,6 +526,63 @@ def adversarial_plants(r):
     )
 
 
+def order_plants(r: Replay) -> Iterator[tuple]:
+    """For what the clients of order_clients.py are there to find."""
+
+    def adds_twice(sent: dict) -> bool:
+        amounts = [write.get("add", {}).get("n") for write in sent["writes"]]
+        return sent["writes"][0]["entity"] in TALLIES and all(amounts) and sum(amounts[:-1]) != 0
+
+    def swap_a_repeat() -> list[dict]:
+        pairs = order_checks.repeats_in_one_call(r)
+        return next(
+            ([{**a, "n": b["n"]}, {**b, "n": a["n"]}] for a, b in pairs if is_sole(a, b)), []
+        )
+
+    def is_sole(*rows: dict) -> bool:
+        return all(it["status"] == 200 and len(r.sends[id_of(it["sent"])]) == 1 for it in rows)
+
+    def is_dated(row: dict) -> bool:
+        return "at_time" in row["sent"] and row["got"]["position"] >= r.positions[0]
+
+    first = r.positions[0]
+    yield (
+        "an add that ignored the one before",
+        checks.entries_are_whole,
+        request(r, adds_twice, lambda sent: sent.update(writes=sent["writes"][-1:])),
+    )
+    yield "a call's writes out of order", order_checks.calls_keep_their_order, swap_a_repeat()
+    yield (
+        "a skipped position served",
+        order_checks.gaps_are_invalid,
+        altered(r.answered("read"), bool, lambda row: row.update(guess=first // 2)),
+    )
+    yield (
+        "a true position called skipped",
+        order_checks.gaps_are_invalid,
+        altered(r.answered("read"), bool, lambda row: row.update(guess=first, status=400)),
+    )
+    yield (
+        "a time that runs backwards",
+        order_checks.times_are_true,
+        in_every_watch(r, bool, lambda entry: [{**entry, "time": "2100-01-01T00:00:00Z"}]),
+    )
+    yield (
+        "a time taken for an earlier position",
+        order_checks.times_name_positions,
+        answer(r, "read", is_dated, lambda got: got.update(position=first - 1)),
+    )
+    yield (
+        "advice to look for a request too late",
+        order_checks.forgotten_ids_can_be_looked_up,
+        altered(
+            r.answered("write"),
+            lambda row: "stamp" in row["sent"]["id"] and row["got"]["position"],
+            lambda row: row.update(status=410, got={"error": {"look_after": r.positions[-1]}}),
+        ),
+    )
+
+
 def conditional_plants(r):
     """Each condition is about how the run was set up, and not about what the cluster answered."""
     if any(row["regions"] for row in r.of("requirement")):
@@ -608,7 +665,7 @@ def token_plants(r):
 
 def try_all(r):
     """Each plant's name, and whether it was caught: None if it had no place."""
-    groups = (plants, api_plants, adversarial_plants, conditional_plants)
+    groups = (plants, api_plants, adversarial_plants, order_plants, conditional_plants)
     TRIALS[:] = [(r, *plant) for plant in itertools.chain(*(it(r) for it in groups))]
     with multiprocessing.get_context("fork").Pool(WORKERS) as pool:
         return pool.map(try_one, range(len(TRIALS)), chunksize=1)

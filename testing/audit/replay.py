@@ -59,6 +59,7 @@ class Replay:
         for row in self.of("write", "transact"):
             if "id" in row["sent"] and not row.get("reuses"):
                 self.sends[id_of(row["sent"])].append(row)
+        self.full_quotas = list(self.of("full quota"))
         self.destructions = [
             {**it, "since": self._last_merged(it)} for it in self.of("destruction")
         ]
@@ -112,6 +113,11 @@ class Replay:
     def between(self, entity, after, through):
         changed = self.changed.get(entity, [])
         return self.changes[entity][bisect_right(changed, after) : bisect_right(changed, through)]
+
+    def guess_of(self, row: dict) -> int | None:
+        """The position that this request made up, if it did. Only its first send says so."""
+        sends = self.sends.get(id_of(row["sent"]), [row])
+        return next((it["guess"] for it in sends if "guess" in it), None)
 
     def position_of(self, row):
         """Where an answer stands in the log, if anywhere. Only the log can say for a regional ack."""

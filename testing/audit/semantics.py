@@ -2,8 +2,13 @@
 
 import math
 import operator
+from collections.abc import Sequence
+from typing import TYPE_CHECKING
 
 from authorization_clients import OWN
+
+if TYPE_CHECKING:
+    from replay import Replay
 
 ORDERINGS = {
     "less_than": operator.lt,
@@ -15,7 +20,8 @@ INTEGERS = range(-(2**63), 2**63)
 
 
 class Declined(Exception):
-    pass
+    made: Sequence[dict] = ()
+    """The transaction's own effects that the failing step saw."""
 
 
 def is_number(value):
@@ -76,7 +82,11 @@ def effect(r, write, before, made, prefix):
     values = dict(write.get("set", {}))
     for name, amount in write.get("add", {}).items():
         found = own_value(r, {"entity": entity, "attribute": name}, before, made)
-        values[name] = added(None if write.get("remove") else found, amount)
+        try:
+            values[name] = added(None if write.get("remove") else found, amount)
+        except Declined as reason:
+            reason.made = made
+            raise
     for name, source in write.get("copy", {}).items():
         values[name] = r.value(source, before)
     return {"entity": entity, "set": values, "remove": write.get("remove")}
@@ -98,18 +108,23 @@ def effects(r, request, before):
         return []
 
 
-def objections(r, row, before):
-    """Each reason for which a transaction may be declined, with the index of its condition."""
+def first_objection(r: "Replay", row: dict, before: int) -> tuple[tuple | None, Sequence[dict]]:
+    """Why a transaction must be declined, if it must, and its own effects that the failing step saw."""
     writes, prefix = row["sent"].get("writes", []), OWN if row["holder"] == "restricted" else ""
-    for index, condition in enumerate(row["sent"].get("conditions", [])):
-        try:
-            made = in_turn(r, writes[: condition.get("after_writes", 0)], before, prefix)
-            if not holds(r, condition, before, made):
-                return {("condition", index)}
-        except Declined as reason:
-            return {(str(reason), None)}
     try:
+        for index, condition in enumerate(row["sent"].get("conditions", [])):
+            made = in_turn(r, writes[: condition.get("after_writes", 0)], before, prefix)
+            try:
+                if not holds(r, condition, before, made):
+                    return ("condition", index), made
+            except Declined as reason:
+                return (str(reason), None), made
         in_turn(r, writes, before, prefix)
     except Declined as reason:
-        return {(str(reason), None)}
-    return set()
+        return (str(reason), None), reason.made
+    return None, ()
+
+
+def objections(r, row, before):
+    """Each reason for which a transaction may be declined, with the index of its condition."""
+    return {first_objection(r, row, before)[0]} - {None}

@@ -2,6 +2,7 @@
 
 from auditor import HEALTH_TIMEOUT
 from demo import REGIONS
+from faults import Operator
 
 OUTAGES = ["cut", "pause", "kill"]
 
@@ -67,7 +68,7 @@ def is_backfilled(op, name):
     )
 
 
-def the_only_other_copy_is_wiped_in_turn(op):
+def the_only_other_copy_is_wiped_in_turn(op, is_refilled=is_backfilled):
     """What `a` acks globally while `c` is away ends up on backfilled disks of `b`, and nowhere else."""
     a, b, c = op.regions()
     op.fault("cut", c)
@@ -76,12 +77,18 @@ def the_only_other_copy_is_wiped_in_turn(op):
     for node in op.demo.machines(b):
         op.fault("wipe", node)
         op.revive(node)
-        backfilled = lambda node=node: is_backfilled(op, node)
+        backfilled = lambda node=node: is_refilled(op, node)
         if not op.expect(f"{node} is backfilled", 22, backfilled, HEALTH_TIMEOUT):
             return
     destroyed_at = op.destroy(a)
     op.heal()
-    op.rebuild(a, destroyed_at, b)
+    # Healing has restarted all of `b`, and the empty disks of `a` cannot speak for it.
+    op.rebuild(a, destroyed_at, b, has_restarted=True)
+
+
+def an_orchestrator_wipes_the_only_other_copy(op: Operator) -> None:
+    """It takes the next machine as soon as `/readyz` passes on the last."""
+    the_only_other_copy_is_wiped_in_turn(op, lambda op, node: op.demo.is_ready(node))
 
 
 def files_rot(op):
@@ -111,5 +118,6 @@ TARGETED_FAULTS = [
     successive_leaders_fail,
     sequencer_leaders_fail_repeatedly,
     the_only_other_copy_is_wiped_in_turn,
+    an_orchestrator_wipes_the_only_other_copy,
     files_rot,
 ]
