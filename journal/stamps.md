@@ -60,3 +60,9 @@ We expected `reclaim` to go too. It stays: without it, a few silent clients' uns
 
 A logged id grows by about 17 bytes before compression, and a session by 40 in memory. A client makes one small call before its first write, or after a minute of silence.
 A table that sees many new names stays larger for six hours. No speed was measured.
+
+## What was run
+
+The review's pause of 37 minutes, sped up, now undid none of 96 shipments, and left the deposit at 100. Six fleets of 30,000 new names under one default token had none refused.
+Simulator seeds from 2500000000 forget a name after 0.3 to 2 s, and stop a paused node's clock. They caught each of three planted bugs within ten seeds: no horizon,
+a known name that is trusted, and a forged stamp that is believed.

@@ -58,10 +58,11 @@ def test_the_readme_from_what_the_demo_prints(tmp_path):
 def test_api(demo):
     shown = "".join(examples("docs/guide/api.md", "text"))
     calls = re.findall(r"^(/v1/\w+) +(.*(?:\n {10,}[\"{].*)*)", shown, re.M)
-    assert len(calls) == 6
+    assert len(calls) == 8
+    stamp = httpx.post(f"{demo.url()}/v1/stamp", timeout=PATIENCE).json()["stamp"]
     for path, body in calls:
         now = demo.client("east").read("slot/7", latest=True).position
-        body = json.loads(body.replace("812", str(now)))
+        body = json.loads(body.replace("812", str(now)).replace("0101...", stamp))
         answer = httpx.post(demo.url() + path, json=body, timeout=PATIENCE)
         assert answer.status_code == 200 or answer.json().get("outcome") == "declined", answer.text
 
