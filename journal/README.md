@@ -19,13 +19,26 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 5. **[Contended callers take turns](hot-entities.md),** in a queue that is derived from the log. Attempts for each commit fell from 6.1 to 1.3, and the
    far region's share of the busiest entities rose from 3% to 31%.
 6. **[One rule moves every leader](leadership.md),** by whether it can get work done. With the five rules before it, 118 of 400 random patterns of broken links stalled.
-7. **[One flow control](flow-control.md),** by queueing delay, in place of four that guessed from lateness. On one machine a region rejoins after a ten-minute cut in 14 s, where it took 250; on loaded VMs it is still slow.
+7. **[Admit by queueing delay](flow-control.md),** in place of four controllers that guessed from lateness. More have since grown around it. On one machine a region rejoins after a ten-minute cut in 14 s, where it took 250; on loaded VMs it is still slow.
 8. **[Stores have no log of their own](store-trait.md).** Each saves its data and its position atomically, and replays the feed. On [our own LSM tree](own-tables.md) a write takes about 3 µs, where
    a library's took 10.
 9. **[Watch the transport](congestion-control.md).** BBR stalled every long link once in ten seconds, and [a cold receive window](receive-window.md) held a sudden load for over a second. One
    machine shows neither. Without BBR, west's p99 at light load fell from over 130 to 92.
 10. **[Roles do no IO](simulator.md),** so the real code runs in a deterministic simulator, where one seed decides every fault. Its oracle watches the disks as well as the clients, and
     must catch each bug that is planted.
+
+## Right answers by default
+- [stamps](stamps.md): an id says where and when it was born, so a table may forget and nothing runs twice.
+- [position-gaps](position-gaps.md): each timeline starts past any position that a lost branch can have used.
+- [missed-boots](missed-boots.md): a disk that missed a boot has no vote, and an empty one proves nothing.
+- [program-order](program-order.md): a function sees its own writes, and adds are chained, not summed.
+- [search-terms](search-terms.md): equal numbers, and words in any script.
+- [readiness](readiness.md): ready means refilled.
+- [replay](replay.md): stores are rebuilt from the archive, which is also how old data opens.
+- [growing-formats](growing-formats.md): how a record gains a field without changing an old log.
+- [times](times.md): an entry's time, and the position at a time.
+- [a-return-under-load](a-return-under-load.md): bounded catch-up, steadier leadership, and no repeated verdicts.
+- [cost-of-right-answers](cost-of-right-answers.md): what those cost together, in cores and waits.
 
 ## Results
 - [baseline](baseline.md): the first whole version, and later ones measured against it.
