@@ -42,7 +42,7 @@ const QUICK: &[Check] =
 const CORES_OF_A_LARGE_MACHINE: usize = 16;
 
 /// Mixed faults, replacements, snapshots, narrow links, recovery under load, broken links,
-/// disasters, crowds, tables that forget, and two kinds of racing clocks.
+/// disasters, crowds, tables that forget, runs of writes, and two kinds of racing clocks.
 const SWEEPS: &[&str] = &[
     "0..2000",
     "200000000..200000100",
@@ -53,6 +53,7 @@ const SWEEPS: &[&str] = &[
     "1000000000..1000000400",
     "2000000000..2000000200",
     "2500000000..2500000200",
+    "2750000000..2750000200",
     "3000000000..3000000016",
     "3500000000..3500000004",
 ];

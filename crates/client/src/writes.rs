@@ -19,8 +19,7 @@ use crate::{Client, Error, PreparedRequest, Update};
 impl Client {
     /// Sends up to 1,000 plain writes in one call, and returns each one's result in order.
     ///
-    /// They are not atomic: each succeeds or fails by itself. Those to one entity keep their order,
-    /// and each of them waits for the ack of the one before.
+    /// They are not atomic: each succeeds or fails by itself. Those to one entity keep their order.
     /// If the outcome of any is still unknown at the timeout, the error is [`Error::Unknown`], and
     /// sending its request again gives all the results.
     ///

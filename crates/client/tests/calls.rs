@@ -4,13 +4,17 @@
 
 use std::time::Duration;
 
-use meridian_client::{Client, Config, Error, Event, Start, remove, update, update_from, when};
+use meridian_client::{
+    Client, Config, Error, Event, Snapshot, Start, Update, remove, update, update_from, when,
+};
 use meridian_harness::{GatewayBehaviour, HeldCall, TestCluster, too_old};
 use meridian_model::api::{At, Call, Code, Reply};
 use meridian_model::query::{KeyFilter, Search};
 use meridian_model::{
     Bookmark, ClusterId, Field, LogPoint, Outcome, Position, Region, Selection, Value,
 };
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tokio::task::JoinSet;
 
 fn client(cluster: &TestCluster, region: u8) -> Client {
@@ -220,7 +224,7 @@ async fn a_closure_reads_its_own_writes() {
         update("old").set("a", 1).set("b", 1),
     ];
     assert!(client.write_if([], stored).await.unwrap().is_committed());
-    let values = |snapshot: meridian_client::Snapshot| {
+    let values = |snapshot: Snapshot| {
         let cells = snapshot.entities.into_iter().flat_map(|(key, state)| {
             state
                 .cells
@@ -246,6 +250,88 @@ async fn a_closure_reads_its_own_writes() {
     let seen = values(done.await.unwrap().value);
     assert_eq!(seen.len(), 4);
     assert_eq!(seen, values(client.read(everything, At::Recent).await.unwrap()));
+}
+
+/// Some update of the two entities under `prefix`, which point to each other and hold numbers.
+fn any_update(rng: &mut StdRng, prefix: &str) -> Update {
+    let key = |rng: &mut StdRng| format!("{prefix}{}", rng.random_range(0..2));
+    let start = rng.random_range(0..5);
+    let mut update = match start {
+        0 => remove(key(rng)),
+        1 | 2 => update_from(key(rng), "next"),
+        _ => update(key(rng)),
+    };
+    for _ in 0..rng.random_range(1..=3) {
+        let name = ["n", "m"][rng.random_range(0..2)];
+        let number = [Value::from(1), 0.1.into(), 1e16.into()][rng.random_range(0..3)].clone();
+        // Only a named entity can be added to.
+        update = match rng.random_range(0..if matches!(start, 1 | 2) { 5 } else { 8 }) {
+            0 => update.set(name, number),
+            1 => update.unset(["n", "next"][rng.random_range(0..2)]),
+            2 => update.set("next", key(rng).as_str()),
+            3 => update.copy("next", Field::new(key(rng), "next")),
+            4 => update.copy(name, Field::new(key(rng), "n")),
+            _ => update.add(name, number),
+        };
+    }
+    update
+}
+
+/// The reference is the cluster itself, running each update as a transaction of its own.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_closure_does_what_its_steps_would_do_one_by_one() {
+    let (_cluster, client, _) = start().await;
+    let mut programs = JoinSet::new();
+    for seed in 0..200 {
+        let client = client.clone();
+        programs.spawn(async move {
+            let (alone, together) = (format!("{seed}/alone/"), format!("{seed}/together/"));
+            let draw = |prefix: &str| {
+                let rng = &mut StdRng::seed_from_u64(seed);
+                let selections = [Selection::All, Selection::only(["n"]), Selection::only(["m"])];
+                Vec::from_iter((0..8).map(|_| {
+                    let what = selections.get(rng.random_range(0..6));
+                    let key = format!("{prefix}{}", rng.random_range(0..2));
+                    (any_update(rng, prefix), what.map(|what| [(key, what.clone())]))
+                }))
+            };
+            let show = |snapshot: Snapshot| {
+                let cells = snapshot.entities.into_iter().flat_map(|(_, state)| state.cells);
+                let values = Vec::from_iter(cells.filter_map(|it| Some((it.attribute, it.value?))));
+                format!("{values:?}").replace("together", "alone")
+            };
+            let both = |prefix: &str| [0, 1].map(|n| (format!("{prefix}{n}"), Selection::All));
+            let first = |prefix: &str| {
+                let next = format!("{prefix}0");
+                both(prefix).map(|(key, _)| update(key).set("n", 7).set("next", next.as_str()))
+            };
+            let stored = first(&alone).into_iter().chain(first(&together));
+            assert!(client.write_if([], stored).await.unwrap().is_committed());
+            let mut expected = Vec::new();
+            for (update, read) in draw(&alone) {
+                assert!(client.write_if([], [update]).await.unwrap().is_committed());
+                if let Some(read) = read {
+                    expected.push(show(client.read(read, At::Recent).await.unwrap()));
+                }
+            }
+            let steps = draw(&together);
+            let done = client.transact(async move |attempt| {
+                let mut seen = Vec::new();
+                for (update, read) in steps.clone() {
+                    attempt.write(update);
+                    if let Some(read) = read {
+                        seen.push(attempt.read(read).await?);
+                    }
+                }
+                Ok(seen)
+            });
+            let seen = Vec::from_iter(done.await.unwrap().value.into_iter().map(show));
+            assert_eq!(seen, expected, "seed {seed}");
+            let left = show(client.read(both(&together), At::Recent).await.unwrap());
+            assert_eq!(left, show(client.read(both(&alone), At::Recent).await.unwrap()), "{seed}");
+        });
+    }
+    programs.join_all().await;
 }
 
 #[tokio::test]

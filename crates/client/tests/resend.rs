@@ -267,22 +267,26 @@ async fn writes_to_one_entity_keep_their_order_through_refusals_and_doubt() {
     cluster.set(0..9, GatewayBehaviour::Slow);
     let updates = (0..4).map(|n| update("e").set("n", n));
     let writing = tokio::spawn(async move { client.write_many(updates, Ack::Global).await });
-    // `None` runs the write.
-    let (refused, unknown) = (Some(Code::Overloaded), Some(Code::Unknown));
-    for (n, code) in
-        [(0, refused), (0, None), (1, unknown), (1, None), (2, Some(Code::Invalid)), (3, None)]
-    {
+    let error = |code| api::Error::new(code, "no");
+    let each = [Code::Unknown, Code::Unknown, Code::Invalid, Code::Overloaded];
+    let reply = Reply::Writes(each.map(|code| Err(error(code))).into());
+    let bookmark = meridian_model::Bookmark::at(cluster.file.id(), Position::ZERO);
+    let in_part = Ok(api::CallResponse { reply, bookmark, stamp: None });
+    // `None` runs the writes.
+    for (expected, answer) in [
+        (&[0, 1, 2, 3][..], Some(Err(error(Code::Overloaded)))),
+        (&[0, 1, 2, 3], Some(in_part)),
+        (&[0, 1, 3], Some(Err(error(Code::Unknown)))),
+        (&[0, 1, 3], None),
+    ] {
         cluster.until(|state| !state.held.is_empty()).await;
         let mut state = cluster.state();
         let call = state.held.remove(0);
-        let Call::Write { changes, .. } = &call.request.call else { panic!() };
-        assert_eq!((changes.get("n"), state.held.len()), (Some(Some(ValueRef::Integer(n))), 0));
-        match code {
-            Some(code) => {
-                // The answer may start the next write, which takes the lock.
-                drop(state);
-                call.responder.send(Err(api::Error::new(code, "no")));
-            }
+        let sent = Vec::from_iter(call.request.call.plain_writes().map(|(.., it)| it.get("n")));
+        let expected = Vec::from_iter(expected.iter().map(|n| Some(Some(ValueRef::Integer(*n)))));
+        assert_eq!((sent, state.held.len()), (expected, 0));
+        match answer {
+            Some(answer) => call.responder.send(answer),
             None => state.run(call),
         }
     }

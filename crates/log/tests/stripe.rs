@@ -70,7 +70,12 @@ impl StripeHarness {
             IdempotencyKey { id, settled_below, stamp, quota_kib, address: None, fingerprint };
         let update = BatchedWrite { idempotency_key, entity, changes };
         let gateway = Peer::Gateway { region: Region(0), number: 0 };
-        self.log.append(gateway, term, vec![(CorrelationId(correlation_id), ack, update)], false);
+        self.log.append(
+            gateway,
+            term,
+            vec![(CorrelationId(correlation_id), ack, vec![update])],
+            false,
+        );
     }
 
     /// Sends a write under the first id, and gives the answers.

@@ -94,7 +94,8 @@ pub enum Call {
         recipe: String,
     },
     /// Many plain writes, which succeed or fail one by one. Those to one entity keep their order.
-    /// The front end makes a [`Call::Write`] of each, so nothing behind it sees this call.
+    /// The front end splits it by entity, so a gateway sees this call only as a *run*: two or more
+    /// writes to one entity.
     Writes {
         writes: Vec<PlainWrite>,
         ack: Ack,
@@ -298,6 +299,27 @@ impl Call {
             | Self::Search { at, .. }
             | Self::History { at, .. }
             | Self::Scan { at, .. } => Some(at),
+            _ => None,
+        }
+    }
+
+    /// The key, entity and changes of each plain write that it makes, in order.
+    pub fn plain_writes(&self) -> impl Iterator<Item = (Option<&IdempotencyKey>, &Key, &Changes)> {
+        let (one, many) = match self {
+            Self::Write { idempotency_key, entity, changes, .. } => {
+                (Some((idempotency_key.as_ref(), entity, changes)), &[][..])
+            }
+            Self::Writes { writes, .. } => (None, &writes[..]),
+            _ => (None, &[][..]),
+        };
+        let many = many.iter().map(|it| (it.idempotency_key.as_ref(), &it.entity, &it.changes));
+        one.into_iter().chain(many)
+    }
+
+    /// `None` unless it makes plain writes.
+    pub fn ack(&self) -> Option<Ack> {
+        match self {
+            Self::Write { ack, .. } | Self::Writes { ack, .. } => Some(*ack),
             _ => None,
         }
     }

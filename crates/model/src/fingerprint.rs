@@ -52,6 +52,14 @@ impl Call {
             Self::Write { idempotency_key: Some(key), entity, changes, ack: _ } => {
                 key.fingerprint = Fingerprint::of_write(&key.id, entity, changes);
             }
+            Self::Writes { writes, .. } => {
+                for write in writes {
+                    if let Some(key) = &mut write.idempotency_key {
+                        key.fingerprint =
+                            Fingerprint::of_write(&key.id, &write.entity, &write.changes);
+                    }
+                }
+            }
             Self::Transact { idempotency_key: Some(key), transaction } => {
                 key.fingerprint = Fingerprint::of_transaction(&key.id, transaction);
             }

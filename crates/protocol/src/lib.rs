@@ -31,7 +31,7 @@ pub use message::{
     PeerPing, ProbeResults, QueryRequest, RaftEnvelope, Readiness, RegionHealth, RegionMetadata,
     RelayHop, RelayedSeed, ReplicaState, ScreenRequest, ScreenResponse, Seal, SeedMessage,
     StripeReport, Submission, SyncNotice, TailDigest, TapeDemand, TapeMessage, TapeOffer,
-    TimeCheck, WriteAck,
+    TimeCheck, WriteAck, WriteRun,
 };
 pub use outline::BatchOutline;
 pub use preemption::Preemption;

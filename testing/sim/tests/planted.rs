@@ -6,7 +6,7 @@ use std::{iter, thread};
 
 use meridian_protocol::planted::{Bug, plant};
 use meridian_sim::{
-    DEPOSED_LEADERS, DISASTERS, Detail, FORGETFUL, LAGS, REPLACEMENTS, ROLLBACKS, SNAPSHOTS,
+    DEPOSED_LEADERS, DISASTERS, Detail, FORGETFUL, LAGS, REPLACEMENTS, ROLLBACKS, RUNS, SNAPSHOTS,
     erosions, run,
 };
 
@@ -43,6 +43,11 @@ fn assert_caught_among(seeds: impl Iterator<Item = u64>, bug: Bug, complaint: &s
 #[test]
 fn an_ack_before_the_sync() {
     assert_caught(Bug::AckBeforeSync, "not durable");
+}
+
+#[test]
+fn a_run_of_writes_paced_one_by_one() {
+    assert_caught_from(RUNS, Bug::SplitRuns, "out of the call's order");
 }
 
 #[test]

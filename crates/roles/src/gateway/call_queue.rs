@@ -86,7 +86,8 @@ impl QueueTime {
 }
 
 pub(super) fn flow_of(task: &mut Task) -> FlowId {
-    let client = task.call.idempotency_key_mut().map(|key| FlowId::Client(key.id.client.clone()));
+    let key = task.call.idempotency_key().or_else(|| task.call.plain_writes().next()?.0);
+    let client = key.map(|key| FlowId::Client(key.id.client.clone()));
     task.from.session.map(FlowId::Session).or(client).unwrap_or(FlowId::Alone(task.id))
 }
 

@@ -70,9 +70,11 @@ impl IndexWork {
     pub(super) fn of(call: &Call, cluster: &Cluster) -> Self {
         let (mut work, attributes) = (Self::default(), cluster.attributes());
         match call {
-            Call::Write { entity, changes, .. } => {
-                changes.iter().for_each(|(name, value)| work.add(attributes, name, value));
-                if work.terms > 0 {
+            Call::Write { .. } | Call::Writes { .. } => {
+                let changes = call.plain_writes().flat_map(|(.., changes)| changes.iter());
+                changes.for_each(|(name, value)| work.add(attributes, name, value));
+                if let Some((_, entity, _)) = call.plain_writes().next().filter(|_| work.terms > 0)
+                {
                     work.shard = cluster.shard_of(StoreKind::Index, entity);
                 }
             }

@@ -31,9 +31,10 @@ impl WritePauses {
     pub(super) fn end_for(&self, call: &Call) -> Option<Instant> {
         match call {
             _ if self.0.is_empty() => None,
-            Call::Write { entity, changes, .. } => {
-                let ends = self.0.get(entity)?;
-                let names = changes.iter().map(|(name, _)| name).chain([WHOLE_ENTITY]);
+            Call::Write { .. } | Call::Writes { .. } => {
+                let ends = self.0.get(call.plain_writes().next()?.1)?;
+                let changes = call.plain_writes().flat_map(|(.., changes)| changes.iter());
+                let names = changes.map(|(name, _)| name).chain([WHOLE_ENTITY]);
                 names.filter_map(|name| ends.get(name)).max().copied()
             }
             Call::Transact { transaction, .. } => {

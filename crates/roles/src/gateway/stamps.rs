@@ -22,11 +22,15 @@ impl Gateway {
         has_heard.then_some(Reply::Stamp)
     }
 
-    /// Returns whether the task must wait for the gateway to hear of what its stamp says.
+    /// Returns whether the task must wait for the gateway to hear of what its stamps say.
     pub(super) fn await_stamp(&mut self, now: Instant, task: &Task) -> Result<bool, Error> {
-        let Some(stamp) = task.call.idempotency_key().and_then(|key| key.stamp) else {
-            return Ok(false);
-        };
+        let only = task.call.idempotency_key().filter(|_| task.call.ack().is_none());
+        let keys = task.call.plain_writes().filter_map(|(key, ..)| key).chain(only);
+        let mut stamps = keys.filter_map(|key| key.stamp);
+        stamps.try_fold(false, |waits, stamp| Ok(self.is_early(now, task, stamp)? || waits))
+    }
+
+    fn is_early(&mut self, now: Instant, task: &Task, stamp: Stamp) -> Result<bool, Error> {
         let own = self.view.stamp();
         if LogId::conflict(stamp.log, own.log) {
             return Err(Error::invalid(
@@ -34,7 +38,7 @@ impl Gateway {
                  request a new stamp",
             ));
         }
-        if matches!(task.call, Call::Write { .. }) && stamp.region != own.region {
+        if task.call.ack().is_some() && stamp.region != own.region {
             let exists = stamp.region.index() < self.cluster.regions().len();
             let no_region = || Error::invalid("the id's stamp names a region that does not exist");
             return Err(if exists { in_another_region() } else { no_region() });

@@ -71,8 +71,7 @@ fn kinds(cluster: &Cluster) -> impl Iterator<Item = Option<Stripe>> + use<> {
 fn kind_of(cluster: &Cluster, call: &Call) -> Option<Option<Stripe>> {
     match call {
         Call::Transact { .. } => Some(None),
-        Call::Write { entity, .. } => Some(Some(cluster.stripe_of(entity))),
-        _ => None,
+        _ => call.plain_writes().next().map(|(_, entity, _)| Some(cluster.stripe_of(entity))),
     }
 }
 

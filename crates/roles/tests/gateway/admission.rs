@@ -106,8 +106,8 @@ impl AdmissionHarness {
                     gateway.hear(to, Message::TextPermit(true));
                 }
                 let Message::Append { writes, .. } = message else { continue };
-                for (correlation_id, _, write) in writes {
-                    self.sent.push(write.entity);
+                for (correlation_id, _, run) in writes {
+                    self.sent.extend(run.into_iter().map(|write| write.entity));
                     let result = Ok(WriteAck::Global(Position(1)));
                     gateway.hear(
                         to,

@@ -65,7 +65,7 @@ fn a_write_that_comes_as_the_pause_ends_overtakes_none_that_waited() {
         gateway.call(write("e", value, Ack::Regional));
         for (_, message) in gateway.tick().all {
             let Message::Append { writes, .. } = message else { continue };
-            sent.extend(writes.into_iter().map(|(.., write)| write.changes));
+            sent.extend(writes.into_iter().flat_map(|(.., run)| run).map(|write| write.changes));
         }
         gateway.wait(4);
     }

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use meridian_model::Instant;
-use meridian_model::api::{Call, CallRequest};
+use meridian_model::api::CallRequest;
 
 const WRITES_PER_LOOP: usize = 128;
 /// An iteration starts one in this many of the queued writes, if that is more. Under overload they
@@ -47,7 +47,7 @@ impl<C> WriteQueue<C> {
         request: CallRequest,
         caller: C,
     ) -> Option<(CallRequest, C)> {
-        if !matches!(request.call, Call::Write { .. }) {
+        if request.call.ack().is_none() {
             return Some((request, caller));
         }
         if self.is_empty() && self.bypassed < WRITES_PER_LOOP {
@@ -89,7 +89,7 @@ impl<C> WriteQueue<C> {
 mod tests {
     use std::time::Duration;
 
-    use meridian_model::api::Ack;
+    use meridian_model::api::{Ack, Call};
 
     use super::*;
 

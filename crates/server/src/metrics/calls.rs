@@ -94,12 +94,26 @@ struct CallKindMetrics {
 impl CallMetrics {
     /// Refusals are left out of the latency: they are fast, and would make an overloaded gateway
     /// look healthy.
-    pub(crate) fn finished(&self, kind: CallKind, answer: &CallResult, time: Duration) {
-        let outcome = OutcomeLabel::of(answer.as_ref().map(|it| &it.reply).map_err(|it| it.code));
+    pub(crate) fn finished(
+        &self,
+        kind: CallKind,
+        requests: usize,
+        answer: &CallResult,
+        time: Duration,
+    ) {
         let of_kind = &self.0[kind as usize];
-        of_kind.outcomes[outcome as usize].inc();
-        if !outcome.is_refusal() {
-            of_kind.latency.observe(time);
+        let count = |answer| {
+            let outcome = OutcomeLabel::of(answer);
+            of_kind.outcomes[outcome as usize].inc();
+            if !outcome.is_refusal() {
+                of_kind.latency.observe(time);
+            }
+        };
+        match answer.as_ref().map(|it| &it.reply).map_err(|it| it.code) {
+            Ok(reply @ Reply::Writes(results)) => results
+                .iter()
+                .for_each(|it| count(it.as_ref().map(|_| reply).map_err(|it| it.code))),
+            answer => (0..requests).for_each(|_| count(answer)),
         }
     }
 

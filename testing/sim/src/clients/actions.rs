@@ -21,6 +21,8 @@ pub(crate) enum Action {
     Write(Ack),
     /// Many writes at once, with nobody waiting: enough to push the log past its windows.
     Burst,
+    /// Several writes to one entity in one call.
+    Run,
     /// Reads a container's slot and another slot's holder, and moves the container if it can.
     Reassign,
     /// The same, as a condition and a write `from` the old slot.
@@ -70,6 +72,7 @@ impl SimClient {
                 self.submit(write).await;
             }
             Action::Burst => self.burst(),
+            Action::Run => self.write_run().await,
             Action::Reassign => drop(self.reassign().await),
             Action::ReassignIfFree => self.reassign_if_free().await,
             Action::ReadThenCommit => drop(self.read_then_commit(Duration::from_millis(50)).await),

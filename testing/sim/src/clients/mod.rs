@@ -7,6 +7,7 @@ mod actions;
 mod data;
 pub(crate) mod probe;
 mod reuse;
+mod runs;
 mod stamps;
 mod token;
 

@@ -18,7 +18,9 @@ impl Oracle {
         if self.is_off {
             return;
         }
-        let mut open = self.open_calls.remove(&id.0).expect("a call is answered once");
+        let Some(mut open) = self.open_calls.remove(&id.0) else {
+            return self.run_answered(id, answer);
+        };
         open.covered = answer.as_ref().map_or(Position::ZERO, |it| it.bookmark.position);
         let (call, is_operation) = (&open.call, OperationId::of_call(&open.call).is_some());
         assert!(answer.is_err() || !open.context.invalid, "bad input was accepted: {call:?}");
@@ -351,7 +353,7 @@ impl Oracle {
 /// The latest position that a reply refers to.
 pub(crate) fn position_in(reply: &Reply) -> Position {
     match reply {
-        Reply::Writes(_) => unreachable!("a gateway takes writes one by one"),
+        Reply::Writes(_) => unreachable!("a run is checked write by write"),
         Reply::Stamp => Position::ZERO,
         Reply::Write { position } => position.unwrap_or_default(),
         Reply::Transact(outcome) => outcome.position(),
