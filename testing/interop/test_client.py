@@ -6,6 +6,7 @@ import inspect
 import random
 from concurrent.futures import ThreadPoolExecutor
 
+import httpx
 import meridian
 import pytest
 from meridian import (
@@ -290,13 +291,131 @@ def test_many_writes_to_one_entity_keep_their_order(client, own):
     assert client.get(own + "a")["n"] == client.get(own + "b")["n"] == 0
 
 
-def test_a_watch_from_the_present_has_its_start_before_any_stream(client, own):
-    before = client.write(update(own).set(n=0))
+def test_a_thousand_writes_to_one_entity_all_run_but_for_those_that_are_invalid(client, own):
+    updates = [update(own).set(n=n) for n in range(1000)]
+    updates[0], updates[500] = update(own).set(slot="transactional"), update(own).set({"": 1})
+    results = client.write_many(updates)
+    assert [n for n, it in enumerate(results) if isinstance(it, Invalid)] == [0, 500]
+    positions = [it for it in results if isinstance(it, int)]
+    assert len(positions) == 998 and positions == sorted(set(positions))
+    assert client.get(own) == {"n": 999}
+
+
+def test_a_task_left_over_from_one_run_of_a_function_has_no_part_in_the_next(demo, own):
+    """`gather` raises as soon as one of its tasks does, and the others go on."""
+    rival, runs = demo.client("west"), []
+    rival.write(update(own).set(owner="other"))
+
+    async def body(attempt):
+        async def claim():
+            if await attempt.get(own, "owner"):
+                await asyncio.to_thread(rival.write, update(own).unset("owner"))
+                raise KeyError
+
+        async def count():
+            await second_run.wait()
+            attempt.write(update(own).add(claims=1))
+
+        runs.append(asyncio.create_task(count()))
+        if len(runs) == 2:
+            second_run.set()
+        await asyncio.gather(claim(), runs[-1])
+
+    async def main():
+        async with AsyncClient(demo.gateways("east"), timeout=30) as client:
+            await client.read(own, latest=True)
+            assert (await client.transact(body)).attempts == 2
+            return await client.get(own)
+
+    second_run = asyncio.Event()
+    assert asyncio.run(main()) == {"claims": 1}
+    assert isinstance(runs[0].exception(), Invalid)
+
+
+def test_a_read_left_over_from_a_run_cannot_choose_the_snapshot_that_checks_it(demo, own):
+    rival, seen = demo.client("west"), []
+    rival.write(update(own).set(n=1))
+
+    async def main():
+        held, checking, answered = asyncio.Event(), asyncio.Event(), asyncio.Event()
+
+        class Delayed(AsyncClient):
+            async def _send(self, send):
+                body = send.write().decode()
+                answer = await super()._send(send)
+                if "slow" in body and not held.is_set():
+                    held.set()
+                    await checking.wait()
+                    answered.set()
+                elif "latest" in body and held.is_set():
+                    checking.set()
+                    await answered.wait()
+                return answer
+
+        async def body(attempt):
+            if not seen:
+                tasks.append(asyncio.create_task(attempt.read(own, "slow")))
+                await held.wait()
+            seen.append(await attempt.get(own, "n"))
+            await asyncio.to_thread(rival.write, update(own).set(n=2))
+
+        tasks = []
+        async with Delayed(demo.gateways("east"), timeout=30) as client:
+            await client.read(own, latest=True)
+            await client.transact(body)
+            await asyncio.gather(*tasks, return_exceptions=True)
+
+    asyncio.run(main())
+    assert seen == [1, 2]
+
+
+def test_concurrent_reads_in_a_function_see_its_writes_once(demo, own):
+    keys = [f"{own}{n}" for n in range(8)]
+    demo.client("east").write_many([update(key).set(n=1, next=keys[0]) for key in keys])
+
+    async def body(attempt):
+        for key in keys:
+            attempt.write(update_from(key, "next").copy("n", source=(keys[0], "n")))
+            attempt.write(update(keys[0]).add(n=1))
+            attempt.write(update(key).copy("m", source=(keys[0], "n")))
+        return await asyncio.gather(*(attempt.get(key, "m") for key in keys))
+
+    async def main():
+        async with AsyncClient(demo.gateways("east"), timeout=30) as client:
+            return (await client.transact(body)).value, await client.read(keys, "m")
+
+    seen, stored = asyncio.run(main())
+    assert seen == [stored[key]["m"] for key in keys] == list(range(2, 10))
+
+
+def test_a_function_that_reads_no_attributes_is_told_so(client, own):
+    def body(attempt):
+        attempt.get(own + "first", "n")
+        attempt.read(own, [])
+
+    with pytest.raises(Invalid):
+        client.transact(body)
+
+
+def test_a_watch_from_the_present_skips_nothing_if_its_first_stream_is_lost(
+    client, demo, own, monkeypatch
+):
+    before, meanwhile, feed = client.write(update(own).set(n=0)), [], Cursor.feed
+
+    def lose_the_first(cursor, chunk):
+        if meanwhile:
+            return feed(cursor, chunk)
+        rival = demo.client("east")
+        meanwhile.append(rival.write(update(own).set(n=1)))
+        raise httpx.ReadError("lost")
+
+    monkeypatch.setattr(Cursor, "feed", lose_the_first)
     events = client.watch(prefix=own)
     start = next(events)
-    assert isinstance(start, Progress) and start.position >= before
-    after = client.write(update(own).set(n=1))
-    assert next(event for event in events if isinstance(event, Entry)).position == after
+    assert isinstance(start, Progress) and before <= start.position < meanwhile[0]
+    after = client.write(update(own).set(n=2))
+    entries = (event.position for event in events if isinstance(event, Entry))
+    assert [next(entries), next(entries)] == [*meanwhile, after]
 
 
 def test_a_transaction_and_a_watch_name_their_branch_even_once_the_bookmark_is_forgotten(

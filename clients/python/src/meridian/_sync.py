@@ -85,9 +85,11 @@ class Client(Core[httpx.Client, threading.Semaphore]):
                 with attempt._running():
                     value = body(attempt)
             except Exception as error:
+                attempt = attempt._end_run()
                 if not self._run(attempt._recover(error)):
                     raise
             else:
+                attempt = attempt._end_run()
                 if done := self._run(attempt._finish(value)):
                     return done
 

@@ -12,13 +12,14 @@ anything differs, the next attempt starts from there, and needs no check. So a r
 to write, adds nothing to the log, and cannot be starved by writers.
 """
 
+import copy
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, Self
 
 from ._core import Core, given, listed
 from ._errors import Contended, DeclinedError, Error, Invalid, TooOld
@@ -87,7 +88,7 @@ class BaseAttempt:
     def __init__(self, client: Core[Any, Any], recent: bool) -> None:
         self._client, self._recent, self._is_running = client, recent, False
         self._deadline = time.monotonic() + client._timeout
-        self._runs = 1
+        self._runs, self._has_ended = 1, False
         self._anchor = ""
         self._start(None, {})
 
@@ -96,11 +97,26 @@ class BaseAttempt:
 
         It is tested after the writes so far.
         """
+        self._require_unended()
         self._pending.append(condition)
 
     def write(self, update: Update) -> None:
         """Adds a write, which applies after those so far."""
+        self._require_unended()
         self._pending.append(update)
+
+    def _end_run(self) -> Self:
+        """Returns the attempt that goes on from this run, which the function's tasks do not hold.
+
+        One that outlives the run, as after an exception in `gather`, must not read or write in the
+        next, nor choose the snapshot that checks this one.
+        """
+        successor, self._has_ended = copy.copy(self), True
+        return successor
+
+    def _require_unended(self) -> None:
+        if self._has_ended:
+            raise Invalid("this run of the transaction's function has ended")
 
     @contextmanager
     def _running(self) -> Iterator[None]:
@@ -141,6 +157,9 @@ class BaseAttempt:
         self, entities: str | Iterable[str], attributes: str | Iterable[str] | None
     ) -> Steps[Snapshot]:
         keys, names = listed(entities), None if attributes is None else listed(attributes)
+        self._require_unended()
+        if names == []:
+            raise Invalid("name at least one attribute, or give `None` for all")
         yield from self._take_pending()
         position = yield from self._fetch(keys, names)
         stored = {key: self._known[key].select(names) for key in keys}
@@ -160,6 +179,7 @@ class BaseAttempt:
         while unknown or self._snapshot is None:
             at = given(latest=latest or None) if self._snapshot is None else {"at": self._snapshot}
             found = yield from self._deliver(self._client._read(unknown, names, at))
+            self._require_unended()
             if self._snapshot in (None, found.position):
                 if self._unchecked is not None:
                     self._unchecked.append((unknown, names))
