@@ -47,8 +47,28 @@ Certifying a search needs the index at the certifier. Until then, a search insid
 
 ## One call's writes
 
-Writes are reordered by the gateway's queues, by the stripe leader's pacing of heavy ones, and by resends at two levels. Ordering each of those would have been four mechanisms. Instead the front end starts an entity's next write when the last has ended.
+Writes are reordered by the gateway's queues, by the stripe leader's pacing of heavy ones, and by resends at two levels. Ordering each of those would have been four mechanisms.
 
-The price is one wait for an ack for each repeat of an entity in a call. A long run can outlast the timeout. On the demo, on a busy machine, 47 of 1,000 writes to one entity ran in 5 s, and 289 with `regional` acks.
-Under kills, a pause and a cut, 21,042 writes to 3,507 entities, a third of them heavy, all kept their order.
-Not built: naming each write's predecessor to the stripe's leader, which could then take a whole run at once.
+| option | 1,000 writes to one entity, on the demo on a busy machine | |
+|---|---|---|
+| Start each when the one before has ended | 47 ran in 5 s, and 289 with `regional` acks | Built first. We had guessed that repeats in a call are rare, but traffic is skewed. |
+| Name each write's predecessor to the leader | not built | A write that arrives early must be held or bounced, and each queue still sees the writes one by one. |
+| Merge them into one write | not built | Each must keep its own id, position and event. |
+| **Send them as one run** | all ran, in 0.15 s, and in 0.05 s with `regional` acks | Chosen. |
+
+A run is one task at the gateway, one item in a message, and one item in the leader's pacer, so no queue can reorder it. The leader takes its writes in turn, and stops at the first that may be sent again.
+Every resend is of the whole run, and a new leader has a prefix of it, so no state is added to the log or to the dedup table.
+
+The gateway admits a run like one write of its total size. Paying light credit for 1,000 writes at once would have left everybody else waiting out the overdraft.
+So a run of more than 4 KiB, about forty small writes, queues with heavy writes: it yields sooner under load, and may wait for half its timeout. What that costs skewed traffic at the peak was not measured.
+The leader charges a run only for its heavy writes, so that a hot entity is not held to the rate for those.
+
+Our first version validated every write in the front end, which changed the answer to a refused call with one invalid write in it. Now only a run's are, and an invalid one goes by itself.
+
+The simulator's seeds from 2750000000 send runs, and its oracle checks each write and their order. Pacing a run's writes one by one is caught in the second seed.
+On the demo, under kills, pauses, power losses and a cut, 159,085 writes in 2,609 calls each ran once and in order.
+
+## Tasks that outlive a run
+
+Once a function that raises could run again, a Python task that `gather` had left behind could write into the next run: a counter rose by 2 for one claim.
+Such a task's read could also choose the snapshot for the check, which then passed on stale values. Each run now has an attempt of its own, which refuses everything once the run has ended.
