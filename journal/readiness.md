@@ -22,6 +22,14 @@ A role that is too busy to answer is taken at its last word for ten seconds. Wit
 
 The first version asked for that save through the field that holds a stripe's request for one, and a test showed that it could displace the request.
 
+## What a review changed
+
+| found | now |
+|---|---|
+| The target came from the first two replicas to be heard. If both lagged, a store was ready with less than the third had trimmed. | Every running replica counts, and one that is not backfilled is waited for. One that is silent for two seconds is not, since otherwise one dead machine would keep every restarted store unready. |
+| A role that had been closed, even for good, counted as refilled for ten more seconds. The line that prevents that had been lost in a merge, and had no test. | It is back, with a test on a real process. |
+| A folder that had been set aside was released once the new store had moved between two checks. That was too early while it caught up from the log, and never in an idle cluster. | It goes by the same `refilled`. |
+
 ## What it gained
 
 The review's script, unchanged, on a busy machine:

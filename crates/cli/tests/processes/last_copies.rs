@@ -13,6 +13,7 @@ use crate::faults::BackgroundLoad;
 use crate::harness::{
     DemoProcess, HttpGateway, RunningCommand, contents, eventually, meridian, read_cluster, run,
 };
+use crate::operating::get;
 
 const START: &str = "start --dir data --listen 127.0.0.1:0";
 
@@ -164,6 +165,22 @@ async fn a_damaged_key_value_store_with_no_other_copy_is_set_aside_and_rebuilt()
     let mut kept = contents(&node.path("kv-0.damaged"));
     kept.remove(Path::new("released"));
     assert!(kept == before);
+}
+
+#[tokio::test]
+async fn a_node_is_not_ready_from_the_moment_that_a_role_is_closed() {
+    let node = SingleNode::stopped().await;
+    let (_running, log) = spawn(node.0.path(), START);
+    until_logged(&log, "this node serves clients").await;
+    let api = read_cluster(&node.path("cluster.toml")).nodes()[0].api.clone();
+    eventually("it is ready", async || (get(&api, "/readyz").await.0 == 200).then_some(())).await;
+    for object in fs::read_dir(node.path("archive-0/objects")).unwrap() {
+        fs::write(object.unwrap().path(), "").unwrap();
+    }
+    let history = json!({"entity": "slot/7", "timeout_ms": 1_000});
+    HttpGateway(api.clone()).call("history", &history).await;
+    until_logged(&log, "no other copy").await;
+    assert_eq!(get(&api, "/readyz").await.0, 503);
 }
 
 /// Takes no real space.

@@ -11,7 +11,7 @@ use crate::harness::{
     FREIGHT, HttpGateway, RunningCommand, TIMEOUT, eventually, meridian, read_cluster, run, succeed,
 };
 
-async fn get(address: &str, path: &str) -> (u16, String) {
+pub(crate) async fn get(address: &str, path: &str) -> (u16, String) {
     let (code, body) = http::request(address, path, None, TIMEOUT).await.unwrap();
     (code, String::from_utf8(body.into()).unwrap())
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use meridian_model::query::{DigestFloors, Query, QueryAnswer, QueryBudget, QueryError, VerifyId};
 use meridian_model::{Instant, LogPoint, Peer, Position, limits};
-use meridian_protocol::status::{GroupStatus, Status, StoreActivity};
+use meridian_protocol::status::{GroupStatus, Status};
 use meridian_protocol::{
     CorrelationId, Effect, Message, QueryRequest, RegionHealth, ReplicaState, Role, SendTo,
 };
@@ -23,8 +23,6 @@ pub(super) struct Repair {
     /// The size of what has been set aside.
     pub(super) bytes: u64,
     check_at: Instant,
-    /// A store's position at the last check, if it was following its feed.
-    followed: Option<Position>,
     /// The first is being asked.
     siblings: Vec<Peer>,
     read: Option<SiblingRead>,
@@ -41,8 +39,8 @@ struct SiblingRead {
 
 impl Repair {
     pub(super) fn new(siblings: Vec<Peer>, bytes: u64) -> Self {
-        let (check_at, followed, read, fruitless_checks, is_sibling_sound) = Default::default();
-        Self { bytes, check_at, followed, siblings, read, fruitless_checks, is_sibling_sound }
+        let (check_at, read, fruitless_checks, is_sibling_sound) = Default::default();
+        Self { bytes, check_at, siblings, read, fruitless_checks, is_sibling_sound }
     }
 
     /// Sees every item of the role's inbox.
@@ -95,12 +93,7 @@ impl Repair {
                 if needs_space {
                     self.ask_sibling(effects);
                 }
-                // An empty copy says that it follows, until it finds that the log has been trimmed.
-                let is_following = store.activity == StoreActivity::Following;
-                let position = is_following.then_some(store.applied.position);
-                let before = std::mem::replace(&mut self.followed, position);
-                let is_fed = store.seedings > 0 || (before.is_some() && before < position);
-                let is_refilled = is_following && is_fed && store.saved.position > Position::ZERO;
+                let is_refilled = status.is_refilled() && store.saved.position > Position::ZERO;
                 return is_refilled || self.is_sibling_sound;
             }
             Status::Gateway(_) => false,
@@ -137,6 +130,9 @@ impl Repair {
 mod tests {
     use meridian_model::query::Digest;
     use meridian_model::{Region, Shard, StoreKind};
+    use meridian_protocol::Input;
+    use meridian_protocol::records::Watermark;
+    use meridian_protocol::status::{LogCheck, StoreActivity, StoreStatus};
 
     use super::*;
 
@@ -163,6 +159,51 @@ mod tests {
             repair.observe(&InboxItem::Message { from, log: None, message });
         }
         repair.is_sibling_sound
+    }
+
+    struct Reporting(StoreStatus);
+
+    impl Role for Reporting {
+        fn step(&mut self, _: Instant, _: Input, _: &mut Vec<Effect>) {}
+
+        fn wake_at(&self) -> Instant {
+            Instant::ZERO
+        }
+
+        fn status(&self, _: Instant) -> Status {
+            Status::Store(self.0.clone())
+        }
+    }
+
+    /// Whether a store gives up its old folder, if it has saved these positions at successive checks.
+    fn is_released(positions: [u64; 3], refilled: bool) -> bool {
+        let (mut repair, mut now) = (Repair::new(Vec::new(), 0), Instant::ZERO);
+        positions.into_iter().any(|position| {
+            let mark = Watermark { position: Position(position), ..Watermark::default() };
+            let store = Reporting(StoreStatus {
+                applied: mark,
+                saved: mark,
+                activity: StoreActivity::Following,
+                waiting: 0,
+                seedings: 0,
+                log_check: LogCheck::Confirmed,
+                lacks_donor: false,
+                refilled,
+            });
+            now = now + CHECK_EVERY;
+            repair.is_done(now, &store, false, &mut Vec::new())
+        })
+    }
+
+    #[test]
+    fn a_store_that_is_still_catching_up_keeps_its_old_folder() {
+        assert!(!is_released([10, 20, 30], false));
+    }
+
+    #[test]
+    fn a_refilled_store_gives_up_its_old_folder_in_an_idle_cluster_unless_the_log_is_empty() {
+        assert!(is_released([30, 30, 30], true));
+        assert!(!is_released([0, 0, 0], true));
     }
 
     #[test]

@@ -205,7 +205,7 @@ impl StoreReplica {
             routes: SeedRoutes::new(me, local.clone()),
             importer: Arc::new(Importer::new(recipes, cluster.shard_buckets(kind, shard))),
             follower,
-            refill: Refill::new(local.clone()),
+            refill: Refill::new(now, &local),
             confirmation: Confirmation::new(local, store.applied()),
             is_disputed: store.is_disputed(),
             expedited_after: matches!(kind, StoreKind::Index | StoreKind::Archive)
@@ -321,9 +321,8 @@ impl StoreReplica {
     fn receive(&mut self, now: Instant, from: Peer, message: Message) {
         match message {
             Message::Offers { leads, backfilled, tapes } => {
-                if let Some(feed) = tapes.iter().find(|it| backfilled && it.tape == TapeId::Feed) {
-                    self.refill.offered(from, feed.head.into());
-                }
+                let feed = tapes.iter().find(|it| backfilled && it.tape == TapeId::Feed);
+                self.refill.offered(now, from, feed.map(|feed| feed.head.into()));
                 self.confirmation.heard(now, from);
                 self.follower.offered(now, from, leads, &tapes);
             }
@@ -395,6 +394,7 @@ impl StoreReplica {
         if self.recipient.is_some() || self.spooler.head().is_some() {
             self.refill.restart();
         }
+        self.refill.tick(now, self.saved.fold);
         self.replay(now, effects);
         let may_restore = !self.applying && !self.is_stopped();
         if let Some(recipient) = &mut self.recipient {
@@ -417,7 +417,7 @@ impl StoreReplica {
             // A save may be reported before the apply that it covers.
             let saved = self.saved.fold.min(self.applied.fold);
             self.jobs.extend(self.spooler.following_job(now, &mut self.backlog, saved));
-            self.follow();
+            self.follow(now);
         }
         self.routes.reroute(&mut effects[earlier..]);
         self.fetch(now, effects);
@@ -490,7 +490,7 @@ impl StoreReplica {
         }
     }
 
-    fn follow(&mut self) {
+    fn follow(&mut self, now: Instant) {
         if let Some(is_disputed) = self.confirmation.is_disputed(self.applied)
             && self.is_disputed == Some(!is_disputed)
             && !self.applying
@@ -508,7 +508,7 @@ impl StoreReplica {
             self.jobs.push(StoreJob(JobKind::Apply { records, kind: self.kind, importer }));
         }
         let is_unsaved = |fold| self.saved.fold < fold && fold <= self.applied.fold;
-        let is_wanted = is_unsaved(self.wanted) || self.refill.target().is_some_and(is_unsaved);
+        let is_wanted = is_unsaved(self.wanted) || self.refill.target(now).is_some_and(is_unsaved);
         if !self.saving && (self.urgency >= SaveUrgency::Due || is_wanted) {
             self.saving = true;
             self.jobs.push(StoreJob(JobKind::Save));
@@ -626,7 +626,7 @@ impl Role for StoreReplica {
             Some(replayer) => replayer.lacks_donor(),
             None => self.archives.is_empty() && self.recipient.as_ref().is_some_and(lacks_sibling),
         };
-        let refilled = self.refill.target().is_some_and(|target| saved.fold >= target);
+        let refilled = self.refill.is_done();
         Status::Store(StoreStatus {
             applied,
             saved,

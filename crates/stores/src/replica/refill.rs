@@ -1,43 +1,67 @@
 //! Tells when a copy that has started, or been seeded, again holds all that its last disk may have.
 //!
 //! The log is trimmed behind what that disk had saved, and nobody remembers how much that was. But
-//! it was fed by its stripe. So **a copy is refilled once it has saved as much as most of the
-//! stripe's replicas first offered it.** A replica that is not backfilled may have lost its own disk,
-//! and its offer does not count.
+//! it was fed by one of its stripe's replicas, which may have been ahead of all the others. So **a
+//! copy is refilled once it has saved what every running replica first offered it,** and those are
+//! most of the stripe. A replica that is not backfilled may have lost its own disk, and is waited for.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use meridian_model::{FoldNumber, Peer};
+use meridian_model::{FoldNumber, Instant, Peer};
+
+/// A replica offers with every heartbeat. This also leaves it time to connect to a new process.
+const DOWN_AFTER: Duration = Duration::from_secs(2);
 
 pub(super) struct Refill {
     /// The stripe's replicas in this region.
-    replicas: Vec<Peer>,
-    /// The least that each has offered, of the first quorum to be heard.
-    heads: BTreeMap<Peer, FoldNumber>,
+    replicas: BTreeMap<Peer, ReplicaOffers>,
+    /// A replica that returns later does not undo it.
+    is_done: bool,
+}
+
+struct ReplicaOffers {
+    heard: Instant,
+    /// The least head that it has offered while backfilled.
+    head: Option<FoldNumber>,
 }
 
 impl Refill {
-    pub(super) fn new(replicas: Vec<Peer>) -> Self {
-        Self { replicas, heads: BTreeMap::new() }
+    pub(super) fn new(now: Instant, replicas: &[Peer]) -> Self {
+        let unheard = |peer: &Peer| (*peer, ReplicaOffers { heard: now, head: None });
+        Self { replicas: replicas.iter().map(unheard).collect(), is_done: false }
     }
 
     /// The log has moved on while the copy was being seeded.
     pub(super) fn restart(&mut self) {
-        self.heads.clear();
+        self.replicas.values_mut().for_each(|replica| replica.head = None);
+        self.is_done = false;
     }
 
-    /// `from` is backfilled.
-    pub(super) fn offered(&mut self, from: Peer, head: FoldNumber) {
-        if let Some(least) = self.heads.get_mut(&from) {
-            *least = head.min(*least);
-        } else if self.target().is_none() && self.replicas.contains(&from) {
-            self.heads.insert(from, head);
+    /// `head` is `None` unless `from` is backfilled.
+    pub(super) fn offered(&mut self, now: Instant, from: Peer, head: Option<FoldNumber>) {
+        if let Some(replica) = self.replicas.get_mut(&from) {
+            *replica =
+                ReplicaOffers { heard: now, head: replica.head.into_iter().chain(head).min() };
         }
     }
 
-    /// The fold that the copy has to save, once that is known.
-    pub(super) fn target(&self) -> Option<FoldNumber> {
-        let has_quorum = 2 * self.heads.len() > self.replicas.len();
-        self.heads.values().copied().max().filter(|_| has_quorum)
+    pub(super) fn tick(&mut self, now: Instant, saved: FoldNumber) {
+        self.is_done |= self.target(now).is_some_and(|target| saved >= target);
+    }
+
+    pub(super) fn is_done(&self) -> bool {
+        self.is_done
+    }
+
+    /// The fold that the copy has yet to save, once that is known.
+    pub(super) fn target(&self, now: Instant) -> Option<FoldNumber> {
+        let is_awaited = |it: &ReplicaOffers| it.head.is_none() && now - it.heard < DOWN_AFTER;
+        if self.is_done || self.replicas.values().any(is_awaited) {
+            return None;
+        }
+        let heads = self.replicas.values().filter_map(|replica| replica.head);
+        let has_quorum = 2 * heads.clone().count() > self.replicas.len();
+        heads.max().filter(|_| has_quorum)
     }
 }

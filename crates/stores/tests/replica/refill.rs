@@ -1,13 +1,60 @@
 //! When a copy says that it holds its share again.
 
-use meridian_protocol::Trouble;
+use meridian_model::Index;
+use meridian_protocol::disk::TapeId;
 use meridian_protocol::status::Status;
+use meridian_protocol::{Input, Message, TapeOffer, Trouble};
 use meridian_stores::JobClass;
 
-use crate::world::{ME, NEAR, ReplicaWorld};
+use crate::world::{ME, NEAR, ReplicaWorld, stripe};
 
 fn status(world: &ReplicaWorld) -> Status {
     Status::Store(world.status(ME))
+}
+
+/// The stripe's other two replicas have five folds, and the third is left to the test.
+fn with_a_silent_replica() -> ReplicaWorld {
+    let mut world = ReplicaWorld::new(0, &[ME]);
+    world.silent_stripes = vec![stripe(ME.region(), 2)];
+    world.write(5);
+    world
+}
+
+/// For three seconds, it offers a feed that has been trimmed through its `head`.
+fn third_replica_offers(world: &mut ReplicaWorld, backfilled: bool, head: Index) {
+    for _ in 0..30 {
+        world.run_for(102);
+        let tapes = vec![TapeOffer { tape: TapeId::Feed, base: head, head }];
+        let message = Message::Offers { leads: false, backfilled, tapes };
+        world.input(ME, Input::Message { from: world.silent_stripes[0], message });
+    }
+}
+
+/// Its last disk may have followed the third, which may have been emptied together with it.
+#[test]
+fn two_replicas_that_lag_do_not_set_the_target_while_a_third_is_running() {
+    for is_third_emptied in [false, true] {
+        let mut world = with_a_silent_replica();
+        if is_third_emptied {
+            third_replica_offers(&mut world, false, Index::ZERO);
+            assert!(!status(&world).is_refilled());
+        }
+        third_replica_offers(&mut world, true, Index(10));
+        assert_eq!(status(&world).trouble(), Some(Trouble::Refilling));
+        world.write(5);
+        world.until(|world| status(world).is_refilled());
+        assert_eq!(world.status(ME).saved.position.0, 10);
+    }
+}
+
+#[test]
+fn a_replica_that_is_down_neither_delays_a_refill_nor_undoes_it_by_returning() {
+    let mut world = with_a_silent_replica();
+    world.until(|world| status(world).is_refilled());
+    for backfilled in [false, true] {
+        third_replica_offers(&mut world, backfilled, Index(10));
+        assert!(status(&world).is_refilled());
+    }
 }
 
 #[test]

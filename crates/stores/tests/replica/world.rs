@@ -134,6 +134,8 @@ pub(crate) struct ReplicaWorld {
     pub(crate) dead_relays: Vec<Peer>,
     /// What the stripe's replicas say of themselves.
     pub(crate) is_backfilled: bool,
+    /// Replicas of the stripe that offer and send no records.
+    pub(crate) silent_stripes: Vec<Peer>,
     link_free_at: Instant,
     /// Everything that was sent: from, to, and what.
     pub(crate) sent: Vec<(Peer, Peer, Message)>,
@@ -164,6 +166,7 @@ impl ReplicaWorld {
             has_no_direct_links: false,
             dead_relays: Vec::new(),
             is_backfilled: true,
+            silent_stripes: Vec::new(),
             link_free_at: Instant::ZERO,
             sent: Vec::new(),
             failed_import: None,
@@ -340,6 +343,9 @@ impl ReplicaWorld {
     }
 
     fn tick_stripe(&mut self, me: Peer) {
+        if self.silent_stripes.contains(&me) {
+            return;
+        }
         let mut effects = Vec::new();
         self.stripes.get_mut(&me).unwrap().tick(self.now, &mut self.feed, &mut effects);
         if self.now.as_micros().is_multiple_of(100_000) {
