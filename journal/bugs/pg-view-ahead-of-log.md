@@ -31,11 +31,15 @@ Once the first had passed the second, the view mixed the two: a state that never
 starts past every lost position. So a shard that applies a fold now disputes, in the same transaction, any other whose position lies inside that fold.
 A shard that is seeded past that fold does not see it. It can still be mixed with the other, if that is within the five minutes of versions that it was given.
 
+Replay broke that rule: its steps are not folds. So a replaying shard disputed every sound shard that it passed, and a running one never cleared the mark, which closed SQL until a restart.
+A replay now disputes nobody, and its own `position` stays 0 until it ends. Like a seeding, it does not see a gap that it passes.
+
 ## Test
 
 `testing/interop/test_postgres.py`: `test_sql_shows_nothing_of_a_copy_that_its_log_disputes`.
 `crates/stores/tests/postgres/meddling.rs`: `a_disputed_copy_stays_closed_to_sql_through_a_restart` and
-`the_tables_of_a_founding_with_more_shards_are_refused_and_kept`; `sql_does_not_mix_this_log_with_a_shard_that_stopped_on_a_lost_branch`.
+`the_tables_of_a_founding_with_more_shards_are_refused_and_kept`; `sql_does_not_mix_this_log_with_a_shard_that_stopped_on_a_lost_branch`;
+`a_replay_disputes_no_other_shard_and_shows_no_position_until_it_ends`.
 The limit is held by `test_sql_shows_a_lost_branch_only_until_one_of_its_nodes_runs`.
 
 ## Cost

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use meridian_model::query::{KeyFilter, Query};
 use meridian_model::{LogTime, Position, StoreKind, ValueRef};
-use meridian_stores::{AnswerError, Store, StoreError, Tuning};
+use meridian_protocol::records::FeedBatch;
+use meridian_stores::{AnswerError, Medium, MemoryDisk, Replay, Store, StoreError, Tuning};
 
 use crate::common;
 use crate::disk::StoreDisk;
@@ -335,23 +336,66 @@ fn a_disputed_copy_stays_closed_to_sql_through_a_restart() {
     assert_eq!(recover(&mut harness, &disk), 30);
 }
 
-/// The second shard is only a row here, as that of a node that is down would be.
+/// An empty shard. The second is only a row, as that of a node that is down would be.
+fn beside_a_stopped_shard(stopped_at: u64) -> (StoreDisk, Arc<dyn Store>) {
+    let disk = StoreDisk::real();
+    let store = disk.open(&common::spec(StoreKind::Kv, Tuning::default())).unwrap();
+    disk.sql(&format!(
+        "{UNSEEN}; UPDATE shards SET of = 2;
+         INSERT INTO shards (shard, of, cluster, node, position)
+         VALUES (1, 2, 1, 'down', {stopped_at})"
+    ));
+    (disk, store)
+}
+
+fn apply_three_folds_of_two_entries(store: &dyn Store) {
+    let write = || vec![common::set("slot", "n", ValueRef::Integer(1))];
+    for _ in 0..3 {
+        common::apply(store, LogTime::ZERO, [write(), write()]).unwrap();
+    }
+}
+
 #[test]
 fn sql_does_not_mix_this_log_with_a_shard_that_stopped_on_a_lost_branch() {
     for (stopped_at, shown) in [(2, "2"), (3, ""), (4, "4")] {
-        let disk = StoreDisk::real();
-        let store = disk.open(&common::spec(StoreKind::Kv, Tuning::default())).unwrap();
-        disk.sql(&format!(
-            "{UNSEEN}; UPDATE shards SET of = 2;
-             INSERT INTO shards (shard, of, cluster, node, position)
-             VALUES (1, 2, 1, 'down', {stopped_at})"
-        ));
-        let write = || vec![common::set("slot", "n", ValueRef::Integer(1))];
-        for _ in 0..3 {
-            common::apply(&*store, LogTime::ZERO, [write(), write()]).unwrap();
-        }
+        let (disk, store) = beside_a_stopped_shard(stopped_at);
+        apply_three_folds_of_two_entries(&*store);
         assert_eq!(disk.sql("TABLE progress"), shown, "the folds end at 2, 4 and 6");
     }
+}
+
+#[test]
+fn a_shard_that_stopped_in_a_gap_is_disputed_and_one_at_either_edge_is_not() {
+    const TIMELINE: u64 = 260_000_000_000_000;
+    for (stopped_at, is_shown) in [(6, true), (7, false), (TIMELINE - 1, false), (TIMELINE, true)] {
+        let (disk, store) = beside_a_stopped_shard(stopped_at);
+        apply_three_folds_of_two_entries(&*store);
+        let (after, through) = (Position(6), Position(TIMELINE));
+        let skip = FeedBatch { after, through, ..FeedBatch::default() };
+        store.apply(store.applied().fold.next(), &[skip]).unwrap();
+        apply_three_folds_of_two_entries(&*store);
+        assert_eq!(disk.sql("TABLE progress") == stopped_at.to_string(), is_shown, "{stopped_at}");
+    }
+}
+
+/// A replay's steps are not folds. So it can neither judge another shard by them, nor be judged.
+#[test]
+fn a_replay_disputes_no_other_shard_and_shows_no_position_until_it_ends() {
+    let spec = common::spec(StoreKind::Archive, Tuning::default());
+    let archive = meridian_stores::open(&spec, Medium::Memory(&MemoryDisk::default())).unwrap();
+    for _ in 0..2 {
+        apply_three_folds_of_two_entries(&*archive);
+        archive.save().unwrap();
+    }
+    let (disk, store) = beside_a_stopped_shard(4);
+    let mut export = archive.replay_after(Position::ZERO, spec.buckets).unwrap().unwrap();
+    let mut replay = Replay::new(&[spec.buckets], Arc::new(MemoryDisk::default()));
+    let mut midway = Vec::new();
+    while !replay.take(&*store, &export.next_chunk().unwrap()).unwrap() {
+        midway.push(disk.sql("SELECT position FROM shards WHERE shard = 0"));
+    }
+    assert_eq!(disk.sql("TABLE progress"), "4");
+    assert_eq!(midway, ["0", "0"]);
 }
 
 #[test]
