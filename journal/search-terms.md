@@ -23,6 +23,9 @@ A whole float that an `i64` can hold has that integer's term. Giving integers th
 
 Pairs never miss a part of a phrase. They can give a hit that has all the pairs but not side by side, just as a search for two words does. Such text has two terms for each character, and gateways charge for those.
 
+At first each pair counted as one of a search's 32 words. An independent review found that this refused searches that had worked: one Thai address, or nine Korean words.
+A phrase now counts as one word, as it did before, and the pairs have a limit of their own.
+
 Normalising first was a wrong guess: it spells `Acme™` as `AcmeTM`, and `3½` as `31⁄2`. So signs are taken out before it.
 
 ## What must not change

@@ -220,11 +220,23 @@ fn a_search_whose_text_has_no_word_or_too_much_to_count_is_invalid() {
         call.validate(&Attributes::freight()).map_err(|error| error.code)
     };
     let phrase = |letters| "港".repeat(letters);
-    for text in ["", "fish", "☢ isotopes", &phrase(limits::SEARCH_TERMS), &"a".repeat(1 << 20)] {
+    let korean = |words| "부산광역시 ".repeat(words);
+    let thai = "การท่าเรือแห่งประเทศไทยท่าเรือแหลมฉบังอำเภอศรีราชาจังหวัดชลบุรี";
+    let (most_words, most_pairs) =
+        (korean(limits::SEARCH_TERMS - 1), phrase(limits::SEARCH_PARTS + 1));
+    for text in ["", "fish", "☢ isotopes", thai, &most_words, &most_pairs, &"a".repeat(1 << 20)] {
         assert_eq!(check(text), Ok(()), "{text:.20}");
     }
     let long = "é".repeat(limits::UNICODE_SEARCH_BYTES);
-    for text in ["☢", " ", "--", "\u{301}", &phrase(limits::SEARCH_TERMS + 1), &long] {
+    for text in [
+        "☢",
+        " ",
+        "--",
+        "\u{301}",
+        &korean(limits::SEARCH_TERMS),
+        &phrase(limits::SEARCH_PARTS + 2),
+        &long,
+    ] {
         assert_eq!(check(text), Err(Code::Invalid), "{text:.20}");
     }
 }

@@ -43,6 +43,11 @@ pub fn wanted(text: &str) -> Vec<String> {
     words
 }
 
+/// How many words `text` has, if a phrase without spaces counts as one.
+pub fn count(text: &str) -> usize {
+    fold(text).split(SEPARATOR).filter(|word| !word.is_empty()).count()
+}
+
 /// About how many words [`visit_indexed`] gives, for far less work. It is exact for ASCII.
 pub fn estimate(text: &str) -> usize {
     let runs = text.split(|it: char| !it.is_alphanumeric()).filter(|run| !run.is_empty());
