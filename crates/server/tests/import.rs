@@ -19,7 +19,11 @@ fn one_entity() -> BTreeMap<Key, Changes> {
 
 #[tokio::test]
 async fn an_import_is_the_state_at_position_zero_and_overtakes_what_was_read_before_it() {
-    let cluster = TestCluster::importing(Recipes::new(|_| Ok::<_, String>(one_entity()))).await;
+    let two_entities = |_: &str| {
+        let fish = Changes::from_iter([("description", Some(ValueRef::String("fish")))]);
+        Ok::<_, String>(BTreeMap::from_iter(one_entity().into_iter().chain([("f".into(), fish)])))
+    };
+    let cluster = TestCluster::importing(Recipes::new(two_entities)).await;
     let call = async |call| cluster.call(request(call)).await.map(|it| it.reply);
     let (zero, one, limit) = (Position::ZERO, Position(1), 10);
     let (at, filter) = (At::Exactly(zero), KeyFilter::default);
@@ -34,7 +38,7 @@ async fn an_import_is_the_state_at_position_zero_and_overtakes_what_was_read_bef
             at,
         },
     ];
-    call(Call::Import { recipe: "one entity".into() }).await.unwrap();
+    call(Call::Import { recipe: "two entities".into() }).await.unwrap();
     for read in reads {
         match call(read).await.unwrap() {
             Reply::Read { position, entities } | Reply::Scan { position, entities, .. } => {
@@ -43,7 +47,10 @@ async fn an_import_is_the_state_at_position_zero_and_overtakes_what_was_read_bef
             Reply::History { position, changes, .. } => {
                 assert_eq!((position, changes.len(), changes[0].position), (zero, 1, zero));
             }
-            other => assert!(matches!(other, Reply::Search { position, .. } if position == zero)),
+            Reply::Search { position, entities, .. } => {
+                assert_eq!((position, entities), (zero, vec!["f".into()]));
+            }
+            other => panic!("{other:?} answers no query"),
         }
     }
     let error =
@@ -66,6 +73,22 @@ async fn an_import_is_the_state_at_position_zero_and_overtakes_what_was_read_bef
         having_read("other").await,
         Reply::Transact(Outcome::Committed { position: cluster.nth(2) })
     );
+}
+
+/// The caller's bookmark has moved on meanwhile, as a client library's does with any other call.
+#[tokio::test]
+#[should_panic(expected = "position 0 has two states")]
+async fn a_caller_that_read_the_empty_cluster_is_never_given_another_state_at_position_zero() {
+    let cluster = TestCluster::importing(Recipes::new(|_| Ok::<_, String>(one_entity()))).await;
+    let call = async |call| cluster.call(request(call)).await.map(|it| it.reply);
+    let (entities, at) = (vec![("e".into(), Selection::All)], At::Exactly(Position::ZERO));
+    let read = Call::Read { entities, at };
+    let before = call(read.clone()).await.unwrap();
+    call(Call::Import { recipe: "one entity".into() }).await.unwrap();
+    match call(read).await {
+        Ok(after) => assert_eq!(after, before, "position 0 has two states"),
+        Err(error) => assert_eq!(error.code, Code::TooOld),
+    }
 }
 
 #[tokio::test]

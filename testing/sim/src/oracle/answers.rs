@@ -6,7 +6,7 @@
 
 use meridian_model::api::{Ack, At, Call, CallResponse, Code, CopyDigest, Error, Reply};
 use meridian_model::query::{Cell, Change, ChangeEvent, Digest, EntityState, KeyFilter, Search};
-use meridian_model::{Date, Key, Origin, Outcome, Position, Selection, StoreKind};
+use meridian_model::{Bookmark, Date, Key, Origin, Outcome, Position, Selection, StoreKind};
 use meridian_roles::gateway::CallId;
 
 use super::ids::as_remembered;
@@ -87,8 +87,8 @@ impl Oracle {
         };
         while let Some((id, open, answer)) = self.held.pop_front_if(is_due) {
             match answer {
-                // Its bookmark says that it is from before any import.
-                Ok(reply) if open.covered == Position::ZERO => {
+                // Its bookmark, or its caller's, says that it is from before any import.
+                Ok(reply) if open.covered == Position::ZERO || asks_for_the_empty_state(&open) => {
                     let state = std::mem::take(&mut self.state);
                     self.check_reply(id, &open, &reply);
                     self.state = state;
@@ -399,6 +399,19 @@ fn may_be_too_old(open: &OpenCall) -> bool {
         }
         Call::Events { after, .. } => after.is_some(),
         // An import has replaced the state that this caller saw.
-        _ => open.bookmark.as_ref().is_some_and(|it| it.position == Position::ZERO),
+        _ => asks_for_the_empty_state(open),
     }
+}
+
+/// It is a query at position 0, with a bookmark that covers nothing.
+fn asks_for_the_empty_state(open: &OpenCall) -> bool {
+    let (Call::Read { at, .. }
+    | Call::Search { at, .. }
+    | Call::History { at, .. }
+    | Call::Scan { at, .. }) = open.call
+    else {
+        return false;
+    };
+    let covers_nothing = |it: &Bookmark| it.position == Position::ZERO && it.unmerged.is_empty();
+    at == At::Exactly(Position::ZERO) && open.bookmark.as_ref().is_some_and(covers_nothing)
 }
