@@ -11,17 +11,34 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_model::{FoldNumber, Index, Instant, Peer, Region};
-use meridian_protocol::{DiskPressure, ReplicaState, TapeDemand};
+use meridian_protocol::disk::TapeId;
+use meridian_protocol::{DiskPressure, Heartbeat, ReplicaState, TapeDemand};
 
 use super::StripeReplica;
 use crate::LogRole;
 use crate::intake::MirrorUse;
 
 const DEMAND_LIFE: Duration = Duration::from_secs(1);
-/// The other regions count as going on for this long after a fold has expired there.
+/// The other regions count as going on for this long after they have fed a fold.
 const STALL: Duration = Duration::from_secs(2);
 /// An overfull replica waits this long for its slowest reader, and then leaves it behind.
 const READER_PATIENCE: Duration = Duration::from_secs(10);
+
+/// The fold that each of the stripe's replicas in other regions has reached.
+#[derive(Default)]
+struct ProgressAbroad {
+    reached: BTreeMap<Peer, FoldNumber>,
+    in_two_regions: FoldNumber,
+}
+
+impl ProgressAbroad {
+    fn hear(&mut self, from: Peer, fold: FoldNumber) {
+        self.reached.insert(from, fold);
+        let latest = self.reached.iter().max_by_key(|(_, fold)| **fold).map(|(it, _)| it.region());
+        let others = self.reached.iter().filter(|(peer, _)| Some(peer.region()) != latest);
+        self.in_two_regions = others.map(|(_, fold)| *fold).max().unwrap_or_default();
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Intake {
@@ -29,29 +46,29 @@ pub(super) struct Intake {
     demands: BTreeMap<Peer, (Instant, Vec<TapeDemand>)>,
     /// A backlog is waiting for this replica to trim.
     pub(super) holds_backlog: bool,
-    /// See [`meridian_protocol::Heartbeat::expired`]. For each replica in another region.
-    expired: BTreeMap<Peer, FoldNumber>,
-    /// What has expired in two other regions, and until when they count as going on.
-    expired_elsewhere: (FoldNumber, Instant),
+    /// See [`Heartbeat::expired`].
+    expired: ProgressAbroad,
+    /// By replicas that have room. After a cut, this moves two windows before anything expires.
+    fed: ProgressAbroad,
+    others_go_on_until: Instant,
     overfull_since: Option<Instant>,
 }
 
 impl Intake {
     /// Or each restart would let in more, before both other regions had been heard.
     pub(super) fn new(now: Instant) -> Self {
-        Self { expired_elsewhere: (FoldNumber::ZERO, now + STALL), ..Self::default() }
+        Self { others_go_on_until: now + STALL, ..Self::default() }
     }
 
-    pub(super) fn on_expired(&mut self, now: Instant, from: Peer, fold: FoldNumber) {
-        if self.expired.insert(from, fold) == Some(fold) {
-            return;
-        }
-        let latest = self.expired.iter().max_by_key(|(_, fold)| **fold).map(|(it, _)| it.region());
-        let others = self.expired.iter().filter(|(peer, _)| Some(peer.region()) != latest);
-        let second = others.map(|(_, fold)| *fold).max().unwrap_or_default();
-        if second != self.expired_elsewhere.0 {
-            let has_grown = second > self.expired_elsewhere.0;
-            self.expired_elsewhere = (second, if has_grown { now + STALL } else { now });
+    pub(super) fn on_heartbeat(&mut self, now: Instant, from: Peer, heartbeat: &Heartbeat) {
+        self.expired.hear(from, heartbeat.expired.unwrap_or_default());
+        let feed = heartbeat.tapes.iter().find(|offer| offer.tape == TapeId::Feed);
+        let fed = feed.filter(|_| heartbeat.expired.is_some()).map(|offer| offer.head.into());
+        let before = self.fed.in_two_regions;
+        self.fed.hear(from, fed.unwrap_or_default());
+        if self.fed.in_two_regions != before {
+            self.others_go_on_until =
+                if self.fed.in_two_regions > before { now + STALL } else { now };
         }
     }
 
@@ -81,18 +98,18 @@ impl StripeReplica {
 
     /// How far it may trim without regard to its own screen.
     pub(super) fn trims_early_through(&self) -> FoldNumber {
-        let expired = self.intake.expired_elsewhere.0.min(self.fed.fold);
+        let expired = self.intake.expired.in_two_regions.min(self.fed.fold);
         self.intake.overfull_since.map_or(FoldNumber::ZERO, |_| expired)
     }
 
     /// Replicas that are all overfull must not stop for each other.
-    pub(super) fn reported_expiry(&self) -> FoldNumber {
-        self.intake.overfull_since.map_or(self.screening.expired, |_| FoldNumber::ZERO)
+    pub(super) fn reported_expiry(&self) -> Option<FoldNumber> {
+        self.intake.overfull_since.is_none().then_some(self.screening.expired)
     }
 
     /// Accepts batches until it must stop. Megabytes of them may come before the next tick.
     pub(super) fn while_there_is_room(&self, now: Instant) -> impl FnMut(&Bytes) -> bool + use<> {
-        let may_stop = now < self.intake.expired_elsewhere.1;
+        let may_stop = now < self.intake.others_go_on_until;
         let (mut bytes, most) = (self.log_bytes(), self.budget.overfull_bytes());
         move |batch| {
             let has_room = bytes < most;
@@ -104,9 +121,9 @@ impl StripeReplica {
     /// Call it on every tick.
     pub(super) fn pause_mirrors(&mut self, now: Instant) {
         let is_overfull = self.log_bytes() >= self.budget.overfull_bytes();
-        let Intake { overfull_since, expired_elsewhere, .. } = &mut self.intake;
+        let Intake { overfull_since, others_go_on_until, .. } = &mut self.intake;
         *overfull_since = is_overfull.then(|| overfull_since.unwrap_or(now));
-        let stops = is_overfull && now < expired_elsewhere.1;
+        let stops = is_overfull && now < *others_go_on_until;
         // It can trim only what it has fed, so it goes on until it waits for a batch.
         self.commit_batches.set_paused(stops && self.next.is_some());
         if stops || !self.is_short_of_room() {
