@@ -23,6 +23,11 @@ two regions have. It still trims nothing that is not stored in two regions, and 
 Trimming within the others' windows too would always fit. But if every region did so and then lost power, no screen could be rebuilt, and
 a transaction that was in the log could never be decided.
 
+Longer positions later redrew the one seed of `two_larger_backlogs_fit_on_smaller_disks_in_the_end`, and it overflowed. So did 10 of 12 other seeds with short positions. There were two faults:
+
+- The others counted as going on only while folds *expired* there, and after a cut none does for two windows. They now count while their replicas that have room feed folds.
+- A replica whose disk was full of one region's later batches had nothing to trim, and never took the other region's batch that its next fold named. It now takes just those.
+
 ## Not fixed yet
 
 - If the log cannot go on without it, as when the third region is down, a replica must still take whatever is folded, and can overflow.

@@ -107,12 +107,36 @@ impl StripeReplica {
         self.intake.overfull_since.is_none().then_some(self.screening.expired)
     }
 
+    /// The last of this region's batches that the next commit batch names.
+    fn named_next(&self, region: Region) -> Index {
+        let runs = self.next.iter().flat_map(|commit_batch| &commit_batch.runs);
+        let named = runs.filter(|run| run.origin.region == region);
+        named.map(|run| run.growth.to.batches.into()).max().unwrap_or_default()
+    }
+
+    /// How many of a tape's batches it takes even when it has stopped. Once it has trimmed all that
+    /// it has fed, only feeding the next fold can free anything.
+    fn needs_to_free_room(&self, tape: TapeId) -> u64 {
+        let TapeId::Batches(origin) = tape else { return 0 };
+        let is_trimmed = self.commit_batches.tape.base() >= self.fed.fold.into();
+        let mirror = self.batches.mirrors.iter().flatten().find(|it| it.tape.id() == tape);
+        mirror
+            .filter(|_| is_trimmed)
+            .map_or(0, |it| self.named_next(origin.region) - it.tape.head())
+    }
+
     /// Accepts batches until it must stop. Megabytes of them may come before the next tick.
-    pub(super) fn while_there_is_room(&self, now: Instant) -> impl FnMut(&Bytes) -> bool + use<> {
+    pub(super) fn while_there_is_room(
+        &self,
+        now: Instant,
+        tape: TapeId,
+    ) -> impl FnMut(&Bytes) -> bool + use<> {
         let may_stop = now < self.intake.others_go_on_until;
         let (mut bytes, most) = (self.log_bytes(), self.budget.overfull_bytes());
+        let mut needed = self.needs_to_free_room(tape);
         move |batch| {
-            let has_room = bytes < most;
+            let has_room = bytes < most || needed > 0;
+            needed = needed.saturating_sub(1);
             bytes += batch.len() as u64;
             has_room || !may_stop
         }
@@ -127,7 +151,11 @@ impl StripeReplica {
         // It can trim only what it has fed, so it goes on until it waits for a batch.
         self.commit_batches.set_paused(stops && self.next.is_some());
         if stops || !self.is_short_of_room() {
-            self.batches.mirrors.iter_mut().flatten().for_each(|it| it.set_paused(stops));
+            for region in 0..self.batches.mirrors.len() {
+                let tape = self.batches.mirrors[region].as_ref().map(|it| it.tape.id());
+                let is_paused = stops && tape.is_some_and(|it| self.needs_to_free_room(it) == 0);
+                self.batches.mirrors[region].iter_mut().for_each(|it| it.set_paused(is_paused));
+            }
             self.intake.holds_backlog = stops;
             return;
         }
@@ -137,16 +165,14 @@ impl StripeReplica {
         let own_backlog = own.map_or(Some(0), |own| own.has_backlog.then_some(own_bytes));
         let (log_bytes, mut mirrors) = (self.log_bytes(), Vec::new());
         let base = self.feed_base();
+        let named = Vec::from_iter(self.cluster.regions().map(|region| self.named_next(region)));
         // In a cut-off region, no fold will ask for what it needs to count in full again.
         let levels = self.batches.log.group.replica_state() == ReplicaState::Unregistered
             && self.disk_pressure() == DiskPressure::Normal;
         for (region, mirror) in self.cluster.regions().zip(&mut self.batches.mirrors) {
             let Some(mirror) = mirror else { continue };
             let mut demand = self.intake.demand(now, region).unwrap_or_default();
-            let runs = self.next.iter().flat_map(|commit_batch| &commit_batch.runs);
-            let named = runs.filter(|run| run.origin.region == region);
-            demand.proposed =
-                named.map(|run| run.growth.to.batches.into()).fold(demand.proposed, Index::max);
+            demand.proposed = demand.proposed.max(named[region.index()]);
             if levels {
                 demand.proposed = demand.proposed.max(self.neighbours.longest(mirror.tape.id()));
             }
