@@ -28,6 +28,8 @@ Longer positions later redrew the one seed of `two_larger_backlogs_fit_on_smalle
 - The others counted as going on only while folds *expired* there, and after a cut none does for two windows. They now count while their replicas that have room feed folds.
 - A replica whose disk was full of one region's later batches had nothing to trim, and never took the other region's batch that its next fold named. It now takes just those.
 
+All 13 seeds then passed. So did `a_region_with_smaller_disks_rejoins_beside_two_other_backlogs`, which had been expected to fail; it was run with its one seed only.
+
 ## Not fixed yet
 
 - If the log cannot go on without it, as when the third region is down, a replica must still take whatever is folded, and can overflow.
@@ -42,7 +44,7 @@ Longer positions later redrew the one seed of `two_larger_backlogs_fit_on_smalle
 `testing/sim/src/progress/backlogs.rs`: `a_region_with_smaller_disks_rejoins`, `a_region_with_a_quarter_of_the_disks_rejoins`,
 `a_region_with_smaller_disks_restarts_as_it_catches_up` and `two_larger_backlogs_fit_on_smaller_disks_in_the_end`. For the files,
 `crates/storage/src/log/tests/compaction.rs`: `a_backlog_at_the_front_does_not_fill_the_disk`. Expected to fail:
-`a_region_with_smaller_disks_returns_as_another_goes_down` and `a_region_with_smaller_disks_rejoins_beside_two_other_backlogs`; and in `rebuilds.rs`,
+`a_region_with_smaller_disks_returns_as_another_goes_down`; and in `rebuilds.rs`,
 `a_region_with_an_eighth_of_the_disks_is_rebuilt_while_anothers_stores_are_down`.
 
 ## Cost

@@ -147,9 +147,7 @@ fn a_region_with_a_quarter_of_the_disks_rejoins() {
 }
 
 /// West opens first, and the others' backlogs are then merged only as fast as its disks allow.
-// Known issue: small-disks-never-rejoin.
 #[test]
-#[should_panic(expected = "a region is still closed")]
 fn a_region_with_smaller_disks_rejoins_beside_two_other_backlogs() {
     let mut plan = small_disks();
     plan.small_region = Some((WEST, 4));
