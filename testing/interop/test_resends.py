@@ -28,6 +28,7 @@ from meridian import (
     Unknown,
     update,
 )
+from meridian._forgotten import StreamSearch
 from meridian._resend import Answer, Broken, Send
 
 from harness import PATIENCE, a_random_moment, eventually, repeating, settled
@@ -251,7 +252,7 @@ def scripted(prepared, *answers):
             if isinstance(step, Send) and step.url.endswith("/stamp"):
                 reply = Answer(200, b'{"stamp": "s", "bookmark": "b"}')
             elif isinstance(step, Send):
-                sent.append(len(json.loads(step.write())["writes"]) if step.write else 0)
+                sent.append(len(json.loads(step.write()).get("writes", [0])) if step.write else 0)
                 reply = left.pop(0) if step.write else Answer(200, b"")
     except (StopIteration, Unknown) as ending:
         return [count for count in sent if count], ending
@@ -357,6 +358,74 @@ def test_a_forgotten_outcome_is_found_in_the_stream(demo, own, call, has_run):
         *first, _ = (it.position for page in client.history(own, latest=True) for it in page.items)
         # The proxy would hold back a watch.
         assert demo.client("east").find_in_stream(prepared) == (first if has_run else [None])
+
+
+def test_the_stream_is_not_searched_for_a_write_that_may_yet_run():
+    stale = {"error": {"code": "too_old", "message": "", "look_after": 7}}
+    denied = {"error": {"code": "forbidden", "message": ""}}
+    lost, client = Broken("reset", True), Client("unused:1")
+
+    # Its first stamp was too old, and it is in doubt with its second.
+    single = client.prepare_write(update("a").set(n=1))
+    answers = (
+        Answer(410, json.dumps(stale).encode()),
+        lost,
+        Answer(403, json.dumps(denied).encode()),
+    )
+    assert isinstance(scripted(single, *answers)[1], Unknown)
+    # One stripe has forgotten its write, and the other's is still in doubt.
+    both = many("a", "b")
+    mixed = Answer(200, json.dumps({"results": [stale, denied], "bookmark": "b"}).encode())
+    assert isinstance(scripted(both, lost, mixed, mixed)[1], Unknown)
+    for prepared in (single, both):
+        with pytest.raises(Unknown):
+            StreamSearch(prepared)
+
+
+def test_the_search_for_many_writes_finds_those_that_were_acked_before_one_was_refused(demo, own):
+    def meddle(request, forward):
+        if request.path != "/v1/writes":
+            return forward()
+        sent.append(json.loads(request.body)["writes"])
+        if is_mended:
+            return forward()
+        if len(sent) > 1:
+            return error(504, "unknown")
+        acked = eventually("it is acked", lambda: post(sent[0][0]).get("position"))
+        read = {"entities": [own], "latest": True}
+        stamp = eventually("stamps pass it", lambda: post(read, "read").get("stamp"))
+        each = [{"position": acked}, {"error": {"code": "refused", "message": ""}}]
+        return 200, [], json.dumps({"results": each, "bookmark": "", "stamp": stamp}).encode()
+
+    def post(body, call="write"):
+        url = f"{demo.url()}/v1/{call}"
+        return httpx.post(url, json=body, timeout=PATIENCE, trust_env=False).json()
+
+    sent, is_mended = [], False
+    with Proxy(demo.url(), meddle) as proxy:
+        client = Client(proxy.address, timeout=30)
+        prepared = client.prepare_write_many(update(own + it).set(n=1) for it in "ab")
+        while len(sent) < 2:
+            with pytest.raises((Unknown, Refused)):
+                client.with_timeout(3).settle(prepared)
+
+        # This makes the cluster forget the second.
+        is_mended, [second] = True, sent[-1]
+        settling = second | {"id": second["id"] | {"sequence": 9, "settled_below": 9}}
+        eventually("it is acked", lambda: post(settling).get("position"))
+        acked, forgotten = client.settle(prepared)
+        assert isinstance(forgotten, TooOld)
+        assert demo.client("east").find_in_stream(prepared) == [acked, None]
+
+
+def test_a_reader_of_another_holder_finds_a_forgotten_write_under_its_holders_name():
+    prepared = Client("https://unused:1", token=token("depots")).prepare_write(update("a").set(n=1))
+    stale = {"error": {"code": "too_old", "message": "", "look_after": 7}}
+    scripted(prepared, Broken("reset", True), Answer(410, json.dumps(stale).encode()))
+    search, (name, sequence) = StreamSearch(prepared), prepared.id
+    for position, holder in [(8, "stranger"), (9, "depots")]:
+        search.take(Entry(position, "east", (f"{holder}:{name}", sequence), []))
+    assert search.positions == [9]
 
 
 def test_a_write_with_an_id_must_name_its_region(demo, own):

@@ -190,11 +190,20 @@ impl Client {
     pub async fn send(&self, prepared: &mut PreparedRequest) -> Result<CallResponse, api::Error> {
         let ClientShared { routes, hedger, process, .. } = &*self.shared;
         assert!(*process == std::process::id(), "this client was made before a fork");
-        let response = match prepared.request.call {
+        prepared.is_final = false;
+        let answer = match prepared.request.call {
             // Boxed, or every call's future would have room for it.
-            Call::Writes { .. } => Box::pin(writes::deliver(routes, hedger, prepared)).await?,
-            _ => resend::deliver(routes, hedger, prepared).await?,
+            Call::Writes { .. } => Box::pin(writes::deliver(routes, hedger, prepared)).await,
+            _ => resend::deliver(routes, hedger, prepared).await,
         };
+        prepared.is_final = match &answer {
+            Ok(CallResponse { reply: api::Reply::Writes(results), .. }) => {
+                !results.iter().any(writes::is_unknown)
+            }
+            Ok(_) => true,
+            Err(error) => error.code == api::Code::TooOld,
+        };
+        let response = answer?;
         self.absorb(prepared.request.bookmark.as_ref(), &response.bookmark);
         if response.stamp.is_some() {
             *lock(&self.shared.stamp) = response.stamp;

@@ -15,7 +15,8 @@ impl Client {
     /// many writes, or else just one. A transaction that writes nothing has no effect.
     ///
     /// It reads the stream from the request's stamp onward, so its token must be able to read what
-    /// the request writes. It fails with `TooOld` if the stream no longer goes back that far.
+    /// the request writes. It fails with `TooOld` if the stream no longer goes back that far, and
+    /// with `Unknown` if the request, or any of its writes, may yet run: send it again first.
     pub async fn find_in_stream(
         &self,
         prepared: &PreparedRequest,
@@ -26,6 +27,10 @@ impl Client {
         let Some(Some(after)) = stamps.min() else {
             return Err(api::Error::invalid("only a request with a stamp can be looked for").into());
         };
+        if !prepared.is_final {
+            let why = "it may yet take effect; send it again before looking for it";
+            return Err(api::Error::new(api::Code::Unknown, why).into());
+        }
         let (client, written) = (self.anchored(), written_keys(call));
         let last = client.latest_where_sent(prepared, written.first().copied()).await?;
         let mut found = BTreeMap::from_iter(keys.iter().map(|key| (&key.id, None)));

@@ -24,6 +24,8 @@ pub struct PreparedRequest {
     pub(crate) gateway: Option<Arc<str>>,
     /// Some send may have taken effect.
     pub(crate) may_have_run: bool,
+    /// Its latest delivery showed that no send of it, or of any of its writes, can still run.
+    pub(crate) is_final: bool,
     /// When another process first sent it, if that did not pass on its stamp.
     unstamped_since: Option<SystemTime>,
     /// It is a plain write, or asks about one.
@@ -45,6 +47,7 @@ impl From<CallRequest> for PreparedRequest {
             sends: 0,
             gateway: None,
             may_have_run: false,
+            is_final: false,
             unstamped_since: None,
             keeps_stamps: false,
             scope: None,

@@ -134,7 +134,7 @@ fn is_too_old(result: &WriteResult) -> bool {
     result.as_ref().is_err_and(|error| error.look_after.is_some())
 }
 
-fn is_unknown(result: &WriteResult) -> bool {
+pub(crate) fn is_unknown(result: &WriteResult) -> bool {
     result.as_ref().is_err_and(|error| error.code == Code::Unknown)
 }
 

@@ -360,6 +360,43 @@ async fn a_first_send_that_is_too_old_is_given_a_new_stamp() {
 }
 
 #[tokio::test]
+async fn the_stream_is_not_searched_for_a_write_that_may_yet_run() {
+    let (cluster, client) = start().await;
+    cluster.set(0..9, GatewayBehaviour::Slow);
+    let mut single = client.prepare(write());
+    tokio::select! {
+        answer = client.send(&mut single) => panic!("{answer:?}"),
+        () = cluster.until(|state| !state.held.is_empty()) => {}
+    }
+    cluster.state().held.clear();
+
+    // One stripe has forgotten its write, and the other's is still on its way.
+    let changes = [("n", Some(ValueRef::Integer(1)))].into_iter().collect();
+    let one = api::PlainWrite { idempotency_key: None, entity: "a".into(), changes };
+    let writes = vec![one.clone(), api::PlainWrite { entity: "b".into(), ..one }];
+    let mut many = client.prepare(Call::Writes { writes, ack: Ack::Global });
+    client.stamp(&mut many).await.unwrap();
+    let mut many = many.first_sent_at(std::time::SystemTime::now());
+    let answer = async |codes: &[Code]| {
+        cluster.until(|state| state.held.len() == codes.len()).await;
+        for (call, code) in std::mem::take(&mut cluster.state().held).into_iter().zip(codes) {
+            call.responder.send(Err(api::Error::new(*code, "no")));
+        }
+    };
+    let answers = async {
+        answer(&[Code::TooOld, Code::Unknown]).await;
+        answer(&[Code::Forbidden]).await;
+    };
+    tokio::join!(client.send(&mut many), answers).0.unwrap();
+
+    cluster.set(0..9, GatewayBehaviour::Healthy);
+    for prepared in [single, many] {
+        let found = client.find_in_stream(&prepared).await;
+        assert_eq!(found.map_err(|error| error.code()), Err(Some(Code::Unknown)));
+    }
+}
+
+#[tokio::test]
 async fn a_forgotten_outcome_is_found_in_the_stream() {
     let (cluster, client) = start().await;
     let (mut ran, mut lost) = (client.prepare(write()), client.prepare(write()));

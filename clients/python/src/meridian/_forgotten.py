@@ -3,7 +3,7 @@
 import os
 from typing import Any
 
-from ._errors import Invalid
+from ._errors import Invalid, Unknown
 from ._resend import PreparedRequest
 from ._types import Entry, Event, Json
 
@@ -12,12 +12,16 @@ class StreamSearch:
     """Settle `latest` into `last`, and then `take` the events of a `watch` until it `is_over`."""
 
     def __init__(self, sent: PreparedRequest[Any]) -> None:
+        if sent._may_yet_run():
+            raise Unknown("it may yet take effect; settle it before looking for it", sent)
         if sent._look_after is None:
             raise Invalid("only a request whose resend got `TooOld` can be looked for")
         requests, keys = sent._requests(), sent._written_keys()
         self._found: dict[tuple[str, int], int | None] = {
             (it["id"]["client"], it["id"]["sequence"]): None for it in requests
         }
+        self._scope = f"{sent._holder}:" if sent._holder else ""
+        """Any other holder sees this before the client's name."""
         self._through = self.last = sent._look_after
         self.watch: Json = {"after": sent._look_after}
         if keys:
@@ -39,5 +43,7 @@ class StreamSearch:
 
     def take(self, event: Event) -> None:
         self._through = event.position
-        if isinstance(event, Entry) and event.id and self._found.get(event.id, 0) is None:
-            self._found[event.id] = event.position
+        if isinstance(event, Entry) and event.id:
+            id = event.id[0].removeprefix(self._scope), event.id[1]
+            if self._found.get(id, 0) is None:
+                self._found[id] = event.position

@@ -106,7 +106,8 @@ class Client(Core[httpx.Client, threading.Semaphore]):
 
         Gives the position at which it took effect, or `None` if it never did: one for each of many
         writes, or else just one. The token must be able to read what the request writes. Raises
-        `TooOld` if the stream no longer goes back to when the request was made.
+        `TooOld` if the stream no longer goes back to when the request was made, and `Unknown` if
+        the request, or any of its writes, may yet run.
         """
         search = StreamSearch(prepared)
         search.last = self.settle(search.latest)
