@@ -370,6 +370,44 @@ fn by_age_holders_at_their_quotas_leave_the_others_theirs_and_then_a_guaranteed_
 }
 
 #[test]
+fn names_without_stamps_that_fill_the_table_leave_every_other_quota_a_guaranteed_part() {
+    let of_holder = |holder, client| held_by(holder, DEFAULT_KIB, key_for(client, 1, 1));
+    let of_address = |host, client| from(host as u8, key_for((host + 1) << 32 | client, 1, 1));
+    for key_of in [&of_holder as &dyn Fn(usize, usize) -> IdempotencyKey, &of_address] {
+        let mut table = DedupTable::default();
+        for quota in 0..60 {
+            let names = fill(&mut table, |client| key_of(quota, client));
+            assert!(names >= 700, "quota {quota} had room for {names}");
+            assert!(table.status().bytes <= SESSIONS_BYTES as u64);
+        }
+        assert!((0..100_000).all(|nth| run(&mut table, &visitor(60, DEFAULT_KIB, nth), 0)));
+        assert!(table.status().bytes <= SESSIONS_BYTES as u64);
+    }
+}
+
+/// A stripe's batches from before stamps have an id twice if its name had expired in between.
+#[test]
+fn an_id_that_the_log_has_twice_is_remembered_as_its_later_request() {
+    for count in [3, 40_000] {
+        let mut table = DedupTable::default();
+        let mut live = |run: usize| {
+            let keys = Vec::from_iter((1..=count).map(|sequence| {
+                let key = key_for(0, sequence, 0);
+                let entity = format!("life/{run}").into();
+                let fingerprint = Fingerprint::of_write(&key.id, &entity, &Changes::default());
+                IdempotencyKey { fingerprint, ..key }
+            }));
+            let outcome = || TestOutcome { run, weight: 0 };
+            keys.iter().for_each(|key| table.insert(LogTime::ZERO, key, outcome()));
+            let is_later = |key| table.lookup(key) == DedupResult::Seen(&outcome());
+            assert!(keys.iter().all(is_later), "a resend is taken for another request");
+            table.status().bytes
+        };
+        assert_eq!(live(1), live(2));
+    }
+}
+
+#[test]
 fn by_age_names_invented_at_one_address_keep_out_no_other() {
     let mut table = by_age();
     let names = fill(&mut table, |client| from(1, key_for(client, 1, 1)));

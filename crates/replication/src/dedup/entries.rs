@@ -51,16 +51,19 @@ impl<T> Entries<T> {
         }
     }
 
-    pub(super) fn insert(&mut self, entry: DedupEntry<T>) {
+    /// Returns the entry that it replaces.
+    pub(super) fn insert(&mut self, entry: DedupEntry<T>) -> Option<DedupEntry<T>> {
         self.fit_memory();
-        if self.older.last_key_value().is_some_and(|(last, _)| entry.sequence < *last) {
-            self.older.insert(entry.sequence, entry);
-            return;
+        if self.older.last_key_value().is_some_and(|(last, _)| entry.sequence <= *last) {
+            return self.older.insert(entry.sequence, entry);
         }
-        let (Ok(at) | Err(at)) = self.find(entry.sequence);
-        self.newer.insert(at, entry);
+        match self.find(entry.sequence) {
+            Ok(at) => return Some(std::mem::replace(&mut self.newer[at], entry)),
+            Err(at) => self.newer.insert(at, entry),
+        }
         let is_full = self.newer.len() == QUEUED;
         self.older.extend(self.newer.pop_front_if(|_| is_full).map(|it| (it.sequence, it)));
+        None
     }
 
     /// Returns the sequence of the last one dropped.

@@ -232,8 +232,8 @@ impl<T: MemorySize> DedupTable<T> {
         }
         !self.adds_permanent_name(key) || {
             let (quota, more) = (self.quota(key), shrunk_bytes(&key.id.client));
-            self.usage(quota).map_or(0, |it| it.permanent) + more <= permanent_part(quota.bytes)
-                && self.permanent + more <= permanent_part(SHARED_BYTES)
+            let own = self.usage(quota).map_or(0, |it| it.permanent);
+            quota.may_keep_for_ever(own + more, self.permanent + more)
         }
     }
 

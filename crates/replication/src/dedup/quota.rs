@@ -75,6 +75,13 @@ impl<'a> DedupQuota<'a> {
         }
     }
 
+    /// Whether names without stamps may take so much of this quota, and of all. Nothing frees their
+    /// room, so the last of it is kept for those who have little.
+    pub(super) fn may_keep_for_ever(self, own: usize, all: usize) -> bool {
+        let reserve = if own <= GUARANTEED_BYTES { RESERVE_BYTES } else { 0 };
+        own <= permanent_part(self.bytes) && all <= permanent_part(SHARED_BYTES) + reserve
+    }
+
     /// The forgettable bytes past an eighth of the quota. They are kept only while there is room.
     pub(super) fn borrowed(self, usage: &Usage) -> usize {
         usage.forgettable.min(usage.bytes.saturating_sub(self.bytes / 8))

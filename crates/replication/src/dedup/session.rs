@@ -227,7 +227,10 @@ impl<T: MemorySize> ClientSession<T> {
         self.bytes = self.bytes - freed + bytes;
         self.marks.newest = key.stamp.and(self.marks.newest);
         self.touch(time, key);
-        self.entries.insert(DedupEntry { sequence, fingerprint: key.fingerprint, outcome });
+        // A stripe's batches from before stamps have an id twice if its name had expired in between.
+        let earlier =
+            self.entries.insert(DedupEntry { sequence, fingerprint: key.fingerprint, outcome });
+        self.bytes -= earlier.map_or(0, |it| DedupEntry::bytes_for(&it.outcome));
     }
 
     pub(super) fn undo(&mut self, is_undone: impl Fn(&T) -> bool) {
