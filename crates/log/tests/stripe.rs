@@ -275,6 +275,35 @@ fn a_cut_off_region_takes_more_clients_than_its_table_holds() {
     assert_eq!(leader.log.length().writes, StripeOffset(400_000), "a resend ran again");
 }
 
+/// Its stamp is newer than any that its name has run with, so no horizon would cover it.
+#[test]
+fn a_write_that_was_turned_away_for_its_id_does_not_run_once_its_name_is_forgotten() {
+    let stamp_at = |position| {
+        let mut stamp = Stamp::default();
+        stamp.extent.position = Position(position);
+        Some(stamp)
+    };
+    for (settled_below, denial) in [(2, DenialReason::TooOld), (0, DenialReason::IdReused)] {
+        let mut leader = StripeHarness::elected();
+        let send = |leader: &mut StripeHarness, id: (u32, u64, u64), stamp, bytes| {
+            (leader.next.client, leader.next.sequence) = (id.0, id.1 - 1);
+            (leader.next.settled_below, leader.next.stamp) = (id.2, stamp_at(stamp));
+            leader.write(Ack::Regional, bytes);
+            (0..2).for_each(|_| leader.commit());
+            leader.seal_all();
+            leader.answers()
+        };
+        send(&mut leader, (1, 1, 0), 5, 0);
+        send(&mut leader, (1, 2, settled_below), 5, 0);
+        assert_eq!(send(&mut leader, (1, 1, 0), 6, 8), [Err(denial)]);
+
+        leader.log.ids_kept_for = Duration::ZERO;
+        send(&mut leader, (2, 1, 0), 7, 0);
+        assert_eq!(leader.log.ids().clients, 1);
+        assert_eq!(send(&mut leader, (1, 1, 0), 6, 8), [Err(DenialReason::TooOld)]);
+    }
+}
+
 #[test]
 fn a_burst_of_names_without_stamps_passes_its_quota_by_a_bounded_number() {
     let mut leader = StripeHarness::elected();

@@ -18,7 +18,12 @@ fn a_borrowed_write_is_the_write_that_was_packed() {
     let idempotency_key =
         IdempotencyKey { id, settled_below: 7, stamp: None, quota_kib, address, fingerprint };
     let packed = BatchedWrite { idempotency_key, entity, changes };
-    let record = Batch { time: LogTime::ZERO, updates: vec![packed.clone()] }.pack(TIME, true, 1);
+    let record = Batch { time: LogTime::ZERO, updates: vec![packed.clone()] }.pack(
+        TIME,
+        true,
+        1,
+        Vec::new(),
+    );
     assert_eq!(read_prefix::<LogTime>(&record), TIME);
 
     let data = Batch::unpack(&record);

@@ -312,6 +312,17 @@ impl<T: MemorySize> DedupTable<T> {
         }
     }
 
+    /// Whether the table answers this request, but would take it for new once its name had been
+    /// forgotten. No answer is final until a [`touch`](Self::touch) has put that right.
+    pub fn needs_touch(&self, key: &IdempotencyKey) -> bool {
+        let Some(stamp) = key.stamp else { return false };
+        let old = self.before_tokens(key);
+        let key = old.as_ref().unwrap_or(key);
+        let newest = self.session(key).and_then(ClientSession::newest);
+        newest.is_some_and(|newest| stamp.extent > newest)
+            && !matches!(self.lookup_exactly(key), DedupResult::New)
+    }
+
     /// The fullest quota is the one that is nearest to refusing names without stamps.
     pub fn status(&self) -> DedupStatus {
         let used = |holder: &str, bytes: usize, quota: usize| QuotaUse {
