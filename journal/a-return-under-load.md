@@ -91,3 +91,18 @@ link, whose reports were seconds old and whose long round trip excused its lag. 
 - A follower of a tape that changes source on a narrow link is still [sent records that are queued elsewhere](bugs/rewinds-clog-the-link.md).
 - A successor may lack a record for each millisecond of its round trip, so a congested one that has acked something can still be chosen.
 - If every link out of a congested leader's region is as slow as its own, the news of its resignation is as late as its heartbeats.
+
+## On real processes
+
+One region with 11 stripes, whose three hubs share a core with two busy loops and take 50 to 57% of it. One hub is paused for 30 s. Of the 18 seconds after its return,
+one is bad if its median transaction failed or took 100 ms longer than before, and a run fails with more than two. Release builds alternated on a quiet 32-core machine,
+with the three rates side by side on cores of their own. Each figure is one run, and none had a breach.
+
+| transactions a second | 953ad49e: bad seconds | failed calls | 29043353: bad seconds | failed calls | worst median, ms |
+|---|---|---|---|---|---|
+| 7,000 | 13, 3, 3, 2 | 52,174; 0; 0; 0 | 0, 0, 0, 0 | none | 59, 46, 37, 36 |
+| 10,000 | 16, 5, 5, 6 | 112,025; 7,900; 3,748; 8,927 | 0, 0, 0, 0 | none | 91, 48, 80, 69 |
+| 13,000 | 18, 11, 9, 11 | 177,609; 28,690; 45,337; 24,902 | **5**, 0, 0, 2 | none | 287, 78, 114, 131 |
+
+So eleven runs of twelve failed before, and one does now, with no failed call. That one was not traced. In it the returner shares its core with the leader, and its own turns are not yet bounded.
+It has not been tried on separate machines.
