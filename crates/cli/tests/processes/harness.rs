@@ -65,6 +65,21 @@ impl DemoProcess {
         Self { process, cluster, root }
     }
 
+    /// Every node runs under a library that is compiled from this C, and is told of these paths.
+    #[cfg(target_os = "linux")]
+    pub(crate) fn under(source: &str, paths: fn(&Path) -> Vec<(&'static str, PathBuf)>) -> Self {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().canonicalize().unwrap();
+        std::fs::write(path.join("shim.c"), source).unwrap();
+        let mut compile = std::process::Command::new("cc");
+        compile.args("-O2 -shared -fPIC -o shim.so shim.c -ldl".split(' ')).current_dir(&path);
+        assert!(compile.status().unwrap().success());
+        let mut command = meridian(&path, "demo --json");
+        command.env("LD_PRELOAD", path.join("shim.so")).envs(paths(&path));
+        let (process, _) = RunningCommand::when_ready(command);
+        Self { process, cluster: read_cluster(&path.join("meridian-demo/cluster.toml")), root }
+    }
+
     pub(crate) fn resume(&mut self) {
         (self.process, self.cluster) = Self::launch(self.root.path(), "");
     }

@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "these tests do IO")]
 
 mod bad_input;
+mod clocks;
 mod costs;
 mod damage;
 mod faults;

@@ -5,10 +5,9 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use crate::faults::BackgroundLoad;
-use crate::harness::{DemoProcess, RunningCommand, meridian, read_cluster};
+use crate::harness::DemoProcess;
 
 struct Disk {
     root: PathBuf,
@@ -18,18 +17,12 @@ struct Disk {
 impl Disk {
     /// Starts a demo on it.
     fn with_demo() -> (Self, DemoProcess) {
-        let root = tempfile::tempdir().unwrap();
-        let path = root.path().canonicalize().unwrap();
-        let (synced, library) = (path.join("synced"), path.join("power_loss.so"));
-        fs::create_dir(&synced).unwrap();
-        fs::write(path.join("power_loss.c"), include_str!("power_loss.c")).unwrap();
-        let compile = "-O2 -shared -fPIC -o power_loss.so power_loss.c -ldl".split(' ');
-        assert!(Command::new("cc").args(compile).current_dir(&path).status().unwrap().success());
-        let mut command = meridian(&path, "demo --json");
-        command.envs([("LD_PRELOAD", &library), ("DISK", &path), ("SYNCED", &synced)]);
-        let (process, _) = RunningCommand::when_ready(command);
-        let cluster = read_cluster(&path.join("meridian-demo/cluster.toml"));
-        (Self { root: path, synced }, DemoProcess { process, cluster, root })
+        let demo = DemoProcess::under(include_str!("power_loss.c"), |root| {
+            fs::create_dir(root.join("synced")).unwrap();
+            vec![("DISK", root.to_owned()), ("SYNCED", root.join("synced"))]
+        });
+        let root = demo.root.path().canonicalize().unwrap();
+        (Self { synced: root.join("synced"), root }, demo)
     }
 
     /// Each file keeps its inode, or the node would take its folder for a copy.

@@ -17,7 +17,6 @@ use meridian_stores::s3::S3Folder;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 
-use super::date::Pulse;
 use super::throttle::Throttle;
 use crate::inbox::{Inbox, InboxItem};
 use crate::metrics::LoopMetrics;
@@ -110,7 +109,6 @@ pub(crate) struct RoleHost {
     pub(crate) space: Arc<SpaceMonitor>,
     pub(crate) log_pool: Arc<LogPool>,
     pub(crate) clock: NodeClock,
-    pub(crate) pulse: Arc<Pulse>,
     /// Its machine may have been resumed, which ends what the operator said of its disk.
     pub(crate) was_resumed: AtomicBool,
     pub(crate) inbox: Arc<Inbox>,
