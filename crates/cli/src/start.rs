@@ -37,7 +37,8 @@ pub(crate) struct StartArgs {
     /// Its folder has just been restored from a backup, or from a snapshot of its disk
     #[arg(long, requires = "node")]
     restored: bool,
-    /// Its folder is a complete copy, made while it was stopped, and so needs no checking
+    /// Its folder is a complete copy, made while it was stopped, and so needs no checking. It is
+    /// ignored if the last start had it too
     #[arg(long, requires = "node", conflicts_with = "restored")]
     moved: bool,
     /// Keep this node's archives on the S3 server that the AWS_* variables describe

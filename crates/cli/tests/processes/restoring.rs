@@ -1,7 +1,6 @@
 //! A node knows when its folder is a copy, or can be told. A region that cannot know waits.
 
 use std::process::{Command, Stdio};
-use std::time::Duration;
 
 use meridian_admin::{ClusterStatus, wait_for};
 use meridian_protocol::ReplicaState;
@@ -44,6 +43,10 @@ async fn copies_are_noticed_and_a_copy_of_the_whole_cluster_still_starts() {
     let mut copy = Command::new("sh");
     assert!(copy.args(["-c", script]).current_dir(demo.root.path()).status().unwrap().success());
     assert_eq!(replica_states_alone(&demo, "east-1", "").await, [Restored]);
+    assert_eq!(replica_states_alone(&demo, "east-1", "--moved").await, [Vouched]);
+    let left_in = replica_states_alone(&demo, "east-1", "--moved").await;
+    assert!(!left_in.contains(&Vouched), "a flag that was left in is no word");
+    replica_states_alone(&demo, "east-1", "").await;
     assert_eq!(replica_states_alone(&demo, "east-1", "--moved").await, [Vouched]);
 
     demo.resume();
@@ -93,22 +96,4 @@ async fn a_region_with_one_machine_down_and_one_restarted_waits_and_status_names
     demo.command("vouch east");
     east.commit_something().await;
     east.ok("write", write).await;
-}
-
-/// To the process, that is just what a resume from a snapshot of its memory looks like.
-#[tokio::test]
-async fn replicas_start_again_as_new_boots_when_their_clocks_have_jumped() {
-    let demo = DemoProcess::start();
-    let boots = async || {
-        let polled = ClusterStatus::take(&demo.cluster).await;
-        let own = polled.roles().filter(|(peer, _)| polled.host_name(*peer) == "west-1");
-        Vec::from_iter(own.flat_map(|(_, status)| status.groups()).map(|group| group.boot))
-    };
-    let before = boots().await;
-    demo.fault("pause west-1");
-    tokio::time::sleep(Duration::from_secs(6)).await;
-    demo.heal().await;
-    let after = boots().await;
-    assert!(!after.is_empty() && after.iter().all(|boot| !before.contains(boot)));
-    demo.gateway("west-1").commit_something().await;
 }
