@@ -2,7 +2,7 @@
 //!
 //! The library never sees a granted vote or an ack as it was sent, because it would count a bare
 //! majority and trust every disk. Both are weighed here and in [`super::leader`], by the sender's
-//! [`ReplicaState`]. A vote counts only for the boot that asked for it.
+//! [`ReplicaState`]. A vote, a record or an ack counts only for the boot that it was sent to.
 
 use std::mem;
 use std::time::Duration;
@@ -43,10 +43,15 @@ impl RaftGroup {
         let message = message.filter(|it| self.is_well_formed(sender, it));
         let Some(mut message) = message else { return };
         let empty = self.replica_state == ReplicaState::Empty;
+        // An empty replica answers no candidate, so the group's first leader has yet to hear of it.
+        let is_founding = empty && raft.to_boot.is_none() && self.node.last_index() == 0;
         match message.msg_type {
             // The campaign may be older than this boot, which may have voted in it and forgotten.
             MsgRequestVote if self.replica_state != ReplicaState::Registered && !for_this_boot => {}
             MsgRequestVote | MsgRequestPreVote | MsgTimeoutNow if empty => {}
+            // A group that is put back whole uses its terms again, so only the boot tells its own
+            // records and acks from the lost branch's. The sender learns this one from a heartbeat.
+            MsgAppend | MsgSnapshot | MsgAppendResponse if !for_this_boot && !is_founding => {}
             MsgTimeoutNow => self.invitation = Some((now, message)),
             MsgRequestPreVote => {
                 self.on_pre_vote(now, sender, message);

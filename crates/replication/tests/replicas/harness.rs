@@ -185,6 +185,11 @@ impl GroupHarness {
         committed.between(committed.base(), committed.head()).filter(|it| !it.is_empty()).collect()
     }
 
+    /// For a story in which every disk is put back, so that other records may be committed.
+    pub(crate) fn forget_commits(&mut self) {
+        self.committed.clear();
+    }
+
     pub(crate) fn backup(&self, member: usize) -> TestImage {
         self.replicas[member].disk.image()
     }
