@@ -72,8 +72,10 @@ fn with_a_broken_link_leadership_goes_to_the_region_that_reaches_both_others() {
 #[test]
 fn a_successor_that_catches_up_too_late_is_invited_once_more() {
     for accepts in [true, false] {
-        let (mut rig, all) = (GroupHarness::led_by_the_first(MERGER), Vec::from_iter(0..MERGER));
+        let (mut rig, all) = (GroupHarness::bootstrapped(MERGER), Vec::from_iter(0..MERGER));
+        // Before the election: a leader whose links slow down in its term steps down as stalled.
         rig.measure_links(|_, _| Some(300));
+        assert!(rig.elects(0, &all));
         rig.loses = |sent| sent.kind == Some(MsgAppend);
         rig.replicas[0].group.set_low_on_disk(true);
         let has_room = |rig: &GroupHarness| rig.replicas[0].group.has_room(100);
