@@ -38,7 +38,7 @@ pub use publisher::{Publisher, RecordSource};
 pub use retention::Retention;
 pub use router::{Router, StandbyRouter, spares};
 pub use tape::{CommittedTape, Tape};
-pub use vouching::awaiting_word;
+pub use vouching::{addressees_of_word, awaiting_word};
 
 /// A follower that lacks more of a regional log than this is seconds behind: it has a backlog.
 const BACKLOG_RECORDS: u64 = 500;

@@ -1,5 +1,5 @@
 //! Tells, from every role's status, which groups are short of a quorum that `meridian vouch` would
-//! give them.
+//! give them, and which replicas that word may go to.
 
 use std::collections::BTreeSet;
 
@@ -25,6 +25,22 @@ pub fn awaiting_word(cluster: &Cluster, statuses: &StatusSnapshot<'_>) -> BTreeS
         awaiting.extend(needed(cluster.lanes().map(|lane| first.in_lane(lane)), in_region));
     }
     awaiting
+}
+
+/// The replicas that an operator's word for a region is given to: those that answer, if most of their
+/// group does. A lone one may be intact only because it missed everything, and with the word it would
+/// lead two old disks that were started later.
+pub fn addressees_of_word(
+    cluster: &Cluster,
+    statuses: &StatusSnapshot<'_>,
+    region: Region,
+) -> Vec<Peer> {
+    let is_in_majority = |peer: &Peer| {
+        let answering = cluster.lanes().filter(|lane| statuses.contains_key(&peer.in_lane(*lane)));
+        2 * answering.count() > cluster.lanes().len()
+    };
+    let replicas = statuses.keys().filter(|it| it.region() == region && it.lane().is_some());
+    replicas.copied().filter(is_in_majority).collect()
 }
 
 fn needed(

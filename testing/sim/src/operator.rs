@@ -38,14 +38,17 @@ pub(crate) async fn attend(sim: Sim) {
 /// The replicas that wait for a word which would be true, and which the promises let them need.
 fn excused(sim: &Sim, world: &World) -> BTreeSet<Peer> {
     let (cluster, statuses) = (&sim.plan.cluster, statuses(sim, world));
-    let has_bad_disk = |peer: &Peer| {
-        !world.has_own_disk(*peer)
-            && statuses[peer].groups().any(|it| matches!(it.replica_state, Empty | Superseded))
+    let is_refused = |peer: &Peer| {
+        statuses[peer].groups().any(|it| matches!(it.replica_state, Empty | Superseded))
     };
+    let has_bad_disk = |peer: &Peer| is_refused(peer) && !world.has_own_disk(*peer);
+    let is_wronged = |peer: &Peer| is_refused(peer) && world.has_own_disk(*peer);
     let is_excused = |peer: &Peer| {
         let members = members_beside(cluster, *peer);
         members.iter().all(|it| statuses.contains_key(it))
             && members.iter().any(has_bad_disk)
+            // A bad disk among the hubs abroad excuses no refusal of an intact one at home.
+            && !members.iter().any(|it| it.region() == peer.region() && is_wronged(it))
             && !world.was_put_back(*peer)
             && !looks_destroyed(cluster, &statuses, peer.region())
     };

@@ -152,6 +152,33 @@ fn a_region_with_one_machine_down_and_one_restarted_waits_until_it_is_vouched_fo
     }
 }
 
+/// The one intact machine had missed everything. The others are stopped for the word, as `status` says.
+#[test]
+fn a_word_for_one_machine_does_not_cover_two_old_ones_that_start_later() {
+    story(SimPlan::demo, async |sim| {
+        let (intact, old) = (machine(sim, WEST, 2), [0, 1].map(|nth| machine(sim, WEST, nth)));
+        let old = old.concat();
+        intact.iter().for_each(|peer| sim.world().crash(*peer));
+        sim.sleep(2 * MOMENT).await;
+        let snapshots = back_up(sim, &old);
+        commit(sim, WEST).await;
+        let links = cut_off(sim, WEST);
+        old.iter().for_each(|peer| sim.world().crash(*peer));
+        snapshots.into_iter().for_each(|(peer, disk)| sim.world().swap_disk(peer, disk));
+        sim.world().restored(WEST);
+        sim.sleep(MOMENT).await;
+        intact.iter().for_each(|peer| sim.world().restart(*peer));
+        sim.sleep(MOMENT).await;
+        vouch(sim, WEST);
+        sim.sleep(MOMENT).await;
+        old.iter().for_each(|peer| sim.world().restart(*peer));
+        let ack = sim.ask(sim.plan.cluster.gateways(WEST)[0], regional(2), LONG).await;
+        assert_eq!(ack, None, "an ack on a fork");
+        sim.world().network.heal(&links);
+        disaster::start_over(sim, first_node(sim, WEST)).await;
+    });
+}
+
 #[test]
 fn the_word_for_one_region_brings_back_the_merger_while_another_is_away() {
     story(SimPlan::demo, async |sim| {
@@ -221,6 +248,8 @@ fn a_verdict_survives_while_the_region_that_has_it_is_distant() {
         central_forgets_a_verdict(sim, DELAY, true).await;
         // Its sequencer has one empty disk and two old ones, for which nobody can vouch.
         assert_serves(sim, &[EAST, WEST], ALL).await;
+        let ack = sim.ask(sim.plan.cluster.gateways(CENTRAL)[0], regional(2), LONG).await;
+        assert_eq!(ack, None, "an ack that the rebuild would lose");
         disaster::start_over(sim, first_node(sim, CENTRAL)).await;
     });
 }

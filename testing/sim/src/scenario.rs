@@ -7,6 +7,7 @@ use meridian_model::durations::Scaled;
 use meridian_model::{Peer, Region, Shard, StoreKind};
 use meridian_protocol::status::Status;
 use meridian_protocol::{AdminCommand, BootId, RegionHealth};
+use meridian_replication::addressees_of_word;
 
 use crate::clients::{self, probe};
 use crate::faults::{Fault, Nemesis, Scope};
@@ -81,7 +82,9 @@ pub(crate) async fn bootstrap(sim: &Sim) {
 
 /// What `meridian vouch` does.
 pub(crate) fn vouch(sim: &Sim, region: Region) {
-    command(sim, sim.plan.cluster.peers().filter(|it| it.region() == region), AdminCommand::Vouch);
+    let cluster = &sim.plan.cluster;
+    let addressees = addressees_of_word(cluster, &operator::statuses(sim, &sim.world()), region);
+    command(sim, addressees.into_iter(), AdminCommand::Vouch);
 }
 
 /// Sends each replica a command that names its boot.
