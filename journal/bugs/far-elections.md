@@ -82,6 +82,9 @@ The blocks were then asked for, crossed twice, and were committed, and the verdi
 A later sweep had one miss in 2,000 of the other kind (seed 750090266). Every round trip jumps to 2 s as forty links break, with a machine down, a disk slow and another full. The merger elects a leader after 5 s, and another 6 s later,
 which leaves too little of the bound of 13 s for a commit. We have not traced why the first gave way.
 
+That seed later passed, but only because it had come to draw another pattern. So an independent review forced the jump beside other faults, 12 seeds each. Broken links with a dead leader or slow disks gave no miss.
+With a hub in each region starved of another's blocks, and no link broken, there was none either. With both that and half of the links broken, 4 of 12 missed the bound. Those have not been traced.
+
 ## Test
 
 `testing/sim/tests/grey.rs`: `a_stripe_that_is_muted_as_every_round_trip_jumps_to_two_seconds`. The other five causes
@@ -89,7 +92,7 @@ were found in sweeps, and have no test of their own. `testing/sim/src/progress/t
 `a_near_region_votes_but_accepts_no_fold_as_the_other_moves_away`. `crates/replication/tests/replicas/slow_disks.rs`:
 `slow_disks_elect_a_leader_and_keep_it`. `crates/replication/tests/replicas/rivals.rs`: `one_that_knows_it_cannot_win_declines_a_candidates_invitation`.
 `crates/log/tests/merge_lag.rs`: `nobody_lags_until_a_detour_that_ends_a_cut_has_had_time_to_carry_the_blocks`. `rivals.rs` also has `the_late_heartbeats_of_a_leader_that_has_resigned_hold_up_no_pre_vote`, and `crates/replication/tests/router.rs` has `batches_take_a_detour_as_soon_as_their_receiver_is_heard_by_it`.
-What is left is shown by that seed, in `seeds.rs`, which is expected to fail. `one_good_link_between_two_distant_regions`, in `grey.rs`, failed in one run of 75.
+What is left is shown by `half_the_links_break_as_every_round_trip_jumps_to_two_seconds`, in `grey.rs`, which is expected to fail. `one_good_link_between_two_distant_regions`, in `grey.rs`, failed in one run of 75.
 It has passed all its 500 since [leaders were judged by their oldest record](../a-return-under-load.md#a-congested-leader). Which change did that was not traced.
 
 ## Cost

@@ -56,7 +56,7 @@ In `crates/replication/tests/replicas/`, by cause:
 4. `slow_disks.rs`: `a_leader_keeps_the_lead_if_every_quorum_needs_its_slow_disk`.
 
 The fifth is in `crates/roles/tests/gateway/denials.rs`: `one_leaders_silence_does_not_delay_a_resend_to_the_next`. The two seeds are in `testing/sim/tests/seeds.rs`.
-What is left is shown by `a_quorum_needs_a_disk_whose_every_sync_takes_most_of_a_second`, in `testing/sim/src/progress/two_regions.rs`, and by that last seed. Both are expected to fail.
+What is left is shown by `a_quorum_needs_a_disk_whose_every_sync_takes_most_of_a_second`, in `testing/sim/src/progress/two_regions.rs`, which is expected to fail. That last seed now draws another pattern, so nothing shows the merger's needless change of leader, nor that it has gone.
 
 ## Cost
 

@@ -69,6 +69,14 @@ fn a_stripe_that_is_muted_as_every_round_trip_jumps_to_two_seconds() {
     (0..8).for_each(|seed| incident(seed, Incident::AllDistantAndStripeMuted).unwrap());
 }
 
+/// About one seed in three misses the bound, so this does not depend on how they are drawn.
+// Known issue: far-elections.
+#[test]
+#[should_panic(expected = "stalled past")]
+fn half_the_links_break_as_every_round_trip_jumps_to_two_seconds() {
+    (0..32).for_each(|seed| incident(seed, Incident::AllDistantAndHalfTheLinksBroken).unwrap());
+}
+
 #[test]
 fn one_good_link_between_two_regions() {
     for (seed, ms) in (0..8).zip([40, 400].into_iter().cycle()) {

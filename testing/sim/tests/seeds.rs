@@ -33,18 +33,10 @@ fn so_does_one_with_a_slow_disk_and_many_broken_links() {
     replay(750_021_751);
 }
 
-// Known issue: slow-disks-and-broken-links.
+/// Each once drew a pattern that shows an open bug. Those now have stories of their own.
 #[test]
-#[should_panic(expected = "r2/gateway.1 stalled past")]
-fn and_one_whose_only_quorum_has_a_slow_disk_while_another_region_is_paused() {
-    replay(750_090_436);
-}
-
-// Known issue: far-elections.
-#[test]
-#[should_panic(expected = "r2/gateway.1 stalled past")]
-fn every_round_trip_jumps_to_two_seconds_as_forty_links_break() {
-    replay(750_090_266);
+fn two_patterns_of_broken_links_stall_nobody() {
+    [750_090_266, 750_090_436].into_iter().for_each(replay);
 }
 
 #[test]
