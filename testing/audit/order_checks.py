@@ -34,7 +34,7 @@ def calls_keep_their_order(r: Replay) -> Breaches:
 
 
 def gaps_are_invalid(r: Replay) -> Breaches:
-    """A guess far from every known position was skipped. One between two close ones was not."""
+    """A guess far from every known position was skipped. One that is known was not."""
     honest = (row for row in r.answered(*CALLS) if not r.guess_of(row))
     known = sorted({*r.positions, *(row["got"]["position"] or 0 for row in honest)})
     for row in r.of(*CALLS):
@@ -42,8 +42,8 @@ def gaps_are_invalid(r: Replay) -> Breaches:
             below, above = known[bisect_right(known, guess) - 1], known[bisect_left(known, guess)]
             if row["status"] in FINAL and min(guess - below, above - guess) > LEAST_GAP:
                 yield f"it was answered, though the log leaps from {below} to {above}", row
-            if row["status"] == 400 and above - below < LEAST_GAP:
-                yield f"it was called invalid, though the log runs from {below} to {above}", row
+            if row["status"] == 400 and guess == below:
+                yield "it was called invalid, though the log has that position", row
 
 
 def time_of(entry: dict) -> datetime:

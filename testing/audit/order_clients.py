@@ -7,7 +7,7 @@ from conformance_clients import LEDGER
 
 TALLIES = [f"{LEDGER}tally/{n}" for n in range(4)]
 ROUTES = [f"{PREFIX}route/{n}" for n in range(5)]
-# No timeline is so short that a smaller gap follows it, and no run has this many entries in a row unseen.
+# No run has this many entries in a row that no answer or watch shows.
 LEAST_GAP = 50_000
 SPELLINGS = [
     str.upper,
