@@ -17,6 +17,8 @@ PROMPT_SECONDS = 1
 FOR_EVER = 10**6
 # Promise 19: so many seconds, and so many round trips.
 STALL_SECONDS, STALL_TRIPS = 3, 5
+# The advice that `status` gives for a region.
+ANY_WAIT, SHORT_OF_A_QUORUM = "meridian vouch {}", "stop any node of {} that may have been put back"
 
 
 class Operator(Auditor):
@@ -189,10 +191,10 @@ class Operator(Auditor):
         self.note(f"vouch {region}")
         self.demo.ask("vouch", region)
 
-    def vouch_if_asked(self, regions: set[str]) -> dict:
+    def vouch_if_asked(self, regions: set[str], advice: str) -> dict:
         """Follows the runbook once `status` has asked for a while. Returns that status."""
         status, now = self.cluster.status(), self.record.now()
-        asking = (it for it in regions if f"meridian vouch {it}" in str(status))
+        asking = (it for it in regions if advice.format(it) in str(status))
         self.advised_since = {it: self.advised_since.get(it, now) for it in asking}
         for region in [it for it, at in self.advised_since.items() if now > at + STALL_SECONDS]:
             old = [it for it in self.demo.machines(region) if self.bad_disks.get(it) == "old_disk"]
@@ -208,7 +210,7 @@ class Operator(Auditor):
         """With every node up, promise 19 lets a group wait only if it has an empty or old disk."""
         self.heal()
         if regions := {self.demo.homes[node] for node in self.bad_disks}:
-            is_healthy = lambda: self.vouch_if_asked(regions).get("healthy")
+            is_healthy = lambda: self.vouch_if_asked(regions, SHORT_OF_A_QUORUM).get("healthy")
             self.expect("healthy beside a bad disk", 22, is_healthy, HEALTH_TIMEOUT)
         self.bad_disks.clear()
         self.expect_health()
@@ -225,7 +227,7 @@ class Operator(Auditor):
 
         def reads_latest():
             if has_restarted:
-                self.vouch_if_asked({survivor})
+                self.vouch_if_asked({survivor}, ANY_WAIT)
             reads.append(probe.call("read", latest))
             return reads[-1]["status"] == 200
 

@@ -285,6 +285,8 @@ def a_token_uses_up_its_quota(op):
     op.expect("others go on", 23, lambda: op.probe(region).submit("write", write)["status"] == 200)
     op.mint("waster", rights="workload", quota=["--ids-mib", "4"])
     op.expect("a larger quota works", 23, lambda: waste(wasters[0]) == 200)
+    # A later scenario may retire the authority that signed this token.
+    op.settle(*wasters)
 
 
 def a_token_is_revoked(op):
