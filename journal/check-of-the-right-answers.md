@@ -1,0 +1,59 @@
+# The check of the right answers
+
+An independent review checked [the promises](../testing/audit/promise-list.md) after stamps, gaps, missed boots, program order, search terms, readiness, replay and times had landed.
+It found **no wrong answer and no lost ack**, and two breaches. The machine had 32 cores and a load of 60 to 540, so its stalls prove little. No failed run was repeated to make it pass.
+
+## The runs
+
+*Outside* is a second audit, in Go, that shares no code with the project: 15 nodes, small disks, and its own network. *Power loss* drops whatever nodes had not synced.
+
+| commit | check | seeds | calls | faults | result |
+|---|---|---|---|---|---|
+| cb866ee0 | outside, as written for 953ad49e | 7101 | 119,910 | 5 | Failed on its old model: 7,415 made-up positions were `invalid`, and 180 breaches came from adds that now chain. |
+| cb866ee0 | power loss, likewise | 7102 | 0 | 30 | Failed: an empty disk beside a restart waited for `vouch`, as it now should. |
+| cb866ee0 | outside | 7103 | 105,712 | 7 | Passed. |
+| cb866ee0 | power loss | 7104 | 6,724 | 44 | Passed. |
+| cb866ee0 | the audit: CI's scenarios, and the new ones | 7105, 7106 | 149,415 | 20 | Failed: breach 1, and the checker's fault c. |
+| cb866ee0 | both clients, gRPC, SQL and S3 | 7107 | 15,727 | 31 | Passed. |
+| cb866ee0 | the audit: every scenario, on both layouts | 7110, 7111 | 1,426,852 | 528 | All eight parts failed on breach 1, six also on stalls or turns, and two on faults c and d. Porcupine accepted all. |
+| d76640e9 | the audit: CI's scenarios, quotas and bad disks | 1, 7131, 7136 | 146,473 | 30 | Passed, with every plant caught. |
+| d76640e9 | outside | 7122-7125, 7133 | 799,262 | 69 | Three passed. Two failed on breach 2. All 16 plants were caught in each. |
+| d76640e9 | outside, dates only | 7132 | 79,965 | 4 | Failed: breach 2. |
+| d76640e9 | power loss: cuts, rebuilds, disk errors, one node | 7126-7129, 7135 | 48,082 | 310 | Passed. With syncs turned off it reported 475 lost acks of 678, as it must. |
+| d76640e9 | both clients, gRPC, SQL and S3 | 7130 | 13,151 | 42 | Passed. |
+
+## The breaches
+
+1. **A refusal had no `retry_after_ms`:** that of a write behind another to its entity, in one call. Fixed in 36ba8891, and not seen since.
+2. **Stepping dates stall regions past promise 19's bound.** With the dates of one node, a region or all stepped about twice a second, three rounds of five passed 3.6 s, and the worst took 6.1 s; beside other faults, 8.2 s.
+   953ad49e, run beside it with the same seed, took at most 0.8 s, so the load is not the cause. The likely one is that a forward jump now restarts hubs and stripes. Open at d76640e9.
+
+## Stalls that starvation may explain
+
+While 108 nodes ran beside builds, at a load of 297 to 540, nine timed spans passed 3.6 s, and the worst took 11.1 s. Seven times a region gave no answers within 30 s to calls with a timeout of 2 s,
+though probes with a longer one were answered in at most 8.5 s. One hot field had three commits in 8 s, all in one region. In each case that was examined, some thread of the cluster had waited for a core about as long as the stall lasted.
+These are unexplained until a quiet machine has run them.
+
+## Each promise
+
+| promises | verdict |
+|---|---|
+| 1-4, 6, 7, 10-18, 22, D1-7, D14-24, D27-29, D31-36 | Held. Positions in a gap were `invalid`, and none that was given ever was. Regions were restored only with `--restored` or from copies. |
+| 8, 9 | Held, for resends up to ten minutes old, and for stamped ids that a full quota had forgotten, across crashes. Not checked: 30 minutes or more, and `find_in_stream`. |
+| 28 | Held. Not checked: the 250 ms while one region's dates are wrong. |
+| D39, D40 | Held: wiping as soon as `/readyz` passed lost nothing, and Latin words matched in any case, form and accent. Not checked: other scripts, and numbers in searches. |
+| 5, 20, D8, D10-12, D25 | No answer was wrong, and `status` asked for `vouch` where a group waited. Their timing needs a quiet machine. |
+| 19 | **Broken** by stepping dates, and missed under starvation. `vouch` ended each wait, and was needed only in the two exceptions. |
+| 21 | Missed once under starvation. Not checked at size. |
+| 23 | Held for bad input and quotas; no node crashed. Floods were not checked. |
+| D26 | **Broken** at cb866ee0 by breach 1; its hints held at d76640e9. |
+| 29, B1, B2, B4-6, B8, D9, D13, D30, D37, D38 | Not checked. Nor was the loss of positions in a restore of the whole cluster. |
+
+## Faults of the checkers
+
+- a. Both models expected a decline to show the values from before the transaction. It shows what the failing step saw, own writes included. Each model now accepts exactly that value.
+- b. The recorded check's gRPC writes named no region. All would have been `invalid`, which counts as "no effect", and no rule would have noticed. It now sends stamps, and fails if a caller commits nothing.
+- c. A new scenario took any 429 for a full table, but overload has the same status. It now resends, and fails if a name stays refused.
+- d. The quota's scenario left its doubts to the end, when a later one had retired their token.
+- e. The audit's operator vouched for any region, for any wait, and with an old disk running. Now it does so only for a group that is short of a quorum beside a bad disk, and stops an old disk first.
+- f. A first model of gaps assumed that each is large. A date that steps back can leave a small one, so only positions that are known to exist are now required to be served.
