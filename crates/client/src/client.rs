@@ -196,13 +196,7 @@ impl Client {
             Call::Writes { .. } => Box::pin(writes::deliver(routes, hedger, prepared)).await,
             _ => resend::deliver(routes, hedger, prepared).await,
         };
-        prepared.is_final = match &answer {
-            Ok(CallResponse { reply: api::Reply::Writes(results), .. }) => {
-                !results.iter().any(writes::is_unknown)
-            }
-            Ok(_) => true,
-            Err(error) => error.code == api::Code::TooOld,
-        };
+        prepared.note_ending(&answer);
         let response = answer?;
         self.absorb(prepared.request.bookmark.as_ref(), &response.bookmark);
         if response.stamp.is_some() {

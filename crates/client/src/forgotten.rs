@@ -2,35 +2,36 @@
 
 use std::collections::BTreeMap;
 
-use meridian_model::api::{self, At, Call, IdempotencyKey, Reply};
+use meridian_model::api::{self, At, Call, CallResponse, Code, IdempotencyKey, Reply};
 use meridian_model::query::KeyFilter;
 use meridian_model::{Key, Position, Selection, Stamp, WriteTarget};
 
 use crate::calls::wrong_reply;
+use crate::writes::is_unknown;
 use crate::{Client, Error, Event, PreparedRequest, Start};
 
 impl Client {
-    /// Settles a request whose resend got [`Code::TooOld`](api::Code::TooOld), and so can no longer
+    /// Settles a request whose resend got [`Code::TooOld`], and so can no longer
     /// run. Gives the position at which it took effect, or `None` if it never did: one for each of
     /// many writes, or else just one. A transaction that writes nothing has no effect.
     ///
     /// It reads the stream from the request's stamp onward, so its token must be able to read what
     /// the request writes. It fails with `TooOld` if the stream no longer goes back that far, and
-    /// with `Unknown` if the request, or any of its writes, may yet run: send it again first.
+    /// with `Unknown` if the request, or any of its writes, may yet run: send it again first. One
+    /// that has [lost its stamp](PreparedRequest::first_sent_at) can be found, but never ruled out.
     pub async fn find_in_stream(
         &self,
         prepared: &PreparedRequest,
     ) -> Result<Vec<Option<Position>>, Error> {
         let call = &prepared.request.call;
         let keys = prepared.keys().collect::<Option<Vec<&IdempotencyKey>>>().unwrap_or_default();
-        let stamps = keys.iter().map(|key| key.stamp.map(|stamp| stamp.extent.position));
-        let Some(Some(after)) = stamps.min() else {
+        let Some(Some(oldest)) = prepared.keys().map(stamped_at).min() else {
             return Err(api::Error::invalid("only a request with a stamp can be looked for").into());
         };
         if !prepared.is_final {
-            let why = "it may yet take effect; send it again before looking for it";
-            return Err(api::Error::new(api::Code::Unknown, why).into());
+            return Err(may_yet_run("send it again before looking for it"));
         }
+        let after = prepared.look_after.unwrap_or(oldest);
         let (client, written) = (self.anchored(), written_keys(call));
         let last = client.latest_where_sent(prepared, written.first().copied()).await?;
         let mut found = BTreeMap::from_iter(keys.iter().map(|key| (&key.id, None)));
@@ -43,6 +44,9 @@ impl Client {
             {
                 position.get_or_insert(entry.position);
             }
+        }
+        if prepared.has_lost_stamp() && found.values().any(Option::is_none) {
+            return Err(may_yet_run("the stamp of its first send is needed to rule that out"));
         }
         Ok(keys.iter().map(|key| found[&key.id]).collect())
     }
@@ -69,6 +73,31 @@ impl Client {
             _ => Err(wrong_reply()),
         }
     }
+}
+
+impl PreparedRequest {
+    /// Keeps what a search of the stream must know of how a delivery ended.
+    pub(crate) fn note_ending(&mut self, answer: &Result<CallResponse, api::Error>) {
+        (self.is_final, self.look_after) = match answer {
+            Ok(CallResponse { reply: Reply::Writes(results), .. }) => {
+                let oldest = self.keys().map(stamped_at).min();
+                let own =
+                    self.keys().zip(results).filter(|(key, _)| Some(stamped_at(*key)) == oldest);
+                let look_after = own.filter_map(|(_, it)| it.as_ref().err()?.look_after).min();
+                (!results.iter().any(is_unknown), look_after)
+            }
+            Ok(_) => (true, None),
+            Err(error) => (error.code == Code::TooOld, error.look_after),
+        };
+    }
+}
+
+fn stamped_at(key: Option<&IdempotencyKey>) -> Option<Position> {
+    Some(key?.stamp?.extent.position)
+}
+
+fn may_yet_run(advice: &str) -> Error {
+    api::Error::new(Code::Unknown, format!("it may yet take effect; {advice}")).into()
 }
 
 /// Enough of the keys that the call writes to meet each of its entries in the stream.

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
 use meridian_model::api::{Call, CallRequest, Code, Error, IdempotencyKey, in_another_region};
-use meridian_model::{Bookmark, Key, RequestId, Stamp, limits};
+use meridian_model::{Bookmark, Key, Position, RequestId, Stamp, limits};
 
 use crate::link::IdScope;
 use crate::lock;
@@ -26,6 +26,8 @@ pub struct PreparedRequest {
     pub(crate) may_have_run: bool,
     /// Its latest delivery showed that no send of it, or of any of its writes, can still run.
     pub(crate) is_final: bool,
+    /// Where to look for it in the stream, if an error has said so for its oldest stamp.
+    pub(crate) look_after: Option<Position>,
     /// When another process first sent it, if that did not pass on its stamp.
     unstamped_since: Option<SystemTime>,
     /// It is a plain write, or asks about one.
@@ -48,6 +50,7 @@ impl From<CallRequest> for PreparedRequest {
             gateway: None,
             may_have_run: false,
             is_final: false,
+            look_after: None,
             unstamped_since: None,
             keeps_stamps: false,
             scope: None,

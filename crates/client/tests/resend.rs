@@ -396,6 +396,43 @@ async fn the_stream_is_not_searched_for_a_write_that_may_yet_run() {
     }
 }
 
+/// Its first send had a newer stamp than the resend that was too old, and may still be on its way.
+#[tokio::test]
+async fn the_stream_does_not_rule_out_a_write_whose_stamp_was_lost() {
+    let (cluster, client) = start().await;
+    let mut prepared = client.prepare(write()).first_sent_at(std::time::SystemTime::now());
+    cluster.set(0..9, too_old());
+    assert_eq!(client.send(&mut prepared).await.unwrap_err().code, Code::TooOld);
+    cluster.set(0..9, GatewayBehaviour::Healthy);
+    let found = client.find_in_stream(&prepared).await;
+    assert_eq!(found.map_err(|error| error.code()), Err(Some(Code::Unknown)));
+    client.call(prepared.request().call.clone()).await.unwrap();
+    assert_eq!(client.find_in_stream(&prepared).await.unwrap(), [Some(cluster.nth(1))]);
+}
+
+/// Its position is in a gap, as after a restore.
+#[tokio::test]
+async fn a_forgotten_outcome_is_found_in_the_stream_though_its_stamp_is_from_a_lost_branch() {
+    let (cluster, client) = start().await;
+    client.call(write()).await.unwrap();
+    let mut stamp = client.last_stamp().unwrap();
+    stamp.extent.position = Position(1 << 40);
+    let with_id = |sequence| {
+        let (mut call, id) = (write(), RequestId { client: "depot".into(), sequence });
+        let Call::Write { idempotency_key, .. } = &mut call else { unreachable!() };
+        let key = api::IdempotencyKey::new(id, sequence);
+        *idempotency_key = Some(api::IdempotencyKey { stamp: Some(stamp), ..key });
+        call
+    };
+    for sequence in [1, 2] {
+        client.call(with_id(sequence)).await.unwrap();
+    }
+    let mut prepared = client.prepare(with_id(1));
+    let look_after = client.send(&mut prepared).await.unwrap_err().look_after;
+    assert_eq!(look_after, Some(cluster.nth(1).previous()));
+    assert_eq!(client.find_in_stream(&prepared).await.unwrap(), [Some(cluster.nth(2))]);
+}
+
 #[tokio::test]
 async fn a_forgotten_outcome_is_found_in_the_stream() {
     let (cluster, client) = start().await;

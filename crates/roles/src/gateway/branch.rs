@@ -136,6 +136,11 @@ impl Branch {
         self.point(position).map(LogPoint::is_skipped)
     }
 
+    /// The position itself, or else the end of the gap that it is in.
+    pub(super) fn past_gap(&self, position: Position) -> Position {
+        self.point(position).filter(|it| it.is_skipped()).map_or(position, |it| it.timeline.floor())
+    }
+
     fn has_lost(&self, point: LogPoint) -> bool {
         self.history.contradicts(point) || self.latest.values().any(|(_, it)| it.rules_out(point))
     }

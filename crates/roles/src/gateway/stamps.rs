@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use meridian_model::api::{Call, Error, Reply, in_another_region};
-use meridian_model::{Instant, LogId, Stamp};
+use meridian_model::{Instant, LogId, Position, Stamp};
 use meridian_protocol::planted::Bug;
 
 use super::{Gateway, Task, unavailable};
@@ -52,6 +52,16 @@ impl Gateway {
         self.has_early_bookmark = true;
         self.wants_progress |= now == task.started;
         Ok(true)
+    }
+
+    /// A stamp may be from before an import, or from a lost branch. No watch starts there, and no
+    /// request has run there.
+    pub(super) fn make_watchable(&self, error: Error) -> Error {
+        let look_after = error.look_after.map(|position| match self.view.is_imported() {
+            Some(true) if position <= Position(1) => Position(1),
+            _ => self.view.branch.past_gap(position),
+        });
+        Error { look_after, ..error }
     }
 
     fn has_reached(&self, Stamp { log, extent, .. }: Stamp, task: &Task) -> bool {

@@ -2,9 +2,11 @@
 
 use meridian_model::api::{Ack, Call, Code, IdempotencyKey};
 use meridian_model::{BlockNumber, LogExtent, LogId, LogTime, Position, Region, RequestId, Stamp};
-use meridian_protocol::{CertifierProgress, Message, RegionHealth, RegionMetadata};
+use meridian_protocol::{
+    AppendResult, CertifierProgress, DenialReason, Message, RegionHealth, RegionMetadata,
+};
 
-use crate::harness::{TestGateway, cluster, metadata, progress, set, transact, write};
+use crate::harness::{TestGateway, cluster, metadata, point, progress, set, transact, write};
 
 const LOG: Option<LogId> = Some(LogId(5));
 
@@ -92,6 +94,22 @@ fn a_stamp_that_names_a_lost_block_is_served_once_its_region_is_open() {
         fate(with(stamp(10, 900), write("e", 1, Ack::Regional)), RegionHealth::Open),
         Ok(())
     );
+}
+
+#[test]
+fn too_old_never_says_to_look_in_the_stream_from_before_an_import() {
+    let mut gateway = TestGateway::new(cluster(1, 1, 1));
+    let imported = CertifierProgress { is_imported: true, ..progress(2, 5) };
+    gateway.hear_hub(imported, metadata(Some(1)));
+    gateway.call(with(Stamp::default(), write("e", 1, Ack::Global)));
+    gateway.wait(100);
+    for (leader, message) in gateway.tick().all {
+        let Message::Append { writes, .. } = message else { continue };
+        let denial =
+            AppendResult { correlation_id: writes[0].0, result: Err(DenialReason::TooOld) };
+        gateway.hear(leader, Message::Appended(vec![denial], point(5)));
+    }
+    assert_eq!(gateway.result().unwrap().unwrap_err().look_after, Some(Position(1)));
 }
 
 #[test]
