@@ -305,7 +305,7 @@ fn a_write_that_was_turned_away_for_its_id_does_not_run_once_its_name_is_forgott
 }
 
 #[test]
-fn a_burst_of_names_without_stamps_passes_its_quota_by_a_bounded_number() {
+fn a_burst_of_names_without_stamps_that_has_yet_to_commit_cannot_pass_a_quota() {
     let mut leader = StripeHarness::elected();
     leader.next.scope = format!("depot{}", RequestId::SCOPE);
     leader.next.quota_kib = NonZeroU32::new(32);
@@ -317,8 +317,9 @@ fn a_burst_of_names_without_stamps_passes_its_quota_by_a_bounded_number() {
         leader.commit();
         (leader.log.length().writes, leader.answers().pop().unwrap())
     };
-    assert_eq!(burst(), (StripeOffset(4_096), Err(DenialReason::Deferred)));
-    assert_eq!(burst(), (StripeOffset(4_096), Err(DenialReason::OverQuota { retry_after_s: 60 })));
+    let room = StripeOffset((24 << 10) / 176);
+    assert_eq!(burst(), (room, Err(DenialReason::Deferred)));
+    assert_eq!(burst(), (room, Err(DenialReason::OverQuota { retry_after_s: 60 })));
 }
 
 #[test]

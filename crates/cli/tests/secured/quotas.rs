@@ -34,9 +34,7 @@ impl SecuredCluster {
             let answers = join_all(names.iter().map(send)).await;
             if let Some(refused) = answers.iter().position(|(code, _)| *code != 200) {
                 assert_eq!(answers[refused].1["error"]["code"], "refused");
-                // A stripe's leader takes all of the wave that passes the quota.
-                let last = (3 << 18) / 176 / 100;
-                assert!((last..=last + 1).contains(&wave), "it was refused in wave {wave}");
+                assert_eq!(wave, (3 << 18) / 176 / 100, "it had all of its quota");
                 return names[refused].clone();
             }
         }
@@ -67,8 +65,11 @@ async fn past_its_quota_of_ids_only_that_token_is_refused_and_status_names_it() 
         let mut stamped = request(call, &refused, 1);
         stamped["id"]["stamp"] =
             secured.post(&greedy, "/v1/stamp", &json!({})).await.1["stamp"].take();
-        assert_eq!(secured.decided(&greedy, call, &stamped).await.0, 200);
-        assert_eq!(secured.decided(&greedy, call, &request(call, "careful", 2)).await.0, 200);
+        for body in [stamped, request(call, "careful", 2)] {
+            let (code, first) = secured.decided(&greedy, call, &body).await;
+            let resent = secured.decided(&greedy, call, &body).await.1;
+            assert_eq!((code, &resent["position"]), (200, &first["position"]));
+        }
     }
 
     let is_named = |(_, printed): &(i32, String)| printed.contains("! Request ids");

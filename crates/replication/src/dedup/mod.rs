@@ -217,21 +217,29 @@ impl<T: MemorySize> DedupTable<T> {
         }
     }
 
-    /// Whether the request would give its holder one more name that can never be forgotten.
-    pub fn adds_permanent_name(&self, key: &IdempotencyKey) -> bool {
-        key.stamp.is_none()
+    /// What the request would add to its holder's names that can never be forgotten.
+    pub fn permanent_growth(&self, key: &IdempotencyKey) -> usize {
+        let adds_name = key.stamp.is_none()
             && DedupQuota::of(key).account != GATEWAYS
-            && self.session(key).is_none_or(|session| session.newest().is_some())
+            && self.session(key).is_none_or(|session| session.newest().is_some());
+        if adds_name { shrunk_bytes(&key.id.client) } else { 0 }
     }
 
     /// Whether a request that is [`DedupResult::New`] may be remembered with this outcome. One with
     /// a stamp always may.
     pub fn has_room(&self, key: &IdempotencyKey, outcome: &T) -> bool {
-        if self.expires_by_age {
-            return self.has_room_by_age(key, outcome);
+        match self.expires_by_age {
+            true => self.has_room_by_age(key, outcome),
+            false => self.has_room_beside(key, 0),
         }
-        !self.adds_permanent_name(key) || {
-            let (quota, more) = (self.quota(key), shrunk_bytes(&key.id.client));
+    }
+
+    /// The same, if requests with this much [growth](Self::permanent_growth) come first, and are all
+    /// its holder's.
+    pub fn has_room_beside(&self, key: &IdempotencyKey, pending: usize) -> bool {
+        let growth = self.permanent_growth(key);
+        growth == 0 || {
+            let (quota, more) = (self.quota(key), pending + growth);
             let own = self.usage(quota).map_or(0, |it| it.permanent);
             quota.may_keep_for_ever(own + more, self.permanent + more)
         }
@@ -242,7 +250,8 @@ impl<T: MemorySize> DedupTable<T> {
         if self.expires_by_age {
             return self.over_quota_by_age(key);
         }
-        let retry_after_s = if self.adds_permanent_name(key) { RETRY_UNSTAMPED_AFTER_S } else { 1 };
+        let retry_after_s =
+            if self.permanent_growth(key) > 0 { RETRY_UNSTAMPED_AFTER_S } else { 1 };
         DenialReason::OverQuota { retry_after_s }
     }
 
