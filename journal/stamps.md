@@ -49,6 +49,20 @@ A name without stamps shrinks to a floor, in the same map, for 176 bytes. A map 
 A stripe may have forgotten a write that is committed but in no block yet, which that read would miss. So it holds `too_old` back until all that it has committed is sealed.
 Having the gateway search by itself was rejected: the search can be long, needs the right to read, and cannot check the fingerprint.
 
+### What an independent review found
+
+No request ran twice. But "it had no effect" was wrong in five ways, each with a test now.
+
+| the wrong guess | the fix |
+|---|---|
+| A stripe's `too_old` is final. It was not if the stamp was newer than any that the name had run with: once the name was forgotten, no horizon covered it, and a late copy ran. | The leader logs that stamp first, as a certifier always did. Running such a write as new would also be safe, but would take the floor's protection from a caller that changes its stamp. |
+| Whoever calls `find_in_stream` has had `too_old`. Of many writes, one may have while another is still on its way. | It fails with `Unknown` until every write's outcome is final. |
+| The oldest stamp can stand in for one that was lost. Its `too_old` says nothing of the first send, whose stamp is newer. | Such a request can be found, but never ruled out. |
+| Python's `look_after` is before all of a call's writes. A refused write took a newer stamp, and those acked earlier were missed. | Once any write has a result, only `too_old` changes a stamp. |
+| An id reads the same to every token. Another holder sees it after its holder's name. | Python allows for that, and Rust refuses another holder. |
+
+Also, `look_after` could be in a gap or before an import; a burst could pass a quota by 4,096 names, for good; and an id that an old stripe log has twice was remembered as either request.
+
 ## What went, and what could not
 
 Gone: the leader's reservations, loans for overdue ids, idle batches, the stripes' clock quorum, the date's corrections, the libraries' limit of 30 minutes, and the Python client's probes for a gateway's region.

@@ -32,3 +32,8 @@ The largest quota is 96 MiB, and was 112.
 ## Closed by stamps
 
 The sections above describe the time before [stamps](../stamps.md). When the shared part is full, those who have most forget their oldest names, and nobody who sends stamps is refused. Test: `holders_that_fill_the_table_share_it_evenly_and_none_is_refused`.
+
+## What is left
+
+Names without stamps are never forgotten, so nothing can give way for them. Once they take 84 MiB, which is seven default quotas or 500,000 names, a holder that has 700 is refused any more, for good.
+An independent review found that it was refused even its first. Test: `seven_holders_of_names_without_stamps_leave_an_eighth_its_quota`.

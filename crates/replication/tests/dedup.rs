@@ -385,6 +385,16 @@ fn names_without_stamps_that_fill_the_table_leave_every_other_quota_a_guaranteed
     }
 }
 
+// Known issue: holders-fill-the-shared-table.
+#[test]
+#[should_panic(expected = "a holder within its quota was refused")]
+fn seven_holders_of_names_without_stamps_leave_an_eighth_its_quota() {
+    let mut table = DedupTable::default();
+    let mut fill = |holder| fill(&mut table, |it| held_by(holder, DEFAULT_KIB, key_for(it, 1, 1)));
+    let names = Vec::from_iter((0..8).map(&mut fill));
+    assert!(names[7] >= names[0], "a holder within its quota was refused");
+}
+
 /// A stripe's batches from before stamps have an id twice if its name had expired in between.
 #[test]
 fn an_id_that_the_log_has_twice_is_remembered_as_its_later_request() {
