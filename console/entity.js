@@ -77,11 +77,12 @@ async function index({ entity, at, state, attributes }) {
 async function archive({ entity, at, state }) {
   const { items, isWhole } = await pages('v1/history', { entity, at }, 'changes');
   if (items.length === 0) return unasked('It has never been written.');
+  const isImported = items[0].position === 1 && await wasImported(entity);
   const changes = h('ol.changes', items.slice(-SHOWN_CHANGES).reverse().map(({ position, time, origin, set, remove }) =>
     h('li',
       h('button.link', { 'data-entity': entity, 'data-at': position, title: 'See it as it was then' },
         exactly(position)),
-      h('span', [position === 0 && 'imported', remove && 'removed', ...Object.keys(set ?? {})].filter(Boolean).join(', ')),
+      h('span', [position === 1 && isImported && 'imported', remove && 'removed', ...Object.keys(set ?? {})].filter(Boolean).join(', ')),
       time && h('time', { datetime: time, title: time }, `${shortly(time)}, from ${origin}`))));
   if (!isWhole) return unasked(`Only its first ${counted(items.length, 'change')} were fetched`, changes);
 
@@ -93,6 +94,12 @@ async function archive({ entity, at, state }) {
   const names = new Set([...replayed.keys(), ...Object.keys(state)]);
   const agrees = [...names].every((name) => holds(state, name, replayed.get(name) ?? null));
   return checked(agrees, h('p.note', `${counted(items.length, 'change')}, newest first`), changes);
+}
+
+/** A log with no import may have a write at position 1. Only what was imported has version 0. */
+async function wasImported(entity) {
+  const { entities } = await call('v1/read', { entities: [entity], at: 1 });
+  return Object.values(entities[entity]).some(({ version }) => version === 0);
 }
 
 async function stream({ entity, state }) {

@@ -638,7 +638,7 @@ components:
           required: [value, version]
           properties:
             value: {$ref: "#/components/schemas/Value"}
-            version: {$ref: "#/components/schemas/Position"}
+            version: {$ref: "#/components/schemas/Position", description: "Of its last write; 0 if it was imported, which a read finds at 1."}
     Snapshot:
       type: object
       required: [position, entities, bookmark]
@@ -679,7 +679,7 @@ components:
             type: object
             required: [position, time, origin, set]
             properties:
-              position: {$ref: "#/components/schemas/Position"}
+              position: {$ref: "#/components/schemas/Position", description: A read at it shows this change. An import is at 1.}
               time: {$ref: "#/components/schemas/Time"}
               origin: {type: [string, "null"], description: "The region that took it; `null` if `time` is."}
               remove: {const: true, description: The entity was removed first.}

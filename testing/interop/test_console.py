@@ -135,8 +135,8 @@ def test_an_entity_is_shown_at_a_time_and_as_it_was_imported(busy, page):
     expect(page.locator("[data-view=archive]")).to_contain_text(
         f"{seen.time:%Y-%m-%d %H:%M:%S} UTC, from west"
     )
-    look_up(page, key, changes[0].position)
-    expect(page.locator(".view .pill").first).to_have_text("at 0")
+    page.locator("[data-view=archive] li", has_text="imported").get_by_role("button").click()
+    expect(page.locator(".view .pill").first).to_have_text("at 1")
     expect(page.locator("[data-view=kv] dt")).to_have_text(sorted(changes[0].set))
     expect(page.locator("[data-view=archive] .pill")).to_have_text("agrees")
 

@@ -1,5 +1,6 @@
 """Opens the folders that an earlier release left, and compares all that they answer with what that
-release answered. Answers may gain fields, and later positions may skip. Nothing else may differ.
+release answered. Answers may gain fields, later positions may skip, and a history lists the import
+at its position and not at 0. Nothing else may differ.
 """
 
 import copy
@@ -71,6 +72,9 @@ class Comparison:
     def __init__(self, site: Site) -> None:
         self.site, self.regions = site, range(len(site.regions))
         self.old = json.loads((site.folder / "answers.json").read_text())
+        for asked in self.old["asked"]:
+            for change in asked["answer"].get("changes", []):
+                change["position"] = change["position"] or self.old["imported"]
         self.stamps = {it: it.read_bytes() for it in site.folder.glob("*/**/*.stamp")}
         self.late: list[Json] = self.old["late"]
         """The calls after the recording's survey, and then those of this test."""

@@ -122,3 +122,5 @@ def test_entries_from_before_times_were_kept_have_none_and_duckdb_reads_them_amo
     rows = documented_view(copy).execute(query, [key]).fetchall()
     assert rows == [(it["position"], it["origin"]) for it in [*old, new]]
     assert new["origin"] == site.regions[0]
+    query = "SELECT DISTINCT position FROM writes WHERE entity = 'shipment/100'"
+    assert documented_view(copy).execute(query).fetchall() == [(1,)], "it was only ever imported"

@@ -89,7 +89,7 @@ pub enum Call {
     Verify {
         resume: Option<PageToken>,
     },
-    /// Makes `S(0)` the data that `recipe` describes. Only an empty log accepts it.
+    /// Makes `S(1)` the data that `recipe` describes. Only an empty log accepts it.
     Import {
         recipe: String,
     },

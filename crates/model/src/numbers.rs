@@ -105,7 +105,7 @@ macro_rules! member {
 
 ordinal! {
     /// An entry's place in the global log, and so also a version and a snapshot. `S(n)` is the state
-    /// after position `n`, and `S(0)` is the starting state. Positions rise, but each
+    /// after position `n`, and `S(0)` is empty. Positions rise, but each
     /// [timeline](crate::Timeline) begins by skipping some, so they cannot be subtracted.
     Position
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use meridian_harness::{TestCluster, request};
-use meridian_model::api::{At, Call, Code, Reply};
+use meridian_model::api::{Ack, At, Call, Code, Reply};
 use meridian_model::query::{KeyFilter, Search};
 use meridian_model::*;
 use meridian_stores::Recipes;
@@ -18,7 +18,7 @@ fn one_entity() -> BTreeMap<Key, Changes> {
 }
 
 #[tokio::test]
-async fn an_import_is_the_state_at_position_zero_and_overtakes_what_was_read_before_it() {
+async fn an_import_leaves_position_zero_empty_and_overtakes_what_was_read_there() {
     let two_entities = |_: &str| {
         let fish = Changes::from_iter([("description", Some(ValueRef::String("fish")))]);
         Ok::<_, String>(BTreeMap::from_iter(one_entity().into_iter().chain([("f".into(), fish)])))
@@ -26,29 +26,35 @@ async fn an_import_is_the_state_at_position_zero_and_overtakes_what_was_read_bef
     let cluster = TestCluster::importing(Recipes::new(two_entities)).await;
     let call = async |call| cluster.call(request(call)).await.map(|it| it.reply);
     let (zero, one, limit) = (Position::ZERO, Position(1), 10);
-    let (at, filter) = (At::Exactly(zero), KeyFilter::default);
-    let reads = [
-        Call::Read { entities: vec![("e".into(), Selection::All)], at },
-        Call::History { entity: "e".into(), limit, page: None, at },
-        Call::Scan { filter: filter(), after: None, after_attribute: None, limit, at },
-        Call::Search {
-            search: Search { text: "fish".into(), ..Search::default() },
-            limit,
-            page: None,
-            at,
-        },
-    ];
+    let filter = KeyFilter::default;
+    let reads = |at| {
+        let search = Search { text: "fish".into(), ..Search::default() };
+        [
+            Call::Read { entities: vec![("e".into(), Selection::All)], at },
+            Call::History { entity: "e".into(), limit, page: None, at },
+            Call::Scan { filter: filter(), after: None, after_attribute: None, limit, at },
+            Call::Search { search, limit, page: None, at },
+        ]
+    };
+    let mut answers = Vec::new();
+    for read in reads(At::Exactly(zero)) {
+        answers.push(call(read).await.unwrap());
+    }
     call(Call::Import { recipe: "two entities".into() }).await.unwrap();
-    for read in reads {
+    for (read, before) in reads(At::Exactly(zero)).into_iter().zip(answers) {
+        assert_eq!(call(read).await.unwrap(), before);
+    }
+    for read in reads(At::Exactly(one)) {
         match call(read).await.unwrap() {
             Reply::Read { position, entities } | Reply::Scan { position, entities, .. } => {
-                assert_eq!((position, entities[0].1.value("n")), (zero, Some(&7.into())));
+                assert_eq!((position, entities[0].1.value("n")), (one, Some(&7.into())));
+                assert_eq!(entities[0].1.cells[0].version, zero);
             }
             Reply::History { position, changes, .. } => {
-                assert_eq!((position, changes.len(), changes[0].position), (zero, 1, zero));
+                assert_eq!((position, changes.len(), changes[0].position), (one, 1, one));
             }
             Reply::Search { position, entities, .. } => {
-                assert_eq!((position, entities), (zero, vec!["f".into()]));
+                assert_eq!((position, entities), (one, vec!["f".into()]));
             }
             other => panic!("{other:?} answers no query"),
         }
@@ -77,7 +83,6 @@ async fn an_import_is_the_state_at_position_zero_and_overtakes_what_was_read_bef
 
 /// The caller's bookmark has moved on meanwhile, as a client library's does with any other call.
 #[tokio::test]
-#[should_panic(expected = "position 0 has two states")]
 async fn a_caller_that_read_the_empty_cluster_is_never_given_another_state_at_position_zero() {
     let cluster = TestCluster::importing(Recipes::new(|_| Ok::<_, String>(one_entity()))).await;
     let call = async |call| cluster.call(request(call)).await.map(|it| it.reply);
@@ -85,9 +90,41 @@ async fn a_caller_that_read_the_empty_cluster_is_never_given_another_state_at_po
     let read = Call::Read { entities, at };
     let before = call(read.clone()).await.unwrap();
     call(Call::Import { recipe: "one entity".into() }).await.unwrap();
-    match call(read).await {
-        Ok(after) => assert_eq!(after, before, "position 0 has two states"),
-        Err(error) => assert_eq!(error.code, Code::TooOld),
+    assert_eq!(call(read).await.unwrap(), before, "position 0 has two states");
+}
+
+#[tokio::test]
+async fn a_read_at_the_position_of_each_change_in_a_history_shows_that_change() {
+    let cluster = TestCluster::importing(Recipes::new(|_| Ok::<_, String>(one_entity()))).await;
+    let call = async |call| cluster.call(request(call)).await.unwrap().reply;
+    call(Call::Import { recipe: "one entity".into() }).await;
+    for n in [8, 9] {
+        let changes = Changes::from_iter([("n", Some(ValueRef::Integer(n)))]);
+        call(Call::Write { idempotency_key: None, entity: "e".into(), changes, ack: Ack::Global })
+            .await;
+    }
+    for limit in [1, 2, 10] {
+        let (mut listed, mut page) = (Vec::new(), None);
+        loop {
+            let history = call(Call::History { entity: "e".into(), limit, page, at: At::Latest });
+            let Reply::History { changes, next_page, .. } = history.await else { unreachable!() };
+            listed.extend(changes);
+            page = next_page;
+            if page.is_none() {
+                break;
+            }
+        }
+        assert_eq!(listed.len(), 3);
+        for (nth, (change, n)) in listed.iter().zip(7..).enumerate() {
+            assert_eq!(change.write.changes.get("n"), Some(Some(ValueRef::Integer(n))));
+            let at = At::Exactly(change.position);
+            let read = call(Call::Read { entities: vec![("e".into(), Selection::All)], at });
+            let Reply::Read { entities, .. } = read.await else { unreachable!() };
+            assert_eq!(entities[0].1.value("n"), Some(&n.into()), "{change:?}");
+            let history = call(Call::History { entity: "e".into(), limit: 10, page: None, at });
+            let Reply::History { changes, .. } = history.await else { unreachable!() };
+            assert_eq!(changes, listed[..=nth]);
+        }
     }
 }
 

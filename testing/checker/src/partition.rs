@@ -56,7 +56,7 @@ pub(crate) fn check(
     facts: &mut FactWriter<'_>,
 ) -> (CheckReport, PartitionSummary) {
     let findings = BreachCollector::new();
-    let index = FrameIndex::of(&record);
+    let index = FrameIndex::of(&record, setup.imported_at());
     let mut coverage = Coverage::new(&overview.watches, partition.buckets());
     histories::add_coverage(&record, &index.histories, &mut coverage);
     let scans = Scans::of(&record, &index.scans);

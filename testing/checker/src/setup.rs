@@ -2,7 +2,9 @@
 
 use std::path::Path;
 
-use meridian_model::{Attributes, Bucket, Buckets, Changes, ClusterId, Key, Name, Region};
+use meridian_model::{
+    Attributes, Bucket, Buckets, Changes, ClusterId, Key, Name, Position, Region,
+};
 
 /// Every machine of a run must give the same.
 pub struct Setup<'a> {
@@ -19,6 +21,13 @@ pub struct Setup<'a> {
     pub sample: EntitySample,
     /// No entity ever holds more. It shows that a request cannot have been too large to answer.
     pub entity_bytes: usize,
+}
+
+impl Setup<'_> {
+    /// The position of the import, or 0 if there was none. Every write comes later.
+    pub(crate) fn imported_at(&self) -> Position {
+        Position(self.imported.count().min(1))
+    }
 }
 
 /// Some of the entities: those in the first few of every 64 buckets, and so some of every shard's.

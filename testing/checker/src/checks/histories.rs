@@ -17,6 +17,7 @@ struct HistoryPage<'r> {
     /// `None` on a first page, which begins with the import.
     after: Option<Position>,
     through: Position,
+    at: Position,
 }
 
 fn entries<'r>(page: &LinkedPage<'r>) -> (&'r str, Vec<(Position, WriteRef<'r>)>) {
@@ -36,7 +37,7 @@ impl<'r> HistoryPage<'r> {
             Some(_) => last(&entries).or(after).unwrap_or_default().min(page.position),
             None => page.position,
         };
-        Self { key, entries, after, through }
+        Self { key, entries, after, through, at: page.position }
     }
 
     fn check(&self, offset: FrameOffset, log: &RebuiltLog<'_>, findings: &BreachCollector) {
@@ -48,13 +49,14 @@ impl<'r> HistoryPage<'r> {
             }
             last = Some(*at);
         }
-        if self.after.is_none() {
-            let due = entity.imported().map(|changes| changes.as_bytes());
-            let due = due.map(|changes| WriteRef { entity: self.key, removed: false, changes });
-            let got = self.entries.iter().find(|(at, _)| *at == Position::ZERO).map(|it| it.1);
-            if due.map(WriteRef::content) != got.map(WriteRef::content) {
-                breach!(findings, WrongHistory, [offset], "the import is {due:?}, not {got:?}");
-            }
+        let imported_at = log.setup.imported_at();
+        let due = entity.imported().filter(|_| self.after.is_none() && self.at >= imported_at);
+        let due =
+            due.map(|it| WriteRef { entity: self.key, removed: false, changes: it.as_bytes() });
+        let due = due.map(|write| (imported_at, write));
+        let got = self.entries.iter().copied().find(|(at, _)| *at <= imported_at);
+        if due.map(|(at, it)| (at, it.content())) != got.map(|(at, it)| (at, it.content())) {
+            breach!(findings, WrongHistory, [offset], "the import is {due:?}, not {got:?}");
         }
         let mut shown: Vec<Position> = self.entries.iter().map(|(at, _)| *at).collect();
         shown.sort_unstable();

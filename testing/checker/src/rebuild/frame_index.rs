@@ -34,11 +34,12 @@ pub(crate) struct FrameIndex {
     pub histories: Vec<FrameOffset>,
     pub observed_writes: Vec<ObservedWrite>,
     pub closing: Vec<FinalRead>,
+    imported_at: Position,
 }
 
 impl FrameIndex {
-    pub(crate) fn of(record: &RecordedHistory) -> Self {
-        let mut index = Self::default();
+    pub(crate) fn of(record: &RecordedHistory, imported_at: Position) -> Self {
+        let mut index = Self { imported_at, ..Self::default() };
         record.frames().for_each(|frame| index.add(&frame));
         index
     }
@@ -71,7 +72,8 @@ impl FrameIndex {
     }
 
     fn add_observed_writes(&mut self, body: FrameCursor<'_>) {
-        for (entry, _, writes) in body.entries().filter(|entry| entry.1.position > Position::ZERO) {
+        for (entry, _, writes) in body.entries().filter(|entry| entry.1.position > self.imported_at)
+        {
             self.observed_writes
                 .extend(writes.into_iter().map(|(write, _)| ObservedWrite { entry, write }));
         }

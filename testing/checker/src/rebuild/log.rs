@@ -136,6 +136,7 @@ impl<'e> EntityHistory<'e> {
                 let written: WriteRef<'_> = self.log.record.read(change.write);
                 written.changes().find(|(changed, _)| *changed == name).and_then(|(_, it)| it)
             }
+            None if at == Position::ZERO => None,
             None => self.imported().and_then(|imported| imported.get(name)?),
         };
         (version, value)

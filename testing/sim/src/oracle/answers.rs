@@ -6,7 +6,7 @@
 
 use meridian_model::api::{Ack, At, Call, CallResponse, Code, CopyDigest, Error, Reply};
 use meridian_model::query::{Cell, Change, ChangeEvent, Digest, EntityState, KeyFilter, Search};
-use meridian_model::{Bookmark, Date, Key, Origin, Outcome, Position, Selection, StoreKind};
+use meridian_model::{Date, Key, Origin, Outcome, Position, Selection, StoreKind};
 use meridian_roles::gateway::CallId;
 
 use super::ids::as_remembered;
@@ -18,10 +18,9 @@ impl Oracle {
         if self.is_off {
             return;
         }
-        let Some(mut open) = self.open_calls.remove(&id.0) else {
+        let Some(open) = self.open_calls.remove(&id.0) else {
             return self.run_answered(id, answer);
         };
-        open.covered = answer.as_ref().map_or(Position::ZERO, |it| it.bookmark.position);
         let (call, is_operation) = (&open.call, OperationId::of_call(&open.call).is_some());
         assert!(answer.is_err() || !open.context.invalid, "bad input was accepted: {call:?}");
         let is_lost = self.covers_a_loss(answer.as_ref().ok().map(|response| &response.bookmark));
@@ -81,18 +80,11 @@ impl Oracle {
 
     pub(super) fn check_held_answers(&mut self) {
         let scanned = self.scan.head;
-        let is_due = |(_, open, answer): &mut (_, OpenCall, Result<Reply, Error>)| {
-            let import = open.covered.min(Position(1));
-            !answer.as_ref().is_ok_and(|reply| position_in(reply).max(import) > scanned)
+        let is_due = |(.., answer): &mut (_, _, Result<Reply, Error>)| {
+            !answer.as_ref().is_ok_and(|reply| position_in(reply) > scanned)
         };
         while let Some((id, open, answer)) = self.held.pop_front_if(is_due) {
             match answer {
-                // Its bookmark, or its caller's, says that it is from before any import.
-                Ok(reply) if open.covered == Position::ZERO || asks_for_the_empty_state(&open) => {
-                    let state = std::mem::take(&mut self.state);
-                    self.check_reply(id, &open, &reply);
-                    self.state = state;
-                }
                 Ok(reply) => self.check_reply(id, &open, &reply),
                 Err(error) => self.check_error(&open, &error),
             }
@@ -398,20 +390,6 @@ fn may_be_too_old(open: &OpenCall) -> bool {
             matches!(at, At::Exactly(_) | At::Time(_)) || open.context.continues.is_some()
         }
         Call::Events { after, .. } => after.is_some(),
-        // An import has replaced the state that this caller saw.
-        _ => asks_for_the_empty_state(open),
+        _ => false,
     }
-}
-
-/// It is a query at position 0, with a bookmark that covers nothing.
-fn asks_for_the_empty_state(open: &OpenCall) -> bool {
-    let (Call::Read { at, .. }
-    | Call::Search { at, .. }
-    | Call::History { at, .. }
-    | Call::Scan { at, .. }) = open.call
-    else {
-        return false;
-    };
-    let covers_nothing = |it: &Bookmark| it.position == Position::ZERO && it.unmerged.is_empty();
-    at == At::Exactly(Position::ZERO) && open.bookmark.as_ref().is_some_and(covers_nothing)
 }

@@ -29,14 +29,17 @@ impl OracleState {
         self.entries.push(entry);
     }
 
+    /// Each write with its version. An import has version 0, but takes effect at position 1.
     pub(super) fn history(&self, key: &str, at: Position) -> &[(Position, Write)] {
-        let history = self.histories.get(key).map_or(&[][..], Vec::as_slice);
+        let history = self.histories.get(key).filter(|_| at > Position::ZERO);
+        let history = history.map_or(&[][..], Vec::as_slice);
         &history[..history.partition_point(|(position, _)| *position <= at)]
     }
 
-    /// The same, with each write's time and origin.
+    /// The same, with each write's position, time and origin.
     pub(super) fn changes(&self, key: &str, at: Position) -> Vec<Change> {
-        let change = |(position, write): (Position, Write)| {
+        let change = |(version, write): (Position, Write)| {
+            let position = version.max(Position(1));
             let nth = self.entries.binary_search_by_key(&position, |entry| entry.position);
             let entry = nth.ok().map(|nth| &self.entries[nth]);
             let (time, origin) = (entry.and_then(|it| it.time), entry.map(|it| it.origin));

@@ -200,7 +200,8 @@ fn the_stream_is_wrong() {
 
 #[test]
 fn a_history_is_wrong() {
-    let plants: [fn(&mut Vec<_>); 4] = [
+    let plants: [fn(&mut Vec<query::Change>); 5] = [
+        |changes| changes[0].position = Position::ZERO,
         |changes| _ = changes.remove(0),
         |changes| _ = changes.remove(1),
         |changes| _ = changes.pop(),
