@@ -11,7 +11,7 @@ The first two were known, and were filed as impossible to fix. That was true onl
 - Each disk lists its boots. One that lacks a boot which its member has registered counts for nothing, until both other replicas have registered it.
 - An empty replica no longer shows that its neighbours are good. Its answers to candidates, the two seconds' wait, and the trust that a leader kept for a term have all gone.
 - A replica that an operator has vouched for counts in full, in every kind of group. One that knows it has missed a boot ignores the word.
-- A forward jump of the clocks is a restart.
+- A forward jump of the date is a restart. A pause is not.
 
 ## Options
 
@@ -26,7 +26,9 @@ The first two were known, and were filed as impossible to fix. That was true onl
 | A resume | Drop the registration in place. | A second, untested way to restart. |
 | | **Close the role and open it again.** | Chosen. The host already does that after a failure. |
 | What counts as a jump | Any 5 s between two turns of a role. | A hung disk would restart its replica, and a region of them would then wait for an operator. |
-| | **The date moves forward by 5 s, or the whole process stands still for as long.** | Chosen. A thread that only reads the clock tells the second from a busy role. No resume moves the date back. |
+| | The date moves forward by 5 s, or the whole process stands still for as long. | Built first. One dead machine and one stalled host then closed a region. So could small steps of a time service, once they added up. |
+| | **The date gains 5 s on the monotonic clock between two turns.** | Chosen. No resume moves the date back. One that moves both clocks is a resume with no sign. |
+| A second jump, before the replica has registered | Go on with the same boot. | It would spare a group whose dates keep jumping. But that boot may have been registered and have acked after the snapshot, and its leader would go on counting those acks. |
 
 ## What each rule gains
 
@@ -44,7 +46,7 @@ Two safeguards left the model with the proof that they served: that an empty rep
 ## What it costs
 
 One old or empty disk beside a restart stops its group until an operator vouches. So does a power cut that kills a disk, and a blackout that destroys a region.
-A node that is paused for 5 s, or whose date is stepped forward, has restarted: beside a machine that is down, its groups wait too.
+A node whose date is stepped forward by 5 s has restarted: beside a machine that is down, its groups wait too.
 
 [The simulator's operator](../testing/sim/src/operator.rs) vouches only when every member is up, one really has a bad disk, and the word is true. It used to empty disks, uncounted.
 
@@ -61,6 +63,15 @@ A node that is paused for 5 s, or whose date is stepped forward, has restarted: 
 - The test of a replaced machine that is registered last began to pass, and we nearly called that bug gone. The old machine was only being ignored for longer than the story ran. Told in full, it still stops the group.
 - We expected a rebuild whose hubs restart as it opens to need a word too. It need not: while no hub has seen an election and they have no quorum, it can close that epoch and begin the next.
 
+## What an independent review broke
+
+| attack | what happened | fix |
+|---|---|---|
+| Every disk is put back, and a message from the lost branch comes late. | The group used a term again. A late append entered a follower's log, and a late ack committed a record that one disk had. | Records and acks count only for the boot that they were sent to. An empty log may take its first from a leader that has not heard of it. |
+| The word is given while only one replica runs, and two old disks start later. | The one had missed everything, and led the other two into a fork. | `vouch` tells a group only if most of it answers. |
+| The word comes before a member says that the disk has missed a boot. | The disk kept its vote, and helped to elect a replica without an acked record. | The word is void while a member says so. |
+| `--moved` is left in a service file. | It vouched at every start. | A marker in the folder makes it count only after a start without it. A backup from before the move has no marker. |
+
 ## Not covered
 
-A machine that is resumed with no sign of it, or before its date has been set. A wrong word. The simulator pauses processes and leaps their clocks without restarting them, which is the harder case for safety, but does not show what the restart costs.
+A machine that is resumed with no sign of it, or before its date has been set. A wrong word. The simulator steps dates without restarting the process, which is the harder case for safety, but does not show what the restart costs.
