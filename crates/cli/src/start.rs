@@ -12,7 +12,7 @@ use meridian_lab::local::{control::DemoControl, follow_parent};
 use meridian_model::cluster::{self, ClusterFile};
 use meridian_model::{Attributes, Cluster, Region};
 use meridian_server::{
-    Node, Protection, Provenance, cluster_of_folder, memory_share, write_durably,
+    ListenAddresses, Node, Protection, Provenance, cluster_of_folder, memory_share, write_durably,
 };
 use meridian_stores::Recipes;
 use serde_json::json;
@@ -21,6 +21,8 @@ use crate::attributes::{AttributeArgs, require_well_spelled};
 use crate::context::{Exit, GlobalArgs, START_DIR, read_cluster};
 use crate::heap;
 
+/// Where a bare `start` listens by default.
+const START_ADDRESS: &str = "127.0.0.1:7400";
 /// How long a bare `start` waits before it first says why it is not ready. Each wait is twice the last.
 const FIRST_WARNING: Duration = Duration::from_secs(3);
 /// In a bare `start`'s folder, from when that is new until its cluster has been bootstrapped.
@@ -44,14 +46,13 @@ pub(crate) struct StartArgs {
     /// Keep this node's archives on the S3 server that the AWS_* variables describe
     #[arg(long, env = "MERIDIAN_ARCHIVE", value_name = "s3://BUCKET/PREFIX")]
     archive: Option<String>,
-    /// Where a cluster of one serves HTTP and gRPC
-    #[arg(
-        long,
-        value_name = "HOST:PORT",
-        default_value = "127.0.0.1:7400",
-        conflicts_with = "node"
-    )]
-    listen: String,
+    /// Where to serve HTTP and gRPC [default: 127.0.0.1:7400; with --node, its address in the
+    /// cluster file, which others dial in any case]
+    #[arg(long, value_name = "HOST[:PORT]", value_parser = ListenAddresses::check)]
+    listen: Option<String>,
+    /// Where to listen for other nodes [default: the host of --listen, and the cluster file's port]
+    #[arg(long, value_name = "HOST[:PORT]", value_parser = ListenAddresses::check, requires = "node")]
+    listen_peers: Option<String>,
     /// Listen beyond this machine with no TLS and no tokens: whoever can connect may do anything
     #[arg(long)]
     insecure: bool,
@@ -68,9 +69,11 @@ pub(crate) fn run(context: &GlobalArgs, args: StartArgs) -> Result<Exit> {
     let dir = args.dir.unwrap_or_else(|| START_DIR.into());
     let archive = args.archive.as_deref();
     let plain = if args.insecure { Protection::Nothing } else { Protection::Loopback };
+    let listen = ListenAddresses { api: args.listen, peer: args.listen_peers };
     match (args.node, &context.cluster) {
         (None, None) => {
-            run_single_node(context, &dir, args.listen, &args.attributes, archive, plain)?
+            let api = listen.api_instead_of(START_ADDRESS);
+            run_single_node(context, &dir, api, &args.attributes, archive, plain)?
         }
         (Some(name), Some(file)) => {
             #[cfg(feature = "lab")]
@@ -88,8 +91,15 @@ pub(crate) fn run(context: &GlobalArgs, args: StartArgs) -> Result<Exit> {
                 _ => Provenance::Unknown,
             };
             cluster.nodes().iter().filter(|node| node.name == name).for_each(prefault);
-            let node =
-                Node::bind(Arc::clone(&cluster), &name, &dir, provenance, archive, protection)?;
+            let node = Node::bind(
+                Arc::clone(&cluster),
+                &name,
+                &dir,
+                provenance,
+                archive,
+                protection,
+                &listen,
+            )?;
             #[cfg(feature = "lab")]
             let demo = args
                 .until_stdin_closes
@@ -150,8 +160,8 @@ fn run_single_node(
     }
     (file.nodes[0].api, file.nodes[0].peer) = (listen, "127.0.0.1:0".into());
     let cluster = Arc::new(Cluster::new(file.clone())?);
-    let node =
-        Node::bind(cluster, &file.nodes[0].name, dir, Provenance::Unknown, archive, protection)?;
+    let (name, listen) = (&file.nodes[0].name, ListenAddresses::default());
+    let node = Node::bind(cluster, name, dir, Provenance::Unknown, archive, protection, &listen)?;
     file.nodes[0].api = node.api_address()?.to_string();
     let cluster = Arc::new(Cluster::new(file)?);
     if is_new {

@@ -8,7 +8,7 @@ use meridian_admin::{ClusterStatus, bootstrap, wait_for};
 use meridian_model::api::{Call, CallRequest, CallResponse, Error};
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{Bookmark, Cluster, ClusterId, Position};
-use meridian_server::{Node, Protection, Provenance, RunningNode};
+use meridian_server::{ListenAddresses, Node, Protection, Provenance, RunningNode};
 use meridian_stores::Recipes;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -42,8 +42,15 @@ impl TestNode {
         let thread = thread::spawn(move || {
             let (cluster, name) = (Cluster::new(file.clone()).unwrap(), &file.nodes[0].name);
             let (provenance, protection) = (Provenance::Unknown, Protection::Loopback);
-            let node =
-                Node::bind(cluster.into(), name, folder.path(), provenance, None, protection);
+            let node = Node::bind(
+                cluster.into(),
+                name,
+                folder.path(),
+                provenance,
+                None,
+                protection,
+                &ListenAddresses::default(),
+            );
             let node = node.unwrap();
             file.nodes[0].api = node.api_address().unwrap().to_string();
             let cluster = Arc::new(Cluster::new(file).unwrap());

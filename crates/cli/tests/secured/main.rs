@@ -2,6 +2,7 @@
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "these tests do IO")]
 
+mod addresses;
 mod demo;
 mod endpoints;
 mod quotas;

@@ -1,7 +1,7 @@
 //! What a token has begun does not go on once it is revoked.
 
 use meridian_model::{Conflict, Outcome, Value};
-use meridian_server::{Node, Protection, Provenance};
+use meridian_server::{ListenAddresses, Node, Protection, Provenance};
 use meridian_stores::Recipes;
 
 use super::*;
@@ -21,7 +21,9 @@ async fn a_write_that_waits_at_a_real_gateway_ends_with_its_token() {
     let ((bound, address), (stop, stopped)) = (oneshot::channel(), oneshot::channel::<()>());
     let own = Arc::clone(&cluster);
     let node = std::thread::spawn(move || {
-        let node = Node::bind(own, "east-1", &data, Provenance::default(), None, protection)?;
+        let listen = ListenAddresses::default();
+        let node =
+            Node::bind(own, "east-1", &data, Provenance::default(), None, protection, &listen)?;
         bound.send(node.api_address()?).unwrap();
         let until_stopped = async |_| stopped.await.or(Ok(()));
         node.serve(axum::Router::new(), &Recipes::default(), until_stopped)

@@ -1,0 +1,160 @@
+//! Nodes that listen on one address, and are known by another.
+
+use std::fs::{self, File};
+use std::net::SocketAddr;
+
+use meridian_admin::new_cluster_id;
+use meridian_lab::local::Port;
+use meridian_model::Cluster;
+use meridian_model::cluster::ClusterFile;
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::support::{RunningCommand, eventually, meridian, run, succeed};
+
+const UNREACHABLE: &str = "no other machine can reach this node";
+
+/// A folder with a cluster file whose addresses are reserved ports on loopback.
+struct Site {
+    dir: TempDir,
+    file: ClusterFile,
+    ports: Vec<Port>,
+}
+
+impl Site {
+    fn new(regions: &[&str], replicas: u8) -> Self {
+        let file = ClusterFile::compact(new_cluster_id(), regions, replicas, 1);
+        let mut site = Self { dir: tempfile::tempdir().unwrap(), file, ports: Vec::new() };
+        for index in 0..site.file.nodes.len() {
+            let [api, peer] = [site.reserve(), site.reserve()].map(|it| it.to_string());
+            let node = &mut site.file.nodes[index];
+            (node.api, node.peer, node.cores) = (api, peer, Some(1));
+        }
+        site
+    }
+
+    fn reserve(&mut self) -> SocketAddr {
+        self.ports.push(Port::reserve("").unwrap());
+        self.ports.last().unwrap().address
+    }
+
+    fn save(&self) {
+        let text = Cluster::new(self.file.clone()).unwrap().to_toml();
+        fs::write(self.dir.path().join("cluster.toml"), text).unwrap();
+    }
+
+    fn start_command(&self, index: usize, flags: &str) -> String {
+        let name = &self.file.nodes[index].name;
+        format!("start --cluster cluster.toml --node {name} --dir {name} {flags}")
+    }
+
+    fn start(&self, index: usize, flags: &str) -> RunningCommand {
+        let log = File::create(self.dir.path().join(format!("{index}.log"))).unwrap();
+        let mut command = meridian(self.dir.path(), &self.start_command(index, flags));
+        RunningCommand(command.stderr(log).spawn().unwrap())
+    }
+
+    async fn log_with(&self, index: usize, text: &str) -> String {
+        let log = || fs::read_to_string(self.dir.path().join(format!("{index}.log"))).unwrap();
+        eventually(text, async || Some(log()).filter(|log| log.contains(text))).await
+    }
+}
+
+/// Passes connections on, as address translation does.
+async fn forward(from: &str, to: SocketAddr) {
+    let listener = TcpListener::bind(from).await.unwrap();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                copy_bidirectional(&mut near, &mut TcpStream::connect(to).await?).await
+            });
+        }
+    });
+}
+
+/// The same port, at an address that is not loopback but leads to no other machine.
+fn off_loopback(address: &str) -> String {
+    address.replace("127.0.0.1", "0.0.0.0")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_behind_forwarded_ports_form_a_cluster() {
+    let mut site = Site::new(&["east", "central", "west"], 1);
+    site.file.secure = true;
+    site.save();
+    succeed(site.dir.path(), "secrets create --cluster cluster.toml");
+    let mut nodes = Vec::new();
+    for (index, node) in site.file.nodes.clone().iter().enumerate() {
+        let (api, peer) = (site.reserve(), site.reserve());
+        forward(&node.api, api).await;
+        forward(&node.peer, peer).await;
+        nodes.push(site.start(index, &format!("--listen {api} --listen-peers {peer}")));
+    }
+    let dir = site.dir.path();
+    for command in ["init --found", "write a n=1", "verify"] {
+        succeed(dir, &format!("{command} --cluster cluster.toml"));
+    }
+}
+
+#[test]
+fn a_node_without_tls_is_neither_bound_nor_advertised_beyond_loopback() {
+    let mut site = Site::new(&["east"], 1);
+    let assert_refused = |site: &Site, flags: &str| {
+        site.save();
+        let (code, printed) = run(site.dir.path(), &site.start_command(0, flags));
+        assert!(code == 1 && printed.contains("pass --insecure"), "{flags}: {printed}");
+    };
+    assert_refused(&site, "--listen 0.0.0.0 --listen-peers 127.0.0.1");
+    assert_refused(&site, "--listen-peers 0.0.0.0");
+    let local = site.file.nodes[0].clone();
+    site.file.nodes[0].api = off_loopback(&local.api);
+    assert_refused(&site, "--listen 127.0.0.1");
+    (site.file.nodes[0].api, site.file.nodes[0].peer) = (local.api, off_loopback(&local.peer));
+    assert_refused(&site, "--listen 127.0.0.1");
+}
+
+#[tokio::test]
+async fn a_node_without_tls_that_listens_elsewhere_still_refuses_strange_host_names() {
+    let mut site = Site::new(&["east"], 1);
+    site.save();
+    let api = site.reserve();
+    let _node = site.start(0, &format!("--listen {api}"));
+    site.log_with(0, "serves clients").await;
+    assert!(TcpStream::connect(&site.file.nodes[0].api).await.is_err());
+    assert!(TcpStream::connect(&site.file.nodes[0].peer).await.is_ok());
+    for (host, status) in [("localhost", "HTTP/1.1 200"), ("rebound.example", "HTTP/1.1 403")] {
+        let (mut socket, mut answer) = (TcpStream::connect(api).await.unwrap(), [0; 12]);
+        let request = format!("GET /livez HTTP/1.1\r\nhost: {host}\r\n\r\n");
+        socket.write_all(request.as_bytes()).await.unwrap();
+        socket.read_exact(&mut answer).await.unwrap();
+        assert_eq!(answer, status.as_bytes(), "{host}");
+    }
+}
+
+#[tokio::test]
+async fn a_node_says_when_its_name_is_loopback_and_the_others_are_elsewhere() {
+    let mut site = Site::new(&["east"], 3);
+    let nodes = &mut site.file.nodes;
+    nodes[0].peer = nodes[0].peer.replace("127.0.0.1", "localhost");
+    nodes[2].peer = off_loopback(&nodes[2].peer);
+    site.save();
+    let _told = site.start(1, "--listen 127.0.0.1");
+    site.log_with(1, "serves clients").await;
+    let _untold = site.start(0, "");
+    let log = site.log_with(0, &format!("{UNREACHABLE} at {}", site.file.nodes[0].peer)).await;
+    assert!(log.contains("--listen 0.0.0.0") && log.contains(&site.file.nodes[2].peer), "{log}");
+    assert!(!site.log_with(1, "serves clients").await.contains(UNREACHABLE));
+}
+
+#[test]
+fn a_malformed_address_to_listen_on_is_a_usage_error() {
+    let site = Site::new(&["east"], 1);
+    for address in [":7400", "::1", "localhost:", "localhost:65536", "http://localhost:7400"] {
+        for flag in ["--listen", "--listen-peers"] {
+            let (code, printed) =
+                run(site.dir.path(), &site.start_command(0, &format!("{flag} {address}")));
+            assert!(code == 2 && printed.contains(address), "{flag} {address}: {printed}");
+        }
+    }
+}
