@@ -9,9 +9,11 @@ use std::time::{Duration, SystemTime};
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
-use meridian_api::trust::{Authority, ClientTls, Keyring, MaybeTlsStream, Quota, Rights, Secrets};
+use meridian_api::trust::{
+    Authority, BalancerName, ClientTls, Keyring, MaybeTlsStream, Quota, Rights, Secrets,
+};
 use meridian_model::cluster::ClusterFile;
-use meridian_model::{Cluster, ClusterId, Token};
+use meridian_model::{Cluster, ClusterId, Peer, Region, Token};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -212,4 +214,80 @@ async fn a_caller_cannot_choose_the_costly_key_exchange() {
     let (near, _far) = tokio::try_join!(dialled, node.accept_client(far)).unwrap();
     let agreed = near.get_ref().1.negotiated_key_exchange_group().unwrap();
     assert_eq!(agreed.name(), NamedGroup::X25519);
+}
+
+fn balancers(names: &[&str]) -> Vec<BalancerName> {
+    names.iter().map(|name| name.parse().unwrap()).collect()
+}
+
+/// Whether a client that means to reach `host` accepts this node's certificate.
+async fn passes_for(harness: &SecretsHarness, node: &str, host: &str) -> bool {
+    let client = ClientTls::new(&harness.secrets.credentials(None).unwrap().roots).unwrap();
+    let ((near, far), node, address) = (sockets().await, harness.node(node), format!("{host}:1"));
+    tokio::try_join!(client.secure(&address, near), node.accept_client(far)).is_ok()
+}
+
+#[tokio::test]
+async fn gateways_keep_a_balancers_name_until_it_is_dropped() {
+    let harness = SecretsHarness::new();
+    fs::remove_file(harness.secrets.balancers()).unwrap();
+    assert!(!passes_for(&harness, "east-1", "db.example").await);
+    harness.authority().renew_with_balancers(&balancers(&["DB.example."]), &[]).unwrap();
+    harness.authority().renew_with_balancers(&balancers(&["192.0.2.1", "[::1]"]), &[]).unwrap();
+    harness.authority().rotate().unwrap();
+    harness.authority().renew().unwrap();
+    harness.authority().retire().unwrap();
+    for host in ["db.example", "192.0.2.1", "[::1]", "east-1.example"] {
+        assert!(passes_for(&harness, "east-1", host).await, "{host}");
+    }
+    assert!(!passes_for(&harness, "east-1", "east-2.example").await);
+    let [one, two, three] = ["east-1", "east-2", "east-3"].map(|name| harness.node(name));
+    assert!(join((&one, "east-1"), (&two, "east-2")).await.is_some());
+    assert!(join((&three, "east-1"), (&two, "east-2")).await.is_none());
+
+    harness.authority().renew_with_balancers(&[], &balancers(&["db.example"])).unwrap();
+    assert!(!passes_for(&harness, "east-1", "db.example").await);
+    assert!(passes_for(&harness, "east-1", "192.0.2.1").await);
+}
+
+#[tokio::test]
+async fn a_node_without_a_gateway_cannot_pass_for_a_balancer() {
+    let mut harness = SecretsHarness::new();
+    let mut file = harness.cluster.file().clone();
+    let last = harness.cluster.gateways(Region(0)).pop().unwrap();
+    let index = harness.cluster.host(last).unwrap();
+    file.nodes[index].roles.retain(|role| !role.to_string().starts_with("gateway"));
+    harness.cluster = Cluster::new(file).unwrap();
+    assert!(!harness.cluster.hosted_by(index).any(|it| matches!(it, Peer::Gateway { .. })));
+    harness.authority().renew_with_balancers(&balancers(&["db.example"]), &[]).unwrap();
+    assert!(passes_for(&harness, "east-1", "db.example").await);
+    assert!(!passes_for(&harness, &harness.cluster.nodes()[index].name, "db.example").await);
+}
+
+#[test]
+fn no_name_that_tells_nodes_apart_can_be_a_balancers() {
+    let identities = ["0a.node.meridian.invalid", "0A.Node.Meridian.INVALID."];
+    let malformed = ["*.node.meridian.invalid", "*.example", "db.example:443", "a b", "é", ""];
+    for name in identities.into_iter().chain(malformed) {
+        assert!(name.parse::<BalancerName>().is_err(), "{name}");
+    }
+
+    let harness = SecretsHarness::new();
+    let files = || {
+        [harness.secrets.node("east-1"), harness.secrets.balancers()]
+            .map(|it| fs::read(it).unwrap())
+    };
+    let (before, host) = (files(), balancers(&["East-2.example."]));
+    let many: Vec<BalancerName> =
+        (0..33).map(|n| format!("db{n}.example").parse().unwrap()).collect();
+    for (added, dropped) in [(&host[..], &[][..]), (&many, &[]), (&[], &many[..1])] {
+        assert!(harness.authority().renew_with_balancers(added, dropped).is_err());
+        assert_eq!(files(), before);
+    }
+    let fresh = Secrets::at(harness.secrets.dir().join("fresh"));
+    assert!(Authority::create_with_balancers(&harness.cluster, &fresh, &host).is_err());
+    assert!(!fresh.dir().exists());
+
+    fs::write(harness.secrets.balancers(), identities[0]).unwrap();
+    assert!(harness.authority().renew().is_err());
 }

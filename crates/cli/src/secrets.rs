@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
 use meridian_admin::ClusterStatus;
-use meridian_api::trust::{Authority, Quota, Rights, Secrets};
+use meridian_api::trust::{Authority, BalancerName, Quota, Rights, Secrets};
 use meridian_model::Key;
 use serde_json::json;
 
@@ -53,12 +53,26 @@ pub(crate) struct TokenArgs {
     ids_mib: Option<u32>,
 }
 
+#[derive(clap::Args)]
+pub(crate) struct BalancerArgs {
+    /// A DNS name or IP address by which clients reach gateways through a balancer. Their
+    /// certificates will have it, after later renewals too
+    #[arg(long = "balancer", value_name = "HOST", value_delimiter = ',')]
+    pub balancers: Vec<BalancerName>,
+}
+
 #[derive(clap::Subcommand)]
 pub(crate) enum SecretsCommand {
     /// Make the secrets for a cluster file that has none, as `init` does.
-    Create,
+    Create(BalancerArgs),
     /// Give every node a new certificate, and the operator a new token.
-    Renew,
+    Renew {
+        #[command(flatten)]
+        added: BalancerArgs,
+        /// A balancer's name that certificates should no longer have
+        #[arg(long, value_name = "HOST", value_delimiter = ',')]
+        drop_balancer: Vec<BalancerName>,
+    },
     /// Revoke every token that has been made for one holder.
     Revoke { holder: String },
     /// Start to sign with new keys, and go on trusting the old.
@@ -91,11 +105,13 @@ pub(crate) fn run(context: &GlobalArgs, command: SecretsCommand) -> Result<Exit>
     let open = || Authority::open(&cluster, &secrets);
     let next = match command {
         SecretsCommand::Confirm => return block_on(confirm(context, &secrets)),
-        SecretsCommand::Create => Authority::create(&cluster, &secrets)
-            .map(|_| "Give each node ca.pem, tokens.toml and its own file from nodes/."),
-        SecretsCommand::Renew => {
-            open()?.renew().map(|()| "Give each node its own file from nodes/.")
+        SecretsCommand::Create(BalancerArgs { balancers }) => {
+            Authority::create_with_balancers(&cluster, &secrets, &balancers)
+                .map(|_| "Give each node ca.pem, tokens.toml and its own file from nodes/.")
         }
+        SecretsCommand::Renew { added, drop_balancer } => open()?
+            .renew_with_balancers(&added.balancers, &drop_balancer)
+            .map(|()| "Give each node its own file from nodes/."),
         SecretsCommand::Revoke { holder } => {
             open()?.revoke(&holder).map(|()| "Give every node tokens.toml.")
         }

@@ -4,6 +4,7 @@
 //! begins: [`Authority::rotate`] makes nodes trust both, [`Authority::renew`] moves the nodes to the new
 //! one, and [`Authority::retire`] drops the old. Every file is replaced atomically.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
@@ -14,7 +15,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
 use meridian_model::cluster::NodeConfig;
-use meridian_model::{Cluster, RequestId, Token, limits};
+use meridian_model::{Cluster, Peer, RequestId, Token, limits};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PKCS_ED25519, SigningKey,
@@ -22,6 +23,7 @@ use rcgen::{
 use rustls::pki_types::PrivatePkcs8KeyDer;
 use rustls::pki_types::pem::PemObject;
 
+use super::balancers::{self, BalancerName};
 use super::keyring::check_certificate;
 use super::secrets::read;
 use super::tls::{certificates, fingerprint, host_of, node_identity};
@@ -57,6 +59,17 @@ impl<'a> Authority<'a> {
 
     /// Fills a new folder with all that the cluster needs.
     pub fn create(cluster: &'a Cluster, secrets: &'a Secrets) -> Result<Self> {
+        Self::create_with_balancers(cluster, secrets, &[])
+    }
+
+    /// Like [`Authority::create`], and the gateways' certificates have these names too.
+    pub fn create_with_balancers(
+        cluster: &'a Cluster,
+        secrets: &'a Secrets,
+        balancers: &[BalancerName],
+    ) -> Result<Self> {
+        let balancers = balancers.iter().cloned().collect();
+        balancers::check(&balancers, cluster)?;
         let dir = secrets.dir().display();
         ensure!(
             !secrets.roots().exists(),
@@ -72,7 +85,7 @@ impl<'a> Authority<'a> {
         let (_lock, [certificate_key, token_key]) = (lock(secrets)?, new_keys()?);
         let authority = Self { cluster, secrets, certificate_key, token_key, _lock };
         authority.publish("", TokenRules::default())?;
-        authority.renew()?;
+        authority.issue(&balancers)?;
         Ok(authority)
     }
 
@@ -122,11 +135,37 @@ impl<'a> Authority<'a> {
 
     /// Gives each node in the cluster file a new key and certificate, and the operator a new token.
     pub fn renew(&self) -> Result<()> {
+        self.renew_with_balancers(&[], &[])
+    }
+
+    /// Like [`Authority::renew`], and changes the balancers' names, for later renewals too.
+    pub fn renew_with_balancers(
+        &self,
+        added: &[BalancerName],
+        dropped: &[BalancerName],
+    ) -> Result<()> {
+        let mut balancers = self.balancers()?;
+        for name in dropped {
+            ensure!(balancers.remove(name), "no balancer is named {}", name.as_str());
+        }
+        balancers.extend(added.iter().cloned());
+        balancers::check(&balancers, self.cluster)?;
+        self.issue(&balancers)
+    }
+
+    /// The names are saved first, so that a plain renewal finishes one that was interrupted.
+    fn issue(&self, balancers: &BTreeSet<BalancerName>) -> Result<()> {
+        let names: Vec<&str> = balancers.iter().map(BalancerName::as_str).collect();
+        let lines: String = names.iter().flat_map(|name| [name, "\n"]).collect();
+        replace(&self.secrets.balancers(), &lines, PUBLIC)?;
         let issuer = Issuer::new(self.root(), &self.certificate_key);
-        for node in self.cluster.nodes() {
+        for (index, node) in self.cluster.nodes().iter().enumerate() {
             ensure!(!node.name.contains('/'), "{:?} cannot name a file", node.name);
             let key = certificate_key()?;
-            let certificate = leaf(node)?.signed_by(&key, &issuer)?;
+            let is_gateway =
+                self.cluster.hosted_by(index).any(|it| matches!(it, Peer::Gateway { .. }));
+            let balancers = if is_gateway { &names[..] } else { &[] };
+            let certificate = leaf(node, balancers)?.signed_by(&key, &issuer)?;
             let pem = key.serialize_pem() + &certificate.pem();
             replace(&self.secrets.node(&node.name), &pem, PRIVATE)?;
         }
@@ -179,6 +218,14 @@ impl<'a> Authority<'a> {
         BASE64.encode(self.token_key.public_key_raw())
     }
 
+    /// A folder with no list of them has none.
+    fn balancers(&self) -> Result<BTreeSet<BalancerName>> {
+        let path = self.secrets.balancers();
+        let text = if path.try_exists()? { read(&path)? } else { String::new() };
+        let names: Result<_> = text.split_whitespace().map(str::parse).collect();
+        names.with_context(|| format!("{} is malformed", path.display()))
+    }
+
     fn rules(&self) -> Result<TokenRules> {
         let path = self.secrets.token_rules();
         toml::from_str(&read(&path)?).map_err(|_| anyhow!("{} is malformed", path.display()))
@@ -189,9 +236,10 @@ impl<'a> Authority<'a> {
     }
 }
 
-/// A node's certificate. Other nodes check the first name in it, and clients the second.
-fn leaf(node: &NodeConfig) -> Result<CertificateParams> {
-    let names = [node_identity(&node.name).to_str().into(), host_of(&node.api).into()];
+/// A node's certificate. Other nodes check the first name in it, and clients the others.
+fn leaf(node: &NodeConfig, balancers: &[&str]) -> Result<CertificateParams> {
+    let mut names = vec![node_identity(&node.name).to_str().into(), host_of(&node.api).into()];
+    names.extend(balancers.iter().copied().map(String::from));
     let mut leaf = with_validity(CertificateParams::new(names)?, &node.name, NODE_LIFETIME);
     leaf.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     leaf.extended_key_usages =

@@ -9,6 +9,8 @@
 
 #[cfg(feature = "authority")]
 mod authority;
+#[cfg(feature = "authority")]
+mod balancers;
 mod keyring;
 mod rights;
 mod secrets;
@@ -18,6 +20,8 @@ mod token;
 
 #[cfg(feature = "authority")]
 pub use authority::Authority;
+#[cfg(feature = "authority")]
+pub use balancers::BalancerName;
 pub use keyring::{CheckedToken, Keyring, KeyringStatus};
 pub use rights::Rights;
 pub use secrets::Secrets;

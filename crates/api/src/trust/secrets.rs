@@ -43,6 +43,11 @@ impl Secrets {
         self.0.join("authority.key")
     }
 
+    /// The balancers' names, one on each line, which the operator keeps for the next renewal.
+    pub fn balancers(&self) -> PathBuf {
+        self.0.join("balancers.txt")
+    }
+
     /// The token that the operator's commands use, unless they are given another token.
     pub fn admin_token(&self) -> PathBuf {
         self.0.join("admin.token")

@@ -18,6 +18,9 @@ use tokio_rustls::TlsConnector;
 
 use super::stream::{BufferedSocket, MaybeTlsStream};
 
+/// How every node's identity ends.
+pub(crate) const IDENTITY_DOMAIN: &str = ".node.meridian.invalid";
+
 #[expect(deprecated, reason = "its successor is a much larger build")]
 pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let cipher_suites = vec![
@@ -60,7 +63,7 @@ pub fn host_of(address: &str) -> &str {
 /// The DNS name that identifies a node in its certificate. It is a hash, since a node's own name may
 /// be any text, and its host may be shared.
 pub(crate) fn node_identity(name: &str) -> ServerName<'static> {
-    let identity = format!("{}.node.meridian.invalid", fingerprint(name.as_bytes()));
+    let identity = format!("{}{IDENTITY_DOMAIN}", fingerprint(name.as_bytes()));
     ServerName::try_from(identity).expect("hexadecimal digits make a DNS label")
 }
 

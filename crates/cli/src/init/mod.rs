@@ -22,6 +22,7 @@ use serde_json::json;
 use self::summary::PlanSummary;
 use crate::attributes::{AttributeArgs, require_well_spelled};
 use crate::context::{Exit, GlobalArgs};
+use crate::secrets::BalancerArgs;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -33,14 +34,16 @@ const TIMEOUT: Duration = Duration::from_secs(30);
   meridian init --found --cluster cluster.toml")]
 pub(crate) struct InitArgs {
     /// Bootstrap the Raft groups of a new cluster whose nodes have all been started
-    #[arg(long, conflicts_with_all = ["regions", "attributes"])]
+    #[arg(long, conflicts_with_all = ["regions", "attributes", "balancers"])]
     found: bool,
     /// Say how many machines of --cores and --disk-gb the load needs, and write nothing
-    #[arg(long, conflicts_with_all = ["regions", "found"])]
+    #[arg(long, conflicts_with_all = ["regions", "found", "balancers"])]
     size: bool,
     /// Make no certificates: the cluster will speak plain HTTP, and take calls with no token
-    #[arg(long, conflicts_with_all = ["size", "found"])]
+    #[arg(long, conflicts_with_all = ["size", "found", "balancers"])]
     insecure: bool,
+    #[command(flatten)]
+    certificates: BalancerArgs,
     #[command(flatten)]
     machines: machines::MachineArgs,
     #[command(flatten)]
@@ -98,7 +101,7 @@ fn write(context: &GlobalArgs, args: &InitArgs) -> Result<()> {
         Cluster::new(ClusterFile { secure: !args.insecure, ..plan.cluster.file().clone() })?;
     let secrets = cluster.is_secure().then(|| context.secrets_for(&path));
     if let Some(secrets) = &secrets {
-        Authority::create(&cluster, secrets)?;
+        Authority::create_with_balancers(&cluster, secrets, &args.certificates.balancers)?;
     }
     write_durably(&path, cluster.to_toml().as_bytes())
         .with_context(|| format!("cannot write {}", path.display()))?;

@@ -235,3 +235,22 @@ fn a_node_without_tls_stays_on_loopback_unless_it_is_told() {
     let insecure = start("--insecure");
     assert!(insecure.contains("cannot listen") && !insecure.contains("--insecure"), "{insecure}");
 }
+
+#[tokio::test]
+async fn a_running_gateway_takes_up_a_balancers_name_and_keeps_it_when_renewed() {
+    let secured = SecuredCluster::start().await;
+    let dialler = ClientTls::new(&secured.operator().roots).unwrap();
+    for (renew, is_named) in [
+        ("secrets renew", false),
+        ("secrets renew --balancer db.example,db.example.org", true),
+        ("secrets renew", true),
+        ("secrets renew --drop-balancer db.example", false),
+    ] {
+        for command in [renew, "secrets confirm"] {
+            let (code, printed) = secured.run(command);
+            assert_eq!(code, 0, "{command}: {printed}");
+        }
+        let socket = TcpStream::connect(secured.address()).await.unwrap();
+        assert_eq!(dialler.secure("db.example:443", socket).await.is_ok(), is_named, "{renew}");
+    }
+}
