@@ -266,6 +266,18 @@ paths:
         "429": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Refused"}
 
+  /v1/gateways:
+    get:
+      operationId: gateways
+      summary: List the gateways of each region
+      responses:
+        "200":
+          description: Any token may ask. A gateway is listed whether or not it is up.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Gateways"}}}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "429": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Refused"}
+
 components:
   securitySchemes:
     token:
@@ -553,6 +565,26 @@ components:
               - $ref: "#/components/schemas/Error"
         bookmark: {$ref: "#/components/schemas/Bookmark"}
         stamp: {$ref: "#/components/schemas/Stamp"}
+    Gateways:
+      type: object
+      required: [regions]
+      properties:
+        regions:
+          description: In the cluster's order, so a region's index is its `meridian-region`.
+          type: array
+          items:
+            type: object
+            required: [name, gateways]
+            properties:
+              name: {type: string}
+              gateways:
+                type: array
+                items:
+                  type: object
+                  required: [url, express]
+                  properties:
+                    url: {type: string, description: Its address in the cluster file., examples: ["https://e1:7400"]}
+                    express: {type: boolean, description: It is reserved for clients that run transactions. It still takes any call.}
     Stamped:
       type: object
       required: [stamp, bookmark]

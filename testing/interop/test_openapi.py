@@ -14,6 +14,8 @@ from openapi_spec_validator import validate
 from harness import PATIENCE, ROOT, Cluster, eventually, recipe, repeating
 from servers import Proxy
 
+GETS = {"/v1/watch", "/v1/gateways"}
+
 
 def closed(schema):
     """Answers may gain fields, but here one that is not described is a fault."""
@@ -98,7 +100,14 @@ def api(tmp_path_factory):
 def test_it_is_well_formed_and_has_every_call(api):
     validate(api.document)
     source = (ROOT / "crates/api/src/json/request.rs").read_text()
-    assert {*re.findall(r'"(/v1/\w+)"', source), "/v1/watch"} == api.document["paths"].keys()
+    assert {*re.findall(r'"(/v1/\w+)"', source), *GETS} == api.document["paths"].keys()
+
+
+def test_the_list_of_gateways_fits_and_has_the_port_that_was_picked(api):
+    answer = api.http.get("/v1/gateways")
+    api.check("gateways", answer)
+    [region] = answer.json()["regions"]
+    assert region["gateways"] == [{"url": str(api.http.base_url), "express": False}]
 
 
 def test_its_examples_succeed(api):
@@ -114,7 +123,7 @@ def test_it_names_the_fields_that_the_gateway_does(api):
     def taken(answer):
         return {*re.findall(r"`(\w+)`", answer["error"]["message"].partition("expected")[2])}
 
-    for path in api.document["paths"].keys() - {"/v1/watch"}:
+    for path in api.document["paths"].keys() - GETS:
         call = path.removeprefix("/v1/")
         assert taken(api.send(call, {"?": 1})[1]) == described(api.request(call)["schema"])
     parameters = {it["name"] for it in api.operation("watch")["parameters"] if it["in"] == "query"}

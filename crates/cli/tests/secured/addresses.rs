@@ -3,15 +3,18 @@
 use std::fs::{self, File};
 use std::net::SocketAddr;
 
+use meridian_admin::http::{self, HttpEndpoint};
 use meridian_admin::new_cluster_id;
+use meridian_api::trust::Secrets;
 use meridian_lab::local::Port;
 use meridian_model::Cluster;
 use meridian_model::cluster::ClusterFile;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::support::{RunningCommand, eventually, meridian, run, succeed};
+use crate::support::{RunningCommand, TIMEOUT, eventually, meridian, run, succeed};
 
 const UNREACHABLE: &str = "no other machine can reach this node";
 
@@ -79,7 +82,7 @@ fn off_loopback(address: &str) -> String {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nodes_behind_forwarded_ports_form_a_cluster() {
+async fn nodes_behind_forwarded_ports_form_a_cluster_and_list_the_addresses_in_its_file() {
     let mut site = Site::new(&["east", "central", "west"], 1);
     site.file.secure = true;
     site.save();
@@ -94,6 +97,20 @@ async fn nodes_behind_forwarded_ports_form_a_cluster() {
     let dir = site.dir.path();
     for command in ["init --found", "write a n=1", "verify"] {
         succeed(dir, &format!("{command} --cluster cluster.toml"));
+    }
+
+    let token = succeed(dir, "token depot --write a --cluster cluster.toml")["token"].clone();
+    let token = token.as_str().unwrap().parse().unwrap();
+    let credentials = Secrets::at(dir.join("secrets")).credentials(Some(token)).unwrap();
+    let regions = site.file.nodes.iter().map(|node| {
+        let url = format!("https://{}", node.api);
+        json!({"name": node.region, "gateways": [{"url": url, "express": false}]})
+    });
+    let expected = json!({"regions": Vec::from_iter(regions)});
+    for node in &site.file.nodes {
+        let server = HttpEndpoint { address: &node.api, credentials: Some(&credentials) };
+        let (code, body) = http::request(server, "/v1/gateways", None, TIMEOUT).await.unwrap();
+        assert_eq!((code, &serde_json::from_slice::<Value>(&body).unwrap()), (200, &expected));
     }
 }
 

@@ -94,7 +94,13 @@ async fn every_endpoint_needs_a_valid_token_and_no_log_shows_one() {
     let (bad, good) = (secured.bad_credentials(), Some(&secured.operator().token));
     let tokens = || bad.iter().map(|it| Some(&it.token)).chain([None]);
     let calls = Endpoint::PATHS.map(|(path, _)| format!("POST {path}"));
-    let others = ["GET /v1/watch", "GET /v1/session", "GET /metrics", "GET /admin/status"];
+    let others = [
+        "GET /v1/watch",
+        "GET /v1/session",
+        "GET /v1/gateways",
+        "GET /metrics",
+        "GET /admin/status",
+    ];
     let sly = ["POST /admin/order", "GET /livez/../metrics", "GET //metrics", "GET /unlisted"];
     for route in calls.iter().map(String::as_str).chain(others).chain(sly) {
         for token in tokens() {
