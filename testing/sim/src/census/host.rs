@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use meridian_model::api::{Call, CallRequest, CallResponse, Error};
-use meridian_model::{
-    Bookmark, Cluster, Instant, Peer, Position, UnorderedMap, codec, durations, limits,
-};
+use meridian_model::{Bookmark, Cluster, Instant, Peer, UnorderedMap, codec, durations, limits};
 use meridian_planner::ExpectedLoad;
 use meridian_protocol::disk::SyncId;
 use meridian_protocol::status::Status;
@@ -92,6 +90,8 @@ pub(super) struct CensusHost {
     traffic: CensusTraffic,
     next_call_s: f64,
     callers: UnorderedMap<u64, PendingCall>,
+    /// Of the first write that was acked.
+    oldest_bookmark: Option<Bookmark>,
     calls: u64,
     latencies: Latencies,
 }
@@ -135,8 +135,20 @@ impl CensusHost {
         let mut pids = UnorderedMap::default();
         plan.cluster.peers().zip(0..).for_each(|(peer, pid)| _ = pids.insert(peer, pid));
         let (queue, traffic) = (EventQueue::new(), CensusTraffic::new(&plan.cluster, load));
-        let (next_call_s, callers, calls, latencies) = Default::default();
-        Self { plan, queue, roles, pids, machines, traffic, next_call_s, callers, calls, latencies }
+        let (next_call_s, callers, oldest_bookmark, calls, latencies) = Default::default();
+        Self {
+            plan,
+            queue,
+            roles,
+            pids,
+            machines,
+            traffic,
+            next_call_s,
+            callers,
+            oldest_bookmark,
+            calls,
+            latencies,
+        }
     }
 
     pub(super) fn bootstrap(&mut self) {
@@ -293,7 +305,7 @@ impl CensusHost {
                 self.calls += 1;
                 self.callers.insert(self.calls, caller);
                 // Every client has been answered before, though long ago.
-                let bookmark = Some(Bookmark::at(self.plan.cluster.id(), Position(1)));
+                let bookmark = self.oldest_bookmark.clone();
                 gateway.call(now, CallId(self.calls), CallRequest { call, bookmark, timeout });
             }
             _ => unreachable!("{} was sent what is meant for another kind of role", role.peer),
@@ -357,7 +369,11 @@ impl CensusHost {
         let (gateway, PendingCall { operation, started }) = (self.roles[pid].peer, caller);
         let delay = self.charge_for_message(pid, Topic::Clients) + self.transit(gateway, gateway);
         let (now, region) = (self.queue.now(), gateway.region().index());
-        let reply = answer.unwrap_or_else(|error| panic!("{operation:?} failed: {error}")).reply;
+        let CallResponse { reply, bookmark, .. } =
+            answer.unwrap_or_else(|error| panic!("{operation:?} failed: {error}"));
+        if matches!(operation, Purpose::Write) {
+            self.oldest_bookmark.get_or_insert(bookmark);
+        }
         let waited = now + delay - started;
         match (operation, self.traffic.follow(operation, reply)) {
             (Purpose::Write, _) => self.latencies.writes[region].push(waited),
