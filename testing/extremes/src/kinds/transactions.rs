@@ -67,7 +67,7 @@ fn reads(rng: &mut EdgeRng, subject: Subject, is_fresh: bool) -> Part {
     let age = if is_fresh { "fresh" } else { "stale" };
     let about = format!("{{}} {age} reads of {subject:?} ({what})");
     let part = part(about, &[subject], move |count, context, transaction| {
-        let position = if is_fresh { context.head } else { Position(1) };
+        let position = if is_fresh { context.head } else { Position::ZERO };
         let read = |nth| Read { entity: subject.key(nth), attributes: selection.clone(), position };
         transaction.reads.extend((0..count).map(read));
     });
