@@ -268,16 +268,20 @@ async fn writes_to_one_entity_keep_their_order_through_refusals_and_doubt() {
     let updates = (0..4).map(|n| update("e").set("n", n));
     let writing = tokio::spawn(async move { client.write_many(updates, Ack::Global).await });
     let error = |code| api::Error::new(code, "no");
+    let in_part = |results| {
+        let bookmark = meridian_model::Bookmark::at(cluster.file.id(), Position::ZERO);
+        Some(Ok(api::CallResponse { reply: Reply::Writes(results), bookmark, stamp: None }))
+    };
     let each = [Code::Unknown, Code::Unknown, Code::Invalid, Code::Overloaded];
-    let reply = Reply::Writes(each.map(|code| Err(error(code))).into());
-    let bookmark = meridian_model::Bookmark::at(cluster.file.id(), Position::ZERO);
-    let in_part = Ok(api::CallResponse { reply, bookmark, stamp: None });
+    let first_acked =
+        vec![Ok(Some(Position(1))), Err(error(Code::Unknown)), Err(error(Code::Overloaded))];
     // `None` runs the writes.
     for (expected, answer) in [
         (&[0, 1, 2, 3][..], Some(Err(error(Code::Overloaded)))),
-        (&[0, 1, 2, 3], Some(in_part)),
+        (&[0, 1, 2, 3], in_part(each.map(|code| Err(error(code))).into())),
         (&[0, 1, 3], Some(Err(error(Code::Unknown)))),
-        (&[0, 1, 3], None),
+        (&[0, 1, 3], in_part(first_acked)),
+        (&[1, 3], None),
     ] {
         cluster.until(|state| !state.held.is_empty()).await;
         let mut state = cluster.state();
