@@ -38,6 +38,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [growing-formats](growing-formats.md): how a record gains a field without changing an old log.
 - [times](times.md): an entry's time, and the position at a time.
 - [a-return-under-load](a-return-under-load.md): bounded catch-up, steadier leadership, and no repeated verdicts.
+- [check-of-the-right-answers](check-of-the-right-answers.md): the independent check of all that.
 - [cost-of-right-answers](cost-of-right-answers.md): what those cost together, in cores and waits.
 
 ## Results
@@ -133,6 +134,7 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [two-doors](two-doors.md): a stream ends with its own token, and a secured demo is secured throughout.
 - [format-versions](format-versions.md): a version for each format, held by tracing its types.
 - [noticing-a-stall](noticing-a-stall.md): `status` goes by what gets decided, and probes an idle cluster.
+- [addresses](addresses.md): what a node binds, what it advertises, and which names a balancer may have.
 - [console](console.md): one node surveys the cluster, on a budget.
 
 ## How we know
