@@ -53,10 +53,16 @@ impl SizeIndex {
         unwatched.floor
     }
 
-    /// The bytes of the steps that end after one position, and by another.
+    /// About how many bytes lie after one position and by another. It takes a step's bytes to be
+    /// spread evenly over its positions, so a gap in those can put it out by a step at each end.
     pub(super) fn between(&self, after: Position, through: Position) -> u64 {
-        let steps = self.steps.iter().filter(|(last, _)| after < *last && *last <= through);
-        steps.map(|(_, bytes)| bytes).sum()
+        let starts = [self.floor].into_iter().chain(self.steps.iter().map(|(last, _)| *last));
+        let shares = starts.zip(&self.steps).map(|(start, &(last, bytes))| {
+            let (from, to) = (after.clamp(start, last), through.clamp(start, last));
+            let [covered, whole] = [to.distance_from(from), last.distance_from(start).max(1)];
+            (u128::from(bytes) * u128::from(covered) / u128::from(whole)) as u64
+        });
+        shares.sum()
     }
 
     fn bytes(&self) -> u64 {
