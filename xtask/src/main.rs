@@ -121,6 +121,12 @@ fn passes_lints() -> bool {
     needs_nothing_from_testing()
         && tests::are_built()
         && lints.iter().all(|what| succeeds(&mut in_background(&clippy(what))))
+        && is_documented()
+}
+
+fn is_documented() -> bool {
+    let mut doc = in_background(&cargo("doc --workspace --no-deps --locked"));
+    succeeds(doc.env("RUSTDOCFLAGS", "-D warnings"))
 }
 
 /// Outside tests, only `cli` may use a crate from `testing/`, and only through a feature.

@@ -13,7 +13,7 @@ const UNSTATED_CORES: u16 = 4;
 
 #[derive(clap::Args)]
 pub(super) struct MachineArgs {
-    /// A region's machines, each HOST[:PORT][/CORES[/DISK_GB]]. Clients use PORT (7400), and nodes
+    /// A region's machines, each `HOST[:PORT][/CORES[/DISK_GB]]`. Clients use PORT (7400), and nodes
     /// the next. A region may be named again, so a shell can expand east=e{1..40}/1. An IPv6
     /// address goes in brackets
     #[arg(value_name = "REGION=MACHINE,...", value_parser = region)]

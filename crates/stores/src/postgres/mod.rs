@@ -13,7 +13,7 @@
 //!   rolled-back server is not read.
 //! - The shard's row has a checksum of its versions, which opening, a scrub and a checkpoint verify.
 //!   If anybody else writes to those, a trigger revokes every token, so the copy is opened again.
-//! - A get or a scan verifies the [ranges] of rows that it has used, so it notices a lost one.
+//! - A get or a scan verifies the ranges of rows that it has used, so it notices a lost one.
 
 mod connection;
 mod durability;

@@ -1,4 +1,4 @@
-//! Whether an `invalid` was deserved, written from `docs/guide/api.md` and the limits in the README.
+//! Whether an `invalid` was deserved, written from `docs/guide/api.md` and `limits.md`.
 //!
 //! It must be explained by something in the request. Otherwise a cluster could refuse whatever
 //! it found hard, and pass.
