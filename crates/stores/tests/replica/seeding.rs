@@ -60,6 +60,18 @@ fn keeps_a_long_link_full() {
     );
 }
 
+#[test]
+fn a_lost_chunk_costs_two_round_trips() {
+    let [clean, lossy] = [false, true].map(|loses_a_chunk| {
+        let mut world = stranded(0, &FAR);
+        world.until(|world| chunks_from(world, FAR[0]) > 40);
+        world.loses_a_chunk = loses_a_chunk;
+        (world.catch_up(), chunks_from(&world, FAR[0]))
+    });
+    assert_eq!(lossy.1, clean.1 + 1, "only the lost chunk is sent again");
+    assert!(lossy.0 < clean.0 + Duration::from_millis(300), "{lossy:?} against {clean:?}");
+}
+
 /// The chunks of a checkpoint, each counted once.
 fn checkpoint_chunks() -> usize {
     let mut world = stranded(0, &[NEAR]);

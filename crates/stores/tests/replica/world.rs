@@ -123,6 +123,8 @@ pub(crate) struct ReplicaWorld {
     pub(crate) holder: u32,
     /// The chance that a message is lost, and that one is repeated; it also turns on reordering.
     pub(crate) fault_rate: f64,
+    /// The next chunk that is sent is lost.
+    pub(crate) loses_a_chunk: bool,
     /// How long a chunk takes to cross between regions. All that goes to `ME`'s region queues behind it.
     pub(crate) chunk_time: Duration,
     /// What the disk of a copy that is started can spare for its spool.
@@ -160,6 +162,7 @@ impl ReplicaWorld {
             stuck: Vec::new(),
             holder: 0,
             fault_rate: 0.0,
+            loses_a_chunk: false,
             chunk_time: Duration::ZERO,
             room: u64::MAX,
             capacity: None,
@@ -392,6 +395,7 @@ impl ReplicaWorld {
         for effect in effects {
             let Effect::Send { to, message } = effect else { panic!("a replica has no tapes") };
             let [lost, repeated] = [(); 2].map(|()| self.rng.random_bool(self.fault_rate));
+            let lost = lost || (is_chunk(&message) && std::mem::take(&mut self.loses_a_chunk));
             for _ in 0..1 + u8::from(repeated) - u8::from(lost) {
                 let distance = if from.region() == to.region() { 1 } else { 60 };
                 let jitter = self.rng.random_range(0..=(self.fault_rate * 300.0) as u64);
