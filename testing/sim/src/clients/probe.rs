@@ -166,7 +166,8 @@ impl SimClient {
     }
 
     /// Tries the region's gateways in turn until one answers, which must be soon after `start`.
-    async fn retry_until_answered(&mut self, call: Call, start: Duration) -> Reply {
+    /// Where ids are forgotten sooner than it resends, it goes on under a new one, within that time.
+    async fn retry_until_answered(&mut self, mut call: Call, start: Duration) -> Reply {
         loop {
             let answer = self.attempt(call.clone()).await;
             let (region, waited) = (self.region, self.sim.now() - start);
@@ -176,8 +177,14 @@ impl SimClient {
             );
             match answer {
                 Ok(reply) => return reply,
-                Err(_) => self.sim.sleep(INTERVAL / 3).await,
+                Err(Code::TooOld) if self.sim.plan.forgets_after.is_some() => {
+                    if let Some(key) = call.idempotency_key_mut() {
+                        *key = self.idempotency_key();
+                    }
+                }
+                Err(_) => {}
             }
+            self.sim.sleep(INTERVAL / 3).await;
         }
     }
 
