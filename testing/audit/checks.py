@@ -50,8 +50,13 @@ def essentials(got, without_values):
 
 
 def is_past_quota(r: Replay, row: dict) -> bool:
-    """Whether its token had been sent as many names as its quota is sure to hold."""
-    return any(it["holder"] == row["holder"] and it["end"] < row["end"] for it in r.full_quotas)
+    """Whether its token had filled its quota, and had no larger one when the request was new."""
+
+    def came_before(notes: list[dict], time: float) -> bool:
+        return any(it["holder"] == row["holder"] and it["end"] < time for it in notes)
+
+    first = min(it["start"] for it in r.sends[id_of(row["sent"])])
+    return came_before(r.full_quotas, row["end"]) and not came_before(r.larger_quotas, first)
 
 
 def resends_run_once(r):

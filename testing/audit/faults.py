@@ -29,6 +29,8 @@ class Operator(Auditor):
         self.demo, self.changed_at, self.requirements = demo, 0, []
         self.bad_disks: dict[str, str] = {}
         """The fault of each node's disk, until the cluster is next healthy."""
+        self.restarted: set[str] = set()
+        """The nodes that have been down or seen a clock jump, for as long."""
         self.advised_since: dict[str, float] = {}
         record.add("date", seconds=time.time())
 
@@ -67,6 +69,8 @@ class Operator(Auditor):
         self.note(" ".join(words), "fault", fault=kind, nodes=nodes)
         if kind in ("wipe", "old_disk"):
             self.bad_disks |= dict.fromkeys(nodes, kind)
+        if kind in ("wipe", "old_disk", "kill"):
+            self.restarted.update(nodes)
         return nodes
 
     def heal(self):
@@ -75,6 +79,8 @@ class Operator(Auditor):
             self.demo.heal()
 
     def note_shim_fault(self, fault, how, nodes, **fields):
+        if fault in ("wrong date", "leap"):
+            self.restarted.update(nodes)
         with self.change():
             text = f"{fault} {how}on {', '.join(nodes)}"
             return self.note(text, "fault", fault=fault, nodes=nodes, **fields)
@@ -146,6 +152,7 @@ class Operator(Auditor):
 
     def revive(self, *nodes):
         self.note(f"start {', '.join(nodes)}")
+        self.restarted.update(nodes)
         with self.change():
             for node in nodes:
                 self.demo.revive(node)
@@ -207,12 +214,14 @@ class Operator(Auditor):
         return status
 
     def recover(self):
-        """With every node up, promise 19 lets a group wait only if it has an empty or old disk."""
+        """With every node up, promise 19 lets a group wait only beside a bad disk and a second restart."""
         self.heal()
-        if regions := {self.demo.homes[node] for node in self.bad_disks}:
+        homes = {self.demo.homes[node] for node in self.bad_disks}
+        if regions := {it for it in homes if len(self.restarted & {*self.demo.machines(it)}) > 1}:
             is_healthy = lambda: self.vouch_if_asked(regions, SHORT_OF_A_QUORUM).get("healthy")
             self.expect("healthy beside a bad disk", 22, is_healthy, HEALTH_TIMEOUT)
         self.bad_disks.clear()
+        self.restarted.clear()
         self.expect_health()
         self.record.add("objects", digests=self.demo.objects())
 

@@ -208,6 +208,11 @@ def numbers_of_names(op: Operator, holder: str) -> Iterator[int]:
     return map(noted, itertools.count())
 
 
+def is_overload(row: dict) -> bool:
+    """A refusal for want of room for a name has the same status, but a hint of a second or more."""
+    return row["status"] == 429 and row["got"]["error"]["retry_after_ms"] < 1000
+
+
 def a_token_is_forgotten_and_resends(op: Operator) -> None:
     """It stamps a new name for each request. None is refused, and after crashes none runs again."""
     region, write = op.regions()[0], {"entity": f"{PREFIX}roamed", "set": {"a": 1}}
@@ -224,9 +229,8 @@ def a_token_is_forgotten_and_resends(op: Operator) -> None:
             kind, sent = requests[number % len(requests)]
             name = {"client": f"roamer:audit-roamer-{number}", "stamp": probe.http.stamps[region]}
             send = partial(probe.call, kind, {**sent, "id": name | {"sequence": 1}}, None, False)
-            # A refusal for overload passes. One for want of room would not.
             until = op.record.now() + ANSWER_TIMEOUT
-            while (row := send())["status"] == 429 and op.record.now() < until:
+            while is_overload(row := send()) and op.record.now() < until:
                 pass
             (probe.in_doubt if row["status"] in (None, 504) else firsts).append(row)
             if row["status"] == 429:
@@ -237,7 +241,7 @@ def a_token_is_forgotten_and_resends(op: Operator) -> None:
 
     for thread in [started(roam, probe) for probe in roamers]:
         thread.join()
-    op.require("no name stayed refused", 8, not any(it["status"] == 429 for it in firsts))
+    op.require("no name was refused for room", 8, not any(it["status"] == 429 for it in firsts))
     acked = [it for it in firsts if it["status"] == 200]
     for probe in roamers:
         probe.in_doubt += op.random.sample(acked, 20)
@@ -284,6 +288,7 @@ def a_token_uses_up_its_quota(op):
     op.expect("its resend is answered", 8, lambda: wasters[0].resend(acked[0]))
     op.expect("others go on", 23, lambda: op.probe(region).submit("write", write)["status"] == 200)
     op.mint("waster", rights="workload", quota=["--ids-mib", "4"])
+    op.record.add("larger quota", holder="waster")
     op.expect("a larger quota works", 23, lambda: waste(wasters[0]) == 200)
     # A later scenario may retire the authority that signed this token.
     op.settle(*wasters)

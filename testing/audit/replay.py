@@ -60,6 +60,7 @@ class Replay:
             if "id" in row["sent"] and not row.get("reuses"):
                 self.sends[id_of(row["sent"])].append(row)
         self.full_quotas = list(self.of("full quota"))
+        self.larger_quotas = list(self.of("larger quota"))
         self.destructions = [
             {**it, "since": self._last_merged(it)} for it in self.of("destruction")
         ]
