@@ -57,3 +57,47 @@ These are unexplained until a quiet machine has run them.
 - d. The quota's scenario left its doubts to the end, when a later one had retired their token.
 - e. The audit's operator vouched for any region, for any wait, and with an old disk running. Now it does so only for a group that is short of a quorum beside a bad disk, and stops an old disk first.
 - f. A first model of gaps assumed that each is large. A date that steps back can leave a small one, so only positions that are known to exist are now required to be served.
+
+## The repeat, after the last fixes
+
+A second independent review repeated the check on a release build of 88ca6c79. In 17 runs, with 2,081,957 calls and 838 faults, it found **no wrong answer and no lost ack.**
+Two runs failed, each on a wait that promise 19 allows. Neither was run again, and neither rule was changed.
+The machine had 32 cores, and a sweep of seeds ran beside it at idle priority. The load was 48 at the start, and reached 318.
+
+| check | seeds | runs | calls | faults | result |
+|---|---|---|---|---|---|
+| the audit: every scenario, on both layouts | 9351, 9352 | 8 | 1,071,640 | 528 | Seven passed, and one had failure 1. |
+| outside: drawn faults, bad disks, regions and dates | 9353-9356 | 4 | 929,653 | 63 | Three passed, and one had failure 2. All 16 plants were caught in each. |
+| power loss: cuts, rebuilds, disk errors, one node | 9357-9360 | 4 | 66,268 | 215 | Passed. Its calls are the acks and resends that it checked. |
+| both clients, gRPC, SQL and S3 | 9361 | 1 | 14,396 | 32 | Passed. |
+
+### The failures
+
+1. **A stall of 3.91 s, where 3.6 are allowed** (seed 9352): a fault of the checker, not yet fixed. `a_token_uses_up_its_quota` requires progress of every region since the last change, and that was the previous scenario's heal.
+   So it timed a region that was catching up after a cut of 15 s. A region that had not been cut off waited 3.5 s from the end of that heal, and 4.8 s from its start, at a load of 236.
+2. **A stall of 16.2 s** (seed 9353, `away_reboot`): a real wait, and the first of promise 19's two exceptions. All of east restarted while central was cut off, and nobody vouched. East and west gave no verdicts until central returned.
+   The outside audit's rule does not know that exception. One of east's hubs meanwhile reported `old_copies`, though its disk was intact; that was not traced.
+
+### Each promise
+
+| promises | verdict |
+|---|---|
+| 1-7, 10-18, 20, 22 | Held. |
+| 8, 9 | Held. Not checked: resends more than nine minutes old. |
+| 19 | Held, apart from its exceptions. With dates stepping, the worst stall was 2.7 s, counted from a region's last jump. The [known issues](../docs/known-issues.md) that miss it were not aimed at, and are still open. |
+| 21 | Held for a crowd on one attribute. Not checked at size. |
+| 23 | Held for bad input and quotas. Not checked: a bystander's second in a flood. |
+| 28 | Held. Not checked: the 250 ms while one region's dates are wrong. |
+| 29, and the brief's sizes and rates | Not checked. |
+
+### Checks that had become looser
+
+The review also read the tests that had been replaced. Before these runs it tightened four rules:
+
+- An operator vouched for any region with a bad disk, so a lone one that needed help would have passed. A second machine there must now have restarted.
+- A stamped name could be refused for 30 s, for any cause. Now only overload is resent.
+- `too_old` was excused for good once a token had filled its quota. A request that is new under a larger quota no longer is. The excuse still begins at nine tenths of a quota.
+- Dates that jumped beside another fault excused every stall. Progress is now owed once both are over, unless a disk is bad. No such round was drawn.
+
+Three stay looser. Jumping dates start promise 19's bound anew, as restarts do. The test of [a congested leader](bugs/congested-leader.md) lets three seeds of twelve take twice the bound.
+And nothing shows [the merger's needless change of leader](bugs/slow-disks-and-broken-links.md).
