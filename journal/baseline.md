@@ -101,3 +101,17 @@ the first thing to find out.
 
 35cda72, once, on an 8-core VM: every operation answered, 1.05 million answers checked, cold p99 72 / 71 / 114,
 gets 8.9, and 3.1 cores ([report](reports/peak.json)).
+
+## Earlier runs at a tenth of the peak
+
+`peak.toml` with a tenth as much data as load, on 32 hardware threads.
+
+| of the peak | commit | p99 | server cores | updates a core |
+|---|---|---|---|---|
+| 0.1 | 62a766c | 58 / 57 / 98; 55 / 55 / 95; and on a starved host, 144 / 135 / 193 | 9.2 to 10.3 | 15,500 |
+| 0.1 | 4b32053, alternating with it | 67 / 64 / 108; 55 / 55 / 95; and on a starved host, 92 / 89 / 130 | 9.1 to 10.5 | 15,100 |
+| 0.1 | 5c2d5d1 | 55 / 55 / 95; 58 / 58 / 98; 54 / 54 / 94 | 8.6 to 9.6 | 16,100 |
+| 0.1 | 4c186a8 | 56 / 55 / 95; and with the host taking cores away, 72 / 69 / 111 and 300 / 310 / 417 | 9.0 | 16,700 |
+
+In runs that alternated with 5c2d5d1's, c448077 gave 59 / 58 / 98, 55 / 54 / 94 and 55 / 54 / 95 on 9.0 to 9.6 cores. Since then the p99 of a search has gone
+from 34 ms to 6, and that of an update from 72 / 71 / 111 to 110 / 110 / 190, because [its batch crosses first](holding-back.md).
