@@ -101,3 +101,13 @@ The review also read the tests that had been replaced. Before these runs it tigh
 
 Three stay looser. Jumping dates start promise 19's bound anew, as restarts do. The test of [a congested leader](bugs/congested-leader.md) lets three seeds of twelve take twice the bound.
 And nothing shows [the merger's needless change of leader](bugs/slow-disks-and-broken-links.md).
+
+## The outside tools' changes
+
+[This patch](reports/outside-audit.patch) is what the outside audit and the tool that cuts the power needed. Unchanged, they make up positions, let the last add win, expect an import at position 0, and never vouch.
+It also restarts promise 19's bound when a region's dates jump together, which is looser than before.
+
+## Fresh seeds
+
+On 26c826e2, 19,997 of 20,000 passed, in every family but that of large clusters. None lost data or answered wrongly. Two [hung](bugs/restarted-replica-stays-unregistered.md), and one [passed the bound on stalls](bugs/far-elections.md).
+The first 7,600 had also run just before, and five failed: one on [a lost chunk](bugs/lost-chunk-stalls-seeding.md), and four because the progress probe resent an id that had rightly been forgotten.
