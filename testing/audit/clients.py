@@ -266,7 +266,9 @@ class Client:
         wrong = [("write", writes[0]), ("write", {"entity": key, "set": {"a": [1]}})]
         wrong += [("write", {"entity": key, "set": {"a": 1}, "bookmark": FOREIGN_BOOKMARK})]
         wrong += [("read", {"entities": [key], "bookmark": FOREIGN_BOOKMARK})]
-        wrong += [("transact", {"reads": [{"entity": key, "position": 2**53 - 1}], "writes": writes})]
+        wrong += [
+            ("transact", {"reads": [{"entity": key, "position": 2**53 - 1}], "writes": writes})
+        ]
         skipped = {"entity": key, "position": SKIPPED}
         wrong += [("transact", {"reads": [skipped], "writes": writes})]
         wrong += [("read", {"entities": [key], self.random.choice(["at", "at_least"]): SKIPPED})]
