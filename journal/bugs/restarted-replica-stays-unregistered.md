@@ -1,14 +1,21 @@
 # A restarted stripe replica is never registered
 
 ## How it showed
-Two of 20,000 fresh seeds hung, on 26c826e2. Neither lost data or answered wrongly. In both, a replica restarted at about the time that its neighbour's bad disk was taken in.
+Two of 20,000 fresh seeds hung, on 26c826e2. Neither lost data or answered wrongly. In both, a replica restarted at about the time that its neighbour's bad disk was taken in. They looked like one bug, and were two.
 
-- **9102504.** One replica's disk is emptied, and a second restarts 0.7 s later. The first is registered, and the group has a leader and goes on. The second stays unregistered and not backfilled, though it has fed every fold. So the group has no spare.
-- **9103923,** in one region. A replica comes back with an old disk and is registered. Within half a second it and the leader restart. It is then superseded again, the other is unregistered, and the group has no leader.
-  The simulator's operator does not vouch. We have not established whether this is a wait that promise 19 allows, which that operator fails to see, or a refusal of a good disk.
+## An ack that nobody asked for again
+In seed 9102504, one replica was being refilled when a second restarted. The first acked the second's registration while it was still `Empty`, so that ack counted for nothing. It then became `Registered`.
+But the leader saw that it had acked the last record, and sent it nothing more. The stripe had no other writes, so the registration never committed.
 
-## Not fixed yet
-The causes are not traced, and no fix has been tried. Nor is it known whether they are one bug, or whether 953ad49e has either: its seeds draw other runs.
+The library used to send such a record again and again, and so hid this. Since a leader sends its own appends, nothing is sent twice.
 
-## Test
-Both seeds are in `testing/sim/tests/seeds.rs`, and are expected to fail. A change to a role may redraw them, so each needs a story of its own.
+**The fix.** A leader asks again whenever a follower has not acked the last record *in its present state*. That also covers a follower that has been vouched for since its ack, so the special case for that is gone.
+
+## A registration that was not yet on disk
+In seed 9103923, an old disk was registered, said so, and crashed before it had synced the note of that. It came back looking old again, and had no vote. Its neighbour had restarted on its word, so the group had no quorum.
+An operator who waited for `/readyz` could meet this, if the first machine lost power within moments.
+
+**The fix.** A replica that had been empty already waited for that sync. Now every restarted one does. It costs one sync for each restart.
+
+## Tests
+Each has a story in `crates/replication/tests/replicas/old_disks.rs`, which failed before its fix. Our first try at the first story passed without it: it waited so long that the leader stepped down, and the election cured the fault.

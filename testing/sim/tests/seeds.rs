@@ -49,16 +49,12 @@ fn a_region_is_rebuilt_three_times_while_the_others_crash() {
     replay(1_000_070_003);
 }
 
-// Known issue: restarted-replica-stays-unregistered.
 #[test]
-#[should_panic(expected = "still waiting for every role to reach the end of the log")]
 fn a_replica_that_restarts_beside_a_refill_is_registered() {
     replay(9_102_504);
 }
 
-// Known issue: restarted-replica-stays-unregistered.
 #[test]
-#[should_panic(expected = "still waiting for the clients to finish")]
 fn a_group_goes_on_when_two_members_restart_just_after_an_old_disk_is_registered() {
     replay(9_103_923);
 }

@@ -110,15 +110,17 @@ impl RaftGroup {
     }
 
     /// Sends an empty append to each follower that is alive, is being sent nothing, and has not acked
-    /// everything. It queues behind what was sent, so only a true loss makes the follower reject it.
+    /// everything in its present state. It queues behind what was sent, so only a true loss makes the
+    /// follower reject it.
     pub(super) fn ask_about_losses(&mut self, now: Instant) {
         let (base, last) = (self.tape().base(), Index(self.node.last_index()));
         for follower in self.followers() {
             let member = &mut self.members[follower];
+            let has_acked = member.progress.has_acked(last, member.replica_state);
             let Stream { sent, checked, .. } = &mut member.progress.stream;
             if checked.0 != *sent {
                 *checked = (*sent, now);
-            } else if member.progress.acked < last && member.heard_at >= checked.1 + TICK {
+            } else if !has_acked && member.heard_at >= checked.1 + TICK {
                 checked.1 = now;
                 self.node.send_empty_append(follower, base.max(*sent).0);
             }
