@@ -154,6 +154,8 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
             queue: Default::default(),
             health,
             head: mark.position,
+            date: None,
+            restore: None,
             waiting,
             queued: 0,
             hedges: 0,

@@ -40,6 +40,19 @@ const SKEW: Duration = Duration::from_secs(60);
 pub struct Timeline(pub u64);
 
 impl Timeline {
+    pub(crate) const LAST_TIMED_POSITION: Position = Position(LAST_TIMED_TICK * TICK_POSITIONS);
+
+    /// The floor of a timeline that begins at `now`, in a log whose dates have all been right.
+    pub(crate) fn floor_at(now: Date) -> Position {
+        Position(Self::tick_at(now) * TICK_POSITIONS)
+    }
+
+    /// 0 for a date that cannot be trusted.
+    fn tick_at(now: Date) -> u64 {
+        let tick = (now - FIRST_DATE).as_millis() as u64;
+        if tick <= LAST_DATED_TICK { tick } else { 0 }
+    }
+
     /// The timeline that follows this one at the date `now`, and the date from which to time that.
     ///
     /// Where the dates do not say how long this one has lasted, the step is drawn, from about an hour.
@@ -52,8 +65,7 @@ impl Timeline {
             _ if began - now > SKEW => (scatter, now),
             _ => (ticks(now - began).min(ticks(LONGEST_STEP) + scatter), now.max(began)),
         };
-        let by_date = Some(ticks(now - FIRST_DATE)).filter(|tick| *tick <= LAST_DATED_TICK);
-        let timed = (self.tick() + step).min(LAST_TIMED_TICK).max(by_date.unwrap_or(0));
+        let timed = (self.tick() + step).min(LAST_TIMED_TICK).max(Self::tick_at(now));
         let tick = timed.max(self.tick() + 1).min((1 << TICK_BITS) - 1);
         (Self(DATED | (tick << DRAWN_BITS) | number), timed_from)
     }

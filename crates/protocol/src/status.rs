@@ -197,6 +197,10 @@ pub struct GatewayStatus {
     /// The best that any hub of its region reports.
     pub health: RegionHealth,
     pub head: Position,
+    /// No later entry has an earlier time.
+    pub date: Option<meridian_model::Date>,
+    /// The log's first entry, if the cluster was restored from a backup.
+    pub restore: Option<meridian_model::Restore>,
     /// Calls in progress.
     pub waiting: u64,
     /// Of those, the heavy writes and transactions that wait for others.

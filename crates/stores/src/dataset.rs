@@ -47,6 +47,11 @@ impl Recipes {
         })))
     }
 
+    /// Whether the recipe may enter the log.
+    pub fn check(&self, recipe: &str) -> Result<(), String> {
+        self.open(recipe).map(drop)
+    }
+
     /// An error must never be treated as an empty dataset. Another node may succeed with the same
     /// recipe, and the copies of a shard would then diverge.
     pub fn open(&self, recipe: &str) -> Result<Box<dyn Dataset>, String> {

@@ -57,8 +57,9 @@ impl Gateway {
     /// A stamp may be from before an import, or from a lost branch. No watch starts there, and no
     /// request has run there.
     pub(super) fn make_watchable(&self, error: Error) -> Error {
+        let imported_at = self.view.restore().map_or(Position(1), |restore| restore.at);
         let look_after = error.look_after.map(|position| match self.view.is_imported() {
-            Some(true) if position <= Position(1) => Position(1),
+            Some(true) if position <= imported_at => imported_at,
             _ => self.view.branch.past_gap(position),
         });
         Error { look_after, ..error }

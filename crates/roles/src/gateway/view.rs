@@ -6,7 +6,7 @@ use std::time::Duration;
 use meridian_model::api::Error;
 use meridian_model::{
     BlockNumber, Bookmark, Cluster, Date, Epoch, Generations, Instant, Lane, LogExtent, LogId,
-    LogPoint, LogTime, Origin, Position, Region, SealedBlock, Stamp, Stripe,
+    LogPoint, LogTime, Origin, Position, Region, Restore, SealedBlock, Stamp, Stripe,
 };
 use meridian_protocol::planted::Bug;
 use meridian_protocol::timing::VOUCH_TIMEOUT;
@@ -104,6 +104,11 @@ impl RegionState {
 
     /// Refuses a position that the log has skipped. Returns whether it is known not to have.
     pub(super) fn has_position(&self, position: Position) -> Result<bool, Error> {
+        if let Some(Restore { history, at }) = self.restore().filter(|it| position <= it.at) {
+            let exists = position <= history.through || position == at;
+            return if exists { Ok(true) } else { Err(branch::skipped(position)) };
+        }
+        let is_before_tip = Position::ZERO < position && position < self.branch.tip().position;
         match (self.branch.has_skipped(position), position) {
             _ if Bug::TrustSkippedPosition.is_planted() => Ok(true),
             (Some(true), Position(1)) => match self.is_imported() {
@@ -111,6 +116,8 @@ impl RegionState {
                 is_imported => Ok(is_imported.is_some()),
             },
             (Some(true), _) => Err(branch::skipped(position)),
+            // Only an ack has shown that the log has begun, and it may have begun with a restore.
+            _ if is_before_tip && self.is_imported().is_none() => Ok(false),
             (has_skipped, _) => Ok(has_skipped.is_some()),
         }
     }
@@ -204,6 +211,10 @@ impl RegionState {
     pub(super) fn is_imported(&self) -> Option<bool> {
         let CertifierProgress { head, is_imported, .. } = self.progress.0;
         (head.position > Position::ZERO).then_some(is_imported)
+    }
+
+    pub(super) fn restore(&self) -> Option<Restore> {
+        self.progress.0.restore.as_deref().copied()
     }
 
     pub(super) fn leader(&self, stripe: Option<Stripe>) -> Option<LeaderHint> {

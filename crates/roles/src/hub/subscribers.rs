@@ -177,6 +177,7 @@ impl GatewaySubscriptions {
                     date: certifier.date,
                     fresh_from: certifier.fresh_from(),
                     is_imported: certifier.core.is_imported(),
+                    restore: certifier.core.restored().map(Box::new),
                     folded: certifier.layout.folded.clone(),
                     closed: certifier.layout.closed.clone(),
                     generations: certifier.layout.generations.clone(),
