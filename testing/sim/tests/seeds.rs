@@ -59,6 +59,11 @@ fn a_group_goes_on_when_two_members_restart_just_after_an_old_disk_is_registered
     replay(9_103_923);
 }
 
+#[test]
+fn a_word_ends_the_wait_when_a_leader_restarts_after_a_replaced_machine_was_registered_last() {
+    replay(9_201_923);
+}
+
 // Known issue: far-elections.
 #[test]
 #[should_panic(expected = "stalled past")]

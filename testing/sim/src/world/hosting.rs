@@ -7,13 +7,12 @@ use meridian_model::{Index, Origin, Peer, codec};
 use meridian_protocol::disk::{DiskChange, SyncId, TapeId};
 use meridian_protocol::status::{GroupStatus, HubStatus, Status, StripeStatus};
 use meridian_protocol::timing::HEARTBEAT;
-use meridian_protocol::{BootId, Effect, Input, Message, ReplicaState};
+use meridian_protocol::{BootId, Effect, Input, Message};
 use meridian_roles::gateway::CallId;
 use meridian_stores::{JobClass, StoreJob};
 
 use super::clock::SimClock;
 use super::costly::CostlyStore;
-use super::injection::DiskOrigin;
 use super::process::{ProcessInput, SimRole, Volatile};
 use super::{Pid, SimEvent, World};
 use crate::Detail;
@@ -255,9 +254,7 @@ impl World {
             Status::Store(store) => self.oracle.saved(me, store.saved.fold),
             Status::Gateway(_) => {}
         }
-        if status.groups().all(|group| group.replica_state == ReplicaState::Registered) {
-            self.processes[pid].disk_origin = DiskOrigin::Own;
-        }
+        self.note_registration(pid, &status);
         let volatile = self.processes[pid].volatile.as_mut().expect("it is running");
         self.coverage.transition(me, &volatile.status, &status);
         if self.trace.shows(Detail::Scenario) && headline(&volatile.status) != headline(&status) {

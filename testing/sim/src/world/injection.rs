@@ -25,6 +25,8 @@ pub(super) enum DiskOrigin {
     #[default]
     Emptied,
     PutBack,
+    /// The machine that it replaced has been registered since, so it has missed a boot.
+    Overtaken,
 }
 
 impl Backup {

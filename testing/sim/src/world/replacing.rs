@@ -1,8 +1,10 @@
 //! Two processes under one name: a machine that was replaced, and its successor.
 
 use meridian_model::Peer;
+use meridian_protocol::ReplicaState::Registered;
 use meridian_protocol::status::Status;
 
+use super::injection::DiskOrigin;
 use super::{Backup, NodeIndex, Pid, SimProcess, World};
 
 /// A process that has been replaced and still runs. No other fault touches it.
@@ -38,6 +40,23 @@ impl World {
         let OldMachine { pid, .. } = self.old_machines.remove(&peer).expect("it has been replaced");
         let gone = SimProcess { down: 1, ..SimProcess::new(&self.plan, peer) };
         std::mem::replace(&mut self.processes[pid], gone).volatile.expect("it has run on").status
+    }
+
+    /// A disk is its member's own once it is registered, and until the other machine is.
+    pub(super) fn note_registration(&mut self, pid: Pid, status: &Status) {
+        let is_registered = |it: &Status| it.groups().all(|it| it.replica_state == Registered);
+        if !is_registered(status) {
+            return;
+        }
+        let successor = self.pid(self.processes[pid].peer);
+        let SimProcess { volatile, disk_origin, .. } = &mut self.processes[pid];
+        let is_new = volatile.as_ref().is_some_and(|it| !is_registered(&it.status));
+        if is_new || *disk_origin != DiskOrigin::Overtaken {
+            *disk_origin = DiskOrigin::Own;
+        }
+        if is_new && successor != pid && self.processes[successor].disk_origin == DiskOrigin::Own {
+            self.processes[successor].disk_origin = DiskOrigin::Overtaken;
+        }
     }
 
     /// The process that gets what `sender` sends to `to`; `None` if it talks to the sender's other process.
