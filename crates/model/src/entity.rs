@@ -5,6 +5,7 @@ use std::fmt;
 use bytes::Bytes;
 use compact_str::CompactString;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use smallvec::SmallVec;
 
 use crate::{Position, Region, codec};
 
@@ -352,8 +353,8 @@ pub struct Entry {
     /// The region whose log it came through.
     pub origin: Region,
     pub id: Option<RequestId>,
-    /// One write for each entity, in key order.
-    pub writes: Vec<Write>,
+    /// One write for each entity, in key order. A plain write needs no allocation.
+    pub writes: SmallVec<[Write; 1]>,
 }
 
 /// Names a request, so that resending it is safe.

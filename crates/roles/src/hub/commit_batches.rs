@@ -269,7 +269,7 @@ mod tests {
             let entry = |Verdict { position, origin, idempotency_key, mut writes, .. }| {
                 writes.retain(|write| cluster.stripe_of(&write.entity) == stripe);
                 let id = idempotency_key.id.public();
-                (!writes.is_empty()).then_some(Entry { position, origin, id, writes })
+                (!writes.is_empty()).then(|| Entry { position, origin, id, writes: writes.into() })
             };
             let VerdictBatch { layout, horizon, verdicts, import, date } = batch.clone();
             let runs = Vec::from_iter((stripe == Stripe(1)).then_some(run));

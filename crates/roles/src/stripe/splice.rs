@@ -126,11 +126,11 @@ mod tests {
         let client = |n: u64| ["depot", "\0made up"][n as usize % 2].into();
         let id = |sequence| RequestId { client: client(sequence), sequence };
         let origin = Origin::first(Region(2));
-        let entry = |n, writes| Entry {
+        let entry = |n, writes: Vec<_>| Entry {
             position: Position(n),
             origin: origin.region,
             id: id(n).public(),
-            writes,
+            writes: writes.into(),
         };
         let batch = |first: u64| {
             let update = |n| {

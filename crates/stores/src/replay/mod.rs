@@ -189,7 +189,7 @@ impl Replay {
                     position,
                     origin: Region(0),
                     id: None,
-                    writes: vec![write],
+                    writes: [write].into(),
                 }),
             }
         }

@@ -32,10 +32,14 @@ pub(super) fn decode(record: &Bytes, kind: StoreKind) -> Option<FeedBatch> {
             }
             None => None,
         };
-        Some(Entry { position, origin, id, writes: list(rest, write)? })
+        let writes = match number(rest)? {
+            1 => [write(rest)?].into(),
+            count => list(count, rest, write)?.into(),
+        };
+        Some(Entry { position, origin, id, writes })
     };
     let (after, through, parent, hash, time, import, date) = codec::take(rest).ok()?;
-    let entries = list(rest, entry)?;
+    let entries = list(number(rest)?, rest, entry)?;
     rest.is_empty().then_some(FeedBatch {
         after,
         through,
@@ -60,11 +64,10 @@ fn flag(rest: &mut &[u8]) -> Option<bool> {
     rest.split_off_first().filter(|byte| **byte <= 1).map(|byte| *byte == 1)
 }
 
-fn list<T>(rest: &mut &[u8], item: impl Fn(&mut &[u8]) -> Option<T>) -> Option<Vec<T>> {
+fn list<T>(count: u64, rest: &mut &[u8], item: impl Fn(&mut &[u8]) -> Option<T>) -> Option<Vec<T>> {
     /// The count is untrusted, so preallocation is capped.
-    const MAX_RESERVED: usize = 1 << 10;
-    let count = number(rest)? as usize;
-    let mut items = Vec::with_capacity(count.min(MAX_RESERVED));
+    const MAX_RESERVED: u64 = 1 << 10;
+    let mut items = Vec::with_capacity(count.min(MAX_RESERVED) as usize);
     for _ in 0..count {
         items.push(item(rest)?);
     }
@@ -83,8 +86,12 @@ mod tests {
         let set = Write { entity: "e".into(), removed: false, changes };
         let removal = Write { entity: "f".into(), removed: true, changes: Changes::default() };
         let id = Some(RequestId { client: "me".into(), sequence: 9 });
-        let entry =
-            Entry { position: Position(2), origin: Region(1), id, writes: vec![set, removal] };
+        let entry = Entry {
+            position: Position(2),
+            origin: Region(1),
+            id,
+            writes: vec![set, removal].into(),
+        };
         let (through, import) = (Position(3), Some("recipe".into()));
         let batch = FeedBatch { through, import, entries: vec![entry; 2], ..FeedBatch::default() };
         let record = codec::encode(&batch);

@@ -32,7 +32,7 @@ pub(crate) fn set(entity: &str, attribute: &str, value: ValueRef<'_>) -> Write {
 }
 
 pub(crate) fn entry(position: Position, writes: Vec<Write>) -> Entry {
-    Entry { position, origin: Region(0), id: None, writes }
+    Entry { position, origin: Region(0), id: None, writes: writes.into() }
 }
 
 /// Applies the next fold, which has an entry and a position for each item of `entries`.

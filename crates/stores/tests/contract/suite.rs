@@ -67,8 +67,12 @@ pub(crate) fn an_entity_larger_than_a_page_is_like_any_other(kind: StoreKind) {
         let changes = [(format!("part{}", nth % 17), value)].into_iter().collect();
         let writes = vec![Write { entity: entity.clone(), removed: nth == 22, changes }];
         let mut batch = harness.traffic.empty_batch(1);
-        batch.entries =
-            vec![Entry { position: batch.through, origin: Region(0), id: None, writes }];
+        batch.entries = vec![Entry {
+            position: batch.through,
+            origin: Region(0),
+            id: None,
+            writes: writes.into(),
+        }];
         harness.model.feed.push(batch);
     }
     let store = harness.open(&disk);

@@ -110,7 +110,7 @@ fn entry(position: Position) -> Entry {
     let changes = if nth % 5 == 0 { changes() } else { shipment(nth) };
     let writes = vec![Write { entity: key(nth * nth % 29), removed: nth % 7 == 0, changes }];
     let id = (nth % 2 == 0).then(|| RequestId { client: "depot-17".into(), sequence: nth });
-    Entry { position, origin: Region((nth % 3) as u8), id, writes }
+    Entry { position, origin: Region((nth % 3) as u8), id, writes: writes.into() }
 }
 
 fn key(nth: u64) -> Key {
