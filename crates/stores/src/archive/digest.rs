@@ -7,12 +7,12 @@
 
 use std::collections::BTreeMap;
 
+use meridian_model::Key;
 use meridian_model::query::{Digest, DigestFloors};
-use meridian_model::{Key, Write};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::columns::ArchiveRow;
-use super::object::ObjectMeta;
+use super::scan::EntityRange;
 use super::snapshot::ArchiveSnapshot;
 use crate::{AnswerResult, digest};
 
@@ -42,19 +42,7 @@ pub(super) fn digest(
             range.replay(snapshot, object)?;
             snapshot.meter.report_progress(rows, all_rows)?;
         }
-        let unsaved = snapshot.unsaved.all().take_while(|(position, _)| *position <= snapshot.at);
-        for (position, Write { entity, removed, changes }) in unsaved {
-            if range.overlaps(&entity) {
-                let changes = &Vec::from_iter(changes.iter());
-                range.add(ArchiveRow {
-                    position,
-                    provenance: None,
-                    entity: &entity,
-                    removed,
-                    changes,
-                });
-            }
-        }
+        range.replay_unsaved(snapshot)?;
         for sums in range.sums.values() {
             for cell in sums.cells.values() {
                 match cell {
@@ -98,29 +86,13 @@ struct EntitySums {
     rows: u64,
 }
 
-impl AttributeRange {
-    fn replay(&mut self, snapshot: &ArchiveSnapshot<'_>, object: &ObjectMeta) -> AnswerResult<()> {
-        if object.first_position > snapshot.at {
-            return Ok(());
-        }
-        let groups = object.directory(snapshot.blobs)?;
-        let later = groups.partition_point(|group| group.first_entity < self.first.0);
-        for group in &groups[later.saturating_sub(1)..] {
-            if self.ends_by(&group.first_entity, 0) {
-                break;
-            }
-            let (first, end) = (self.first.0.clone(), self.end.clone().map(|it| it.0 + "\0"));
-            object.scan(snapshot.blobs, group, &first, end.as_deref(), |row| {
-                if row.position <= snapshot.at && self.overlaps(row.entity) {
-                    self.add(row);
-                }
-            })?;
-        }
-        Ok(())
+impl EntityRange for AttributeRange {
+    fn first(&self) -> &Key {
+        &self.first.0
     }
 
-    fn ends_by(&self, entity: &str, name: u64) -> bool {
-        self.end.as_ref().is_some_and(|end| (&*end.0, end.1) <= (entity, name))
+    fn last(&self) -> Option<&Key> {
+        self.end.as_ref().map(|(entity, _)| entity)
     }
 
     fn overlaps(&self, entity: &str) -> bool {
@@ -164,6 +136,12 @@ impl AttributeRange {
         }
         self.bytes += CELL_BYTES * sums.cells.len();
         self.narrow();
+    }
+}
+
+impl AttributeRange {
+    fn ends_by(&self, entity: &str, name: u64) -> bool {
+        self.end.as_ref().is_some_and(|end| (&*end.0, end.1) <= (entity, name))
     }
 
     /// Drops the last entities from the range; or if only one is left, its last attributes.

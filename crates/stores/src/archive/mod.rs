@@ -28,6 +28,7 @@ mod object_writer;
 mod postings;
 mod replay;
 mod row_group;
+mod scan;
 mod snapshot;
 #[cfg(test)]
 mod tests;
@@ -380,6 +381,9 @@ impl Store for Archive {
             }
             Query::History { entity, after, limit } => snapshot.history(entity, *after, *limit),
             Query::Get(entities) => snapshot.get(entities),
+            Query::Scan { filter, after, after_attribute, limit } => {
+                scan::scan(&snapshot, filter, (after.as_ref(), after_attribute.as_ref()), *limit)
+            }
             Query::Digest { floors, .. } => {
                 let memory = self.spec.tuning.save_bytes;
                 Ok(QueryAnswer::Digest(digest::digest(&snapshot, *floors, memory)?))
