@@ -50,7 +50,8 @@ pub trait Store: Send + Sync {
     }
 
     /// Has a stream keep the entries after this position, even beyond its budget. What it no longer
-    /// keeps is deleted by the next save, which is then due. It waits for nothing.
+    /// keeps is deleted by the next save, which is then due. A key-value store or an index keeps
+    /// the position itself readable, beyond its usual time. It waits for nothing.
     fn retain_after(&self, _position: Option<Position>) {}
 
     /// It waits for nothing.
@@ -98,11 +99,12 @@ pub trait Store: Send + Sync {
     fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<()>;
 }
 
-/// What a stream keeps.
+/// What history a store keeps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Retention {
-    /// Entries through this position have been dropped for their size.
+    /// No reader before this position can be served.
     pub floor: Position,
+    /// It keeps more than usual, for a reader.
     pub is_over_budget: bool,
 }
 

@@ -16,14 +16,29 @@ pub struct TimeIndex {
 }
 
 impl TimeIndex {
-    /// Records that the log had reached `position` at `time`.
-    pub fn advance(&mut self, time: LogTime, position: Position, span: Duration) {
+    /// Records that the log had reached `position` at `time`. The horizon does not pass `held`.
+    pub fn advance(
+        &mut self,
+        time: LogTime,
+        position: Position,
+        span: Duration,
+        held: Option<Position>,
+    ) {
         if self.samples.back().is_none_or(|(last, _)| time - *last > span / STEPS) {
             self.samples.push_back((time, position));
         }
-        while let Some((_, old)) = self.samples.pop_front_if(|(then, _)| time - *then >= span) {
-            self.horizon = old;
+        let is_expired = |(then, _): &mut (LogTime, Position)| time - *then >= span;
+        let expired = std::iter::from_fn(|| self.samples.pop_front_if(is_expired)).last();
+        let Some(sample @ (_, old)) = expired else { return };
+        self.horizon = held.map_or(old, |held| held.min(old)).max(self.horizon);
+        if self.horizon < old {
+            self.samples.push_front(sample);
         }
+    }
+
+    /// Whether the last `advance`, which had this `time` and `span`, was held back.
+    pub fn is_held(&self, time: LogTime, span: Duration) -> bool {
+        self.samples.front().is_some_and(|(then, _)| time - *then >= span)
     }
 
     /// A position that the log had reached a whole span ago. It never decreases.

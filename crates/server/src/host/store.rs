@@ -27,7 +27,7 @@ use crate::inbox::InboxItem;
 /// Inline jobs may take this fraction of the role's thread, with this much burst.
 const INLINE_SHARE: f64 = 0.5;
 const INLINE_BURST: Duration = Duration::from_millis(5);
-/// A stream goes over its budget only while a quarter of the disk is free: at least, and at most.
+/// A store keeps more for a reader only while a quarter of the disk is free: at least, and at most.
 /// That is far above the reserve, so the room is given back before any role is short of it.
 const KEPT_FREE: (u64, u64) = (256 << 20, 8 << 30);
 /// Giving it back takes a save, which would only fail and reopen the store with less than this free.
@@ -102,8 +102,7 @@ impl HostedRole for HostedStore {
         let is_index = matches!(host.me, Peer::Store { kind: StoreKind::Index, .. });
         let is_local_kv = is_kv && host.postgres.is_none();
         let DiskStatus { bytes, free_bytes, .. } = host.space.status();
-        if matches!(host.me, Peer::Store { kind: StoreKind::Stream, .. }) && free_bytes > SAVE_ROOM
-        {
+        if free_bytes > SAVE_ROOM {
             let has_room = free_bytes > (bytes / 4).clamp(KEPT_FREE.0, KEPT_FREE.1);
             self.role.retain_for_subscribers(host.clock.now(), &**store, has_room);
         }

@@ -61,14 +61,20 @@ pub trait Schema: Sized + Send + Sync + 'static {
         Position::ZERO
     }
 
-    /// See [`Store::retention`]. Its floor may rise with no `apply`.
-    fn retention(&self) -> Retention {
-        Retention::default()
+    /// See [`Store::retention`]. `None` if that follows the horizon. Its floor may rise with no
+    /// `apply`.
+    fn retention(&self) -> Option<Retention> {
+        None
     }
 
     /// See [`Store::retain_after`]. It overlaps everything. Returns whether the floor has risen.
     fn retain_after(&self, _position: Option<Position>) -> bool {
         false
+    }
+
+    /// Whether a reader may hold the horizon back. Asked before each `apply`.
+    fn can_hold_horizon(&self) -> bool {
+        true
     }
 
     /// If a checkpoint leaves out the oldest history: its floor, and the key that it starts at.
@@ -136,12 +142,24 @@ pub struct StoreHeader {
 }
 
 impl StoreHeader {
-    /// Panics if `batch` is not the next in the log.
-    pub fn advance(&mut self, fold: FoldNumber, batch: &FeedBatch, tuning: &Tuning) {
+    /// Panics if `batch` is not the next in the log. The horizon does not pass `held`.
+    pub fn advance(
+        &mut self,
+        fold: FoldNumber,
+        batch: &FeedBatch,
+        tuning: &Tuning,
+        held: Option<Position>,
+    ) {
         self.mark = assert_follows(self.mark, fold, batch);
         self.time = self.time.max(batch.time);
-        self.versions.advance(self.time, batch.through, tuning.retention);
-        self.removals.advance(self.time, batch.through, tuning.removals);
+        self.versions.advance(self.time, batch.through, tuning.retention, held);
+        self.removals.advance(self.time, batch.through, tuning.removals, None);
+    }
+
+    /// That of a store whose history is limited only by its age.
+    pub(crate) fn retention(&self, tuning: &Tuning) -> Retention {
+        let is_over_budget = self.versions.is_held(self.time, tuning.retention);
+        Retention { floor: self.horizon().oldest, is_over_budget }
     }
 
     pub fn mark(&self) -> Watermark {
@@ -168,6 +186,9 @@ struct SharedProgress {
     horizon: Horizon,
     saved: Watermark,
     urgency: SaveUrgency,
+    retention: Retention,
+    /// See [`Store::retain_after`].
+    held: Option<Position>,
 }
 
 #[derive(Default)]
@@ -213,8 +234,9 @@ impl<S: Schema> EngineStore<S> {
         if let Some(factory) = schema.compaction_filter(horizon) {
             self.engine.set_compaction_filter(factory);
         }
+        let retention = header.retention(&self.spec.tuning);
         *lock(&self.progress) =
-            SharedProgress { applied: mark, horizon, saved: mark, urgency: SaveUrgency::NotNeeded };
+            SharedProgress { applied: mark, horizon, saved: mark, retention, ..Default::default() };
         let header = StoreHeader { is_valid: true, ..header };
         *writer = StoreWriter { sealed_at: header.time, header, incoming: None };
         *write(&self.schema) = Some(schema);
@@ -236,8 +258,10 @@ impl<S: Schema> EngineStore<S> {
         let (mut writer, schema) = (lock(&self.writer), read(&self.schema));
         let schema = schema.as_ref().expect("nothing is applied half way through a restore");
         let (tuning, horizon) = (&self.spec.tuning, writer.header.horizon());
+        let held = lock(&self.progress).held;
+        let held = held.filter(|_| schema.can_hold_horizon());
         for (batch, nth) in batches.iter().zip(0..) {
-            writer.header.advance(first + nth, batch, tuning);
+            writer.header.advance(first + nth, batch, tuning, held);
             schema.apply(batch, horizon)?;
         }
         if !ends_fold {
@@ -251,6 +275,7 @@ impl<S: Schema> EngineStore<S> {
         let mut progress = lock(&self.progress);
         (progress.applied, progress.horizon) = (writer.header.mark, writer.header.horizon());
         progress.urgency = progress.urgency.max(urgency);
+        progress.retention = writer.header.retention(tuning);
         Ok(())
     }
 
@@ -260,7 +285,7 @@ impl<S: Schema> EngineStore<S> {
         let Some(schema) = &*read(&self.schema) else { return Ok(None) };
         // First, so that a floor that rises too late for this save makes another due.
         lock(&self.progress).urgency = SaveUrgency::NotNeeded;
-        writer.header.floor = writer.header.floor.max(schema.retention().floor);
+        writer.header.floor = writer.header.floor.max(schema.retention().unwrap_or_default().floor);
         lock(&self.progress).horizon = writer.header.horizon();
         schema.seal()?;
         self.engine.seal(&codec::seal(self.spec.format(), &writer.header));
@@ -325,6 +350,7 @@ impl<S: Schema> Store for EngineStore<S> {
     }
 
     fn retain_after(&self, position: Option<Position>) {
+        lock(&self.progress).held = position;
         let Ok(schema) = self.schema.try_read() else { return };
         if schema.as_ref().is_some_and(|schema| schema.retain_after(position)) {
             let mut progress = lock(&self.progress);
@@ -334,7 +360,8 @@ impl<S: Schema> Store for EngineStore<S> {
 
     fn retention(&self) -> Retention {
         let schema = self.schema.try_read().ok();
-        schema.and_then(|schema| schema.as_ref().map(S::retention)).unwrap_or_default()
+        let own = schema.and_then(|schema| schema.as_ref()?.retention());
+        own.unwrap_or_else(|| lock(&self.progress).retention)
     }
 
     fn answer_under(&self, meter: &QueryMeter, at: Position, query: &Query) -> AnswerResult {

@@ -227,8 +227,8 @@ impl Schema for EventStream {
         lock(&self.size_index).floor
     }
 
-    fn retention(&self) -> Retention {
-        lock(&self.size_index).retention(self.tuning.stream_bytes)
+    fn retention(&self) -> Option<Retention> {
+        Some(lock(&self.size_index).retention(self.tuning.stream_bytes))
     }
 
     fn retain_after(&self, position: Option<Position>) -> bool {
