@@ -55,6 +55,14 @@ impl WatchCursor {
         Self { filter, phase }
     }
 
+    /// Chooses the position of a snapshot that has not begun. Panics if there is none.
+    pub fn set_snapshot_position(&mut self, position: Position) {
+        let WatchPhase::Scanning { at, after: None, .. } = &mut self.phase else {
+            panic!("the watch is not at the start of a snapshot")
+        };
+        *at = At::Exactly(position);
+    }
+
     pub fn next_call(&self) -> Call {
         let filter = self.filter.clone();
         match self.phase.clone() {

@@ -14,6 +14,7 @@ mod rebuild;
 mod secrets;
 mod start;
 mod status;
+mod transfer;
 mod vouch;
 
 use std::process::ExitCode;
@@ -61,6 +62,10 @@ enum CliCommand {
     Secrets(secrets::SecretsCommand),
     #[command(flatten)]
     Call(Box<calls::CallCommand>),
+    /// Write the rows of CSV, JSON Lines or Parquet files as entities.
+    Import(transfer::ImportArgs),
+    /// Save the entities at one position as Parquet.
+    Export(transfer::ExportArgs),
     /// Show health, leaders, positions and lag, with advice on any problem.
     Status,
     /// Rebuild a destroyed region from the other two.
@@ -105,6 +110,8 @@ fn run(Cli { context, command }: Cli) -> Exit {
         CliCommand::Token(args) => secrets::token(&context, args),
         CliCommand::Secrets(command) => secrets::run(&context, command),
         CliCommand::Call(call) => context::block_on(calls::run(&context, *call)),
+        CliCommand::Import(args) => transfer::import(&context, args),
+        CliCommand::Export(args) => transfer::export(&context, args),
         CliCommand::Status => context::block_on(status::run(&context)),
         CliCommand::Rebuild(args) => context::block_on(rebuild::run(&context, args)),
         CliCommand::Vouch(args) => context::block_on(vouch::run(&context, args)),

@@ -92,6 +92,16 @@ impl Client {
 }
 
 impl Watch {
+    /// Takes the snapshot at exactly this position, instead of a recent one.
+    ///
+    /// # Panics
+    ///
+    /// Unless the watch starts with [`Start::Snapshot`], and has yielded nothing yet.
+    pub fn snapshot_at(mut self, position: Position) -> Self {
+        self.cursor.set_snapshot_position(position);
+        self
+    }
+
     /// Waits for the next event, through failures and refusals however long they last.
     ///
     /// An error means that the watch is invalid or forbidden, or cannot go on without a gap.

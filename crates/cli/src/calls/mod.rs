@@ -51,6 +51,31 @@ pub(crate) struct ConnectionArgs {
     timeout_ms: Option<u64>,
 }
 
+impl ConnectionArgs {
+    /// `timeout` applies unless one was given. A client that `stays_home` never changes region.
+    pub(crate) fn client(
+        &self,
+        cluster: &Cluster,
+        timeout: Duration,
+        stays_home: bool,
+    ) -> Result<(Client, Origin)> {
+        let home = self.region.as_ref().map_or(Ok(Region(0)), |name| {
+            let known = || cluster.file().regions.join(", ");
+            (cluster.region_named(name))
+                .with_context(|| format!("no region is called {name:?}; there are {}", known()))
+        })?;
+        let timeout = self.timeout_ms.map_or(timeout, Duration::from_millis);
+        let origin = Origin::now(cluster, home);
+        let mut config = Config::for_cluster(cluster, home).label(&origin.label()).timeout(timeout);
+        if self.region.is_some() || stays_home {
+            config = config.home_only();
+        }
+        let client = Client::new(config);
+        self.bookmark.iter().try_for_each(|bookmark| client.join_bookmark(bookmark))?;
+        Ok((client, origin))
+    }
+}
+
 /// A client, and the cluster file that names its regions.
 struct CliClient<'a> {
     context: &'a GlobalArgs,
@@ -89,21 +114,9 @@ impl<'a> CliClient<'a> {
             CallCommand::Verify(connection) => (connection, limits::TIMEOUT),
         };
         let cluster = context.load_cluster()?;
-        let home = connection.region.as_ref().map_or(Ok(Region(0)), |name| {
-            let known = || cluster.file().regions.join(", ");
-            (cluster.region_named(name))
-                .with_context(|| format!("no region is called {name:?}; there are {}", known()))
-        })?;
-        let timeout = connection.timeout_ms.map_or(timeout, Duration::from_millis);
-        let origin = Origin::now(&cluster, home);
-        let mut config =
-            Config::for_cluster(&cluster, home).label(&origin.label()).timeout(timeout);
         // A write that is repeated with its `--id` must reach the same region each time.
-        if connection.region.is_some() || matches!(command, CallCommand::Write(_)) {
-            config = config.home_only();
-        }
-        let client = Client::new(config);
-        connection.bookmark.iter().try_for_each(|bookmark| client.join_bookmark(bookmark))?;
+        let stays_home = matches!(command, CallCommand::Write(_));
+        let (client, origin) = connection.client(&cluster, timeout, stays_home)?;
         Ok(Self { context, cluster, client, origin })
     }
 

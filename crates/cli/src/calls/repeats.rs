@@ -29,7 +29,7 @@ impl IdArgs {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Origin {
+pub(crate) struct Origin {
     unix_seconds: u64,
     region: Region,
     /// A hash of the token's holder, or 0 without one.

@@ -1,0 +1,139 @@
+//! Writes the entities at one position as a Parquet file, with a column for each attribute.
+//!
+//! Parquet needs its columns first, and they are known only once every entity has been seen. So the
+//! snapshot is scanned once into a [`spool`] on disk, and the [`table`] is written from that. The
+//! file appears under its name only when it is whole.
+
+mod columns;
+mod spool;
+mod table;
+
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{StreamExt, stream};
+use meridian_client::{Client, Event, Start};
+use meridian_model::api::{At, Call, Reply};
+use meridian_model::query::KeyFilter;
+use meridian_model::{Cluster, Key, Position, StoreKind};
+
+use self::columns::Census;
+use self::spool::{Spool, SpoolWriter};
+use self::table::TableWriter;
+use crate::Observer;
+
+const FILE_NAME: &str = "entities.parquet";
+/// How many shards are scanned at once.
+const SCANS: usize = 4;
+
+pub struct ExportOptions {
+    pub folder: PathBuf,
+    /// Only the entities whose keys start with this.
+    pub prefix: Key,
+    pub at: At,
+}
+
+pub struct Exported {
+    pub file: PathBuf,
+    pub position: Position,
+    pub entities: u64,
+    pub attributes: u64,
+}
+
+pub async fn export(
+    client: &Client,
+    cluster: &Cluster,
+    ExportOptions { folder, prefix, at }: ExportOptions,
+    observer: Arc<dyn Observer>,
+) -> Result<Exported> {
+    let file = folder.join(FILE_NAME);
+    ensure!(!file.exists(), "{} exists; remove it, or choose another folder", file.display());
+    let filter = KeyFilter { prefix, ..KeyFilter::default() };
+    let first =
+        Call::Scan { filter: filter.clone(), after: None, after_attribute: None, limit: 1, at };
+    let Reply::Scan { position, .. } = client.call(first).await?.reply else {
+        bail!("the gateway gave the wrong kind of reply")
+    };
+    fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
+
+    observer.begin("reading", None);
+    let scans = cluster.shards(StoreKind::Kv).map(|shard| {
+        let buckets = cluster.shard_buckets(StoreKind::Kv, shard);
+        let pages = client.watch(KeyFilter { buckets, ..filter.clone() }, Start::Snapshot);
+        tokio::spawn(scan(pages.snapshot_at(position), folder.clone(), observer.clone()))
+    });
+    let mut scans = stream::iter(scans).buffered(SCANS);
+    let (mut census, mut spools) = (Census::default(), Vec::new());
+    while let Some(scanned) = scans.next().await {
+        let (seen, spool) = scanned??;
+        census.merge(seen)?;
+        spools.push(spool);
+    }
+
+    observer.begin("writing", Some(census.entities));
+    write(&file, &census, spools, position, &*observer)
+        .with_context(|| format!("cannot write {}", file.display()))?;
+    Ok(Exported { file, position, entities: census.entities, attributes: census.values })
+}
+
+async fn scan(
+    mut pages: meridian_client::Watch,
+    folder: PathBuf,
+    observer: Arc<dyn Observer>,
+) -> Result<(Census, Spool)> {
+    let unwritable = || format!("cannot write in {}", folder.display());
+    let (mut census, mut spool) =
+        (Census::default(), SpoolWriter::new(&folder).with_context(unwritable)?);
+    loop {
+        let Event::Snapshot { entities, more, partial, .. } = pages.next().await? else {
+            unreachable!("a watch gives its whole snapshot first")
+        };
+        let whole = entities.len().saturating_sub(partial.into());
+        for (nth, (key, state)) in entities.iter().enumerate() {
+            let values = state.cell_refs().filter_map(|(name, _, value)| Some((name, value?)));
+            let values =
+                values.map(|(name, value)| Ok((name, census.add(name, value).map(|()| value)?)));
+            spool
+                .push(&(key, values.collect::<Result<_>>()?, nth < whole))
+                .with_context(unwritable)?;
+        }
+        census.entities += whole as u64;
+        observer.advance(whole as u64);
+        if !more {
+            return Ok((census, spool.finish().with_context(unwritable)?));
+        }
+    }
+}
+
+fn write(
+    path: &Path,
+    census: &Census,
+    spools: Vec<Spool>,
+    position: Position,
+    observer: &dyn Observer,
+) -> Result<()> {
+    let folder = path.parent().expect("it is in the export's folder");
+    let mut builder = tempfile::Builder::new();
+    let file = builder
+        .prefix(".unfinished-")
+        .permissions(Permissions::from_mode(0o666))
+        .tempfile_in(folder)?;
+    let mut table = TableWriter::new(file.as_file(), census.columns(observer), position)?;
+    for spool in spools {
+        spool.read(|(key, values, is_last)| {
+            values.into_iter().for_each(|(name, value)| table.set(name, value));
+            if is_last {
+                table.end_row(key)?;
+                observer.advance(1);
+            }
+            Ok(())
+        })?;
+    }
+    table.finish()?;
+    file.as_file().sync_all()?;
+    file.persist_noclobber(path)?;
+    Ok(File::open(folder)?.sync_all()?)
+}

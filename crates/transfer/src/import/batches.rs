@@ -1,0 +1,145 @@
+//! Deals rows into partitions by key, and cuts each partition's writes into calls.
+//!
+//! All the rows of one key are in one partition, in the files' order, so the last wins. Given the
+//! same rows and the same starting point, the calls are the same: a resumed import relies on that.
+
+use std::sync::Arc;
+
+use anyhow::{Result, anyhow};
+use meridian_model::api::{Ack, PlainWrite};
+use meridian_model::{Attributes, Bucket, Changes, ValueRef, limits};
+use tokio::sync::mpsc;
+
+use super::source::{Row, RowResult};
+use crate::Observer;
+
+/// Each has one call in flight. Together they fill a round trip between regions, and no more than
+/// a gateway's queue.
+pub(super) const PARTITIONS: usize = 16;
+/// Every hub certifies a transaction whole, and other transactions wait behind it.
+const TRANSACTION_WRITES: usize = 100;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct WriteSize {
+    pub names: usize,
+    bytes: usize,
+    /// It sets a `transactional` attribute.
+    pub needs_transaction: bool,
+}
+
+impl WriteSize {
+    fn plus(self, other: Self) -> Self {
+        Self {
+            names: self.names + other.names,
+            bytes: self.bytes + other.bytes,
+            needs_transaction: self.needs_transaction || other.needs_transaction,
+        }
+    }
+}
+
+pub(super) struct SizedWrite {
+    write: PlainWrite,
+    pub size: WriteSize,
+}
+
+/// What one call carries.
+#[derive(Default)]
+pub(super) struct Batch {
+    pub writes: Vec<PlainWrite>,
+    pub size: WriteSize,
+    /// The rows whose last write it has.
+    pub rows: u64,
+}
+
+struct Partition {
+    queue: mpsc::Sender<Batch>,
+    open: Batch,
+    /// How many of the writes to come an earlier run has made.
+    to_skip: u64,
+}
+
+pub(super) struct Batcher {
+    attributes: Attributes,
+    partitions: Vec<Partition>,
+    observer: Arc<dyn Observer>,
+}
+
+impl Batcher {
+    pub(super) fn new(
+        attributes: Attributes,
+        queues: Vec<mpsc::Sender<Batch>>,
+        acked: [u64; PARTITIONS],
+        observer: Arc<dyn Observer>,
+    ) -> Self {
+        let partition = |(queue, to_skip)| Partition { queue, open: Batch::default(), to_skip };
+        let partitions = queues.into_iter().zip(acked).map(partition).collect();
+        Self { attributes, partitions, observer }
+    }
+
+    /// A row's writes, all valid: one, unless the row is more than a write may carry.
+    pub(super) fn writes_of(&self, Row { entity, changes }: Row) -> RowResult<Vec<SizedWrite>> {
+        let empty = WriteSize { bytes: entity.len(), ..WriteSize::default() };
+        let fits =
+            |it: WriteSize| it.names <= limits::ATTRIBUTES && it.bytes <= limits::REQUEST_BYTES;
+        let mut sizes = Vec::<WriteSize>::new();
+        for (name, value) in changes.iter() {
+            let bytes = name.len() + value.map_or(0, ValueRef::size);
+            let needs_transaction = self.attributes.is_transactional(name);
+            let one = WriteSize { names: 1, bytes, needs_transaction };
+            let open = sizes.pop_if(|last| fits(last.plus(one)));
+            sizes.push(open.unwrap_or(empty).plus(one));
+        }
+        let (is_whole, mut rest) = (sizes.len() == 1, changes.iter());
+        let write = |size: WriteSize| {
+            let changes: Changes =
+                if is_whole { changes.clone() } else { rest.by_ref().take(size.names).collect() };
+            let write = PlainWrite { idempotency_key: None, entity: entity.clone(), changes };
+            // With no attribute listed as transactional, since those will go in a transaction.
+            let checked = write.clone().into_call(Ack::Global).validate(&Attributes::default());
+            checked.map(|()| SizedWrite { write, size }).map_err(|error| error.message)
+        };
+        sizes.into_iter().map(write).collect()
+    }
+
+    /// Takes one row's writes. It blocks while their partition's queue is full.
+    pub(super) fn push(&mut self, writes: Vec<SizedWrite>) -> Result<()> {
+        let nth = Bucket::of(&writes[0].write.entity).part(PARTITIONS as u16);
+        let partition = &mut self.partitions[usize::from(nth)];
+        let skipped = partition.to_skip.min(writes.len() as u64);
+        partition.to_skip -= skipped;
+        if skipped == writes.len() as u64 {
+            self.observer.advance(1);
+            return Ok(());
+        }
+        for SizedWrite { write, size } in writes.into_iter().skip(skipped as usize) {
+            if !partition.open.has_room_for(size) {
+                partition.flush()?;
+            }
+            partition.open.size = partition.open.size.plus(size);
+            partition.open.writes.push(write);
+        }
+        partition.open.rows += 1;
+        Ok(())
+    }
+
+    pub(super) fn finish(mut self) -> Result<()> {
+        self.partitions.retain(|partition| !partition.open.writes.is_empty());
+        self.partitions.iter_mut().try_for_each(Partition::flush)
+    }
+}
+
+impl Batch {
+    fn has_room_for(&self, write: WriteSize) -> bool {
+        let WriteSize { names, bytes, needs_transaction } = self.size.plus(write);
+        let most = if needs_transaction { TRANSACTION_WRITES } else { limits::ENTITIES };
+        self.writes.len() < most && names <= limits::PARTS && bytes <= limits::REQUEST_BYTES
+    }
+}
+
+impl Partition {
+    fn flush(&mut self) -> Result<()> {
+        assert!(!self.open.writes.is_empty(), "any one write fits in a call");
+        let sent = self.queue.blocking_send(std::mem::take(&mut self.open));
+        sent.map_err(|_| anyhow!("the import has stopped"))
+    }
+}

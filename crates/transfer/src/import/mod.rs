@@ -1,0 +1,148 @@
+//! Writes the rows of files to a cluster, one entity for each row.
+//!
+//! A first pass counts the rows and settles the columns' types, so a file that cannot be read at
+//! all fails before anything is written. The second deals the rows into [`batches`] by key, and a
+//! [`sender`] for each partition writes those in order. The same files always give the same writes,
+//! so a [`checkpoint`] need only count them.
+
+mod batches;
+mod checkpoint;
+mod csv;
+mod json_lines;
+mod parquet;
+mod sender;
+mod source;
+#[cfg(test)]
+mod tests;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+pub use encoding_rs::Encoding;
+use meridian_client::Client;
+use meridian_model::api::Call;
+use meridian_model::{Attributes, Bookmark};
+use serde::Serialize;
+use tokio::sync::mpsc;
+use tokio::task::{JoinSet, spawn_blocking};
+
+use self::batches::{Batcher, PARTITIONS};
+use self::checkpoint::Checkpoint;
+use self::sender::Sender;
+use self::source::Source;
+use crate::Observer;
+
+#[derive(Clone, Debug, Default)]
+pub struct ImportOptions {
+    pub files: Vec<PathBuf>,
+    /// The column that has each entity's key. It is not an attribute.
+    pub key: String,
+    /// Goes before each key.
+    pub prefix: String,
+    /// Columns to leave out.
+    pub ignored: Vec<String>,
+    /// CSV columns that are text, whatever they look like.
+    pub text: Vec<String>,
+    /// CSV cells that count as empty.
+    pub nulls: Vec<String>,
+    /// Of text files with no byte-order mark. The default is UTF-8.
+    pub encoding: Option<&'static Encoding>,
+}
+
+/// Where an import keeps its progress.
+pub struct Resume {
+    pub folder: PathBuf,
+    /// Disregard what an earlier run has done.
+    pub restart: bool,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct BadRow {
+    pub file: String,
+    /// Where it starts, from 1. In Parquet, the row's number.
+    pub line: u64,
+    pub message: String,
+}
+
+/// The counts include what earlier runs of the same import wrote.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct ImportCounts {
+    pub rows: u64,
+    pub attributes: u64,
+    pub bad_rows: u64,
+    /// Rows with nothing but a key. An entity with no attributes does not exist.
+    pub empty_rows: u64,
+}
+
+/// Returns once every good row has a global ack, with a bookmark that covers them all. Every client
+/// that `connect` makes must keep to one region, and the same.
+pub async fn import(
+    connect: impl Fn() -> Result<Client>,
+    attributes: Attributes,
+    options: ImportOptions,
+    resume: Resume,
+    observer: Arc<dyn Observer>,
+) -> Result<(ImportCounts, Bookmark)> {
+    let mut bookmark = connect()?.call(Call::Stamp).await?.bookmark;
+    let versions = checkpoint::file_versions(&options)?;
+    let (sources, rows) = source::survey(&options, &*observer)?;
+    let checkpoint = Arc::new(Checkpoint::open(&resume, &options, &versions, &bookmark)?);
+    let start = checkpoint.progress();
+    if start.acked.iter().any(|writes| *writes > 0) {
+        observer.note("going on from where this import stopped; --restart begins it again");
+    }
+    observer.begin("importing", Some(rows));
+
+    let (mut senders, mut queues) = (JoinSet::new(), Vec::new());
+    for partition in 0..PARTITIONS {
+        let (queue, batches) = mpsc::channel(1);
+        let (client, checkpoint, observer) = (connect()?, checkpoint.clone(), observer.clone());
+        // The cluster refuses it if it has been put back to before the earlier run's writes.
+        client.join_bookmark(&start.bookmark)?;
+        senders.spawn(Sender { client, partition, checkpoint, observer }.run(batches));
+        queues.push(queue);
+    }
+    let batcher = Batcher::new(attributes, queues, start.acked, observer.clone());
+    let files = options.clone();
+    let reader = spawn_blocking(move || read(&sources, &files, batcher, &*observer));
+    while let Some(sent) = senders.join_next().await {
+        sent?.context("the import stopped; the same command goes on from here")?;
+    }
+    let counts = reader.await??;
+    bookmark.join(&checkpoint.progress().bookmark);
+    checkpoint.remove()?;
+    let is_unchanged = checkpoint::file_versions(&options)? == versions;
+    anyhow::ensure!(is_unchanged, "a file changed while it was being read; import it again");
+    Ok((counts, bookmark))
+}
+
+fn read(
+    sources: &[Source],
+    options: &ImportOptions,
+    mut batcher: Batcher,
+    observer: &dyn Observer,
+) -> Result<ImportCounts> {
+    let mut counts = ImportCounts::default();
+    for source in sources {
+        source.read(options, &mut |line, row| {
+            match row.and_then(|row| batcher.writes_of(row)) {
+                Ok(writes) if writes.is_empty() => counts.empty_rows += 1,
+                Ok(writes) => {
+                    counts.rows += 1;
+                    counts.attributes += writes.iter().map(|it| it.size.names as u64).sum::<u64>();
+                    return batcher.push(writes);
+                }
+                Err(message) => {
+                    counts.bad_rows += 1;
+                    let file = source.path.display().to_string();
+                    observer.bad_row(BadRow { file, line, message });
+                }
+            }
+            observer.advance(1);
+            Ok(())
+        })?;
+    }
+    batcher.finish()?;
+    Ok(counts)
+}
