@@ -51,7 +51,8 @@ pub trait Store: Send + Sync {
 
     /// Has a stream keep the entries after this position, even beyond its budget. What it no longer
     /// keeps is deleted by the next save, which is then due. A key-value store or an index keeps
-    /// the position itself readable, beyond its usual time. It waits for nothing.
+    /// the position itself readable, beyond its usual time, unless it is in PostgreSQL.
+    /// It waits for nothing.
     fn retain_after(&self, _position: Option<Position>) {}
 
     /// It waits for nothing.

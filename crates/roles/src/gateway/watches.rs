@@ -2,6 +2,9 @@
 //!
 //! A stream keeps what its subscribers have yet to read, but learns of them only from their queries.
 //! One that waits at the head sends none, and one that fails over has sent none to its new region.
+//!
+//! The key-value store and the index hear in the same way of a scan or a search that is being paged
+//! through, and keep its position readable.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +13,8 @@ use meridian_model::api::Call;
 use meridian_model::query::KeyFilter;
 use meridian_model::{Cluster, Instant, Position, Shard, StoreKind};
 
-use super::{Gateway, reading};
+use super::Gateway;
+use super::reading::{self, ReadPlan};
 
 /// Far shorter than a stream remembers a subscriber, so that a lost message does no harm.
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
@@ -18,7 +22,7 @@ const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct WatchPositions {
     /// For each shard, since the last announcement.
-    oldest: BTreeMap<Shard, Position>,
+    oldest: BTreeMap<(StoreKind, Shard), Position>,
     announce_at: Instant,
 }
 
@@ -26,9 +30,30 @@ impl WatchPositions {
     /// Not for a subscriber that may have fallen out: streams would ignore it, and not hear of the rest.
     pub(super) fn record(&mut self, cluster: &Cluster, filter: &KeyFilter, after: Position) {
         for shard in reading::shards_passing(cluster, StoreKind::Stream, filter) {
-            let oldest = self.oldest.entry(shard).or_insert(after);
-            *oldest = after.min(*oldest);
+            self.hold((StoreKind::Stream, shard), after);
         }
+    }
+
+    /// Call it when a read at `at` has been answered. A first page holds nothing, since most callers
+    /// never ask for a second.
+    pub(super) fn record_page(
+        &mut self,
+        cluster: &Cluster,
+        call: &Call,
+        plan: &ReadPlan,
+        at: Position,
+    ) {
+        let kind = match (call, plan) {
+            (Call::Search { page: Some(_), .. }, _) => StoreKind::Index,
+            (Call::Scan { after: Some(_), .. }, ReadPlan::Whole) => StoreKind::Kv,
+            _ => return,
+        };
+        cluster.shards(kind).for_each(|shard| self.hold((kind, shard), at));
+    }
+
+    fn hold(&mut self, shard: (StoreKind, Shard), position: Position) {
+        let oldest = self.oldest.entry(shard).or_insert(position);
+        *oldest = position.min(*oldest);
     }
 }
 

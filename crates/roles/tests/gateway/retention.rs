@@ -64,11 +64,52 @@ fn a_position_that_other_regions_have_dropped_is_served_by_a_copy_that_is_catchi
 
 #[test]
 fn a_position_is_gone_once_the_regions_own_copy_says_so() {
-    for (call, _) in pinned_calls() {
+    let [watch, search, _] = pinned_calls();
+    for (call, _) in [watch, search] {
         let mut gateway = TestGateway::new(cluster(3, 1, 1));
         let asked = ask_abroad(&mut gateway, call, 2_000);
         gateway.answer(&asked, 30, Err(GONE));
         assert_eq!(gateway.ended(), [(1, Some(Code::TooOld))]);
+    }
+}
+
+#[test]
+fn a_scan_goes_to_the_archive_once_the_regions_own_copy_has_dropped_its_position() {
+    let [.., (scan, page)] = pinned_calls();
+    for (answer, ending) in [(Ok(page), None), (Err(QueryError::InProgress), Some(Code::TooOld))] {
+        let mut gateway = TestGateway::new(cluster(3, 1, 1));
+        let asked = ask_abroad(&mut gateway, scan.clone(), 2_000);
+        gateway.answer(&asked, 30, Err(GONE));
+        let next = gateway.tick().queries.remove(0);
+        assert!(matches!(next.0, Peer::Store { kind: StoreKind::Archive, .. }));
+        assert_eq!((next.1.at, &next.1.query), (AT, &asked.1.query));
+        gateway.answer(&next, 30, answer);
+        gateway.wait(gateway.timeout.as_millis() as u64);
+        gateway.tick();
+        assert_eq!(gateway.ended(), [(1, ending)]);
+    }
+}
+
+#[test]
+fn every_copy_hears_of_a_listing_from_its_second_page_on() {
+    let ([_, search, scan], key) = (pinned_calls(), Key::from("shipment/1"));
+    let hits = QueryAnswer::Hits { hits: vec![(query::Ordinal(0), key.clone())], more: true };
+    for (mut call, answer) in [(search.0, hits), scan] {
+        let mut gateway = TestGateway::new(cluster(3, 1, 1));
+        gateway.hear_hub(progress(1, 30), metadata(Some(1)));
+        for expected in [BTreeSet::new(), [(0, AT.0), (1, AT.0), (2, AT.0)].into()] {
+            gateway.call(call.clone());
+            let asked = gateway.tick().queries.remove(0);
+            gateway.answer(&asked, 30, Ok(answer.clone()));
+            match (&mut call, gateway.result().unwrap().unwrap().reply) {
+                (Call::Search { page, .. }, api::Reply::Search { next_page, .. }) => {
+                    *page = next_page
+                }
+                (Call::Scan { after, .. }, _) => *after = Some(key.clone()),
+                other => panic!("{other:?}"),
+            }
+            assert_eq!(told(&mut gateway, 30, 2_000), expected);
+        }
     }
 }
 

@@ -103,7 +103,10 @@ impl HostedRole for HostedStore {
         let is_local_kv = is_kv && host.postgres.is_none();
         let DiskStatus { bytes, free_bytes, .. } = host.space.status();
         if free_bytes > SAVE_ROOM {
-            let has_room = free_bytes > (bytes / 4).clamp(KEPT_FREE.0, KEPT_FREE.1);
+            // Old versions are freed only by compactions, which take time and room themselves.
+            let for_compaction = if is_kv { bytes / 8 } else { 0 };
+            let has_room =
+                free_bytes > (bytes / 4).clamp(KEPT_FREE.0, KEPT_FREE.1) + for_compaction;
             self.role.retain_for_subscribers(host.clock.now(), &**store, has_room);
         }
         for job in self.role.jobs() {

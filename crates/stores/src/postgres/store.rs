@@ -16,7 +16,7 @@ use super::write::PgWriter;
 use crate::answers::{ConflictsBuilder, GetBuilder};
 use crate::exchange::StagingStore;
 use crate::{
-    AnswerResult, Checkpoint, Chunk, Dataset, Medium, QueryMeter, Result, Retention, SaveUrgency,
+    AnswerResult, Checkpoint, Chunk, Dataset, Medium, QueryMeter, Result, SaveUrgency,
     ScrubThrottle, Store, StoreError, StoreSpec, lock,
 };
 
@@ -27,9 +27,6 @@ pub(crate) struct Postgres {
     /// What is committed. A save is reported as due after each commit, since that is how the host
     /// learns of a new saved watermark.
     progress: Mutex<(Watermark, SaveUrgency)>,
-    retention: Mutex<Retention>,
-    /// See [`Store::retain_after`].
-    held: Mutex<Option<Position>>,
     /// Never more than have been in use at once, which the job classes limit.
     idle: Mutex<Vec<PgConnection>>,
     staging: Mutex<Option<StagingStore>>,
@@ -41,11 +38,9 @@ impl Postgres {
         let lease = Arc::new(lease);
         let writer = PgWriter::open(Arc::clone(&lease), spec)?;
         let progress = Mutex::new((writer.saved.header.mark(), SaveUrgency::NotNeeded));
-        let retention = Mutex::new(writer.saved.header.retention(&spec.tuning));
         let (spec, writer, staging_folder) = (spec.clone(), Mutex::new(writer), staging.to_owned());
-        let (held, idle, staging) = Default::default();
-        let store =
-            Self { lease, spec, progress, writer, retention, held, idle, staging, staging_folder };
+        let (idle, staging) = Default::default();
+        let store = Self { lease, spec, progress, writer, idle, staging, staging_folder };
         store.clear_staging(&mut None)?;
         Ok(store)
     }
@@ -54,7 +49,6 @@ impl Postgres {
         let mut writer = lock(&self.writer);
         step(&mut writer)?;
         *lock(&self.progress) = (writer.saved.header.mark(), SaveUrgency::Due);
-        *lock(&self.retention) = writer.saved.header.retention(&self.spec.tuning);
         Ok(())
     }
 
@@ -81,16 +75,7 @@ impl Store for Postgres {
     }
 
     fn apply(&self, first: FoldNumber, batches: &[FeedBatch]) -> Result<()> {
-        let held = *lock(&self.held);
-        self.write(|writer| writer.apply(first, batches, held))
-    }
-
-    fn retain_after(&self, position: Option<Position>) {
-        *lock(&self.held) = position;
-    }
-
-    fn retention(&self) -> Retention {
-        *lock(&self.retention)
+        self.write(|writer| writer.apply(first, batches))
     }
 
     fn applied(&self) -> Watermark {

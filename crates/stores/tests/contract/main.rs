@@ -5,6 +5,7 @@ mod common;
 mod compare;
 mod disk;
 mod harness;
+mod holds;
 mod increments;
 mod model;
 mod replay;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use meridian_model::query::{Query, QueryError};
 use meridian_model::{Entry, FoldNumber, Position, Region, StoreKind, ValueRef, Write, limits};
 use meridian_protocol::records::Watermark;
-use meridian_stores::{Chunk, QueryMeter, Retention, StoreError, Tuning};
+use meridian_stores::{Chunk, QueryMeter, StoreError, Tuning};
 use rand::RngExt;
 
 use crate::compare::{ModelComparison, oldest};
@@ -20,7 +20,6 @@ macro_rules! contract {
             crate::suite::contract!(@tests $kind:
                 answers_at_every_retained_position,
                 an_entity_larger_than_a_page_is_like_any_other,
-                a_held_position_stays_readable_until_it_is_released,
                 resumes_from_a_real_disk,
                 resumes_after_a_failure_at_every_step,
                 answers_while_it_applies_and_saves,
@@ -268,29 +267,6 @@ pub(crate) fn an_idle_store_saves_its_watermark(kind: StoreKind) {
         let store = harness.open(&disk);
         assert_eq!(store.applied(), saved);
         harness.check(&*store, 7);
-    }
-}
-
-pub(crate) fn a_held_position_stays_readable_until_it_is_released(kind: StoreKind) {
-    let mut harness = StoreHarness::new(kind, 21);
-    let disk = StoreDisk::fallible();
-    let store = harness.open(&disk);
-    harness.follow(&*store, 20).unwrap();
-    let held = store.applied().position;
-    store.retain_after(Some(held));
-    harness.follow(&*store, 250).unwrap();
-    store.save().unwrap();
-    drop(store);
-
-    let store = harness.open(&disk);
-    harness.check(&*store, 50);
-    // An archive keeps everything, and a stream's readers extend its size but not its age.
-    if matches!(kind, StoreKind::Kv | StoreKind::Index) {
-        assert_eq!(oldest(&*store), held);
-        assert_eq!(store.retention(), Retention { floor: held, is_over_budget: true });
-        store.retain_after(None);
-        harness.follow(&*store, 251).unwrap();
-        assert!(oldest(&*store) > held && !store.retention().is_over_budget);
     }
 }
 
