@@ -13,7 +13,6 @@ use meridian_model::cluster::NodeConfig;
 use meridian_model::{Cluster, Credentials};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::net::TcpStream;
 
 const ANSWER_BYTES: usize = 64 << 20;
 
@@ -113,7 +112,7 @@ impl AdminConnection {
 async fn connect(
     HttpEndpoint { address, credentials }: HttpEndpoint<'_>,
 ) -> Result<SendRequest<Full<Bytes>>> {
-    let socket = TcpStream::connect(address).await?;
+    let socket = meridian_api::dial::connect(address).await?;
     socket.set_nodelay(true)?;
     let stream = TokioIo::new(match credentials {
         Some(it) => ClientTls::new(&it.roots)?.secure(address, socket).await?,

@@ -2,8 +2,9 @@
 //! and for the Rust client's [frames].
 //!
 //! Decoding checks a request's shape, and the gateway then checks its content. Servers and clients
-//! share this crate. Only [`trust`], which has their certificates and tokens, does IO.
+//! share this crate. Only [`dial`] and [`trust`], which has their certificates and tokens, do IO.
 
+pub mod dial;
 pub mod frames;
 pub mod json;
 pub mod proto;

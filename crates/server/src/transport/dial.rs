@@ -4,14 +4,13 @@
 //! second, without waiting for the earlier ones. A lost attempt looks like a slow one, so most time
 //! out soon, and every few attempts one is given long enough for any network.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use meridian_api::dial::connect_with;
 use meridian_api::trust::MaybeTlsStream;
 use tokio::io::AsyncWriteExt;
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::task::JoinSet;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -86,22 +85,8 @@ impl<'a> Dialler<'a> {
     }
 }
 
-/// Tries each address that the name has.
-async fn connect(address: &str) -> io::Result<TcpStream> {
-    let mut last_error = io::Error::other("it names no address");
-    for address in lookup_host(address).await? {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        widen_window(&socket)?;
-        match socket.connect(address).await {
-            Ok(stream) => return Ok(stream),
-            Err(error) => last_error = error,
-        }
-    }
-    Err(last_error)
-}
-
 async fn attempt(key: LinkKey, node: Arc<LocalNode>) -> Result<DialResult> {
-    let mut stream = connect(node.address(key.host)).await?;
+    let mut stream = connect_with(node.address(key.host), widen_window).await?;
     tune(&stream)?;
     let ours = node.hello_to(node.name(key.host), key.channel);
     let mut stream = match &node.keyring {
