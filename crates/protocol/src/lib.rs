@@ -28,10 +28,10 @@ pub use intervals::{PeerCounts, SendIntervals};
 pub use message::{
     Agreement, AppendResult, CertifierProgress, ConflictProbe, CorrelationId, DenialReason, Detour,
     DiskClaim, DiskPressure, Distance, ForkCheck, Heartbeat, LastWrite, LeaderHint, Message,
-    PeerPing, ProbeResults, QueryRequest, RaftEnvelope, Readiness, RegionHealth, RegionMetadata,
-    RelayHop, RelayedSeed, ReplicaState, ScreenRequest, ScreenResponse, Seal, SeedMessage,
-    StripeReport, Submission, SyncNotice, TailDigest, TapeDemand, TapeMessage, TapeOffer,
-    TimeCheck, WriteAck, WriteRun,
+    PeerPing, Premise, ProbeResults, QueryRequest, RaftEnvelope, Readiness, RegionHealth,
+    RegionMetadata, RelayHop, RelayedSeed, ReplicaState, ScreenRequest, ScreenResponse, Seal,
+    SeedMessage, StripeReport, Submission, SyncNotice, TailDigest, TapeDemand, TapeMessage,
+    TapeOffer, TimeCheck, WriteAck, WriteRun,
 };
 pub use outline::BatchOutline;
 pub use preemption::Preemption;

@@ -102,6 +102,7 @@ fn a_hub_is_no_longer_ready_for_batches_that_a_wiped_replica_had() {
     lone.hear(
         hub(REMOTE),
         Heartbeat {
+            generation: None,
             ping,
             to_boot: None,
             leads: true,

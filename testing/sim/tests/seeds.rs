@@ -64,6 +64,11 @@ fn a_word_ends_the_wait_when_a_leader_restarts_after_a_replaced_machine_was_regi
     replay(9_201_923);
 }
 
+#[test]
+fn a_pending_transaction_does_not_outlive_the_write_that_its_bookmark_covers() {
+    replay(240_920_768);
+}
+
 // Known issue: far-elections.
 #[test]
 #[should_panic(expected = "stalled past")]

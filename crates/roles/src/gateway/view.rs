@@ -10,7 +10,9 @@ use meridian_model::{
 };
 use meridian_protocol::planted::Bug;
 use meridian_protocol::timing::VOUCH_TIMEOUT;
-use meridian_protocol::{BootId, CertifierProgress, LeaderHint, RegionHealth, RegionMetadata};
+use meridian_protocol::{
+    BootId, CertifierProgress, LeaderHint, Premise, RegionHealth, RegionMetadata,
+};
 
 use super::branch::{self, Branch};
 use super::unavailable;
@@ -343,6 +345,16 @@ impl RegionState {
             self.stripes.fill(None);
         }
         is_new
+    }
+
+    /// For a request that only the region's own log puts after this block.
+    pub(super) fn premise(&self, after: Option<SealedBlock>) -> Premise {
+        let generation = after.filter(|block| !self.is_folded(*block)).map(|block| {
+            let holding = self.hubs.iter().flatten().filter(|it| it.generations.contains(block));
+            let latest = holding.max_by_key(|report| report.heard);
+            latest.and_then(|it| it.generations.last(self.home)).unwrap_or(block).sealer.generation
+        });
+        Premise { epoch: self.epoch(), generation }
     }
 
     /// Whether a settled bookmark still has blocks that must be waited for. The region's own log

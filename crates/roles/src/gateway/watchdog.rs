@@ -185,7 +185,7 @@ impl Gateway {
         if is_over {
             (*probe, *probed) = (None, now);
         } else if is_open && matches!(stage, BarrierProbe::Unsent) {
-            let id = self.submitter.start(now, PROBE, Payload::Barrier, &self.view);
+            let id = self.submitter.start(now, PROBE, Payload::Barrier, None, &self.view);
             *stage = BarrierProbe::Sent(id, now);
         }
     }
