@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Incoming;
 use hyper::client::conn::http1::{self, SendRequest};
-use hyper::{Method, Request};
+use hyper::{Method, Request, Response};
 use hyper_util::rt::TokioIo;
 use meridian_api::trust::ClientTls;
 use meridian_model::cluster::NodeConfig;
@@ -77,6 +78,17 @@ impl AdminConnection {
         parse(self.request(server, path, None, timeout).await?)
     }
 
+    /// Posts a body that is not JSON, for an answer that is.
+    pub(crate) async fn post_bytes<T: DeserializeOwned>(
+        &mut self,
+        server: HttpEndpoint<'_>,
+        path: &str,
+        body: Vec<u8>,
+        timeout: Duration,
+    ) -> Result<T> {
+        parse(self.request(server, path, Some(body), timeout).await?)
+    }
+
     async fn request(
         &mut self,
         server: HttpEndpoint<'_>,
@@ -84,29 +96,77 @@ impl AdminConnection {
         body: Option<Vec<u8>>,
         timeout: Duration,
     ) -> Result<(u16, Bytes)> {
-        let mut request = Request::builder()
-            .method(if body.is_some() { Method::POST } else { Method::GET })
-            .uri(path)
-            .header("host", server.address)
-            .header("content-type", "application/json");
-        if let Some(Credentials { token, .. }) = server.credentials {
-            request = request.header("authorization", format!("Bearer {}", token.reveal()));
-        }
-        let request = request.body(Full::new(Bytes::from(body.unwrap_or_default())))?;
+        let request = build(server, path, body)?;
         let exchange = async {
             let mut sender = match self.0.take().filter(SendRequest::is_ready) {
                 Some(sender) => sender,
                 None => connect(server).await?,
             };
-            let (head, body) = sender.send_request(request).await?.into_parts();
-            let body = Limited::new(body, ANSWER_BYTES).collect().await;
-            let body = body.map_err(anyhow::Error::from_boxed)?.to_bytes();
+            let answer = read_whole(sender.send_request(request).await?).await?;
             self.0 = Some(sender);
-            Ok((head.status.as_u16(), body))
+            Ok(answer)
         };
-        let answer = tokio::time::timeout(timeout, exchange).await;
-        answer.ok().with_context(|| format!("no answer within {timeout:?}"))?
+        within(timeout, exchange).await
     }
+}
+
+/// The body of an answer that may be of any length.
+pub(crate) struct Download {
+    body: Incoming,
+    /// How long the server may be silent.
+    timeout: Duration,
+}
+
+impl Download {
+    pub(crate) async fn post(
+        server: HttpEndpoint<'_>,
+        path: &str,
+        body: &impl Serialize,
+        timeout: Duration,
+    ) -> Result<Self> {
+        let request = build(server, path, Some(serde_json::to_vec(body)?))?;
+        let exchange = async {
+            let response = connect(server).await?.send_request(request).await?;
+            if response.status() != 200 {
+                return Err(refusal(&read_whole(response).await?.1));
+            }
+            Ok(Self { body: response.into_body(), timeout })
+        };
+        within(timeout, exchange).await
+    }
+
+    /// It is an error if there is no more.
+    pub(crate) async fn more(&mut self) -> Result<Bytes> {
+        let frame = async { Ok(self.body.frame().await.context("the answer was cut short")??) };
+        Ok(within(self.timeout, frame).await?.into_data().unwrap_or_default())
+    }
+}
+
+fn build(
+    server: HttpEndpoint<'_>,
+    path: &str,
+    body: Option<Vec<u8>>,
+) -> Result<Request<Full<Bytes>>> {
+    let mut request = Request::builder()
+        .method(if body.is_some() { Method::POST } else { Method::GET })
+        .uri(path)
+        .header("host", server.address)
+        .header("content-type", "application/json");
+    if let Some(Credentials { token, .. }) = server.credentials {
+        request = request.header("authorization", format!("Bearer {}", token.reveal()));
+    }
+    Ok(request.body(Full::new(Bytes::from(body.unwrap_or_default())))?)
+}
+
+async fn read_whole(response: Response<Incoming>) -> Result<(u16, Bytes)> {
+    let (head, body) = response.into_parts();
+    let body = Limited::new(body, ANSWER_BYTES).collect().await;
+    Ok((head.status.as_u16(), body.map_err(anyhow::Error::from_boxed)?.to_bytes()))
+}
+
+async fn within<T>(timeout: Duration, exchange: impl Future<Output = Result<T>>) -> Result<T> {
+    let answer = tokio::time::timeout(timeout, exchange).await;
+    answer.ok().with_context(|| format!("no answer within {timeout:?}"))?
 }
 
 async fn connect(
@@ -125,8 +185,12 @@ async fn connect(
 
 fn parse<T: DeserializeOwned>((code, body): (u16, Bytes)) -> Result<T> {
     if code != 200 {
-        let json: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
-        bail!("{}", json["error"]["message"].as_str().unwrap_or(&String::from_utf8_lossy(&body)));
+        return Err(refusal(&body));
     }
     Ok(serde_json::from_slice(&body)?)
+}
+
+fn refusal(body: &[u8]) -> anyhow::Error {
+    let json: serde_json::Value = serde_json::from_slice(body).unwrap_or_default();
+    anyhow!("{}", json["error"]["message"].as_str().unwrap_or(&String::from_utf8_lossy(body)))
 }

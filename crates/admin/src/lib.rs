@@ -4,20 +4,25 @@
 //! [`bootstrap`] starts a new cluster, and [`rebuild()`] a destroyed region. The [`console`] shows
 //! the status in a browser.
 
+mod archives;
+mod backup;
 mod bootstrap;
 pub mod console;
 mod diagnosis;
 pub mod http;
 mod lost_shards;
 mod rebuild;
+mod restore;
 mod stalls;
 mod status;
 
+pub use backup::back_up;
 pub use bootstrap::bootstrap;
 pub use diagnosis::{Finding, Symptom, diagnose};
 use meridian_model::ClusterId;
 use rand::RngExt;
 pub use rebuild::rebuild;
+pub use restore::{RestoreProgress, restore};
 pub use status::{ClusterStatus, POLL, send_command, vouch, wait_for};
 
 pub fn new_cluster_id() -> ClusterId {

@@ -128,6 +128,6 @@ pub(crate) fn read_cluster(path: &Path) -> Result<Cluster> {
 }
 
 /// Runs a command that needs only one thread.
-pub(crate) fn block_on(command: impl Future<Output = Result<Exit>>) -> Result<Exit> {
+pub(crate) fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
 }

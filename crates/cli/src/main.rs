@@ -1,6 +1,7 @@
 //! The `meridian` binary. Each command is a module with its own `Args` and a `run`.
 
 mod attributes;
+mod backup;
 #[cfg(feature = "lab")]
 mod bench;
 mod calls;
@@ -11,6 +12,7 @@ mod heap;
 mod init;
 mod output;
 mod rebuild;
+mod restore;
 mod secrets;
 mod start;
 mod status;
@@ -68,6 +70,10 @@ enum CliCommand {
     Export(transfer::ExportArgs),
     /// Show health, leaders, positions and lag, with advice on any problem.
     Status,
+    /// Copy a running cluster's whole history to a folder or to S3, or check such a backup.
+    Backup(backup::BackupArgs),
+    /// Fill an empty cluster, or a new folder, from a backup, as of any position or time.
+    Restore(restore::RestoreArgs),
     /// Rebuild a destroyed region from the other two.
     Rebuild(rebuild::RebuildArgs),
     /// Say that a restarted region's disks are intact, so that it need not wait for every region.
@@ -113,6 +119,8 @@ fn run(Cli { context, command }: Cli) -> Exit {
         CliCommand::Import(args) => transfer::import(&context, args),
         CliCommand::Export(args) => transfer::export(&context, args),
         CliCommand::Status => context::block_on(status::run(&context)),
+        CliCommand::Backup(args) => context::block_on(backup::run(&context, args)),
+        CliCommand::Restore(args) => restore::run(&context, args),
         CliCommand::Rebuild(args) => context::block_on(rebuild::run(&context, args)),
         CliCommand::Vouch(args) => context::block_on(vouch::run(&context, args)),
         #[cfg(feature = "lab")]

@@ -73,7 +73,10 @@ pub(crate) fn run(context: &GlobalArgs, args: StartArgs) -> Result<Exit> {
     match (args.node, &context.cluster) {
         (None, None) => {
             let api = listen.api_instead_of(START_ADDRESS);
-            run_single_node(context, &dir, api, &args.attributes, archive, plain)?
+            let attributes = (&args.attributes, Attributes::default());
+            run_single_node(&dir, api, attributes, archive, plain, |it| {
+                announce(context, &dir, it)
+            })?
         }
         (Some(name), Some(file)) => {
             #[cfg(feature = "lab")]
@@ -129,13 +132,32 @@ fn recipes() -> Recipes {
     Recipes::default()
 }
 
-fn run_single_node(
-    context: &GlobalArgs,
+async fn announce(context: &GlobalArgs, dir: &Path, cluster: Arc<Cluster>) -> Result<()> {
+    wait_for_ever(&cluster, ClusterStatus::is_healthy).await;
+    let (http, path) = (format!("http://{}", cluster.nodes()[0].api), dir.join("cluster.toml"));
+    let text = format!("Meridian is ready at {http}, with its data in {}", dir.display());
+    context.print(&json!({"status": "ready", "http": http, "cluster": path}), &text);
+    std::future::pending().await
+}
+
+/// Runs a bare `start`'s node on a port that no client knows, until `work` ends.
+pub(crate) fn run_briefly<F: Future<Output = Result<()>> + Send>(
+    dir: &Path,
+    attributes: (&AttributeArgs, Attributes),
+    work: impl FnOnce(Arc<Cluster>) -> F + Send,
+) -> Result<()> {
+    run_single_node(dir, "127.0.0.1:0".into(), attributes, None, Protection::Loopback, work)
+}
+
+/// Serves until the future that `once_founded` gives has ended. A new cluster has the `inherited`
+/// attributes, and those that are `requested`.
+fn run_single_node<F: Future<Output = Result<()>> + Send>(
     dir: &Path,
     listen: String,
-    requested: &AttributeArgs,
+    (requested, inherited): (&AttributeArgs, Attributes),
     archive: Option<&str>,
     protection: Protection,
+    once_founded: impl FnOnce(Arc<Cluster>) -> F + Send,
 ) -> Result<()> {
     let (path, founding) = (dir.join("cluster.toml"), dir.join(FOUNDING_FILE));
     // The owner file and the cluster file are written, in that order, before any role starts.
@@ -145,7 +167,7 @@ fn run_single_node(
     } else {
         // The folder's owner file is written first, and a crash may have come between the two.
         let id = cluster_of_folder(dir).unwrap_or_else(new_cluster_id);
-        let attributes = requested.added_to(Attributes::default());
+        let attributes = requested.added_to(inherited);
         ClusterFile { attributes, ..ClusterFile::compact(id, &["local"], 1, 1) }
     };
     ensure!(file.nodes.len() == 1, "{} belongs to a cluster of several nodes", dir.display());
@@ -191,11 +213,7 @@ fn run_single_node(
             std::fs::remove_file(&founding)?;
             std::fs::File::open(dir)?.sync_all()?;
         }
-        wait_for_ever(&cluster, ClusterStatus::is_healthy).await;
-        let http = format!("http://{}", cluster.nodes()[0].api);
-        let text = format!("Meridian is ready at {http}, with its data in {}", dir.display());
-        context.print(&json!({"status": "ready", "http": http, "cluster": path}), &text);
-        std::future::pending().await
+        once_founded(Arc::clone(&cluster)).await
     })
 }
 

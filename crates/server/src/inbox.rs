@@ -33,8 +33,13 @@ pub(crate) enum InboxItem {
     Call(Box<crate::front::GatewayJob>),
     /// For a store.
     Done(Box<meridian_stores::JobDone>),
+    StoreTask(StoreTask),
     Failed(RoleFailure),
 }
+
+/// Work on a store for an operator. It is dropped unless the log vouches for the store.
+pub(crate) type StoreTask =
+    Box<dyn FnOnce(&dyn meridian_stores::Store) -> meridian_stores::Result<()> + Send>;
 
 pub(crate) struct Inbox {
     state: Mutex<InboxState>,

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
 
-use meridian_model::{Buckets, Changes, Key};
+use meridian_model::{Buckets, Changes, Key, Restore};
 
 /// Must be deterministic: the same recipe gives the same data on every machine, for ever.
 pub trait Dataset: Send + Sync {
@@ -49,7 +49,7 @@ impl Recipes {
 
     /// Whether the recipe may enter the log.
     pub fn check(&self, recipe: &str) -> Result<(), String> {
-        self.open(recipe).map(drop)
+        if Restore::of_recipe(recipe).is_some() { Ok(()) } else { self.open(recipe).map(drop) }
     }
 
     /// An error must never be treated as an empty dataset. Another node may succeed with the same

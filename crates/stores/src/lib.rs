@@ -26,6 +26,8 @@ mod time_index;
 use std::path::Path;
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
+#[cfg(feature = "s3")]
+pub use archive::backup;
 pub use archive::{BlobStore, MANIFEST, Upload};
 pub use dataset::{Dataset, Recipes};
 pub use engine_store::{EngineStore, Horizon, QueryView, Schema, StoreHeader};

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicU64;
 use bytes::Bytes;
 use meridian_model::codec::DecodeError;
 use meridian_model::query::{Query, QueryAnswer, QueryError};
-use meridian_model::{Buckets, FoldNumber, Position, Write};
+use meridian_model::{Buckets, FoldNumber, Position, RestoredHistory, Write};
 use meridian_protocol::records::{FeedBatch, Watermark};
 
 use crate::{Dataset, QueryMeter, Result, ScrubThrottle, StoreError};
@@ -95,6 +95,17 @@ pub trait Store: Send + Sync {
     /// store is saved at the checkpoint's watermark. Until then it may be `Unavailable`, and a
     /// crash leaves it either empty or as it was; or, if it is an archive, at a watermark between.
     fn restore(&self, chunk: &Chunk) -> Result<()>;
+
+    /// Takes the next chunk of a backup, while the log is empty; number 0 starts over. Nothing of it
+    /// shows until the [restore](meridian_model::Restore) is applied. Only an archive takes any.
+    fn stage(&self, _history: RestoredHistory, _chunk: &Chunk) -> Result<()> {
+        Err(StoreError::BadCheckpoint)
+    }
+
+    /// The backup that it has been given the whole of. It waits for nothing.
+    fn staged(&self) -> Option<RestoredHistory> {
+        None
+    }
 
     /// Verifies the checksums of every saved file, to find corruption that no query has met.
     fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<()>;

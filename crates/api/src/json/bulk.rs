@@ -127,7 +127,10 @@ pub(super) fn history<'a>(changes: &'a [Change], cluster: &'a Cluster) -> impl S
         changes.iter().map(move |it| ChangeJson {
             position: it.position,
             time: it.time.map(TimeJson),
-            origin: it.origin.map(|region| cluster.region_name(region)),
+            origin: it
+                .origin
+                .map(|region| cluster.region_name(region))
+                .or(it.former_origin.as_deref()),
             write: write(&it.write),
         })
     })

@@ -4,9 +4,7 @@ use meridian_api::{json, verify};
 use meridian_model::api::{CallResponse, CopyDigest, PageToken, Reply};
 use meridian_model::query::Digest;
 use meridian_model::query::{Change, ChangeEvent, EntityState};
-use meridian_model::{
-    Cluster, Conflict, Date, Decline, Key, Outcome, Position, Region, Value, Write,
-};
+use meridian_model::{Cluster, Conflict, Date, Decline, Key, Outcome, Position, Value, Write};
 
 pub(super) fn response(response: &CallResponse, cluster: &Cluster) -> String {
     let lines = match &response.reply {
@@ -28,7 +26,9 @@ pub(super) fn response(response: &CallResponse, cluster: &Cluster) -> String {
         Reply::History { position, changes, next_page } => {
             let end = end_of_page(changes.len(), *position, next_page.as_ref());
             let line = |it: &Change| {
-                format!("{} {}", merged(it.position, it.time, it.origin, cluster), write(&it.write))
+                let origin = it.origin.map(|region| cluster.region_name(region));
+                let origin = origin.or(it.former_origin.as_deref()).unwrap_or("-");
+                format!("{} {}", merged(it.position, it.time, origin), write(&it.write))
             };
             changes.iter().map(line).chain([end]).collect()
         }
@@ -69,14 +69,13 @@ fn write(write: &Write) -> String {
 }
 
 /// The columns that lead a change or an event.
-fn merged(at: Position, time: Option<Date>, origin: Option<Region>, cluster: &Cluster) -> String {
+fn merged(at: Position, time: Option<Date>, origin: &str) -> String {
     let time = time.map_or("-".into(), |time| time.to_string());
-    let origin = origin.map_or("-", |region| cluster.region_name(region));
     format!("{:>15}  {time:27}  {origin:8}", at.0)
 }
 
 fn entry(entry: &ChangeEvent, cluster: &Cluster) -> Vec<String> {
-    let merged = merged(entry.position, entry.time, Some(entry.origin), cluster);
+    let merged = merged(entry.position, entry.time, cluster.region_name(entry.origin));
     let line = |one: &Write| format!("{merged} {}  {}", one.entity, write(one));
     entry.writes.iter().map(line).collect()
 }

@@ -43,6 +43,9 @@ pub(crate) struct DemoArgs {
     /// Send no traffic
     #[arg(long)]
     idle: bool,
+    /// Load no data and send no traffic, so that a backup can be restored into it
+    #[arg(long)]
+    empty: bool,
     /// Nodes in each region. Of six or more, the first three are only hubs [default: 3, or as before]
     #[arg(long, value_name = "N", value_parser = nodes_in_a_region())]
     nodes: Option<u16>,
@@ -84,9 +87,11 @@ async fn serve(context: &GlobalArgs, args: DemoArgs) -> Result<Infallible> {
     let layout = ClusterFile { secure: args.secure, ..layout };
     let local = Arc::new(LocalCluster::start(layout, options).await?);
     let freight = Arc::new(Freight::new(Recipe::new(1, SHIPMENTS, CONTAINERS))?);
-    load(&local, &freight).await.context("cannot load the freight data")?;
+    load(&local, (!args.empty).then_some(&freight))
+        .await
+        .context("cannot load the freight data")?;
     DemoControl::listen(Arc::clone(&local)).await?;
-    if !args.idle {
+    if !args.idle && !args.empty {
         traffic::start(local.cluster(), &freight);
     }
     announce(context, &local, &args);
@@ -146,9 +151,9 @@ async fn check_database(layout: &ClusterFile) -> Result<()> {
 }
 
 /// Returns once every role has the data, and the first leadership transfer is over.
-async fn load(local: &LocalCluster, freight: &Freight) -> Result<()> {
+async fn load(local: &LocalCluster, freight: Option<&Freight>) -> Result<()> {
     let mut head = local.status().await.head();
-    if head == Position::ZERO {
+    if let Some(freight) = freight.filter(|_| head == Position::ZERO) {
         let config = Config::for_cluster(local.cluster(), Region(0)).timeout(IMPORT_TIMEOUT);
         head = import(&Client::new(config), freight).await?;
     }
@@ -197,9 +202,10 @@ fn announce(context: &GlobalArgs, local: &LocalCluster, args: &DemoArgs) {
     };
     let programs = std::env::current_exe().unwrap_or_default().with_file_name("");
     let (file, programs) = (file.display(), programs.display());
-    let traffic = if args.idle { "no traffic" } else { "light traffic" };
+    let (shipments, containers) = if args.empty { (0, 0) } else { (SHIPMENTS, CONTAINERS) };
+    let traffic = if args.idle || args.empty { "no traffic" } else { "light traffic" };
     let text = format!(
-        r#"Meridian is ready: {SHIPMENTS} shipments, {CONTAINERS} containers, and {traffic}.
+        r#"Meridian is ready: {shipments} shipments, {containers} containers, and {traffic}.
 
   east     {east}
   central  {central}    40 ms from east

@@ -1,6 +1,7 @@
 //! The operator's endpoints, which every node serves: health checks, metrics, status and admin
 //! commands.
 
+pub mod backups;
 mod probes;
 mod single_flight;
 pub(crate) mod status_log;
@@ -65,6 +66,7 @@ impl Admin {
             .route("/metrics", get(metrics))
             .route(STATUS_PATH, get(status))
             .route(COMMAND_PATH, post(command))
+            .merge(backups::routes())
             .with_state(Arc::clone(self))
     }
 

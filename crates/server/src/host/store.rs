@@ -11,6 +11,7 @@ use std::time::Duration;
 use meridian_model::durations::Scaled;
 use meridian_model::query::QueryBudget;
 use meridian_model::{Instant, Peer, Position, StoreKind};
+use meridian_protocol::status::LogCheck;
 use meridian_protocol::{BootId, Role};
 use meridian_storage::failure::RoleFailure;
 use meridian_storage::space::{DiskStatus, SpaceLevel};
@@ -91,8 +92,16 @@ impl HostedRole for HostedStore {
     }
 
     fn take(&mut self, now: Instant, item: InboxItem) {
-        if let InboxItem::Done(done) = item {
-            self.role.done(now, *done);
+        match item {
+            InboxItem::Done(done) => self.role.done(now, *done),
+            InboxItem::StoreTask(task)
+                if self.role.status(now).log_check() == LogCheck::Confirmed =>
+            {
+                let context = Arc::clone(&self.context);
+                let run = move || task(&*context.store).unwrap_or_else(|error| context.fail(error));
+                self.context.host.background.spawn_blocking(run);
+            }
+            _ => {}
         }
     }
 
@@ -109,6 +118,7 @@ impl HostedRole for HostedStore {
                 free_bytes > (bytes / 4).clamp(KEPT_FREE.0, KEPT_FREE.1) + for_compaction;
             self.role.retain_for_subscribers(host.clock.now(), &**store, has_room);
         }
+        self.role.notice_staged(&**store);
         for job in self.role.jobs() {
             let started = host.clock.now();
             // Until a store has applied its first position, even a small record may be a whole
@@ -171,12 +181,14 @@ impl JobContext {
                 done.replies().for_each(|(to, message)| transport.send(*me, to, message));
                 inbox.put(InboxItem::Done(Box::new(done)));
             }
-            Err(error) => {
-                if error == StoreError::Full {
-                    self.host.space.ran_out();
-                }
-                inbox.put(InboxItem::Failed(error.into()));
-            }
+            Err(error) => self.fail(error),
         }
+    }
+
+    fn fail(&self, error: StoreError) {
+        if error == StoreError::Full {
+            self.host.space.ran_out();
+        }
+        self.host.inbox.put(InboxItem::Failed(error.into()));
     }
 }

@@ -207,6 +207,28 @@ impl ArchiveRow<'_> {
 }
 
 impl ColumnChunks {
+    /// The row groups of a whole object, found by its footer, which is the same in every version.
+    #[cfg(feature = "s3")]
+    pub(super) fn of_object(bytes: &Bytes) -> Result<Vec<Self>> {
+        use parquet::file::metadata::{ParquetMetaDataReader, RowGroupMetaData};
+        use parquet::file::reader::ChunkReader;
+
+        let split = |group: &RowGroupMetaData| {
+            let mut columns: [Bytes; COLUMNS] = Default::default();
+            for (column, metadata) in columns.iter_mut().zip(group.columns()) {
+                let (start, length) = metadata.byte_range();
+                *column = bytes.get_bytes(start, length as usize)?;
+            }
+            Ok(Self { rows: group.num_rows() as usize, columns })
+        };
+        ParquetMetaDataReader::new()
+            .parse_and_finish(bytes)?
+            .row_groups()
+            .iter()
+            .map(split)
+            .collect()
+    }
+
     /// Visits the rows of the entities from `first` up to, but not including, `end`.
     pub(super) fn scan(
         &self,

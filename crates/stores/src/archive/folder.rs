@@ -41,6 +41,12 @@ impl LocalBlobStore {
         Self::with_folders(Arc::new(FileSystem), root, &[], Arc::default())
     }
 
+    /// One that leaves the folder as it finds it.
+    #[cfg(feature = "s3")]
+    pub(super) fn reader(root: &Path) -> Self {
+        Self { volume: Arc::new(FileSystem), root: root.into(), keeps_up: Arc::default() }
+    }
+
     fn with_folders(
         volume: Arc<dyn Volume>,
         root: &Path,

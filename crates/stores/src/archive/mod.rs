@@ -15,6 +15,8 @@
 //!   object, that means that its save failed, or that the whole copy is being replaced.
 //! - Nothing is decoded before its checksum has been verified.
 
+#[cfg(feature = "s3")]
+pub mod backup;
 mod blob_store;
 mod catalog;
 mod columns;
@@ -30,6 +32,7 @@ mod replay;
 mod row_group;
 mod scan;
 mod snapshot;
+mod staging;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -47,7 +50,8 @@ use date_index::DateMark;
 pub(crate) use folder::LocalBlobStore;
 use meridian_model::query::{Query, QueryAnswer, QueryError};
 use meridian_model::{
-    Buckets, FoldNumber, Format, FormatRegistry, LogTime, Name, Position, StoreKind, Write, codec,
+    Buckets, FoldNumber, Format, FormatRegistry, LogTime, Name, Position, RestoredHistory,
+    StoreKind, Write, codec,
 };
 use meridian_protocol::records::{FeedBatch, Watermark};
 use meridian_storage::volume::FileSystem;
@@ -91,6 +95,8 @@ struct ArchiveWriter {
     /// Where the search for late arrivals goes on from.
     swept_through: String,
     incoming: Option<ArchiveRestore>,
+    /// The part of a backup that has arrived so far.
+    staging: Option<(RestoredHistory, ArchiveRestore)>,
     merges: BTreeMap<u8, RunMerge>,
 }
 
@@ -108,8 +114,9 @@ struct ArchiveState {
     /// The log time at which the last save began.
     save_began: LogTime,
     unsaved_bytes: usize,
-
     imported: bool,
+    /// A whole backup, which waits for its entry in the log.
+    staged: Option<(RestoredHistory, Arc<Catalog>)>,
 }
 
 impl ArchiveState {
@@ -139,7 +146,8 @@ impl ArchiveWriter {
     ) -> Result<()> {
         let mut orphans = BTreeSet::from_iter(paths.filter(|path| is_in_a_folder(path)));
         let in_use: Vec<_> = self.published.iter().filter_map(Weak::upgrade).collect();
-        let incoming = self.incoming.iter().map(|it| &it.catalog);
+        let staging = self.staging.iter().map(|(_, it)| it);
+        let incoming = self.incoming.iter().chain(staging).map(|it| &it.catalog);
         for file in in_use.iter().map(Arc::as_ref).chain(incoming).flat_map(Catalog::files) {
             orphans.remove(&file.path);
         }
@@ -251,6 +259,8 @@ impl Archive {
         writer: &mut ArchiveWriter,
         prefix: Option<(Position, WritesChecksum)>,
     ) -> Result<ArchiveRestore> {
+        writer.merges.clear();
+        writer.staging = None;
         let saved = Arc::clone(&lock(&self.live).saved);
         let own: WritesChecksum = saved.objects.iter().map(|object| object.writes).sum();
         match prefix {
@@ -303,6 +313,10 @@ impl Store for Archive {
 
     fn apply(&self, first: FoldNumber, batches: &[FeedBatch]) -> Result<()> {
         for (batch, nth) in batches.iter().zip(0..) {
+            let mut restoring = batch.restore().map(|restore| (lock(&self.writer), restore));
+            if let Some((writer, restore)) = &mut restoring {
+                self.adopt(writer, *restore, (first + nth, batch))?;
+            }
             let live = &mut *lock(&self.live);
             assert!(live.current.is_some(), "nothing is applied half way through a restore");
             live.applied = assert_follows(live.applied, first + nth, batch);
@@ -337,6 +351,9 @@ impl Store for Archive {
         let (mut writer, mut live) = (lock(&self.writer), lock(&self.live));
         let Some(mut catalog) = live.current.as_deref().cloned() else { return Ok(()) };
         (catalog.mark, catalog.time) = (live.applied, live.time);
+        if catalog.mark.position > Position::ZERO {
+            writer.has_orphans |= live.staged.take().is_some() | writer.staging.take().is_some();
+        }
         // A full archive applies nothing until this save ends, so no apply would hurry it.
         let is_full = live.unsaved_bytes >= self.spec.tuning.full_bytes();
         self.keeps_up.store(!is_full, Ordering::Relaxed);
@@ -420,25 +437,26 @@ impl Store for Archive {
         let incoming = incoming.ok_or(StoreError::BadCheckpoint);
         writer.incoming = Some(match ChunkBody::unpack(chunk)? {
             ChunkBody::Begin(prefix) => self.begin_restore(&mut writer, prefix)?,
-            ChunkBody::Of(object, piece) => {
-                let (mut incoming, object) = (incoming?, Arc::unwrap_or_clone(object));
-                if incoming.receive(blobs, self.sizes, object, &piece)? {
-                    incoming.catalog.merge(blobs, self.sizes, &mut writer.merges)?;
-                    if incoming.is_incremental {
-                        self.extend(&mut writer, &mut incoming.catalog)?;
-                    }
-                }
-                incoming
-            }
-            ChunkBody::Dates(marks) => {
-                let mut incoming = incoming?;
-                incoming.receive_dates(blobs, self.sizes, marks).map(|()| incoming)?
-            }
             ChunkBody::End(mark, time) => {
                 return self.replace(&mut writer, incoming?.end(mark, time)?, true);
             }
+            body => {
+                let mut incoming = incoming?;
+                if incoming.take(blobs, self.sizes, body)? && incoming.is_incremental {
+                    self.extend(&mut writer, &mut incoming.catalog)?;
+                }
+                incoming
+            }
         });
         Ok(())
+    }
+
+    fn stage(&self, history: RestoredHistory, chunk: &Chunk) -> Result<()> {
+        self.stage_chunk(history, chunk)
+    }
+
+    fn staged(&self) -> Option<RestoredHistory> {
+        lock(&self.live).staged.as_ref().map(|(history, _)| *history)
     }
 
     fn scrub(&self, throttle: ScrubThrottle<'_>) -> Result<()> {

@@ -15,7 +15,7 @@ use super::object::{ObjectMeta, RowGroupMeta};
 use super::postings::{GroupNumber, GroupPosting, PostingHash};
 use super::row_group::RowGroupBuilder;
 use super::write_buffer::{BufferedWrite, WriteBuffer};
-use crate::Result;
+use crate::{MemoryDisk, Result};
 
 const ENCODES: &str = "any write can be encoded in memory";
 
@@ -59,6 +59,19 @@ impl<'a> ObjectWriter<'a> {
             groups: Vec::new(),
             postings: Vec::new(),
         }))
+    }
+
+    /// An object that is only to be sent, and its bytes. `None` if there are no `writes`.
+    pub(super) fn in_memory(
+        writes: &'a WriteBuffer,
+        sizes: ArchiveSizes,
+    ) -> Result<Option<(ObjectMeta, Bytes)>> {
+        let memory = MemoryDisk::default();
+        let writer = Self::begin(&memory, writes, GroupNumber::default(), sizes)?;
+        let Some(writer) = writer else { return Ok(None) };
+        let (object, _) = writer.write(&mut AttributeBits::default())?;
+        let bytes = memory.read(&object.file.path, 0..object.file.bytes)?;
+        Ok(Some((object, bytes)))
     }
 
     /// Returns the object, which is then durable, and its postings.

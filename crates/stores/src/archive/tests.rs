@@ -45,7 +45,7 @@ fn history(entity: &str, after: Option<u64>, limit: u32) -> Query {
 }
 
 fn undated((position, write): (Position, Write)) -> Change {
-    Change { position, time: None, origin: None, write }
+    Change { position, time: None, origin: None, former_origin: None, write }
 }
 
 fn get(archive: &Archive, entity: &str, at: Position) -> EntityState {

@@ -5,7 +5,7 @@
 //! Each object carries the watermark of its save, so the recipient is a sound, lagging copy after
 //! each one. Any sibling can go on from there.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -21,8 +21,9 @@ use super::date_index::DateMark;
 use super::file::FileRef;
 use super::names::AttributeMask;
 use super::object::{ObjectMeta, WritesChecksum};
-use super::postings::{GroupPosting, PostingHash};
-use super::write_buffer::{SpareSegments, WriteBuffer};
+use super::object_writer::ObjectWriter;
+use super::postings::{GroupPosting, PostingHash, RunMerge};
+use super::write_buffer::WriteBuffer;
 use crate::StoreError::BadCheckpoint;
 use crate::{Checkpoint, Chunk, MemoryDisk, Result};
 
@@ -42,6 +43,11 @@ pub(super) enum ChunkBody {
 }
 
 impl ChunkBody {
+    pub(super) fn pack(&self, number: u64) -> Chunk {
+        let last = matches!(self, Self::End(..));
+        Chunk { number, data: codec::seal(FORMAT, &(number, self)).into(), last }
+    }
+
     pub(super) fn unpack(chunk: &Chunk) -> Result<Self> {
         let (number, piece): (u64, Self) =
             codec::unseal(FORMAT, &chunk.data).map_err(|_| BadCheckpoint)?;
@@ -151,18 +157,17 @@ fn cut(
     after: Position,
     sizes: ArchiveSizes,
 ) -> Result<(Arc<ObjectMeta>, Arc<dyn BlobStore>)> {
-    let (mut later, mut spares) = (WriteBuffer::default(), SpareSegments::default());
+    let mut later = WriteBuffer::default();
     let bytes = object.file.read_next(blobs, &mut FileRef::default(), usize::MAX)?;
     scan(object, bytes, |_, row| {
         if row.position > after {
-            later
-                .extend([(row.position, row.provenance, &row.to_write())].into_iter(), &mut spares);
+            later.push(row);
         }
     })?;
-    let (mut catalog, memory) = (Catalog::default(), MemoryDisk::default());
-    (catalog.mark, catalog.time) = object.saved;
-    catalog.append(&memory, sizes, &later)?;
-    Ok((catalog.objects.pop().expect("its last write is later"), Arc::new(memory)))
+    let (rest, bytes) = ObjectWriter::in_memory(&later, sizes)?.expect("its last write is later");
+    let memory = MemoryDisk::default();
+    memory.set_file(&rest.file.path, Some(bytes))?;
+    Ok((ObjectMeta { saved: object.saved, ..rest }.into(), Arc::new(memory)))
 }
 
 impl Checkpoint for ArchiveExport {
@@ -171,10 +176,9 @@ impl Checkpoint for ArchiveExport {
     }
 
     fn next_chunk(&mut self) -> Result<Chunk> {
-        let (number, piece) = (self.chunks, self.next_piece()?);
+        let chunk = self.next_piece()?.pack(self.chunks);
         self.chunks += 1;
-        let last = matches!(piece, ChunkBody::End(..));
-        Ok(Chunk { number, data: codec::seal(FORMAT, &(number, piece)).into(), last })
+        Ok(chunk)
     }
 }
 
@@ -184,6 +188,7 @@ pub(super) struct ArchiveRestore {
     pub(super) is_incremental: bool,
     pub(super) catalog: Catalog,
     arriving: Option<ArrivingObject>,
+    merges: BTreeMap<u8, RunMerge>,
 }
 
 struct ArrivingObject {
@@ -195,7 +200,28 @@ struct ArrivingObject {
 
 impl ArchiveRestore {
     pub(super) fn onto(catalog: Catalog, is_incremental: bool) -> Self {
-        Self { chunks: 1, is_incremental, catalog, arriving: None }
+        Self { chunks: 1, is_incremental, catalog, arriving: None, merges: BTreeMap::new() }
+    }
+
+    /// Takes a chunk other than the first or the last. Returns whether the catalog has reached a
+    /// later watermark.
+    pub(super) fn take(
+        &mut self,
+        blobs: &dyn BlobStore,
+        sizes: ArchiveSizes,
+        body: ChunkBody,
+    ) -> Result<bool> {
+        let has_advanced = match body {
+            ChunkBody::Of(object, piece) => {
+                self.receive(blobs, sizes, Arc::unwrap_or_clone(object), &piece)?
+            }
+            ChunkBody::Dates(marks) => self.receive_dates(blobs, sizes, marks).map(|()| false)?,
+            ChunkBody::Begin(_) | ChunkBody::End(..) => return Err(BadCheckpoint),
+        };
+        if has_advanced {
+            self.catalog.merge(blobs, sizes, &mut self.merges)?;
+        }
+        Ok(has_advanced)
     }
 
     pub(super) fn end(mut self, mark: Watermark, time: LogTime) -> Result<Catalog> {
@@ -214,7 +240,7 @@ impl ArchiveRestore {
         Ok(())
     }
 
-    pub(super) fn receive_dates(
+    fn receive_dates(
         &mut self,
         blobs: &dyn BlobStore,
         sizes: ArchiveSizes,
@@ -230,7 +256,7 @@ impl ArchiveRestore {
     }
 
     /// Returns whether the catalog has reached a later watermark.
-    pub(super) fn receive(
+    fn receive(
         &mut self,
         blobs: &dyn BlobStore,
         sizes: ArchiveSizes,

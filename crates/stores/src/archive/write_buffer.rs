@@ -10,7 +10,7 @@ use bytes::Bytes;
 use meridian_model::{Changes, Key, Position, Write, codec};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
-use super::columns::Provenance;
+use super::columns::{ArchiveRow, Provenance};
 use super::object::WritesChecksum;
 
 const SEGMENT_BYTES: usize = 128 << 10;
@@ -175,6 +175,26 @@ impl WriteBuffer {
             }
         }
         bytes
+    }
+
+    /// Returns the memory that the row takes.
+    pub(super) fn push(&mut self, row: ArchiveRow<'_>) -> usize {
+        let write = [(row.position, row.provenance, &row.to_write())];
+        self.extend(write.into_iter(), &mut SpareSegments::default())
+    }
+
+    /// Drops the writes after the median position. Returns that, and the memory that the rest take.
+    #[cfg(feature = "s3")]
+    pub(super) fn keep_earlier_half(&mut self) -> (Position, usize) {
+        let all = std::mem::take(self);
+        let mut positions = Vec::from_iter(all.packed().map(BufferedWrite::position));
+        let middle = (positions.len() - 1) / 2;
+        let (median, mut bytes) = (*positions.select_nth_unstable(middle).1, 0);
+        for kept in all.packed().filter(|write| write.position() <= median) {
+            let write = [(kept.position(), kept.provenance(), &kept.unpack().1)];
+            bytes += self.extend(write.into_iter(), &mut SpareSegments::default());
+        }
+        (median, bytes)
     }
 
     /// A snapshot that ends on a segment boundary, so that `remove_saved` can drop exactly its

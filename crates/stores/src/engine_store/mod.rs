@@ -152,6 +152,13 @@ impl StoreHeader {
     ) {
         self.mark = assert_follows(self.mark, fold, batch);
         self.time = self.time.max(batch.time);
+        // Only the archive keeps a restored history. A stream is given none of it, and the others
+        // replay it with no log time, which would never let them drop a version.
+        if let Some(restore) = batch.restore() {
+            self.floor = restore.history.through;
+        } else if (fold, batch.time) == (FoldNumber::ZERO, LogTime::ZERO) {
+            self.floor = self.floor.max(batch.after);
+        }
         self.versions.advance(self.time, batch.through, tuning.retention, held);
         self.removals.advance(self.time, batch.through, tuning.removals, None);
     }

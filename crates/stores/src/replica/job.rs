@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use meridian_model::query::{Query, QueryAnswer, QueryBudget, QueryError};
-use meridian_model::{Buckets, Peer, Position, StoreKind, codec, limits};
+use meridian_model::{Buckets, Peer, Position, RestoredHistory, StoreKind, codec, limits};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{FeedBatch, Watermark};
 use meridian_protocol::{CorrelationId, Message};
@@ -160,6 +160,8 @@ pub(super) enum JobOutcome {
         mark: Watermark,
         complete: bool,
         is_foreign: bool,
+        /// Or at the restore of a history that the store lacks.
+        lacks: Option<RestoredHistory>,
         urgency: SaveUrgency,
     },
     DisputeSet,
@@ -241,9 +243,11 @@ impl StoreJob {
                 let (mark, urgency) = (store.applied(), store.save_urgency());
                 let next = records.get((mark.fold - before) as usize);
                 let next = next.and_then(|record| feed::decode(record, kind));
+                let restore = next.as_ref().and_then(FeedBatch::restore);
                 let is_foreign =
                     next.is_some_and(|it| parts::rest(it, mark.position).parent != mark.hash);
-                JobOutcome::Applied { mark, complete, is_foreign, urgency }
+                let lacks = restore.filter(|_| !is_foreign).map(|restore| restore.history);
+                JobOutcome::Applied { mark, complete, is_foreign, lacks, urgency }
             }
             JobKind::SetDisputed(is_disputed) => {
                 store.set_disputed(is_disputed)?;
@@ -317,7 +321,11 @@ fn apply(
         batch.entries.retain(|entry| entry.position != first);
     }
     for run in batches.chunk_by(|_, next| next.import.is_none()) {
-        if let Some(recipe) = &run[0].import {
+        if let Some(restore) = run[0].restore() {
+            if kind != StoreKind::Stream && store.staged() != Some(restore.history) {
+                return Ok(false);
+            }
+        } else if let Some(recipe) = &run[0].import {
             importer.import(store, recipe)?;
         }
         store.apply(store.applied().fold.next(), run)?;

@@ -29,7 +29,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_model::{Cluster, FoldNumber, Index, Instant, Lane, LogId, Peer, Position, StoreKind};
+use meridian_model::{
+    Cluster, FoldNumber, Index, Instant, Lane, LogId, Peer, Position, RestoredHistory, StoreKind,
+};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::Watermark;
 use meridian_protocol::status::{LogCheck, Status, StoreActivity, StoreStatus};
@@ -98,6 +100,8 @@ pub struct StoreReplica {
     held: bool,
     low_on_disk: bool,
     stranded_since: Option<Instant>,
+    /// The next fold, if it restores a history that the store lacks. It must be seeded past that.
+    unrestored: Option<(FoldNumber, RestoredHistory)>,
     recipient: Option<Recipient>,
     /// Runs beside the recipient, while that has no donor.
     replayer: Option<Replayer>,
@@ -220,6 +224,7 @@ impl StoreReplica {
             held: false,
             low_on_disk: false,
             stranded_since: None,
+            unrestored: None,
             recipient: None,
             replayer: None,
             replays: 0,
@@ -249,6 +254,11 @@ impl StoreReplica {
         self.urgency = self.urgency.max(store.save_urgency().min(SaveUrgency::Due));
     }
 
+    /// Has a store that stopped at a restore go on, if it has since been given the backup. It does no IO.
+    pub fn notice_staged(&mut self, store: &dyn Store) {
+        self.unrestored.take_if(|(_, history)| store.staged() == Some(*history));
+    }
+
     /// Must be drained after each `Tick`.
     pub fn jobs(&mut self) -> impl Iterator<Item = StoreJob> + '_ {
         self.jobs.drain(..)
@@ -258,7 +268,8 @@ impl StoreReplica {
     pub fn done(&mut self, now: Instant, mut done: JobDone) {
         done.replies().for_each(|(to, message)| self.outbox.send(to, message));
         match done.outcome {
-            JobOutcome::Applied { mark, complete, is_foreign, urgency } => {
+            JobOutcome::Applied { mark, complete, is_foreign, lacks, urgency } => {
+                self.unrestored = lacks.map(|history| (mark.fold.next(), history));
                 // The log may have been put back since that was spooled.
                 if self.spooler.holds(self.applied.fold.next()) {
                     self.confirmation.restart(mark);
@@ -307,6 +318,7 @@ impl StoreReplica {
         if applied != self.applied {
             self.backlog = ApplyQueue::after(applied);
             self.confirmation.restart(applied);
+            self.unrestored.take_if(|(fold, _)| applied.fold >= *fold);
         }
         (self.applying, self.applied, self.saved) = (false, applied, saved);
     }
@@ -471,6 +483,7 @@ impl StoreReplica {
     /// The fold that the feed starts after, if the store cannot follow it.
     fn stranded_below(&self, now: Instant) -> Option<FoldNumber> {
         let base = self.follower.stranded_below(now, self.backlog.head).map(FoldNumber::from);
+        let base = base.max(self.unrestored.map(|(fold, _)| fold));
         base.or(self.applied.destination().map(|_| FoldNumber::ZERO))
     }
 
@@ -479,7 +492,9 @@ impl StoreReplica {
         let (wants_records, head, done) = match self.spooler.head() {
             Some(head) => (self.spooler.wants_records(), head, head),
             None => {
-                let can_follow = self.recipient.is_none() && self.applied.destination().is_none();
+                let can_follow = self.recipient.is_none()
+                    && self.unrestored.is_none()
+                    && self.applied.destination().is_none();
                 (can_follow, self.backlog.head, self.applied.fold.into())
             }
         };
@@ -606,6 +621,7 @@ impl Role for StoreReplica {
             self.applied == Watermark::default() && self.follower.offered_head(now).is_none();
         let log_check = if is_unfed { LogCheck::Unconfirmed } else { self.log_check() };
         let needs_seeding = self.recipient.is_some()
+            || self.unrestored.is_some()
             || (log_check != LogCheck::Diverged && self.applied.destination().is_some())
             || (log_check == LogCheck::Confirmed
                 && self.follower.stranded_below(now, self.backlog.head).is_some());

@@ -82,7 +82,17 @@ impl S3Folder {
     pub fn open(&self) -> Result<Arc<dyn BlobStore>, StoreError> {
         let generation = self.generation()?;
         *lock(&self.opened) = Some(generation);
-        Ok(Arc::new(S3BlobStore::claim(self.join(&generation.to_string()))?))
+        self.join(&generation.to_string()).claim()
+    }
+
+    /// The same for an archive that is directly in this folder.
+    pub(crate) fn claim(&self) -> Result<Arc<dyn BlobStore>, StoreError> {
+        Ok(Arc::new(S3BlobStore::claim(self.clone())?))
+    }
+
+    /// Reads such an archive without taking it from anybody.
+    pub(crate) fn reader(&self) -> Arc<dyn BlobStore> {
+        Arc::new(S3BlobStore::reader(self.clone()))
     }
 
     /// Reads a small file that is kept beside the live generation's, without taking the copy from
@@ -90,17 +100,25 @@ impl S3Folder {
     pub fn read_beside(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
         let generation = self.generation()?;
         *lock(&self.opened) = Some(generation);
-        let path = self.join(&generation.to_string()).path.join(name);
+        self.join(&generation.to_string()).read(name)
+    }
+
+    pub(crate) fn read(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
+        let path = self.path.clone().join(name);
         match wait(async { self.server.get(&path).await?.bytes().await }) {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             bytes => bytes.map(Some).map_err(unreachable),
         }
     }
 
-    /// Writes such a file, in the generation that was opened here.
+    /// Writes a small file beside those of the generation that was opened here.
     pub fn write_beside(&self, name: &str, bytes: Vec<u8>) -> Result<(), StoreError> {
         let generation = lock(&self.opened).expect("the copy is open");
-        let path = self.join(&generation.to_string()).path.join(name);
+        self.join(&generation.to_string()).write(name, bytes)
+    }
+
+    pub(crate) fn write(&self, name: &str, bytes: Vec<u8>) -> Result<(), StoreError> {
+        let path = self.path.clone().join(name);
         wait(self.server.put(&path, bytes.into())).map(drop).map_err(unreachable)
     }
 

@@ -23,6 +23,8 @@ const EXEMPT: &[&str] = &[
     // The golden files show these, by way of the types that are converted from them.
     "meridian_replication::dedup::StoredHorizons",
     "meridian_replication::dedup::session::StoredMarks",
+    // Tests restore the files that earlier builds wrote.
+    "meridian_stores::archive::backup::",
     // Calls cross the wire as protobuf or JSON. Only the benchmark's own record holds them encoded.
     "meridian_model::api::",
     // These are only ever JSON or TOML, which name their fields.
@@ -31,6 +33,7 @@ const EXEMPT: &[&str] = &[
     "meridian_protocol::role::AdminCommand",
     "meridian_protocol::status::",
     "meridian_protocol::trouble::",
+    "meridian_server::admin::backups::",
     "meridian_server::status::",
     "meridian_storage::space::",
     "meridian_server::histogram::",

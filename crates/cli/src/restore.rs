@@ -1,0 +1,93 @@
+//! `meridian restore`: fills an empty cluster, or a new folder, from a backup.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use indicatif::HumanBytes;
+use meridian_admin::RestoreProgress;
+use meridian_model::{Cluster, Date, Position, Restore, RestoredHistory};
+use meridian_stores::backup::{Backup, Location};
+use serde_json::json;
+
+use crate::attributes::AttributeArgs;
+use crate::backup::byte_counter;
+use crate::context::{Exit, GlobalArgs, block_on};
+use crate::start;
+
+#[derive(clap::Args)]
+#[command(after_help = "If it is interrupted, run it again. See docs/operations/backups.md.")]
+pub(crate) struct RestoreArgs {
+    /// The backup: a folder, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "DIR")]
+    from: String,
+    /// The position to go back to [default: the backup's last]
+    #[arg(long, value_name = "POSITION")]
+    at: Option<u64>,
+    /// The last position at or before this time, such as 2027-01-05T14:30:00Z
+    #[arg(long, value_name = "TIME", conflicts_with = "at")]
+    at_time: Option<Date>,
+    /// Make a folder for `meridian start --dir`, with the backup's attributes unless any are given
+    /// [default: fill the empty cluster of --cluster]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    attributes: AttributeArgs,
+}
+
+pub(crate) fn run(context: &GlobalArgs, args: RestoreArgs) -> Result<Exit> {
+    let has_attributes = args.attributes.added_to(Default::default()) != Default::default();
+    if has_attributes && args.dir.is_none() {
+        return Ok(
+            context.usage_error("a cluster's attributes are in its file: these go with --dir")
+        );
+    }
+    let backup = Arc::new(Backup::open(&Location::parse(&args.from)?)?);
+    let at_time = args.at_time.map(|time| backup.position_at(time)).transpose()?;
+    let position = args.at.map(Position).or(at_time).unwrap_or(backup.summary.position);
+    let history = backup.history(position)?;
+    let (Restore { at, .. }, next) = match &args.dir {
+        Some(dir) => {
+            let restore = fill_folder(dir, &args.attributes, has_attributes, &backup, history)?;
+            (restore, format!(" Serve it with `meridian start --dir {}`.", dir.display()))
+        }
+        None => (fill(&Arc::new(context.load_cluster()?), &backup, history)?, String::new()),
+    };
+    let text = format!("Restored through position {position}; the log goes on from {at}.{next}");
+    context.print(&json!({"restored_through": position, "position": at}), &text);
+    Ok(Exit::Success)
+}
+
+fn fill(cluster: &Arc<Cluster>, backup: &Arc<Backup>, history: RestoredHistory) -> Result<Restore> {
+    let bar = byte_counter("sending");
+    bar.set_message(format!("sending up to {}", HumanBytes(backup.bytes())));
+    let progress = |step| match step {
+        RestoreProgress::Sent(bytes) => bar.inc(bytes as u64),
+        RestoreProgress::Built { stores, of } => {
+            bar.set_message(format!("{stores} of {of} stores are built"));
+        }
+    };
+    let restore = block_on(meridian_admin::restore(cluster, backup, history, &progress));
+    bar.finish_and_clear();
+    restore
+}
+
+/// Runs the folder's node in this process, for as long as the restore takes.
+fn fill_folder(
+    dir: &Path,
+    requested: &AttributeArgs,
+    has_attributes: bool,
+    backup: &Arc<Backup>,
+    history: RestoredHistory,
+) -> Result<Restore> {
+    let inherited =
+        if has_attributes { Default::default() } else { backup.summary.attributes.clone() };
+    let (backup, mut restored) = (Arc::clone(backup), None);
+    let outcome = &mut restored;
+    start::run_briefly(dir, (requested, inherited), |cluster| async move {
+        *outcome =
+            Some(tokio::task::spawn_blocking(move || fill(&cluster, &backup, history)).await??);
+        Ok(())
+    })?;
+    restored.context("the restore was interrupted: run it again")
+}

@@ -1,0 +1,182 @@
+//! A backup gives the same answers after a restore into any shards, and no damage goes unnoticed.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use meridian_model::query::{Query, QueryAnswer};
+use meridian_model::{Attributes, ClusterId, FoldNumber, Restore, StoreKind, ValueRef, Write};
+use meridian_protocol::records::FeedBatch;
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+
+use super::*;
+use crate::{Medium, MemoryDisk, Store, StoreSpec, Tuning, common};
+
+const ENTITIES: u64 = 200;
+
+fn key(number: u64) -> String {
+    format!("shipment/{number:03}")
+}
+
+fn spec(shard: u16, shards: u16) -> StoreSpec {
+    let buckets = Buckets::part(shard, shards);
+    StoreSpec { buckets, ..common::spec(StoreKind::Archive, Tuning::tiny()) }
+}
+
+/// Each fold has 40 transactions of three writes, and is followed by a gap.
+fn fold(number: u64, after: Position, buckets: Buckets) -> FeedBatch {
+    let (mut rng, floor) = (Pcg64Mcg::seed_from_u64(number), Position(1_000 * number));
+    let entry = |nth: u64| {
+        let first = rng.random_range(0..ENTITIES - 2);
+        let write = |entity| Write {
+            removed: rng.random_bool(0.1),
+            ..common::set(&key(entity), ["a", "b"][nth as usize % 2], ValueRef::Integer(nth as i64))
+        };
+        let writes = (first..first + 3).map(write).filter(|it| buckets.holds(&it.entity));
+        common::entry(floor + nth, writes.collect())
+    };
+    let (entries, date) = ((1..=40).map(entry).collect(), Some(Date::from_micros(10 * number)));
+    FeedBatch { after, through: floor + 40, date, entries, ..FeedBatch::default() }
+}
+
+/// The shards end their objects at different positions.
+fn write_backup(folder: &Path, shards: u16, folds: u64) -> Vec<Arc<dyn Store>> {
+    let location = Location::Folder(folder.into());
+    let imported = (0..ENTITIES).map(|it| common::set(&key(it), "a", ValueRef::Boolean(true)));
+    let imported = BTreeMap::from_iter(imported.map(|write| (write.entity, write.changes)));
+    let write = |shard| {
+        let spec = spec(shard, shards);
+        let store = location.shard(shard).open_archive(&spec).unwrap();
+        store.import(&imported, &0.into()).unwrap();
+        for number in 1..=folds {
+            let batch = fold(number, store.applied().position, spec.buckets);
+            store.apply(FoldNumber(number), &[batch]).unwrap();
+            if number == folds || number % (2 + u64::from(shard)) == 0 {
+                store.save().unwrap();
+            }
+        }
+        store
+    };
+    let stores = Vec::from_iter((0..shards).map(write));
+    let (position, time) = (stores[0].saved().position, Some(Date::from_micros(10 * folds)));
+    let (cluster, attributes) = (ClusterId(1), Attributes::freight());
+    let summary = BackupSummary { cluster, log: None, position, time, shards, attributes };
+    summary.write(&location).unwrap();
+    stores
+}
+
+fn open(folder: &Path) -> Result<Backup> {
+    Backup::open(&Location::Folder(folder.into()))
+}
+
+fn stage(
+    backup: &Backup,
+    history: RestoredHistory,
+    spec: &StoreSpec,
+    disk: &MemoryDisk,
+) -> Arc<dyn Store> {
+    let store = crate::open(spec, Medium::Memory(disk)).unwrap();
+    let mut send = |chunk| Ok(store.stage(history, &chunk)?);
+    backup.send((spec.buckets, history.through), &spec.tuning, &mut send).unwrap();
+    assert_eq!(store.staged(), Some(history));
+    store
+}
+
+/// A sibling that has been seeded from the restored copy, once that was saved and opened again.
+fn restored(backup: &Backup, restore: Restore, spec: &StoreSpec) -> Arc<dyn Store> {
+    let disk = MemoryDisk::default();
+    let store = stage(backup, restore.history, spec, &disk);
+    let (through, import) = (restore.at, Some(restore.recipe()));
+    store.apply(FoldNumber(1), &[FeedBatch { through, import, ..FeedBatch::default() }]).unwrap();
+    store.save().unwrap();
+    let store = crate::open(spec, Medium::Memory(&disk)).unwrap();
+    let sibling = crate::open(spec, Medium::Memory(&MemoryDisk::default())).unwrap();
+    common::restore(&*sibling, &mut *store.checkpoint_after(Position::ZERO).unwrap().unwrap());
+    sibling
+}
+
+fn histories(shards: &[Arc<dyn Store>], at: Position) -> Vec<QueryAnswer> {
+    let history = |entity: String| {
+        let count = shards.len() as u16;
+        let shard = (0..count).position(|nth| Buckets::part(nth, count).holds(&entity)).unwrap();
+        let query = Query::History { entity: entity.into(), after: None, limit: 1_000 };
+        shards[shard].answer(at, &query).unwrap()
+    };
+    (0..ENTITIES).map(key).map(history).collect()
+}
+
+#[test]
+fn any_shards_restore_into_any_others_with_the_histories_of_any_position() {
+    for (from, to) in [(1, 1), (1, 3), (3, 1), (3, 2), (2, 2)] {
+        let folder = tempfile::tempdir().unwrap();
+        let old = write_backup(folder.path(), from, 9);
+        let backup = open(folder.path()).unwrap();
+        for through in [1, 4_017, 6_040, 9_040].map(Position) {
+            let history = backup.history(through).unwrap();
+            let restore = Restore::new(history, backup.last_known(), Date::ZERO);
+            let new = Vec::from_iter((0..to).map(|nth| restored(&backup, restore, &spec(nth, to))));
+            assert_eq!(histories(&new, restore.at), histories(&old, through), "{from} to {to}");
+            let last_dated = new[0].answer(restore.at, &Query::PositionAt(Date::NEVER));
+            assert_eq!(last_dated, Ok(QueryAnswer::Position(Some(through))));
+        }
+    }
+}
+
+#[test]
+fn a_backup_gives_no_position_or_time_that_it_does_not_cover() {
+    let folder = tempfile::tempdir().unwrap();
+    write_backup(folder.path(), 1, 3);
+    let backup = open(folder.path()).unwrap();
+    let at = |micros| backup.position_at(Date::from_micros(micros)).ok().map(|it| it.0);
+    assert_eq!([9, 10, 29, 30, 31].map(at), [None, Some(1_040), Some(2_040), Some(3_040), None]);
+    let covers = |position| backup.history(Position(position)).is_ok();
+    assert_eq!([0, 1, 3_040, 3_041].map(covers), [false, true, true, false]);
+}
+
+#[test]
+fn a_staged_backup_is_deleted_if_the_log_begins_with_anything_else() {
+    let (folder, disk) = (tempfile::tempdir().unwrap(), MemoryDisk::default());
+    write_backup(folder.path(), 1, 3);
+    let backup = open(folder.path()).unwrap();
+    let store = stage(&backup, backup.history(Position(3_040)).unwrap(), &spec(0, 1), &disk);
+    common::apply(&*store, Default::default(), [Vec::new()]).unwrap();
+    store.save().unwrap();
+    assert_eq!(store.staged(), None);
+    assert_eq!(Vec::from_iter(disk.files().keys().cloned()), [crate::MANIFEST]);
+}
+
+fn files_under(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}
+
+#[test]
+fn a_check_finds_a_flipped_bit_in_any_file_and_any_file_that_is_missing() {
+    let folder = tempfile::tempdir().unwrap();
+    write_backup(folder.path(), 2, 9);
+    let check = || open(folder.path())?.check(drop);
+    check().unwrap();
+    for path in files_under(folder.path()) {
+        let sound = fs::read(&path).unwrap();
+        for offset in (0..sound.len()).step_by(sound.len().div_ceil(20)) {
+            let mut flipped = sound.clone();
+            flipped[offset] ^= 1 << (offset % 8);
+            fs::write(&path, flipped).unwrap();
+            assert!(check().is_err(), "byte {offset} of {}", path.display());
+        }
+        fs::remove_file(&path).unwrap();
+        assert!(open(folder.path()).is_err(), "without {}", path.display());
+        fs::write(&path, sound).unwrap();
+    }
+}
+
+#[test]
+fn shards_that_have_changed_places_are_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    write_backup(folder.path(), 2, 2);
+    for (from, to) in [("shard-0", "aside"), ("shard-1", "shard-0"), ("aside", "shard-1")] {
+        fs::rename(folder.path().join(from), folder.path().join(to)).unwrap();
+    }
+    assert!(open(folder.path()).is_err());
+}
