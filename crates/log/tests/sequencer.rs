@@ -104,7 +104,7 @@ impl SequencerHarness {
             let header = BlockHeader { time, sealer, growth, budget, proposals: proposals.count };
             assert_eq!(BlockHeader::of(&block), header);
             let own = proposals.iter().map(|it| it.budget);
-            assert_eq!(budget, own.clone().map(u64::from).sum());
+            assert_eq!(budget, own.clone().map(u64::from).sum::<u64>());
             budgets.extend(own);
         }
         budgets

@@ -1,8 +1,10 @@
 //! The contract between a role and its host.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_model::{Date, Epoch, FoldNumber, Instant, LogId, Origin, Peer};
+use meridian_model::cluster::Amendment;
+use meridian_model::{Cluster, Date, Epoch, FoldNumber, Instant, LogId, Origin, Peer};
 use serde::{Deserialize, Serialize};
 
 use crate::Message;
@@ -40,7 +42,6 @@ pub trait Role {
 }
 
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "nearly every input is a message")]
 pub enum Input {
     /// The host guarantees that `from` is in the cluster file. It has not validated `message`.
     Message {
@@ -55,6 +56,10 @@ pub enum Input {
     /// The machine's date, which a hub is given before each `Tick`.
     Date(Date),
     DateStepped(DateStep),
+    /// The node has taken up this configuration. It may have skipped some versions.
+    Configured(Arc<Cluster>),
+    /// The merger's leader commits this, if it keeps the rules. Any other role ignores it.
+    Amend(Amendment),
     Tick,
 }
 
@@ -100,6 +105,8 @@ pub enum Effect {
     Write { changes: Vec<DiskChange>, sync: Option<SyncId> },
     /// For the metrics.
     HopTime(Hop, Duration),
+    /// A hub has found this configuration in a committed fold.
+    Configured(Arc<Cluster>),
 }
 
 pub trait SendTo {

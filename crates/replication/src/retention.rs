@@ -36,6 +36,14 @@ impl Retention {
         Self { readers: readers.into_iter().map(unheard).collect() }
     }
 
+    /// Forgets any other reader. A new one needs everything after `base`.
+    pub fn set_readers(&mut self, readers: impl IntoIterator<Item = Peer>, base: FoldNumber) {
+        let known = std::mem::replace(self, Self::new(readers, base));
+        for (peer, progress) in known.readers {
+            self.readers.entry(peer).and_modify(|reader| *reader = progress);
+        }
+    }
+
     pub fn readers(&self) -> impl Iterator<Item = Peer> + '_ {
         self.readers.keys().copied()
     }

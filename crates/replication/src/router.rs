@@ -141,6 +141,20 @@ impl Router {
         }
     }
 
+    /// Takes its spares from where the roles now run.
+    pub fn configure(&mut self, cluster: &Cluster) {
+        let spares = BTreeSet::from_iter(spares(cluster, self.me));
+        let before = self.neighbours.len();
+        self.neighbours.retain(|peer, it| it.spare.is_none() || spares.contains(peer));
+        if self.neighbours.len() < before {
+            self.searches.fill(SpareSearch::default());
+        }
+        for peer in spares {
+            let spare = Some(PeerLink::default());
+            self.neighbours.entry(peer).or_insert(Neighbour { spare, ..Neighbour::default() });
+        }
+    }
+
     /// Chooses the routes, and tells `links` of the detours. Call it after each of their heartbeats.
     pub fn heartbeat(&mut self, now: Instant, links: &mut LinkMonitor, effects: &mut Vec<Effect>) {
         for (peer, neighbour) in &mut self.neighbours {
@@ -428,6 +442,10 @@ impl StandbyRouter {
                 self.next_heartbeat = now.next_beat(HEARTBEAT);
                 self.router.heartbeat(now, &mut self.links, effects);
                 self.router.send(now, None, effects, first);
+                return Some(input);
+            }
+            Input::Configured(ref cluster) => {
+                self.router.configure(cluster);
                 return Some(input);
             }
             input => return Some(input),

@@ -12,7 +12,7 @@ use meridian_protocol::{Effect, Message, RelayedSeed, SendTo};
 
 #[derive(Debug)]
 pub(crate) struct RelayRouter {
-    cluster: Arc<Cluster>,
+    pub(crate) cluster: Arc<Cluster>,
     me: Peer,
     /// The gateways whose last request came through another replica, and its lane.
     detours: BTreeMap<Peer, Lane>,

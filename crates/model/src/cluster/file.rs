@@ -96,6 +96,9 @@ impl Attributes {
 pub struct NodeConfig {
     pub name: String,
     pub region: String,
+    /// The machines of one zone may fail together, so a move keeps a group's replicas in different ones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     /// `host:port` for other nodes.
     pub peer: String,
     /// `host:port` for HTTP and gRPC. Every node serves its status there; a gateway, the API too.

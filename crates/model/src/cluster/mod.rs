@@ -1,15 +1,21 @@
 //! The cluster file, and the addresses of the roles that it places.
 //!
-//! A [`ClusterFile`] is what people write. A [`Cluster`] is one that has been checked: every
-//! region has every replica of every group and at least one copy of every shard.
+//! A [`ClusterFile`] is what people write, and becomes a cluster's first [`Configuration`]. A
+//! [`Cluster`] is one that has been checked: every region has every replica of every group and at
+//! least one copy of every shard.
 
+mod change;
+mod configuration;
 #[cfg(feature = "example")]
 mod example;
 mod file;
 mod peer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
+pub use change::{Amendment, Change, ChangeError};
+pub use configuration::{Configuration, Membership, Move, Stage, Version};
 pub use file::{Attributes, ClusterFile, ClusterId, NodeConfig, RoleName, Shards};
 pub use peer::{Peer, StoreKind};
 
@@ -32,9 +38,7 @@ macro_rules! require {
 
 #[derive(Clone, Debug)]
 pub struct Cluster {
-    file: ClusterFile,
-    /// The index in `file.nodes` of each role's host.
-    hosts: BTreeMap<Peer, usize>,
+    config: Configuration,
     credentials: Option<Credentials>,
 }
 
@@ -45,26 +49,62 @@ impl Cluster {
 
     pub fn new(file: ClusterFile) -> Result<Self, ClusterError> {
         check_shape(&file)?;
-        let mut cluster = Self { file, hosts: BTreeMap::new(), credentials: None };
-        (0..cluster.file.nodes.len()).try_for_each(|host| cluster.place(host))?;
-        cluster.regions().try_for_each(|region| cluster.check_complete(region))?;
+        let config = Configuration {
+            version: Version::default(),
+            hosts: Vec::new(),
+            holders: vec![BTreeMap::new(); file.regions.len()],
+            departures: BTreeMap::new(),
+            moves: Vec::new(),
+            file,
+        };
+        let mut cluster = Self { config, credentials: None };
+        cluster.check_nodes()?;
+        (0..cluster.nodes().len()).try_for_each(|host| cluster.place(host))?;
+        cluster.config.hosts.sort_unstable();
+        cluster.check()?;
         Ok(cluster)
     }
 
+    /// Checks a configuration that has come from a disk or from the network.
+    pub fn configured(config: Configuration) -> Result<Self, ClusterError> {
+        check_shape(&config.file)?;
+        let cluster = Self { config, credentials: None };
+        cluster.check_nodes()?;
+        cluster.check()?;
+        Ok(cluster)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, ClusterError> {
+        Self::configured(serde_json::from_slice(bytes).map_err(|it| ClusterError(it.to_string()))?)
+    }
+
+    /// The configuration, as a fold, a message and a node's folder hold it.
+    pub fn encode(&self) -> Bytes {
+        serde_json::to_vec(&self.config).expect("a configuration is plain JSON").into()
+    }
+
+    pub fn configuration(&self) -> &Configuration {
+        &self.config
+    }
+
+    pub fn version(&self) -> Version {
+        self.config.version
+    }
+
     pub fn to_toml(&self) -> String {
-        toml::to_string(&self.file).expect("a cluster file is plain TOML")
+        toml::to_string(&self.config.file).expect("a cluster file is plain TOML")
     }
 
     pub fn file(&self) -> &ClusterFile {
-        &self.file
+        &self.config.file
     }
 
     pub fn id(&self) -> ClusterId {
-        self.file.id
+        self.config.file.id
     }
 
     pub fn is_secure(&self) -> bool {
-        self.file.secure
+        self.config.file.secure
     }
 
     /// Adds the credentials that clients of this value present. They are not part of the file.
@@ -83,23 +123,23 @@ impl Cluster {
     }
 
     pub fn attributes(&self) -> &Attributes {
-        &self.file.attributes
+        &self.config.file.attributes
     }
 
     /// A hash of everything that verdicts, positions and stored data depend on. Nodes whose hashes
     /// differ refuse to connect, and a node refuses a data folder that was written under another.
     pub fn config_hash(&self) -> u64 {
         let ClusterFile { id, regions, replicas, stripes, shards, attributes, secure: _, nodes: _ } =
-            &self.file;
+            &self.config.file;
         codec::fingerprint(&(id, regions, replicas, stripes, shards, attributes))
     }
 
     pub fn regions(&self) -> impl ExactSizeIterator<Item = Region> + Clone + use<> {
-        (0..self.file.regions.len() as u8).map(Region)
+        (0..self.config.file.regions.len() as u8).map(Region)
     }
 
     pub fn region_name(&self, region: Region) -> &str {
-        &self.file.regions[region.index()]
+        &self.config.file.regions[region.index()]
     }
 
     pub fn region_named(&self, name: &str) -> Option<Region> {
@@ -107,15 +147,15 @@ impl Cluster {
     }
 
     pub fn lanes(&self) -> impl ExactSizeIterator<Item = Lane> + Clone + use<> {
-        (0..self.file.replicas).map(Lane)
+        (0..self.config.file.replicas).map(Lane)
     }
 
     pub fn stripes(&self) -> impl ExactSizeIterator<Item = Stripe> + Clone + use<> {
-        (0..self.file.stripes).map(Stripe)
+        (0..self.config.file.stripes).map(Stripe)
     }
 
     pub fn shards(&self, kind: StoreKind) -> impl ExactSizeIterator<Item = Shard> + Clone + use<> {
-        (0..self.file.shards.of(kind)).map(Shard)
+        (0..self.config.file.shards.of(kind)).map(Shard)
     }
 
     pub fn stripe_of(&self, key: &str) -> Stripe {
@@ -123,35 +163,41 @@ impl Cluster {
     }
 
     pub fn stripe_of_bucket(&self, bucket: Bucket) -> Stripe {
-        Stripe(bucket.part(self.file.stripes))
+        Stripe(bucket.part(self.config.file.stripes))
     }
 
     pub fn shard_of(&self, kind: StoreKind, key: &str) -> Shard {
-        Shard(Bucket::of(key).part(self.file.shards.of(kind)))
+        Shard(Bucket::of(key).part(self.config.file.shards.of(kind)))
     }
 
     pub fn shard_buckets(&self, kind: StoreKind, shard: Shard) -> Buckets {
-        Buckets::part(shard.0, self.file.shards.of(kind))
+        Buckets::part(shard.0, self.config.file.shards.of(kind))
     }
 
     /// The one stripe that a shard lies inside.
     pub fn shard_stripe(&self, kind: StoreKind, shard: Shard) -> Stripe {
-        Stripe(shard.0 / (self.file.shards.of(kind) / self.file.stripes))
+        Stripe(shard.0 / (self.config.file.shards.of(kind) / self.config.file.stripes))
     }
 
     /// Every role in the cluster.
     pub fn peers(&self) -> impl Iterator<Item = Peer> + Clone + '_ {
-        self.hosts.keys().copied()
+        self.config.hosts.iter().map(|(peer, _)| *peer)
     }
 
     pub fn has(&self, peer: Peer) -> bool {
-        self.hosts.contains_key(&peer)
+        self.host(peer).is_some()
     }
 
     /// A region's copies of one shard.
     pub fn copies(&self, region: Region, kind: StoreKind, shard: Shard) -> Vec<Peer> {
-        let copies = (0..=u8::MAX).map(|copy| Peer::Store { region, kind, shard, copy });
-        copies.take_while(|peer| self.has(*peer)).collect()
+        self.holders(region, RoleName::Store(kind, shard)).collect()
+    }
+
+    /// A region's replicas of one group, its copies of one shard, or its gateways.
+    pub fn holders(&self, region: Region, role: RoleName) -> impl Iterator<Item = Peer> + Clone {
+        let first = self.config.hosts.partition_point(|(peer, _)| *peer < role.nth(region, 0));
+        let peers = self.config.hosts[first..].iter().map(|(peer, _)| *peer);
+        peers.take_while(move |peer| peer.region() == region && RoleName::from(*peer) == role)
     }
 
     /// The other copies of a store's shard, those of its own region first.
@@ -176,9 +222,12 @@ impl Cluster {
         (a == b && one != other) || (overlap && (replays(a.0, b.0) || replays(b.0, a.0)))
     }
 
+    pub fn seeding_partners(&self, store: Peer) -> Vec<Peer> {
+        self.peers().filter(|peer| self.may_seed(store, *peer)).collect()
+    }
+
     pub fn gateways(&self, region: Region) -> Vec<Peer> {
-        let gateways = (0..=u16::MAX).map(|number| Peer::Gateway { region, number });
-        gateways.take_while(|peer| self.has(*peer)).collect()
+        self.holders(region, RoleName::Gateway).collect()
     }
 
     /// Whether this is a gateway that is reserved for clients that run transactions.
@@ -196,69 +245,163 @@ impl Cluster {
     /// The gateways for clients that run transactions, or for all the others. Where a region has
     /// only one kind, that serves both.
     pub fn gateways_for(&self, region: Region, transactions: bool) -> Vec<Peer> {
+        let listed = self.listed_gateways(region).into_iter();
         let (meant, others): (Vec<_>, _) =
-            self.gateways(region).into_iter().partition(|it| self.is_express(*it) == transactions);
+            listed.partition(|it| self.is_express(*it) == transactions);
         if meant.is_empty() { others } else { meant }
     }
 
+    /// The gateways that clients are told of: not those about to go, unless there are no others.
+    pub fn listed_gateways(&self, region: Region) -> Vec<Peer> {
+        let is_member = |host| self.membership(host) == Membership::Member;
+        let stays = |it: &Peer| self.is_serving(*it) && self.host(*it).is_some_and(is_member);
+        let (staying, going): (Vec<_>, _) = self.gateways(region).into_iter().partition(stays);
+        if staying.is_empty() { going } else { staying }
+    }
+
+    /// Every node that the cluster has ever had, by number.
     pub fn nodes(&self) -> &[NodeConfig] {
-        &self.file.nodes
+        &self.config.file.nodes
     }
 
     pub fn node_named(&self, name: &str) -> Option<usize> {
         self.nodes().iter().position(|node| node.name == name)
     }
 
-    /// The index in [`Cluster::nodes`] of the node that runs `peer`.
+    /// The nodes that have not been removed.
+    pub fn present_nodes(&self) -> impl Iterator<Item = usize> + Clone {
+        (0..self.nodes().len()).filter(|node| self.membership(*node) != Membership::Removed)
+    }
+
+    pub fn nodes_in(&self, region: Region) -> impl Iterator<Item = usize> + Clone {
+        self.present_nodes().filter(move |node| self.region_of(*node) == region)
+    }
+
+    pub fn membership(&self, node: usize) -> Membership {
+        self.config.departures.get(&node).copied().unwrap_or_default()
+    }
+
+    pub fn region_of(&self, node: usize) -> Region {
+        self.region_named(&self.nodes()[node].region).expect("the nodes have been checked")
+    }
+
+    /// The index in [`Cluster::nodes`] of the node that runs `peer`, or last ran it if it is draining.
     pub fn host(&self, peer: Peer) -> Option<usize> {
-        self.hosts.get(&peer).copied()
+        let at = self.config.hosts.binary_search_by_key(&peer, |(peer, _)| *peer).ok()?;
+        Some(self.config.hosts[at].1)
     }
 
     /// The roles that the node at this index runs.
     pub fn hosted_by(&self, host: usize) -> impl Iterator<Item = Peer> + '_ {
-        self.hosts.iter().filter(move |(_, at)| **at == host).map(|(peer, _)| *peer)
+        let placed = self.config.hosts.iter().filter(move |(_, at)| *at == host);
+        placed.map(|(peer, _)| *peer).filter(|peer| !self.is_draining(*peer))
+    }
+
+    pub fn moves(&self) -> &[Move] {
+        &self.config.moves
+    }
+
+    /// The move of which this is the role or the successor.
+    pub fn move_of(&self, peer: Peer) -> Option<&Move> {
+        self.moves().iter().find(|it| it.role == peer || it.successor == Some(peer))
+    }
+
+    /// Where a role, or its successor, will run once every move has ended.
+    pub fn eventual_host(&self, peer: Peer) -> Option<usize> {
+        self.move_of(peer).map(|it| it.to).or(self.host(peer))
+    }
+
+    /// What a node will run once every move has ended. A successor is given as the role that it replaces.
+    pub fn eventual_roles(&self, node: usize) -> impl Iterator<Item = Peer> {
+        let coming = self.moves().iter().filter(move |it| it.to == node).map(|it| it.role);
+        self.hosted_by(node).filter(|role| self.move_of(*role).is_none()).chain(coming)
+    }
+
+    /// Whether the role is stopped, for a move.
+    pub fn is_draining(&self, peer: Peer) -> bool {
+        self.move_of(peer).is_some_and(|it| it.role == peer && it.stage == Stage::Draining)
+    }
+
+    /// Whether a store or a gateway is to be relied on. Of a role and its successor, exactly one is.
+    pub fn is_serving(&self, peer: Peer) -> bool {
+        let has_succeeded = |it: &Move| matches!(it.stage, Stage::HandingOver | Stage::Draining);
+        self.has(peer) && self.move_of(peer).is_none_or(|it| has_succeeded(it) != (it.role == peer))
     }
 
     /// Gives each of a node's roles the lowest lane, copy or number that is still free.
     fn place(&mut self, host: usize) -> Result<(), ClusterError> {
-        let node = self.file.nodes[host].clone();
+        let (node, region) = (self.nodes()[host].clone(), self.region_of(host));
         let name = &node.name;
-        require!(self.node_named(name) == Some(host), "two nodes are named {name:?}");
-        for region in std::iter::once(&node.region).chain(node.via.keys()) {
-            require!(self.region_named(region).is_some(), "{name} names no known region: {region}");
-        }
-        let region = self.region_named(&node.region).expect("checked above");
         let has_gateway = node.roles.contains(&RoleName::Gateway);
         require!(has_gateway || !node.express, "{name} is marked express, but runs no gateway");
         let has_kv = node.roles.iter().any(|it| matches!(it, RoleName::Store(StoreKind::Kv, _)));
         require!(has_kv || node.postgres.is_none(), "{name} has a database, but runs no kv shard");
-        for (at, role) in node.roles.iter().enumerate() {
-            require!(!node.roles[..at].contains(role), "{name} lists {role} twice");
-            let (exists, most) = match *role {
-                RoleName::Hub => (true, self.file.replicas.into()),
-                RoleName::Stripe(stripe) => {
-                    (stripe.0 < self.file.stripes, self.file.replicas.into())
-                }
-                RoleName::Store(kind, shard) => (shard.0 < self.file.shards.of(kind), 8),
-                RoleName::Gateway => (true, 1_000),
+        for role in &node.roles {
+            let most = match *role {
+                RoleName::Hub | RoleName::Stripe(_) => self.config.file.replicas.into(),
+                RoleName::Store(..) => 8,
+                RoleName::Gateway => 1_000,
             };
-            require!(exists, "{name} runs {role}, which is past the count given for its kind");
-            let free = (0..most).map(|nth| role.nth(region, nth)).find(|peer| !self.has(*peer));
-            require!(free.is_some(), "more than {most} nodes of {} run {role}", node.region);
-            self.hosts.extend(free.map(|peer| (peer, host)));
+            let count = self.config.holders[region.index()].entry(*role).or_default();
+            require!(*count < most, "more than {most} nodes of {} run {role}", node.region);
+            self.config.hosts.push((role.nth(region, *count), host));
+            *count += 1;
         }
         Ok(())
+    }
+
+    fn check_nodes(&self) -> Result<(), ClusterError> {
+        let mut names = BTreeSet::new();
+        for node @ NodeConfig { name, .. } in self.nodes() {
+            require!(names.insert(name), "two nodes are named {name:?}");
+            for region in std::iter::once(&node.region).chain(node.via.keys()) {
+                let is_known = self.region_named(region).is_some();
+                require!(is_known, "{name} names no known region: {region}");
+            }
+            for (at, role) in node.roles.iter().enumerate() {
+                require!(!node.roles[..at].contains(role), "{name} lists {role} twice");
+                let exists = match *role {
+                    RoleName::Hub | RoleName::Gateway => true,
+                    RoleName::Stripe(stripe) => stripe.0 < self.config.file.stripes,
+                    RoleName::Store(kind, shard) => shard.0 < self.config.file.shards.of(kind),
+                };
+                require!(exists, "{name} runs {role}, which is past the count given for its kind");
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that the hosts and the moves agree with the nodes, and that no role is missing.
+    fn check(&self) -> Result<(), ClusterError> {
+        let Configuration { file, hosts, holders, moves, .. } = &self.config;
+        let is_listed = |&(peer, host): &(Peer, usize)| {
+            file.nodes.get(host).is_some_and(|node| node.roles.contains(&peer.into()))
+                && self.region_of(host) == peer.region()
+                && self.membership(host) != Membership::Removed
+                && peer.lane().is_none_or(|lane| lane.0 < file.replicas)
+        };
+        let is_known = |it: &Move| {
+            let mut peers = it.successor.into_iter().chain([it.role]);
+            peers.all(|peer| self.has(peer)) && it.from.max(it.to) < file.nodes.len()
+        };
+        let agrees = hosts.is_sorted_by(|a, b| a.0 < b.0)
+            && hosts.iter().all(is_listed)
+            && hosts.len() == file.nodes.iter().map(|node| node.roles.len()).sum::<usize>()
+            && holders.len() == file.regions.len()
+            && moves.iter().all(is_known);
+        require!(agrees, "its roles do not agree with its nodes");
+        self.regions().try_for_each(|region| self.check_complete(region))
     }
 
     fn check_complete(&self, region: Region) -> Result<(), ClusterError> {
         let groups = self.stripes().map(RoleName::Stripe).chain([RoleName::Hub]);
         let stores = (StoreKind::ALL.into_iter())
             .flat_map(|kind| self.shards(kind).map(move |shard| RoleName::Store(kind, shard)));
-        let needs = (groups.map(|role| (role, u16::from(self.file.replicas))))
+        let needs = (groups.map(|role| (role, usize::from(self.config.file.replicas))))
             .chain(stores.chain([RoleName::Gateway]).map(|role| (role, 1)));
         for (role, count) in needs {
             let name = self.region_name(region);
-            require!(self.has(role.nth(region, count - 1)), "{name} needs {count} of {role}");
+            require!(self.holders(region, role).count() >= count, "{name} needs {count} of {role}");
         }
         for shard in self.shards(StoreKind::Kv) {
             let (name, copies) =

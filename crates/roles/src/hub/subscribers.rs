@@ -76,6 +76,10 @@ impl GatewaySubscriptions {
         }
     }
 
+    pub(super) fn configure(&mut self, cluster: &Cluster) {
+        self.transacting = cluster.gateways_for(self.region, true).into_iter().collect();
+    }
+
     pub(super) fn has(&self, gateway: u16) -> bool {
         self.gateways.contains_key(&gateway)
     }

@@ -30,7 +30,7 @@ struct FeedCache {
 }
 
 pub(super) struct Feed {
-    cluster: Arc<Cluster>,
+    pub(super) cluster: Arc<Cluster>,
     pub(super) publisher: Publisher,
     /// The buckets of each reader.
     shards: BTreeSet<Buckets>,

@@ -265,7 +265,7 @@ impl StripeReplica {
     fn stored_twice(&self) -> FoldNumber {
         let regions = self.cluster.regions().len();
         let mut shards = BTreeMap::new();
-        for store in stores(&self.cluster, self.stripe) {
+        for store in stores(&self.cluster, self.stripe).filter(|it| self.cluster.is_serving(*it)) {
             let Peer::Store { region, kind, shard, .. } = store else { continue };
             let best =
                 shards.entry((kind, shard)).or_insert_with(|| vec![FoldNumber::ZERO; regions]);

@@ -30,6 +30,11 @@ impl StoreSaves {
         self.saved.iter().filter(move |(_, saved)| **saved < fold).map(|(store, _)| *store)
     }
 
+    pub(super) fn retain(&mut self, exists: impl Fn(Peer) -> bool) {
+        self.saved.retain(|store, _| exists(*store));
+        self.heard.retain(|store, _| exists(*store));
+    }
+
     pub(super) fn hear(&mut self, now: Instant, store: Peer, saved: FoldNumber) {
         self.saved.insert(store, saved);
         self.heard.insert(store, now);

@@ -74,6 +74,7 @@ pub struct StoreReplica {
     kind: StoreKind,
     /// The stripe's replicas in every region, since none trims what is not saved in two regions.
     stripe: Vec<Peer>,
+    me: Peer,
     siblings: Vec<Peer>,
     archives: Vec<ArchivePart>,
     /// Every store that it may seed, or be seeded by.
@@ -203,9 +204,10 @@ impl StoreReplica {
             stripe: (cluster.peers())
                 .filter(|peer| matches!(peer, Peer::Stripe { stripe: its, .. } if *its == stripe))
                 .collect(),
+            me,
             siblings: cluster.siblings(me),
             archives: replayer::archives_of(cluster, me),
-            partners: cluster.peers().filter(|peer| cluster.may_seed(me, *peer)).collect(),
+            partners: cluster.seeding_partners(me),
             routes: SeedRoutes::new(me, local.clone()),
             importer: Arc::new(Importer::new(recipes, cluster.shard_buckets(kind, shard))),
             follower,
@@ -602,7 +604,17 @@ impl Role for StoreReplica {
             Input::Admin(AdminCommand::Hold(held)) => self.held = held,
             Input::Admin(AdminCommand::Save(fold)) => self.want_saved(fold),
             Input::LowOnDisk(low_on_disk) => self.low_on_disk = low_on_disk,
-            Input::Admin(_) | Input::Synced(_) | Input::Date(_) | Input::DateStepped(_) => {}
+            Input::Configured(cluster) => {
+                self.siblings = cluster.siblings(self.me);
+                self.archives = replayer::archives_of(&cluster, self.me);
+                self.replayer.iter_mut().for_each(|it| it.set_donors(&self.archives));
+                self.partners = cluster.seeding_partners(self.me);
+            }
+            Input::Amend(_)
+            | Input::Admin(_)
+            | Input::Synced(_)
+            | Input::Date(_)
+            | Input::DateStepped(_) => {}
             Input::Tick => self.tick(now, effects),
         }
     }

@@ -73,6 +73,13 @@ impl ReplayJob {
 }
 
 impl Replayer {
+    /// The same parts, whose copies may now be others.
+    pub(super) fn set_donors(&mut self, archives: &[ArchivePart]) {
+        for ((_, donors), (_, copies)) in self.pulls.iter_mut().zip(archives) {
+            donors.clone_from(copies);
+        }
+    }
+
     /// Its transfers are numbered from `transfer`.
     pub(super) fn new(
         now: Instant,

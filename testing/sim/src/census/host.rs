@@ -258,7 +258,7 @@ impl CensusHost {
         self.roles[pid].hosted.role().step(now, Input::Tick, &mut effects);
         for effect in effects {
             match effect {
-                Effect::HopTime(..) => {}
+                Effect::HopTime(..) | Effect::Configured(_) => {}
                 Effect::Send { to, message } => self.send(pid, to, message),
                 Effect::Write { changes, sync } => {
                     let disk = &mut self.roles[pid].disk;

@@ -93,7 +93,7 @@ impl World {
             match effect {
                 Effect::Send { to, message } => self.send(pid, to, message),
                 Effect::Write { changes, sync } => self.write(pid, changes, sync),
-                Effect::HopTime(..) => {}
+                Effect::HopTime(..) | Effect::Configured(_) => {}
             }
         }
         self.observe(pid);

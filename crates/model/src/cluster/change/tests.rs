@@ -1,0 +1,141 @@
+use proptest::prelude::*;
+
+use super::*;
+use crate::cluster::ClusterFile;
+use crate::{ClusterId, Lane, Region, Shard};
+
+const EAST_SPARE: usize = 9;
+const WEST_SPARE: usize = 10;
+const KV: Peer = Peer::Store { region: Region(0), kind: StoreKind::Kv, shard: Shard(0), copy: 0 };
+
+fn hub(region: u8, lane: u8) -> Peer {
+    Peer::Hub { region: Region(region), lane: Lane(lane) }
+}
+
+fn admit(name: &str, region: &str, zone: Option<&str>) -> Change {
+    Change::Admit(Box::new(NodeConfig {
+        name: name.into(),
+        region: region.into(),
+        zone: zone.map(Into::into),
+        api: format!("{name}:1"),
+        peer: format!("{name}:2"),
+        ..NodeConfig::default()
+    }))
+}
+
+fn with_spares() -> Cluster {
+    let file = ClusterFile::compact(ClusterId(1), &["east", "west", "north"], 3, 1);
+    let mut cluster = Cluster::new(file).unwrap();
+    cluster.apply(&admit("east-4", "east", None)).unwrap();
+    cluster.apply(&admit("west-4", "west", None)).unwrap();
+    cluster
+}
+
+fn begin(cluster: &mut Cluster, role: Peer, to: usize, is_repair: bool) -> Result<(), ChangeError> {
+    cluster.apply(&Change::Queue { role, to, is_repair })?;
+    cluster.apply(&Change::Advance(role))
+}
+
+#[test]
+fn of_two_amendments_to_one_version_only_the_first_is_made() {
+    let (first, expects) = (with_spares(), Version::default());
+    let dismiss = |node| Amendment { expects, changes: vec![Change::Dismiss(node)] };
+    let second = first.amend(&dismiss(0), Timeline(5)).unwrap();
+    assert_eq!(second.version(), Version { timeline: Timeline(5), number: 1 });
+    let rival = second.amend(&dismiss(1), Timeline(5));
+    assert_eq!(rival.unwrap_err(), ChangeError::Overtaken(second.version()));
+}
+
+#[test]
+fn a_replica_runs_nowhere_while_it_drains() {
+    let (mut cluster, role) = (with_spares(), hub(0, 0));
+    cluster.apply(&Change::Queue { role, to: EAST_SPARE, is_repair: false }).unwrap();
+    let hosts = [(); 4].map(|()| {
+        cluster.apply(&Change::Advance(role)).unwrap();
+        cluster.present_nodes().find(|node| cluster.hosted_by(*node).any(|it| it == role))
+    });
+    assert_eq!(hosts, [Some(0), None, Some(EAST_SPARE), Some(EAST_SPARE)]);
+    assert!(cluster.moves().is_empty());
+}
+
+#[test]
+fn a_copy_that_moves_there_and_back_never_has_its_old_number() {
+    let (mut cluster, mut copy) = (with_spares(), KV);
+    for (to, number) in [(EAST_SPARE, 1), (0, 2)] {
+        begin(&mut cluster, copy, to, false).unwrap();
+        (0..3).for_each(|_| cluster.apply(&Change::Advance(copy)).unwrap());
+        copy = RoleName::from(KV).nth(Region(0), number);
+        assert_eq!(cluster.copies(Region(0), StoreKind::Kv, Shard(0)), [copy]);
+    }
+}
+
+#[test]
+fn only_a_repair_begins_while_a_replica_of_its_log_moves_abroad() {
+    let mut cluster = with_spares();
+    begin(&mut cluster, hub(0, 0), EAST_SPARE, false).unwrap();
+    assert!(begin(&mut cluster.clone(), hub(1, 0), WEST_SPARE, false).is_err());
+    begin(&mut cluster, hub(1, 0), WEST_SPARE, true).unwrap();
+    cluster.apply(&admit("east-5", "east", None)).unwrap();
+    assert!(begin(&mut cluster, hub(0, 1), WEST_SPARE + 1, true).is_err());
+}
+
+#[test]
+fn a_replica_does_not_move_into_the_zone_of_another() {
+    let mut file = ClusterFile::compact(ClusterId(1), &["east"], 3, 1);
+    file.nodes.iter_mut().zip(["a", "b", "c"]).for_each(|(it, zone)| it.zone = Some(zone.into()));
+    let allowed = [Some("a"), Some("b"), Some("d"), None].map(|zone| {
+        let mut cluster = Cluster::new(file.clone()).unwrap();
+        cluster.apply(&admit("east-4", "east", zone)).unwrap();
+        cluster.may_move(hub(0, 0), 3).is_ok()
+    });
+    assert_eq!(allowed, [true, false, true, false]);
+}
+
+#[test]
+fn a_removed_node_frees_its_address_and_not_its_name() {
+    let mut cluster = with_spares();
+    cluster.apply(&Change::Dismiss(0)).unwrap();
+    assert!(cluster.apply(&Change::Remove(0)).is_err());
+    let namesake = Box::new(cluster.nodes()[EAST_SPARE].clone());
+    let renamed = Box::new(NodeConfig { name: "east-5".into(), ..*namesake.clone() });
+    assert!(cluster.apply(&Change::Admit(renamed.clone())).is_err());
+    cluster.apply(&Change::Dismiss(EAST_SPARE)).unwrap();
+    cluster.apply(&Change::Remove(EAST_SPARE)).unwrap();
+    assert!(cluster.apply(&Change::Admit(namesake)).is_err());
+    cluster.apply(&Change::Admit(renamed)).unwrap();
+}
+
+proptest! {
+    #[test]
+    fn no_changes_leave_a_shard_fewer_serving_copies_or_a_group_two_replicas_short(
+        steps in prop::collection::vec((0..9u8, 0..64usize, 0..12usize), 0..200),
+    ) {
+        let mut cluster = with_spares();
+        for (kind, nth, node) in steps {
+            let any = cluster.peers().cycle().nth(nth).unwrap();
+            let moving = cluster.moves().iter().cycle().nth(nth).map_or(any, |it| it.role);
+            let change = match kind {
+                0 => [Change::Dismiss, Change::Keep, Change::Remove][nth % 3](node),
+                1 => Change::Abandon(moving),
+                2..5 => Change::Advance(moving),
+                _ => Change::Queue { role: any, to: node, is_repair: kind == 5 },
+            };
+            let before = cluster.config.clone();
+            if cluster.apply(&change).is_err() {
+                prop_assert_eq!(&before, &cluster.config);
+            }
+            cluster.check().unwrap();
+            for peer in cluster.peers() {
+                let alike = cluster.holders(peer.region(), peer.into());
+                let running = alike.filter(|it| !cluster.is_draining(*it));
+                if peer.lane().is_some() {
+                    let is_settled = |it: &Peer| !cluster.move_of(*it).is_some_and(Move::has_begun);
+                    prop_assert!(running.filter(is_settled).count() >= 2);
+                } else {
+                    prop_assert!(running.filter(|it| cluster.is_serving(*it)).count() >= 1);
+                }
+            }
+        }
+        prop_assert_eq!(Cluster::decode(&cluster.encode()).unwrap().config, cluster.config);
+    }
+}

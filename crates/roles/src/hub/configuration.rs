@@ -1,0 +1,33 @@
+//! A hub's part in changing the configuration: the merger's leader decides each amendment, and
+//! every voter tells its node of those that commit.
+
+use std::sync::Arc;
+
+use meridian_model::Cluster;
+use meridian_model::cluster::Amendment;
+use meridian_protocol::Effect;
+
+use super::Hub;
+
+impl Hub {
+    pub(super) fn amend(&mut self, amendment: &Amendment) {
+        self.merger.amend(|timeline| Some(self.cluster.amend(amendment, timeline).ok()?.encode()));
+    }
+
+    pub(super) fn announce_configuration(&mut self, effects: &mut Vec<Effect>) {
+        if let Some(logged) = self.merger.take_configured() {
+            let cluster = Arc::new(Cluster::decode(logged).expect("a leader has checked it"));
+            self.configure(Arc::clone(&cluster));
+            effects.push(Effect::Configured(cluster));
+        }
+    }
+
+    pub(super) fn configure(&mut self, cluster: Arc<Cluster>) {
+        if cluster.version() > self.cluster.version() {
+            self.router.configure(&cluster);
+            self.subscribers.configure(&cluster);
+            self.relays.cluster = Arc::clone(&cluster);
+            self.cluster = cluster;
+        }
+    }
+}
