@@ -43,7 +43,7 @@ async fn bookmarks_are_carried_handed_over_and_pruned() {
     assert_eq!(cluster.state().calls[1].1.bookmark, Some(handed));
     let bookmark = reader.bookmark().unwrap();
     let log = Some(bookmark.log.expect("it names its founding"));
-    let points = vec![LogPoint { position: cluster.nth(1), ..bookmark.points[0] }];
+    let points = [LogPoint { position: cluster.nth(1), ..bookmark.points[0] }].into();
     assert_eq!(
         bookmark,
         Bookmark { log, points, ..Bookmark::at(cluster.file.id(), cluster.nth(1)) }

@@ -5,6 +5,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::api::Error;
 use crate::codec::DecodeError;
@@ -51,14 +52,14 @@ pub struct Bookmark {
     pub position: Position,
     /// Which branch of the log that is on. There is at most one point of each timeline, so a later
     /// answer cannot hide a lost one. A gateway drops those that it finds in the log.
-    pub points: Vec<LogPoint>,
+    pub points: SmallVec<[LogPoint; 1]>,
     /// At most one block of each generation of each regional log.
     pub unmerged: Vec<SealedBlock>,
 }
 
 impl Bookmark {
     pub fn at(cluster: ClusterId, position: Position) -> Self {
-        Self { cluster, log: None, position, points: Vec::new(), unmerged: Vec::new() }
+        Self { cluster, log: None, position, points: SmallVec::new(), unmerged: Vec::new() }
     }
 
     /// Whether it is small enough to have come from an answer.
@@ -104,7 +105,7 @@ impl Bookmark {
 
 impl fmt::Display for Bookmark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&codec::to_text(Format::Bookmark, self))
+        codec::as_text(Format::Bookmark, self).fmt(f)
     }
 }
 

@@ -3,6 +3,9 @@
 //! [`encode`] adds no header or checksum, so use it inside a container that has both. [`seal`]
 //! makes such a container.
 
+use std::cell::Cell;
+use std::fmt;
+
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -33,6 +36,20 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     buffer.into()
 }
 
+/// Lends an empty buffer, which the thread keeps for the next use unless it has grown large.
+#[inline]
+pub(crate) fn with_scratch<T>(work: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+    const KEPT_BYTES: usize = 16 << 10;
+    thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
+    let mut buffer = SCRATCH.take();
+    let result = work(&mut buffer);
+    if buffer.len() <= KEPT_BYTES {
+        buffer.clear();
+        SCRATCH.set(buffer);
+    }
+    result
+}
+
 pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {
     postcard::experimental::serialized_size(value).expect("counting bytes cannot fail")
 }
@@ -56,18 +73,32 @@ pub fn take<'a, T: Deserialize<'a>>(rest: &mut &'a [u8]) -> Result<T, DecodeErro
     Ok(value)
 }
 
+/// [`take`] for a string or a byte string. It is quicker, since a short one's length is one byte.
+#[inline]
+pub fn take_bytes<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
+    match **rest {
+        [length @ ..0x80, ..] => Some(&rest.split_off(..=usize::from(length))?[1..]),
+        [] => None,
+        _ => take(rest).ok(),
+    }
+}
+
 /// Encodes `value` between its format's header and a checksum.
 ///
 /// No version may move the first byte or change the checksum, since that is how other builds tell
 /// an unknown version from corruption.
 pub fn seal<T: Serialize + ?Sized>(format: Format, value: &T) -> Vec<u8> {
-    // Room for a bookmark, which every call seals.
-    let mut buffer = Vec::with_capacity(64);
-    buffer.extend(format.header());
-    encode_into(value, &mut buffer);
-    let checksum = crc32c::crc32c(&buffer);
-    buffer.extend_from_slice(&checksum.to_le_bytes());
+    let mut buffer = Vec::new();
+    seal_into(format, value, &mut buffer);
     buffer
+}
+
+/// `buffer` must be empty.
+fn seal_into<T: Serialize + ?Sized>(format: Format, value: &T, buffer: &mut Vec<u8>) {
+    buffer.extend(format.header());
+    encode_into(value, buffer);
+    let checksum = crc32c::crc32c(buffer);
+    buffer.extend_from_slice(&checksum.to_le_bytes());
 }
 
 pub fn unseal<'a, T: Deserialize<'a>>(format: Format, bytes: &'a [u8]) -> Result<T, DecodeError> {
@@ -79,21 +110,36 @@ pub fn unseal<'a, T: Deserialize<'a>>(format: Format, bytes: &'a [u8]) -> Result
 }
 
 /// [`seal`], in hexadecimal, for tokens that pass through clients.
-pub fn to_text<T: Serialize>(format: Format, value: &T) -> String {
+pub fn as_text<T: Serialize>(format: Format, value: &T) -> impl fmt::Display {
     const DIGITS: &[u8; 16] = b"0123456789abcdef";
-    let digits = |byte: &u8| [byte >> 4, byte & 15].map(|nibble| DIGITS[usize::from(nibble)]);
-    let pairs = Vec::from_iter(seal(format, value).iter().map(digits));
-    String::from_utf8(pairs.into_flattened()).expect("digits are ASCII")
+    fmt::from_fn(move |f| {
+        with_scratch(|buffer| {
+            seal_into(format, value, buffer);
+            let length = buffer.len();
+            buffer.resize(3 * length, 0);
+            let (sealed, text) = buffer.split_at_mut(length);
+            for (byte, pair) in sealed.iter().zip(text.as_chunks_mut().0) {
+                *pair = [DIGITS[usize::from(byte >> 4)], DIGITS[usize::from(byte & 15)]];
+            }
+            f.write_str(str::from_utf8(text).expect("digits are ASCII"))
+        })
+    })
+}
+
+pub fn to_text<T: Serialize>(format: Format, value: &T) -> String {
+    as_text(format, value).to_string()
 }
 
 pub fn from_text<T: DeserializeOwned>(format: Format, text: &str) -> Result<T, DecodeError> {
     let (pairs, []) = text.as_bytes().as_chunks() else { return Err(DecodeError::Malformed) };
     let nibble = |digit: u8| char::from(digit).to_digit(16).ok_or(DecodeError::Malformed);
-    let mut bytes = vec![0; pairs.len()];
-    for (byte, [high, low]) in bytes.iter_mut().zip(pairs) {
-        *byte = (nibble(*high)? << 4 | nibble(*low)?) as u8;
-    }
-    unseal(format, &bytes)
+    with_scratch(|bytes| {
+        bytes.resize(pairs.len(), 0);
+        for (byte, [high, low]) in bytes.iter_mut().zip(pairs) {
+            *byte = (nibble(*high)? << 4 | nibble(*low)?) as u8;
+        }
+        unseal(format, bytes)
+    })
 }
 
 /// A hash of the value's encoding, the same on every machine.

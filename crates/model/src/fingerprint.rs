@@ -34,9 +34,10 @@ impl Fingerprint {
     }
 
     fn of(request: &impl Serialize) -> Self {
-        let mut encoding = Vec::with_capacity(512);
-        codec::encode_into(request, &mut encoding);
-        Self(*Sha256::digest(&encoding).first_chunk().expect("a digest has 32 bytes"))
+        codec::with_scratch(|encoding| {
+            codec::encode_into(request, encoding);
+            Self(*Sha256::digest(encoding).first_chunk().expect("a digest has 32 bytes"))
+        })
     }
 }
 

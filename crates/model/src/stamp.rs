@@ -35,7 +35,7 @@ pub struct LogExtent {
 
 impl fmt::Display for Stamp {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&codec::to_text(Format::Stamp, self))
+        codec::as_text(Format::Stamp, self).fmt(f)
     }
 }
 

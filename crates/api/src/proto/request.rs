@@ -1,5 +1,6 @@
 //! The requests of `service.proto`.
 
+use std::io::Write;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -190,9 +191,24 @@ fn read_bookmark(request: &ProtoReader<'_>) -> Decoded<Option<Bookmark>> {
 
 message!(PlainWrite { entity = 1, changes = 2, idempotency_key = 12 });
 
+/// A type whose text is opaque to clients. Every answer has two, so they are spelled in place.
+macro_rules! spelled {
+    ($($type:ty),*) => {$(
+        impl ProtoField<'_> for $type {
+            fn put(&self, number: usize, out: &mut ProtoWriter<'_>) {
+                out.embed(number, |out| write!(out.bytes, "{self}").expect("a Vec takes any text"));
+            }
+
+            fn get(message: &ProtoReader<'_>, number: usize) -> Decoded<Self> {
+                Ok(message.get::<&str>(number)?.parse()?)
+            }
+        }
+    )*};
+}
+
+spelled!(Bookmark, Stamp);
+
 encoded_as! {
-    Bookmark as &str: Bookmark::to_string, |it| Ok(it.parse()?);
-    Stamp as &str: Stamp::to_string, |it| Ok(it.parse()?);
     PageToken as String: |it| it.0.as_str(), |it| Ok(PageToken(it));
     Ack as u64: |it| u64::from(*it == Ack::Regional), |it| match it {
         0 => Ok(Ack::Global),
