@@ -32,6 +32,6 @@ pub use certifier::Certifier;
 pub use evaluate::{AbortReason, InputValues};
 pub use filter::{FILTER_BYTES, WriteFilter};
 pub use formats::describe_formats;
-pub use screen::Screen;
+pub use screen::{PlacedBatch, Screen};
 pub use turns::{TURNS_BYTES, TurnScheduler, TurnSignals};
 pub use window::{ConflictWindow, WindowSize};

@@ -40,7 +40,7 @@ pub use layout::{BlockHeader, PositionedProposal, ProposalBatch, lay_out};
 pub use merge_lag::MergeLagDetector;
 pub use merger::{MAX_FOLD_BYTES, Merger, RegionLog};
 pub use sequencer::{PROPOSALS_BYTES, Sequencer};
-pub use stripe::{LEADER_BYTES, MAX_GROWTH_BYTES, StripeLog, dedup_snapshot};
+pub use stripe::{LEADER_BYTES, MAX_GROWTH_BYTES, StripeLog, UNPACKED_BYTES, dedup_snapshot};
 
 /// Encodes a record for a group to propose.
 fn record(value: &impl serde::Serialize) -> Vec<u8> {

@@ -190,6 +190,13 @@ impl Changes {
         ChangeDecoder::new(bytes)
     }
 
+    /// Finds each change in such bytes, in a time that does not depend on the sizes of its name and value.
+    #[inline]
+    pub fn split(bytes: &[u8]) -> impl Iterator<Item = RawChange<'_>> + Clone {
+        let mut rest = bytes;
+        std::iter::from_fn(move || RawChange::take(bytes.len() - rest.len(), &mut rest))
+    }
+
     /// `None` if the attribute is left alone, and `Some(None)` if it is removed.
     pub fn get(&self, attribute: &str) -> Option<Option<ValueRef<'_>>> {
         self.iter().find_map(|(name, value)| (name == attribute).then_some(value))
@@ -228,6 +235,37 @@ impl Changes {
         decoder.by_ref().for_each(drop);
         let is_whole = decoder.rest.is_empty();
         is_whole.then_some(Self(ChangeBytes::Shared(bytes))).ok_or(codec::DecodeError::Malformed)
+    }
+}
+
+/// One of some [`Changes`], with no text checked and its value still encoded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RawChange<'a> {
+    /// Where its encoding starts.
+    pub offset: usize,
+    pub name: &'a [u8],
+    /// An `Option<ValueRef>`.
+    pub value: &'a [u8],
+}
+
+impl<'a> RawChange<'a> {
+    #[inline]
+    fn take(offset: usize, rest: &mut &'a [u8]) -> Option<Self> {
+        let name = codec::take_bytes(rest)?;
+        let value = *rest;
+        if let Some(text) = value.strip_prefix(ChangeDecoder::SOME_STRING.as_bytes()) {
+            *rest = text;
+            codec::take_bytes(rest)?;
+        } else if codec::take(rest).ok()? {
+            // By the variants of `ValueRef`.
+            match codec::take::<u32>(rest).ok()? {
+                0 | 4 => _ = codec::take_bytes(rest)?,
+                1 | 3 => _ = codec::take::<u64>(rest).ok()?,
+                2 => _ = codec::take::<f64>(rest).ok()?,
+                _ => return None,
+            }
+        }
+        Some(Self { offset, name, value: &value[..value.len() - rest.len()] })
     }
 }
 
@@ -282,11 +320,12 @@ impl<'a> Iterator for ChangeDecoder<'a> {
 
 impl<'a, N: AsRef<str>> FromIterator<(N, Option<ValueRef<'a>>)> for Changes {
     fn from_iter<I: IntoIterator<Item = (N, Option<ValueRef<'a>>)>>(changes: I) -> Self {
-        let mut packed = Vec::with_capacity(512);
-        for (name, value) in changes {
-            codec::encode_into(&(name.as_ref(), value), &mut packed);
-        }
-        Self::copy_logged_bytes(&packed)
+        codec::with_scratch(|packed| {
+            for (name, value) in changes {
+                codec::encode_into(&(name.as_ref(), value), packed);
+            }
+            Self::copy_logged_bytes(packed)
+        })
     }
 }
 

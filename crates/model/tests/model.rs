@@ -130,12 +130,16 @@ proptest! {
 
     #[test]
     fn changes_are_written_and_read_as_the_codec_would_even_when_damaged(
-        pairs in prop::collection::vec(("[aé]{0,3}", 0..6u8, "[a€\\x00\\x01]{0,3}|a{126,130}"), 0..5),
+        pairs in prop::collection::vec(("[aé]{0,3}", 0..10u8, "[a€\\x00\\x01]{0,3}|a{126,130}"), 0..5),
         damage in prop::option::of((any::<prop::sample::Index>(), 0..5u8)),
     ) {
         let value = |kind, text| match kind {
             0 => None,
             1 => Some(ValueRef::Integer(3)),
+            6 => Some(ValueRef::Integer(i64::MIN)),
+            7 => Some(ValueRef::Float(-1.5)),
+            8 => Some(ValueRef::Boolean(true)),
+            9 => Some(ValueRef::Bytes(str::as_bytes(text))),
             _ => Some(ValueRef::String(text)),
         };
         let changes: Changes = pairs.iter().map(|(name, kind, text)| (name, value(*kind, text))).collect();
@@ -148,6 +152,15 @@ proptest! {
             *at.get_mut(&mut bytes) = byte;
         }
         let read = Changes::from_bytes(bytes.clone().into()).ok();
+        if let Some(read) = &read {
+            let split = Changes::split(&bytes).map(|it| (it.offset, it.name, codec::decode::<Option<ValueRef>>(it.value).unwrap()));
+            let whole = Changes::split(&bytes).zip(read.iter()).map(|(it, (name, value))| {
+                assert_eq!(codec::decode_prefix(&bytes[it.offset..]), Ok(name));
+                (it.offset, name.as_bytes(), value)
+            });
+            prop_assert_eq!(split.clone().count(), read.iter().count());
+            prop_assert_eq!(format!("{:?}", Vec::from_iter(split)), format!("{:?}", Vec::from_iter(whole)));
+        }
         // As text, since damage can make a float that is not equal to itself.
         let read = format!("{:?}", read.as_ref().map(|it| it.iter().collect::<Vec<_>>()));
         prop_assert_eq!(read, format!("{:?}", changes_one_by_one(&bytes)));

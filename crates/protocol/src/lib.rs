@@ -21,6 +21,7 @@ pub mod status;
 pub mod timing;
 mod trouble;
 pub mod turns;
+mod unpacked;
 pub mod work;
 
 pub use fitness::{Advantage, Fitness, Obstacles};
@@ -37,3 +38,4 @@ pub use outline::BatchOutline;
 pub use preemption::Preemption;
 pub use role::{AdminCommand, BootId, DateStep, Effect, Input, Role, SendTo};
 pub use trouble::Trouble;
+pub use unpacked::{UnpackedBatch, WriteSlice};

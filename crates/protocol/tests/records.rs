@@ -4,6 +4,7 @@ use meridian_model::api::IdempotencyKey;
 use meridian_model::{
     Fingerprint, FoldNumber, LogId, LogTime, Position, RequestId, Timeline, ValueRef, codec,
 };
+use meridian_protocol::UnpackedBatch;
 use meridian_protocol::records::*;
 
 const TIME: LogTime = LogTime::from_micros(300);
@@ -26,12 +27,13 @@ fn a_borrowed_write_is_the_write_that_was_packed() {
     );
     assert_eq!(read_prefix::<LogTime>(&record), TIME);
 
-    let data = Batch::unpack(&record);
-    let borrowed = Batch::open(&data).1[0];
-    let (idempotency_key, write) = (borrowed.idempotency_key(), borrowed.write(&data));
+    let batch = UnpackedBatch::of(&record);
+    let [write] = Vec::from_iter(batch.writes())[..] else { panic!("{batch:?}") };
+    assert_eq!(write.idempotency_key(), packed.idempotency_key);
+    assert_eq!(write.id(), (codec::RawBytes(b"c"), 9));
     assert_eq!(
-        BatchedWrite { idempotency_key, entity: write.entity, changes: write.changes },
-        packed
+        [write.entity, write.changes],
+        [packed.entity.as_bytes(), packed.changes.as_bytes()]
     );
 }
 

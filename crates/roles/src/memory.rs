@@ -5,13 +5,15 @@
 //! decides answers, and so must be the same everywhere.
 
 use meridian_certifier::{FILTER_BYTES, TURNS_BYTES};
-use meridian_log::{LEADER_BYTES, MAX_FOLD_BYTES, MAX_GROWTH_BYTES, PROPOSALS_BYTES};
+use meridian_log::{
+    LEADER_BYTES, MAX_FOLD_BYTES, MAX_GROWTH_BYTES, PROPOSALS_BYTES, UNPACKED_BYTES,
+};
 use meridian_replication::{EARLY_BYTES, GATED_APPENDS, SESSIONS_BYTES, Tape};
 
 use crate::RoleBudget;
 use crate::hub::certifier_driver::{CERTIFICATIONS_WEIGHT, COPIES_BYTES, FOUND_BYTES};
 use crate::hub::{FOLDS_MESSAGE_BYTES, commit_batches};
-use crate::stripe::{feed, screening, unpacked};
+use crate::stripe::{feed, screening};
 
 /// A dedup table as a checkpoint, which has no pointers and short numbers.
 const CHECKPOINT_BYTES: usize = SESSIONS_BYTES / 2;
@@ -41,7 +43,7 @@ impl RoleBudget {
         // Each region's batches with their checkpoint or dedup snapshot, and the commit batches.
         let tapes = self.tape_memory() * (regions + 1) + CHECKPOINT_BYTES * regions;
         // A batch that is kept unpacked keeps its record too.
-        let caches = 2 * unpacked::BYTES + feed::CACHED_BYTES;
+        let caches = 2 * UNPACKED_BYTES + feed::CACHED_BYTES;
         (tapes + SESSIONS_BYTES + LEADER_BYTES + screening::PARKED_BYTES + caches) as u64
     }
 

@@ -1,6 +1,6 @@
 //! The conflict index: the last few seconds of committed writes, searchable by entity and by field.
 //!
-//! The certifier keeps one for transactions' writes, and each screen keeps one for plain writes.
+//! The certifier keeps one for transactions' writes. Plain writes are in the [screens](crate::Screen).
 //!
 //! **What a search finds, and what it is charged, depend only on the writes to its entity between
 //! its two positions.** So they are the same whatever else an index holds, and whenever it started.
@@ -152,18 +152,6 @@ impl RecentWrites {
     pub(crate) fn forget_through(&mut self, through: Position) {
         self.fields.forget_through(self.last_field_through(through));
         self.writes.forget_through(self.writes.last_where(|link| link.position <= through));
-    }
-
-    /// Undoes the writes from position `first` on.
-    pub(crate) fn roll_back(&mut self, first: Position) {
-        while self.last_position() >= Some(first) {
-            let WriteLink { write, previous, .. } = self.writes.pop();
-            self.write_heads[self.chain_of(&write.entity)] = previous;
-            for (key, _) in Vec::from_iter(fields_of(&write)).into_iter().rev() {
-                let number = self.fields.last();
-                self.field_heads[self.hash(key).0] = self.fields.pop().previous(number);
-            }
-        }
     }
 
     /// Brings the head of the entity's chain into the processor's cache.

@@ -49,13 +49,6 @@ impl<T> Pages<T> {
         self.last
     }
 
-    pub(super) fn pop(&mut self) -> T {
-        assert!(self.last > self.forgotten, "only an item that is held can be taken back");
-        self.pages.pop_back_if(|page| page.is_empty());
-        self.last -= 1;
-        self.pages.back_mut().and_then(Vec::pop).expect("there is a last")
-    }
-
     pub(super) fn forget_through(&mut self, number: Number) {
         self.forgotten = number.clamp(self.forgotten, self.last);
         while self.forgotten - self.dropped >= PAGE as u64 {

@@ -68,7 +68,7 @@ fn random_write(rng: &mut Pcg64Mcg, entity: &str) -> Write {
 
 /// With one chain, all entities collide, and the tags of some fields do too.
 #[test]
-fn it_agrees_with_a_list_through_forgetting_and_rolling_back() {
+fn it_agrees_with_a_list_through_forgetting() {
     for (chains, entities) in [(1, 40), (16, 3), (CHAINS, 30), (CHAINS, 3_000)] {
         let (mut rng, mut recent) =
             (Pcg64Mcg::seed_from_u64(entities), RecentWrites::with_chains(chains));
@@ -80,11 +80,6 @@ fn it_agrees_with_a_list_through_forgetting_and_rolling_back() {
             let (near, far) = (back(reach / 5), back(reach * 3 / 2));
             let (after, before) = (back(reach), back(reach / 3).next());
             match rng.random_range(0..2_000) {
-                0..3 => {
-                    recent.roll_back(near.next());
-                    list.retain(|(position, _)| *position <= near);
-                    last = near;
-                }
                 3 => {
                     recent.forget_through(far);
                     list.retain(|(position, _)| *position > far);

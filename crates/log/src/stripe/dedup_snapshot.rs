@@ -7,6 +7,7 @@
 
 use bytes::Bytes;
 use meridian_model::{BatchNumber, codec};
+use meridian_protocol::UnpackedBatch;
 use meridian_protocol::records::{BatchRun, StripeLength};
 use meridian_replication::{CommittedTape, DedupResult, IDS_KEPT_FOR};
 
@@ -52,12 +53,16 @@ impl DedupSnapshotBuilder {
         let enough = self.state.length.bytes.saturating_add(bytes);
         while self.state.length.batches < self.through && self.state.length.bytes < enough {
             let batch = batches.get(self.state.length.batches.next())?;
-            self.state.apply(&batch, IDS_KEPT_FOR, |dedup, time, write, location| {
-                let key = &write.idempotency_key();
-                if matches!(dedup.lookup(key), DedupResult::New | DedupResult::TooOld) {
-                    dedup.insert(time, key, location);
-                }
-            });
+            self.state.apply(
+                (&batch, &UnpackedBatch::of(&batch)),
+                IDS_KEPT_FOR,
+                |dedup, time, write, location| {
+                    let key = &write.idempotency_key();
+                    if matches!(dedup.lookup(key), DedupResult::New | DedupResult::TooOld) {
+                        dedup.insert(time, key, location);
+                    }
+                },
+            );
         }
         Some(self.state.length.batches >= self.through)
     }

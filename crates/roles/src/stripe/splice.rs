@@ -1,14 +1,16 @@
 //! Joins a commit batch and its batches into feed records.
 //!
-//! Every write passes through here, so it is decoded once for all the shards, and its bytes are
-//! copied straight from one encoding into the other. The test compares this with the obvious way.
+//! Every write passes through here, so it is not decoded: its bytes are copied straight from one
+//! encoding into the other. The test compares this with the obvious way.
 
 use std::cell::LazyCell;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use meridian_model::codec::{self, RawBytes, Trailing};
 use meridian_model::{Bucket, Buckets, Date, LogTime, Position, Region, RequestId};
-use meridian_protocol::records::{Batch, BatchRun, BatchedWriteRef, LogHash, Watermark};
+use meridian_protocol::records::{BatchRun, LogHash, Watermark};
+use meridian_protocol::{UnpackedBatch, WriteSlice};
 use serde::{Deserialize, Serialize};
 
 /// What the start of a record takes at most, besides its import; and each piece, besides its strings.
@@ -53,16 +55,16 @@ type SplicePart<'a> = (EntryHeader<'a>, RawWrite<'a>);
 /// The encoding of the `FeedBatch` for each of `shards`: the first, and as many more as fit in `most_bytes`.
 pub(super) fn splice(
     commit_batch: &[u8],
-    batches: impl Fn(&BatchRun) -> Vec<Bytes>,
+    batches: impl Fn(&BatchRun) -> Vec<Arc<UnpackedBatch>>,
     shards: &[Buckets],
     most_bytes: usize,
 ) -> Vec<Bytes> {
     let RawCommitBatch { after, through, parent, hash, time, runs, entries, import, date, .. } =
         codec::decode(commit_batch).expect("a tape holds records of one type");
-    let batches: Vec<Vec<Bytes>> = runs.iter().map(batches).collect();
+    let batches = Vec::from_iter(runs.iter().map(batches));
     let mut parts = Vec::with_capacity(runs.iter().map(|run| run.growth.writes() as usize).sum());
     for (run, batches) in runs.iter().zip(&batches) {
-        let updates = batches.iter().flat_map(|batch| Batch::open(batch).1);
+        let updates = batches.iter().flat_map(|batch| batch.writes());
         let part = |(position, update)| plain(Position(position), run.origin.region, update);
         parts.extend((run.first.0..).zip(updates).map(part));
     }
@@ -95,9 +97,9 @@ fn encode(start: impl Serialize, parts: &[&SplicePart<'_>]) -> Bytes {
     record.into()
 }
 
-fn plain(position: Position, origin: Region, update: BatchedWriteRef<'_>) -> SplicePart<'_> {
-    let BatchedWriteRef { key, entity, changes } = update;
-    let id @ (RawBytes(client), _) = key.id;
+fn plain(position: Position, origin: Region, write: WriteSlice<'_>) -> SplicePart<'_> {
+    let (entity, changes) = (RawBytes(write.entity), RawBytes(write.changes));
+    let id @ (RawBytes(client), _) = write.id();
     let is_public = client.first() != Some(&(RequestId::GATEWAY_PREFIX as u8));
     let header = EntryHeader { position, origin, id: is_public.then_some(id) };
     (header, RawWrite { entity, removed: false, changes })
@@ -112,7 +114,7 @@ fn size((header, write): &SplicePart<'_>) -> usize {
 mod tests {
     use meridian_model::api::IdempotencyKey;
     use meridian_model::{Entry, Origin, Stripe, ValueRef, Write};
-    use meridian_protocol::records::{BatchedWrite, CommitBatch, FeedBatch, StripeGrowth};
+    use meridian_protocol::records::{Batch, BatchedWrite, CommitBatch, FeedBatch, StripeGrowth};
 
     use super::*;
 
@@ -138,7 +140,7 @@ mod tests {
                 BatchedWrite { idempotency_key: IdempotencyKey::new(id(n), 3), entity, changes }
             };
             let updates = (first..first + 5).map(update).collect();
-            codec::encode(&Batch { time: LogTime::ZERO, updates })
+            Arc::new(UnpackedBatch::from(&Batch { time: LogTime::ZERO, updates }))
         };
         let growth =
             StripeGrowth { stripe: Stripe(0), from: Default::default(), to: Default::default() };
@@ -155,7 +157,7 @@ mod tests {
         };
         let shards = [Buckets::part(0, 2), Buckets::ALL, Buckets::part(5, 9)];
         let batches =
-            |run: &BatchRun| vec![batch(run.first.0), Bytes::new(), batch(run.first.0 + 5)];
+            |run: &BatchRun| vec![batch(run.first.0), Arc::default(), batch(run.first.0 + 5)];
         let [first, all] = [0, 1 << 20]
             .map(|bytes| splice(&codec::encode(&commit_batch), batches, &shards, bytes));
         assert_eq!((&first[..], all.len()), (&all[..1], shards.len()));

@@ -8,11 +8,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use bytes::Bytes;
-use meridian_certifier::Screen;
-use meridian_model::{FoldNumber, Instant, Peer, Position, Write, cost};
+use meridian_certifier::{PlacedBatch, Screen};
+use meridian_model::{FoldNumber, Instant, Peer, cost};
 use meridian_protocol::planted::Bug;
-use meridian_protocol::records::{Batch, BatchRun, CommitBatch, Watermark};
+use meridian_protocol::records::{BatchRun, CommitBatch, Watermark};
 use meridian_protocol::{Effect, Message, ScreenRequest, ScreenResponse, SendTo};
 
 use super::{Availability, RegionBatches};
@@ -155,13 +154,14 @@ fn roll_back(screen: &mut Screen, speculations: &mut VecDeque<Vec<BatchRun>>, ke
 fn apply_runs(screen: &mut Screen, runs: &[BatchRun], batches: &RegionBatches) -> bool {
     let is_held = batches.availability(runs) == Availability::Held;
     if is_held {
-        let writes = |batch: Bytes| -> Vec<Write> {
-            Batch::open(&batch).1.iter().map(|update| update.write(&batch)).collect()
-        };
         // A fold that lost to an epoch's end may name batches that are longer in the next epoch.
         let placed = |run: &BatchRun| {
-            let positions = (run.first.0..).map(Position).take(run.growth.writes() as usize);
-            positions.zip(batches.in_run(run).flat_map(writes))
+            let (mut next, mut left) = (run.first, run.growth.writes() as usize);
+            batches.in_run(run).map(move |batch| {
+                let (first, writes) = (next, batch.writes().len().min(left));
+                (next, left) = (first + writes as u64, left - writes);
+                PlacedBatch { first, writes, batch }
+            })
         };
         screen.advance(runs.iter().flat_map(placed));
     }
