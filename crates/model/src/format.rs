@@ -71,7 +71,7 @@ impl Format {
             Self::Log => ("log", 6..=6),
             Self::Folder => ("folder", 5..=5),
             Self::Tables => ("tables", 4..=4),
-            Self::Store(StoreKind::Kv) => ("kv", 6..=6),
+            Self::Store(StoreKind::Kv) => ("kv", 6..=7),
             Self::Store(StoreKind::Index) => ("index", 7..=7),
             Self::Store(StoreKind::Archive) => ("archive", 6..=7),
             Self::Store(StoreKind::Stream) => ("stream", 6..=7),

@@ -53,6 +53,9 @@ pub struct Tuning {
     pub chunk_bytes: usize,
     /// A key-value copy gives each attribute of a larger entity a row of its own.
     pub split_bytes: usize,
+    /// Each time that such an entity has lost attributes of this weight, about two thousand of them,
+    /// some of those that are left are copied to where a whole read need not pass the tombstones.
+    pub live_view_bytes: usize,
     /// Seeds random choices, so that no client can predict them.
     pub seed: u64,
     /// See [`EngineTuning::append_only_from`].
@@ -74,6 +77,7 @@ impl Tuning {
             table_bytes: (memory / 12).clamp(8 << 20, 32 << 20),
             chunk_bytes: 512 << 10,
             split_bytes: 64 << 10,
+            live_view_bytes: 256 << 10,
             seed: 0,
             append_only_from: RESERVED,
             index: IndexTuning::within(memory),
@@ -124,6 +128,8 @@ impl Tuning {
             table_bytes: 4 << 10,
             chunk_bytes: 512,
             split_bytes: 256,
+            // Any less, and whole reads of small entities would leave out tombstones.
+            live_view_bytes: 256 << 10,
             seed: 0,
             append_only_from: RESERVED,
             index: IndexTuning::tiny(),

@@ -1,6 +1,8 @@
 //! What the key-value store must do beyond the contract: stay small, stay quick, detect corruption.
 
 mod common;
+#[path = "kv/queues.rs"]
+mod queues;
 
 use std::fs;
 use std::path::Path;

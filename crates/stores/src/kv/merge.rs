@@ -52,6 +52,7 @@ pub(super) struct RowMerger {
     /// The cost of the rows so far, for a [`QueryMeter`](crate::QueryMeter).
     pub(super) work: usize,
     pub(super) split: Option<SplitId>,
+    pub(super) live_view: Option<SplitId>,
     pub(super) removed_at: Option<Position>,
     /// An image has been seen, so older rows do not matter.
     has_image: bool,
@@ -75,6 +76,7 @@ impl RowMerger {
     ) -> Result<(), DecodeError> {
         let mut row = EntityRow::parse(position, value)?;
         (self.has_image, self.removed_at, self.split) = (row.is_image(), row.removed_at, row.split);
+        self.live_view = row.live_view;
         self.work += ITEM_WORK + value.len();
         while let Some(RawCell { attribute, version, whole, .. }) = row.next_cell()? {
             let wins = match attribute {
@@ -118,6 +120,7 @@ impl RowMerger {
 
     pub(super) fn clear(&mut self) {
         self.resolved = ResolvedAttributes::default();
+        self.live_view = None;
         self.cells.clear();
         self.winners.clear();
         (self.removed_at, self.split, self.has_image, self.work) = (None, None, false, 0);

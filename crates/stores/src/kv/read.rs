@@ -71,7 +71,9 @@ impl Kv {
                     wanted = SelectedNames::new(&asked[nth].1);
                 }
                 found.begin_entity(nth);
-                match merge.split {
+                let live_view =
+                    merge.live_view.filter(|_| wanted.names().is_none() && found.forgo_removals());
+                match live_view.or(merge.split) {
                     None => self.take(&mut merge, &wanted, &mut found)?,
                     Some(split) => self.get_split(view, split, &wanted, &mut found)?,
                 }
@@ -148,7 +150,7 @@ impl Kv {
                 })?;
                 Ok::<_, AnswerError>(page.is_full())
             };
-            match walk.merge.split {
+            match walk.merge.live_view.or(walk.merge.split) {
                 None => _ = add(&mut walk.merge)?,
                 Some(split) => {
                     let mut inside = self.walk_attributes(view, split, past)?;
@@ -210,12 +212,12 @@ impl Kv {
 }
 
 /// Iterates over entities, or the attributes of split ones, as of one position.
-struct EntityIterator<'a> {
+pub(super) struct EntityIterator<'a> {
     rows: Peekable<Rows>,
     at: Position,
     meter: &'a QueryMeter,
     /// The rows of the key that was last returned.
-    merge: RowMerger,
+    pub(super) merge: RowMerger,
     /// The number of rows read so far.
     passed: u64,
 }
@@ -224,12 +226,18 @@ impl<'a> EntityIterator<'a> {
     /// `rows` is a snapshot, so the iteration may continue after the horizon passes its position.
     fn new(rows: Rows, view: &'a QueryView<'_>) -> AnswerResult<Self> {
         view.check(view.at)?;
-        let (at, meter) = (view.at, view.meter);
-        Ok(Self { rows: rows.peekable(), at, meter, merge: RowMerger::default(), passed: 0 })
+        Ok(Self::over(rows, view.at, view.meter))
+    }
+
+    pub(super) fn over(rows: Rows, at: Position, meter: &'a QueryMeter) -> Self {
+        Self { rows: rows.peekable(), at, meter, merge: RowMerger::default(), passed: 0 }
     }
 
     /// For a key that is not `wanted`, `merge` is left empty.
-    fn next_key(&mut self, wanted: impl Fn(&[u8]) -> bool) -> AnswerResult<Option<Slice>> {
+    pub(super) fn next_key(
+        &mut self,
+        wanted: impl Fn(&[u8]) -> bool,
+    ) -> AnswerResult<Option<Slice>> {
         let Some(first) = self.rows.peek() else { return Ok(None) };
         let key = first.as_ref().map_err(Clone::clone)?.key.clone();
         let is_wanted = wanted(&key);

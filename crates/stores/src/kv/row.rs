@@ -9,6 +9,7 @@
 //! image   1  removed_at?  cell*          all written at this position; hides older rows
 //! image   2  removed_at?  (age, cell)*   the same, with each version given by its age
 //! image   3  removed_at?  number         from here on, each attribute has a row of its own
+//! image   4  removed_at?  split  split   the same, with a second split that is a `live_view`
 //! cell    4 * column + form  name?  value?
 //! ```
 //!
@@ -32,6 +33,7 @@ const DELTA: u8 = 0;
 const FRESH_IMAGE: u8 = 1;
 const IMAGE: u8 = 2;
 const SPLIT_IMAGE: u8 = 3;
+const VIEWED_IMAGE: u8 = 4;
 
 pub(super) fn write_key(entity: &str, into: &mut Vec<u8>) {
     into.clear();
@@ -93,6 +95,16 @@ pub(super) fn write_split_image(removed_at: Option<Position>, split: SplitId, in
     codec::encode_into(&(SPLIT_IMAGE, removed_at, split.number), into);
 }
 
+/// `splits` are the entity's first, and its live view.
+pub(super) fn write_viewed_image(
+    removed_at: Option<Position>,
+    splits: [SplitId; 2],
+    into: &mut Vec<u8>,
+) {
+    into.clear();
+    codec::encode_into(&(VIEWED_IMAGE, removed_at, splits.map(|it| (it.at, it.number))), into);
+}
+
 #[derive(Clone, Copy)]
 pub(super) enum AttributeRef<'a> {
     /// Below [`COLUMNS`].
@@ -149,6 +161,7 @@ pub(super) struct EntityRow<'a> {
     pub(super) removed_at: Option<Position>,
     /// Set if this is the image of a split entity, whose attributes have their own rows.
     pub(super) split: Option<SplitId>,
+    pub(super) live_view: Option<SplitId>,
     kind: u8,
     cells: &'a [u8],
 }
@@ -169,11 +182,15 @@ impl<'a> EntityRow<'a> {
     pub(super) fn parse(position: Position, value: &'a [u8]) -> Result<Self, DecodeError> {
         let (kind, mut cells) = value.split_first().ok_or(DecodeError::Malformed)?;
         let removed_at = if *kind == DELTA { None } else { codec::take(&mut cells)? };
+        let (mut split, mut live_view) = (None, None);
         if *kind == SPLIT_IMAGE {
-            let split = Some(SplitId { at: position, number: codec::decode(cells)? });
-            return Ok(Self { position, removed_at, split, kind: *kind, cells: &[] });
+            split =
+                Some(SplitId { at: position, number: codec::decode(std::mem::take(&mut cells))? });
+        } else if *kind == VIEWED_IMAGE {
+            let ids: [_; 2] = codec::decode(std::mem::take(&mut cells))?;
+            [split, live_view] = ids.map(|(at, number)| Some(SplitId { at, number }));
         }
-        Ok(Self { position, removed_at, split: None, kind: *kind, cells })
+        Ok(Self { position, removed_at, split, live_view, kind: *kind, cells })
     }
 
     pub(super) fn is_image(&self) -> bool {

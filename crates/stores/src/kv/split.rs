@@ -15,6 +15,7 @@ use meridian_model::codec::DecodeError;
 use meridian_model::{Key, Position, UnorderedMap};
 use meridian_storage::engine::{Engine, Rows};
 
+use super::live_view::LiveViews;
 use super::row::{ATTRIBUTE, SPLIT};
 use crate::{Result, lock};
 
@@ -72,7 +73,12 @@ impl VisibleSplits {
 /// data, which is less than the engine's Bloom filters and indexes take.
 #[derive(Default)]
 pub(super) struct Splits {
-    current: UnorderedMap<Key, SplitId>,
+    pub(super) entities: UnorderedMap<Key, (SplitId, LiveViews)>,
+    pub(super) ids: SplitIds,
+}
+
+#[derive(Default)]
+pub(super) struct SplitIds {
     last: SplitId,
     pub(super) visible: VisibleSplits,
 }
@@ -81,40 +87,59 @@ impl Splits {
     pub(super) fn open(engine: &dyn Engine) -> Result<Self> {
         let mut splits = Self::default();
         for row in engine.range(&[SPLIT], &[SPLIT + 1]) {
-            let row = row?;
+            let (row, visible) = (row?, &splits.ids.visible);
             let split = SplitId::in_key(&row.key)?;
             // The newest row of each split comes first.
-            if splits.visible.contains(split) {
+            if visible.contains(split) {
                 continue;
             }
-            lock(&splits.visible.0).insert(split, row.value.is_empty().then_some(row.version));
+            lock(&visible.0).insert(split, row.value.is_empty().then_some(row.version));
             if !row.value.is_empty() {
                 let entity = Key::from_utf8(&*row.value).map_err(|_| DecodeError::Malformed)?;
-                splits.current.insert(entity, split);
+                // An entity's live view has a later id than its first split.
+                let entry =
+                    splits.entities.entry(entity).and_modify(|it| it.1.current = Some(split));
+                entry.or_insert((split, LiveViews::default()));
             }
         }
         Ok(splits)
     }
 
-    #[inline]
-    pub(super) fn of(&self, entity: &str) -> Option<SplitId> {
-        self.current.get(entity).copied()
-    }
-
-    pub(super) fn begin(&mut self, engine: &dyn Engine, entity: &Key, at: Position) -> SplitId {
-        let number = if self.last.at == at { self.last.number + 1 } else { 0 };
-        self.last = SplitId { at, number };
-        self.current.insert(entity.clone(), self.last);
-        lock(&self.visible.0).insert(self.last, None);
-        engine.put_version(&self.last.key(), at, entity.as_bytes());
-        self.last
+    pub(super) fn begin(
+        &mut self,
+        engine: &dyn Engine,
+        entity: &Key,
+        at: Position,
+    ) -> &mut (SplitId, LiveViews) {
+        let split = self.ids.reserve(at);
+        self.ids.record(engine, split, entity, at);
+        self.entities.entry(entity.clone()).insert_entry((split, LiveViews::default())).into_mut()
     }
 
     /// Does nothing unless the entity is split.
     pub(super) fn end(&mut self, engine: &dyn Engine, entity: &str, at: Position) {
-        if let Some(split) = self.current.remove(entity) {
-            lock(&self.visible.0).insert(split, Some(at));
-            engine.put_version(&split.key(), at, &[]);
+        if let Some((split, views)) = self.entities.remove(entity) {
+            views.ids().chain([split]).for_each(|id| self.ids.end(engine, id, at));
         }
+    }
+}
+
+impl SplitIds {
+    /// Compactions keep its rows until a restart, or for as long as it is [recorded](Self::record).
+    pub(super) fn reserve(&mut self, at: Position) -> SplitId {
+        let number = if self.last.at == at { self.last.number + 1 } else { 0 };
+        self.last = SplitId { at, number };
+        lock(&self.visible.0).insert(self.last, None);
+        self.last
+    }
+
+    pub(super) fn record(&self, engine: &dyn Engine, split: SplitId, entity: &Key, at: Position) {
+        assert!(self.visible.contains(split), "a split is reserved before it is recorded");
+        engine.put_version(&split.key(), at, entity.as_bytes());
+    }
+
+    pub(super) fn end(&self, engine: &dyn Engine, split: SplitId, at: Position) {
+        lock(&self.visible.0).insert(split, Some(at));
+        engine.put_version(&split.key(), at, &[]);
     }
 }

@@ -26,6 +26,7 @@ pub(crate) fn describe(formats: &mut impl FormatRegistry) {
     for kind in [StoreKind::Kv, StoreKind::Index, StoreKind::Stream] {
         rows(formats, kind);
     }
+    live_view(formats);
     archive(formats);
     tables(formats);
 }
@@ -41,6 +42,31 @@ fn rows(formats: &mut impl FormatRegistry, kind: StoreKind) {
         sibling.restore(&chunk).unwrap();
         if chunk.last {
             break assert_eq!(digest(&*sibling), digest(&*store));
+        }
+    }
+}
+
+/// The rows of an entity that has been split, and has then lost all its attributes but one.
+fn live_view(formats: &mut impl FormatRegistry) {
+    let tuning = Tuning { live_view_bytes: 1, ..Tuning::tiny() };
+    let spec = StoreSpec::new(&cluster(), StoreKind::Kv, Shard(0), tuning);
+    let store = meridian_stores::open(&spec, Medium::Memory(&MemoryDisk::default())).unwrap();
+    let write = |nth, names: &[&str], value| {
+        let changes = names.iter().map(|name| (name, value)).collect();
+        let writes = [Write { entity: key(0), removed: false, changes }].into();
+        Entry { writes, ..entry(Position(nth)) }
+    };
+    let value = Some(ValueRef::Bytes(&[7; 100]));
+    let entries = vec![write(1, &["a", "b", "c"], value), write(2, &["a", "b"], None)];
+    let batch = FeedBatch { through: Position(2), entries, ..FeedBatch::default() };
+    store.apply(FoldNumber(1), &[batch]).unwrap();
+    let mut checkpoint = store.checkpoint().unwrap().unwrap();
+    loop {
+        let chunk = checkpoint.next_chunk().unwrap();
+        let name = format!("live view, chunk {}", chunk.number);
+        formats.sample(Format::Store(StoreKind::Kv), &name, &chunk.data);
+        if chunk.last {
+            break;
         }
     }
 }
