@@ -73,7 +73,7 @@ impl StripeHarness {
         self.log.append(
             gateway,
             term,
-            vec![(CorrelationId(correlation_id), ack, vec![update])],
+            vec![(CorrelationId(correlation_id), ack, [update].into())],
             false,
         );
     }
