@@ -36,17 +36,16 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     buffer.into()
 }
 
-/// Lends an empty buffer, which the thread keeps for the next use unless it has grown large.
+/// Lends an empty buffer, of which the thread keeps a few kilobytes for the next use.
 #[inline]
-pub(crate) fn with_scratch<T>(work: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+pub fn with_scratch<T>(work: impl FnOnce(&mut Vec<u8>) -> T) -> T {
     const KEPT_BYTES: usize = 16 << 10;
     thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
     let mut buffer = SCRATCH.take();
     let result = work(&mut buffer);
-    if buffer.len() <= KEPT_BYTES {
-        buffer.clear();
-        SCRATCH.set(buffer);
-    }
+    buffer.clear();
+    buffer.shrink_to(KEPT_BYTES);
+    SCRATCH.set(buffer);
     result
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use meridian_model::Position;
-use meridian_model::codec::DecodeError;
+use meridian_model::codec::{self, DecodeError};
 use meridian_model::query::CellRef;
 use smallvec::SmallVec;
 
@@ -48,7 +48,6 @@ pub(super) struct RowMerger {
     /// Each cell's version, and its range in `cells`.
     winners: ShortVec<(Position, Range<usize>)>,
     cells: SmallVec<[u8; 512]>,
-    buffer: Vec<u8>,
     /// The cost of the rows so far, for a [`QueryMeter`](crate::QueryMeter).
     pub(super) work: usize,
     pub(super) split: Option<SplitId>,
@@ -96,7 +95,7 @@ impl RowMerger {
     }
 
     /// The cells in their stored form, each with its version.
-    pub(super) fn cells(&self) -> impl Iterator<Item = (Position, &[u8])> {
+    pub(super) fn cells(&self) -> impl ExactSizeIterator<Item = (Position, &[u8])> {
         self.winners.iter().map(|(version, range)| (*version, &self.cells[range.clone()]))
     }
 
@@ -113,8 +112,10 @@ impl RowMerger {
             named.extend(Some((columns.name(cell.attribute)?, cell)).filter(|it| wanted(it.0)));
         }
         named.sort_unstable_by(|(one, _), (other, _)| one.bytes().cmp(other.bytes()));
-        named.iter().try_for_each(|(name, cell)| {
-            visit((name, cell.version, columns.value(cell, &mut self.buffer)?))
+        codec::with_scratch(|buffer| {
+            named.iter().try_for_each(|(name, cell)| {
+                visit((name, cell.version, columns.value(cell, buffer)?))
+            })
         })
     }
 

@@ -89,6 +89,7 @@ impl Kv {
         wanted: &SelectedNames<'_>,
         found: &mut impl CellSink,
     ) -> AnswerResult<()> {
+        found.reserve(merge.cells().len().min(wanted.names().map_or(usize::MAX, <[_]>::len)));
         merge.unpack(&self.columns, |name| wanted.contains(name), |cell| Ok(found.push(cell)?))
     }
 

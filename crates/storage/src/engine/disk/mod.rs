@@ -38,8 +38,8 @@ use footer::FilterHash;
 use manifest::{EngineManifest, Runs};
 use memtable::Memtable;
 use merge_iterator::{BlockSources, MergeIterator};
-use meridian_model::Position;
 use meridian_model::durations;
+use meridian_model::{Position, codec};
 use picker::CompactionPicker;
 use run::SortedRun;
 use table::TableFolder;
@@ -259,7 +259,7 @@ impl Engine for DiskEngine {
         visit: VersionVisitor<'_>,
     ) -> Result<()> {
         let mut search = PointLookup::new(key, at, limits, visit);
-        self.shared.version().search(&mut search, &mut Vec::new()).map(drop)
+        codec::with_scratch(|buffer| self.shared.version().search(&mut search, buffer)).map(drop)
     }
 
     fn range(&self, start: &[u8], end: &[u8]) -> Rows {
