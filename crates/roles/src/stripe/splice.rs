@@ -12,6 +12,7 @@ use meridian_model::{Bucket, Buckets, Date, LogTime, Position, Region, RequestId
 use meridian_protocol::records::{BatchRun, LogHash, Watermark};
 use meridian_protocol::{UnpackedBatch, WriteSlice};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 /// What the start of a record takes at most, besides its import; and each piece, besides its strings.
 const START_BYTES: usize = 92;
@@ -28,7 +29,7 @@ struct RawCommitBatch<'a> {
     _horizon: Watermark,
     runs: Vec<BatchRun>,
     #[serde(borrow)]
-    entries: Vec<(EntryHeader<'a>, Vec<RawWrite<'a>>)>,
+    entries: Vec<(EntryHeader<'a>, SmallVec<[RawWrite<'a>; 2]>)>,
     import: Option<&'a str>,
     date: Trailing<Date>,
 }
@@ -62,7 +63,9 @@ pub(super) fn splice(
     let RawCommitBatch { after, through, parent, hash, time, runs, entries, import, date, .. } =
         codec::decode(commit_batch).expect("a tape holds records of one type");
     let batches = Vec::from_iter(runs.iter().map(batches));
-    let mut parts = Vec::with_capacity(runs.iter().map(|run| run.growth.writes() as usize).sum());
+    let plain_writes: usize = runs.iter().map(|run| run.growth.writes() as usize).sum();
+    let mut parts =
+        Vec::with_capacity(plain_writes + entries.iter().map(|it| it.1.len()).sum::<usize>());
     for (run, batches) in runs.iter().zip(&batches) {
         let updates = batches.iter().flat_map(|batch| batch.writes());
         let part = |(position, update)| plain(Position(position), run.origin.region, update);
