@@ -107,6 +107,7 @@ impl Metrics {
             calls: self.calls.counts(false).map(|(name, count)| (name.into(), count)).collect(),
             refusals: self.calls.counts(true).map(|(_, count)| count).sum(),
             hops: hops.into_iter().filter(|(_, it)| *it != SparseHistogram::default()).collect(),
+            thread_cpu_ms: crate::status::usage::thread_cpu_ms(),
         }
     }
 

@@ -41,7 +41,7 @@ pub struct NodeStatus {
     pub tallies: Option<ConsoleCounters>,
 }
 
-/// The few metrics that the console shows, counted since the process started.
+/// The few metrics that the console and the benchmark show, counted since the process started.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConsoleCounters {
     pub started_ms: u64,
@@ -49,6 +49,8 @@ pub struct ConsoleCounters {
     pub calls: BTreeMap<String, u64>,
     pub refusals: u64,
     pub hops: BTreeMap<String, SparseHistogram>,
+    /// The CPU time of the running threads, summed by name.
+    pub thread_cpu_ms: BTreeMap<String, u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

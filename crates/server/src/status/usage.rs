@@ -1,5 +1,8 @@
 //! The CPU time and memory that a process uses.
 
+use std::collections::BTreeMap;
+use std::fs;
+
 use rustix::time::{ClockId, Timespec, clock_gettime};
 use serde::{Deserialize, Serialize};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
@@ -33,6 +36,21 @@ impl Usage {
             resident_bytes: process.memory(),
         })
     }
+}
+
+/// The CPU time of this process's running threads, summed by name. Only Linux tells it.
+pub(crate) fn thread_cpu_ms() -> BTreeMap<String, u64> {
+    let read = |thread: fs::DirEntry| {
+        let text = |file| fs::read_to_string(thread.path().join(file)).ok();
+        let nanos: u64 = text("schedstat")?.split(' ').next()?.parse().ok()?;
+        Some((text("comm")?.trim_end().to_owned(), nanos / 1_000_000))
+    };
+    let mut totals = BTreeMap::new();
+    let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    for (name, millis) in threads.filter_map(read) {
+        *totals.entry(name).or_default() += millis;
+    }
+    totals
 }
 
 /// The memory limit of this process's cgroup, if it has one.

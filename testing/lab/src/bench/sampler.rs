@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 use meridian_admin::http::{AdminConnection, HttpEndpoint};
 use meridian_model::{Cluster, EntryCounts, Peer, Position};
 use meridian_protocol::status::Status;
-use meridian_server::{NodeStatus, STATUS_PATH, Usage};
+use meridian_server::{COUNTERS_PATH, ConsoleCounters, NodeStatus, STATUS_PATH, Usage};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,8 @@ use crate::lock;
 const GAP: std::ops::Range<Duration> = Duration::from_millis(20)..Duration::from_millis(180);
 /// With more nodes than this the gaps grow in proportion, so that the samples fit in memory.
 const NODES: usize = 250;
+/// One sample in this many also has the nodes' counters, which are far larger than the rest.
+const COUNTED_EVERY: usize = 20;
 const TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
@@ -51,6 +53,7 @@ pub(crate) struct NodeSample {
     pub positions: Vec<(Peer, Position)>,
     /// Of the global log, if it runs a hub.
     pub entries: EntryCounts,
+    pub counters: Option<Box<ConsoleCounters>>,
 }
 
 impl ClusterSample {
@@ -85,6 +88,7 @@ impl NodeSample {
                 == node.roles.len(),
             backlog: roles().map(backlog).sum(),
             entries: roles().find_map(entries).unwrap_or_default(),
+            counters: node.tallies.clone().map(Box::new),
             positions: roles().map(|(peer, status)| (peer, status.position())).collect(),
         }
     }
@@ -139,7 +143,7 @@ impl Sampler {
     /// Ends with one more sample, which is dated `at`.
     pub(crate) async fn stop(mut self, at: Duration) -> Vec<PartialSample> {
         self.task.shutdown().await;
-        Arc::clone(&self.state).sample(at).await;
+        Arc::clone(&self.state).sample(at, STATUS_PATH).await;
         std::mem::take(&mut lock(&self.state.samples))
     }
 }
@@ -149,19 +153,20 @@ impl SamplerState {
     async fn keep_sampling(self: Arc<Self>) {
         let (mut rng, mut at) = (Pcg64Mcg::seed_from_u64(0), Duration::ZERO);
         let mut running = JoinSet::new();
-        loop {
+        for nth in 0.. {
             tokio::time::sleep_until((self.began + at).into()).await;
-            running.spawn(Arc::clone(&self).sample(at));
+            let path = if nth % COUNTED_EVERY == 0 { COUNTERS_PATH } else { STATUS_PATH };
+            running.spawn(Arc::clone(&self).sample(at, path));
             while running.try_join_next().is_some() {}
             at += rng.random_range(GAP) * self.cluster.nodes().len().div_ceil(NODES) as u32;
         }
     }
 
-    async fn sample(self: Arc<Self>, at: Duration) {
+    async fn sample(self: Arc<Self>, at: Duration, path: &'static str) {
         let ask = async |node: usize, kept: &Mutex<AdminConnection>| {
             let server = HttpEndpoint::of(&self.cluster, &self.cluster.nodes()[node]);
             let mut connection = std::mem::take(&mut *lock(kept));
-            let status = connection.get(server, STATUS_PATH, TIMEOUT).await;
+            let status = connection.get(server, path, TIMEOUT).await;
             *lock(kept) = connection;
             Some((node, NodeSample::new(&status.ok()?, self.began.elapsed())))
         };

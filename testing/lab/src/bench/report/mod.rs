@@ -3,6 +3,7 @@
 //!
 //! An infinite figure is written `null`. A percentile of no operations at all is 0.
 
+mod counters;
 mod recovery;
 mod series;
 mod summary;
@@ -14,6 +15,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+pub use counters::HopFigures;
 use meridian_checker::{Breach, BreachKind, EntitySample};
 use meridian_model::{Cluster, Position, StoreKind};
 pub use recovery::FaultRecovery;
@@ -62,6 +64,7 @@ pub struct BenchReport {
     pub transactions: TransactionFigures,
     pub reads: ReadFigures,
     pub visible_p99_ms: BTreeMap<StoreKind, f64>,
+    pub hops: BTreeMap<String, HopFigures>,
     pub faults: Vec<FaultRecovery>,
     pub bursts: Vec<BurstFigures>,
     /// Operations with no final answer, by cause.
@@ -190,6 +193,7 @@ impl BenchReport {
             transactions: figures.transactions(),
             reads: figures.reads(),
             visible_p99_ms: lags.iter().map(|(kind, lags)| (*kind, p99_ms(lags))).collect(),
+            hops: counters::hops(cluster, loaded),
             faults: recovery::assess(&episodes, &samples, &tally),
             bursts: series::burst_figures(plan, &tally),
             run,

@@ -7,6 +7,7 @@ use meridian_model::cluster::RoleName;
 use meridian_model::{Cluster, StoreKind};
 use serde::Serialize;
 
+use super::counters::thread_cores;
 use super::{ByRegion, by_region};
 use crate::bench::latencies::LatencyHistogram;
 use crate::bench::sampler::{ClusterSample, NodeSample};
@@ -55,6 +56,8 @@ pub struct NodeUse {
     pub name: String,
     pub roles: Vec<RoleName>,
     pub cores: f64,
+    /// By name. For a thread that has its name to itself, this is its busy share.
+    pub thread_cores: BTreeMap<String, f64>,
     pub peak_rss_mib: f64,
 }
 
@@ -80,6 +83,7 @@ pub(super) fn node_use(cluster: &Cluster, samples: &[ClusterSample]) -> Vec<Node
         name: node.name.clone(),
         roles: node.roles.clone(),
         cores: cores(samples, index),
+        thread_cores: thread_cores(samples, index),
         peak_rss_mib: peak_rss_mib(samples, index),
     });
     nodes.collect()

@@ -1,8 +1,13 @@
 //! The report for people. It ends with lines of one figure each, for scripts.
 
+use std::collections::BTreeSet;
 use std::fmt::{self, Display, Formatter};
 
+use meridian_protocol::hop::Hop;
+
 use super::{BenchReport, ByRegion, HotFigures};
+
+const THREADS_SHOWN: usize = 6;
 
 /// A figure to one decimal place, or `never` if it is infinite.
 struct Figure(f64);
@@ -64,7 +69,18 @@ impl BenchReport {
             "started late  by {p50:.2} ms at p50 and {p99:.2} at p99, which the latencies include"
         )?;
         let (servers, generator) = (self.server_cores, generator.cores);
-        writeln!(f, "cores         {servers:.2} for the nodes, {generator:.2} for the generator\n")
+        writeln!(f, "cores         {servers:.2} for the nodes, {generator:.2} for the generator")?;
+        writeln!(f, "busiest       {}\n", self.busiest_threads())
+    }
+
+    /// The threads that are busiest on any node, each name once.
+    fn busiest_threads(&self) -> String {
+        let mut threads = Vec::from_iter(self.nodes.iter().flat_map(|node| &node.thread_cores));
+        threads.sort_by(|a, b| b.1.total_cmp(a.1));
+        let mut seen = BTreeSet::new();
+        let busiest =
+            threads.into_iter().filter(|(name, _)| seen.insert(*name)).take(THREADS_SHOWN);
+        list(busiest.map(|(name, cores)| format!("{name} {:.0}%", 100.0 * cores)))
     }
 
     fn write_latencies(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -85,6 +101,12 @@ impl BenchReport {
         for (title, figures) in rows {
             write!(f, "\n{title:14}")?;
             regions.iter().try_for_each(|it| write!(f, "{:>width$}", Figure(figures[it])))?;
+        }
+        for name in Hop::ALL.map(Hop::name) {
+            let Some(hop) = self.hops.get(&name) else { continue };
+            write!(f, "\n{:14}", format!("{name} p99"))?;
+            let figure = |region| Figure(hop.p99_ms.get(region).copied().unwrap_or(0.0));
+            regions.iter().try_for_each(|it| write!(f, "{:>width$}", figure(it)))?;
         }
         let reads = [
             ("get", reads.get_p99_ms),

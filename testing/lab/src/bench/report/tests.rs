@@ -2,7 +2,7 @@
 
 use meridian_model::cluster::ClusterFile;
 use meridian_model::{ClusterId, EntryCounts, Peer, Region};
-use meridian_server::Usage;
+use meridian_server::{ConsoleCounters, Usage};
 use serde_json::{Value, json};
 
 use super::*;
@@ -46,6 +46,7 @@ impl MadeUpRun {
             usage: Usage { cpu_seconds: now as f64 / 2e3, resident_bytes: 1 << 20 },
             is_healthy: true,
             backlog: 0,
+            counters: None,
             entries: EntryCounts::unbroken(Position(
                 cluster.hosted_by(node).map(|it| applied(it, now)).max().unwrap(),
             )),
@@ -195,4 +196,21 @@ fn it_says_so_when_the_generator_was_late() {
         assert_eq!(report["generator"]["kept_up"], kept_up);
         assert_eq!(report["notes"].to_string().contains("could not keep up"), !kept_up);
     }
+}
+
+#[test]
+fn hops_and_threads_count_only_the_run_and_go_on_through_a_restart() {
+    let MadeUpRun { cluster, mut measured } = MadeUpRun::new(|_, now| now);
+    // Buckets 54 and 104 end at 1 ms and 10 ms. The slow votes were all before the run.
+    let readings = [(0, 1, 5_000, 0), (100, 1, 7_425, 50), (200, 2, 0, 0), (300, 2, 2_425, 50)];
+    for (nth, started_ms, cpu_ms, votes) in readings {
+        let hops = serde_json::from_value(json!({"vote": {"54": votes, "104": 1_000}})).unwrap();
+        let thread_cpu_ms = [("hub".into(), cpu_ms)].into();
+        let counted = ConsoleCounters { started_ms, hops, thread_cpu_ms, ..Default::default() };
+        measured.samples[nth].nodes[8].as_mut().unwrap().counters = Some(counted.into());
+    }
+    assert_eq!(counters::thread_cores(&measured.samples, 8), [("hub".into(), 0.25)].into());
+    let vote = &counters::hops(&cluster, &measured.samples)["vote"];
+    assert_eq!(Vec::from_iter(vote.p99_ms.keys()), ["west"]);
+    assert!((0.96..=1.0).contains(&vote.p99_ms["west"]), "{vote:?}");
 }

@@ -1,0 +1,67 @@
+//! What the nodes' own counters say of a run: where a transaction waits, and how busy each thread is.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meridian_model::Cluster;
+use meridian_server::{ConsoleCounters, SparseHistogram};
+use serde::Serialize;
+
+use super::ByRegion;
+use crate::bench::sampler::ClusterSample;
+
+/// The time that transactions spent in one hop. A region where none did is left out.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct HopFigures {
+    pub p50_ms: ByRegion,
+    pub p99_ms: ByRegion,
+}
+
+/// By the hop's name.
+pub(super) fn hops(cluster: &Cluster, samples: &[ClusterSample]) -> BTreeMap<String, HopFigures> {
+    let (mut waits, none) = (BTreeMap::<_, SparseHistogram>::new(), SparseHistogram::default());
+    for (index, node) in cluster.nodes().iter().enumerate() {
+        for (_, before, after) in intervals(samples, index) {
+            for (hop, counts) in &after.hops {
+                let earlier = before.hops.get(hop).unwrap_or(&none);
+                waits.entry((hop, &node.region)).or_default().add_growth(earlier, counts);
+            }
+        }
+    }
+    let mut hops = BTreeMap::<String, HopFigures>::new();
+    for ((hop, region), waits) in waits {
+        if let [Some(p50), Some(p99)] = [0.5, 0.99].map(|share| waits.quantile(share)) {
+            let figures = hops.entry(hop.clone()).or_default();
+            figures.p50_ms.insert(region.clone(), p50.as_micros() as f64 / 1e3);
+            figures.p99_ms.insert(region.clone(), p99.as_micros() as f64 / 1e3);
+        }
+    }
+    hops
+}
+
+/// The cores that a node's threads of each name took, while it ran.
+pub(super) fn thread_cores(samples: &[ClusterSample], node: usize) -> BTreeMap<String, f64> {
+    let (mut spent_ms, mut span) = (BTreeMap::<&String, u64>::new(), Duration::ZERO);
+    for (length, before, after) in intervals(samples, node) {
+        span += length;
+        for (name, total) in &after.thread_cpu_ms {
+            let earlier = before.thread_cpu_ms.get(name).copied().unwrap_or(0);
+            *spent_ms.entry(name).or_default() += total.saturating_sub(earlier);
+        }
+    }
+    let cores = |millis: u64| (millis as f64 / span.as_secs_f64()).round() / 1e3;
+    spent_ms.into_iter().map(|(name, millis)| (name.clone(), cores(millis))).collect()
+}
+
+/// Each two successive readings of one of a node's processes, with the time between them.
+fn intervals(
+    samples: &[ClusterSample],
+    node: usize,
+) -> Vec<(Duration, &ConsoleCounters, &ConsoleCounters)> {
+    let answers = samples.iter().filter_map(|sample| sample.nodes[node].as_ref());
+    let readings = Vec::from_iter(answers.filter_map(|it| Some((it.at, it.counters.as_deref()?))));
+    let pairs = readings
+        .array_windows()
+        .map(|&[(from, before), (to, after)]| (to.saturating_sub(from), before, after));
+    pairs.filter(|(_, before, after)| before.started_ms == after.started_ms).collect()
+}
