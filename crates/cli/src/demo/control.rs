@@ -9,7 +9,7 @@ use crate::context::{Exit, GlobalArgs};
 
 #[derive(clap::Args)]
 pub(crate) struct FaultArgs {
-    /// cut, cut_link, mute, deafen, bar_out, bar_in, kill, pause, power_loss, wipe, old_disk or
+    /// cut, cut_link, mute, deafen, bar_out, bar_in, kill, stop, pause, power_loss, wipe, old_disk or
     /// lag; or, with --ms, slow_link, round_trip or slow_disk
     kind: FaultKind,
     /// A region, a node, all; or one of any, log, stripe, merger, certifier, kv, index, archive,

@@ -44,8 +44,10 @@ impl InjectedFault {
     }
 
     fn kills(&self, node: usize) -> bool {
-        matches!(self.kind, FaultKind::Kill | FaultKind::PowerLoss | FaultKind::Wipe)
-            && self.nodes.contains(&node)
+        matches!(
+            self.kind,
+            FaultKind::Kill | FaultKind::Stop | FaultKind::PowerLoss | FaultKind::Wipe
+        ) && self.nodes.contains(&node)
     }
 
     fn pauses(&self, node: usize) -> bool {
@@ -70,6 +72,7 @@ impl LocalCluster {
             }
             FaultKind::SlowLink | FaultKind::RoundTrip => self.set_delays(&fault),
             FaultKind::Kill | FaultKind::PowerLoss => self.kill(&fault.nodes).await?,
+            FaultKind::Stop => self.each(&fault.nodes, |_, process| process.stop()).await?,
             FaultKind::Pause => fault.nodes.iter().for_each(|node| self.process(*node).pause()),
             FaultKind::Wipe => {
                 self.kill(&fault.nodes).await?;

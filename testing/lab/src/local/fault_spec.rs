@@ -35,6 +35,8 @@ pub enum FaultKind {
     /// Every sync takes longer by the delay.
     SlowDisk,
     Kill,
+    /// A graceful stop, by `SIGTERM`.
+    Stop,
     Pause,
     /// On one machine this is only a kill: what was written but not synced survives.
     PowerLoss,

@@ -12,7 +12,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 /// The node's end. It blocks, and ends this process when its parent has gone.
@@ -58,6 +58,19 @@ impl NodeProcess {
     /// Returns at once, so that many nodes can die in the same instant. Follow it with `reap`.
     pub(crate) fn kill(&self) {
         self.signal(Signal::KILL);
+    }
+
+    /// Returns once it has stopped gracefully.
+    pub(crate) fn stop(&mut self) -> Result<()> {
+        self.signal(Signal::TERM);
+        self.resume();
+        // `Child::wait` would close its input, which ends it at once.
+        self.has_become(WaitIdOptions::EXITED);
+        let status = self.child.take().map(|mut child| child.wait()).transpose()?;
+        // A node that has only just started has no handler for the signal yet.
+        let has_failed = status.and_then(|it| it.code()).is_some_and(|code| code != 0);
+        ensure!(!has_failed, "a node failed as it stopped; see {}", self.log.display());
+        Ok(())
     }
 
     pub(crate) fn reap(&mut self) {

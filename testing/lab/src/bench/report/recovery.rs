@@ -30,6 +30,8 @@ pub struct FaultRecovery {
     /// The same, of those that were never rejected. Now and then a cold transaction draws one of
     /// the busiest shipments, and loses race after race whether or not there is a fault.
     pub longest_unrejected_ms: f64,
+    /// The same again, from the second in which the fault ended.
+    pub longest_on_return_ms: f64,
     /// In the regions that it spared: before the first fault, and from its end until all had caught up.
     pub cold_p99_before_ms: f64,
     pub cold_p99_catching_up_ms: f64,
@@ -62,10 +64,15 @@ pub(super) fn assess(
         let blamed =
             seconds(episode.span.start..over.saturating_add(AFTERMATH).min(next.max(over)));
         let seconds = tally.seconds.iter().enumerate().filter(|(at, _)| blamed.contains(at));
-        let unrejected = (seconds.clone())
-            .flat_map(|(at, second)| second.longest_unrejected_ms.iter().map(move |it| (at, it)))
-            .filter(|(at, (region, _))| !is_out(**region, *at))
-            .fold(0.0, |longest, (_, (_, ms))| ms.max(longest));
+        let unrejected_since = |start: Duration| {
+            (seconds.clone())
+                .flat_map(|(at, second)| {
+                    second.longest_unrejected_ms.iter().map(move |it| (at, it))
+                })
+                .filter(|(at, (region, _))| *at as u64 >= start.as_secs() && !is_out(**region, *at))
+                .fold(0.0, |longest, (_, (_, ms))| ms.max(longest))
+        };
+        let [unrejected, on_return] = [Duration::ZERO, episode.span.end].map(unrejected_since);
         let stalls: LatencyHistogram = seconds
             .flat_map(|(at, second)| second.latencies.iter().map(move |latencies| (at, latencies)))
             .filter(|(at, ((class, region), _))| {
@@ -93,6 +100,7 @@ pub(super) fn assess(
             for_s: (episode.span.end - episode.span.start).as_secs_f64(),
             longest_stall_ms: stalls.quantile_ms(1.0),
             longest_unrejected_ms: unrejected,
+            longest_on_return_ms: on_return,
             cold_p99_before_ms: spared_p99(Duration::ZERO..first_fault.saturating_sub(CURRENT)),
             cold_p99_catching_up_ms: spared_p99(episode.span.end..over.saturating_add(CURRENT)),
             cold_failed: stalls.failed(),
