@@ -56,6 +56,9 @@ pub(crate) struct StartArgs {
     /// Listen beyond this machine with no TLS and no tokens: whoever can connect may do anything
     #[arg(long)]
     insecure: bool,
+    /// After SIGTERM, fail the probes but go on serving for this long, so that a balancer notices
+    #[arg(long, value_name = "TIME", default_value = "0s", value_parser = humantime::parse_duration)]
+    stop_delay: Duration,
     /// For a parent process that must not leave this one behind
     #[cfg(feature = "lab")]
     #[arg(long, hide = true, requires = "node")]
@@ -74,7 +77,7 @@ pub(crate) fn run(context: &GlobalArgs, args: StartArgs) -> Result<Exit> {
         (None, None) => {
             let api = listen.api_instead_of(START_ADDRESS);
             let attributes = (&args.attributes, Attributes::default());
-            run_single_node(&dir, api, attributes, archive, plain, |it| {
+            run_single_node(&dir, api, attributes, archive, plain, args.stop_delay, |it| {
                 announce(context, &dir, it)
             })?
         }
@@ -110,7 +113,8 @@ pub(crate) fn run(context: &GlobalArgs, args: StartArgs) -> Result<Exit> {
             #[cfg(not(feature = "lab"))]
             let demo = None;
             let console_node = ConsoleNode { cluster, node: node.index(), secrets, demo };
-            node.run(console::routes(console_node), recipes(), std::future::pending())?;
+            let console = console::routes(console_node);
+            node.run(console, recipes(), args.stop_delay, std::future::pending())?;
         }
         _ => return Ok(context.usage_error("--cluster FILE and --node NAME go together")),
     }
@@ -146,7 +150,15 @@ pub(crate) fn run_briefly<F: Future<Output = Result<()>> + Send>(
     attributes: (&AttributeArgs, Attributes),
     work: impl FnOnce(Arc<Cluster>) -> F + Send,
 ) -> Result<()> {
-    run_single_node(dir, "127.0.0.1:0".into(), attributes, None, Protection::Loopback, work)
+    run_single_node(
+        dir,
+        "127.0.0.1:0".into(),
+        attributes,
+        None,
+        Protection::Loopback,
+        Duration::ZERO,
+        work,
+    )
 }
 
 /// Serves until the future that `once_founded` gives has ended. A new cluster has the `inherited`
@@ -157,6 +169,7 @@ fn run_single_node<F: Future<Output = Result<()>> + Send>(
     (requested, inherited): (&AttributeArgs, Attributes),
     archive: Option<&str>,
     protection: Protection,
+    stop_delay: Duration,
     once_founded: impl FnOnce(Arc<Cluster>) -> F + Send,
 ) -> Result<()> {
     let (path, founding) = (dir.join("cluster.toml"), dir.join(FOUNDING_FILE));
@@ -196,7 +209,7 @@ fn run_single_node<F: Future<Output = Result<()>> + Send>(
 
     let console_node =
         ConsoleNode { cluster: Arc::clone(&cluster), node: 0, secrets: None, demo: None };
-    node.run(console::routes(console_node), recipes(), async {
+    node.run(console::routes(console_node), recipes(), stop_delay, async {
         let status = wait_for_ever(&cluster, ClusterStatus::is_complete).await;
         // The stores may have outlived the log, and nothing can refill the only hub.
         let has_log = status.hubs(Region(0)).any(|hub| hub.merger.has_history());

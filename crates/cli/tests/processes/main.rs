@@ -20,6 +20,7 @@ mod rebuilding;
 mod replacing;
 mod restoring;
 mod stalls;
+mod stopping;
 #[path = "../support/mod.rs"]
 mod support;
 mod verdicts;
