@@ -6,10 +6,11 @@
 
 use std::collections::BTreeMap;
 
-use meridian_log::{PositionedProposal, ProposalBatch};
-use meridian_model::{Cluster, Stripe, Value, cost};
-use meridian_protocol::dependencies::{Dependencies, DependencyKind};
-use meridian_protocol::records::{Command, FoldLayout, Watermark};
+use meridian_log::ProposalBatch;
+use meridian_model::{Cluster, Position, Selection, Stripe, Value, cost};
+use meridian_protocol::dependencies::{Dependency, DependencyKind};
+use meridian_protocol::flat::FlatTransaction;
+use meridian_protocol::records::{FoldLayout, Watermark};
 use meridian_protocol::{ConflictProbe, LastWrite, ProbeResults};
 
 use crate::WriteFilter;
@@ -53,22 +54,14 @@ impl Certification {
         // A stripe is sent all of its probes or none. Results name probes by index, and may be a
         // late response to a request from before a restart, when the filter held something else.
         let mut stripe_probes = vec![StripeProbes::default(); must_ask.len()];
-        let proposals = must_ask.contains(&true).then(|| batch.positioned()).into_iter().flatten();
-        for (at, PositionedProposal { position: before, proposal, .. }) in proposals.enumerate() {
-            let Command::Transact { transaction, pre_read } = &proposal.command else { continue };
-            let deps = Dependencies::of(transaction, pre_read.as_ref());
-            if deps.base().is_some_and(|base| base < horizon.position) {
-                continue;
-            }
-            deps.for_each_plain(cluster.attributes(), |kind, entity, attributes, after| {
-                let (stripe, budget) = (cluster.stripe_of(entity).index(), proposal.budget);
-                if must_ask[stripe] {
-                    let (entity, attributes) = (entity.clone(), attributes.clone());
-                    let StripeProbes { probes, owners } = &mut stripe_probes[stripe];
-                    probes.push(ConflictProbe { entity, attributes, after, before, budget });
-                    owners.push((at, kind));
-                }
-            });
+        if must_ask.contains(&true) {
+            list_probes(
+                &batch,
+                horizon.position,
+                cluster,
+                |stripe| must_ask[stripe.index()],
+                &mut stripe_probes,
+            );
         }
         let is_asked = |stripe: &Stripe| !stripe_probes[stripe.index()].probes.is_empty();
         let unanswered = cluster.stripes().filter(is_asked).collect();
@@ -119,6 +112,35 @@ impl Certification {
             if let Some((owner, kind)) = charge(probe, bytes) {
                 self.found_bytes += bytes;
                 self.last_writes.push((owner, kind, write));
+            }
+        }
+    }
+}
+
+fn list_probes(
+    batch: &ProposalBatch,
+    horizon: Position,
+    cluster: &Cluster,
+    must_ask: impl Fn(Stripe) -> bool,
+    stripe_probes: &mut [StripeProbes],
+) {
+    let (mut transaction, mut indices) = (FlatTransaction::default(), 0..);
+    for (_, positions, mut reader) in batch.blocks() {
+        for (before, at) in positions.zip(&mut indices) {
+            let budget = reader.next(&mut transaction).expect("it has a position").budget;
+            if transaction.base().is_some_and(|base| base < horizon) {
+                continue;
+            }
+            let plain = transaction.dependencies().filter(|it| it.is_plain(cluster.attributes()));
+            for Dependency { kind, entity, names, after } in plain {
+                let stripe = cluster.stripe_of(entity);
+                if must_ask(stripe) {
+                    let only = |names: &[&str]| Selection::only(names.iter().copied());
+                    let (entity, attributes) = (entity.into(), names.map_or(Selection::All, only));
+                    let StripeProbes { probes, owners } = &mut stripe_probes[stripe.index()];
+                    probes.push(ConflictProbe { entity, attributes, after, before, budget });
+                    owners.push((at, kind));
+                }
             }
         }
     }

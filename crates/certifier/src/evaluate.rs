@@ -1,21 +1,23 @@
 //! Evaluates the conditions and writes of a transaction that has no conflicts.
 
-use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_model::{
-    Changes, Condition, Decline, Edit, Field, FieldRef, Key, KeyScope, Name, Test, Transaction,
-    Value, Write, WriteIntent, WriteTarget, codec, cost, limits,
+use meridian_model::codec::RawBytes;
+use meridian_model::{Decline, Field, Value, ValueRef, codec, cost, limits};
+use meridian_protocol::flat::{
+    FlatCondition, FlatEdit, FlatField, FlatIntent, FlatTarget, FlatTest, FlatTransaction,
+    GroupKind, Rows,
 };
 use meridian_protocol::planted::Bug;
 
 use crate::budget::BudgetExceeded;
 
-/// The value of each of [`Transaction::inputs`] just before the transaction's position.
-pub struct InputValues<'a> {
-    pub fields: &'a [FieldRef<'a>],
-    pub values: Vec<Option<Value>>,
+/// A transaction, with the value of each of its inputs just before its position.
+#[derive(Clone, Copy)]
+pub struct InputValues<'a, 'block> {
+    pub transaction: &'a FlatTransaction<'block>,
+    pub values: &'a [Option<ValueRef<'a>>],
 }
 
 /// Why a transaction with no conflicts still does not commit.
@@ -31,16 +33,24 @@ impl From<Decline> for AbortReason {
     }
 }
 
+/// Where a transaction's writes are encoded. The next one uses its memory again.
+#[derive(Debug, Default)]
+pub struct WriteBuffer {
+    writes: Vec<u8>,
+    /// Of the write that is being encoded.
+    changes: Vec<u8>,
+}
+
 /// What one intent does to its entity, or to one attribute of it.
 struct ResolvedEdit<'a> {
-    entity: &'a Key,
+    entity: &'a str,
     removes: bool,
-    change: Option<(&'a Name, Option<Cow<'a, Value>>)>,
+    change: Option<(&'a str, Option<ValueRef<'a>>)>,
 }
 
 impl<'a> ResolvedEdit<'a> {
-    fn name(&self) -> Option<&'a Name> {
-        self.change.as_ref().map(|(name, _)| *name)
+    fn name(&self) -> Option<&'a str> {
+        self.change.map(|(name, _)| name)
     }
 }
 
@@ -48,15 +58,15 @@ impl<'a> ResolvedEdit<'a> {
 #[derive(Default)]
 struct Draft<'a> {
     writes: usize,
-    steps: Vec<ResolvedEdit<'a>>,
+    steps: Rows<ResolvedEdit<'a>>,
     bytes: usize,
     /// Among the first `indexed` steps, the last to change each attribute, or with `None` to remove
     /// each entity. Few transactions need it, so it is built on demand.
-    last: BTreeMap<(&'a Key, Option<&'a Name>), usize>,
+    last: BTreeMap<(&'a str, Option<&'a str>), usize>,
     indexed: usize,
 }
 
-impl Draft<'_> {
+impl<'a> Draft<'a> {
     fn indexed(&mut self) -> &Self {
         for (at, step) in self.steps.iter().enumerate().skip(self.indexed) {
             if step.removes || step.change.is_some() {
@@ -67,62 +77,49 @@ impl Draft<'_> {
         self
     }
 
-    fn last_change(&self, field: FieldRef<'_>) -> Option<&ResolvedEdit<'_>> {
+    fn last_change(&self, field: FlatField<'a>) -> Option<&ResolvedEdit<'a>> {
         assert_eq!(self.indexed, self.steps.len(), "the index must cover every step");
         let last = |name| self.last.get(&(field.entity, name)).copied();
         Some(&self.steps[last(None).max(last(Some(field.attribute)))?])
     }
 }
 
-impl InputValues<'_> {
-    /// What the transaction writes, one entity at a time in key order.
-    pub fn evaluate(
-        &self,
-        transaction: &Transaction,
-        budget: u32,
-    ) -> Result<Vec<Write>, AbortReason> {
-        if self.values.iter().flatten().map(Value::size).sum::<usize>() > limits::REQUEST_BYTES {
+impl<'a> InputValues<'a, '_> {
+    /// The encoding of a list of what the transaction writes, one entity at a time in key order.
+    pub fn evaluate(self, budget: u32, buffer: &mut WriteBuffer) -> Result<&[u8], AbortReason> {
+        if self.values.iter().flatten().map(|it| it.size()).sum::<usize>() > limits::REQUEST_BYTES {
             return Err(AbortReason::TooLarge);
         }
-        let steps = Vec::with_capacity(2 * transaction.writes.len());
-        let mut draft = Draft { steps, ..Draft::default() };
-        for (index, condition) in (0..).zip(&transaction.conditions) {
+        let mut draft = Draft::default();
+        for (index, condition) in (0..).zip(FlatCondition::each(&self.transaction.conditions)) {
             let mut state = State { stored: self, draft: None };
-            if let Condition::AfterWrites(writes, _) = condition {
-                self.apply(transaction, *writes as usize, &mut draft)?;
+            if let FlatCondition::Group(GroupKind::AfterWrites(writes), _) = condition[0] {
+                self.apply(writes as usize, &mut draft)?;
                 state.draft = Some(draft.indexed());
             }
             if !state.holds(condition)? {
                 return Err(Decline::Condition { index, found: state.found_for(condition) }.into());
             }
         }
-        self.apply(transaction, transaction.writes.len(), &mut draft)?;
-        let Draft { steps, bytes, .. } = draft;
+        self.apply(self.transaction.intents.len(), &mut draft)?;
         // The log reserved no more than the budget for these writes.
-        let cost = bytes + steps.len() * cost::ATTRIBUTE_OVERHEAD;
+        let cost = draft.bytes + draft.steps.len() * cost::ATTRIBUTE_OVERHEAD;
         if cost > budget as usize {
             return Err(AbortReason::OverBudget(BudgetExceeded(cost)));
         }
-        Ok(pack(steps, bytes))
+        Ok(buffer.pack(&mut draft.steps))
     }
 
-    fn value(&self, field: FieldRef<'_>) -> Option<&Value> {
-        let at = self.fields.binary_search(&field).expect("`inputs` lists every field used");
-        self.values[at].as_ref()
+    fn value(self, field: FlatField<'a>) -> Option<ValueRef<'a>> {
+        let at = self.transaction.inputs.binary_search(&field);
+        self.values[at.expect("`inputs` lists every field used")]
     }
 
     /// Brings the draft up to this many of the transaction's writes.
-    fn apply<'t>(
-        &'t self,
-        transaction: &'t Transaction,
-        writes: usize,
-        draft: &mut Draft<'t>,
-    ) -> Result<(), AbortReason> {
-        for intent in transaction.writes.iter().take(writes).skip(draft.writes) {
+    fn apply(self, writes: usize, draft: &mut Draft<'a>) -> Result<(), AbortReason> {
+        for intent in self.transaction.intents.iter().take(writes).skip(draft.writes) {
             draft.writes += 1;
-            let Some(entity) = self.target(&intent.target, &transaction.key_scope)? else {
-                continue;
-            };
+            let Some(entity) = self.target(intent.target)? else { continue };
             draft.bytes += self.resolve(entity, intent, draft)?;
             if draft.bytes > limits::REQUEST_BYTES {
                 return Err(AbortReason::TooLarge);
@@ -132,29 +129,29 @@ impl InputValues<'_> {
     }
 
     /// Adds the steps of one intent, and returns their size.
-    fn resolve<'t>(
-        &'t self,
-        entity: &'t Key,
-        intent: &'t WriteIntent,
-        draft: &mut Draft<'t>,
+    fn resolve(
+        self,
+        entity: &'a str,
+        intent: &FlatIntent<'a>,
+        draft: &mut Draft<'a>,
     ) -> Result<usize, AbortReason> {
-        let mut bytes = entity.len();
-        if intent.remove || intent.edits.is_empty() {
+        let (mut bytes, edits) = (entity.len(), self.transaction.edits(intent));
+        if intent.remove || edits.is_empty() {
             draft.steps.push(ResolvedEdit { entity, removes: intent.remove, change: None });
         }
-        for (name, edit) in &intent.edits {
-            let field = FieldRef { entity, attribute: name };
+        for &(name, edit) in edits {
+            let field = FlatField { entity, attribute: name };
             let value = match edit {
-                Edit::Set(value) => Some(Cow::Borrowed(value)),
-                Edit::Remove => None,
-                Edit::Copy(source) => self.value(source.as_ref()).map(Cow::Borrowed),
-                Edit::Add(amount) => Some(Cow::Owned(field.sum(self.value(field), amount)?)),
-                Edit::ChainedAdd(amount) => {
+                FlatEdit::Set(value) => Some(value),
+                FlatEdit::Remove => None,
+                FlatEdit::Copy(source) => self.value(source),
+                FlatEdit::Add(amount) => Some(sum(field, self.value(field), amount)?),
+                FlatEdit::ChainedAdd(amount) => {
                     let state = State { stored: self, draft: Some(draft.indexed()) };
-                    Some(Cow::Owned(field.sum(state.value(field), amount)?))
+                    Some(sum(field, state.value(field), amount)?)
                 }
             };
-            bytes += name.len() + value.as_deref().map_or(0, Value::size);
+            bytes += name.len() + value.map_or(0, ValueRef::size);
             if bytes > limits::REQUEST_BYTES {
                 return Err(AbortReason::TooLarge);
             }
@@ -163,46 +160,42 @@ impl InputValues<'_> {
         Ok(bytes)
     }
 
-    fn target<'t>(
-        &'t self,
-        target: &'t WriteTarget,
-        key_scope: &KeyScope,
-    ) -> Result<Option<&'t Key>, Decline> {
+    fn target(self, target: FlatTarget<'a>) -> Result<Option<&'a str>, Decline> {
         let field = match target {
-            WriteTarget::Key(key) => return Ok(Some(key)),
-            WriteTarget::From(field) => field,
+            FlatTarget::Key(key) => return Ok(Some(key)),
+            FlatTarget::From(field) => field,
         };
-        let is_inside = |key: &Key| key_scope.admits(key) || Bug::WriteOutsideScope.is_planted();
-        let is_key = |key: &Key| (1..=limits::KEY_BYTES).contains(&key.len()) && is_inside(key);
-        match self.value(field.as_ref()) {
+        let is_inside =
+            |key| self.transaction.is_in_scope(key) || Bug::WriteOutsideScope.is_planted();
+        let is_key = |key: &'a str| (1..=limits::KEY_BYTES).contains(&key.len()) && is_inside(key);
+        match self.value(field) {
             None => Ok(None),
-            Some(Value::String(key)) if is_key(key) => Ok(Some(key)),
+            Some(ValueRef::String(key)) if is_key(key) => Ok(Some(key)),
             Some(other) => Err(wrong_type(field, other)),
         }
     }
 }
 
 /// The stored values, under a draft of the transaction's own writes if there is one.
-struct State<'a> {
-    stored: &'a InputValues<'a>,
-    draft: Option<&'a Draft<'a>>,
+struct State<'a, 'block, 'draft> {
+    stored: InputValues<'a, 'block>,
+    draft: Option<&'draft Draft<'a>>,
 }
 
-impl State<'_> {
-    fn value(&self, field: FieldRef<'_>) -> Option<&Value> {
+impl<'a> State<'a, '_, '_> {
+    fn value(&self, field: FlatField<'a>) -> Option<ValueRef<'a>> {
         match self.draft.and_then(|draft| draft.last_change(field)) {
-            Some(step) => step.change.as_ref()?.1.as_deref(),
+            Some(step) => step.change?.1,
             None => self.stored.value(field),
         }
     }
 
-    fn holds(&self, condition: &Condition) -> Result<bool, Decline> {
-        let (parts, decisive) = match condition {
-            Condition::Test(field, test) => return self.passes(field, test),
-            Condition::All(parts) | Condition::AfterWrites(_, parts) => (parts, false),
-            Condition::Any(parts) => (parts, true),
+    fn holds(&self, condition: &[FlatCondition<'a>]) -> Result<bool, Decline> {
+        let decisive = match condition[0] {
+            FlatCondition::Test(field, test) => return self.passes(field, test),
+            FlatCondition::Group(kind, _) => kind == GroupKind::Any,
         };
-        for part in parts {
+        for part in FlatCondition::each(&condition[1..]) {
             if self.holds(part)? == decisive {
                 return Ok(decisive);
             }
@@ -210,71 +203,88 @@ impl State<'_> {
         Ok(!decisive)
     }
 
-    fn passes(&self, field: &Field, test: &Test) -> Result<bool, Decline> {
-        let Some(found) = self.value(field.as_ref()) else {
-            return Ok(matches!(test, Test::Absent | Test::NotEquals(_)));
+    fn passes(&self, field: FlatField<'a>, test: FlatTest<'a>) -> Result<bool, Decline> {
+        let Some(found) = self.value(field) else {
+            return Ok(matches!(test, FlatTest::Absent | FlatTest::NotEquals(_)));
         };
         let equals = |other| compare(found, other).map_or(found == other, Ordering::is_eq);
         let order = |bound| compare(found, bound).ok_or_else(|| wrong_type(field, found));
         Ok(match test {
-            Test::Absent => false,
-            Test::Present => true,
-            Test::Equals(other) => equals(other),
-            Test::NotEquals(other) => !equals(other),
-            Test::LessThan(bound) => order(bound)?.is_lt(),
-            Test::AtMost(bound) => order(bound)?.is_le(),
-            Test::GreaterThan(bound) => order(bound)?.is_gt(),
-            Test::AtLeast(bound) => order(bound)?.is_ge(),
+            FlatTest::Absent => false,
+            FlatTest::Present => true,
+            FlatTest::Equals(other) => equals(other),
+            FlatTest::NotEquals(other) => !equals(other),
+            FlatTest::LessThan(bound) => order(bound)?.is_lt(),
+            FlatTest::AtMost(bound) => order(bound)?.is_le(),
+            FlatTest::GreaterThan(bound) => order(bound)?.is_gt(),
+            FlatTest::AtLeast(bound) => order(bound)?.is_ge(),
         })
     }
 
-    fn found_for(&self, condition: &Condition) -> Vec<(Field, Option<Value>)> {
+    fn found_for(&self, condition: &[FlatCondition<'a>]) -> Vec<(Field, Option<Value>)> {
         let (mut found, mut seen) = (Vec::new(), BTreeSet::new());
-        condition.visit(&mut |field, _| {
-            if seen.insert(field) {
-                found.push((field.clone(), self.value(field.as_ref()).cloned()));
+        for row in condition {
+            if let FlatCondition::Test(field, _) = *row
+                && seen.insert(field)
+            {
+                found.push((field.to_field(), self.value(field).map(ValueRef::to_owned)));
             }
-        });
+        }
         found
     }
 }
 
-/// Collapses the steps into one write for each entity: its last removal, if any, and the last value
-/// given to each attribute after that.
-fn pack(mut steps: Vec<ResolvedEdit<'_>>, bytes: usize) -> Vec<Write> {
-    let (mut packed, mut writes) = (Vec::with_capacity(bytes), Vec::with_capacity(steps.len()));
-    steps.sort_by_key(|step| step.entity);
-    for steps in steps.chunk_by_mut(|a, b| a.entity == b.entity) {
-        let entity = steps[0].entity.clone();
-        let removal = steps.iter().rposition(|step| step.removes);
-        let steps = &mut steps[removal.unwrap_or(0)..];
-        steps.sort_by_key(ResolvedEdit::name);
-        packed.clear();
-        for same_name in steps.chunk_by(|a, b| a.name() == b.name()) {
-            if let Some((name, value)) = &same_name[same_name.len() - 1].change {
-                codec::encode_into(&(name, value), &mut packed);
+impl WriteBuffer {
+    /// Collapses the steps into one write for each entity: its last removal, if any, and the last
+    /// value given to each attribute after that.
+    fn pack(&mut self, steps: &mut [ResolvedEdit<'_>]) -> &[u8] {
+        let Self { writes, changes } = self;
+        steps.sort_by_key(|step| step.entity);
+        writes.clear();
+        codec::encode_into(&steps.chunk_by(|a, b| a.entity == b.entity).count(), writes);
+        for steps in steps.chunk_by_mut(|a, b| a.entity == b.entity) {
+            let removal = steps.iter().rposition(|step| step.removes);
+            let steps = &mut steps[removal.unwrap_or(0)..];
+            steps.sort_by_key(ResolvedEdit::name);
+            changes.clear();
+            for same_name in steps.chunk_by(|a, b| a.name() == b.name()) {
+                if let Some(change) = &same_name[same_name.len() - 1].change {
+                    codec::encode_into(change, changes);
+                }
             }
+            codec::encode_into(&(steps[0].entity, removal.is_some(), RawBytes(changes)), writes);
         }
-        let changes = Changes::copy_logged_bytes(&packed);
-        writes.push(Write { entity, removed: removal.is_some(), changes });
+        writes
     }
-    writes
 }
 
-fn wrong_type(field: &Field, found: &Value) -> Decline {
-    Decline::WrongType { field: field.clone(), found: Some(found.clone()) }
+fn sum(
+    field: FlatField<'_>,
+    found: Option<ValueRef<'_>>,
+    amount: ValueRef<'_>,
+) -> Result<ValueRef<'static>, Decline> {
+    let found = found.map(ValueRef::to_owned);
+    Ok(match field.to_field().as_ref().sum(found.as_ref(), &amount.to_owned())? {
+        Value::Integer(number) => ValueRef::Integer(number),
+        Value::Float(number) => ValueRef::Float(number),
+        _ => unreachable!("a sum is a number"),
+    })
+}
+
+fn wrong_type(field: FlatField<'_>, found: ValueRef<'_>) -> Decline {
+    Decline::WrongType { field: field.to_field(), found: Some(found.to_owned()) }
 }
 
 /// Orders two numbers exactly, even where a float cannot hold the integer.
-fn compare(a: &Value, b: &Value) -> Option<Ordering> {
+fn compare(a: ValueRef<'_>, b: ValueRef<'_>) -> Option<Ordering> {
     match (a, b) {
-        (Value::Integer(a), Value::Integer(b)) => Some(a.cmp(b)),
-        (Value::Float(a), Value::Float(b)) => a.partial_cmp(b),
-        (Value::Integer(integer), Value::Float(float)) => {
-            let whole = i128::from(*integer).cmp(&(*float as i128));
+        (ValueRef::Integer(a), ValueRef::Integer(b)) => Some(a.cmp(&b)),
+        (ValueRef::Float(a), ValueRef::Float(b)) => a.partial_cmp(&b),
+        (ValueRef::Integer(integer), ValueRef::Float(float)) => {
+            let whole = i128::from(integer).cmp(&(float as i128));
             Some(whole.then(0.0.partial_cmp(&float.fract())?))
         }
-        (Value::Float(_), Value::Integer(_)) => compare(b, a).map(Ordering::reverse),
+        (ValueRef::Float(_), ValueRef::Integer(_)) => compare(b, a).map(Ordering::reverse),
         _ => None,
     }
 }

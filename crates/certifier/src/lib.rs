@@ -17,10 +17,10 @@
 mod budget;
 mod certification;
 mod certifier;
-mod conflicts;
 mod evaluate;
 mod filter;
 mod formats;
+mod lookahead;
 mod outcomes;
 mod recent;
 mod screen;
@@ -29,7 +29,7 @@ mod window;
 
 pub use certification::Certification;
 pub use certifier::Certifier;
-pub use evaluate::{AbortReason, InputValues};
+pub use evaluate::{AbortReason, InputValues, WriteBuffer};
 pub use filter::{FILTER_BYTES, WriteFilter};
 pub use formats::describe_formats;
 pub use screen::{PlacedBatch, Screen};

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use meridian_model::api::IdempotencyKey;
 use meridian_model::{LogTime, Outcome, Position, codec};
-use meridian_protocol::records::Verdict;
+use meridian_protocol::flat::FlatVerdict;
 use meridian_protocol::{CorrelationId, DenialReason};
 use meridian_replication::{DedupResult, DedupTable, MemorySize, Refusals};
 use serde::{Deserialize, Serialize};
@@ -83,8 +83,8 @@ impl Outcomes {
         if has_room { Ok(()) } else { Err(self.table.over_quota(key)) }
     }
 
-    pub(crate) fn record(&mut self, time: LogTime, verdict: &Verdict) {
-        let Verdict { position, caller, idempotency_key: key, result, .. } = verdict;
+    pub(crate) fn record(&mut self, time: LogTime, key: &IdempotencyKey, verdict: &FlatVerdict) {
+        let FlatVerdict { position, caller, result, .. } = verdict;
         let is_first = match result {
             Ok(outcome) => outcome.position() == *position,
             Err(DenialReason::OverQuota { .. }) => {

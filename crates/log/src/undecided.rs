@@ -11,7 +11,8 @@ use std::collections::VecDeque;
 
 use meridian_model::{Index, UnorderedMap};
 use meridian_protocol::CorrelationId;
-use meridian_protocol::records::{self, Block, Proposal};
+use meridian_protocol::flat::{FlatTransaction, PackedProposal};
+use meridian_protocol::records::{self, Block, ReplyTo};
 use meridian_replication::CommittedTape;
 
 /// Past this many sealed proposals, the oldest are forgotten. It is seconds' worth at the peak.
@@ -24,8 +25,8 @@ const INHERITED_BLOCKS: usize = 1_024;
 /// The gateway, its correlation id, and the budget. With a larger budget, it is a new attempt.
 type Attempt = (u16, CorrelationId, u32);
 
-fn attempt(proposal: &Proposal) -> Attempt {
-    (proposal.caller.gateway, proposal.caller.correlation_id, proposal.budget)
+fn attempt(caller: ReplyTo, budget: u32) -> Attempt {
+    (caller.gateway, caller.correlation_id, budget)
 }
 
 #[derive(Default)]
@@ -43,24 +44,27 @@ impl Undecided {
         for index in latest.take(INHERITED_BLOCKS) {
             let Some(block) = blocks.get(index).filter(|_| bytes < INHERITED_BYTES) else { break };
             bytes += block.len();
-            for proposal in records::read::<Block>(&block).proposals.iter() {
-                inherited.on_queued(&proposal);
-                inherited.sealed.push_front((index, attempt(&proposal)));
+            let Block { proposals, .. } = records::read(&block);
+            let (mut reader, mut rows) = (proposals.reader(), FlatTransaction::default());
+            while let Some(proposal) = reader.next(&mut rows) {
+                let attempt = attempt(proposal.caller, proposal.budget);
+                inherited.all.insert(attempt, ());
+                inherited.sealed.push_front((index, attempt));
             }
         }
         inherited
     }
 
-    pub(crate) fn has_copy_of(&self, proposal: &Proposal) -> bool {
-        self.all.get(&attempt(proposal)).is_some()
+    pub(crate) fn has_copy_of(&self, proposal: &PackedProposal) -> bool {
+        self.all.get(&attempt(proposal.caller, proposal.budget)).is_some()
     }
 
-    pub(crate) fn on_queued(&mut self, proposal: &Proposal) {
-        self.all.insert(attempt(proposal), ());
+    pub(crate) fn on_queued(&mut self, proposal: &PackedProposal) {
+        self.all.insert(attempt(proposal.caller, proposal.budget), ());
     }
 
-    pub(crate) fn on_sealed(&mut self, block: Index, proposal: &Proposal) {
-        self.sealed.push_back((block, attempt(proposal)));
+    pub(crate) fn on_sealed(&mut self, block: Index, proposal: &PackedProposal) {
+        self.sealed.push_back((block, attempt(proposal.caller, proposal.budget)));
     }
 
     pub(crate) fn forget_through(&mut self, decided: Index) {

@@ -11,6 +11,7 @@ use meridian_model::{
     StripeOffset,
 };
 use meridian_protocol::disk::TapeId;
+use meridian_protocol::flat::PackedCommand;
 use meridian_protocol::records::{self, Block, Command, Proposal, ReplyTo, StripeLength};
 use meridian_protocol::{CorrelationId, Effect, Message, Seal, StripeReport, Submission};
 use meridian_replication::DiskQueue;
@@ -47,6 +48,11 @@ impl SequencerHarness {
 
     /// The last proposal again, with this budget.
     fn resend(&mut self, budget: u32) {
+        let command = Command::Transact { transaction: Default::default(), pre_read: None };
+        self.send(budget, PackedCommand(meridian_model::codec::encode(&command)));
+    }
+
+    fn send(&mut self, budget: u32, command: PackedCommand) {
         let correlation_id = CorrelationId(self.sent);
         let id = RequestId { client: "c".into(), sequence: self.sent };
         let proposal = Proposal {
@@ -54,7 +60,7 @@ impl SequencerHarness {
             idempotency_key: IdempotencyKey::new(id, 0),
             deadline: LogTime::NEVER,
             budget,
-            command: Command::Transact { transaction: Default::default(), pre_read: None },
+            command,
         };
         let (gateway, mut effects) = (Peer::Gateway { region: Region(0), number: 0 }, Vec::new());
         let submissions = vec![Submission::Proposal(proposal.into())];
@@ -184,4 +190,14 @@ fn a_waiting_write_is_told_its_own_block_however_long_ago_that_was_sealed() {
 #[should_panic(expected = "a tape holds records of one type")]
 fn a_malformed_block_is_not_read_as_an_empty_one() {
     BlockHeader::of(&[0xff]);
+}
+
+#[test]
+fn a_malformed_command_is_never_logged() {
+    let mut leader = SequencerHarness::elected();
+    let commands: [&[u8]; _] = [&[], &[0; 5], &[0; 6], &[0; 7], &[1, 1, 0xff], &[0x7f]];
+    for (budget, command) in (0..).zip(commands) {
+        leader.send(budget, PackedCommand(command.into()));
+    }
+    assert_eq!(leader.step(), [2], "only six zeros are a command: an empty transaction");
 }

@@ -243,6 +243,15 @@ impl<Id> StoredKey<Id> {
     }
 }
 
+impl StoredKey<(&str, u64)> {
+    /// Copies the client's name into `spare`, which allocates only if that is too small.
+    pub fn to_key(&self, mut spare: Key) -> IdempotencyKey {
+        spare.clear();
+        spare.push_str(self.id.0);
+        self.with_id(RequestId { client: spare, sequence: self.id.1 })
+    }
+}
+
 impl From<StoredKey<RequestId>> for IdempotencyKey {
     fn from(
         StoredKey { id, settled_below, quota_kib, source, fingerprint }: StoredKey<RequestId>,

@@ -8,6 +8,7 @@ pub mod credit;
 pub mod dependencies;
 pub mod disk;
 mod fitness;
+pub mod flat;
 pub mod hop;
 mod intervals;
 mod message;

@@ -1,6 +1,8 @@
 use std::cell::Cell;
+use std::collections::BTreeMap;
 
-use meridian_model::Value;
+use meridian_model::{Value, Write};
+use meridian_protocol::dependencies::DependencyKind;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
@@ -19,32 +21,44 @@ fn steps(work: impl FnOnce()) -> usize {
     STEPS.get()
 }
 
-/// The slow twin of [`RecentSearch::last_writes`]: it replays the span.
-fn replayed(
-    list: &[(Position, Write)],
-    entity: &str,
-    selection: &Selection,
-    (after, before): (Position, Position),
-) -> LastWrites {
-    let (mut last, mut removed_at) = (BTreeMap::new(), None);
-    let span = list.iter().filter(|(at, it)| after < *at && *at < before && it.entity == entity);
-    for (position, write) in span {
-        match selection {
+impl RecentWrites {
+    fn add(&mut self, position: Position, write: &Write) {
+        self.remember(position, FlatWrite::first(&codec::encode(write)));
+    }
+
+    /// In order of attribute.
+    fn find<'a>(
+        &'a self,
+        (entity, names, after): (&'a str, Option<&'a [&'a str]>, Position),
+        budget: &mut TransactionBudget,
+    ) -> Result<Vec<FoundWrite<'a>>, BudgetExceeded> {
+        let (kind, mut found) = (DependencyKind::Read(0), Vec::new());
+        self.search(Dependency { kind, entity, names, after }, budget, &mut |it| found.push(it))?;
+        found.sort_by_key(|it| it.attribute);
+        Ok(found)
+    }
+}
+
+/// The slow twin of [`RecentWrites::search`]: it replays the span.
+fn replayed<'a>(
+    list: &'a [(Position, Write)],
+    (entity, names, after): (&str, Option<&[&'a str]>, Position),
+) -> Vec<FoundWrite<'a>> {
+    let mut last = BTreeMap::new();
+    for (position, write) in list.iter().filter(|(at, it)| after < *at && it.entity == entity) {
+        match names {
             _ if !write.removed => {}
-            Selection::All => (last, removed_at) = (BTreeMap::new(), Some(*position)),
-            Selection::Only(names) => {
-                last.extend(names.iter().map(|name| (name.clone(), (*position, None))));
-            }
+            None => last = BTreeMap::from([(None, (*position, None))]),
+            Some(names) => last.extend(names.iter().map(|name| (Some(*name), (*position, None)))),
         }
         for (name, value) in write.changes.iter() {
-            if !matches!(selection, Selection::Only(names) if !names.contains(&name.into())) {
-                last.insert(name.into(), (*position, value.map(ValueRef::to_owned)));
+            if names.is_none_or(|names| names.contains(&name)) {
+                last.insert(Some(name), (*position, value));
             }
         }
     }
     let last = last.into_iter();
-    let last = last.map(|(attribute, (position, value))| LastWrite { attribute, position, value });
-    LastWrites { attributes: last.collect(), removed_at }
+    last.map(|(attribute, (position, value))| FoundWrite { attribute, position, value }).collect()
 }
 
 /// Some are prefixes of others, and some are not ASCII.
@@ -66,41 +80,33 @@ fn random_write(rng: &mut Pcg64Mcg, entity: &str) -> Write {
     Write { entity: entity.into(), removed: rng.random_ratio(1, 8), changes: changes.collect() }
 }
 
-/// With one chain, all entities collide, and the tags of some fields do too.
+/// With no bits of the hash, all entities and fields collide, tags included.
 #[test]
 fn it_agrees_with_a_list_through_forgetting() {
-    for (chains, entities) in [(1, 40), (16, 3), (CHAINS, 30), (CHAINS, 3_000)] {
-        let (mut rng, mut recent) =
-            (Pcg64Mcg::seed_from_u64(entities), RecentWrites::with_chains(chains));
+    for (hash_bits, entities) in [(0, 40), (15, 3), (u64::MAX, 30), (u64::MAX, 3_000)] {
+        let mut rng = Pcg64Mcg::seed_from_u64(entities);
+        let mut recent = RecentWrites { hash_bits, ..RecentWrites::default() };
         let (mut list, mut last) = (Vec::<(Position, Write)>::new(), Position::ZERO);
         for _ in 0..60_000 {
             let entity = format!("e{}", rng.random_range(0..entities));
             let reach = [10, 300, 6_000][rng.random_range(0..3)];
             let mut back = |most| Position(last.0.saturating_sub(rng.random_range(0..most)));
-            let (near, far) = (back(reach / 5), back(reach * 3 / 2));
-            let (after, before) = (back(reach), back(reach / 3).next());
-            match rng.random_range(0..2_000) {
-                3 => {
-                    recent.forget_through(far);
-                    list.retain(|(position, _)| *position > far);
+            let (after, far) = (back(reach), back(reach * 3 / 2));
+            match rng.random_range(0..4_000) {
+                roll @ 0..4 => {
+                    let through = if roll == 0 { last } else { far };
+                    recent.forget_through(through);
+                    list.retain(|(position, _)| *position > through);
                 }
-                4..200 => {
-                    let mut search = recent.search();
-                    for before in [before, before, near.next().min(before)] {
-                        let mut names = random_names(&mut rng);
-                        names.extend(random_names(&mut rng));
-                        let selection =
-                            if rng.random() { Selection::All } else { Selection::only(names) };
-                        let (span, mut budget) = ((after, before), TransactionBudget::new(!0));
-                        let mut found =
-                            search.last_writes(&entity, &selection, span, &mut budget).unwrap();
-                        found.attributes.sort_by(|a, b| a.attribute.cmp(&b.attribute));
-                        assert_eq!(found, replayed(&list, &entity, &selection, span));
-                    }
-                    let since =
-                        replayed(&list, &entity, &Selection::only(["a"]), (after, last + 1));
+                4..1_000 => {
+                    let names = [random_names(&mut rng), random_names(&mut rng)].concat();
+                    let names = Vec::from_iter(names.iter().map(String::as_str));
+                    let read = (&*entity, rng.random::<bool>().then_some(&names[..]), after);
+                    let found = recent.find(read, &mut TransactionBudget::new(!0));
+                    assert_eq!(found.unwrap(), replayed(&list, read));
+                    let since = replayed(&list, (&entity, Some(&["a"]), after));
                     let is_written = recent.is_written_from(&Field::new(entity, "a"), after.next());
-                    assert_eq!(is_written, !since.attributes.is_empty());
+                    assert_eq!(is_written, !since.is_empty());
                 }
                 _ => {
                     // A transaction writes several entities at one position.
@@ -109,7 +115,7 @@ fn it_agrees_with_a_list_through_forgetting() {
                         last += rng.random_range(1..3);
                     }
                     let write = random_write(&mut rng, &entity);
-                    recent.remember(last, write.clone());
+                    recent.add(last, &write);
                     list.push((last, write));
                 }
             }
@@ -117,27 +123,25 @@ fn it_agrees_with_a_list_through_forgetting() {
     }
 }
 
-/// One index has been rebuilt from the horizon. The other reaches further back and further on, and
-/// has another hash.
+/// One index has been rebuilt from the horizon. The other reaches further back, and has another hash.
 #[test]
 fn a_search_is_charged_alike_whatever_else_its_index_holds() {
-    let mut rng = Pcg64Mcg::seed_from_u64(1);
-    let (mut rebuilt, mut long) = (RecentWrites::default(), RecentWrites::with_chains(2));
-    for position in (1..1_000).map(Position) {
+    let (mut rng, mut rebuilt) = (Pcg64Mcg::seed_from_u64(1), RecentWrites::default());
+    let mut long = RecentWrites { hash_bits: 1, ..RecentWrites::default() };
+    for position in (1..600).map(Position) {
         let write = random_write(&mut rng, ["e", "other"][position.0 as usize % 2]);
-        if write.entity == "e" && (401..600).contains(&position.0) {
-            rebuilt.remember(position, write.clone());
+        if write.entity == "e" && position.0 > 400 {
+            rebuilt.add(position, &write);
         }
-        long.remember(position, write);
+        long.add(position, &write);
     }
     for _ in 0..2_000 {
-        let names = random_names(&mut rng);
-        let selection = if rng.random() { Selection::All } else { Selection::only(names) };
-        let [after, before] = [400..600, 500..601].map(|range| Position(rng.random_range(range)));
+        let (names, after) = (random_names(&mut rng), Position(rng.random_range(400..600)));
+        let names = Vec::from_iter(names.iter().map(String::as_str));
+        let read = ("e", rng.random::<bool>().then_some(&names[..]), after);
         let [a, b] = [&rebuilt, &long].map(|recent| {
             let mut budget = TransactionBudget::new(500);
-            let found = recent.search().last_writes("e", &selection, (after, before), &mut budget);
-            format!("{found:?} {budget:?}")
+            format!("{:?} {budget:?}", recent.find(read, &mut budget))
         });
         assert_eq!(a, b);
     }
@@ -151,16 +155,15 @@ fn finding_a_field_takes_few_steps_however_much_else_its_entity_has_taken() {
         Write { entity: "e".into(), removed: false, changes }
     };
     let mut recent = RecentWrites::default();
-    recent.remember(Position(1), write(0..26_000));
-    (2..700).for_each(|at| recent.remember(Position(at), write(at as usize..at as usize + 1)));
+    recent.add(Position(1), &write(0..26_000));
+    (2..700).for_each(|at| recent.add(Position(at), &write(at as usize..at as usize + 1)));
     for (name, is_written) in [("25999", true), ("idle", false)] {
         let field = Field::new("e", name);
         let hint = steps(|| assert_eq!(recent.is_written_from(&field, Position(1)), is_written));
         let search = steps(|| {
-            let (span, mut budget) = ((Position::ZERO, Position(700)), TransactionBudget::new(0));
-            let found =
-                recent.search().last_writes("e", &Selection::only([name]), span, &mut budget);
-            assert_eq!(found.unwrap().attributes.len(), usize::from(is_written));
+            let (names, mut budget) = ([name], TransactionBudget::new(0));
+            let found = recent.find(("e", Some(&names), Position::ZERO), &mut budget);
+            assert_eq!(found.unwrap().len(), usize::from(is_written));
         });
         assert!(hint < 100 && search < 100, "{hint} and {search} steps");
     }

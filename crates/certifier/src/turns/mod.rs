@@ -23,7 +23,8 @@ use std::time::Duration;
 
 use meridian_model::{Conflict, Field, Instant, LogTime, Outcome, Position, Region};
 use meridian_protocol::CorrelationId;
-use meridian_protocol::records::{ReplyTo, Verdict, VerdictBatch};
+use meridian_protocol::flat::{FlatVerdict, FlatVerdictBatch};
+use meridian_protocol::records::ReplyTo;
 use meridian_protocol::status::Hotspot;
 use meridian_protocol::turns::{TurnRequest, TurnSignal, WHOLE_ENTITY, WaitQueueId};
 
@@ -126,7 +127,7 @@ impl TurnScheduler {
     }
 
     /// Applies the next verdict batch, after `certifier` has.
-    pub fn learn(&mut self, now: Instant, batch: &VerdictBatch, certifier: &Certifier) {
+    pub fn learn(&mut self, now: Instant, batch: &FlatVerdictBatch, certifier: &Certifier) {
         self.logged = batch.layout.time;
         let at = self.time(now);
         for verdict in &batch.verdicts {
@@ -143,7 +144,12 @@ impl TurnScheduler {
                         self.pauses.push((entry.field.clone(), Duration::ZERO));
                     }
                 }
-                entry.queue.on_verdict(at, verdict, claim, &mut self.signals);
+                entry.queue.on_verdict(
+                    at,
+                    (verdict, batch.key(verdict).id.0),
+                    claim,
+                    &mut self.signals,
+                );
                 if entry.queue.is_beaten() {
                     entry.pause_writers(now, self.round_trip, &mut self.pauses);
                 }
@@ -245,7 +251,7 @@ impl TurnScheduler {
         HubTime { now, logged: self.logged }
     }
 
-    fn count_conflicts(&mut self, at: HubTime, verdict: &Verdict, certifier: &Certifier) {
+    fn count_conflicts(&mut self, at: HubTime, verdict: &FlatVerdict, certifier: &Certifier) {
         let Ok(Outcome::Rejected { position, conflicts, .. }) = &verdict.result else { return };
         if *position != verdict.position {
             return;
@@ -303,7 +309,7 @@ impl TurnScheduler {
     }
 
     /// Releases a caller whose queue has been forgotten.
-    fn release(&mut self, verdict: &Verdict) {
+    fn release(&mut self, verdict: &FlatVerdict) {
         if verdict.origin == self.region {
             let ReplyTo { gateway, correlation_id, .. } = verdict.caller;
             self.signals.push((gateway, correlation_id, TurnSignal::Release(verdict.position)));

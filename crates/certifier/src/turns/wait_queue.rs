@@ -11,10 +11,9 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use meridian_model::api::IdempotencyKey;
-use meridian_model::{Instant, LogTime, Outcome, Position, Region, codec};
+use meridian_model::{Instant, LogTime, Outcome, Position, Region, RequestId, codec};
 use meridian_protocol::CorrelationId;
-use meridian_protocol::records::Verdict;
+use meridian_protocol::flat::FlatVerdict;
 use meridian_protocol::turns::{TurnClaim, TurnRequest, TurnSignal};
 
 use super::TurnSignals;
@@ -144,7 +143,7 @@ impl WaitQueue {
     pub(super) fn on_verdict(
         &mut self,
         at: HubTime,
-        verdict: &Verdict,
+        (verdict, client): (&FlatVerdict, &str),
         claim: TurnClaim,
         signals: &mut TurnSignals,
     ) {
@@ -162,7 +161,7 @@ impl WaitQueue {
             origin: verdict.origin,
             gateway: verdict.caller.gateway,
             correlation_id: verdict.caller.correlation_id,
-            client: client_of(&verdict.idempotency_key),
+            client: client_of(client),
             until: at.logged + claim.timeout(),
         });
         // The caller's region may have timed out the turns ahead of it sooner than this one did.
@@ -198,7 +197,7 @@ impl WaitQueue {
         request: TurnRequest,
         signals: &mut TurnSignals,
     ) -> bool {
-        let client = request.idempotency_key.as_ref().and_then(client_of);
+        let client = request.idempotency_key.as_ref().and_then(|key| client_of(&key.id.client));
         let newcomer =
             PendingEntry { gateway, request, client, since: at.now, until: at.now + ENTRY_LIMIT };
         self.names_change &= self.queued.front().is_none_or(|front| front.client != client);
@@ -397,6 +396,6 @@ impl WaitQueue {
 }
 
 /// `None` for a caller who gave no id.
-fn client_of(key: &IdempotencyKey) -> Option<u64> {
-    key.id.public().map(|id| codec::fingerprint(&id.client))
+fn client_of(name: &str) -> Option<u64> {
+    (!name.starts_with(RequestId::GATEWAY_PREFIX)).then(|| codec::hash(name.as_bytes()))
 }

@@ -1,5 +1,6 @@
 //! Random logs over a few entities, with every kind of read, condition and edit.
 
+use meridian_protocol::flat::{FlatTransaction, PackedCommand, PackedProposal};
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
@@ -209,4 +210,60 @@ fn a_log_keeps_its_verdicts_byte_for_byte() {
     let verdicts = (0..20).flat_map(|seed| certify_random_log(seed, true, 0));
     let hash = verdicts.fold(0, |hash, [it, _]| codec::extend_hash(hash, &codec::encode(&it)));
     assert_eq!(hash, 5978151025556567469);
+}
+
+#[test]
+fn damaged_commands_are_refused_or_certified_as_what_they_decode_to() {
+    let (mut dice, mut harness, mut twin) = (Dice::new(1), StoryHarness::new(), Twin::default());
+    let (mut refused, mut certified) = (0, 0);
+    for _ in 0..100 {
+        dice.end = harness.layout.through;
+        let (mut block, mut decoded) = (Vec::new(), Vec::new());
+        for _ in 0..400 {
+            let mut proposal = PackedProposal::from(dice.proposal(4 << 20));
+            let mut bytes = proposal.command.0.to_vec();
+            let (at, any) = (dice.below(bytes.len() as u64) as usize, dice.rng.random());
+            match dice.below(5) {
+                0 => bytes[at] = any,
+                1 => bytes[at] = any % 6,
+                2 => bytes.truncate(at),
+                3 => _ = bytes.remove(at),
+                // If it is a number, this spells the same one in two bytes.
+                _ => _ = bytes.splice(at..=at, [proposal.command.0[at] | 0x80, 0]),
+            }
+            proposal.command = PackedCommand(bytes.into());
+            let unpacked = proposal.clone().unpack();
+            assert_eq!(proposal.command.is_well_formed(), unpacked.is_ok(), "{proposal:?}");
+            match unpacked {
+                Ok(unpacked @ Proposal { command: Command::Transact { .. }, .. }) => {
+                    block.push(proposal);
+                    decoded.push(unpacked);
+                }
+                _ => refused += 1,
+            }
+        }
+        let fold = (Position::ZERO, LogTime::ZERO);
+        for (verdict, proposal) in harness.packed_fold(None, block).into_iter().zip(decoded) {
+            let expected = twin.certify(proposal, verdict.position, fold);
+            assert!(
+                codec::encode(&verdict) == codec::encode(&expected),
+                "{verdict:?} {expected:?}"
+            );
+            certified += 1;
+        }
+    }
+    assert!(refused > 10_000 && certified > 5_000, "{refused} and {certified}");
+}
+
+#[test]
+fn conditions_may_nest_just_as_deeply_in_rows_as_in_owned_values() {
+    let is_accepted = |depth| {
+        let groups = [1, 1].repeat(depth);
+        let command = PackedCommand([&[0, 0], &groups[..], &[0, 0, 0, 0]].concat().into());
+        let is_read = command.read(&mut FlatTransaction::default()).is_ok();
+        assert_eq!(is_read, codec::decode::<Command>(&command.0).is_ok(), "{depth}");
+        is_read
+    };
+    let depths = [0, limits::CONDITION_DEPTH, limits::CONDITION_DEPTH + 1, 1_000_000];
+    assert_eq!(depths.map(is_accepted), [true, true, false, false]);
 }

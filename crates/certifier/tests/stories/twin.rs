@@ -220,15 +220,15 @@ impl Draft {
         let Some(found) = self.value(field, sees_writes) else {
             return Ok(matches!(test, Test::Absent | Test::NotEquals(_)));
         };
-        // The random floats are whole numbers of halves.
-        let halves = |value: &Value| match value {
-            Value::Integer(number) => Some(2 * i128::from(*number)),
-            Value::Float(number) => Some((2.0 * number) as i128),
+        // Numbers that round to the same float are told apart by their whole parts.
+        let number = |value: &Value| match *value {
+            Value::Integer(number) => Some((number as f64, i128::from(number))),
+            Value::Float(number) => Some((number, number as i128)),
             _ => None,
         };
         let order = |other| {
-            let both = halves(&found).zip(halves(other));
-            both.map(|(a, b)| a.cmp(&b)).ok_or_else(|| wrong_type(field, &found))
+            let order = number(&found).zip(number(other)).and_then(|(a, b)| a.partial_cmp(&b));
+            order.ok_or_else(|| wrong_type(field, &found))
         };
         let equals = |other| order(other).map_or(found == *other, Ordering::is_eq);
         Ok(match test {

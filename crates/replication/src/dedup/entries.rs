@@ -39,6 +39,11 @@ impl<T> Entries<T> {
         self.older.values().chain(&self.newer)
     }
 
+    /// Of the queue, which is all that most clients have.
+    pub(super) fn ends(&self) -> [Option<&DedupEntry<T>>; 2] {
+        [self.newer.front(), self.newer.back()]
+    }
+
     pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut DedupEntry<T>> {
         self.older.values_mut().chain(&mut self.newer)
     }

@@ -15,6 +15,7 @@
 mod by_age;
 mod entries;
 mod forgetting;
+mod prefetch;
 mod quota;
 mod reclaim;
 mod refusals;

@@ -163,6 +163,11 @@ impl<T: MemorySize> ClientSession<T> {
         self.entries.get(sequence)
     }
 
+    /// Of its first entry and its last, which the next request will touch.
+    pub(super) fn outermost_sequences(&self) -> [Option<u64>; 2] {
+        self.entries.ends().map(|entry| entry.map(|it| it.sequence))
+    }
+
     /// For a sequence with no entry: whether it may once have had one.
     pub(super) fn has_forgotten(&self, sequence: u64) -> bool {
         sequence < self.floor || self.marks.dropped.as_ref().is_some_and(|it| it.contains(sequence))

@@ -21,8 +21,9 @@ use meridian_model::{
     BlockId, Cluster, Date, FoldNumber, Index, Instant, Peer, Position, Stripe, codec,
 };
 use meridian_protocol::disk::{RecoveredDisk, TapeId};
+use meridian_protocol::flat::FlatVerdictBatch;
 use meridian_protocol::planted::Bug;
-use meridian_protocol::records::{self, BatchRun, FoldLayout, FoldSpan, VerdictBatch, Watermark};
+use meridian_protocol::records::{BatchRun, FoldLayout, FoldSpan, Watermark};
 use meridian_protocol::{Effect, Message, ScreenRequest, ScreenResponse, SendTo, TapeMessage};
 use meridian_replication::{
     CommittedTape, DiskQueue, Follower, Publisher, RaftGroup, Tape, TapeSource,
@@ -275,19 +276,19 @@ impl CertifierDriver {
         &mut self,
         inputs: FoldInputs<'_>,
         disk: &mut DiskQueue,
-    ) -> Option<(FoldNumber, VerdictBatch)> {
+    ) -> Option<(FoldNumber, FlatVerdictBatch)> {
         if self.tape.is_backed_up() {
             disk.expedite();
             return None;
         } else if self.weight_this_tick >= TICK_WEIGHT {
             return None;
         }
-        let (batch, record) = self.certify(disk).or_else(|| self.copy(inputs))?;
+        let batch = self.certify(disk).or_else(|| self.copy(inputs))?;
         self.weight_this_tick += batch.layout.weight.saturating_sub(self.layout.weight);
         self.copies.pop_front();
         self.window.settle(batch.horizon);
         self.date = batch.date.0.or(self.date);
-        self.tape.extend([record], disk);
+        self.tape.extend([batch.record.clone()], disk);
         (self.layout, self.horizon) = (batch.layout.clone(), batch.horizon);
         Some((self.head().fold, batch))
     }
@@ -356,7 +357,7 @@ impl CertifierDriver {
         next.is_ready() && (is_synced || Bug::OutrunOwnDisk.is_planted())
     }
 
-    fn certify(&mut self, disk: &mut DiskQueue) -> Option<(VerdictBatch, Bytes)> {
+    fn certify(&mut self, disk: &mut DiskQueue) -> Option<FlatVerdictBatch> {
         let next = self.pending.front()?;
         if !self.can_certify(next) {
             if next.is_ready() {
@@ -365,14 +366,13 @@ impl CertifierDriver {
             return None;
         }
         let batch = self.core.certify_fold(self.pending.pop_front()?.certification);
-        let record = codec::encode(&batch);
         if self.copies.front().is_some_and(|copy| FoldSpan::of(copy).hash != batch.layout.hash) {
             // They are from another branch, as the marks will show.
             self.copies.clear();
         }
-        let agrees = self.copies.front().is_none_or(|copy| *copy == record);
+        let agrees = self.copies.front().is_none_or(|copy| *copy == batch.record);
         assert!(agrees, "all certifiers give the same verdicts");
-        Some((batch, record))
+        Some(batch)
     }
 
     /// The next copy, once this lane holds its batches. A region announces a position only when it
@@ -385,12 +385,11 @@ impl CertifierDriver {
         is_held.then_some((record, layout))
     }
 
-    fn copy(&mut self, inputs: FoldInputs<'_>) -> Option<(VerdictBatch, Bytes)> {
+    fn copy(&mut self, inputs: FoldInputs<'_>) -> Option<FlatVerdictBatch> {
         let FoldInputs { folds, blocks, lane } = inputs;
         let (record, layout) = self.next_copy(lane).filter(|_| self.copied_this_tick < COPIES)?;
-        let record = record.clone();
+        let batch = FlatVerdictBatch::read(record.clone());
         self.copied_this_tick += 1;
-        let batch: VerdictBatch = records::read(&record);
         let fold = self.head().fold.next();
         let is_its_own = |it: PendingCertification| {
             it.is_committed && it.certification.layout().hash == layout.hash
@@ -409,10 +408,10 @@ impl CertifierDriver {
             }
         }
         self.append_verdicts(fold, &batch);
-        Some((batch, record))
+        Some(batch)
     }
 
-    fn append_verdicts(&mut self, fold: FoldNumber, batch: &VerdictBatch) {
+    fn append_verdicts(&mut self, fold: FoldNumber, batch: &FlatVerdictBatch) {
         if Index::from(fold) <= self.checkpointed() {
             self.core.replay_writes(batch);
         } else {
@@ -428,8 +427,8 @@ impl CertifierDriver {
         self.window = ConflictWindow::new(self.window_size);
         (self.core, self.date) = (core, None);
         self.core.ids_kept_for = Some(self.ids_kept_for);
-        let read = |it: &Self, fold| it.verdict_batches().get(fold).map(|it| records::read(&it));
-        let Some(last): Option<VerdictBatch> = read(self, self.head().fold) else { return };
+        let read = |it: &Self, fold| it.verdict_batches().get(fold).map(FlatVerdictBatch::read);
+        let Some(last) = read(self, self.head().fold) else { return };
         let after = last.horizon.fold.min(self.checkpointed().into()).max(self.tape.base().into());
         for fold in (after.next().0..=self.head().fold.0).map(FoldNumber) {
             let batch = read(self, fold).expect("it is after the base");

@@ -9,10 +9,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meridian_model::{Cluster, FoldNumber, Index, Instant, Peer, Stripe, Write, codec};
+use meridian_model::{Cluster, FoldNumber, Index, Instant, Peer, Stripe};
 use meridian_protocol::Effect;
 use meridian_protocol::disk::TapeId;
-use meridian_protocol::records::{self, FoldLayout, Verdict, VerdictBatch};
+use meridian_protocol::flat::FlatVerdictBatch;
 use meridian_protocol::work::Work;
 use meridian_replication::{CatchUpPace, CommittedTape, Publisher, RecordSource};
 
@@ -70,9 +70,9 @@ impl CommitBatchPublisher {
         Self { cluster, publisher, split: SplitBatches::default(), pace: CatchUpPace::default() }
     }
 
-    pub(super) fn learn(&mut self, fold: FoldNumber, batch: &VerdictBatch) {
+    pub(super) fn learn(&mut self, fold: FoldNumber, batch: &FlatVerdictBatch) {
         Work::VerdictsLearned.count(batch.verdicts.len());
-        self.split.insert(fold.into(), split(&self.cluster, batch));
+        self.split.insert(fold.into(), batch.commit_batches(&self.cluster));
     }
 
     pub(super) fn tick(
@@ -107,7 +107,7 @@ impl CommitBatchSource<'_> {
         let cost = SPLIT_COST * weight(&batches);
         self.pace.spend(self.now, self.verdict_batches.head(), batches.len() as u64, cost);
         let own_part = |(fold, batch): (u64, &Bytes)| {
-            let parts = split(self.cluster, &records::read(batch));
+            let parts = FlatVerdictBatch::read(batch.clone()).commit_batches(self.cluster);
             let own = parts[stripe.index()].clone();
             self.split.insert(Index(fold), parts);
             own
@@ -147,47 +147,16 @@ impl RecordSource for CommitBatchSource<'_> {
     }
 }
 
-/// Encodes each stripe's [`CommitBatch`](records::CommitBatch). Every transactional write passes
-/// through here, so none is cloned. The test compares this with the obvious way.
-fn split(cluster: &Cluster, batch: &VerdictBatch) -> Vec<Bytes> {
-    let VerdictBatch { layout, horizon, verdicts, import, date } = batch;
-    Work::VerdictsSplit.count(verdicts.len());
-    let mut parts: Vec<Vec<(&Verdict, &Write)>> = vec![Vec::new(); cluster.stripes().len()];
-    for verdict in verdicts {
-        for write in &verdict.writes {
-            parts[cluster.stripe_of(&write.entity).index()].push((verdict, write));
-        }
-    }
-    let mut buffer = Vec::new();
-    let commit_batch = |(stripe, part): (Stripe, Vec<(&Verdict, &Write)>)| {
-        let runs = Vec::from_iter(layout.runs.iter().filter(|run| run.growth.stripe == stripe));
-        let entries = part.chunk_by(|a, b| a.0.position == b.0.position);
-        let FoldLayout { after, through, parent, hash, time, .. } = layout;
-        let start = (after, through, parent, hash, time, horizon, runs);
-        buffer.clear();
-        // A list is encoded as its length, and then its items.
-        codec::encode_into(&(start, entries.clone().count()), &mut buffer);
-        for writes in entries {
-            let Verdict { position, origin, idempotency_key, .. } = writes[0].0;
-            let header = (position, origin, idempotency_key.id.public(), writes.len());
-            codec::encode_into(&header, &mut buffer);
-            writes.iter().for_each(|(_, write)| codec::encode_into(write, &mut buffer));
-        }
-        codec::encode_into(&(import, date), &mut buffer);
-        Bytes::copy_from_slice(&buffer)
-    };
-    cluster.stripes().zip(parts).map(commit_batch).collect()
-}
-
 #[cfg(test)]
 mod tests {
-    use meridian_model::Lane;
     use meridian_model::api::IdempotencyKey;
     use meridian_model::cluster::ClusterFile;
     use meridian_model::{ClusterId, Date, Entry, Origin, Outcome, Position, Region, RequestId};
+    use meridian_model::{Lane, Write, codec};
     use meridian_protocol::disk::RecoveredDisk;
     use meridian_protocol::records::{
-        BatchRun, CommitBatch, LogHash, ReplyTo, StripeGrowth, Watermark,
+        self, BatchRun, CommitBatch, FoldLayout, LogHash, ReplyTo, StripeGrowth, Verdict,
+        VerdictBatch, Watermark,
     };
     use meridian_protocol::{CorrelationId, Message, TapeMessage};
     use meridian_replication::{DiskQueue, Tape};
@@ -265,7 +234,8 @@ mod tests {
             import: Some("recipe".into()),
             date: codec::Trailing(Some(Date::from_micros(9))),
         };
-        for (stripe, commit_batch) in cluster.stripes().zip(split(&cluster, &batch)) {
+        let parts = FlatVerdictBatch::read(codec::encode(&batch)).commit_batches(&cluster);
+        for (stripe, commit_batch) in cluster.stripes().zip(parts) {
             let entry = |Verdict { position, origin, idempotency_key, mut writes, .. }| {
                 writes.retain(|write| cluster.stripe_of(&write.entity) == stripe);
                 let id = idempotency_key.id.public();

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meridian_model::{Cluster, HistoryLength, Instant, Outcome, Peer, Region, Timeline};
-use meridian_protocol::records::{Verdict, Watermark};
+use meridian_protocol::flat::FlatVerdict;
+use meridian_protocol::records::Watermark;
 use meridian_protocol::timing::HEARTBEAT;
 use meridian_protocol::{
     BootId, CertifierProgress, CorrelationId, DenialReason, Effect, Message, RegionMetadata,
@@ -102,9 +103,9 @@ impl GatewaySubscriptions {
         (subscriber.heard, subscriber.known, subscriber.has_asked) = (now, known, true);
     }
 
-    pub(super) fn learn(&mut self, now: Instant, verdicts: Vec<Verdict>) {
+    pub(super) fn learn(&mut self, now: Instant, verdicts: Vec<FlatVerdict>) {
         self.decided.add(now, verdicts.len());
-        for Verdict { origin, caller, result, .. } in verdicts {
+        for FlatVerdict { origin, caller, result, .. } in verdicts {
             if origin == self.region
                 && let Some(subscriber) = self.gateways.get_mut(&caller.gateway)
             {

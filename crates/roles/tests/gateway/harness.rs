@@ -75,7 +75,7 @@ impl TestGateway {
                 Message::Queries(all) => sent.queries.extend(all.into_iter().map(|it| (to, it))),
                 Message::Submit(_, all) => {
                     sent.proposals.extend(all.into_iter().filter_map(|it| match it {
-                        Submission::Proposal(proposal) => Some(*proposal),
+                        Submission::Proposal(proposal) => Some(proposal.unpack().unwrap()),
                         Submission::Barrier(_) => None,
                     }));
                 }

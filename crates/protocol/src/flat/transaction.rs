@@ -1,0 +1,245 @@
+//! A [`Transaction`](meridian_model::Transaction) and its pre-read, as rows that point into their encoding.
+
+use std::ops::Range;
+
+use meridian_model::{Conflict, Field, Position, ValueRef, limits};
+use smallvec::SmallVec;
+
+use super::cursor::Cursor;
+
+/// A list that allocates only for an unusually large transaction.
+pub type Rows<T> = SmallVec<[T; 8]>;
+
+#[derive(Debug, Default)]
+pub struct FlatTransaction<'a> {
+    pub reads: Rows<FlatRead<'a>>,
+    /// Each group is followed by its parts.
+    pub conditions: Rows<FlatCondition<'a>>,
+    pub intents: Rows<FlatIntent<'a>>,
+    pub pre_read: Option<FlatPreRead>,
+    /// See [`Transaction::inputs`](meridian_model::Transaction::inputs).
+    pub inputs: Rows<FlatField<'a>>,
+    /// The attribute of each input.
+    pub(crate) input_names: Rows<&'a str>,
+    /// See [`PreRead::inputs`](crate::records::PreRead::inputs).
+    pub input_values: Rows<Option<ValueRef<'a>>>,
+    /// What the ranges in the other rows refer to.
+    texts: Rows<&'a str>,
+    edits: Rows<(&'a str, FlatEdit<'a>)>,
+    /// Of its key scope, if that is restricted.
+    prefixes: Option<Range<usize>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FlatField<'a> {
+    pub entity: &'a str,
+    pub attribute: &'a str,
+}
+
+impl FlatField<'_> {
+    pub fn to_field(self) -> Field {
+        Field::new(self.entity, self.attribute)
+    }
+}
+
+#[derive(Debug)]
+pub struct FlatRead<'a> {
+    pub entity: &'a str,
+    names: Option<Range<usize>>,
+    pub position: Position,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum FlatCondition<'a> {
+    Test(FlatField<'a>, FlatTest<'a>),
+    /// With the number of rows that its parts take.
+    Group(GroupKind, usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GroupKind {
+    All,
+    Any,
+    AfterWrites(u32),
+}
+
+impl FlatCondition<'_> {
+    /// Splits the rows of several conditions into those of each.
+    pub fn each(mut rows: &[Self]) -> impl Iterator<Item = &[Self]> {
+        std::iter::from_fn(move || {
+            let parts = if let Self::Group(_, parts) = rows.first()? { *parts } else { 0 };
+            rows.split_off(..=parts)
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, serde::Deserialize)]
+pub enum FlatTest<'a> {
+    Absent,
+    Present,
+    Equals(#[serde(borrow)] ValueRef<'a>),
+    NotEquals(ValueRef<'a>),
+    LessThan(ValueRef<'a>),
+    AtMost(ValueRef<'a>),
+    GreaterThan(ValueRef<'a>),
+    AtLeast(ValueRef<'a>),
+}
+
+#[derive(Debug)]
+pub struct FlatIntent<'a> {
+    pub target: FlatTarget<'a>,
+    pub remove: bool,
+    edits: Range<usize>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum FlatTarget<'a> {
+    Key(&'a str),
+    From(FlatField<'a>),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum FlatEdit<'a> {
+    Set(ValueRef<'a>),
+    Remove,
+    Add(ValueRef<'a>),
+    Copy(FlatField<'a>),
+    ChainedAdd(ValueRef<'a>),
+}
+
+/// A [`PreRead`](crate::records::PreRead) without its values.
+#[derive(Debug)]
+pub struct FlatPreRead {
+    pub position: Position,
+    pub overtaken: Option<Vec<Conflict>>,
+}
+
+impl<'a> FlatTransaction<'a> {
+    /// `None` if it read the whole entity.
+    #[inline]
+    pub fn names(&self, read: &FlatRead<'_>) -> Option<&[&'a str]> {
+        read.names.clone().map(|names| &self.texts[names])
+    }
+
+    #[inline]
+    pub fn edits(&self, intent: &FlatIntent<'_>) -> &[(&'a str, FlatEdit<'a>)] {
+        &self.edits[intent.edits.clone()]
+    }
+
+    /// See [`KeyScope::admits`](meridian_model::KeyScope::admits).
+    pub fn is_in_scope(&self, key: &str) -> bool {
+        let prefixes = self.prefixes.clone().map(|prefixes| &self.texts[prefixes]);
+        prefixes.is_none_or(|prefixes| prefixes.iter().any(|prefix| key.starts_with(prefix)))
+    }
+
+    /// Makes it a transaction that does nothing, and keeps its memory.
+    pub(super) fn clear(&mut self) {
+        self.reads.clear();
+        self.conditions.clear();
+        self.intents.clear();
+        self.inputs.clear();
+        self.input_names.clear();
+        self.input_values.clear();
+        self.texts.clear();
+        self.edits.clear();
+        (self.pre_read, self.prefixes) = (None, None);
+    }
+
+    /// Fills cleared rows from the fields of a [`Command::Transact`](crate::records::Command::Transact).
+    pub(super) fn parse(&mut self, bytes: &mut Cursor<'a>) -> Option<()> {
+        for _ in 0..bytes.length()? {
+            let (entity, names) = (bytes.text()?, self.parse_any_texts(bytes)?);
+            self.reads.push(FlatRead { entity, names, position: bytes.decode()? });
+        }
+        self.parse_conditions(bytes, 0)?;
+        for _ in 0..bytes.length()? {
+            self.parse_intent(bytes)?;
+        }
+        self.prefixes = self.parse_any_texts(bytes)?;
+        if bytes.flag()? {
+            let position = bytes.decode()?;
+            for _ in 0..bytes.length()? {
+                self.input_values.push(bytes.decode()?);
+            }
+            self.pre_read = Some(FlatPreRead { position, overtaken: bytes.decode()? });
+        }
+        if !self.inputs.is_empty() {
+            self.inputs.sort_unstable();
+            self.inputs.dedup();
+            self.input_names.extend(self.inputs.iter().map(|field| field.attribute));
+        }
+        Some(())
+    }
+
+    /// A selection or a key scope: either everything, or a list.
+    #[inline]
+    fn parse_any_texts(&mut self, bytes: &mut Cursor<'a>) -> Option<Option<Range<usize>>> {
+        match bytes.variant()? {
+            0 => Some(None),
+            1 => {
+                let first = self.texts.len();
+                for _ in 0..bytes.length()? {
+                    self.texts.push(bytes.text()?);
+                }
+                Some(Some(first..self.texts.len()))
+            }
+            _ => None,
+        }
+    }
+
+    fn parse_input(&mut self, bytes: &mut Cursor<'a>) -> Option<FlatField<'a>> {
+        let field = FlatField { entity: bytes.text()?, attribute: bytes.text()? };
+        self.inputs.push(field);
+        Some(field)
+    }
+
+    fn parse_conditions(&mut self, bytes: &mut Cursor<'a>, depth: usize) -> Option<()> {
+        for _ in 0..bytes.length().filter(|_| depth <= limits::CONDITION_DEPTH)? {
+            let kind = match bytes.variant()? {
+                0 => {
+                    let field = self.parse_input(bytes)?;
+                    self.conditions.push(FlatCondition::Test(field, bytes.decode()?));
+                    continue;
+                }
+                1 => GroupKind::All,
+                2 => GroupKind::Any,
+                3 => GroupKind::AfterWrites(bytes.decode()?),
+                _ => return None,
+            };
+            let at = self.conditions.len();
+            self.conditions.push(FlatCondition::Group(kind, 0));
+            self.parse_conditions(bytes, depth + 1)?;
+            self.conditions[at] = FlatCondition::Group(kind, self.conditions.len() - at - 1);
+        }
+        Some(())
+    }
+
+    #[inline]
+    fn parse_intent(&mut self, bytes: &mut Cursor<'a>) -> Option<()> {
+        let target = match bytes.variant()? {
+            0 => FlatTarget::Key(bytes.text()?),
+            1 => FlatTarget::From(self.parse_input(bytes)?),
+            _ => return None,
+        };
+        let (remove, first) = (bytes.flag()?, self.edits.len());
+        for _ in 0..bytes.length()? {
+            let attribute = bytes.text()?;
+            let edit = match bytes.variant()? {
+                0 => FlatEdit::Set(bytes.value()?),
+                1 => FlatEdit::Remove,
+                2 => FlatEdit::Add(bytes.value()?),
+                3 => FlatEdit::Copy(self.parse_input(bytes)?),
+                4 => FlatEdit::ChainedAdd(bytes.value()?),
+                _ => return None,
+            };
+            if let (FlatEdit::Add(_) | FlatEdit::ChainedAdd(_), FlatTarget::Key(entity)) =
+                (edit, target)
+            {
+                self.inputs.push(FlatField { entity, attribute });
+            }
+            self.edits.push((attribute, edit));
+        }
+        self.intents.push(FlatIntent { target, remove, edits: first..self.edits.len() });
+        Some(())
+    }
+}

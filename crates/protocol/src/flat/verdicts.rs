@@ -1,0 +1,164 @@
+//! A [`VerdictBatch`](crate::records::VerdictBatch) whose ids and writes stay in its record.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use meridian_model::codec::{self, Trailing};
+use meridian_model::{Date, Outcome, Position, Region};
+
+use super::cursor::Cursor;
+use super::{FlatKey, FlatProposal};
+use crate::DenialReason;
+use crate::records::{FoldLayout, ReplyTo, Watermark};
+
+const WELL_FORMED: &str = "only a certifier makes verdicts";
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct FlatVerdictBatch {
+    pub layout: FoldLayout,
+    pub horizon: Watermark,
+    pub verdicts: Vec<FlatVerdict>,
+    pub import: Option<String>,
+    pub date: Trailing<Date>,
+    /// The whole batch, as its tape holds it.
+    pub record: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct FlatVerdict {
+    pub position: Position,
+    pub origin: Region,
+    pub caller: ReplyTo,
+    pub result: Result<Outcome, DenialReason>,
+    /// In the record.
+    key: Range<usize>,
+    writes: Range<usize>,
+}
+
+impl FlatVerdictBatch {
+    /// Panics as [`records::read`](crate::records::read) does.
+    pub fn read(record: Bytes) -> Self {
+        let mut bytes = Cursor(&record);
+        let (layout, horizon, count): (_, _, usize) = bytes.decode().expect(WELL_FORMED);
+        let offset = |bytes: Cursor<'_>| record.len() - bytes.0.len();
+        let mut verdict = || {
+            let (position, origin, caller) = bytes.decode()?;
+            let key = offset(bytes)..bytes.decode::<FlatKey<'_>>().map(|_| offset(bytes))?;
+            let (result, first) = (bytes.decode()?, offset(bytes));
+            (0..bytes.length()?).try_for_each(|_| FlatWrite::parse(&mut bytes).map(drop))?;
+            Some(FlatVerdict {
+                position,
+                origin,
+                caller,
+                result,
+                key,
+                writes: first..offset(bytes),
+            })
+        };
+        let mut verdicts = Vec::new();
+        (0..count).for_each(|_| verdicts.push(verdict().expect(WELL_FORMED)));
+        let (import, date) = codec::decode(bytes.0).expect(WELL_FORMED);
+        Self { layout, horizon, verdicts, import, date, record }
+    }
+
+    /// `verdict` must be one of this batch's, here and below.
+    pub fn key(&self, verdict: &FlatVerdict) -> FlatKey<'_> {
+        codec::decode(self.encoded_key(verdict)).expect(WELL_FORMED)
+    }
+
+    pub(super) fn encoded_key(&self, verdict: &FlatVerdict) -> &[u8] {
+        &self.record[verdict.key.clone()]
+    }
+
+    #[inline]
+    pub fn writes(&self, verdict: &FlatVerdict) -> impl Iterator<Item = FlatWrite<'_>> {
+        FlatWrite::list(&self.record[verdict.writes.clone()])
+    }
+}
+
+/// A [`Write`](meridian_model::Write) in its encoding. Its text is not checked.
+#[derive(Clone, Copy, Debug)]
+pub struct FlatWrite<'a> {
+    pub entity: &'a [u8],
+    pub removed: bool,
+    /// See [`Changes::as_bytes`](meridian_model::Changes::as_bytes).
+    pub changes: &'a [u8],
+    /// Of all three.
+    pub encoding: &'a [u8],
+}
+
+impl<'a> FlatWrite<'a> {
+    /// The encoding of a list that has none.
+    pub const NONE: &'static [u8] = &[0];
+
+    /// The write that `bytes` start with.
+    #[inline]
+    pub fn first(bytes: &'a [u8]) -> Self {
+        Self::parse(&mut Cursor(bytes)).expect(WELL_FORMED)
+    }
+
+    /// The writes in the encoding of a list.
+    #[inline]
+    pub fn list(encoding: &'a [u8]) -> impl Iterator<Item = Self> {
+        let mut bytes = Cursor(encoding);
+        let count = bytes.length().expect(WELL_FORMED);
+        (0..count).map(move |_| Self::parse(&mut bytes).expect(WELL_FORMED))
+    }
+
+    #[inline(always)]
+    fn parse(bytes: &mut Cursor<'a>) -> Option<Self> {
+        let start = *bytes;
+        let (entity, removed, changes) = (bytes.bytes()?, bytes.flag()?, bytes.bytes()?);
+        Some(Self { entity, removed, changes, encoding: bytes.since(start) })
+    }
+}
+
+/// Encodes a verdict batch as its verdicts are made.
+pub struct VerdictWriter {
+    /// Its `import` and `date` may be set until it is finished.
+    pub batch: FlatVerdictBatch,
+    record: Vec<u8>,
+    count: usize,
+}
+
+impl VerdictWriter {
+    /// For a batch of `count` verdicts.
+    pub fn new(layout: FoldLayout, horizon: Watermark, count: usize) -> Self {
+        const TYPICAL_BYTES: usize = 320;
+        let mut record = Vec::with_capacity((count + layout.runs.len() + 1) * TYPICAL_BYTES);
+        codec::encode_into(&(&layout, horizon, count), &mut record);
+        let verdicts = Vec::with_capacity(count);
+        let batch = FlatVerdictBatch { layout, horizon, verdicts, ..FlatVerdictBatch::default() };
+        Self { batch, record, count }
+    }
+
+    /// `writes` is the encoding of a list.
+    pub fn push(
+        &mut self,
+        (position, origin): (Position, Region),
+        proposal: &FlatProposal<'_>,
+        result: Result<Outcome, DenialReason>,
+        writes: &[u8],
+    ) -> &FlatVerdict {
+        codec::encode_into(&(position, origin), &mut self.record);
+        self.append(proposal.encoded_caller);
+        let key = self.append(proposal.encoded_key);
+        codec::encode_into(&result, &mut self.record);
+        let (caller, writes) = (proposal.caller, self.append(writes));
+        self.batch.verdicts.push_mut(FlatVerdict { position, origin, caller, result, key, writes })
+    }
+
+    #[inline]
+    fn append(&mut self, bytes: &[u8]) -> Range<usize> {
+        self.record.extend_from_slice(bytes);
+        self.record.len() - bytes.len()..self.record.len()
+    }
+
+    pub fn finish(self) -> FlatVerdictBatch {
+        let Self { batch, mut record, count } = self;
+        assert_eq!(batch.verdicts.len(), count, "every proposal has one verdict");
+        codec::encode_into(&(&batch.import, batch.date), &mut record);
+        // A tape counts only a record's length, so it must have no spare room.
+        FlatVerdictBatch { record: Bytes::copy_from_slice(&record), ..batch }
+    }
+}
