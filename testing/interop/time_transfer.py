@@ -14,6 +14,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 
@@ -54,7 +55,9 @@ def run(binary: str, case: str) -> None:
         listen = f"--listen=127.0.0.1:{free.getsockname()[1]}"
     with tempfile.TemporaryDirectory() as folder:
         file = Path(folder, f"rows.{ending}")
-        write_rows(file, int(rows), int(attributes))
+        # Elsewhere, since a child's peak memory is never less than its parent's.
+        with ProcessPoolExecutor(1) as other:
+            other.submit(write_rows, file, int(rows), int(attributes)).result()
         print(f"{case}, {file.stat().st_size >> 20} MB", flush=True)
         command = [binary, cluster, "--json", "--idle" if cluster == "demo" else listen]
         with subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE) as server:
