@@ -1,6 +1,7 @@
 //! Entities, their attributes, and the writes that change them.
 
 use std::fmt;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use compact_str::CompactString;
@@ -164,7 +165,10 @@ pub struct Changes(ChangeBytes);
 
 #[derive(Clone)]
 enum ChangeBytes {
+    /// Part of a record.
     Shared(Bytes),
+    /// Unlike new `Bytes`, it needs no second allocation to be cloned.
+    Copied(Arc<[u8]>),
     /// A length and the bytes. A transaction's typical write fits, and so needs no allocation.
     Inline(u8, [u8; INLINE_BYTES]),
 }
@@ -210,6 +214,7 @@ impl Changes {
     pub fn as_bytes(&self) -> &[u8] {
         match &self.0 {
             ChangeBytes::Shared(bytes) => bytes,
+            ChangeBytes::Copied(bytes) => bytes,
             ChangeBytes::Inline(length, bytes) => &bytes[..usize::from(*length)],
         }
     }
@@ -224,7 +229,7 @@ impl Changes {
         let mut inline = [0; INLINE_BYTES];
         match inline.get_mut(..bytes.len()) {
             Some(start) => start.copy_from_slice(bytes),
-            None => return Self(ChangeBytes::Shared(Bytes::copy_from_slice(bytes))),
+            None => return Self(ChangeBytes::Copied(bytes.into())),
         }
         Self(ChangeBytes::Inline(bytes.len() as u8, inline))
     }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use meridian_model::codec::Trailing;
-use meridian_model::{Position, codec};
+use meridian_model::{Changes, Position, codec};
 use parquet::file::properties::DEFAULT_CREATED_BY;
 
 use super::FORMAT;
@@ -140,7 +140,9 @@ impl<'a> ObjectWriter<'a> {
         std::hint::black_box(lines.fold(0, |sum, byte| sum ^ byte));
         // The library takes strings as reference-counted slices, so the rows need one owner.
         let buffer = Bytes::from(Vec::from_iter(rows.iter().map(|write| write.0)).concat());
-        let (mut columns, mut rest) = (RowGroupBuilder::default(), &buffer[..]);
+        let changes = rows.iter().map(|write| Changes::split(write.changes()).count()).sum();
+        let (mut columns, mut rest) =
+            (RowGroupBuilder::with_capacity(rows.len(), changes), &buffer[..]);
         for writes in rows.chunk_by(|one, next| one.entity() == next.entity()) {
             let mut touched = AttributeMask::NOTHING;
             for write in writes {

@@ -45,6 +45,26 @@ enum MapEntry {
 }
 
 impl RowGroupBuilder {
+    /// Has room for this many rows, and for as many changes if they are strings.
+    pub(super) fn with_capacity(rows: usize, changes: usize) -> Self {
+        Self {
+            entities: Vec::with_capacity(rows),
+            positions: Vec::with_capacity(rows),
+            removed: Vec::with_capacity(rows),
+            repetition: Vec::with_capacity(changes),
+            entries: Vec::with_capacity(changes),
+            attributes: Vec::with_capacity(changes),
+            strings: Vec::with_capacity(changes),
+            has_time: Vec::with_capacity(rows),
+            has_id: Vec::with_capacity(rows),
+            times: Vec::with_capacity(rows),
+            origins: Vec::with_capacity(rows),
+            clients: Vec::with_capacity(rows),
+            sequences: Vec::with_capacity(rows),
+            ..Self::default()
+        }
+    }
+
     /// Appends a row, in sorted order, and returns the attributes that it touches. `write` must lie
     /// within `buffer`, which the column values then share.
     pub(super) fn push(

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use meridian_model::Position;
-use meridian_model::codec::DecodeError;
+use meridian_model::codec::{self, DecodeError};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -179,12 +179,13 @@ impl FooterBuilder {
             self.builder.restart();
         }
         self.blocks += 1;
-        let mut value = Vec::with_capacity(16);
-        value.extend(handle.checksum.to_le_bytes());
-        for number in [handle.at, handle.bytes as u64, handle.plain_bytes as u64] {
-            varint::put(number, &mut value);
-        }
-        self.builder.push(RowChange { key, version, value: Some(&value) }, &mut self.index);
+        codec::with_scratch(|value| {
+            value.extend(handle.checksum.to_le_bytes());
+            for number in [handle.at, handle.bytes as u64, handle.plain_bytes as u64] {
+                varint::put(number, value);
+            }
+            self.builder.push(RowChange { key, version, value: Some(value) }, &mut self.index);
+        });
     }
 
     pub(super) fn finish(self) -> TableFooter {
