@@ -12,6 +12,8 @@ use super::writes::{Number, PlainWrites};
 /// An index is built with this many fields to a bucket, and built again once it has `MOST`.
 const FIELDS_PER_BUCKET: usize = 16;
 const MOST_FIELDS_PER_BUCKET: usize = 64;
+/// With more, building the index of a flood would miss the CPU cache at every field.
+const MOST_BUCKETS: usize = 1 << 14;
 /// An index of no more writes and fields than this is cheaper to build again than to keep.
 const FEW: usize = 32;
 
@@ -55,8 +57,8 @@ impl FieldIndex {
         let mut indexed = index.writes.len();
         index.writes.append(&mut added);
         index.through = all.last();
-        if index.fields > MOST_FIELDS_PER_BUCKET * index.buckets.len() {
-            let buckets = index.fields.div_ceil(FIELDS_PER_BUCKET);
+        if index.fields.div_ceil(MOST_FIELDS_PER_BUCKET).min(MOST_BUCKETS) > index.buckets.len() {
+            let buckets = index.fields.div_ceil(FIELDS_PER_BUCKET).min(MOST_BUCKETS);
             (index.buckets, indexed) = (vec![Vec::new(); buckets], 0);
         }
         let held = index.span(all.forgotten(), all.last());
