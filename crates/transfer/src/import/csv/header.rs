@@ -38,7 +38,8 @@ impl Header {
         let is_key = |cell: &[u8]| cell.trim_ascii() == options.key.as_bytes();
         let mut keyed =
             Vec::from_iter(candidates.iter().filter(|it| it.record.cells.iter().any(is_key)));
-        keyed.sort_by_key(|it| (it.record.line, Reverse(filled(&it.record))));
+        keyed.sort_by_key(|it| (it.record.line, Reverse(filled(&it.record)), !it.is_outdone));
+        keyed.dedup_by_key(|it| it.record.line);
         // A title may have the key's name in it too. But so may a row, and that must not be taken
         // for the header just because the real one leaves a column unnamed.
         let is_title = |it: &Candidate| {
