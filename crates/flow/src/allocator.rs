@@ -1,0 +1,175 @@
+//! Shares each resource's usable rate among a region's gateways.
+//!
+//! Classes are served in order, after each has had a small floor. Within a class, shares are max-min
+//! fair: among regions, and then among a region's gateways. What nobody asks for is divided equally,
+//! so that a gateway can start on a new load before its demand has been heard.
+
+use std::collections::BTreeMap;
+use std::ops::{Index, IndexMut};
+use std::time::Duration;
+
+use meridian_model::{Cluster, Region};
+use serde::{Deserialize, Serialize};
+
+use crate::{Capacity, Class, Shared, Usage};
+
+/// The part of a resource that a class may have, whatever those before it want.
+const CLASS_FLOOR: f64 = 0.05;
+
+pub(crate) type ByClass<T> = [T; Class::ALL.len()];
+pub(crate) type ByShared<T> = [T; Shared::ALL.len()];
+
+/// So much a second of each shared resource, for each class.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rates(ByShared<ByClass<u32>>);
+
+impl Index<(Shared, Class)> for Rates {
+    type Output = u32;
+
+    fn index(&self, (resource, class): (Shared, Class)) -> &u32 {
+        &self.0[resource as usize][class as usize]
+    }
+}
+
+impl IndexMut<(Shared, Class)> for Rates {
+    fn index_mut(&mut self, (resource, class): (Shared, Class)) -> &mut u32 {
+        &mut self.0[resource as usize][class as usize]
+    }
+}
+
+impl Rates {
+    pub const UNLIMITED: Self = Self([[u32::MAX; _]; _]);
+
+    pub fn sum<'a>(all: impl Iterator<Item = &'a Self>) -> Self {
+        all.fold(Self::default(), |mut sum, rates| {
+            let pairs = sum.0.as_flattened_mut().iter_mut().zip(rates.0.as_flattened());
+            pairs.for_each(|(sum, rate)| *sum = sum.saturating_add(*rate));
+            sum
+        })
+    }
+}
+
+/// What one gateway may start, until it hears otherwise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub rates: Rates,
+    /// How much of a very large call is saved up for before it starts. The rest is a debt. Gateways
+    /// are given different parts, so that they do not all start one at the same moment.
+    pub prepaid_percent: u8,
+    /// The standing queue between a verdict and the key-value stores. It is only for the metrics.
+    pub queue: Duration,
+}
+
+/// A shared resource as one hub sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResourceStatus {
+    pub resource: Shared,
+    /// In the units of `usage.done`.
+    pub capacity: u32,
+    pub usage: Usage,
+}
+
+#[derive(Debug)]
+pub struct Allocator {
+    capacities: ByShared<Capacity>,
+    /// What was left of each in the last round.
+    spare: ByShared<f64>,
+    gateways_at_home: usize,
+    gateways: usize,
+}
+
+impl Allocator {
+    pub fn new(cluster: &Cluster, home: Region) -> Self {
+        Self {
+            capacities: Shared::ALL.map(|resource| Capacity::new(resource.profile(cluster))),
+            spare: Default::default(),
+            gateways_at_home: cluster.gateways(home).len(),
+            gateways: cluster.regions().map(|region| cluster.gateways(region).len()).sum(),
+        }
+    }
+
+    /// Runs one round, and returns a grant for each gateway at `home`. Those are their demands, and
+    /// `abroad` has the sum for each other region. A resource with no `usage` is taken to be idle,
+    /// but is not probed.
+    pub fn allocate(
+        &mut self,
+        usage: impl Fn(Shared) -> Option<Usage>,
+        home: &BTreeMap<u16, Rates>,
+        abroad: &[Rates],
+    ) -> BTreeMap<u16, Grant> {
+        let regions = [&[Rates::sum(home.values())], abroad].concat();
+        let mut granted = vec![Rates::default(); home.len()];
+        for resource in Shared::ALL {
+            let demand = |class| move |rates: &Rates| f64::from(rates[(resource, class)]);
+            let wanted = Class::ALL.map(|class| regions.iter().map(demand(class)).sum::<f64>());
+            let capacity = &mut self.capacities[resource as usize];
+            match usage(resource) {
+                Some(usage) => capacity.renew(usage, wanted.iter().sum()),
+                None => capacity.renew(Usage::default(), 0.0),
+            }
+            let (shares, spare) = among_classes(capacity.usable(), wanted);
+            self.spare[resource as usize] = spare;
+            let users = if resource.is_regional() { self.gateways_at_home } else { self.gateways };
+            for (class, share) in Class::ALL.into_iter().zip(shares) {
+                let for_region = fair_level(share, regions.iter().map(demand(class)));
+                let level = fair_level(for_region, home.values().map(demand(class)));
+                for (rates, wanted) in granted.iter_mut().zip(home.values().map(demand(class))) {
+                    let rate = wanted.min(level) + spare / users as f64;
+                    rates[(resource, class)] = rate.ceil() as u32;
+                }
+            }
+        }
+        let has_bulk = |demand: &Rates| demand[(Shared::BulkLink, Class::Bulk)] > 0;
+        let (with_bulk, mut ranks) = (home.values().filter(|it| has_bulk(it)).count(), 0..);
+        let queues = [Shared::Stripes, Shared::KvApply].map(|it| self.capacity(it).queue());
+        let grant = |((gateway, demand), rates): ((&u16, &Rates), Rates)| {
+            let rank = has_bulk(demand).then(|| ranks.next()).flatten();
+            let prepaid_percent = rank.map_or(100, |rank| 100 * rank / with_bulk) as u8;
+            (*gateway, Grant { rates, prepaid_percent, queue: queues[0].saturating_add(queues[1]) })
+        };
+        home.iter().zip(granted).map(grant).collect()
+    }
+
+    /// What no class wants of a resource, as a multiple of all that it is doing. Catching up may
+    /// have that much.
+    pub fn spare_share(&self, resource: Shared) -> f64 {
+        self.spare[resource as usize] / self.capacity(resource).done.max(1.0)
+    }
+
+    pub fn status(&self, resource: Shared) -> ResourceStatus {
+        let capacity = self.capacity(resource);
+        let usage = Usage::new(capacity.done, capacity.busy, capacity.queue());
+        ResourceStatus { resource, capacity: capacity.get() as u32, usage }
+    }
+
+    fn capacity(&self, resource: Shared) -> &Capacity {
+        &self.capacities[resource as usize]
+    }
+}
+
+/// Each class's share, and what is left over.
+pub(crate) fn among_classes(usable: f64, wanted: ByClass<f64>) -> (ByClass<f64>, f64) {
+    let mut shares = wanted.map(|wanted| wanted.min(CLASS_FLOOR * usable));
+    let mut left = usable - shares.iter().sum::<f64>();
+    for (share, wanted) in shares.iter_mut().zip(wanted) {
+        let more = left.min(wanted - *share);
+        (*share, left) = (*share + more, left - more);
+    }
+    (shares, left)
+}
+
+/// The most that any one demand gets, when `total` is shared max-min fairly.
+fn fair_level(mut total: f64, demands: impl Iterator<Item = f64> + Clone) -> f64 {
+    if demands.clone().sum::<f64>() <= total {
+        return f64::INFINITY;
+    }
+    let mut unmet = Vec::from_iter(demands);
+    unmet.sort_by(|a, b| b.total_cmp(a));
+    while let [_, .., least] = unmet[..]
+        && least <= total / unmet.len() as f64
+    {
+        total -= least;
+        unmet.pop();
+    }
+    total / unmet.len() as f64
+}

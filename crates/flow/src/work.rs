@@ -1,0 +1,29 @@
+//! The units in which gateways charge for calls, and resources count what they have done.
+//!
+//! They need only be roughly in proportion to the real work, since capacity is measured in the same
+//! ones. No verdict depends on them, unlike [`meridian_model::cost`].
+
+use meridian_model::{Attributes, ValueRef, words};
+
+/// What a plain write is to a hub, where a transaction is one.
+pub const WRITE_AT_HUB: f64 = 1.0 / 16.0;
+/// What any write is to an index, where a term is one.
+pub const WRITE_AT_INDEX: f64 = 0.25;
+
+/// For a key-value store to apply one write with this many bytes of changes.
+pub fn kv_write(bytes: usize) -> f64 {
+    const BYTES_PER_UNIT: f64 = 512.0;
+    1.0 + bytes as f64 / BYTES_PER_UNIT
+}
+
+/// The terms that a change gives an index. A removal is one, and a long value or word is several.
+pub fn terms(attributes: &Attributes, name: &str, value: Option<ValueRef<'_>>) -> f64 {
+    const TERM_BYTES: usize = 64;
+    let is_text = attributes.is_text(name);
+    let terms = match value {
+        Some(ValueRef::String(text)) if is_text => words::estimate(text).max(1),
+        _ if is_text || attributes.is_indexed(name) => 1,
+        _ => return 0.0,
+    };
+    (terms + value.map_or(0, ValueRef::size) / TERM_BYTES) as f64
+}
