@@ -25,6 +25,7 @@ const PURE: &[&str] = &[
     "freight",
     "formats",
     "api",
+    "flow",
     "protocol",
     "model",
 ];

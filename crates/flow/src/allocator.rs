@@ -1,8 +1,9 @@
 //! Shares each resource's usable rate among a region's gateways.
 //!
 //! Classes are served in order, after each has had a small floor. Within a class, shares are max-min
-//! fair: among regions, and then among a region's gateways. What nobody asks for is divided equally,
-//! so that a gateway can start on a new load before its demand has been heard.
+//! fair: among regions, and then among a region's gateways. What a class could have had, and did
+//! not ask for, is divided equally too, so that a gateway can start on a new load before its demand
+//! has been heard.
 
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
@@ -38,8 +39,6 @@ impl IndexMut<(Shared, Class)> for Rates {
 }
 
 impl Rates {
-    pub const UNLIMITED: Self = Self([[u32::MAX; _]; _]);
-
     pub fn sum<'a>(all: impl Iterator<Item = &'a Self>) -> Self {
         all.fold(Self::default(), |mut sum, rates| {
             let pairs = sum.0.as_flattened_mut().iter_mut().zip(rates.0.as_flattened());
@@ -100,6 +99,7 @@ impl Allocator {
         let regions = [&[Rates::sum(home.values())], abroad].concat();
         let mut granted = vec![Rates::default(); home.len()];
         for resource in Shared::ALL {
+            let regions = if resource.is_regional() { &regions[..1] } else { &regions[..] };
             let demand = |class| move |rates: &Rates| f64::from(rates[(resource, class)]);
             let wanted = Class::ALL.map(|class| regions.iter().map(demand(class)).sum::<f64>());
             let capacity = &mut self.capacities[resource as usize];
@@ -107,10 +107,10 @@ impl Allocator {
                 Some(usage) => capacity.renew(usage, wanted.iter().sum()),
                 None => capacity.renew(Usage::default(), 0.0),
             }
-            let (shares, spare) = among_classes(capacity.usable(), wanted);
-            self.spare[resource as usize] = spare;
+            let shares = among_classes(capacity.usable(), wanted);
+            self.spare[resource as usize] = shares[Class::Bulk as usize].spare;
             let users = if resource.is_regional() { self.gateways_at_home } else { self.gateways };
-            for (class, share) in Class::ALL.into_iter().zip(shares) {
+            for (class, Share { share, spare }) in Class::ALL.into_iter().zip(shares) {
                 let for_region = fair_level(share, regions.iter().map(demand(class)));
                 let level = fair_level(for_region, home.values().map(demand(class)));
                 for (rates, wanted) in granted.iter_mut().zip(home.values().map(demand(class))) {
@@ -119,7 +119,7 @@ impl Allocator {
                 }
             }
         }
-        let has_bulk = |demand: &Rates| demand[(Shared::BulkLink, Class::Bulk)] > 0;
+        let has_bulk = |demand: &Rates| Shared::ALL.iter().any(|it| demand[(*it, Class::Bulk)] > 0);
         let (with_bulk, mut ranks) = (home.values().filter(|it| has_bulk(it)).count(), 0..);
         let queues = [Shared::Stripes, Shared::KvApply].map(|it| self.capacity(it).queue());
         let grant = |((gateway, demand), rates): ((&u16, &Rates), Rates)| {
@@ -133,13 +133,12 @@ impl Allocator {
     /// What no class wants of a resource, as a multiple of all that it is doing. Catching up may
     /// have that much.
     pub fn spare_share(&self, resource: Shared) -> f64 {
-        self.spare[resource as usize] / self.capacity(resource).done.max(1.0)
+        self.spare[resource as usize] / f64::from(self.capacity(resource).usage().done.max(1))
     }
 
     pub fn status(&self, resource: Shared) -> ResourceStatus {
         let capacity = self.capacity(resource);
-        let usage = Usage::new(capacity.done, capacity.busy, capacity.queue());
-        ResourceStatus { resource, capacity: capacity.get() as u32, usage }
+        ResourceStatus { resource, capacity: capacity.get() as u32, usage: capacity.usage() }
     }
 
     fn capacity(&self, resource: Shared) -> &Capacity {
@@ -147,15 +146,21 @@ impl Allocator {
     }
 }
 
-/// Each class's share, and what is left over.
-pub(crate) fn among_classes(usable: f64, wanted: ByClass<f64>) -> (ByClass<f64>, f64) {
-    let mut shares = wanted.map(|wanted| wanted.min(CLASS_FLOOR * usable));
-    let mut left = usable - shares.iter().sum::<f64>();
-    for (share, wanted) in shares.iter_mut().zip(wanted) {
-        let more = left.min(wanted - *share);
-        (*share, left) = (*share + more, left - more);
-    }
-    (shares, left)
+#[derive(Clone, Copy)]
+pub(crate) struct Share {
+    pub share: f64,
+    /// How much more the class would have had, if it had asked.
+    pub spare: f64,
+}
+
+pub(crate) fn among_classes(usable: f64, wanted: ByClass<f64>) -> ByClass<Share> {
+    let floor = |wanted: f64| wanted.min(CLASS_FLOOR * usable);
+    let mut spare = usable - wanted.map(floor).iter().sum::<f64>();
+    wanted.map(|wanted| {
+        let more = spare.min(wanted - floor(wanted));
+        spare -= more;
+        Share { share: floor(wanted) + more, spare }
+    })
 }
 
 /// The most that any one demand gets, when `total` is shared max-min fairly.

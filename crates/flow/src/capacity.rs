@@ -11,10 +11,12 @@
 
 use std::time::Duration;
 
-use crate::{Usage, smooth};
+use crate::Usage;
 
 /// Any faster and the rate would oscillate, since a change shows only half a second later.
 const DRAIN: Duration = Duration::from_secs(1);
+/// Usage is averaged over this many rounds.
+const MEASURED_ROUNDS: usize = 5;
 /// A queue *stands* if it lasts this many rounds. One that a stall has left is gone sooner.
 const STANDING_ROUNDS: usize = 3;
 /// The most that a guess grows in a round.
@@ -50,9 +52,8 @@ impl Profile {
 #[derive(Clone, Debug)]
 pub struct Capacity {
     profile: Profile,
-    pub(crate) done: f64,
-    pub(crate) busy: f64,
-    queues: [Duration; STANDING_ROUNDS],
+    /// The newest first.
+    recent: [Usage; MEASURED_ROUNDS],
     estimate: f64,
     gain: f64,
     step: f64,
@@ -60,28 +61,27 @@ pub struct Capacity {
 
 impl Capacity {
     pub fn new(profile: Profile) -> Self {
-        let (done, busy, queues) = Default::default();
-        Self { profile, done, busy, queues, estimate: profile.start, gain: 1.0, step: FIRST_STEP }
+        let recent = Default::default();
+        Self { profile, recent, estimate: profile.start, gain: 1.0, step: FIRST_STEP }
     }
 
     /// Call it every round. Callers have asked for `wanted` a second.
     pub fn renew(&mut self, usage: Usage, wanted: f64) {
         let Profile { target, start, least, idle_below } = self.profile;
-        smooth(&mut self.done, usage.done.into());
-        smooth(&mut self.busy, usage.busy_share());
-        self.queues.rotate_right(1);
-        self.queues[0] = usage.queue;
+        self.recent.rotate_right(1);
+        self.recent[0] = usage;
+        let (done, busy) = (self.mean(|it| it.done.into()), self.mean(Usage::busy_share));
 
         let guess = start.min(self.estimate.max(least) * GROWTH);
-        self.estimate = match self.busy < idle_below {
-            true => guess.max(self.done / idle_below),
-            false => self.done / self.busy,
+        self.estimate = match busy < idle_below {
+            true => guess.max(done / idle_below),
+            false => done / busy,
         };
         if self.queue() > target {
             // A resource that keeps work waiting is doing all that it can.
             let pull = 2.0 * (self.queue() - target).div_duration_f64(DRAIN);
             self.gain = self.gain.min(self.gain.sqrt());
-            self.gain += (self.busy.max(idle_below) - self.gain) * pull.min(0.5);
+            self.gain += (busy.max(idle_below) - self.gain) * pull.min(0.5);
             self.step = FIRST_STEP;
         } else if usage.queue < target && (wanted > self.usable() || self.gain < 1.0) {
             // In an idle resource that is the whole range of a rate, and `wanted` is untrusted.
@@ -106,6 +106,15 @@ impl Capacity {
 
     /// Its standing queue.
     pub fn queue(&self) -> Duration {
-        self.queues.into_iter().min().expect("there are several")
+        self.recent[..STANDING_ROUNDS].iter().map(|it| it.queue).min().expect("there are several")
+    }
+
+    /// On average, lately.
+    pub fn usage(&self) -> Usage {
+        Usage::new(self.mean(|it| it.done.into()), self.mean(Usage::busy_share), self.queue())
+    }
+
+    fn mean(&self, figure: impl Fn(Usage) -> f64) -> f64 {
+        self.recent.map(figure).iter().sum::<f64>() / MEASURED_ROUNDS as f64
     }
 }

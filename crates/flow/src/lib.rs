@@ -15,6 +15,7 @@ mod allocator;
 mod bucket;
 mod capacity;
 mod fair_queue;
+mod line;
 mod resource;
 mod scheduler;
 mod usage;

@@ -76,9 +76,9 @@ impl Shared {
             Self::Hubs => (200e3, 100.0),
             Self::Stripes => (200e3 * stripes as f64, 100.0),
             Self::KvApply => (200e3 * shards(StoreKind::Kv) as f64, 100.0),
-            Self::IndexApply => (300e3 * shards(StoreKind::Index) as f64, 25.0),
+            Self::IndexApply => (150e3 * shards(StoreKind::Index) as f64, 25.0),
             Self::ConflictWindow => (u32::MAX.into(), 16e3),
-            Self::Link => (16e6 * stripes as f64, 64e3),
+            Self::Link => (4e6 * stripes as f64, 64e3),
             Self::BulkLink => (16e6, 2e6),
         };
         let profile = Profile::new(self.target_delay(), start, least);
@@ -93,8 +93,8 @@ pub enum Resource {
     /// One shard's threads for light queries. Its answers bring its usage straight to the gateway.
     Reads(StoreKind, Shard),
     /// The bytes that a gateway has sent to the log, and has had no answer for. It bounds what an
-    /// error in any capacity can let in.
-    InFlight,
+    /// error in any capacity can let in. Each [size](meridian_model::cost::change_class) has its own.
+    InFlight(Option<u8>),
     /// A gateway's memory for calls. No call waits for it, since that takes memory too.
     Memory,
     /// Room on the log's disks. No call waits for it, since another region may have some.
@@ -102,6 +102,16 @@ pub enum Resource {
 }
 
 impl Resource {
+    /// A call with much text is bulk for the index, however light it is for everything else.
+    pub(crate) fn class_for(self, class: Class, amount: f64) -> Class {
+        const BULK_TERMS: f64 = 32.0;
+        if self == Self::Shared(Shared::IndexApply) && amount >= BULK_TERMS {
+            Class::Bulk
+        } else {
+            class
+        }
+    }
+
     /// Whether calls of this class wait for it. Otherwise their use is only counted.
     pub(crate) fn holds_back(self, class: Class) -> bool {
         self != Self::Shared(Shared::BulkLink) || class == Class::Bulk
@@ -120,7 +130,7 @@ impl fmt::Display for Resource {
             Self::Shared(Shared::Link) => "link",
             Self::Shared(Shared::BulkLink) => "bulk_link",
             Self::Reads(kind, shard) => return write!(out, "{}_reads/{}", kind.name(), shard.0),
-            Self::InFlight => "in_flight",
+            Self::InFlight(_) => "in_flight",
             Self::Memory => "memory",
             Self::Disk => "disk",
         })

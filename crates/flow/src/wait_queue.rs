@@ -56,7 +56,9 @@ impl Refusal {
 impl From<Refusal> for Error {
     fn from(Refusal { resource, retry_after }: Refusal) -> Self {
         let (code, why) = match resource {
-            Resource::Disk => (Code::Unavailable, "this region's disks have no room for more writes"),
+            Resource::Disk => {
+                (Code::Unavailable, "this region's disks have no room for more writes")
+            }
             _ => (Code::Overloaded, "the region has more work than it can take"),
         };
         Self::new(code, format!("{why} (resource: {resource})")).retry_after(retry_after)

@@ -3,7 +3,7 @@
 //! They need only be roughly in proportion to the real work, since capacity is measured in the same
 //! ones. No verdict depends on them, unlike [`meridian_model::cost`].
 
-use meridian_model::{Attributes, ValueRef, words};
+use meridian_model::{Attributes, Changes, ValueRef, words};
 
 /// What a plain write is to a hub, where a transaction is one.
 pub const WRITE_AT_HUB: f64 = 1.0 / 16.0;
@@ -14,6 +14,11 @@ pub const WRITE_AT_INDEX: f64 = 0.25;
 pub fn kv_write(bytes: usize) -> f64 {
     const BYTES_PER_UNIT: f64 = 512.0;
     1.0 + bytes as f64 / BYTES_PER_UNIT
+}
+
+/// For an index to apply one write.
+pub fn index_write(attributes: &Attributes, changes: &Changes) -> f64 {
+    WRITE_AT_INDEX + changes.iter().map(|(name, value)| terms(attributes, name, value)).sum::<f64>()
 }
 
 /// The terms that a change gives an index. A removal is one, and a long value or word is several.

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
+use meridian_flow::{Resource, ResourceStatus};
 use meridian_model::{BlockId, EntryCounts, Epoch, Index, Key, Name, Peer, Position, Stripe};
 use serde::{Deserialize, Serialize};
 
@@ -81,6 +82,7 @@ pub struct HubStatus {
     pub relayed: Vec<Peer>,
     pub disk_pressure: DiskPressure,
     pub hottest: Vec<Hotspot>,
+    pub resources: Vec<ResourceStatus>,
     pub ids: DedupStatus,
 }
 
@@ -203,12 +205,14 @@ pub struct GatewayStatus {
     pub restore: Option<meridian_model::Restore>,
     /// Calls in progress.
     pub waiting: u64,
-    /// Of those, the heavy writes and transactions that wait for others.
+    /// Of those, the heavy writes and transactions that wait to be admitted.
     pub queued: u64,
-    /// And the light calls that wait for credit.
+    /// And the light calls that do.
     pub admitting: u64,
-    /// The queue delay that sets its [credit](crate::credit).
+    /// See [`meridian_flow::Grant::queue`].
     pub queue: Duration,
+    /// The calls that it has refused for want of each resource, since it started.
+    pub refused: Vec<(Resource, u64)>,
     /// The gets that it has sent to a second copy because the first was late, since it started.
     pub hedges: u64,
     pub undecided: Vec<Undecided>,
