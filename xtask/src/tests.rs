@@ -22,6 +22,7 @@ const PURE: &[&str] = &[
     "log",
     "roles",
     "planner",
+    "steward",
     "freight",
     "formats",
     "api",

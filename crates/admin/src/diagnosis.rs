@@ -30,6 +30,7 @@ pub(crate) enum Cause {
     Uncompared,
     CutOff,
     Silent,
+    RepairWaits,
     NoDonor,
     OtherRoles,
     FullDisk,
@@ -90,9 +91,9 @@ fn finding(
     region: Option<Region>,
     symptoms: &[Symptom],
 ) -> Finding {
+    let in_region = region.map_or(0, |region| cluster.nodes_in(region).count());
     let region = region.map_or("", |region| cluster.region_name(region));
     let nodes: BTreeSet<usize> = symptoms.iter().filter_map(|symptom| symptom.node).collect();
-    let in_region = cluster.nodes().iter().filter(|node| node.region == region).count();
     let who = match nodes.first() {
         Some(node) if nodes.len() == 1 => cluster.nodes()[*node].name.clone(),
         _ if nodes.len() == in_region => format!("every node of {region}"),
@@ -297,6 +298,12 @@ impl Cause {
                 "It still takes regional writes and serves its last snapshot. Repair the network, \
                  and its backlog merges by itself.",
                 "a-region-is-cut-off",
+            ),
+            Self::RepairWaits => remedy(
+                "{region} is not being repaired",
+                "Start the silent nodes if they can come back. Otherwise run `meridian node \
+                 replace` or `meridian node remove` for each.",
+                "repair",
             ),
             Self::Silent => remedy(
                 "No answer from {who}",

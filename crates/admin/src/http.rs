@@ -190,7 +190,7 @@ fn parse<T: DeserializeOwned>((code, body): (u16, Bytes)) -> Result<T> {
     Ok(serde_json::from_slice(&body)?)
 }
 
-fn refusal(body: &[u8]) -> anyhow::Error {
+pub(crate) fn refusal(body: &[u8]) -> anyhow::Error {
     let json: serde_json::Value = serde_json::from_slice(body).unwrap_or_default();
     anyhow!("{}", json["error"]["message"].as_str().unwrap_or(&String::from_utf8_lossy(body)))
 }

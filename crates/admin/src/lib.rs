@@ -7,10 +7,12 @@
 mod archives;
 mod backup;
 mod bootstrap;
+mod configuration;
 pub mod console;
 mod diagnosis;
 pub mod http;
 mod lost_shards;
+mod moves;
 mod rebuild;
 mod restore;
 mod stalls;
@@ -18,8 +20,10 @@ mod status;
 
 pub use backup::back_up;
 pub use bootstrap::bootstrap;
+pub use configuration::{amend, fetch_configuration, follow};
 pub use diagnosis::{Finding, Symptom, diagnose};
 use meridian_model::ClusterId;
+pub use moves::MoveSummary;
 use rand::RngExt;
 pub use rebuild::rebuild;
 pub use restore::{RestoreProgress, restore};

@@ -166,6 +166,9 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
     };
     let writes = matches!(peer, Peer::Gateway { .. }).then(|| ("write".to_owned(), count));
     NodeStatus {
+        configuration: cluster.version(),
+        disk_use: None,
+        impasses: Vec::new(),
         name: cluster.nodes()[index].name.clone(),
         cluster: cluster.id(),
         config_hash: cluster.config_hash(),

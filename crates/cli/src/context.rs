@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context as _, Result};
 use meridian_api::trust::Secrets;
-use meridian_model::{Cluster, Token};
+use meridian_model::{Cluster, Credentials, Token};
 use serde_json::json;
 use tracing_subscriber::EnvFilter;
 
@@ -15,6 +15,8 @@ use crate::output;
 /// Where `demo` and a bare `start` keep their data, unless told otherwise.
 pub(crate) const DEMO_DIR: &str = "meridian-demo";
 pub(crate) const START_DIR: &str = "meridian-data";
+/// Replaces the ending of the cluster file's name.
+const REMEMBERED: &str = "latest.json";
 
 #[derive(Clone, Debug, clap::Args)]
 pub(crate) struct GlobalArgs {
@@ -56,9 +58,40 @@ impl GlobalArgs {
             .context("no cluster here: pass --cluster FILE, or run `meridian demo` first")
     }
 
-    /// With the credentials to call it, if it is secured.
+    /// The cluster as its nodes now have it, with the credentials to call it if it is secured.
     pub(crate) fn load_cluster(&self) -> Result<Cluster> {
-        let cluster = read_cluster(&self.cluster_path()?)?;
+        let known = self.known_with_credentials()?;
+        let follow = || block_on(async { Ok(meridian_admin::follow(&known).await) });
+        // The caller may be inside a runtime already.
+        std::thread::scope(|scope| scope.spawn(follow).join().expect("it does not panic"))
+    }
+
+    /// The cluster as this machine last knew it. It asks no node.
+    pub(crate) fn known_cluster(&self) -> Result<Cluster> {
+        let path = self.cluster_path()?;
+        let first = read_cluster(&path)?;
+        let remembered = std::fs::read(path.with_extension(REMEMBERED)).ok();
+        let remembered = remembered.and_then(|bytes| Cluster::decode(&bytes).ok());
+        Ok(remembered.filter(|it| it.config_hash() == first.config_hash()).unwrap_or(first))
+    }
+
+    /// Keeps a configuration beside the cluster file, whose own nodes may all be removed in time.
+    pub(crate) fn remember(&self, cluster: &Cluster) {
+        let Ok(path) = self.cluster_path().map(|it| it.with_extension(REMEMBERED)) else { return };
+        if let Err(error) = meridian_server::write_durably(&path, &cluster.encode()) {
+            output::note(format_args!("warning: cannot write {}: {error}", path.display()));
+        }
+    }
+
+    /// For a cluster that is not yet known. `None` if no secrets are given, or lie beside this file.
+    pub(crate) fn any_credentials(&self, cluster_file: &Path) -> Result<Option<Credentials>> {
+        let secrets = self.secrets_for(cluster_file);
+        let is_secured = self.secrets.is_some() || secrets.roots().exists();
+        is_secured.then(|| secrets.credentials(self.token()?)).transpose()
+    }
+
+    fn known_with_credentials(&self) -> Result<Cluster> {
+        let cluster = self.known_cluster()?;
         if !cluster.is_secure() {
             return Ok(cluster);
         }

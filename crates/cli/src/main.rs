@@ -10,6 +10,8 @@ mod context;
 mod demo;
 mod heap;
 mod init;
+mod join;
+mod node;
 mod output;
 mod rebuild;
 mod restore;
@@ -74,6 +76,9 @@ enum CliCommand {
     Backup(backup::BackupArgs),
     /// Fill an empty cluster, or a new folder, from a backup, as of any position or time.
     Restore(restore::RestoreArgs),
+    /// Add, remove or replace a machine of a running cluster.
+    #[command(subcommand)]
+    Node(node::NodeCommand),
     /// Rebuild a destroyed region from the other two.
     Rebuild(rebuild::RebuildArgs),
     /// Say that a restarted region's disks are intact, so that it need not wait for every region.
@@ -121,6 +126,7 @@ fn run(Cli { context, command }: Cli) -> Exit {
         CliCommand::Status => context::block_on(status::run(&context)),
         CliCommand::Backup(args) => context::block_on(backup::run(&context, args)),
         CliCommand::Restore(args) => restore::run(&context, args),
+        CliCommand::Node(command) => context::block_on(node::run(&context, command)),
         CliCommand::Rebuild(args) => context::block_on(rebuild::run(&context, args)),
         CliCommand::Vouch(args) => context::block_on(vouch::run(&context, args)),
         #[cfg(feature = "lab")]

@@ -100,7 +100,9 @@ pub(crate) fn token(context: &GlobalArgs, args: TokenArgs) -> Result<Exit> {
 }
 
 pub(crate) fn run(context: &GlobalArgs, command: SecretsCommand) -> Result<Exit> {
-    let (cluster, secrets) = (read_cluster(&context.cluster_path()?)?, context.secrets()?);
+    // A renewal must work though the operator's token is lost, since it makes a new one.
+    let (cluster, secrets) =
+        (context.load_cluster().or_else(|_| context.known_cluster())?, context.secrets()?);
     ensure!(cluster.is_secure(), "first put `secure = true` at the top of the cluster file");
     let open = || Authority::open(&cluster, &secrets);
     let next = match command {
@@ -132,9 +134,8 @@ async fn confirm(context: &GlobalArgs, secrets: &Secrets) -> Result<Exit> {
     let (cluster, started) = (Arc::new(context.load_cluster()?), Instant::now());
     loop {
         let mut behind = Vec::new();
-        for (node, answer) in cluster.nodes().iter().zip(ClusterStatus::take(&cluster).await.nodes)
-        {
-            match answer.map(|status| status.secrets) {
+        for (node, answer) in ClusterStatus::take(&cluster).await.answers() {
+            match answer.as_ref().map(|status| &status.secrets) {
                 Ok(Some(has)) if has.fingerprint == secrets.fingerprint(&node.name)? => {}
                 Ok(_) => behind.push(format!("{} has other files; see its log", node.name)),
                 Err(why) => behind.push(format!("{} does not answer: {why}", node.name)),

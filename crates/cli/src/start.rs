@@ -12,14 +12,16 @@ use meridian_lab::local::{control::DemoControl, follow_parent};
 use meridian_model::cluster::{self, ClusterFile};
 use meridian_model::{Attributes, Cluster, Region};
 use meridian_server::{
-    ListenAddresses, Node, Protection, Provenance, cluster_of_folder, memory_share, write_durably,
+    ListenAddresses, Node, Protection, Provenance, cluster_of_folder, memory_share,
+    saved_configuration, write_durably,
 };
+use meridian_steward::REPAIR_AFTER;
 use meridian_stores::Recipes;
 use serde_json::json;
 
 use crate::attributes::{AttributeArgs, require_well_spelled};
 use crate::context::{Exit, GlobalArgs, START_DIR, read_cluster};
-use crate::heap;
+use crate::{heap, join};
 
 /// Where a bare `start` listens by default.
 const START_ADDRESS: &str = "127.0.0.1:7400";
@@ -30,7 +32,14 @@ const FOUNDING_FILE: &str = "founding";
 
 #[derive(clap::Args)]
 pub(crate) struct StartArgs {
-    /// Which node of the cluster file to run [default: a cluster of one, with every role]
+    /// Fetch the configuration from the node that serves clients here, and not from a cluster file
+    #[arg(long, value_name = "HOST:PORT", requires = "node")]
+    join: Option<String>,
+    /// Rebuild elsewhere the roles of a node that has been silent for this long. Give every node the same
+    #[arg(long, env = "MERIDIAN_REPAIR_AFTER", value_name = "SECONDS")]
+    #[arg(default_value_t = REPAIR_AFTER.as_secs(), value_parser = clap::value_parser!(u64).range(5..))]
+    repair_after: u64,
+    /// Which node of the cluster to run [default: a cluster of one, with every role]
     #[arg(long, value_name = "NAME", requires = "dir", conflicts_with = "attributes")]
     node: Option<String>,
     /// The node's folder [default without --node: meridian-data]
@@ -81,12 +90,22 @@ pub(crate) fn run(context: &GlobalArgs, args: StartArgs) -> Result<Exit> {
                 announce(context, &dir, it)
             })?
         }
-        (Some(name), Some(file)) => {
+        (Some(name), file) if file.is_some() || args.join.is_some() => {
             #[cfg(feature = "lab")]
             if args.until_stdin_closes {
                 std::thread::spawn(follow_parent);
             }
-            let cluster = Arc::new(read_cluster(file)?);
+            let file = file.as_deref().unwrap_or(Path::new("cluster.toml"));
+            let cluster = Arc::new(match (saved_configuration(&dir)?, &args.join) {
+                (Some(saved), Some(_)) => saved,
+                (None, Some(address)) => {
+                    join::configuration(context.any_credentials(file)?, address, &name)?
+                }
+                (saved, None) => {
+                    let first = read_cluster(file)?;
+                    saved.filter(|it| it.config_hash() == first.config_hash()).unwrap_or(first)
+                }
+            });
             require_well_spelled(cluster.attributes())
                 .unwrap_or_else(|error| tracing::warn!("{error}"));
             let secrets = cluster.is_secure().then(|| context.secrets_for(file));
@@ -106,6 +125,7 @@ pub(crate) fn run(context: &GlobalArgs, args: StartArgs) -> Result<Exit> {
                 protection,
                 &listen,
             )?;
+            let node = node.repairing_after(Duration::from_secs(args.repair_after));
             #[cfg(feature = "lab")]
             let demo = args
                 .until_stdin_closes
@@ -116,7 +136,11 @@ pub(crate) fn run(context: &GlobalArgs, args: StartArgs) -> Result<Exit> {
             let console = console::routes(console_node);
             node.run(console, recipes(), args.stop_delay, std::future::pending())?;
         }
-        _ => return Ok(context.usage_error("--cluster FILE and --node NAME go together")),
+        _ => {
+            return Ok(context.usage_error(
+                "--cluster FILE and --node NAME go together, unless --join is given",
+            ));
+        }
     }
     Ok(Exit::Success)
 }

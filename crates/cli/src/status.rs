@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use meridian_admin::{ClusterStatus, Finding, diagnose};
+use meridian_admin::{ClusterStatus, Finding, MoveSummary, diagnose};
 use meridian_model::{Lane, Peer, Position, Region, StoreKind};
 use meridian_protocol::RegionHealth;
 use meridian_protocol::status::Hotspot;
@@ -38,14 +38,17 @@ pub(crate) async fn run(context: &GlobalArgs) -> Result<Exit> {
     let problems = Vec::from_iter(symptoms.iter().map(|symptom| symptom.text.clone()));
     let ids = status.fullest_ids().map(|(_, used)| used);
     let findings = diagnose(cluster, symptoms);
-    let nodes = cluster.nodes().iter().zip(&status.nodes).map(|(node, answer)| {
+    let nodes = status.answers().map(|(node, answer)| {
         json!({"name": node.name, "region": node.region, "http": cluster.url(node),
+               "zone": node.zone, "roles": node.roles,
                "up": answer.is_ok(), "status": answer.as_ref().ok()})
     });
+    let moves = MoveSummary::all(cluster);
     let json = json!({
         "healthy": problems.is_empty(), "problems": problems, "position": status.head(),
         "merger_leader": merger, "regions": regions, "nodes": nodes.collect::<Vec<_>>(),
         "findings": findings, "hottest": hottest, "fullest_ids": ids,
+        "configuration": cluster.version().number, "moves": moves,
     });
     let headline = match findings.len() {
         0 => "Healthy".to_owned(),
@@ -57,6 +60,10 @@ pub(crate) async fn run(context: &GlobalArgs) -> Result<Exit> {
         format!("{headline}. The log is at position {head}; {merger} leads the merger.\n");
     text.extend(findings.iter().map(paragraph));
     text += &format!("\n{}\n{}", region_table(&regions), node_table(&status));
+    if !moves.is_empty() {
+        text += "\nMoving:\n";
+        text.extend(moves.iter().map(|it| format!("  {it}\n")));
+    }
     text.extend(ids.map(|used| format!("\nRequest ids take at most {used}.\n")));
     if !hottest.is_empty() {
         text += &format!("\n{}", hot_table(&hottest));
@@ -84,7 +91,8 @@ fn summarize(status: &ClusterStatus, region: Region) -> RegionSummary<'_> {
             here().filter(|(peer, _)| matches!(peer, Peer::Store { kind, .. } if *kind == wanted));
         (wanted, copies.map(|(_, store)| status.entries_after(store.position())).max())
     };
-    let gateways = cluster.gateways(region).into_iter().filter_map(|peer| cluster.host(peer));
+    let gateways =
+        cluster.listed_gateways(region).into_iter().filter_map(|peer| cluster.host(peer));
     let gateway = gateways.min_by_key(|host| status.nodes[*host].is_err());
     let lane = Lane(0);
     let stripe_leader = |stripe| leader(Peer::Stripe { region, stripe, lane });
@@ -138,7 +146,7 @@ fn region_table(regions: &[RegionSummary<'_>]) -> String {
 }
 
 fn node_table(status: &ClusterStatus) -> String {
-    let rows = status.cluster.nodes().iter().zip(&status.nodes).map(|(node, answer)| {
+    let rows = status.answers().map(|(node, answer)| {
         let usage = answer.as_ref().ok().map(|status| status.usage);
         let roles: Vec<String> = node.roles.iter().map(ToString::to_string).collect();
         vec![

@@ -10,7 +10,7 @@ use meridian_model::{LogId, Peer, cost};
 use meridian_protocol::status::Status;
 use meridian_protocol::{Input, Message};
 use meridian_storage::failure::RoleFailure;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use crate::lock;
 use crate::status::last_status::LastStatus;
@@ -35,6 +35,8 @@ pub(crate) enum InboxItem {
     Done(Box<meridian_stores::JobDone>),
     StoreTask(StoreTask),
     Failed(RoleFailure),
+    /// For the node's agent, from the node with this number.
+    Node(usize, Box<meridian_steward::NodeMessage>),
 }
 
 /// Work on a store for an operator. It is dropped unless the log vouches for the store.
@@ -51,6 +53,7 @@ pub(crate) struct Inbox {
     pub(crate) last_status: LastStatus,
     /// The role's own log, for the threads that send on its behalf. `u64::MAX` if it has none.
     log: AtomicU64,
+    is_retired: watch::Sender<bool>,
 }
 
 #[derive(Default)]
@@ -72,7 +75,27 @@ impl Inbox {
             is_role_damaged: false.into(),
             last_status: LastStatus::default(),
             log: u64::MAX.into(),
+            is_retired: watch::Sender::new(false),
         }
+    }
+
+    /// Tells its role to stop, and to close its folder.
+    pub(crate) fn retire(&self) {
+        self.is_retired.send_replace(true);
+    }
+
+    /// Does `work`, but drops it if the role is retired first.
+    pub(crate) async fn unless_retired<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let mut is_retired = self.is_retired.subscribe();
+        tokio::select! {
+            biased;
+            _ = is_retired.wait_for(|is_retired| *is_retired) => None,
+            done = work => Some(done),
+        }
+    }
+
+    pub(crate) fn is_retired(&self) -> bool {
+        *self.is_retired.borrow()
     }
 
     pub(crate) fn log(&self) -> Option<LogId> {

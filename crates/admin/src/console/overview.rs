@@ -28,6 +28,7 @@ pub(crate) struct Overview<'a> {
     merger_leader: Option<&'a str>,
     regions: Vec<RegionOverview<'a>>,
     findings: Vec<Finding>,
+    moves: Vec<crate::MoveSummary>,
     hottest: Vec<Hotspot>,
     attributes: &'a Attributes,
     /// Only in a demo.
@@ -95,6 +96,7 @@ impl<'a> Overview<'a> {
             merger_leader: status.merger_leader().map(|leader| status.host_name(leader)),
             regions: cluster.regions().map(|region| inputs.region(region)).collect(),
             findings: diagnose(cluster, symptoms),
+            moves: crate::MoveSummary::all(cluster),
             hottest: status.hottest(),
             attributes: cluster.attributes(),
             faults,
@@ -113,9 +115,8 @@ impl<'a> OverviewInputs<'a, '_> {
         let Self { status, rates, .. } = self;
         let cluster = &*status.cluster;
         let name = cluster.region_name(region);
-        let here = |node: &usize| cluster.nodes()[*node].region == name;
-        let nodes: Vec<usize> = (0..cluster.nodes().len()).filter(here).collect();
-        let gateways = cluster.gateways(region);
+        let nodes: Vec<usize> = cluster.nodes_in(region).collect();
+        let gateways = cluster.listed_gateways(region);
         let gateways = || gateways.iter().filter_map(|gateway| cluster.host(*gateway));
         let link = |node: usize| {
             let node = &cluster.nodes()[node];

@@ -74,7 +74,7 @@ async fn poll_while_read(
     let (mut state, mut last) = (PollState::new(&console_node.cluster), Instant::now());
     while let Some(token) = requests.recv().await {
         if last.elapsed() > FORGOTTEN_AFTER {
-            state = PollState::new(&console_node.cluster);
+            state = PollState::new(&state.status.cluster);
         }
         last = Instant::now();
         let overview = state.round(&console_node, token).await;
@@ -92,17 +92,17 @@ struct PollState {
 
 impl PollState {
     fn new(cluster: &Arc<Cluster>) -> Self {
-        let mut groups = [usize::MAX, GATEWAYS_PER_ROUND, OTHERS_PER_ROUND].map(PollGroup::new);
-        for (index, node) in cluster.nodes().iter().enumerate() {
-            let runs = [RoleName::Hub, RoleName::Gateway].map(|role| node.roles.contains(&role));
-            groups[runs.into_iter().take_while(|runs| !runs).count()].nodes.push(index);
-        }
         let rates = RateTracker::new(cluster.nodes().len());
-        Self { status: ClusterStatus::unpolled(cluster), rates, groups }
+        Self { status: ClusterStatus::unpolled(cluster), rates, groups: PollGroup::all(cluster) }
     }
 
     async fn round(&mut self, console_node: &ConsoleNode, token: Option<Token>) -> Result<Bytes> {
         let credentials = console_node.credentials(token)?;
+        if let Some(later) = self.status.later_configuration(credentials.as_ref()).await {
+            self.rates.add_nodes(later.nodes().len());
+            self.groups = PollGroup::all(&later);
+            self.status.reconfigure(later);
+        }
         let asked: Vec<usize> = self.groups.iter_mut().flat_map(PollGroup::next_nodes).collect();
         let faults = async { console_node.demo.as_ref()?.faults(credentials.as_ref()).await.ok() };
         // Time the samples now: most nodes answer at once, but the round may wait for a dead one.
@@ -122,6 +122,17 @@ struct PollGroup {
 }
 
 impl PollGroup {
+    /// The nodes with a hub, the others with a gateway, and the rest.
+    fn all(cluster: &Cluster) -> [Self; 3] {
+        let mut groups = [usize::MAX, GATEWAYS_PER_ROUND, OTHERS_PER_ROUND].map(Self::new);
+        for node in cluster.present_nodes() {
+            let roles = &cluster.nodes()[node].roles;
+            let runs = [RoleName::Hub, RoleName::Gateway].map(|role| roles.contains(&role));
+            groups[runs.into_iter().take_while(|runs| !runs).count()].nodes.push(node);
+        }
+        groups
+    }
+
     fn new(per_round: usize) -> Self {
         Self { nodes: Vec::new(), per_round }
     }

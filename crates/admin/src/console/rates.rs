@@ -47,6 +47,10 @@ impl RateTracker {
         Self { entries: SampleWindow::default(), nodes }
     }
 
+    pub(crate) fn add_nodes(&mut self, count: usize) {
+        self.nodes.resize_with(count, Default::default);
+    }
+
     /// Takes the counters out of the answers of the nodes just polled.
     pub(crate) fn record(&mut self, now: Instant, status: &mut ClusterStatus, asked: &[usize]) {
         self.entries.push(now, status.entries_after(Position::ZERO));

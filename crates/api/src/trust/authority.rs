@@ -14,8 +14,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, anyhow, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
-use meridian_model::cluster::NodeConfig;
-use meridian_model::{Cluster, Peer, RequestId, Token, limits};
+use meridian_model::cluster::{NodeConfig, RoleName};
+use meridian_model::{Cluster, RequestId, Token, limits};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PKCS_ED25519, SigningKey,
@@ -158,20 +158,31 @@ impl<'a> Authority<'a> {
         let names: Vec<&str> = balancers.iter().map(BalancerName::as_str).collect();
         let lines: String = names.iter().flat_map(|name| [name, "\n"]).collect();
         replace(&self.secrets.balancers(), &lines, PUBLIC)?;
-        let issuer = Issuer::new(self.root(), &self.certificate_key);
-        for (index, node) in self.cluster.nodes().iter().enumerate() {
-            ensure!(!node.name.contains('/'), "{:?} cannot name a file", node.name);
-            let key = certificate_key()?;
-            let is_gateway =
-                self.cluster.hosted_by(index).any(|it| matches!(it, Peer::Gateway { .. }));
-            let balancers = if is_gateway { &names[..] } else { &[] };
-            let certificate = leaf(node, balancers)?.signed_by(&key, &issuer)?;
-            let pem = key.serialize_pem() + &certificate.pem();
-            replace(&self.secrets.node(&node.name), &pem, PRIVATE)?;
+        for node in self.cluster.present_nodes().map(|node| &self.cluster.nodes()[node]) {
+            // A spare may be given a gateway by a repair.
+            let is_gateway = node.roles.is_empty() || node.roles.contains(&RoleName::Gateway);
+            self.certify(node, if is_gateway { &names[..] } else { &[] })?;
         }
         let expires = SystemTime::now() + NODE_LIFETIME;
         let token = self.token(Self::OPERATOR, Rights::admin(), Quota::default(), expires)?;
         replace(&self.secrets.admin_token(), &format!("{}\n", token.reveal()), PRIVATE)
+    }
+
+    /// Makes the certificate of a node that is being added, and may come to have a gateway.
+    pub fn enrol(&self, node: &NodeConfig) -> Result<()> {
+        let balancers = self.balancers()?;
+        self.certify(node, &Vec::from_iter(balancers.iter().map(BalancerName::as_str)))
+    }
+
+    fn certify(&self, node: &NodeConfig, balancers: &[&str]) -> Result<()> {
+        ensure!(!node.name.contains('/'), "{:?} cannot name a file", node.name);
+        let (key, issuer) = (certificate_key()?, Issuer::new(self.root(), &self.certificate_key));
+        let certificate = leaf(node, balancers)?.signed_by(&key, &issuer)?;
+        replace(
+            &self.secrets.node(&node.name),
+            &(key.serialize_pem() + &certificate.pem()),
+            PRIVATE,
+        )
     }
 
     /// Signs with new keys from now on. What the old ones signed stays valid.
@@ -185,7 +196,7 @@ impl<'a> Authority<'a> {
         let roots = read(&self.secrets.roots())?;
         let newest = roots.split_inclusive(PEM_END).next().unwrap_or_default();
         let trusted = certificates(newest)?;
-        for NodeConfig { name, .. } in self.cluster.nodes() {
+        for name in self.cluster.present_nodes().map(|node| &self.cluster.nodes()[node].name) {
             let own = certificates(&read(&self.secrets.node(name))?)?;
             ensure!(
                 check_certificate(&trusted, &own[0], name, SystemTime::now()).is_ok(),

@@ -96,9 +96,14 @@ async fn serve(context: &GlobalArgs, args: DemoArgs) -> Result<Infallible> {
     }
     announce(context, &local, &args);
 
-    let mut reported = BTreeSet::new();
+    let (mut reported, mut started) = (BTreeSet::new(), local.cluster().nodes().len());
     loop {
+        let count = local.follow().await.map_or(started, |cluster| cluster.nodes().len());
+        // A `start --join` that was waiting for its node to be added has this long to take its place.
         tokio::time::sleep(CRASH_POLL).await;
+        while started < count && local.start_newcomer(started).await.is_ok() {
+            started += 1;
+        }
         let crashes: BTreeSet<String> = local.crashes().into_iter().collect();
         for crash in crashes.difference(&reported) {
             crate::output::note(format_args!("{crash}\n`meridian heal` starts it again."));
@@ -161,7 +166,7 @@ async fn load(local: &LocalCluster, freight: Option<&Freight>) -> Result<()> {
     let is_ready = |status: &ClusterStatus| {
         let is_placed = status.merger_leader().map(Peer::region) == Some(MIDDLE_REGION);
         (is_placed || imported.elapsed() > LEADER_PLACEMENT_TIMEOUT)
-            && (0..status.nodes.len()).all(|node| status.is_current(node, head))
+            && status.cluster.present_nodes().all(|node| status.is_current(node, head))
     };
     local.wait_for(is_ready).await.map(drop)
 }

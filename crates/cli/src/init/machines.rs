@@ -13,8 +13,8 @@ const UNSTATED_CORES: u16 = 4;
 
 #[derive(clap::Args)]
 pub(super) struct MachineArgs {
-    /// A region's machines, each `HOST[:PORT][/CORES[/DISK_GB]]`. Clients use PORT (7400), and nodes
-    /// the next. A region may be named again, so a shell can expand east=e{1..40}/1. An IPv6
+    /// A region's machines, each `HOST[:PORT][/CORES[/DISK_GB]][@ZONE]`. Clients use PORT (7400), and
+    /// nodes the next. A region may be named again, so a shell can expand east=e{1..40}/1. An IPv6
     /// address goes in brackets
     #[arg(value_name = "REGION=MACHINE,...", value_parser = region)]
     #[arg(required_unless_present_any = ["found", "size"])]
@@ -31,27 +31,35 @@ pub(super) struct MachineArgs {
 }
 
 #[derive(Clone)]
-struct ListedMachine {
+pub(crate) struct ListedMachine {
     host: String,
     port: u16,
     cores: Option<u16>,
-    disk_gb: Option<u32>,
+    pub(crate) disk_gb: Option<u32>,
+    zone: Option<String>,
+}
+
+impl ListedMachine {
+    /// With no roles.
+    pub(crate) fn node(&self, name: String, region: &str) -> NodeConfig {
+        let [api, peer] = [self.port, self.port + 1].map(|port| format!("{}:{port}", self.host));
+        let (region, zone, cores) = (region.to_owned(), self.zone.clone(), self.cores);
+        NodeConfig { name, region, zone, peer, api, cores, ..NodeConfig::default() }
+    }
 }
 
 impl MachineArgs {
     /// The listed machines, as nodes with no roles yet.
     pub(super) fn nodes(&self) -> Result<Vec<(NodeConfig, MachineSize)>> {
         let (mut nodes, mut counts, mut addresses) = (Vec::new(), BTreeMap::new(), BTreeSet::new());
-        for (region, ListedMachine { host, port, cores, disk_gb }) in self.machines() {
-            let [api, peer] = [*port, port + 1].map(|port| format!("{host}:{port}"));
-            let is_free = addresses.insert(api.clone()) && addresses.insert(peer.clone());
-            ensure!(is_free, "two nodes would share a port on {host}; each needs two in a row");
+        for (region, machine @ ListedMachine { host, cores, disk_gb, .. }) in self.machines() {
             let number = counts.entry(region).and_modify(|count| *count += 1).or_insert(1);
             let name = if self.name_by_host { host.clone() } else { format!("{region}-{number}") };
-            let (region, cores) = (region.clone(), cores.or(self.cores));
+            let node = NodeConfig { cores: cores.or(self.cores), ..machine.node(name, region) };
+            let is_free = addresses.insert(node.api.clone()) && addresses.insert(node.peer.clone());
+            ensure!(is_free, "two nodes would share a port on {host}; each needs two in a row");
             let disk_gb = disk_gb.unwrap_or(self.disk_gb);
-            let size = MachineSize { cores: cores.unwrap_or(UNSTATED_CORES), disk_gb };
-            let node = NodeConfig { name, region, peer, api, cores, ..NodeConfig::default() };
+            let size = MachineSize { cores: node.cores.unwrap_or(UNSTATED_CORES), disk_gb };
             nodes.push((node, size));
         }
         Ok(nodes)
@@ -72,23 +80,25 @@ impl MachineArgs {
     }
 }
 
-fn region(text: &str) -> Result<(String, Vec<ListedMachine>)> {
+pub(crate) fn region(text: &str) -> Result<(String, Vec<ListedMachine>)> {
     let (name, machines) = text.split_once('=').context("write it as REGION=HOST,HOST,HOST")?;
-    let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_".contains(c);
     ensure!(!name.is_empty() && name.chars().all(is_plain), "name a region in letters and digits");
-    let machines = machines.split(',').map(str::trim).map(|text| {
-        // Its last group could as well be a port.
-        let is_bare = !text.starts_with('[') && text.matches(':').count() > 1;
-        ensure!(
-            !is_bare,
-            "put the IPv6 address in {text:?} in brackets, as in [::1] or [::1]:7400"
-        );
-        machine(text).with_context(|| format!("{text:?} is not HOST[:PORT][/CORES[/DISK_GB]]"))
-    });
+    let machines = machines.split(',').map(str::trim).map(listed_machine);
     Ok((name.to_owned(), machines.collect::<Result<_>>()?))
 }
 
+pub(crate) fn listed_machine(text: &str) -> Result<ListedMachine> {
+    // Its last group could as well be a port.
+    let is_bare = !text.starts_with('[') && text.matches(':').count() > 1;
+    ensure!(!is_bare, "put the IPv6 address in {text:?} in brackets, as in [::1] or [::1]:7400");
+    machine(text).with_context(|| format!("{text:?} is not HOST[:PORT][/CORES[/DISK_GB]][@ZONE]"))
+}
+
 fn machine(text: &str) -> Option<ListedMachine> {
+    let (text, zone) = text.split_once('@').map_or((text, None), |(it, zone)| (it, Some(zone)));
+    if zone.is_some_and(|zone| zone.is_empty() || !zone.chars().all(is_plain)) {
+        return None;
+    }
     let mut parts = text.splitn(3, '/');
     let address = parts.next()?;
     let port = address.rsplit_once(':').filter(|(_, port)| !port.ends_with(']'));
@@ -98,7 +108,12 @@ fn machine(text: &str) -> Option<ListedMachine> {
         port: port.ok().filter(|port| (1..u16::MAX).contains(port))?,
         cores: parts.next().map(str::parse).transpose().ok()?,
         disk_gb: parts.next().map(str::parse).transpose().ok()?,
+        zone: zone.map(str::to_owned),
     })
+}
+
+fn is_plain(c: char) -> bool {
+    c.is_ascii_alphanumeric() || "-_".contains(c)
 }
 
 fn is_host(text: &str) -> bool {

@@ -1,7 +1,7 @@
 //! `meridian init`: plans a cluster and writes its file. With `--found`, bootstraps that cluster.
 
 mod load;
-mod machines;
+pub(crate) mod machines;
 mod summary;
 #[cfg(feature = "lab")]
 mod workload;

@@ -13,6 +13,7 @@ mod harness;
 mod hot;
 mod ids;
 mod last_copies;
+mod nodes;
 mod operating;
 mod power_loss;
 mod readme;

@@ -78,3 +78,17 @@ async fn only_an_administrator_breaks_a_secured_demo_and_its_faults_expose_no_da
     let left: Value = http::post(console, "/admin/faults", &heal, TIMEOUT).await.unwrap();
     assert_eq!(left, json!([]));
 }
+
+#[tokio::test]
+async fn a_new_machine_gets_a_certificate_and_replaces_an_old_one() {
+    let (demo, (machine, _ports)) = (SecuredDemo::start(), crate::support::free_machine());
+    let (dir, replace) = (demo.dir.path(), format!("node replace east-3 {machine}"));
+    fs::write(dir.join("monitor.token"), demo.token("watcher --monitor").token.reveal()).unwrap();
+    assert_eq!(run(dir, "node keep east-3 --token-file monitor.token").0, 0);
+    assert_eq!(run(dir, &format!("{replace} --token-file monitor.token")).0, 1);
+    crate::support::complete(dir, &replace).await;
+    for command in ["secrets renew", "secrets confirm", "verify"] {
+        let (code, printed) = run(dir, command);
+        assert_eq!(code, 0, "{command}: {printed}");
+    }
+}

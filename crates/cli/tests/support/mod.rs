@@ -79,3 +79,27 @@ pub(crate) async fn eventually<T>(what: &str, mut check: impl AsyncFnMut() -> Op
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }
+
+/// A machine as `node add` takes it, with the two ports that it needs held meanwhile.
+pub(crate) fn free_machine() -> (String, [meridian_lab::local::Port; 2]) {
+    let reserve = |wanted: &str| meridian_lab::local::Port::reserve(wanted).unwrap();
+    loop {
+        let api = reserve("");
+        let next = format!("127.0.0.1:{}", api.address.port().wrapping_add(1));
+        let peer = reserve(&next);
+        if peer.address.to_string() == next {
+            return (api.address.to_string(), [api, peer]);
+        }
+    }
+}
+
+/// Runs a command that shows its progress, and gives its result.
+pub(crate) async fn complete(dir: &Path, arguments: &str) -> Value {
+    let mut command = meridian(dir, &format!("{arguments} --json"));
+    let mut running = RunningCommand(command.stdout(Stdio::piped()).spawn().unwrap());
+    let exit =
+        eventually(&format!("{arguments} ends"), async || running.0.try_wait().unwrap()).await;
+    let result: Value = serde_json::from_reader(running.0.stdout.take().unwrap()).unwrap();
+    assert!(exit.success(), "{arguments}: {result}");
+    result
+}

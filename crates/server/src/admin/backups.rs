@@ -132,9 +132,9 @@ fn inbox_of(
     ArchiveCopy { cluster, peer }: ArchiveCopy,
 ) -> Result<Arc<Inbox>, Refusal> {
     let is_archive = matches!(peer, Peer::Store { kind: StoreKind::Archive, .. });
-    let inbox = admin.transport.local.inboxes.get(&peer).cloned();
+    let inbox = admin.layout().inboxes.get(&peer).cloned();
     let absent = || format!("{peer} of that cluster is not an archive that runs here");
-    (inbox.filter(|_| is_archive && cluster == admin.cluster.id()))
+    (inbox.filter(|_| is_archive && cluster == admin.cluster().id()))
         .ok_or_else(|| (StatusCode::BAD_REQUEST, absent()))
 }
 

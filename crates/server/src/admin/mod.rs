@@ -2,14 +2,16 @@
 //! commands.
 
 pub mod backups;
+mod configuration;
 mod probes;
 mod single_flight;
 pub(crate) mod status_log;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use arc_swap::ArcSwapOption;
 use axum::extract::{RawQuery, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
@@ -21,35 +23,46 @@ use futures_util::future::join_all;
 use meridian_model::cluster::RoleName;
 use meridian_model::{Cluster, Peer};
 use meridian_protocol::{AdminCommand, Input};
+use meridian_steward::{DiskUse, Impasse};
 use meridian_storage::space::SpaceMonitor;
 use tokio::sync::oneshot;
 
 use self::probes::ProbeAnswer;
 use self::single_flight::SingleFlight;
+use crate::front::FrontEnd;
 use crate::inbox::InboxItem;
+use crate::lock;
 use crate::metrics::Metrics;
 use crate::status::usage::Usage;
-use crate::status::{AdminRequest, COMMAND_PATH, NodeStatus, RoleStatus, STATUS_PATH};
-use crate::transport::Transport;
+use crate::status::{
+    AMENDMENT_PATH, AdminRequest, COMMAND_PATH, CONFIGURATION_PATH, NodeStatus, RoleStatus,
+    STATUS_PATH,
+};
+use crate::transport::{NodeLayout, Transport};
 
 /// How long a role has to report its status.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub(crate) struct Admin {
-    pub(crate) cluster: Arc<Cluster>,
     pub(crate) index: usize,
     pub(crate) transport: Arc<Transport>,
     pub(crate) metrics: Metrics,
     pub(crate) space: Arc<SpaceMonitor>,
     pub(crate) is_stopping: AtomicBool,
-    pub(crate) pages: CachedPages,
+    /// Its gateway takes no more calls.
+    pub(crate) is_draining: Arc<AtomicBool>,
+    /// Empty while the node has no gateway.
+    pub(crate) front: ArcSwapOption<FrontEnd>,
+    pub(crate) disk_use: Mutex<Option<DiskUse>>,
+    pub(crate) impasses: Mutex<Vec<Impasse>>,
+    pages: CachedPages,
 }
 
 /// Each of these pages costs every role a loop iteration, and the probes need no token. So
 /// concurrent requests for a page share one rendering.
 #[derive(Default)]
-pub(crate) struct CachedPages {
+struct CachedPages {
     ready: SingleFlight<ProbeAnswer>,
     serving: SingleFlight<ProbeAnswer>,
     metrics: SingleFlight<Bytes>,
@@ -58,6 +71,36 @@ pub(crate) struct CachedPages {
 }
 
 impl Admin {
+    pub(crate) fn new(
+        index: usize,
+        transport: Arc<Transport>,
+        metrics: Metrics,
+        space: Arc<SpaceMonitor>,
+    ) -> Arc<Self> {
+        let (is_stopping, is_draining, front, disk_use, impasses, pages) = Default::default();
+        Self {
+            index,
+            transport,
+            metrics,
+            space,
+            is_stopping,
+            is_draining,
+            front,
+            disk_use,
+            impasses,
+            pages,
+        }
+        .into()
+    }
+
+    pub(crate) fn layout(&self) -> Arc<NodeLayout> {
+        self.transport.local.layout.load_full()
+    }
+
+    pub(crate) fn cluster(&self) -> Arc<Cluster> {
+        self.transport.local.cluster()
+    }
+
     pub(crate) fn routes(self: &Arc<Self>) -> Router {
         Router::new()
             .route("/livez", get("ok\n"))
@@ -65,14 +108,17 @@ impl Admin {
             .route("/servingz", get(serving))
             .route("/metrics", get(metrics))
             .route(STATUS_PATH, get(status))
+            .route(CONFIGURATION_PATH, get(configuration::current))
+            .route(AMENDMENT_PATH, post(configuration::amend))
             .route(COMMAND_PATH, post(command))
             .merge(backups::routes())
             .with_state(Arc::clone(self))
     }
 
     pub(crate) async fn roles(&self) -> Vec<RoleStatus> {
+        let layout = self.layout();
         let mut requests = Vec::new();
-        for (&peer, inbox) in &self.transport.local.inboxes {
+        for (&peer, inbox) in &layout.inboxes {
             let (reply, answer) = oneshot::channel();
             inbox.offer(InboxItem::Status(reply), 0);
             requests.push(async move {
@@ -86,20 +132,28 @@ impl Admin {
 
     /// False if the role does not run here, or its inbox is full.
     pub(crate) fn command(&self, to: Peer, command: AdminCommand) -> bool {
-        let inbox = self.transport.local.inboxes.get(&to);
-        inbox.is_some_and(|inbox| inbox.offer(InboxItem::Input(Input::Admin(command)), 0))
+        self.offer(to, Input::Admin(command))
+    }
+
+    pub(crate) fn offer(&self, to: Peer, input: Input) -> bool {
+        self.layout().inboxes.get(&to).is_some_and(|inbox| inbox.offer(InboxItem::Input(input), 0))
     }
 
     /// Also starts the probes, so that a later request can report any that did not complete.
     async fn status(&self) -> NodeStatus {
         let probes = |peer: &&Peer| matches!(peer, Peer::Gateway { .. } | Peer::Stripe { .. });
-        for peer in self.transport.local.inboxes.keys().filter(probes) {
+        for peer in self.layout().inboxes.keys().filter(probes) {
             self.command(*peer, AdminCommand::Probe);
         }
+        let (disk_use, impasses) = (lock(&self.disk_use).clone(), lock(&self.impasses).clone());
+        let cluster = self.cluster();
         NodeStatus {
-            name: self.cluster.nodes()[self.index].name.clone(),
-            cluster: self.cluster.id(),
-            config_hash: self.cluster.config_hash(),
+            configuration: cluster.version(),
+            disk_use,
+            impasses,
+            name: cluster.nodes()[self.index].name.clone(),
+            cluster: cluster.id(),
+            config_hash: cluster.config_hash(),
             usage: Usage::own(),
             disk: self.space.status(),
             secrets: self.transport.local.keyring.as_ref().map(|keyring| keyring.status()),
@@ -119,8 +173,9 @@ async fn serving(admin: State<Arc<Admin>>) -> ProbeAnswer {
 
 async fn metrics(admin: State<Arc<Admin>>) -> impl IntoResponse {
     let page = admin.pages.metrics.get(async {
-        let (region, status) = (&admin.cluster.nodes()[admin.index].region, admin.status().await);
-        let inboxes = &admin.transport.local.inboxes;
+        let (mut status, layout) = (admin.status().await, admin.layout());
+        let (region, inboxes) = (&layout.cluster.nodes()[admin.index].region, &layout.inboxes);
+        status.roles.retain(|role| inboxes.contains_key(&role.peer));
         admin.metrics.render(region, &status, inboxes, admin.transport.queued_bytes()).into()
     });
     ([(CONTENT_TYPE, OPEN_METRICS)], page.await)
@@ -140,7 +195,7 @@ async fn command(
     admin: State<Arc<Admin>>,
     Json(AdminRequest { cluster, to, order: command }): Json<AdminRequest>,
 ) -> Result<Json<()>, (StatusCode, String)> {
-    if cluster != admin.cluster.id() || admin.cluster.host(to) != Some(admin.index) {
+    if cluster != admin.cluster().id() || admin.cluster().host(to) != Some(admin.index) {
         return Err((StatusCode::BAD_REQUEST, format!("{to} of that cluster does not run here")));
     }
     tracing::info!(role = %RoleName::from(to), ?command, "received an admin command");

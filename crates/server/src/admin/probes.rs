@@ -22,7 +22,7 @@ pub(super) async fn readiness(admin: &Admin) -> ProbeAnswer {
 /// Passes while the gateway can serve anything, whatever the roles beside it are doing.
 pub(super) async fn serving(admin: &Admin) -> ProbeAnswer {
     let is_gateway = |peer: &Peer| matches!(peer, Peer::Gateway { .. });
-    if !admin.transport.local.inboxes.keys().any(is_gateway) {
+    if !admin.layout().inboxes.keys().any(is_gateway) {
         return (StatusCode::SERVICE_UNAVAILABLE, "this node has no gateway\n".into());
     }
     probe(admin, is_gateway).await
@@ -39,7 +39,9 @@ async fn probe(admin: &Admin, counts: impl Fn(&Peer) -> bool) -> ProbeAnswer {
     let troubles: String = roles.iter().filter_map(trouble).collect();
     let is_refilled = |role: &RoleStatus| match &role.status {
         Some(status) => status.is_refilled(),
-        None => admin.transport.local.inboxes[&role.peer].last_status.was_refilled(),
+        None => {
+            admin.layout().inboxes.get(&role.peer).is_none_or(|it| it.last_status.was_refilled())
+        }
     };
     if roles.iter().filter(|role| counts(&role.peer)).all(is_refilled) {
         (StatusCode::OK, format!("ok\n{troubles}"))

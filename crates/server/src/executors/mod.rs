@@ -2,7 +2,7 @@
 //!
 //! Each role is pinned to one **executor**: a thread that also reads and writes the connections
 //! that carry the role's messages. So a message wakes at most one thread, and neither bulk work nor
-//! clients ever queue ahead of a hub. The assignment follows from the cluster file alone, so a
+//! clients ever queue ahead of a hub. The assignment follows from the configuration alone, so a
 //! sender knows which of its messages can share a connection.
 //!
 //! A node has few executors, since a few busy threads cost less than many that are mostly asleep:
@@ -10,20 +10,20 @@
 
 pub(crate) mod coalescer;
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::Mutex;
 use std::time::Duration;
 
-use foldhash::HashMap;
 use meridian_model::{Cluster, Peer, StoreKind};
-use meridian_storage::failure::spawn_thread;
+use meridian_storage::failure::{halt, spawn_thread};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use self::coalescer::WakeCoalescer;
 use crate::front::BulkThreads;
+use crate::lock;
 
 /// The rounds of [`WakeCoalescer`]. A transaction waits half a round on average at each busy
 /// executor that it crosses: four times at a front end, once at a key-value store, and never at a
@@ -129,52 +129,29 @@ fn kinds_of_work(roles: &[Peer]) -> usize {
     roles.iter().map(kind).collect::<BTreeSet<_>>().len().max(1)
 }
 
-/// The threads of one node. They last as long as the process.
-pub(crate) struct Executors {
-    /// Every role in the cluster, with its node. Each message is looked up here.
-    executors: HashMap<Peer, (usize, Executor)>,
-    running: BTreeMap<Executor, Handle>,
-    /// The executors that accept clients' connections.
-    acceptors: Vec<Executor>,
-}
+/// The threads of one node. Each starts when it is first needed, and lasts as long as the process.
+pub(crate) struct Executors(Mutex<BTreeMap<Executor, Handle>>);
 
 impl Executors {
     /// Call it on the main executor's runtime.
-    pub(crate) fn start(cluster: &Cluster, host: usize, cores: usize) -> io::Result<Self> {
-        let executors = Executor::plan(cluster);
-        let mut running = BTreeMap::from([(Executor::MAIN, Handle::current())]);
-        let roles = Vec::from_iter(cluster.hosted_by(host));
-        let acceptors = match helpers(&roles, cores) {
-            0..=FEW_HELPERS => vec![Executor::MAIN],
-            many => (1..=many).map(Executor::Front).collect(),
+    pub(crate) fn start() -> Self {
+        Self(BTreeMap::from([(Executor::MAIN, Handle::current())]).into())
+    }
+
+    pub(crate) fn runtime(&self, executor: Executor) -> Handle {
+        let start = || match executor.runtime() {
+            Ok(runtime) => drive(&executor.name(), runtime),
+            Err(error) => halt(format!("cannot start the thread {}: {error}", executor.name())),
         };
-        for &executor in roles.iter().map(|peer| &executors[peer]).chain(&acceptors) {
-            if let Entry::Vacant(vacant) = running.entry(executor) {
-                vacant.insert(drive(&executor.name(), executor.runtime()?));
-            }
-        }
-        let locate = |(peer, executor)| Some((peer, (cluster.host(peer)?, executor)));
-        let executors = executors.into_iter().filter_map(locate).collect();
-        Ok(Self { executors, running, acceptors })
+        lock(&self.0).entry(executor).or_insert_with(start).clone()
     }
+}
 
-    /// The executor of any role in the cluster.
-    pub(crate) fn executor(&self, peer: Peer) -> Executor {
-        self.executors[&peer].1
-    }
-
-    /// The node and the executor of a role, if the role exists.
-    pub(crate) fn locate(&self, peer: Peer) -> Option<(usize, Executor)> {
-        self.executors.get(&peer).copied()
-    }
-
-    /// The runtime of one of this node's executors.
-    pub(crate) fn runtime(&self, executor: Executor) -> &Handle {
-        &self.running[&executor]
-    }
-
-    pub(crate) fn acceptors(&self) -> &[Executor] {
-        &self.acceptors
+/// The executors that accept clients' connections.
+pub(crate) fn acceptors(cluster: &Cluster, host: usize, cores: usize) -> Vec<Executor> {
+    match helpers(&Vec::from_iter(cluster.hosted_by(host)), cores) {
+        0..=FEW_HELPERS => vec![Executor::MAIN],
+        many => (1..=many).map(Executor::Front).collect(),
     }
 }
 

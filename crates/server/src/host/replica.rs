@@ -33,13 +33,13 @@ impl HostedRole for HostedReplica {
         let report = move |synced: Result<_, _>| {
             inbox.put(synced.map(Input::Synced).map_or_else(InboxItem::Failed, InboxItem::Input))
         };
-        let is_only_copy = !has_peers(&host.cluster, host.me);
+        let is_only_copy = !has_peers(&host.cluster(), host.me);
         let (disk, found) =
             LogStore::open(&host.dir, &host.space, is_only_copy, host.disk.clone(), report)?;
         let mut found = RecoveredDisk { identity: host.identity, ..found };
         found.identity.is_complete &= !host.was_resumed.load(Ordering::Relaxed);
         let (cluster, budget, now) =
-            (Arc::clone(&host.cluster), host.resources.budget(host.me), host.clock.now());
+            (host.cluster(), host.resources.budget(host.me), host.clock.now());
         let role = catch(|| -> Box<dyn LogRole + Send> {
             match host.me {
                 Peer::Hub { .. } => Box::new(Hub::new(cluster, host.me, boot, found, budget, now)),

@@ -86,17 +86,16 @@ impl NodeClock {
         Self(tokio::time::Instant::now() - past_the_second - offset)
     }
 
-    pub(super) fn now(self) -> Instant {
+    pub(crate) fn now(self) -> Instant {
         Instant::ZERO + self.0.elapsed()
     }
 
-    pub(super) fn deadline(self, at: Instant) -> tokio::time::Instant {
+    pub(crate) fn deadline(self, at: Instant) -> tokio::time::Instant {
         self.0 + (at - Instant::ZERO)
     }
 }
 
 pub(crate) struct RoleHost {
-    pub(crate) cluster: Arc<Cluster>,
     pub(crate) me: Peer,
     pub(crate) dir: PathBuf,
     pub(crate) identity: DiskIdentity,
@@ -118,4 +117,10 @@ pub(crate) struct RoleHost {
     pub(crate) digests: Arc<Throttle>,
     pub(crate) loop_metrics: LoopMetrics,
     pub(crate) disk: DiskMetrics,
+}
+
+impl RoleHost {
+    pub(super) fn cluster(&self) -> Arc<Cluster> {
+        self.transport.local.cluster()
+    }
 }

@@ -62,14 +62,14 @@ impl HostedRole for HostedStore {
     fn open(host: &Arc<RoleHost>, boot: BootId) -> Result<Self, RoleFailure> {
         let Peer::Store { kind, shard, .. } = host.me else { unreachable!("it was matched on") };
         let spec =
-            StoreSpec::new(&host.cluster, kind, shard, host.resources.tuning().scattered(boot.0));
+            StoreSpec::new(&host.cluster(), kind, shard, host.resources.tuning().scattered(boot.0));
         let store = match (&host.archive, &host.postgres) {
             (Some(folder), _) => meridian_stores::open_archive(&spec, folder.open()?)?,
             (None, Some(shard)) => shard.open(&spec, boot, &host.dir.with_extension("landing"))?,
             (None, None) => meridian_stores::open(&spec, Medium::Folder(&host.dir))?,
         };
         let (spool, recipes, now) = (open_spool(host)?, host.recipes.clone(), host.clock.now());
-        let role = StoreReplica::new(&host.cluster, host.me, boot, &*store, spool, recipes, now);
+        let role = StoreReplica::new(&host.cluster(), host.me, boot, &*store, spool, recipes, now);
         let (_open, closed) = mpsc::channel();
         let scrubbed = Arc::clone(&store);
         Ok(Self {

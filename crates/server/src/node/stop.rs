@@ -31,24 +31,24 @@ const POLL: Duration = Duration::from_millis(10);
 /// Longer than the client libraries wait out, so that they go to another gateway at once.
 const RETRY_AFTER: Duration = Duration::from_millis(150);
 
-pub(super) async fn stop(RunningNode { admin, is_draining, .. }: &RunningNode) {
-    is_draining.store(true, Ordering::Relaxed);
+pub(super) async fn stop(RunningNode { admin }: &RunningNode) {
+    admin.is_draining.store(true, Ordering::Relaxed);
     tokio::join!(transfer_leadership(admin), finish_calls(admin));
     // The last answers are still on their way, and followers of this node's tapes need a few
     // heartbeats to switch to the new leaders.
     sleep(FAILURE_TIMEOUT).await;
     save_stores(admin).await;
-    tracing::info!(node = admin.cluster.nodes()[admin.index].name, "this node has stopped");
+    tracing::info!(node = admin.cluster().nodes()[admin.index].name, "this node has stopped");
 }
 
 /// The answer to a call that comes while the gateway drains.
-pub(super) fn refusal() -> Error {
+pub(crate) fn refusal() -> Error {
     Error::new(Code::Unavailable, "this node is stopping").retry_after(RETRY_AFTER)
 }
 
 /// Once the node is stopping, each response ends its connection, so that the client's next call
 /// cannot meet a closing socket.
-pub(super) fn close_connections(routes: Router, admin: Arc<Admin>) -> Router {
+pub(crate) fn close_connections(routes: Router, admin: Arc<Admin>) -> Router {
     routes.layer(map_response(move |mut response: Response| {
         if admin.is_stopping.load(Ordering::Relaxed) {
             response.headers_mut().entry(CONNECTION).or_insert(HeaderValue::from_static("close"));
@@ -74,13 +74,13 @@ async fn finish_calls(admin: &Admin) {
 
 async fn transfer_leadership(admin: &Admin) {
     // A group of one has no other member to take over.
-    if admin.cluster.lanes().len() * admin.cluster.regions().len() == 1 {
+    if admin.cluster().lanes().len() * admin.cluster().regions().len() == 1 {
         return;
     }
     let mut led = leaders(admin).await;
     led.retain(|(member, _), leader| *leader == Some(*member));
     let groups = led.len();
-    for peer in admin.transport.local.inboxes.keys() {
+    for peer in admin.layout().inboxes.keys() {
         admin.command(*peer, AdminCommand::StepDown);
     }
     let transferred = async {

@@ -32,6 +32,16 @@ impl LogPool {
         Self(Mutex::new(logs.map(|(log, even)| (log, PooledLog { even, bytes: 0 })).collect()))
     }
 
+    /// Takes the logs of `other`, and keeps what it knows of their sizes.
+    pub(crate) fn replace(&self, other: Self) {
+        let mut members = crate::lock(&self.0);
+        for (log, known) in
+            std::mem::replace(&mut *members, std::mem::take(&mut crate::lock(&other.0)))
+        {
+            members.entry(log).and_modify(|member| member.bytes = known.bytes);
+        }
+    }
+
     /// The budget of a log that now holds this much.
     pub(crate) fn budget(&self, log: Peer, bytes: u64) -> RoleBudget {
         let mut members = self.0.lock().expect("nothing panics with it held");

@@ -6,9 +6,11 @@ pub(crate) mod usage;
 use std::collections::BTreeMap;
 
 use meridian_api::trust::KeyringStatus;
+use meridian_model::cluster::Version;
 use meridian_model::{ClusterId, Peer};
 use meridian_protocol::status::Status;
 use meridian_protocol::{AdminCommand, Trouble};
+use meridian_steward::{DiskUse, Impasse};
 use meridian_storage::space::DiskStatus;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +24,11 @@ pub const COUNTERS_PATH: &str = "/admin/status?tallies";
 /// `POST` takes an [`AdminRequest`].
 pub const COMMAND_PATH: &str = "/admin/order";
 
+/// `GET` gives the node's [`meridian_model::cluster::Configuration`].
+pub const CONFIGURATION_PATH: &str = "/admin/configuration";
+/// `POST` takes an [`meridian_model::cluster::Amendment`].
+pub const AMENDMENT_PATH: &str = "/admin/amendment";
+
 /// The names of a role's Raft groups in metrics and logs, in the order of [`Status::groups`].
 pub(crate) const GROUPS: [&str; 2] = ["regional", "merger"];
 
@@ -31,6 +38,10 @@ pub struct NodeStatus {
     pub cluster: ClusterId,
     /// Of the cluster file that it was started from.
     pub config_hash: u64,
+    pub configuration: Version,
+    pub disk_use: Option<DiskUse>,
+    /// If it is its region's steward.
+    pub impasses: Vec<Impasse>,
     #[serde(flatten)]
     pub usage: Usage,
     pub disk: DiskStatus,

@@ -48,7 +48,7 @@ impl Transport {
         let mut agreed = None;
         loop {
             tokio::time::sleep(COMPARE_EVERY).await;
-            if let Some(median) = self.local.dates.take_median(self.local.date()) {
+            if let Some(median) = self.local.layout.load().dates.take_median(self.local.date()) {
                 agreed = Some((median, Instant::now()));
             }
             if let Some((date, since)) = agreed {

@@ -86,9 +86,9 @@ impl<'a> Dialler<'a> {
 }
 
 async fn attempt(key: LinkKey, node: Arc<LocalNode>) -> Result<DialResult> {
-    let mut stream = connect_with(node.address(key.host), widen_window).await?;
+    let mut stream = connect_with(&node.address(key.host), widen_window).await?;
     tune(&stream)?;
-    let ours = node.hello_to(node.name(key.host), key.channel);
+    let ours = node.hello_to(&node.name(key.host), key.channel);
     let mut stream = match &node.keyring {
         Some(keyring) => {
             stream.write_all(&ours.to_bytes()).await?;

@@ -20,7 +20,8 @@ use super::connection::CloseReason;
 use super::dial::{HANDSHAKE_TIMEOUT, SPARE_ATTEMPTS};
 use super::hello::{Channel, Hello, HelloError, mismatch};
 use super::local_node::{LinkKey, LocalNode};
-use super::{Transport, executors, most_connections, socket};
+use super::{Transport, socket};
+use crate::executors::Executor;
 use crate::strangers::{Stranger, Strangers};
 
 /// A dialler's first hello comes with the connection, however far away it is.
@@ -69,7 +70,7 @@ impl Transport {
                 Some(ended) = handshakes.join_next() => match ended {
                     Ok((_, Ok(Ok(Some((stream, key, process)))))) => {
                         let serving = Arc::clone(&self).serve(stream, key, process);
-                        let newest = connections.spawn_on(serving, self.local.threads.runtime(key.channel.from));
+                        let newest = connections.spawn_on(serving, &self.local.threads.runtime(key.channel.from));
                         self.evict_oldest(open.entry(key.host).or_default(), newest, key.host);
                     }
                     Ok((_, Ok(Ok(None)) | Err(_))) | Err(_) => {}
@@ -106,7 +107,7 @@ impl Transport {
         socket: TcpStream,
     ) -> Result<Option<(MaybeTlsStream, LinkKey, u64)>> {
         let Some((mut stream, theirs)) = self.identify(socket).await? else { return Ok(None) };
-        let host = self.local.cluster.node_named(&theirs.from);
+        let host = self.local.cluster().node_named(&theirs.from);
         // Reply even to a peer that will be refused, so that both logs can say why.
         let ours =
             self.local.hello_to(host.map_or("", |_| &theirs.from), theirs.channel.reversed());
@@ -122,13 +123,11 @@ impl Transport {
         if let Some(why) = mismatch(&ours, &theirs) {
             bail!(why);
         }
-        // The peer's cluster file may give a node other cores, and so other executors. Any executor
-        // will do in place of an unknown one.
-        let known = |node, executor| {
-            let executors = executors(&self.local.cluster, &self.local.threads, node);
-            executors.get(&executor).or(executors.first()).copied().context("a node with no roles")
-        };
-        let (from, to) = (known(self.local.me, ours.channel.from)?, known(host, ours.channel.to)?);
+        // The peer's configuration may give a node other executors. Any will do in place of one.
+        let layout = self.local.layout.load();
+        let known =
+            |node, executor| layout.executors(node).take(&executor).unwrap_or(Executor::MAIN);
+        let (from, to) = (known(self.local.me, ours.channel.from), known(host, ours.channel.to));
         let channel = Channel { from, to, ..ours.channel };
         Ok(Some((stream, LinkKey { host, channel }, theirs.process)))
     }
@@ -178,9 +177,8 @@ async fn hello(stream: &mut (impl AsyncRead + Unpin)) -> Result<Option<Hello>, H
     }
 }
 
-/// [`most_connections`], plus the spare attempts that a distant node makes before it learns that
+/// [`super::NodeLayout::most_connections`], plus the spare attempts that a distant node makes before it learns that
 /// one has succeeded. Those carry nothing, and are closed a round trip later.
 pub(super) fn most_with_attempts(node: &LocalNode, host: usize) -> usize {
-    most_connections(&node.cluster, &node.threads, node.me, host)
-        * (1 + SPARE_ATTEMPTS as usize / 2)
+    node.layout.load().most_connections(node.me, host) * (1 + SPARE_ATTEMPTS as usize / 2)
 }

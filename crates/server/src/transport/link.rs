@@ -18,14 +18,12 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use meridian_api::trust::MaybeTlsStream;
-use meridian_model::{LogId, Peer};
-use meridian_protocol::Message;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::connection::{CloseReason, ConnectionOwner, PeerConnection};
 use super::dial::{DIAL_INTERVAL, DialResult, Dialler};
-use super::frame::FrameBuilder;
+use super::frame::{FrameBuilder, Payload};
 use super::local_node::{LinkKey, LocalNode};
 use crate::lock;
 use crate::metrics::TransportMetrics;
@@ -126,7 +124,7 @@ impl OutboundLink {
         link
     }
 
-    pub(super) fn push(&self, from: Peer, to: Peer, log: Option<LogId>, message: &Message) {
+    pub(super) fn push(&self, payload: &Payload) {
         let mut queue = lock(&self.queue);
         let SendQueue { frames, bytes, .. } = &mut *queue;
         let before = *bytes;
@@ -144,11 +142,11 @@ impl OutboundLink {
             frames.push_back(QueuedFrame { frame, messages: 0, stranded: None });
         }
         let last = frames.back_mut().expect("there is an open frame");
-        if last.frame.push(from, to, log, message) {
+        if last.frame.push(payload) {
             last.messages += 1;
         } else {
             self.traffic.dropped_messages.inc();
-            tracing::error!(%from, %to, "a message is too large to send");
+            tracing::error!(to = self.key.host, "a message is too large to send");
         }
         *bytes += last.frame.len();
         self.budget.update(before, *bytes);
@@ -229,9 +227,8 @@ impl OutboundLink {
     /// takes several long round trips, so the connection is kept open.
     async fn dial(&self, node: &Arc<LocalNode>) -> DialResult {
         let mut dialler = Dialler::new(self.key, node);
-        let is_kept_ready = node.is_in_another_region(self.key.host);
         loop {
-            let is_wanted = is_kept_ready || self.queued_bytes() > 0;
+            let is_wanted = node.is_member_abroad(self.key.host) || self.queued_bytes() > 0;
             let reached = tokio::select! {
                 () = self.wanted.notified(), if !is_wanted => None,
                 reached = dialler.step(is_wanted) => reached,

@@ -2,26 +2,28 @@
 
 use std::sync::Arc;
 
+use arc_swap::ArcSwap;
 use meridian_api::trust::Keyring;
 use meridian_model::Cluster;
+use meridian_model::cluster::Membership;
+use meridian_steward::NodeMessage;
 
-use super::date::HeardDates;
+use super::NodeLayout;
 use super::hello::{Channel, Hello};
 use super::read_buffer::BufferPool;
 use crate::executors::Executors;
-use crate::inbox::Inboxes;
+use crate::inbox::{Inbox, InboxItem};
 use crate::metrics::TransportMetrics;
 
 pub(crate) struct LocalNode {
-    pub(super) cluster: Arc<Cluster>,
-    /// This node's index in the cluster file.
+    pub(crate) layout: ArcSwap<NodeLayout>,
+    /// This node's number.
     pub(super) me: usize,
     pub(super) config_hash: u64,
     /// See [`Hello::process`].
     pub(super) process: u64,
     pub(crate) keyring: Option<Arc<Keyring>>,
-    pub(super) dates: HeardDates,
-    pub(crate) inboxes: Inboxes,
+    pub(crate) agent: Inbox,
     pub(crate) threads: Executors,
     pub(super) receiving: BufferPool,
     pub(super) traffic: TransportMetrics,
@@ -35,21 +37,38 @@ pub(super) struct LinkKey {
 }
 
 impl LocalNode {
-    pub(super) fn is_in_another_region(&self, host: usize) -> bool {
-        self.cluster.nodes()[host].region != self.cluster.nodes()[self.me].region
+    pub(crate) fn cluster(&self) -> Arc<Cluster> {
+        Arc::clone(&self.layout.load().cluster)
     }
 
-    pub(super) fn name(&self, host: usize) -> &str {
-        &self.cluster.nodes()[host].name
+    /// Tells the node's agent of a configuration that has committed.
+    pub(crate) fn announce(&self, cluster: &Cluster) {
+        self.agent.put(InboxItem::Node(self.me, NodeMessage::of(cluster).into()));
     }
 
-    pub(super) fn address(&self, host: usize) -> &str {
-        let (me, node) = (&self.cluster.nodes()[self.me], &self.cluster.nodes()[host]);
-        node.via.get(&me.region).unwrap_or(&node.peer)
+    pub(super) fn deliver_to_agent(&self, from: usize, message: NodeMessage, bytes: usize) {
+        self.agent.offer(InboxItem::Node(from, message.into()), bytes);
+    }
+
+    /// Whether it is in another region, and has not been removed.
+    pub(super) fn is_member_abroad(&self, host: usize) -> bool {
+        let cluster = self.cluster();
+        cluster.region_of(host) != cluster.region_of(self.me)
+            && cluster.membership(host) != Membership::Removed
+    }
+
+    pub(super) fn name(&self, host: usize) -> String {
+        self.cluster().nodes()[host].name.clone()
+    }
+
+    pub(super) fn address(&self, host: usize) -> String {
+        let cluster = self.cluster();
+        let (me, node) = (&cluster.nodes()[self.me], &cluster.nodes()[host]);
+        node.via.get(&me.region).unwrap_or(&node.peer).clone()
     }
 
     pub(super) fn hello_to(&self, name: &str, channel: Channel) -> Hello {
-        let (from, to) = (self.name(self.me).to_owned(), name.to_owned());
+        let (from, to) = (self.name(self.me), name.to_owned());
         Hello { config_hash: self.config_hash, from, to, process: self.process, channel }
     }
 }

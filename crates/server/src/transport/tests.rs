@@ -43,7 +43,6 @@ fn cluster(edit: impl FnOnce(&mut ClusterFile)) -> Arc<Cluster> {
 }
 
 fn host(cluster: &Arc<Cluster>, index: usize, keyring: Option<Arc<Keyring>>) -> Arc<Transport> {
-    let threads = Executors::start(cluster, index, 1).unwrap();
     let (inbox, handshakes) = (64 << 20, 1_024);
     let queues = QueueLimits {
         inbox,
@@ -54,7 +53,7 @@ fn host(cluster: &Arc<Cluster>, index: usize, keyring: Option<Arc<Keyring>>) -> 
         streams: 0,
         handshakes,
     };
-    Transport::new(Arc::clone(cluster), index, keyring, threads, queues, &Metrics::default())
+    Transport::new(Arc::clone(cluster), index, keyring, queues, &Metrics::default())
 }
 
 /// A cluster whose nodes are all at `address`.
@@ -88,9 +87,11 @@ fn numbered(chunk: u64, bytes: usize) -> Message {
 async fn receive(b: &Transport, count: usize) -> Vec<Message> {
     let mut items = Vec::new();
     while items.len() < count {
-        timeout(LONG, b.local.inboxes[&B].arrival()).await.expect("a message arrives");
+        timeout(LONG, b.local.layout.load().inboxes[&B].arrival())
+            .await
+            .expect("a message arrives");
         let mut more = Vec::new();
-        b.local.inboxes[&B].take(&mut more);
+        b.local.layout.load().inboxes[&B].take(&mut more);
         items.extend(more);
     }
     let message = |items| match items {
@@ -126,7 +127,7 @@ async fn greet(address: &str, opening: &[u8]) -> TcpStream {
 /// A frame with one message.
 fn frame_of(from: Peer, to: Peer, message: &Message) -> Vec<u8> {
     let mut frame = FrameBuilder::new();
-    frame.push(from, to, None, message);
+    frame.push(&Payload::Roles { from, to, log: None, message: message.clone() });
     frame.seal()
 }
 
@@ -273,8 +274,10 @@ async fn neighbours() -> ([Arc<Transport>; 2], [TcpListener; 2]) {
 }
 
 async fn next_for(peer: Peer, node: &Transport) {
-    timeout(LONG, node.local.inboxes[&peer].arrival()).await.expect("a message arrives");
-    node.local.inboxes[&peer].take(&mut Vec::new());
+    timeout(LONG, node.local.layout.load().inboxes[&peer].arrival())
+        .await
+        .expect("a message arrives");
+    node.local.layout.load().inboxes[&peer].take(&mut Vec::new());
 }
 
 #[tokio::test]
@@ -287,7 +290,7 @@ async fn a_node_shares_a_connection_only_with_the_process_that_it_dialled() {
             Hello { process, ..a.hello() }.to_bytes(),
             frame_of(A, B, &Message::Subscribe(Default::default())),
         ];
-        let stream = greet(b.local.address(1), &opening.concat()).await;
+        let stream = greet(&b.local.address(1), &opening.concat()).await;
         next_for(B, &b).await;
         b.send(B, A, Message::Subscribe(Default::default()));
         stream
@@ -302,7 +305,7 @@ async fn a_node_shares_a_connection_only_with_the_process_that_it_dialled() {
     let mut asker = ask_as(a.local.process).await;
     asker.read_exact(&mut received).await.unwrap();
     assert_ne!(received, FrameBuilder::new().seal());
-    assert_eq!(a.local.inboxes[&A].depth(), 0);
+    assert_eq!(a.local.layout.load().inboxes[&A].depth(), 0);
 
     // That connection now goes silent, so B must dial again.
     tokio::select! {
@@ -338,7 +341,10 @@ async fn a_probe_is_answered_and_delivers_nothing() {
     let mut stream = greet(&address, &opening.concat()).await;
     let mut received = vec![0; frame::RECEIPT_BYTES];
     timeout(LONG, stream.read_exact(&mut received)).await.unwrap().unwrap();
-    assert_eq!((received, b.local.inboxes[&B].depth()), (FrameBuilder::new().seal(), 0));
+    assert_eq!(
+        (received, b.local.layout.load().inboxes[&B].depth()),
+        (FrameBuilder::new().seal(), 0)
+    );
 }
 
 /// Machines are resized one at a time, and each reads the cluster file only when it starts.
@@ -356,6 +362,16 @@ async fn nodes_that_disagree_about_their_cores_still_talk() {
 }
 
 #[tokio::test]
+async fn a_message_from_or_to_a_role_that_runs_elsewhere_is_dropped_and_the_next_arrives() {
+    let (b, address) = start_b().await;
+    let frames =
+        [(C, B, 1), (A, C, 2), (A, B, 3)].map(|(from, to, n)| frame_of(from, to, &numbered(n, 9)));
+    let _open =
+        greet(&address, &[node(0, 1, &address).hello().to_bytes(), frames.concat()].concat()).await;
+    assert_eq!(receive(&b, 1).await, [numbered(3, 9)]);
+}
+
+#[tokio::test]
 async fn a_bad_handshake_or_frame_closes_only_its_own_connection() {
     let (b, address) = start_b().await;
     let a = node(0, 1, &address);
@@ -368,8 +384,6 @@ async fn a_bad_handshake_or_frame_closes_only_its_own_connection() {
         [node(0, 2, &address).hello().to_bytes(), frame(A, B)],
         [a.local.hello_to("east-3", Channel::default()).to_bytes(), frame(A, B)],
         [Hello { from: "west-1".into(), ..hello.clone() }.to_bytes(), frame(A, B)],
-        [hello.to_bytes(), frame(C, B)],
-        [hello.to_bytes(), frame(A, C)],
         [hello.to_bytes(), flipped],
         [hello.to_bytes(), vec![0xff; 64]],
     ];

@@ -1,29 +1,31 @@
 //! Starts a process for each node of a layout, and stops them all when dropped.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use meridian_admin::{ClusterStatus, POLL, bootstrap};
 use meridian_api::trust::{Authority, Quota, Rights, Secrets};
-use meridian_model::cluster::{ClusterFile, NodeConfig};
+use meridian_model::cluster::{ClusterFile, Membership, NodeConfig};
 use meridian_model::{Cluster, Credentials, Key, Peer};
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 
-use super::port::Port;
+use super::machine::Machine;
 use super::process::NodeProcess;
-use super::relay::{Direction, RelayRoute, WanRelay};
+use super::relay::{Direction, RelayRoute};
 use super::{FaultKind, InjectedFault, folder_copy};
 use crate::lock;
 
 /// The demo's regions. [`LocalOptions::new`] has their round trips.
 pub const REGIONS: [&str; 3] = ["east", "central", "west"];
 pub(crate) const START_TIMEOUT: Duration = Duration::from_secs(120);
+/// How many nodes one run may add.
+const MOST_NEWCOMERS: usize = 256;
 const TOKEN_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3_600);
 
 #[derive(Clone, Debug)]
@@ -48,17 +50,24 @@ impl LocalOptions {
         let round_trips = [40, 120, 80].map(Duration::from_millis).into();
         Self { binary, dir, round_trips, relay_within_regions: true, seed: 0 }
     }
+
+    pub(super) fn cluster_file(&self) -> PathBuf {
+        self.dir.join("cluster.toml")
+    }
 }
 
 pub struct LocalCluster {
     cluster: Arc<Cluster>,
     file: PathBuf,
-    processes: Vec<Arc<Mutex<NodeProcess>>>,
-    relays: Vec<WanRelay>,
+    options: LocalOptions,
+    latest: Mutex<Arc<Cluster>>,
+    /// By node. Those past the latest configuration's are empty, as are those removed in an earlier run.
+    machines: Box<[OnceLock<Machine>]>,
+    /// By name, for nodes that are about to be added.
+    provided: Mutex<BTreeMap<String, Machine>>,
     state: Mutex<FaultState>,
     /// Held while a fault starts or ends, so that they do so one at a time.
     pub(crate) fault_lock: tokio::sync::Mutex<()>,
-    _ports: Vec<Port>,
     _lock: File,
 }
 
@@ -79,7 +88,7 @@ impl LocalCluster {
         let local = Self::prepare(layout, &options)?;
         // Nobody has used a cluster whose bootstrap was interrupted, so it is begun again.
         let unfinished = options.dir.join("founding");
-        let all: Vec<usize> = (0..local.processes.len()).collect();
+        let all: Vec<usize> = local.cluster.present_nodes().collect();
         if unfinished.exists() {
             local.each(&all, |_, process| Ok(folder_copy::remove(&process.dir)?)).await?;
         }
@@ -98,8 +107,66 @@ impl LocalCluster {
         Ok(local)
     }
 
+    /// As it was when this run began.
     pub fn cluster(&self) -> &Arc<Cluster> {
         &self.cluster
+    }
+
+    /// As of the last [`LocalCluster::status`].
+    pub fn latest(&self) -> Arc<Cluster> {
+        Arc::clone(&lock(&self.latest))
+    }
+
+    /// Gives a node that is about to be added a machine, as far from the others as its region is.
+    pub fn provide(&self, wanted: &NodeConfig) -> Result<NodeConfig> {
+        let (regions, mut node) = (&self.cluster.file().regions, wanted.clone());
+        node.cores = node.cores.or(self.cluster.nodes()[0].cores);
+        let machine = Machine::reserve(&mut node, regions, &self.options)?;
+        ensure!(
+            wanted.api.is_empty() || (&node.api, &node.peer) == (&wanted.api, &wanted.peer),
+            "a demo's new node needs 127.0.0.1, and two free ports in a row"
+        );
+        let (latest, mut provided) = (self.latest(), lock(&self.provided));
+        let count = latest.nodes().len() + provided.len();
+        ensure!(count < self.machines.len(), "this demo can add no more nodes; run it again");
+        for other in self.machines.iter().filter_map(OnceLock::get).chain(provided.values()) {
+            other.admit(&machine, regions, &self.options)?;
+            machine.admit(other, regions, &self.options)?;
+        }
+        provided.insert(node.name.clone(), machine);
+        Ok(node)
+    }
+
+    /// Starts a node that has been [provided](Self::provide) and added, unless somebody else has.
+    pub async fn start_newcomer(&self, node: usize) -> Result<()> {
+        let status = self.status().await;
+        let seed = status.answers().find(|(_, answer)| answer.is_ok());
+        let seed = seed.context("no node answers")?.0.api.clone();
+        if status.nodes[node].is_ok() || self.machines[node].get().is_none() {
+            return Ok(());
+        }
+        self.process(node).join_through(seed);
+        self.each(&[node], |_, process| process.start()).await
+    }
+
+    pub(super) fn take_up(&self, cluster: &Arc<Cluster>) {
+        let mut latest = lock(&self.latest);
+        if cluster.version() > latest.version() {
+            for (node, slot) in cluster.nodes().iter().zip(&self.machines) {
+                let provided = lock(&self.provided).remove(&node.name);
+                provided.into_iter().for_each(|machine| drop(slot.set(machine)));
+            }
+            *latest = Arc::clone(cluster);
+        }
+    }
+
+    /// The nodes that it has a machine for, and that have not been removed.
+    pub(crate) fn own_nodes(&self) -> Vec<usize> {
+        self.latest().present_nodes().filter(|node| self.machines[*node].get().is_some()).collect()
+    }
+
+    fn machine(&self, node: usize) -> &Machine {
+        self.machines[node].get().expect("it is one of this cluster's own nodes")
     }
 
     /// The cluster as an application has it: if it is secured, with a token for only these keys.
@@ -127,7 +194,7 @@ impl LocalCluster {
 
     /// With the secrets as they are now, since they may have been replaced while it ran.
     pub(crate) fn as_operator(&self) -> Result<Arc<Cluster>> {
-        Ok(Arc::new(secure((*self.cluster).clone(), &Secrets::beside(&self.file))?))
+        Ok(Arc::new(secure((*self.latest()).clone(), &Secrets::beside(&self.file))?))
     }
 
     pub fn cluster_file(&self) -> &Path {
@@ -141,7 +208,15 @@ impl LocalCluster {
 
     /// Leaves out the nodes that a fault has killed or paused.
     pub async fn status(&self) -> ClusterStatus {
-        ClusterStatus::take_of(&self.cluster, |node| self.is_running(node)).await
+        let status = ClusterStatus::take_of(&self.latest(), |node| self.is_running(node)).await;
+        self.take_up(&status.cluster);
+        status
+    }
+
+    /// Learns the latest configuration, at less cost to the nodes than a status.
+    pub async fn follow(&self) -> Result<Arc<Cluster>> {
+        self.take_up(&Arc::new(meridian_admin::follow(&*self.as_operator()?).await));
+        Ok(self.latest())
     }
 
     /// Waits until nothing is wrong.
@@ -151,7 +226,10 @@ impl LocalCluster {
 
     /// A sentence for each node that has ended though no fault killed it. That is always a bug.
     pub fn crashes(&self) -> Vec<String> {
-        let nodes = self.cluster.nodes().iter().enumerate();
+        let cluster = self.latest();
+        let members =
+            self.own_nodes().into_iter().filter(|it| cluster.membership(*it) == Membership::Member);
+        let nodes = members.map(|at| (at, &cluster.nodes()[at]));
         let crashes = nodes.filter(|(at, _)| self.is_running(*at)).filter_map(|(at, node)| {
             Some(format!("{} stopped by itself:\n{}", node.name, self.process(at).log_tail()?))
         });
@@ -164,7 +242,7 @@ impl LocalCluster {
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let lock = File::create(dir.join("lock"))?;
         ensure!(lock.try_lock().is_ok(), "a cluster is already running in {}", dir.display());
-        let file = dir.join("cluster.toml");
+        let file = options.cluster_file();
         let config_hash = Cluster::new(layout.clone())?.config_hash();
         if let Ok(text) = fs::read_to_string(&file) {
             let same =
@@ -172,34 +250,48 @@ impl LocalCluster {
             ensure!(same, "{} holds another cluster; use an empty folder", dir.display());
         }
 
-        let (mut ports, mut relays) = (Vec::new(), Vec::new());
-        for index in 0..layout.nodes.len() {
-            let (api, peer) = (Port::reserve(&layout.nodes[index].api)?, Port::reserve("")?);
-            let mut routes = crate::local::relay::RelayRoutes::new();
-            let mut relayed = BTreeSet::new();
-            for dialler in &layout.nodes {
-                if let Some(trip) = round_trip(&layout, options, dialler, &layout.nodes[index])? {
-                    routes.insert(dialler.name.clone(), RelayRoute::new(trip));
-                    relayed.insert(dialler.region.clone());
-                }
+        let changed = last_saved_configuration(dir)?;
+        layout = changed.as_ref().map_or(layout, |changed| changed.file().clone());
+        let slots = 0..layout.nodes.len() + MOST_NEWCOMERS;
+        let mut machines: Box<[_]> = slots.map(|_| OnceLock::new()).collect();
+        for (at, node) in layout.nodes.iter_mut().enumerate() {
+            if changed.as_ref().is_none_or(|it| it.membership(at) != Membership::Removed) {
+                machines[at] = Machine::reserve(node, &layout.regions, options)?.into();
             }
-            let relay = WanRelay::start(peer.address, routes)?;
-            let node = &mut layout.nodes[index];
-            (node.api, node.peer) = (api.address.to_string(), peer.address.to_string());
-            node.via = relayed.into_iter().map(|from| (from, relay.address.to_string())).collect();
-            ports.extend([api, peer]);
-            relays.push(relay);
         }
-
-        let cluster = Arc::new(secure(Cluster::new(layout)?, &Secrets::beside(&file))?);
-        meridian_server::write_durably(&file, cluster.to_toml().as_bytes())?;
-        let process = |node: &NodeConfig| NodeProcess::new(&options.binary, &file, &node.name);
-        let processes = cluster.nodes().iter().map(|node| Arc::new(process(node).into())).collect();
+        let all = || machines.iter().filter_map(OnceLock::get);
+        for machine in all() {
+            all().try_for_each(|dialler| machine.admit(dialler, &layout.regions, options))?;
+        }
+        let cluster = match changed {
+            Some(changed) => {
+                ensure!(layout == *changed.file(), "a port that this cluster needs is now in use");
+                changed
+            }
+            None => {
+                let first = Cluster::new(layout)?;
+                meridian_server::write_durably(&file, first.to_toml().as_bytes())?;
+                first
+            }
+        };
+        let cluster = Arc::new(secure(cluster, &Secrets::beside(&file))?);
         let rng = Pcg64Mcg::seed_from_u64(options.seed);
         let state =
             FaultState { faults: Vec::new(), injected: 0, held: BTreeSet::new(), rng }.into();
         let fault_lock = tokio::sync::Mutex::new(());
-        Ok(Self { cluster, file, processes, relays, state, fault_lock, _ports: ports, _lock: lock })
+        let (latest, provided, options) =
+            (cluster.clone().into(), Mutex::default(), options.clone());
+        Ok(Self {
+            cluster,
+            file,
+            options,
+            latest,
+            machines,
+            provided,
+            state,
+            fault_lock,
+            _lock: lock,
+        })
     }
 
     /// Polls the cluster until it is `done`, and gives up at once if a node crashes.
@@ -223,7 +315,7 @@ impl LocalCluster {
     }
 
     pub(crate) fn process(&self, node: usize) -> MutexGuard<'_, NodeProcess> {
-        lock(&self.processes[node])
+        lock(&self.machine(node).process)
     }
 
     /// Does blocking work on the processes of these nodes, all at once.
@@ -233,7 +325,7 @@ impl LocalCluster {
         work: impl Fn(usize, &mut NodeProcess) -> Result<()> + Clone + Send + 'static,
     ) -> Result<()> {
         let start = |&node: &usize| {
-            let (process, work) = (Arc::clone(&self.processes[node]), work.clone());
+            let (process, work) = (Arc::clone(&self.machine(node).process), work.clone());
             tokio::task::spawn_blocking(move || work(node, &mut lock(&process)))
         };
         let jobs: Vec<_> = nodes.iter().map(start).collect();
@@ -247,13 +339,14 @@ impl LocalCluster {
         &self,
         kind: FaultKind,
         pairs: &[(usize, usize)],
-    ) -> impl Iterator<Item = (&RelayRoute, Direction)> {
+    ) -> impl Iterator<Item = (Arc<RelayRoute>, Direction)> {
         let directions = pairs.iter().flat_map(move |&(from, to)| {
             let (dialler, host) = if kind.bars() { (from, to) } else { (to, from) };
             [(from, to, Direction::FromDialler), (dialler, host, Direction::ToDialler)]
         });
         directions.filter_map(|(dialler, host, direction)| {
-            Some((&**self.relays[host].routes.get(&self.cluster.nodes()[dialler].name)?, direction))
+            let routes = lock(&self.machine(host).relay.routes);
+            Some((Arc::clone(routes.get(&self.machine(dialler).name)?), direction))
         })
     }
 }
@@ -261,7 +354,7 @@ impl LocalCluster {
 impl Drop for LocalCluster {
     fn drop(&mut self) {
         // All at once; each is then waited for as it drops.
-        (0..self.processes.len()).for_each(|node| self.process(node).kill());
+        self.machines.iter().filter_map(OnceLock::get).for_each(|it| lock(&it.process).kill());
     }
 }
 
@@ -274,22 +367,9 @@ fn secure(cluster: Cluster, secrets: &Secrets) -> Result<Cluster> {
     Ok(cluster.with_credentials(secrets.credentials(None)?))
 }
 
-/// `None` if the two nodes talk with no relay.
-fn round_trip(
-    layout: &ClusterFile,
-    options: &LocalOptions,
-    a: &NodeConfig,
-    b: &NodeConfig,
-) -> Result<Option<Duration>> {
-    if a.region == b.region {
-        return Ok(options.relay_within_regions.then_some(Duration::ZERO));
-    }
-    let regions = &layout.regions;
-    let pairs = (regions.iter().enumerate())
-        .flat_map(|(at, first)| regions[at + 1..].iter().map(move |second| [first, second]));
-    let trip = pairs
-        .zip(&options.round_trips)
-        .find(|(pair, _)| pair.contains(&&a.region) && pair.contains(&&b.region))
-        .with_context(|| format!("no round trip is given for {}-{}", a.region, b.region))?;
-    Ok(Some(*trip.1))
+/// `None` if the cluster in this folder has never changed.
+fn last_saved_configuration(dir: &Path) -> Result<Option<Cluster>> {
+    let folders = fs::read_dir(dir)?.flatten().map(|entry| entry.path()).filter(|it| it.is_dir());
+    let saved = folders.filter_map(|folder| meridian_server::saved_configuration(&folder).ok()?);
+    Ok(saved.max_by_key(Cluster::version))
 }

@@ -17,6 +17,7 @@ use futures_util::future::BoxFuture;
 use meridian_admin::console::Demo;
 use meridian_admin::http::{self, HttpEndpoint};
 use meridian_api::trust::{Keyring, Secrets};
+use meridian_model::cluster::NodeConfig;
 use meridian_model::{ClusterId, Credentials};
 use meridian_server::STATUS_PATH;
 use meridian_server::front::{Authenticator, serve};
@@ -27,6 +28,7 @@ use tokio::net::TcpListener;
 use super::{FaultSpec, InjectedFault, LocalCluster};
 
 const PATH: &str = "/control";
+const MACHINES_PATH: &str = "/machines";
 const CONNECTIONS: usize = 64;
 /// A disk may have to be copied.
 const FAULT_TIMEOUT: Duration = Duration::from_secs(300);
@@ -59,7 +61,10 @@ impl DemoControl {
         let list = async |local: State<Arc<LocalCluster>>| Json(local.faults());
         let authenticator = authenticator(&local, &address)?;
         // The authenticator lets a monitor ask for a status, and keeps other paths for administrators.
-        let routes = Router::new().route(PATH, post(handle)).route(STATUS_PATH, get(list));
+        let routes = Router::new()
+            .route(PATH, post(handle))
+            .route(MACHINES_PATH, post(provide))
+            .route(STATUS_PATH, get(list));
         tokio::spawn(serve(listener, routes.with_state(local), authenticator, CONNECTIONS));
         Ok(())
     }
@@ -73,6 +78,16 @@ impl DemoControl {
         let (address, request) = (self.address()?, ControlRequest { cluster: self.cluster, fault });
         let demo = HttpEndpoint { address: &address, credentials };
         http::post(demo, PATH, &request, FAULT_TIMEOUT).await.context("the demo did not do it")
+    }
+
+    /// See [`LocalCluster::provide`].
+    pub async fn provide(
+        &self,
+        node: &NodeConfig,
+        credentials: Option<&Credentials>,
+    ) -> Result<NodeConfig> {
+        let demo = HttpEndpoint { address: &self.address()?, credentials };
+        http::post(demo, MACHINES_PATH, node, LIST_TIMEOUT).await.context("the demo did not do it")
     }
 
     fn address(&self) -> Result<String> {
@@ -120,6 +135,13 @@ fn authenticator(local: &LocalCluster, address: &str) -> Result<Authenticator> {
         Authenticator::secured(Arc::clone(&keyring), tokio::runtime::Handle::current());
     std::thread::Builder::new().name("keyring".into()).spawn(move || keyring.reload_forever())?;
     Ok(authenticator)
+}
+
+async fn provide(
+    State(local): State<Arc<LocalCluster>>,
+    Json(node): Json<NodeConfig>,
+) -> Result<Json<NodeConfig>, (StatusCode, String)> {
+    local.provide(&node).map(Json).map_err(|error| (StatusCode::BAD_REQUEST, format!("{error:#}")))
 }
 
 async fn handle(

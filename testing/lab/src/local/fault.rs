@@ -128,7 +128,7 @@ impl LocalCluster {
     /// Starts again every node that has ended though no fault killed it.
     pub async fn restart_crashed(&self) -> Result<()> {
         let _guard = self.fault_lock.lock().await;
-        let nodes = 0..self.cluster().nodes().len();
+        let nodes = self.own_nodes().into_iter();
         let crashed: Vec<_> = nodes.filter(|at| self.process(*at).log_tail().is_some()).collect();
         self.kill(&crashed).await?;
         self.settle(&crashed).await
@@ -144,10 +144,11 @@ impl LocalCluster {
     }
 
     async fn aim(&self, spec: &FaultSpec) -> Result<InjectedFault> {
-        let (cluster, kind) = (self.cluster(), spec.kind);
-        let target = spec.aim(cluster)?;
         let status =
             ClusterStatus::take_of(&self.as_operator()?, |node| self.is_running(node)).await;
+        let (cluster, kind) = (&status.cluster, spec.kind);
+        self.take_up(cluster);
+        let target = spec.aim(cluster)?;
         let resolve = |target: &FaultTarget| target.resolve(&status, &mut self.state().rng);
         let (mut links, mut held) = (Vec::new(), Vec::new());
         let mut nodes = match &target {
@@ -159,7 +160,7 @@ impl LocalCluster {
             }
             _ if kind.is_on_links() => {
                 let inside = resolve(&target)?;
-                let outside = (0..cluster.nodes().len()).filter(|node| !inside.contains(node));
+                let outside = self.own_nodes().into_iter().filter(|node| !inside.contains(node));
                 links = kind.parts(&inside, &outside.collect::<Vec<_>>());
                 inside
             }
@@ -172,6 +173,8 @@ impl LocalCluster {
         };
         nodes.sort_unstable();
         nodes.dedup();
+        let own = self.own_nodes();
+        ensure!(nodes.iter().all(|node| own.contains(node)), "{} does not run here", spec.target);
         links.sort_unstable();
         links.dedup();
         ensure!(
@@ -207,7 +210,7 @@ impl LocalCluster {
 
     /// The whole of the store that `target` names, or else every store on `nodes`.
     fn stores_of(&self, target: &FaultTarget, nodes: &[usize]) -> Vec<Peer> {
-        let cluster = self.cluster();
+        let cluster = self.latest();
         let hosted: Vec<Peer> = nodes.iter().flat_map(|node| cluster.hosted_by(*node)).collect();
         let named = |peer: &Peer| match *target {
             FaultTarget::One(_, store @ TargetRole::Store(_)) => {
@@ -230,6 +233,7 @@ impl LocalCluster {
 
     /// Brings these nodes to the state that the faults still active call for.
     async fn settle(&self, nodes: &[usize]) -> Result<()> {
+        let nodes = &Vec::from_iter(self.own_nodes().into_iter().filter(|it| nodes.contains(it)));
         let faults = Arc::new(self.faults());
         let active = Arc::clone(&faults);
         let settled = self.each(nodes, move |node, process| {
@@ -247,7 +251,7 @@ impl LocalCluster {
         });
         settled.await?;
         for node in nodes.iter().filter(|node| self.is_running(**node)) {
-            for peer in self.cluster().hosted_by(*node) {
+            for peer in self.latest().hosted_by(*node) {
                 let hold = faults.iter().any(|fault| fault.held.contains(&peer));
                 // A restarted store has forgotten that it was held, so it is always told again.
                 if hold || self.state().held.contains(&peer) {

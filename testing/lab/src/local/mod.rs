@@ -10,6 +10,7 @@ mod fault;
 mod fault_spec;
 mod folder_copy;
 mod layout;
+mod machine;
 mod port;
 mod process;
 mod relay;

@@ -41,6 +41,11 @@ impl NodeProcess {
         Self { command, dir, log, child: None }
     }
 
+    /// For a node that is not in the cluster file. Call it once.
+    pub(crate) fn join_through(&mut self, address: String) {
+        self.command.arg("--join").arg(address);
+    }
+
     pub(crate) fn start(&mut self) -> Result<()> {
         if self.child.is_none() {
             self.command.stderr(File::options().create(true).append(true).open(&self.log)?);

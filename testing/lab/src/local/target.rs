@@ -85,9 +85,8 @@ impl FaultTarget {
 
     /// The nodes that it names. Only those that answered `status` can be picked.
     pub(crate) fn resolve(&self, status: &ClusterStatus, rng: &mut impl Rng) -> Result<Vec<usize>> {
-        let nodes = status.cluster.nodes();
         Ok(match *self {
-            Self::All => (0..nodes.len()).collect(),
+            Self::All => status.cluster.present_nodes().collect(),
             Self::Region(region) => nodes_of(&status.cluster, region),
             Self::Link(_) => bail!("a link is not a set of nodes"),
             Self::Node(node) => vec![node],
@@ -99,8 +98,7 @@ impl FaultTarget {
 }
 
 pub(crate) fn nodes_of(cluster: &Cluster, region: Region) -> Vec<usize> {
-    let inside = |node: &usize| cluster.nodes()[*node].region == cluster.region_name(region);
-    (0..cluster.nodes().len()).filter(inside).collect()
+    cluster.nodes_in(region).collect()
 }
 
 impl TargetRole {

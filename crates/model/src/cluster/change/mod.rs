@@ -31,7 +31,7 @@ pub enum Change {
     Admit(Box<NodeConfig>),
     /// Makes a node [`Membership::Leaving`].
     Dismiss(usize),
-    /// Makes a leaving node a member again.
+    /// Makes a leaving node a member again, and drops the moves from it that have not begun.
     Keep(usize),
     /// Removes a leaving node that has nothing left but a gateway.
     Remove(usize),
@@ -44,6 +44,13 @@ pub enum Change {
     Advance(Peer),
     /// Ends a role's move, and gives the role back to its old host, which still has its folder.
     Abandon(Peer),
+}
+
+impl Change {
+    /// Whether it is safe only at the right moment, which takes the roles' reports to judge.
+    pub fn is_for_stewards(&self) -> bool {
+        matches!(self, Self::Advance(_) | Self::Abandon(_) | Self::Remove(_))
+    }
 }
 
 /// Why a change cannot be made.
@@ -91,6 +98,7 @@ impl Cluster {
             Change::Keep(node) => {
                 self.present(node)?;
                 self.config.departures.remove(&node);
+                self.config.moves.retain(|it| it.from != node || it.has_begun());
                 Ok(())
             }
             Change::Remove(node) => self.remove(node),

@@ -10,10 +10,10 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::os::fd::AsFd;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -88,15 +88,20 @@ pub(crate) type RelayRoutes = BTreeMap<String, Arc<RelayRoute>>;
 /// It runs on a thread of its own until it is dropped.
 pub(crate) struct WanRelay {
     pub(crate) address: SocketAddr,
-    pub(crate) routes: RelayRoutes,
+    pub(crate) routes: Arc<Mutex<RelayRoutes>>,
     stop: Arc<AtomicBool>,
     waker: Waker,
     thread: Option<JoinHandle<()>>,
 }
 
 impl WanRelay {
-    pub(crate) fn start(node: SocketAddr, routes: RelayRoutes) -> io::Result<Self> {
-        let mut listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0).into())?;
+    pub(crate) fn start(
+        address: SocketAddr,
+        node: SocketAddr,
+        routes: RelayRoutes,
+    ) -> io::Result<Self> {
+        let mut listener = TcpListener::bind(address)?;
+        let routes = Arc::new(Mutex::new(routes));
         let address = listener.local_addr()?;
         let poll = Poll::new()?;
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
@@ -130,7 +135,7 @@ impl Drop for WanRelay {
 
 struct Pump {
     node: SocketAddr,
-    routes: RelayRoutes,
+    routes: Arc<Mutex<RelayRoutes>>,
     listener: TcpListener,
     poll: Poll,
     /// The two ends of pipe `n` have the tokens `2n` and `2n + 1`.
@@ -204,7 +209,7 @@ impl Pump {
     fn serve(&mut self, id: usize) {
         let Some(pipe) = self.pipes.get_mut(&id) else { return };
         let dial = || watch(&self.poll, TcpStream::connect(self.node)?, Token(2 * id + 1));
-        match pipe.serve(&self.routes, &mut self.scratch, dial) {
+        match pipe.serve(&crate::lock(&self.routes), &mut self.scratch, dial) {
             Ok(alarm) => self.alarms.extend(alarm.map(|at| (at, id))),
             Err(pipe::Closed) => drop(self.pipes.remove(&id)),
         }

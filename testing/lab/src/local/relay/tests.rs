@@ -18,7 +18,7 @@ fn relay_to_echo() -> WanRelay {
         }
     });
     let routes = ["east", "west"].map(|name| (name.to_owned(), RelayRoute::new(ROUND_TRIP)));
-    WanRelay::start(address, routes.into()).unwrap()
+    WanRelay::start(([127, 0, 0, 1], 0).into(), address, routes.into()).unwrap()
 }
 
 fn dial(relay: &WanRelay, from: &str) -> io::Result<TcpStream> {
@@ -53,7 +53,7 @@ fn a_connection_takes_a_round_trip_to_open_and_then_follows_its_routes_delay() {
     let (relay, started) = (relay_to_echo(), Instant::now());
     let mut stream = dial(&relay, "east").unwrap();
     assert!(started.elapsed() >= 2 * ROUND_TRIP);
-    relay.routes["east"].set_delay(Direction::ToDialler, 5 * ROUND_TRIP);
+    crate::lock(&relay.routes)["east"].set_delay(Direction::ToDialler, 5 * ROUND_TRIP);
     let started = Instant::now();
     echo(&mut stream, b"ping").unwrap();
     assert!(started.elapsed() >= 5 * ROUND_TRIP);
@@ -80,12 +80,16 @@ fn a_cut_is_silence_for_one_dialler_until_it_dials_again() {
     let silent = |result: io::Result<()>| result.unwrap_err().kind() == ErrorKind::WouldBlock;
     let (mut east, mut west) = (dial(&relay, "east").unwrap(), dial(&relay, "west").unwrap());
 
-    Direction::BOTH.into_iter().for_each(|direction| relay.routes["east"].cut(direction));
+    Direction::BOTH
+        .into_iter()
+        .for_each(|direction| crate::lock(&relay.routes)["east"].cut(direction));
     assert!(silent(echo(&mut east, b"lost")));
     assert!(silent(dial(&relay, "east").map(drop)));
     echo(&mut west, b"heard").unwrap();
 
-    Direction::BOTH.into_iter().for_each(|direction| relay.routes["east"].heal(direction));
+    Direction::BOTH
+        .into_iter()
+        .for_each(|direction| crate::lock(&relay.routes)["east"].heal(direction));
     assert!(silent(echo(&mut east, b"after a gap")));
     dial(&relay, "east").unwrap();
 }
@@ -93,7 +97,10 @@ fn a_cut_is_silence_for_one_dialler_until_it_dials_again() {
 #[test]
 fn a_dead_node_closes_the_connection() {
     let nobody = crate::local::port::Port::reserve("").unwrap();
-    let relay =
-        WanRelay::start(nobody.address, [("east".into(), RelayRoute::new(ROUND_TRIP))].into());
+    let relay = WanRelay::start(
+        ([127, 0, 0, 1], 0).into(),
+        nobody.address,
+        [("east".into(), RelayRoute::new(ROUND_TRIP))].into(),
+    );
     assert_ne!(dial(&relay.unwrap(), "east").unwrap_err().kind(), ErrorKind::WouldBlock);
 }

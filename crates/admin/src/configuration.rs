@@ -1,0 +1,99 @@
+//! Reads and amends a running cluster's configuration.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use meridian_model::cluster::{Amendment, Change, RoleName, Version};
+use meridian_model::{Cluster, Timeline};
+use meridian_server::{AMENDMENT_PATH, CONFIGURATION_PATH};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::POLL;
+use crate::http::{self, HttpEndpoint};
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long a command that can do without the latest configuration waits for it.
+const FOLLOW_TIMEOUT: Duration = Duration::from_secs(1);
+/// Nodes without a hub are asked after this long. Once one has answered, the rest have as long again.
+const HEAD_START: Duration = Duration::from_millis(50);
+/// An amendment may be lost on its way, so it is sent again after this long.
+const RESEND_AFTER: Duration = Duration::from_secs(2);
+const AMEND_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The configuration that one node has, with the credentials that it was asked with.
+pub async fn fetch_configuration(node: HttpEndpoint<'_>) -> Result<Cluster> {
+    let cluster = Cluster::configured(http::get(node, CONFIGURATION_PATH, FETCH_TIMEOUT).await?)?;
+    Ok(node.credentials.cloned().into_iter().fold(cluster, Cluster::with_credentials))
+}
+
+/// The cluster as its nodes now have it; or as it is `known`, if none says so soon.
+pub async fn follow(known: &Cluster) -> Cluster {
+    latest(known, FOLLOW_TIMEOUT).await.map_or_else(|_| known.clone(), |(cluster, _)| cluster)
+}
+
+/// Commits the changes that `draft` gives, until it gives none. It is called again with each new
+/// configuration, since another amendment may have come first.
+pub async fn amend(
+    known: &Cluster,
+    mut draft: impl FnMut(&Cluster) -> Result<Vec<Change>>,
+) -> Result<Cluster> {
+    let (started, mut sent) = (Instant::now(), None);
+    loop {
+        let (cluster, address) = latest(known, FETCH_TIMEOUT).await?;
+        let amendment = Amendment { expects: cluster.version(), changes: draft(&cluster)? };
+        if amendment.changes.is_empty() {
+            return Ok(cluster);
+        }
+        cluster.amend(&amendment, Timeline::default())?;
+        ensure!(
+            started.elapsed() < AMEND_TIMEOUT,
+            "the change has not committed within {AMEND_TIMEOUT:?}, though it yet may; see \
+             `meridian status`, and run this again"
+        );
+        let is_recent = |(version, at): (Version, Instant)| {
+            version >= amendment.expects && at.elapsed() < RESEND_AFTER
+        };
+        if !sent.is_some_and(is_recent) {
+            sent = Some((amendment.expects, Instant::now()));
+            let node = HttpEndpoint { address, credentials: known.credentials() };
+            let body = Some(serde_json::to_vec(&amendment)?);
+            if let Ok((400..=403, why)) =
+                http::request(node, AMENDMENT_PATH, body, FETCH_TIMEOUT).await
+            {
+                bail!(http::refusal(&why));
+            }
+        }
+        sleep(POLL).await;
+    }
+}
+
+/// With the address of a node that has it.
+async fn latest(known: &Cluster, timeout: Duration) -> Result<(Cluster, &str)> {
+    let ask = async |node: usize| {
+        let node = &known.nodes()[node];
+        if !node.roles.contains(&RoleName::Hub) {
+            sleep(HEAD_START).await;
+        }
+        let found = fetch_configuration(HttpEndpoint::of(known, node)).await?;
+        ensure!(found.config_hash() == known.config_hash(), "{} is of another cluster", node.api);
+        // Until the first change, each machine goes by its own copy of the cluster file.
+        let is_unchanged = found.version().max(known.version()) == Version::default();
+        Ok((if is_unchanged { known.clone() } else { found }, node.api.as_str()))
+    };
+    let mut asks = FuturesUnordered::new();
+    known.present_nodes().for_each(|node| asks.push(ask(node)));
+    let (mut deadline, mut found, mut failure) = (Instant::now() + timeout, Vec::new(), None);
+    while let Ok(Some(answer)) = timeout_at(deadline, asks.next()).await {
+        match answer {
+            Ok(answer) => {
+                deadline = deadline.min(Instant::now() + HEAD_START);
+                found.push(answer);
+            }
+            Err(error) => failure = Some(format!("no node answers: {error:#}")),
+        }
+    }
+    let newest = found.into_iter().max_by_key(|(cluster, _)| cluster.version());
+    newest.with_context(|| failure.unwrap_or("no node answers".into()))
+}

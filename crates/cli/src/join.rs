@@ -1,0 +1,38 @@
+//! `start --join`: fetches a new node's first configuration from a running one.
+
+use std::time::Duration;
+
+use anyhow::{Context as _, Result};
+use meridian_admin::fetch_configuration;
+use meridian_admin::http::HttpEndpoint;
+use meridian_model::{Cluster, Credentials};
+
+use crate::context::block_on;
+
+const POLL: Duration = Duration::from_millis(250);
+
+/// Waits until the cluster has a node of this name, so `node add` may come before or after.
+pub(crate) fn configuration(
+    credentials: Option<Credentials>,
+    address: &str,
+    name: &str,
+) -> Result<Cluster> {
+    let address = address.split_once("://").map_or(address, |(_, rest)| rest).trim_end_matches('/');
+    let seed = HttpEndpoint { address, credentials: credentials.as_ref() };
+    block_on(async {
+        let mut cluster = fetch_configuration(seed).await.with_context(|| {
+            format!(
+                "cannot join through {address}. Give a running node's port for clients; and for a \
+                 secured cluster, --secrets and a token that may monitor"
+            )
+        })?;
+        if cluster.node_named(name).is_none() {
+            tracing::warn!("the cluster has no node named {name}; waiting for `meridian node add`");
+        }
+        while cluster.node_named(name).is_none() {
+            tokio::time::sleep(POLL).await;
+            cluster = fetch_configuration(seed).await.unwrap_or(cluster);
+        }
+        Ok(cluster)
+    })
+}

@@ -1,0 +1,180 @@
+//! `meridian node`: adds, removes and replaces the machines of a running cluster.
+//!
+//! A command only queues the moves, and then watches them. So the change goes on if the command is
+//! interrupted, and running it again takes up the watch.
+
+mod progress;
+mod request;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context as _, Result, ensure};
+use meridian_admin::{ClusterStatus, amend};
+use meridian_api::trust::Authority;
+use meridian_model::cluster::{Membership, NodeConfig, RoleName};
+use meridian_model::{Cluster, Lane, Peer};
+use meridian_protocol::RegionHealth;
+use meridian_steward::DiskUse;
+use serde_json::json;
+
+use self::request::NodeRequest;
+use crate::context::{Exit, GlobalArgs};
+use crate::init::machines::{self, ListedMachine};
+use crate::output::note;
+
+#[derive(clap::Subcommand)]
+pub(crate) enum NodeCommand {
+    /// Add machines, and move a share of their regions' roles to them.
+    Add {
+        /// Each machine is `HOST[:PORT][/CORES[/DISK_GB]][@ZONE]`, as for init
+        #[arg(value_name = "REGION=MACHINE,...", value_parser = machines::region, required = true)]
+        regions: Vec<(String, Vec<ListedMachine>)>,
+        /// The new nodes' names [default: REGION-NUMBER]
+        #[arg(long, value_delimiter = ',')]
+        name: Vec<String>,
+        /// Give them no roles, and keep them for repairs
+        #[arg(long)]
+        spare: bool,
+    },
+    /// Move a node's roles to the others of its region, and then remove it. It may be dead.
+    Remove { name: String },
+    /// Move all of a node's roles to a new machine, and then remove it. It may be dead.
+    Replace {
+        #[arg(value_name = "NAME")]
+        old: String,
+        /// `HOST[:PORT][/CORES[/DISK_GB]][@ZONE]` [default zone: the old node's]
+        #[arg(value_parser = machines::listed_machine)]
+        machine: ListedMachine,
+        /// The new node's name [default: REGION-NUMBER]
+        #[arg(long)]
+        name: Option<String>,
+    },
+    /// Give up removing or replacing a node. Roles that have begun to move do not come back.
+    Keep { name: String },
+}
+
+pub(crate) async fn run(context: &GlobalArgs, command: NodeCommand) -> Result<Exit> {
+    let mut status = ClusterStatus::take(&Arc::new(context.load_cluster()?)).await;
+    let mut request = command.into_request(&status.cluster)?;
+    require_open_regions(&status, &request)?;
+    let rehearsal = request.plan(&status.cluster, &status)?;
+    if !request.newcomers.is_empty() {
+        let admitted = admit(context, &status.cluster, &rehearsal.cluster, &mut request).await?;
+        status = progress::await_newcomers(admitted, &request.newcomers).await;
+    }
+    let cluster = amend(&status.cluster, |now| Ok(request.plan(now, &status)?.changes)).await?;
+    let (cluster, moves) = progress::watch(cluster, &request).await?;
+    context.remember(&cluster);
+    let added = Vec::from_iter(request.newcomers.iter().map(|node| node.name.as_str()));
+    let outcomes = added.iter().map(|name| format!("{name} has been added.\n"));
+    let mut text: String = outcomes.collect();
+    text.extend(request.leaver.iter().map(|name| format!("{name} has been removed.\n")));
+    text.extend(request.kept.iter().map(|name| format!("{name} stays.\n")));
+    context.print(&json!({"added": added, "removed": request.leaver, "moves": moves}), &text);
+    Ok(Exit::Success)
+}
+
+impl NodeCommand {
+    fn into_request(self, cluster: &Cluster) -> Result<NodeRequest> {
+        let mut request = NodeRequest::default();
+        match self {
+            Self::Add { regions, name, spare } => {
+                let mut names = name.into_iter();
+                for (region, machines) in &regions {
+                    for machine in machines {
+                        let node = enlist(&mut request, cluster, (region, machine), names.next());
+                        node.roles.extend((!spare).then_some(RoleName::Gateway));
+                    }
+                }
+                ensure!(names.next().is_none(), "there are more names than machines");
+                request.fills = !spare;
+            }
+            Self::Remove { name } => request.leaver = Some(name),
+            Self::Replace { old, machine, name } => {
+                let old = &cluster.nodes()[request::number_of(cluster, &old)?];
+                let heir = enlist(&mut request, cluster, (&old.region, &machine), name);
+                ensure!(
+                    heir.api != old.api,
+                    "{0} already has that address; start {0} there with an empty folder instead",
+                    old.name
+                );
+                heir.zone = heir.zone.take().or(old.zone.clone());
+                (heir.express, heir.postgres) = (old.express, old.postgres.clone());
+                request.leaver = Some(old.name.clone());
+            }
+            Self::Keep { name } => request.kept = Some(name),
+        }
+        Ok(request)
+    }
+}
+
+/// A machine that is already a node keeps its name, so that an interrupted command can be run again.
+fn enlist<'a>(
+    request: &'a mut NodeRequest,
+    cluster: &Cluster,
+    (region, machine): (&str, &ListedMachine),
+    name: Option<String>,
+) -> &'a mut NodeConfig {
+    let mut node = machine.node(String::new(), region);
+    let mut present = cluster.present_nodes().map(|at| &cluster.nodes()[at]);
+    let same = present.find(|other| (&other.api, &other.region) == (&node.api, &node.region));
+    let is_free = |name: &String| {
+        cluster.nodes().iter().chain(&request.newcomers).all(|other| other.name != *name)
+    };
+    let count = cluster.nodes().iter().filter(|other| other.region == region).count();
+    let unused = (count + 1..).map(|number| format!("{region}-{number}")).find(is_free);
+    node.name = name.or(same.map(|it| it.name.clone())).or(unused).expect("some number is free");
+    if let Some(gb) = machine.disk_gb {
+        let disk = DiskUse { spare_bytes: u64::from(gb) << 30, folders: BTreeMap::new() };
+        request.stated_disks.insert(node.name.clone(), disk);
+    }
+    request.newcomers.push(node);
+    request.newcomers.last_mut().expect("it was just added")
+}
+
+fn require_open_regions(status: &ClusterStatus, request: &NodeRequest) -> Result<()> {
+    let cluster = &status.cluster;
+    let leaver = request.leaver.as_ref().and_then(|name| cluster.node_named(name));
+    let leaver = leaver.filter(|node| cluster.membership(*node) != Membership::Removed);
+    let nodes = request.newcomers.iter().chain(leaver.map(|node| &cluster.nodes()[node]));
+    for region in nodes.filter_map(|node| cluster.region_named(&node.region)) {
+        let is_led = status.leader_beside(Peer::Hub { region, lane: Lane(0) }).is_some();
+        ensure!(
+            is_led && status.hubs(region).any(|hub| hub.health <= RegionHealth::Behind),
+            "{} is down or cut off, so its roles cannot move; nothing was changed. {}",
+            cluster.region_name(region),
+            status.problems().first().map_or("", String::as_str)
+        );
+    }
+    Ok(())
+}
+
+/// `planned` is the cluster as it will be.
+async fn admit(
+    context: &GlobalArgs,
+    cluster: &Cluster,
+    planned: &Cluster,
+    request: &mut NodeRequest,
+) -> Result<Cluster> {
+    for node in request.newcomers.iter_mut().filter(|it| cluster.node_named(&it.name).is_none()) {
+        if cluster.is_secure() {
+            let secrets = context.secrets()?;
+            let issued = Authority::open(planned, &secrets).and_then(|it| it.enrol(node));
+            issued.with_context(|| format!("cannot make a certificate for {}", node.name))?;
+            note(format_args!("Wrote {}", secrets.node(&node.name).display()));
+        }
+        #[cfg(feature = "lab")]
+        {
+            use meridian_admin::console::Demo;
+            use meridian_lab::local::control::DemoControl;
+            let demo = DemoControl::beside(&context.cluster_path()?, cluster.id());
+            if demo.is_running() {
+                *node = demo.provide(node, cluster.credentials()).await?;
+            }
+        }
+    }
+    let admitted = amend(cluster, |now| Ok(request.admissions(now))).await?;
+    context.remember(&admitted);
+    Ok(admitted)
+}

@@ -1,0 +1,87 @@
+//! Shows a change's progress on standard error, until it is complete.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use meridian_admin::{ClusterStatus, MoveSummary};
+use meridian_model::Cluster;
+use meridian_model::cluster::{Membership, NodeConfig, RoleName};
+use tokio::time::sleep;
+
+use super::request::NodeRequest;
+use crate::output::note;
+
+const POLL: Duration = Duration::from_millis(250);
+
+/// Returns a status in which each has answered.
+pub(super) async fn await_newcomers(cluster: Cluster, newcomers: &[NodeConfig]) -> ClusterStatus {
+    let (cluster, mut shown) = (Arc::new(cluster), BTreeSet::new());
+    loop {
+        let status = ClusterStatus::take(&cluster).await;
+        let answers = || status.nodes.iter().flatten().filter(|it| it.disk_use.is_some());
+        let seed = status.nodes.iter().position(Result::is_ok).unwrap_or_default();
+        let seed = &status.cluster.nodes()[seed].api;
+        let silent = newcomers.iter().filter(|node| answers().all(|it| it.name != node.name));
+        let lines = Vec::from_iter(silent.map(|NodeConfig { name, api, .. }| {
+            format!(
+                "Waiting for {name} at {api}. Start it there:\n  \
+                 meridian start --join {seed} --node {name} --dir DIR"
+            )
+        }));
+        if lines.is_empty() {
+            return status;
+        }
+        show_new(lines, &mut shown);
+        sleep(POLL).await;
+    }
+}
+
+/// Returns the configuration at the end, and the moves that were made.
+pub(super) async fn watch(
+    queued: Cluster,
+    request: &NodeRequest,
+) -> Result<(Arc<Cluster>, Vec<MoveSummary>)> {
+    let own = |cluster: &Cluster| {
+        Vec::from_iter(cluster.moves().iter().copied().filter(|it| request.involves(cluster, it)))
+    };
+    let (planned, mut cluster, mut shown) = (own(&queued), Arc::new(queued), BTreeSet::new());
+    let leaver = request.leaver.as_ref().and_then(|name| cluster.node_named(name));
+    loop {
+        let has_hub = |node: usize| {
+            cluster.nodes().get(node).is_some_and(|it| it.roles.contains(&RoleName::Hub))
+        };
+        let status = ClusterStatus::take_of(&cluster, has_hub).await;
+        cluster = Arc::clone(&status.cluster);
+        let left = own(&cluster);
+        let ended = planned.iter().filter(|it| left.iter().all(|other| other.role != it.role));
+        let (done, given_up): (Vec<_>, Vec<_>) =
+            ended.partition(|it| !cluster.nodes()[it.from].roles.contains(&it.role.into()));
+        let done =
+            done.into_iter().map(|it| MoveSummary { stage: None, ..MoveSummary::of(&cluster, it) });
+        let moves = Vec::from_iter(done.chain(left.iter().map(|it| MoveSummary::of(&cluster, it))));
+        let impasses = status.nodes.iter().flatten().flat_map(|node| &node.impasses);
+        let lines = moves.iter().map(ToString::to_string).chain(impasses.map(ToString::to_string));
+        show_new(lines.collect(), &mut shown);
+        let membership = leaver.map_or(Membership::Removed, |node| cluster.membership(node));
+        ensure!(membership != Membership::Member, "the removal was given up, by `node keep`");
+        if left.is_empty() && membership == Membership::Removed {
+            let count = given_up.len();
+            ensure!(
+                count == 0,
+                "{count} moves were given up; see `meridian status`, and run this again"
+            );
+            return Ok((cluster, moves));
+        }
+        sleep(POLL).await;
+    }
+}
+
+fn show_new(lines: Vec<String>, shown: &mut BTreeSet<String>) {
+    lines
+        .iter()
+        .filter(|line| !shown.contains(*line))
+        .for_each(|line| note(format_args!("{line}")));
+    *shown = lines.into_iter().collect();
+}

@@ -1,0 +1,83 @@
+//! What an operator has asked for, and the changes that are still needed to bring it about.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use meridian_admin::ClusterStatus;
+use meridian_model::Cluster;
+use meridian_model::cluster::{Change, Membership, Move, NodeConfig};
+use meridian_steward::{DiskUse, Placement};
+
+#[derive(Default)]
+pub(super) struct NodeRequest {
+    pub(super) newcomers: Vec<NodeConfig>,
+    /// By name. Each stands in for a newcomer's real disk, until the node answers.
+    pub(super) stated_disks: BTreeMap<String, DiskUse>,
+    /// Whether the newcomers take a share of the others' roles.
+    pub(super) fills: bool,
+    /// Its roles go to the newcomer, if there is one.
+    pub(super) leaver: Option<String>,
+    pub(super) kept: Option<String>,
+}
+
+impl NodeRequest {
+    pub(super) fn admissions(&self, cluster: &Cluster) -> Vec<Change> {
+        let is_admitted = |node: &NodeConfig| {
+            let mut present = cluster.present_nodes().map(|at| &cluster.nodes()[at]);
+            present
+                .any(|it| (&it.name, &it.api, &it.region) == (&node.name, &node.api, &node.region))
+        };
+        let new = self.newcomers.iter().filter(|node| !is_admitted(node));
+        new.map(|node| Change::Admit(node.clone().into())).collect()
+    }
+
+    /// It has no changes once all have been made. `status` may be of an earlier configuration.
+    pub(super) fn plan(&self, cluster: &Cluster, status: &ClusterStatus) -> Result<Placement> {
+        let (mut cluster, admissions) = (cluster.clone(), self.admissions(cluster));
+        admissions.iter().try_for_each(|change| cluster.apply(change))?;
+        let number = |name: &String| number_of(&cluster, name);
+        let new: Vec<usize> =
+            self.newcomers.iter().map(|it| number(&it.name)).collect::<Result<_>>()?;
+        let answers = || status.nodes.iter().enumerate();
+        let absent =
+            answers().filter(|(at, it)| it.is_err() && !new.contains(at)).map(|(at, _)| at);
+        let stated =
+            self.stated_disks.iter().filter_map(|(it, disk)| Some((number(it).ok()?, disk)));
+        let measured =
+            answers().filter_map(|(at, it)| Some((at, it.as_ref().ok()?.disk_use.as_ref()?)));
+        let mut plan = Placement::new(&cluster, absent, stated.chain(measured));
+        plan.changes = admissions;
+        if self.fills {
+            plan.fill(&new);
+        }
+        if let Some(kept) = self.kept.as_ref().map(number).transpose()?
+            && cluster.membership(kept) != Membership::Member
+        {
+            plan.apply(Change::Keep(kept))?;
+        }
+        if let Some(leaver) = self.leaver.as_ref().map(number).transpose()? {
+            match cluster.membership(leaver) {
+                Membership::Member => plan.apply(Change::Dismiss(leaver))?,
+                Membership::Leaving => {}
+                Membership::Removed => {
+                    ensure!(plan.changes.is_empty(), "that node has been removed")
+                }
+            }
+            match new.first() {
+                Some(heir) => plan.bequeath(leaver, *heir)?,
+                None => plan.evacuate(leaver)?,
+            }
+        }
+        Ok(plan)
+    }
+
+    pub(super) fn involves(&self, cluster: &Cluster, it: &Move) -> bool {
+        let name = |node: usize| &cluster.nodes()[node].name;
+        self.newcomers.iter().any(|node| node.name == *name(it.to))
+            || self.leaver.iter().chain(&self.kept).any(|node| node == name(it.from))
+    }
+}
+
+pub(super) fn number_of(cluster: &Cluster, name: &str) -> Result<usize> {
+    cluster.node_named(name).with_context(|| format!("the cluster has no node named {name:?}"))
+}

@@ -1,0 +1,175 @@
+//! The runbook's procedures for adding, removing and replacing machines, and for repair.
+
+use std::sync::Arc;
+
+use meridian_admin::http;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tokio::task::JoinHandle;
+
+use crate::harness::{DemoProcess, HttpGateway, read_cluster};
+use crate::support::{RunningCommand, TIMEOUT, complete, eventually, free_machine, meridian, run};
+
+/// Makes writes with regional acks, and transactions, until it is checked.
+struct Load {
+    wanted: Arc<()>,
+    writes: JoinHandle<u64>,
+}
+
+impl Load {
+    fn on(gateway: HttpGateway) -> Self {
+        let wanted = Arc::new(());
+        let is_wanted = Arc::downgrade(&wanted);
+        let write = async move || {
+            let mut count = 0;
+            while is_wanted.strong_count() > 0 {
+                let write = json!({"entity": format!("load/{count}"), "set": {"n": count}, "ack": "regional"});
+                gateway.ok("write", write).await;
+                gateway.commit_something().await;
+                count += 1;
+            }
+            count
+        };
+        let runtime = tokio::runtime::Handle::current();
+        let writes = tokio::task::spawn_blocking(move || runtime.block_on(write()));
+        Self { wanted, writes }
+    }
+
+    async fn assert_all_kept(self, demo: &DemoProcess, reader: &HttpGateway) {
+        drop(self.wanted);
+        let numbers = Vec::from_iter(0..self.writes.await.unwrap());
+        assert!(!numbers.is_empty());
+        for some in numbers.chunks(50) {
+            let keys = Vec::from_iter(some.iter().map(|n| format!("load/{n}")));
+            let read = reader.ok("read", json!({"entities": keys, "latest": true})).await;
+            keys.iter()
+                .zip(some)
+                .for_each(|(key, n)| assert_eq!(read["entities"][key]["n"]["value"], *n));
+        }
+        demo.heal().await;
+        demo.command("verify");
+    }
+}
+
+fn repairing_soon(arguments: &str) -> DemoProcess {
+    let root = tempfile::tempdir().unwrap();
+    let mut command = meridian(root.path(), &format!("demo --json {arguments}"));
+    command.env("MERIDIAN_REPAIR_AFTER", "8");
+    let (process, _) = RunningCommand::when_ready(command);
+    DemoProcess {
+        process,
+        cluster: read_cluster(&root.path().join("meridian-demo/cluster.toml")),
+        root,
+    }
+}
+
+/// Sorted. `None` if the cluster has no such node.
+fn roles_of(demo: &DemoProcess, name: &str) -> Option<Vec<String>> {
+    let status = demo.command("status");
+    let node = status["nodes"].as_array().unwrap().iter().find(|node| node["name"] == name)?;
+    let mut roles: Vec<String> = serde_json::from_value(node["roles"].clone()).unwrap();
+    roles.sort();
+    Some(roles)
+}
+
+fn has_role_folders(demo: &DemoProcess, name: &str) -> bool {
+    std::fs::read_dir(demo.path(name)).unwrap().any(|entry| entry.unwrap().path().is_dir())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_machine_joins_takes_a_share_and_lets_another_go() {
+    let mut demo = DemoProcess::start();
+    let (dir, load) = (demo.root.path().to_owned(), Load::on(demo.gateway("east-2")));
+    let ((machine, _ports), seed) = (free_machine(), demo.gateway("west-1").0);
+    let join = format!("start --join {seed} --node east-4 --dir meridian-demo/east-4");
+    let joined = RunningCommand(meridian(&dir, &join).spawn().unwrap());
+    let added = complete(&dir, &format!("node add east={machine}")).await;
+    assert_eq!(added["added"], json!(["east-4"]));
+    let moves = added["moves"].as_array().unwrap().len();
+    assert!(moves >= 3 && roles_of(&demo, "east-4").unwrap().len() == moves + 1, "{added}");
+
+    complete(&dir, "node remove east-1").await;
+    assert!(roles_of(&demo, "east-1").is_none() && !has_role_folders(&demo, "east-1"));
+    let listed: Value = http::get(&machine, "/v1/gateways", TIMEOUT).await.unwrap();
+    let has = |address: &str| listed["regions"][0].to_string().contains(address);
+    assert!(has(&machine) && !has(&demo.gateway("east-1").0), "{listed}");
+    load.assert_all_kept(&demo, &HttpGateway(machine.clone())).await;
+
+    let again =
+        "start --cluster meridian-demo/cluster.toml --node east-1 --dir meridian-demo/east-1";
+    let is_refused = async || {
+        let (code, printed) = run(&dir, again);
+        (code == 1 && printed.contains("east-1 has been removed")).then_some(())
+    };
+    eventually("the removed node has stopped, and will not start again", is_refused).await;
+
+    drop(joined);
+    demo.process.stop(Signal::TERM);
+    demo.resume();
+    assert_eq!(HttpGateway(machine).get("load/0", "n").await.0, 0);
+    demo.command("verify");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_live_machine_and_then_a_dead_one_are_replaced() {
+    let demo = DemoProcess::start();
+    let (load, mut held) = (Load::on(demo.gateway("central-3")), Vec::new());
+    for (old, new) in [("central-1", "central-4"), ("central-2", "central-5")] {
+        let (had, (machine, ports)) = (roles_of(&demo, old), free_machine());
+        held.push(ports);
+        if old == "central-2" {
+            demo.fault("wipe central-2");
+        }
+        complete(demo.root.path(), &format!("node replace {old} {machine}")).await;
+        assert_eq!((roles_of(&demo, old), roles_of(&demo, new)), (None, had));
+    }
+    load.assert_all_kept(&demo, &demo.gateway("central-3")).await;
+}
+
+#[tokio::test]
+async fn what_cannot_be_done_is_refused_before_anything_moves() {
+    let (demo, (machine, _ports)) = (DemoProcess::with("--idle"), free_machine());
+    let is_refused = |command: &str, why: &str| {
+        let (code, printed) = run(demo.root.path(), command);
+        assert!(code == 1 && printed.contains(why), "{command}: {printed}");
+    };
+    is_refused("node remove east-1", "no node can take hub from east-1");
+    is_refused("node remove north-1", "no node named");
+    is_refused(&format!("node add north={machine}"), "there is no region north");
+    is_refused(&format!("node add east={machine} --name west-1"), "has been used");
+    is_refused(&format!("node add east={machine} --name ../up"), "name a node in");
+    is_refused(&format!("node add east={}", demo.gateway("west-1").0), "already has the address");
+    demo.fault("kill west");
+    is_refused(&format!("node add west={machine}"), "west is down or cut off");
+    assert_eq!(demo.command("status")["configuration"], 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_worker_and_then_a_dead_hub_are_made_good_with_no_operator() {
+    let demo = repairing_soon("--nodes 7");
+    let load = Load::on(demo.gateway("east-7"));
+    for dead in ["east-4", "east-1"] {
+        demo.fault(&format!("kill {dead}"));
+        let is_repaired = async || {
+            let is_bare = roles_of(&demo, dead).unwrap().iter().all(|role| role == "gateway");
+            (is_bare && demo.command("status")["moves"] == json!([])).then_some(())
+        };
+        eventually(&format!("{dead}'s roles run elsewhere"), is_repaired).await;
+    }
+    load.assert_all_kept(&demo, &demo.gateway("east-7")).await;
+    let is_emptied = async || (!has_role_folders(&demo, "east-4")).then_some(());
+    eventually("the returned node deletes its old folders", is_emptied).await;
+}
+
+#[tokio::test]
+async fn repair_waits_and_says_so_when_many_fall_silent_together() {
+    let demo = repairing_soon("--idle --nodes 7");
+    for dead in ["east-4", "east-6"] {
+        demo.fault(&format!("pause {dead}"));
+    }
+    let says_so = async || {
+        let status = demo.command("status");
+        status["problems"].to_string().contains("silent together: east-4, east-6").then_some(status)
+    };
+    assert_eq!(eventually("status says that repair waits", says_so).await["configuration"], 0);
+}

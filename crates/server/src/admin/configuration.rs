@@ -1,0 +1,36 @@
+//! The endpoints that give the configuration, and take an amendment to it.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use meridian_model::Timeline;
+use meridian_model::cluster::{Amendment, ChangeError, Configuration};
+use meridian_steward::{Agent, NodeMessage};
+
+use super::Admin;
+
+pub(super) async fn current(admin: State<Arc<Admin>>) -> Json<Configuration> {
+    Json(admin.cluster().configuration().clone())
+}
+
+/// Only passes it on. The caller learns from the next configuration whether it was made.
+pub(super) async fn amend(
+    admin: State<Arc<Admin>>,
+    Json(amendment): Json<Amendment>,
+) -> Result<Json<()>, (StatusCode, String)> {
+    if amendment.changes.iter().any(|change| change.is_for_stewards()) {
+        return Err((StatusCode::BAD_REQUEST, "only a steward may advance or end a move".into()));
+    }
+    let cluster = admin.cluster();
+    cluster.amend(&amendment, Timeline::default()).map_err(|error| match error {
+        ChangeError::Overtaken(_) => (StatusCode::CONFLICT, error.to_string()),
+        ChangeError::Refused(why) => (StatusCode::BAD_REQUEST, why),
+    })?;
+    tracing::info!(expects = %amendment.expects, "received an amendment to the configuration");
+    for node in Agent::deciders(&cluster) {
+        admin.transport.tell(node, NodeMessage::Amend(amendment.clone()));
+    }
+    Ok(Json(()))
+}

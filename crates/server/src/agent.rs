@@ -1,0 +1,79 @@
+//! Hosts the node's [`Agent`]: gives it the roles' statuses, and performs its effects.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use meridian_model::cluster::Membership;
+use meridian_protocol::{BootId, Input};
+use meridian_steward::{Agent, AgentEffect, NodeMessage, NodeReport, RoleReport};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout_at};
+
+use crate::admin::Admin;
+use crate::folder::NodeFolder;
+use crate::inbox::InboxItem;
+use crate::lock;
+use crate::supervisor::Supervisor;
+
+/// How often the roles' folders are measured.
+const MEASURE_EVERY: Duration = Duration::from_secs(10);
+
+/// Returns when the node has been removed from its cluster.
+pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> Result<()> {
+    let (admin, clock) = (Arc::clone(&supervisor.admin), supervisor.clock);
+    tokio::spawn(measure_disk(Arc::clone(&admin), Arc::clone(&supervisor.folder)));
+    let mut agent = Agent::new(admin.index, BootId(rand::random()), repair_after, clock.now());
+    let (inbox, mut items) = (&admin.transport.local.agent, Vec::new());
+    let (mut roles, mut effects) = (Vec::new(), Vec::new());
+    while admin.cluster().membership(admin.index) != Membership::Removed {
+        let _ = timeout_at(clock.deadline(agent.wake_at()), inbox.arrival()).await;
+        inbox.take(&mut items);
+        let messages = Vec::from_iter(items.drain(..).filter_map(|item| match item {
+            InboxItem::Node(from, message) => Some((from, *message)),
+            _ => None,
+        }));
+        let now = clock.now();
+        // A hub's node hears from every other, which must not cost its roles a turn each time.
+        let is_polled = messages.iter().any(|(_, it)| matches!(it, NodeMessage::Poll { .. }));
+        if is_polled || now >= agent.wake_at() {
+            let answers = admin.roles().await.into_iter();
+            roles = answers.filter_map(|it| Some(RoleReport::of(it.peer, &it.status?))).collect();
+        }
+        let own = NodeReport {
+            roles: roles.clone(),
+            leftovers: supervisor.leftovers.clone(),
+            disk: lock(&admin.disk_use).clone(),
+            ..NodeReport::default()
+        };
+        agent.step(now, (&admin.cluster(), own), messages, &mut effects);
+        publish_impasses(&admin, &agent);
+        for effect in effects.drain(..) {
+            match effect {
+                AgentEffect::Send(to, message) => admin.transport.tell(to, message),
+                AgentEffect::Adopt(cluster) => supervisor.adopt(cluster).await?,
+                AgentEffect::Command(role, command) => _ = admin.command(role, command),
+                AgentEffect::Amend(hub, amendment) => _ = admin.offer(hub, Input::Amend(amendment)),
+                AgentEffect::Discard(role) => supervisor.discard(role).await?,
+            }
+        }
+    }
+    tracing::warn!("this node has been removed from its cluster, so it stops");
+    Ok(())
+}
+
+fn publish_impasses(admin: &Admin, agent: &Agent) {
+    let known = std::mem::replace(&mut *lock(&admin.impasses), agent.impasses().to_vec());
+    for impasse in agent.impasses().iter().filter(|it| !known.contains(it)) {
+        tracing::warn!("{impasse}");
+    }
+}
+
+async fn measure_disk(admin: Arc<Admin>, folder: Arc<NodeFolder>) {
+    loop {
+        let folder = Arc::clone(&folder);
+        let measured = spawn_blocking(move || folder.disk_use()).await;
+        *lock(&admin.disk_use) = measured.ok();
+        sleep(MEASURE_EVERY).await;
+    }
+}

@@ -1,0 +1,80 @@
+//! What a node's folder keeps of the cluster's changes: the last configuration that the node has
+//! adopted, and the folders of roles that have left it.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::{fs, io};
+
+use anyhow::Result;
+use bytes::Bytes;
+use meridian_model::cluster::{RoleName, Version};
+use meridian_model::{Cluster, Format, Peer, codec};
+use meridian_steward::DiskUse;
+use meridian_storage::space::size_of_folder;
+use meridian_storage::volume::{FileSystem, Volume};
+
+use super::files::write_durably;
+use super::stamps::{self, RoleOwner, Stamp};
+use super::{NodeFolder, folder_name};
+
+/// Absent until the cluster first changes.
+const CONFIGURATION_FILE: &str = "configuration";
+/// A folder is renamed to this before it is deleted, so that no role ever finds half of it.
+const DISCARDED: &str = "discarded";
+
+/// `None` if it is damaged, too: the node then learns it again from the others.
+pub fn saved_configuration(dir: &Path) -> Result<Option<Cluster>> {
+    match stamps::read::<Bytes>(dir, CONFIGURATION_FILE)? {
+        Stamp::Intact(saved) | Stamp::Older(saved) => Ok(Some(Cluster::decode(&saved)?)),
+        Stamp::Missing | Stamp::Damaged => Ok(None),
+    }
+}
+
+impl NodeFolder {
+    pub(crate) fn save_configuration(&self, cluster: &Cluster) -> io::Result<()> {
+        let path = self.path.join(CONFIGURATION_FILE);
+        let sealed = codec::seal(Format::Folder, &cluster.encode());
+        if cluster.version() == Version::default() || fs::read(&path).is_ok_and(|it| it == sealed) {
+            return Ok(());
+        }
+        self.space.retry_until_space(|| write_durably(&path, &sealed))
+    }
+
+    /// The roles that have a folder here.
+    pub(crate) fn role_folders(&self) -> BTreeSet<RoleName> {
+        let entries = fs::read_dir(&self.path).into_iter().flatten().flatten();
+        let names = entries.filter_map(|entry| entry.file_name().into_string().ok());
+        names.filter_map(|name| name.replacen('-', "/", 1).try_into().ok()).collect()
+    }
+
+    pub(crate) fn disk_use(&self) -> DiskUse {
+        let size = |role| (role, size_of_folder(&self.path.join(folder_name(role))));
+        DiskUse {
+            spare_bytes: self.space.status().free_bytes.saturating_sub(2 * self.space.reserve()),
+            folders: self.role_folders().into_iter().map(size).collect(),
+        }
+    }
+
+    pub(crate) fn discard(&self, role: RoleName) -> io::Result<()> {
+        self.finish_discarding()?;
+        fs::rename(self.path.join(folder_name(role)), self.path.join(DISCARDED))?;
+        FileSystem.sync_ancestors(&self.path.join(DISCARDED))?;
+        self.finish_discarding()
+    }
+
+    pub(super) fn finish_discarding(&self) -> io::Result<()> {
+        let discarded = self.path.join(DISCARDED);
+        if discarded.try_exists()? { fs::remove_dir_all(discarded) } else { Ok(()) }
+    }
+
+    /// No replica is moved to a node that has another lane's folder. So such a folder was made by a
+    /// start from a stale configuration, or has come back with an old disk, and nothing counts on it.
+    pub(crate) fn make_way_for(&self, cluster: &Cluster, role: Peer) -> io::Result<()> {
+        let mut others = cluster.lanes().map(|lane| role.in_lane(lane)).filter(|it| *it != role);
+        let owns_it = |other| {
+            let found = RoleOwner::of(cluster, other).check(&self.of(role));
+            matches!(found, Ok(Stamp::Intact(()) | Stamp::Older(())))
+        };
+        if others.any(owns_it) { self.discard(role.into()) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,195 @@
+//! Starts and stops a node's roles, as its configuration changes. The others run on undisturbed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use axum::Router;
+use meridian_api::trust::Keyring;
+use meridian_model::cluster::RoleName;
+use meridian_model::{Cluster, Peer};
+use meridian_protocol::Input;
+use meridian_storage::volume::open_file_limit;
+use meridian_stores::Recipes;
+use meridian_stores::postgres::PgShard;
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+use tokio::task::{JoinHandle, spawn_blocking};
+
+use crate::admin::Admin;
+use crate::client_port::ClientPort;
+use crate::folder::NodeFolder;
+use crate::host::{NodeClock, RoleHost, Throttle};
+use crate::inbox::InboxItem;
+use crate::metrics::Metrics;
+use crate::resources::log_pool::LogPool;
+use crate::resources::{NodeResources, memory_share};
+use crate::transport::{NodeLayout, Transport};
+
+/// What a node is started with.
+pub(crate) struct NodeParts {
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) index: usize,
+    pub(crate) cores: usize,
+    pub(crate) keyring: Option<Arc<Keyring>>,
+    pub(crate) folder: Arc<NodeFolder>,
+    pub(crate) clients: TcpListener,
+}
+
+pub(crate) struct Supervisor {
+    pub(crate) admin: Arc<Admin>,
+    pub(crate) clock: NodeClock,
+    pub(crate) folder: Arc<NodeFolder>,
+    /// The folders of roles that are no longer placed here.
+    pub(crate) leftovers: BTreeSet<RoleName>,
+    cores: usize,
+    recipes: Recipes,
+    background: Handle,
+    digests: Arc<Throttle>,
+    log_pool: Arc<LogPool>,
+    running: BTreeMap<Peer, JoinHandle<()>>,
+    clients: ClientPort,
+}
+
+impl Supervisor {
+    /// Call it on the main executor's runtime.
+    pub(crate) fn start(
+        NodeParts { cluster, index, cores, keyring, folder, clients }: NodeParts,
+        console: Router,
+        recipes: &Recipes,
+        background: &Handle,
+    ) -> Result<Self> {
+        let (metrics, resources) = (Metrics::default(), resources(&cluster, index, cores, &folder));
+        let clock = NodeClock::start(&cluster, cluster.region_of(index));
+        let transport = Transport::new(cluster, index, keyring, resources.queues(), &metrics);
+        let mut supervisor = Self {
+            admin: Admin::new(index, transport, metrics, Arc::clone(&folder.space)),
+            clock,
+            folder,
+            leftovers: BTreeSet::new(),
+            cores,
+            recipes: recipes.clone(),
+            background: background.clone(),
+            digests: Throttle::new(cores.div_ceil(2)),
+            log_pool: Arc::new(resources.log_pool()),
+            running: BTreeMap::new(),
+            clients: ClientPort::new(clients, console, cores)?,
+        };
+        supervisor.start_roles(&resources, supervisor.folder.role_folders())?;
+        Ok(supervisor)
+    }
+
+    /// A new role starts only once the configuration is saved, so that a restart finds its folder owned.
+    pub(crate) async fn adopt(&mut self, cluster: Arc<Cluster>) -> Result<()> {
+        let (admin, folder) = (Arc::clone(&self.admin), Arc::clone(&self.folder));
+        if cluster.version() <= admin.cluster().version() {
+            return Ok(());
+        }
+        let name = admin.cluster().nodes()[admin.index].name.clone();
+        anyhow::ensure!(
+            cluster.node_named(&name) == Some(admin.index),
+            "the cluster has been restored to a time before {name} was added; add it again, with an \
+             empty folder"
+        );
+        let resources = resources(&cluster, admin.index, self.cores, &folder);
+        let before = admin.transport.configure(Arc::clone(&cluster), resources.queues().inbox);
+        let after = admin.layout();
+        for (role, inbox) in &before.inboxes {
+            if after.inboxes.contains_key(role) {
+                inbox.put(InboxItem::Input(Input::Configured(Arc::clone(&cluster))));
+            } else {
+                inbox.retire();
+            }
+        }
+        let retired = self.running.extract_if(.., |role, _| !after.inboxes.contains_key(role));
+        for (role, task) in Vec::from_iter(retired) {
+            task.await?;
+            tracing::info!(role = %RoleName::from(role), "a role has stopped, to run elsewhere");
+        }
+        let mut new = Vec::from_iter(after.inboxes.keys().copied());
+        new.retain(|role| !before.inboxes.contains_key(role));
+        let save = move || {
+            new.into_iter().try_for_each(|role| folder.make_way_for(&cluster, role))?;
+            folder.save_configuration(&cluster).map(|()| folder.role_folders())
+        };
+        let folders = spawn_blocking(save).await?.context("cannot save the configuration")?;
+        self.log_pool.replace(resources.log_pool());
+        self.start_roles(&resources, folders)
+    }
+
+    pub(crate) async fn discard(&mut self, role: RoleName) -> Result<()> {
+        if self.leftovers.remove(&role) {
+            let folder = Arc::clone(&self.folder);
+            let discarded = spawn_blocking(move || folder.discard(role)).await?;
+            discarded.with_context(|| format!("cannot delete the folder of {role}"))?;
+            tracing::info!(%role, "deleted the folder of a role that now runs elsewhere");
+        }
+        Ok(())
+    }
+
+    fn start_roles(
+        &mut self,
+        resources: &NodeResources,
+        folders: BTreeSet<RoleName>,
+    ) -> Result<()> {
+        let Admin { index, transport, metrics, .. } = &*self.admin;
+        let (layout, folder) = (self.admin.layout(), &self.folder);
+        self.leftovers = folders;
+        self.leftovers.retain(|role| !layout.cluster.nodes()[*index].roles.contains(role));
+        if self.running.len() < layout.inboxes.len() && resources.most_memory() > resources.memory {
+            let (worst, has) = (resources.most_memory() >> 20, resources.memory >> 20);
+            tracing::warn!(
+                "in the worst case these roles need {worst} MiB, and this node has {has}"
+            );
+        }
+        for (&me, inbox) in &layout.inboxes {
+            if self.running.contains_key(&me) {
+                continue;
+            }
+            let host = RoleHost {
+                me,
+                dir: folder.of(me),
+                identity: folder.identity,
+                archive: folder.on_s3(me),
+                postgres: PgShard::of(&layout.cluster, me)?,
+                recipes: self.recipes.clone(),
+                resources: resources.clone(),
+                space: Arc::clone(&folder.space),
+                log_pool: Arc::clone(&self.log_pool),
+                clock: self.clock,
+                was_resumed: false.into(),
+                inbox: Arc::clone(inbox),
+                transport: Arc::clone(transport),
+                background: self.background.clone(),
+                digests: Arc::clone(&self.digests),
+                loop_metrics: metrics.for_loop(me),
+                disk: metrics.disk(me),
+            };
+            self.running.insert(me, host.spawn());
+        }
+        transport.dial_ahead();
+        self.clients.serve(&self.admin, resources.queues())
+    }
+}
+
+/// Roles that are on their way here have a share too, since a running store cannot give any back.
+fn resources(
+    cluster: &Arc<Cluster>,
+    index: usize,
+    cores: usize,
+    folder: &NodeFolder,
+) -> NodeResources {
+    let layout = NodeLayout::new(Arc::clone(cluster), index, 0, None);
+    let others = cluster.present_nodes().filter(|host| *host != index);
+    let roles = cluster.eventual_roles(index).chain(cluster.hosted_by(index));
+    let roles = BTreeMap::from_iter(roles.map(|role| (RoleName::from(role), role)));
+    NodeResources {
+        disk: folder.space.bytes(),
+        memory: memory_share(cores),
+        files: open_file_limit(),
+        stripes: cluster.stripes().len() as u64,
+        regions: cluster.regions().len(),
+        connections: others.map(|host| layout.most_connections(index, host)).sum(),
+        roles: roles.into_values().collect(),
+    }
+}

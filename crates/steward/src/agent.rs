@@ -1,0 +1,236 @@
+//! A node's part in changing the cluster. Any of its messages may be lost, delayed or duplicated.
+//!
+//! Hubs learn each configuration from the folds, and their nodes pass it on to those that they poll.
+//! A node that nobody polls, or whose hub is cut off, asks every other node in turn: all the hubs
+//! that it knows of may have moved.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meridian_model::cluster::{Amendment, Configuration, Membership, RoleName, Stage, Version};
+use meridian_model::{Cluster, FoldNumber, Instant, Peer};
+use meridian_protocol::{AdminCommand, BootId};
+use serde::{Deserialize, Serialize};
+
+use crate::census::Census;
+use crate::moves::Situation;
+use crate::steward::Steward;
+use crate::{Impasse, NodeReport};
+
+const POLL: Duration = Duration::from_secs(1);
+/// While a role of the region is moving.
+const QUICK_POLL: Duration = Duration::from_millis(200);
+/// A node that has not been polled for this long looks for a newer configuration.
+const NEGLECT: Duration = Duration::from_secs(3);
+
+/// Between two nodes' agents. It is encoded as JSON, as a configuration is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeMessage {
+    /// The sender has this version, and wants any later one.
+    Has(Version),
+    Configuration(Box<Configuration>),
+    /// For the receiver's hub, in case that leads the merger.
+    Amend(Amendment),
+    Poll {
+        boot: BootId,
+        asked: Instant,
+        version: Version,
+    },
+    Report {
+        boot: BootId,
+        asked: Instant,
+        report: Box<NodeReport>,
+    },
+    Save(Peer, FoldNumber),
+    /// Delete this leftover folder, if the configuration is still this one.
+    Discard(Version, RoleName),
+}
+
+impl NodeMessage {
+    pub fn of(cluster: &Cluster) -> Self {
+        Self::Configuration(Box::new(cluster.configuration().clone()))
+    }
+}
+
+#[derive(Debug)]
+pub enum AgentEffect {
+    /// The receiver may be the sender.
+    Send(usize, NodeMessage),
+    /// Save this configuration, start and stop roles by it, and give it to the others.
+    Adopt(Arc<Cluster>),
+    Command(Peer, AdminCommand),
+    Amend(Peer, Amendment),
+    Discard(RoleName),
+}
+
+#[derive(Debug)]
+pub struct Agent {
+    me: usize,
+    boot: BootId,
+    repair_after: Duration,
+    /// Empty unless the node has a hub.
+    census: Census,
+    /// Idle unless that is the [steward's](Census::steward).
+    steward: Steward,
+    last_polled: Instant,
+    next_round: Instant,
+}
+
+impl Agent {
+    pub fn new(me: usize, boot: BootId, repair_after: Duration, now: Instant) -> Self {
+        let (census, steward) = Default::default();
+        Self { me, boot, repair_after, census, steward, last_polled: now, next_round: now }
+    }
+
+    /// `cluster` is the configuration that the node has adopted. `own` must have been gathered after
+    /// that, and after the messages arrived.
+    pub fn step(
+        &mut self,
+        now: Instant,
+        (cluster, own): (&Cluster, NodeReport),
+        messages: Vec<(usize, NodeMessage)>,
+        effects: &mut Vec<AgentEffect>,
+    ) {
+        let own =
+            NodeReport { version: cluster.version(), silences: self.census.silences(), ..own };
+        for (from, message) in messages {
+            self.receive(now, (cluster, &own), (from, message), effects);
+        }
+        if now >= self.next_round {
+            let region = cluster.region_of(self.me);
+            let is_busy = cluster.moves().iter().any(|it| it.role.region() == region);
+            self.next_round = now.next_beat(if is_busy { QUICK_POLL } else { POLL });
+            self.prompt_roles(cluster, effects);
+            self.look_for_news(now, cluster, &own, effects);
+            self.supervise(now, cluster, effects);
+        }
+    }
+
+    pub fn wake_at(&self) -> Instant {
+        self.next_round
+    }
+
+    pub fn impasses(&self) -> &[Impasse] {
+        &self.steward.impasses
+    }
+
+    /// The nodes to send an amendment to. One of them has the merger's leader.
+    pub fn deciders(cluster: &Cluster) -> impl Iterator<Item = usize> {
+        let hubs = cluster.regions().flat_map(|region| cluster.holders(region, RoleName::Hub));
+        hubs.filter_map(|hub| cluster.host(hub))
+    }
+
+    fn receive(
+        &mut self,
+        now: Instant,
+        (cluster, own): (&Cluster, &NodeReport),
+        (from, message): (usize, NodeMessage),
+        effects: &mut Vec<AgentEffect>,
+    ) {
+        let theirs = match &message {
+            NodeMessage::Has(version) | NodeMessage::Poll { version, .. } => Some(*version),
+            NodeMessage::Report { report, .. } => Some(report.version),
+            _ => None,
+        };
+        if theirs.is_some_and(|theirs| theirs < cluster.version()) {
+            effects.push(AgentEffect::Send(from, NodeMessage::of(cluster)));
+        }
+        match message {
+            _ if cluster.membership(from) == Membership::Removed => {}
+            NodeMessage::Has(_) => {}
+            NodeMessage::Configuration(theirs) => {
+                let is_news = |it: &Cluster| {
+                    it.version() > cluster.version() && it.config_hash() == cluster.config_hash()
+                };
+                let news = Cluster::configured(*theirs).ok().filter(is_news);
+                effects.extend(news.map(|it| AgentEffect::Adopt(it.into())));
+            }
+            NodeMessage::Amend(amendment) => {
+                effects.extend(self.hub(cluster).map(|hub| AgentEffect::Amend(hub, amendment)));
+            }
+            NodeMessage::Poll { boot, asked, .. } => {
+                self.last_polled = now;
+                let report = Box::new(own.clone());
+                effects.push(AgentEffect::Send(from, NodeMessage::Report { boot, asked, report }));
+            }
+            NodeMessage::Report { boot, asked, report } if boot == self.boot => {
+                self.census.hear(from, asked, *report);
+            }
+            NodeMessage::Save(store, fold) if own.role(store).is_some() => {
+                effects.push(AgentEffect::Command(store, AdminCommand::Save(fold)));
+            }
+            NodeMessage::Discard(version, role)
+                if version == cluster.version() && own.leftovers.contains(&role) =>
+            {
+                // Before any newer configuration is adopted, which may give the role back.
+                effects.insert(0, AgentEffect::Discard(role));
+            }
+            NodeMessage::Report { .. } | NodeMessage::Save(..) | NodeMessage::Discard(..) => {}
+        }
+    }
+
+    fn hub(&self, cluster: &Cluster) -> Option<Peer> {
+        cluster.hosted_by(self.me).find(|role| matches!(role, Peer::Hub { .. }))
+    }
+
+    /// A replica that is about to stop gives up its leadership. While one drains, probes make sure
+    /// that its group commits something, however idle it is.
+    fn prompt_roles(&self, cluster: &Cluster, effects: &mut Vec<AgentEffect>) {
+        let is_near = |role: Peer| role.region() == cluster.region_of(self.me);
+        for it in cluster.moves().iter().filter(|it| it.role.lane().is_some() && is_near(it.role)) {
+            let prober = match it.role {
+                Peer::Hub { .. } => RoleName::Gateway,
+                stripe => stripe.into(),
+            };
+            for own in cluster.hosted_by(self.me) {
+                let command = match it.stage {
+                    Stage::HandingOver if own == it.role => AdminCommand::StepDown,
+                    Stage::Draining if RoleName::from(own) == prober => AdminCommand::Probe,
+                    _ => continue,
+                };
+                effects.push(AgentEffect::Command(own, command));
+            }
+        }
+    }
+
+    fn look_for_news(
+        &self,
+        now: Instant,
+        cluster: &Cluster,
+        own: &NodeReport,
+        effects: &mut Vec<AgentEffect>,
+    ) {
+        if now - self.last_polled >= NEGLECT || own.roles.iter().any(|role| role.is_isolated) {
+            let others = Vec::from_iter(cluster.present_nodes().filter(|node| *node != self.me));
+            let turn = self.me + (now - Instant::ZERO).as_secs() as usize;
+            let next = turn.checked_rem(others.len()).map(|nth| others[nth]);
+            effects.extend(next.map(|it| AgentEffect::Send(it, NodeMessage::Has(own.version))));
+        }
+    }
+
+    fn supervise(&mut self, now: Instant, cluster: &Cluster, effects: &mut Vec<AgentEffect>) {
+        let Some(hub) = self.hub(cluster) else {
+            (self.census, self.steward) = Default::default();
+            return;
+        };
+        let (version, mut orders) = (cluster.version(), Vec::new());
+        if self.census.steward(cluster, hub.region()) == Some(hub) {
+            let at =
+                Situation { now, cluster, census: &self.census, repair_after: self.repair_after };
+            let changes = self.steward.next(at, hub.region(), &mut orders);
+            if !changes.is_empty() {
+                let amend = NodeMessage::Amend(Amendment { expects: version, changes });
+                orders.extend(Self::deciders(cluster).map(|node| (node, amend.clone())));
+            }
+        } else {
+            self.steward = Steward::default();
+        }
+        let nodes = Vec::from_iter(cluster.nodes_in(hub.region()));
+        let removed = self.census.poll(now, &nodes);
+        orders.extend(removed.into_iter().map(|node| (node, NodeMessage::of(cluster))));
+        let poll = NodeMessage::Poll { boot: self.boot, asked: now, version };
+        orders.extend(nodes.into_iter().map(|node| (node, poll.clone())));
+        effects.extend(orders.into_iter().map(|(node, order)| AgentEffect::Send(node, order)));
+    }
+}

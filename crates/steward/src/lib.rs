@@ -1,0 +1,23 @@
+//! Changes a running cluster: spreads its configuration, moves its roles, and repairs it.
+//!
+//! Every node runs an [`Agent`], which does no IO. Beside each hub it polls the region's nodes for
+//! their [`NodeReport`]s. Beside the sequencer's leader it is also the region's **steward**, which
+//! proposes each move's next stage. A proposal is a compare-and-swap, so two stewards at once are
+//! harmless. [`Placement`] chooses where roles go, for the steward and for the command line alike.
+
+mod agent;
+mod census;
+mod moves;
+mod placement;
+mod report;
+mod steward;
+
+use std::time::Duration;
+
+pub use agent::{Agent, AgentEffect, NodeMessage};
+pub use placement::Placement;
+pub use report::{DiskUse, NodeReport, RoleReport};
+pub use steward::Impasse;
+
+/// By default, the roles of a node that has been silent for this long are rebuilt elsewhere.
+pub const REPAIR_AFTER: Duration = Duration::from_secs(60);

@@ -1,0 +1,198 @@
+//! Judges when a stage of a move is over, and when to give the move up.
+//!
+//! **A role's old holder is let go only when others hold all that it did.** So once it has stopped,
+//! the steward notes how far every log has come, and waits for those that remain to pass that.
+
+use std::time::Duration;
+
+use meridian_model::cluster::{Membership, Move, Stage, Version};
+use meridian_model::{Cluster, FoldNumber, Index, Instant, Peer};
+use meridian_protocol::planted::Bug;
+
+use crate::census::Census;
+use crate::{NodeReport, RoleReport};
+
+/// For followers to find the new leader, and for calls in progress to end.
+const HANDOVER: Duration = Duration::from_millis(500);
+/// How long a stage may be held up while giving the role back would end the wait.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// The same while the group can commit nothing. It is longer than a report may be late.
+const WITHOUT_QUORUM: Duration = Duration::from_secs(2);
+/// A successor is given callers only once it is within so many folds of the old holder.
+const CAUGHT_UP_FOLDS: u64 = 100;
+/// How many roles one node fills at once, so that it has capacity left for those that it serves.
+const PLANNED_AT_ONCE: usize = 2;
+const REPAIRS_AT_ONCE: usize = 6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Decision {
+    Wait,
+    /// Wait, and ask this store to save this fold.
+    AwaitSave(Peer, FoldNumber),
+    Advance,
+    /// Give the role back, and queue the move again.
+    Retry,
+    Abandon,
+}
+
+/// How far the logs had come at some time after the old holder had stopped.
+#[derive(Debug)]
+struct Barrier {
+    /// For each of the role's groups.
+    records: Vec<Index>,
+    fold: FoldNumber,
+}
+
+/// One stage of one move, since this steward first saw it.
+#[derive(Debug)]
+pub(crate) struct StageWatch {
+    pub(crate) subject: Move,
+    since: Instant,
+    version: Version,
+    /// When the other replicas of its group were last all refilled.
+    was_whole: Instant,
+    /// When the old holder was first known to have stopped, or to be absent.
+    stopped: Option<Instant>,
+    barrier: Option<Barrier>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Situation<'a> {
+    pub(crate) now: Instant,
+    pub(crate) cluster: &'a Cluster,
+    pub(crate) census: &'a Census,
+    pub(crate) repair_after: Duration,
+}
+
+impl Situation<'_> {
+    pub(crate) fn is_dead(&self, node: usize) -> bool {
+        self.census.is_dead(self.cluster, node, self.repair_after)
+    }
+}
+
+impl StageWatch {
+    pub(crate) fn new(subject: Move, now: Instant, version: Version) -> Self {
+        Self { subject, since: now, version, was_whole: now, stopped: None, barrier: None }
+    }
+
+    /// `planned` is the cluster with the decisions so far.
+    pub(crate) fn decide(&mut self, at: Situation<'_>, planned: &Cluster) -> Decision {
+        let (Situation { now, cluster, census, .. }, it) = (at, self.subject);
+        let is_whole = self.survivors(cluster).all(|peer| census.is_refilled(cluster, peer));
+        if is_whole {
+            self.was_whole = now;
+        }
+        let can_go_back = census.report(it.from).is_some();
+        let is_unwanted = cluster.membership(it.to) != Membership::Member
+            || (it.is_repair && can_go_back && cluster.membership(it.from) == Membership::Member);
+        let is_now_a_repair = !it.has_begun() && !it.is_repair && at.is_dead(it.from);
+        if at.is_dead(it.to) || (is_unwanted && !it.has_begun()) {
+            return Decision::Abandon;
+        } else if is_now_a_repair || (it.has_begun() && can_go_back && self.is_held_up(at)) {
+            return Decision::Retry;
+        }
+        let is_over = match it.stage {
+            Stage::Queued => is_whole && self.may_begin(at, planned),
+            Stage::HandingOver => self.has_handed_over(at) && self.can_be_spared(at),
+            Stage::Draining if Bug::SkipDrain.is_planted() => true,
+            Stage::Draining => self.has_drained(at),
+            Stage::Joining => is_whole && self.has_joined(at),
+        };
+        match (it.successor, &self.barrier) {
+            _ if is_over => Decision::Advance,
+            (Some(store), Some(barrier)) => Decision::AwaitSave(store, barrier.fold.next()),
+            _ => Decision::Wait,
+        }
+    }
+
+    /// The other replicas of its regional group. A store or a gateway has none.
+    fn survivors(&self, cluster: &Cluster) -> impl Iterator<Item = Peer> + use<> {
+        let role = self.subject.role;
+        cluster.lanes().map(move |lane| role.in_lane(lane)).filter(move |peer| *peer != role)
+    }
+
+    /// A node's report, if it is from this stage.
+    fn report<'a>(&self, at: Situation<'a>, node: usize) -> Option<&'a NodeReport> {
+        at.census.report(node).filter(|report| report.version >= self.version)
+    }
+
+    fn role<'a>(&self, at: Situation<'a>, peer: Peer) -> Option<&'a RoleReport> {
+        self.report(at, at.cluster.host(peer)?)?.role(peer)
+    }
+
+    fn is_held_up(&self, at: Situation<'_>) -> bool {
+        let Move { role, to, stage, .. } = self.subject;
+        // A survivor that has restarted has no quorum without the old holder, until the new one counts.
+        let lacks_a_voter = stage == Stage::Draining
+            || (stage == Stage::Joining && self.role(at, role).is_some_and(|it| it.is_empty));
+        at.census.silence(to) >= PATIENCE
+            || (lacks_a_voter && at.now - self.was_whole >= WITHOUT_QUORUM)
+    }
+
+    fn may_begin(&self, at: Situation<'_>, planned: &Cluster) -> bool {
+        let Move { role, from, to, is_repair, .. } = self.subject;
+        let filling = planned.moves().iter().filter(|it| it.to == to && it.has_begun());
+        let most = if is_repair { REPAIRS_AT_ONCE } else { PLANNED_AT_ONCE };
+        // Any copy of a shard can go on from another's folder, but a replica's votes are its own.
+        let is_clear =
+            |it: &NodeReport| role.lane().is_none() || !it.leftovers.contains(&role.into());
+        let is_recovering = role.lane().is_some()
+            && !at.census.is_absent(from)
+            && !self.role(at, role).is_some_and(|it| it.is_refilled);
+        filling.count() < most && self.report(at, to).is_some_and(is_clear) && !is_recovering
+    }
+
+    fn has_handed_over(&self, at: Situation<'_>) -> bool {
+        let (Move { role, from, .. }, waited) = (self.subject, at.now - self.since);
+        let leads = |it: &RoleReport| it.groups.iter().any(|group| group.leads);
+        let is_done = at.census.all_report(|_, report| report.version >= self.version)
+            && !self.role(at, role).is_some_and(leads);
+        at.census.is_absent(from) || waited >= if is_done { HANDOVER } else { PATIENCE }
+    }
+
+    /// Those that are to carry on must have answered the very last poll, and not just be not yet absent.
+    fn can_be_spared(&self, at: Situation<'_>) -> bool {
+        let is_prompt = |node| at.census.silence(node).is_zero();
+        let mut heirs = self.survivors(at.cluster).chain(self.subject.successor);
+        heirs.all(|heir| {
+            self.role(at, heir).is_some_and(|it| it.is_refilled)
+                && at.cluster.host(heir).is_some_and(is_prompt)
+        })
+    }
+
+    fn has_drained(&mut self, at: Situation<'_>) -> bool {
+        let Move { from, successor, .. } = self.subject;
+        if at.census.is_absent(from) || self.report(at, from).is_some() {
+            self.stopped.get_or_insert(at.now);
+        }
+        let heirs = self.survivors(at.cluster).chain(successor);
+        let heirs = heirs.map(|heir| self.role(at, heir).filter(|it| it.is_refilled));
+        let Some((heirs, stopped)) = heirs.collect::<Option<Vec<_>>>().zip(self.stopped) else {
+            return false;
+        };
+        // An absent host may be running yet, but a node with this version no longer hears the role.
+        let is_fenced =
+            |asked, report: &NodeReport| asked > stopped && report.version >= self.version;
+        if self.barrier.is_none() && at.census.all_report(is_fenced) {
+            let last = |nth: usize| {
+                heirs.iter().filter_map(|it| it.groups.get(nth)).map(|it| it.last).max()
+            };
+            let roles = at.census.reports().flat_map(|(_, report)| &report.roles);
+            let fold = roles.map(RoleReport::last_fold).max().unwrap_or_default();
+            self.barrier = Some(Barrier { records: (0..).map_while(last).collect(), fold });
+        }
+        let Some(Barrier { records, fold }) = &self.barrier else { return false };
+        heirs.iter().all(|heir| {
+            heir.kept > *fold
+                && heir.groups.iter().zip(records).all(|(it, last)| it.committed > *last)
+        })
+    }
+
+    fn has_joined(&self, at: Situation<'_>) -> bool {
+        let Move { role, successor, .. } = self.subject;
+        let Some(new) = self.role(at, successor.unwrap_or(role)) else { return false };
+        // Under a load that leaves every copy behind, it need only be as good as the one that it replaces.
+        let old = at.census.role(at.cluster, role).map_or(FoldNumber::ZERO, |old| old.reached);
+        new.is_refilled && new.reached + CAUGHT_UP_FOLDS >= old
+    }
+}

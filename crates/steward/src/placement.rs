@@ -1,0 +1,175 @@
+//! Chooses where roles go when a node comes or goes. It moves as few as it can.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use meridian_model::cluster::{Change, ChangeError, RoleName};
+use meridian_model::{Cluster, Peer, StoreKind};
+
+use crate::DiskUse;
+
+/// A refusal gives the reasons of only so many nodes.
+const LISTED_REASONS: usize = 3;
+
+/// Changes that are being drawn up, and the cluster as they would leave it.
+#[derive(Clone, Debug)]
+pub struct Placement {
+    pub cluster: Cluster,
+    pub changes: Vec<Change>,
+    /// The nodes that are given no role.
+    absent: BTreeSet<usize>,
+    spare_bytes: BTreeMap<usize, u64>,
+    /// The largest folder that any node has for each role.
+    sizes: BTreeMap<RoleName, u64>,
+}
+
+impl Placement {
+    /// A node whose disk is not given is taken to have room.
+    pub fn new<'a>(
+        cluster: &Cluster,
+        absent: impl IntoIterator<Item = usize>,
+        disks: impl IntoIterator<Item = (usize, &'a DiskUse)>,
+    ) -> Self {
+        let (mut spare_bytes, mut sizes) = (BTreeMap::new(), BTreeMap::new());
+        for (node, disk) in disks {
+            spare_bytes.insert(node, disk.spare_bytes);
+            for (role, bytes) in &disk.folders {
+                let largest = sizes.entry(*role).or_default();
+                *largest = *bytes.max(largest);
+            }
+        }
+        let absent = absent.into_iter().collect();
+        Self { cluster: cluster.clone(), changes: Vec::new(), absent, spare_bytes, sizes }
+    }
+
+    pub fn apply(&mut self, change: Change) -> Result<(), ChangeError> {
+        self.cluster.apply(&change)?;
+        self.changes.push(change);
+        Ok(())
+    }
+
+    /// Queues a move for each of a node's roles that can have one, and fails if any cannot. Its
+    /// gateway stays if every other node has one.
+    pub fn evacuate(&mut self, node: usize) -> Result<(), ChangeError> {
+        let mut outcome = Ok(());
+        for role in self.staying_on(node) {
+            let mut targets = Vec::from_iter(self.cluster.nodes_in(role.region()));
+            targets.retain(|to| *to != node && (has_data(role) || !self.is_hubs_own(*to)));
+            targets.sort_by_cached_key(|to| {
+                (self.is_hubs_own(*to), self.shares_zone(role, *to), self.load(*to, weight(role)))
+            });
+            let queued = self.queue(role, &targets);
+            outcome = outcome.and(if has_data(role) { queued } else { Ok(()) });
+        }
+        outcome
+    }
+
+    /// Queues a move to `heir` for each of a node's roles.
+    pub fn bequeath(&mut self, node: usize, heir: usize) -> Result<(), ChangeError> {
+        let has_gateway = self.cluster.nodes()[heir].roles.contains(&RoleName::Gateway);
+        let mut roles = self.staying_on(node);
+        roles.retain(|role| has_data(*role) || !has_gateway);
+        roles.into_iter().try_for_each(|role| self.queue(role, &[heir]))
+    }
+
+    /// Queues moves to these nodes from the busiest of their regions, while each leaves its target
+    /// less busy than its source was. Hubs and gateways stay.
+    pub fn fill(&mut self, nodes: &[usize]) {
+        let mut unfilled = nodes.to_vec();
+        while let Some(&node) = unfilled.iter().min_by_key(|node| self.load(**node, 0)) {
+            let mut donors = Vec::from_iter(self.cluster.nodes_in(self.cluster.region_of(node)));
+            donors.sort_by_cached_key(|donor| Reverse(self.load(*donor, 0)));
+            let is_gain = |donor: usize, role: Peer| {
+                matches!(role, Peer::Stripe { .. } | Peer::Store { .. })
+                    && self.load(node, weight(role)) < self.load(donor, 0)
+                    && self.may_take(role, node).is_ok()
+            };
+            let gift = |donor: &usize| {
+                self.staying_on(*donor).into_iter().find(|role| is_gain(*donor, *role))
+            };
+            match donors.iter().filter(|donor| !nodes.contains(donor)).find_map(gift) {
+                Some(role) => self.queue(role, &[node]).expect("the node may take it"),
+                None => unfilled.retain(|other| *other != node),
+            }
+        }
+    }
+
+    /// To the first of the targets that may take it.
+    fn queue(&mut self, role: Peer, targets: &[usize]) -> Result<(), ChangeError> {
+        let (from, mut reasons) = (self.cluster.host(role).expect("it is hosted"), Vec::new());
+        for &to in targets {
+            let is_repair = self.absent.contains(&from);
+            match self.may_take(role, to) {
+                Ok(()) => return self.apply(Change::Queue { role, to, is_repair }),
+                Err(reason) => reasons.push(reason.to_string()),
+            }
+        }
+        reasons.dedup();
+        reasons.truncate(LISTED_REASONS);
+        let why =
+            if reasons.is_empty() { "it is the only node".into() } else { reasons.join("; ") };
+        let (role, from) = (RoleName::from(role), &self.cluster.nodes()[from].name);
+        Err(ChangeError::Refused(format!("no node can take {role} from {from}: {why}")))
+    }
+
+    fn may_take(&self, role: Peer, to: usize) -> Result<(), ChangeError> {
+        self.cluster.may_move(role, to)?;
+        let name = &self.cluster.nodes()[to].name;
+        if self.absent.contains(&to) {
+            return Err(ChangeError::Refused(format!("{name} does not answer")));
+        }
+        let coming = self.cluster.moves().iter().filter(|it| it.to == to).map(|it| it.role);
+        let needed: u64 = coming.chain([role]).filter_map(|it| self.sizes.get(&it.into())).sum();
+        match self.spare_bytes.get(&to) {
+            Some(spare) if *spare < needed => Err(ChangeError::Refused(format!(
+                "{name} would need {} MiB of disk, and has {} to spare",
+                needed.div_ceil(1 << 20),
+                spare >> 20
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// A node's roles that are in no move, the heaviest first.
+    fn staying_on(&self, node: usize) -> Vec<Peer> {
+        let mut roles = Vec::from_iter(self.cluster.hosted_by(node));
+        roles.retain(|role| self.cluster.move_of(*role).is_none());
+        roles.sort_by_key(|role| Reverse(weight(*role)));
+        roles
+    }
+
+    /// For each thousand of a node's cores, once every move has ended and it has `extra` more.
+    fn load(&self, node: usize, extra: u32) -> u32 {
+        let usual = || self.cluster.nodes().iter().filter_map(|other| other.cores).min();
+        let cores = self.cluster.nodes()[node].cores.or_else(usual).unwrap_or(1).max(1);
+        let own: u32 = self.cluster.eventual_roles(node).map(weight).sum();
+        1_000 * (own + extra) / u32::from(cores)
+    }
+
+    /// Whether a hub has the node to itself, as it does so that nothing delays a verdict.
+    fn is_hubs_own(&self, node: usize) -> bool {
+        let roles = self.cluster.eventual_roles(node).filter(|role| has_data(*role));
+        roles.map(RoleName::from).eq([RoleName::Hub])
+    }
+
+    /// Whether another holder of the role is in the node's zone.
+    fn shares_zone(&self, role: Peer, node: usize) -> bool {
+        let zone = |node: usize| self.cluster.nodes()[node].zone.as_ref();
+        let others = self.cluster.holders(role.region(), role.into()).filter(|it| *it != role);
+        let mut zones = others.filter_map(|other| zone(self.cluster.eventual_host(other)?));
+        zones.any(|other| Some(other) == zone(node))
+    }
+}
+
+pub(crate) fn has_data(role: Peer) -> bool {
+    !matches!(role, Peer::Gateway { .. })
+}
+
+/// A role's rough share of the work. It only ranks the nodes, since their real load is not known.
+fn weight(role: Peer) -> u32 {
+    match role {
+        Peer::Hub { .. } => 6,
+        Peer::Store { kind: StoreKind::Archive | StoreKind::Stream, .. } => 1,
+        Peer::Stripe { .. } | Peer::Store { .. } | Peer::Gateway { .. } => 2,
+    }
+}

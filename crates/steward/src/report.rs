@@ -1,0 +1,85 @@
+//! What a node tells its region's stewards about itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use meridian_model::cluster::{RoleName, Version};
+use meridian_model::{FoldNumber, Index, Peer};
+use meridian_protocol::status::Status;
+use meridian_protocol::{RegionHealth, ReplicaState};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// It had saved this version, and stopped the roles that it has lost, before it asked the rest.
+    pub version: Version,
+    /// Those that answered.
+    pub roles: Vec<RoleReport>,
+    /// The folders of roles that it does not run.
+    pub leftovers: BTreeSet<RoleName>,
+    pub disk: Option<DiskUse>,
+    /// From a hub's node: the nodes that do not answer it, and for how long they have not.
+    pub silences: BTreeMap<usize, Duration>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskUse {
+    /// What it can take before it is low on space.
+    pub spare_bytes: u64,
+    pub folders: BTreeMap<RoleName, u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoleReport {
+    pub peer: Peer,
+    /// See [`Status::is_refilled`].
+    pub is_refilled: bool,
+    /// It is a replica that has yet to join its group.
+    pub is_empty: bool,
+    /// It is a hub that takes no part in the global log, and so learns of no configuration there.
+    pub is_isolated: bool,
+    /// Its region's own group first.
+    pub groups: Vec<GroupReport>,
+    /// How far it has certified, fed or applied the global log.
+    pub reached: FoldNumber,
+    /// The same, but a store counts only what it has saved.
+    pub kept: FoldNumber,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupReport {
+    pub leads: bool,
+    pub committed: Index,
+    pub last: Index,
+}
+
+impl RoleReport {
+    pub fn of(peer: Peer, status: &Status) -> Self {
+        let groups = status.groups().map(|group| GroupReport {
+            leads: group.leader == Some(peer),
+            committed: group.committed,
+            last: group.last,
+        });
+        let reached = status.mark().unwrap_or_default().fold;
+        Self {
+            peer,
+            is_refilled: status.is_refilled(),
+            is_empty: status.groups().any(|group| group.replica_state == ReplicaState::Empty),
+            is_isolated: matches!(status, Status::Hub(hub) if hub.health >= RegionHealth::CutOff),
+            groups: groups.collect(),
+            reached,
+            kept: if let Status::Store(store) = status { store.saved.fold } else { reached },
+        }
+    }
+
+    /// The last fold that it knows of, committed or not.
+    pub(crate) fn last_fold(&self) -> FoldNumber {
+        self.groups.get(1).map_or(self.reached, |merger| self.reached.max(merger.last.into()))
+    }
+}
+
+impl NodeReport {
+    pub(crate) fn role(&self, peer: Peer) -> Option<&RoleReport> {
+        self.roles.iter().find(|role| role.peer == peer)
+    }
+}

@@ -1,0 +1,147 @@
+//! A region's steward: carries its moves through, and plans those that empty a leaving or dead node.
+
+use std::fmt;
+
+use meridian_model::Region;
+use meridian_model::cluster::{Change, Membership, Move, RoleName, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::moves::{Decision, Situation, StageWatch};
+use crate::placement::has_data;
+use crate::{NodeMessage, Placement};
+
+/// If more than one in so many of a region's nodes are silent, and more than one, the cause is
+/// probably one that will pass, such as a rack's power. Copying all their data would only add load.
+const MANY_IS_ONE_IN: usize = 5;
+
+/// Why a steward leaves some roles where they are, until an operator acts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Impasse {
+    ManySilent(Vec<String>),
+    NoRoom(String),
+}
+
+impl fmt::Display for Impasse {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::ManySilent(nodes) => {
+                write!(
+                    f,
+                    "repair waits, since many nodes are silent together: {}",
+                    nodes.join(", ")
+                )
+            }
+            Self::NoRoom(why) => write!(f, "repair waits, since {why}"),
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Steward {
+    stages: Vec<StageWatch>,
+    version: Version,
+    pub(crate) impasses: Vec<Impasse>,
+}
+
+impl Steward {
+    /// The changes to propose now. `orders` gets what to tell particular nodes.
+    pub(crate) fn next(
+        &mut self,
+        at: Situation<'_>,
+        region: Region,
+        orders: &mut Vec<(usize, NodeMessage)>,
+    ) -> Vec<Change> {
+        self.watch_stages(at, region);
+        order_discards(at, region, orders);
+        let disks =
+            at.census.last_reports().filter_map(|(node, it)| Some((node, it.disk.as_ref()?)));
+        let mut plan = Placement::new(at.cluster, at.census.silences().into_keys(), disks);
+        for stage in &mut self.stages {
+            let Move { role, from, to, .. } = stage.subject;
+            let is_repair = stage.subject.is_repair || at.is_dead(from);
+            let changes = match stage.decide(at, &plan.cluster) {
+                Decision::Wait => continue,
+                Decision::AwaitSave(store, fold) => {
+                    orders.push((to, NodeMessage::Save(store, fold)));
+                    continue;
+                }
+                Decision::Advance => vec![Change::Advance(role)],
+                Decision::Retry => {
+                    vec![Change::Abandon(role), Change::Queue { role, to, is_repair }]
+                }
+                Decision::Abandon => vec![Change::Abandon(role)],
+            };
+            // A move that the rules do not yet allow waits for its turn.
+            let _ = changes.into_iter().try_for_each(|change| plan.apply(change));
+        }
+        self.impasses = empty_nodes(at, region, &mut plan);
+        plan.changes
+    }
+
+    fn watch_stages(&mut self, at: Situation<'_>, region: Region) {
+        let (moves, version) = (at.cluster.moves(), at.cluster.version());
+        // In the versions that it has missed, a move may have been given up and begun again.
+        let has_missed_some = version.number.abs_diff(self.version.number) > 2;
+        self.version = version;
+        self.stages.retain(|stage| !has_missed_some && moves.contains(&stage.subject));
+        for it in moves.iter().filter(|it| it.role.region() == region) {
+            if !self.stages.iter().any(|stage| stage.subject == *it) {
+                self.stages.push(StageWatch::new(*it, at.now, version));
+            }
+        }
+    }
+}
+
+/// Plans the moves away from each leaving or dead node, and removes a leaving one that is empty.
+fn empty_nodes(at: Situation<'_>, region: Region, plan: &mut Placement) -> Vec<Impasse> {
+    let Situation { cluster, census, .. } = at;
+    let is_leaving = |node| cluster.membership(node) == Membership::Leaving;
+    let is_missed = |node: &usize| {
+        census.is_absent(*node) && !is_leaving(*node) && cluster.eventual_roles(*node).any(has_data)
+    };
+    let missed = Vec::from_iter(cluster.nodes_in(region).filter(is_missed));
+    let are_many = missed.len() > (cluster.nodes_in(region).count() / MANY_IS_ONE_IN).max(1);
+    let mut impasses = Vec::new();
+    if are_many && missed.iter().any(|node| at.is_dead(*node)) {
+        let names = missed.iter().map(|node| cluster.nodes()[*node].name.clone());
+        impasses.push(Impasse::ManySilent(names.collect()));
+    }
+    for node in cluster.nodes_in(region) {
+        if is_leaving(node) || (!are_many && at.is_dead(node)) {
+            impasses.extend(plan.evacuate(node).err().map(|why| Impasse::NoRoom(why.to_string())));
+        }
+        let is_bare = census
+            .report(node)
+            .is_some_and(|it| it.leftovers.is_empty() && it.version == cluster.version());
+        let had_no_data = !cluster.hosted_by(node).any(has_data);
+        if is_leaving(node) && had_no_data && (is_bare || census.is_absent(node)) {
+            // This is refused until its last move has ended.
+            let _ = plan.apply(Change::Remove(node));
+        }
+    }
+    impasses
+}
+
+/// An old folder goes last: when no move could give its role back, and the holders are refilled.
+fn order_discards(at: Situation<'_>, region: Region, orders: &mut Vec<(usize, NodeMessage)>) {
+    let Situation { cluster, census, .. } = at;
+    for (node, report) in census.reports() {
+        for &role in &report.leftovers {
+            let is_alike =
+                |it: &&Move| it.role.region() == region && RoleName::from(it.role) == role;
+            let moves = || cluster.moves().iter().filter(is_alike);
+            // A repair that waits for this folder's place would otherwise wait for ever.
+            let is_excused = |peer| {
+                moves().any(|it| it.role == peer && it.is_repair && it.to == node)
+                    && peer.lane().is_some()
+            };
+            let mut holders = cluster.holders(region, role);
+            if !moves().any(|it| it.has_begun() && [it.from, it.to].contains(&node))
+                && holders.all(|peer| census.is_refilled(cluster, peer) || is_excused(peer))
+            {
+                orders.push((node, NodeMessage::Discard(cluster.version(), role)));
+            }
+        }
+    }
+}
