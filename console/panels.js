@@ -16,6 +16,13 @@ const HOPS = {
   verdict: ['Verdict', 'all of it, from Seal on'],
 };
 
+export function showMoves({ moves }) {
+  show('moves', moves.length > 0 && h('details.finding.warn', { open: true },
+    h('summary', h('b', `Moving ${counted(moves.length, 'role')}.`)),
+    h('ul', moves.map(({ role, from, to, is_repair, stage }) =>
+      h('li', `${role} from ${from} to ${to}${is_repair ? ' (repair)' : ''}: ${stage.replace('_', ' ')}`)))));
+}
+
 export function showFindings({ findings }) {
   const [first] = findings;
   show('verdict', first
