@@ -39,7 +39,7 @@ pub struct PlanInput {
     /// Copies of each key-value shard in each region. `None` chooses by the machines and disks.
     pub copies: Option<u8>,
     pub fewest_stripes: u16,
-    /// Use every machine, though fewer would hold the load.
+    /// Keep every machine. Those that the load does not need take indexes and archives, or are spares.
     pub spread: bool,
 }
 
@@ -60,7 +60,7 @@ pub struct Assignment {
 
 #[derive(Clone, Debug)]
 pub struct ClusterPlan {
-    /// Lists only the machines that the load needs.
+    /// Lists only the machines that the load needs, unless it is spread.
     pub cluster: Cluster,
     pub shape: RoleCounts,
     /// One for each of the cluster's nodes.
@@ -131,11 +131,12 @@ pub fn plan(
     let names: Vec<&str> = regions.iter().map(String::as_str).collect();
     Cluster::new(ClusterFile::compact(id, &names, replicas, 1))?;
 
-    let fitted = if input.spread { None } else { smallest_that_fits(input, &sizes) };
+    let fitted =
+        if input.spread { spread(input, &sizes) } else { smallest_that_fits(input, &sizes) };
     let Placement { shape, assignments } =
         fitted.unwrap_or_else(|| on_every_machine(input, &sizes));
     let nodes = regions.iter().flat_map(|region| within(region.clone())).zip(assignments);
-    let needed = nodes.filter(|(_, assignment)| !assignment.roles.is_empty());
+    let needed = nodes.filter(|(_, assignment)| input.spread || !assignment.roles.is_empty());
     let (nodes, assignments): (Vec<NodeConfig>, Vec<Assignment>) = needed
         .map(|((node, _), assignment)| (fill_cluster_file(node, &assignment), assignment))
         .unzip();
@@ -180,6 +181,18 @@ struct Placement {
 }
 
 impl Placement {
+    /// `ring` gives the ring of a region that has so many machines.
+    fn of<'a>(regions: &[Vec<MachineSize>], ring: impl Fn(usize) -> Ring<'a>) -> Self {
+        let least = regions.iter().flatten().min().expect("there is a machine");
+        let shape = ring(fewest(regions)).shape(*least);
+        let assignments = regions.iter().flat_map(|sizes| ring(sizes.len()).place(shape, sizes));
+        Self { shape, assignments: assignments.collect() }
+    }
+
+    fn machines_used(&self) -> usize {
+        self.assignments.iter().filter(|it| !it.roles.is_empty()).count()
+    }
+
     fn utilization(&self, resource: Resource) -> f64 {
         self.assignments.iter().map(|it| it.utilization(resource)).fold(0.0, f64::max)
     }
@@ -188,40 +201,46 @@ impl Placement {
 /// Ignores dedicated hubs, whose load no number of extra machines would lower.
 fn fits(assignments: &[Assignment]) -> bool {
     let mut others = assignments.iter().filter(|it| !matches!(it.roles[..], [(_, RoleKind::Hub)]));
-    others.all(|it| Resource::ALL.into_iter().all(|resource| it.utilization(resource) <= 1.0))
+    others.all(Assignment::fits)
 }
 
 /// Beyond the smallest cluster, dedicated hubs are preferred, so that no other role's IO delays
 /// their syncs.
 fn smallest_that_fits(input: &PlanInput, regions: &[Vec<MachineSize>]) -> Option<Placement> {
-    let most = regions.iter().map(Vec::len).min()?;
-    let counts = input.fewest_machines()..=most;
+    let counts = input.fewest_machines()..=fewest(regions);
     let mut rings =
         Vec::from_iter(counts.flat_map(|count| Ring::both(input, regions.len(), count)));
     rings[1..].sort_by_key(|ring| !ring.has_dedicated_hubs());
-    let mut placements = rings.into_iter().map(|ring| {
-        let shape = ring.shape();
-        let assignments = regions.iter().flat_map(|sizes| ring.place(shape, sizes)).collect();
-        Placement { shape, assignments }
-    });
-    placements.find(|placement| fits(&placement.assignments))
+    let whole = first_that_fits(rings.into_iter(), regions);
+    whole.into_iter().chain(spread(input, regions)).min_by_key(Placement::machines_used)
 }
 
-/// Uses every machine. Hubs share machines with workers only if that relieves a shortage of cores,
+/// The smallest ring that fits when all the other machines may take the stores that it sets apart.
+fn spread(input: &PlanInput, regions: &[Vec<MachineSize>]) -> Option<Placement> {
+    first_that_fits(Ring::both(input, regions.len(), fewest(regions))[0].smaller(), regions)
+}
+
+fn first_that_fits<'a>(
+    rings: impl Iterator<Item = Ring<'a>>,
+    regions: &[Vec<MachineSize>],
+) -> Option<Placement> {
+    rings.map(|ring| Placement::of(regions, |_| ring)).find(|it| fits(&it.assignments))
+}
+
+/// The machines of the region that has fewest.
+fn fewest(regions: &[Vec<MachineSize>]) -> usize {
+    regions.iter().map(Vec::len).min().expect("there is a region")
+}
+
+/// Puts every machine in the ring. Hubs share machines with workers only if that relieves a shortage of cores,
 /// and the second key-value copy is dropped if the disks cannot hold it.
 fn on_every_machine(input: &PlanInput, regions: &[Vec<MachineSize>]) -> Placement {
-    let place = |ring: Ring<'_>| {
-        let shape = ring.shape();
-        let assignments =
-            regions.iter().flat_map(|sizes| ring.filling(sizes.len()).place(shape, sizes));
-        Placement { shape, assignments: assignments.collect() }
-    };
+    let place = |ring: Ring<'_>| Placement::of(regions, |machines| ring.filling(machines));
     let within_disks = |ring: Ring<'_>| match place(ring) {
         placement if placement.utilization(Resource::Disk) <= 1.0 => placement,
         _ => place(ring.with_copies(1)),
     };
-    let fewest = regions.iter().map(Vec::len).min().expect("there is a region");
-    let mut rings = Ring::both(input, regions.len(), fewest);
+    let mut rings = Ring::both(input, regions.len(), fewest(regions));
     rings.truncate(if input.spread { 1 } else { 2 });
     let short = |placement: &Placement| placement.utilization(Resource::Cores).max(1.0);
     let best = rings.into_iter().map(within_disks).min_by(|a, b| short(a).total_cmp(&short(b)));

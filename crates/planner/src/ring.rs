@@ -2,6 +2,9 @@
 //!
 //! A stripe's replicas are neighbours in the ring, and the middle one has the stores that the stripe
 //! feeds. Every worker has a gateway. The hubs have machines of their own, or share the first workers'.
+//!
+//! Each worker costs packets, since every gateway talks to every stripe and key-value store. So a ring
+//! may **set apart** the stores that no transaction waits for, on machines outside it, and be smaller.
 
 use std::cmp::Reverse;
 
@@ -20,6 +23,8 @@ const MOST_STRIPES: u16 = 256;
 const HUB_CORES: u16 = 4;
 /// With this many machines, some machine stalls often enough that reads need a second copy.
 const MACHINES_FOR_TWO_COPIES: usize = 6;
+/// The stores that take much disk and memory, and that no transaction waits for.
+const SET_APART: [StoreKind; 2] = [StoreKind::Index, StoreKind::Archive];
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Ring<'a> {
@@ -29,6 +34,7 @@ pub(crate) struct Ring<'a> {
     dedicated_hubs: usize,
     workers: usize,
     copies: u8,
+    sets_apart: bool,
 }
 
 impl<'a> Ring<'a> {
@@ -38,7 +44,8 @@ impl<'a> Ring<'a> {
         let usual = if machines >= MACHINES_FOR_TWO_COPIES { 2 } else { 1 };
         let ring = |dedicated_hubs| {
             let workers = machines.checked_sub(dedicated_hubs)?;
-            let ring = Self { input, regions, dedicated_hubs, workers, copies: 1 };
+            let ring =
+                Self { input, regions, dedicated_hubs, workers, copies: 1, sets_apart: false };
             (workers >= input.fewest_machines()).then(|| ring.with_copies(usual))
         };
         [input.replicas.into(), 0].into_iter().filter_map(ring).collect()
@@ -54,27 +61,45 @@ impl<'a> Ring<'a> {
         Self { workers: machines - self.dedicated_hubs, ..self }
     }
 
+    /// The smaller rings that set stores apart, smallest first. Each leaves machines for those.
+    pub(crate) fn smaller(self) -> impl Iterator<Item = Self> {
+        let most = self.workers.saturating_sub(self.fewest_copies().into());
+        (self.input.fewest_machines().max(self.copies.into())..=most).map(move |workers| Self {
+            workers,
+            sets_apart: true,
+            ..self
+        })
+    }
+
     pub(crate) fn has_dedicated_hubs(&self) -> bool {
         self.dedicated_hubs > 0
     }
 
     /// The fewest stripes and shards that divide evenly among the workers, and leave no thread too
-    /// busy.
-    pub(crate) fn shape(&self) -> RoleCounts {
+    /// busy. A shard that is set apart must fit a machine of the `least` size.
+    pub(crate) fn shape(&self, least: MachineSize) -> RoleCounts {
         let stride = self.stride();
-        // In the smallest region every machine has a replica of every stripe, however few there are.
-        let is_smallest = self.dedicated_hubs + self.workers == usize::from(self.input.replicas);
+        // In the smallest ring every worker has a replica of every stripe, however few there are.
+        let is_smallest = self.workers == usize::from(self.input.replicas);
         let step = if is_smallest { 1 } else { (self.workers / stride) as u16 };
         let express = if stride > 1 { step } else { 0 };
+        let shards = |stripes: u16| {
+            let even = Shards::each((step * stride as u16).next_multiple_of(stripes));
+            if self.sets_apart { Shards { kv: even.kv, ..Shards::each(stripes) } } else { even }
+        };
         let with = |stripes: u16| RoleCounts {
             regions: self.regions,
             stripes,
-            shards: Shards::each((step * stride as u16).next_multiple_of(stripes)),
+            shards: shards(stripes),
             copies: self.copies,
             express,
             ordinary: self.workers as u16 - express,
         };
-        let is_too_busy = |shape, kind| self.input.demand(shape, kind).thread > BUSIEST_THREAD;
+        let is_too_busy = |shape, kind| {
+            let demand = self.input.demand(shape, kind);
+            let alone = Assignment { size: least, roles: Vec::new(), demand };
+            demand.thread > BUSIEST_THREAD || (self.is_apart(kind) && !alone.fits())
+        };
         let mut shape = with(self.input.fewest_stripes.max(1).next_multiple_of(step));
         while is_too_busy(shape, RoleKind::Stripe) && shape.stripes + step <= MOST_STRIPES {
             shape = with(shape.stripes + step);
@@ -93,11 +118,15 @@ impl<'a> Ring<'a> {
     /// One assignment for each of a region's machines, in their order. Unneeded machines get no
     /// roles.
     pub(crate) fn place(&self, shape: RoleCounts, machines: &[MachineSize]) -> Vec<Assignment> {
-        let (hubs, workers) = self.choose(machines);
+        let (hubs, mut workers) = self.choose(machines);
+        let outside = workers.split_off(self.workers);
         let mut roles = vec![Vec::new(); machines.len()];
         hubs.iter().for_each(|machine| roles[*machine].push((RoleName::Hub, RoleKind::Hub)));
-        let mut give =
-            |nth: usize, role, kind| roles[workers[nth % workers.len()]].push((role, kind));
+        let mut outside = outside.iter().cycle();
+        let mut give = |nth: usize, role, kind| {
+            let apart = if self.is_apart(kind) { outside.next() } else { None };
+            roles[*apart.unwrap_or(&workers[nth % workers.len()])].push((role, kind));
+        };
 
         let (replicas, stride) = (usize::from(self.input.replicas), self.stride());
         for nth in 0..self.workers {
@@ -130,17 +159,20 @@ impl<'a> Ring<'a> {
         machines.iter().zip(roles).map(assignment).collect()
     }
 
-    /// The hubs' machines, and the workers. Of machines that are alike, the first listed go first.
+    /// The hubs' machines, and the others, largest first. Of machines that are alike, the first listed go first.
     fn choose(&self, machines: &[MachineSize]) -> (Vec<usize>, Vec<usize>) {
         let mut hubs = Vec::from_iter(0..machines.len());
         hubs.sort_by_key(|at| (Reverse(machines[*at].cores.min(HUB_CORES)), machines[*at]));
         let mut workers = hubs.split_off(self.dedicated_hubs);
         workers.sort_by_key(|at| (Reverse(machines[*at]), *at));
-        workers.truncate(self.workers);
         if hubs.is_empty() {
             hubs.extend(&workers[..self.input.replicas.into()]);
         }
         (hubs, workers)
+    }
+
+    fn is_apart(&self, role: RoleKind) -> bool {
+        self.sets_apart && SET_APART.map(RoleKind::Store).contains(&role)
     }
 
     /// How many workers there are to each stripe.

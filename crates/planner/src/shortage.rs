@@ -53,6 +53,10 @@ impl Assignment {
         }
     }
 
+    pub(crate) fn fits(&self) -> bool {
+        Resource::ALL.into_iter().all(|resource| self.utilization(resource) <= 1.0)
+    }
+
     fn explanation(&self, resource: Resource, load: &ExpectedLoad) -> String {
         let (Self { demand, size, .. }, utilization) = (self, self.utilization(resource));
         let (cores, has) = (demand.cores, size.cores);

@@ -148,8 +148,25 @@ fn spread(load: ExpectedLoad) -> PlanInput {
 }
 
 #[test]
-fn eleven_machines_spread_are_three_hubs_and_eight_like_workers_whatever_the_load() {
+fn more_machines_add_no_roles_and_take_what_no_transaction_waits_for() {
     for scale in [0.0, 0.1, 1.0] {
+        let on = |count| {
+            let machines = vec![vec![MachineSize { cores: 4, disk_gb: 500 }; count]; 3];
+            plan_regions(&spread(ExpectedLoad::PEAK.scaled(scale)), &machines).unwrap()
+        };
+        let (few, many) = (on(36), on(333));
+        assert_eq!((few.shape, &many.shortages), (many.shape, &vec![]));
+        for assignment in &many.assignments {
+            let runs = |kind| assignment.roles.iter().any(|it| it.1 == RoleKind::Store(kind));
+            let is_alone = assignment.roles.len() == 1;
+            assert!(is_alone || !(runs(StoreKind::Index) || runs(StoreKind::Archive)));
+        }
+    }
+}
+
+#[test]
+fn eleven_machines_that_are_all_needed_are_three_hubs_and_eight_like_workers() {
+    for scale in [1.0, 1.5] {
         let machines = vec![vec![MachineSize { cores: 4, disk_gb: 500 }; 11]; 3];
         let plan = plan_regions(&spread(ExpectedLoad::PEAK.scaled(scale)), &machines).unwrap();
         assert!(plan.shape.stripes >= 8);
@@ -182,7 +199,7 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(48))]
 
     #[test]
-    fn a_spread_plan_leaves_no_machine_idle(
+    fn a_spread_plan_keeps_every_machine(
         regions in prop::collection::vec(3..24usize, 3),
         scale in prop_oneof![Just(0.0), 0.0..3.0],
         replicas in prop_oneof![Just(1u8), Just(3)],

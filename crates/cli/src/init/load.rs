@@ -44,7 +44,7 @@ pub(super) struct LoadArgs {
     /// disks hold them
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=8))]
     copies: Option<u8>,
-    /// Use every machine, whatever the load. Of six or more in a region, three are only hubs
+    /// Keep every machine. Those that the load does not need take indexes and archives, or are spares
     #[arg(long, conflicts_with = "size")]
     spread: bool,
     /// Your own measurements, in TOML, such as `gateway_call_us = 10`. See docs/operations/sizing.md

@@ -91,7 +91,7 @@ fn write(context: &GlobalArgs, args: &InitArgs) -> Result<()> {
     let spare = machines.len() - plan.assignments.len();
     if spare > 0 {
         warnings.push(format!(
-            "the load fits without {spare} of the machines, which are left out; --spread uses all"
+            "the load fits without {spare} of the machines, which are left out; --spread keeps them"
         ));
     }
     if args.machines.share_a_host() {

@@ -71,7 +71,7 @@ fn describe(kinds: &[RoleKind]) -> String {
         count => format!("{count} x {}", same[0]),
     };
     let named: Vec<String> = kinds.chunk_by(PartialEq::eq).map(named).collect();
-    if named.is_empty() { "nothing".to_owned() } else { named.join(", ") }
+    if named.is_empty() { "nothing: a spare".to_owned() } else { named.join(", ") }
 }
 
 impl Serialize for PlanSummary {

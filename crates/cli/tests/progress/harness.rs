@@ -50,7 +50,9 @@ impl ProgressHarness {
 
     async fn launch(secure: bool) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let layout = LocalLayout::light(&REGIONS, NODES).plan().unwrap();
+        let layout = LocalLayout { fewest_stripes: 3, ..LocalLayout::light(&REGIONS, NODES) }
+            .plan()
+            .unwrap();
         let options = LocalOptions::new(env!("CARGO_BIN_EXE_meridian"), dir.path());
         let local = LocalCluster::start(ClusterFile { secure, ..layout }, options).await.unwrap();
         let mut harness = Self { status: local.status().await, local, dir };

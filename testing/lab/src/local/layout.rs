@@ -82,8 +82,8 @@ mod tests {
         assert_eq!(cores(3, 0.1, 32), Some(3));
         assert_eq!(cores(3, 1.0, 32), Some(3));
         assert_eq!(cores(3, 1.0, 2), Some(1));
-        assert_eq!(cores(11, 0.1, 32), Some(1));
-        assert_eq!(cores(11, 0.2, 32), Some(2));
+        assert_eq!(cores(11, 0.02, 32), Some(1));
+        assert_eq!(cores(11, 0.05, 32), Some(2));
     }
 
     #[test]
