@@ -10,6 +10,7 @@ mod demand;
 mod load;
 mod ring;
 mod shortage;
+mod zones;
 
 use std::num::NonZeroU32;
 
@@ -66,6 +67,8 @@ pub struct ClusterPlan {
     /// One for each of the cluster's nodes.
     pub assignments: Vec<Assignment>,
     pub shortages: Vec<Shortage>,
+    /// Each group's replicas are in as many zones as they could be.
+    pub are_zones_apart: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -116,6 +119,7 @@ pub fn plan(
         }
         regions.extend((!regions.contains(&node.region)).then(|| node.region.clone()));
     }
+    let machines = zones::in_turn(&regions, machines);
     let within = |region| machines.iter().filter(move |(node, _)| node.region == region);
     let sizes = regions.iter().map(|region| within(region.clone()).map(|it| it.1).collect());
     let sizes: Vec<Vec<MachineSize>> = sizes.collect();
@@ -131,11 +135,13 @@ pub fn plan(
     let names: Vec<&str> = regions.iter().map(String::as_str).collect();
     Cluster::new(ClusterFile::compact(id, &names, replicas, 1))?;
 
-    let fitted =
-        if input.spread { spread(input, &sizes) } else { smallest_that_fits(input, &sizes) };
+    let is_good = |placed: &[Assignment]| fits(placed) && zones::are_apart(&machines, placed);
+    let search = if input.spread { spread } else { smallest_that_fits };
+    let fitted = search(input, &sizes, &is_good);
     let Placement { shape, assignments } =
         fitted.unwrap_or_else(|| on_every_machine(input, &sizes));
-    let nodes = regions.iter().flat_map(|region| within(region.clone())).zip(assignments);
+    let are_zones_apart = zones::are_apart(&machines, &assignments);
+    let nodes = machines.iter().zip(assignments);
     let needed = nodes.filter(|(_, assignment)| input.spread || !assignment.roles.is_empty());
     let (nodes, assignments): (Vec<NodeConfig>, Vec<Assignment>) = needed
         .map(|((node, _), assignment)| (fill_cluster_file(node, &assignment), assignment))
@@ -145,7 +151,7 @@ pub fn plan(
     let RoleCounts { stripes, shards, .. } = shape;
     let file =
         ClusterFile { id, regions, replicas, stripes, shards, attributes, nodes, secure: false };
-    Ok(ClusterPlan { cluster: Cluster::new(file)?, shape, assignments, shortages })
+    Ok(ClusterPlan { cluster: Cluster::new(file)?, shape, assignments, shortages, are_zones_apart })
 }
 
 /// The plan for as many machines of one size as the load needs, named `REGION-1` and so on.
@@ -198,6 +204,8 @@ impl Placement {
     }
 }
 
+type PlacementTest<'a> = &'a dyn Fn(&[Assignment]) -> bool;
+
 /// Ignores dedicated hubs, whose load no number of extra machines would lower.
 fn fits(assignments: &[Assignment]) -> bool {
     let mut others = assignments.iter().filter(|it| !matches!(it.roles[..], [(_, RoleKind::Hub)]));
@@ -206,25 +214,38 @@ fn fits(assignments: &[Assignment]) -> bool {
 
 /// Beyond the smallest cluster, dedicated hubs are preferred, so that no other role's IO delays
 /// their syncs.
-fn smallest_that_fits(input: &PlanInput, regions: &[Vec<MachineSize>]) -> Option<Placement> {
+fn smallest_that_fits(
+    input: &PlanInput,
+    regions: &[Vec<MachineSize>],
+    is_good: PlacementTest<'_>,
+) -> Option<Placement> {
     let counts = input.fewest_machines()..=fewest(regions);
     let mut rings =
         Vec::from_iter(counts.flat_map(|count| Ring::both(input, regions.len(), count)));
     rings[1..].sort_by_key(|ring| !ring.has_dedicated_hubs());
-    let whole = first_that_fits(rings.into_iter(), regions);
-    whole.into_iter().chain(spread(input, regions)).min_by_key(Placement::machines_used)
+    let whole = first_that_fits(rings.into_iter(), regions, is_good);
+    whole.into_iter().chain(spread(input, regions, is_good)).min_by_key(Placement::machines_used)
 }
 
 /// The smallest ring that fits when all the other machines may take the stores that it sets apart.
-fn spread(input: &PlanInput, regions: &[Vec<MachineSize>]) -> Option<Placement> {
-    first_that_fits(Ring::both(input, regions.len(), fewest(regions))[0].smaller(), regions)
+fn spread(
+    input: &PlanInput,
+    regions: &[Vec<MachineSize>],
+    is_good: PlacementTest<'_>,
+) -> Option<Placement> {
+    first_that_fits(
+        Ring::both(input, regions.len(), fewest(regions))[0].smaller(),
+        regions,
+        is_good,
+    )
 }
 
 fn first_that_fits<'a>(
     rings: impl Iterator<Item = Ring<'a>>,
     regions: &[Vec<MachineSize>],
+    is_good: PlacementTest<'_>,
 ) -> Option<Placement> {
-    rings.map(|ring| Placement::of(regions, |_| ring)).find(|it| fits(&it.assignments))
+    rings.map(|ring| Placement::of(regions, |_| ring)).find(|it| is_good(&it.assignments))
 }
 
 /// The machines of the region that has fewest.

@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use meridian_model::cluster::{NodeConfig, RoleName, Shards};
@@ -193,6 +194,28 @@ fn eleven_machines_that_are_all_needed_are_three_hubs_and_eight_like_workers() {
             assert!(feeds.map(RoleName::Stripe).all(|feed| node.roles.contains(&feed)));
         }
     }
+}
+
+#[test]
+fn a_groups_replicas_are_in_three_zones_though_the_machines_are_listed_zone_by_zone() {
+    let in_zones = |zones: &str| {
+        Vec::from_iter(zones.chars().enumerate().map(|(nth, zone)| {
+            let (name, region, zone) = (format!("east-{nth}"), "east".into(), Some(zone.into()));
+            let size = MachineSize { cores: 8, disk_gb: 500 };
+            (NodeConfig { name, region, zone, ..NodeConfig::default() }, size)
+        }))
+    };
+    let machines = in_zones(&["a", "b", "c"].map(|zone| zone.repeat(12)).concat());
+    for (scale, spread) in [(0.01, false), (0.01, true), (0.3, false), (0.3, true), (1.0, true)] {
+        let input = PlanInput { spread, ..PlanInput::new(ExpectedLoad::PEAK.scaled(scale)) };
+        let cluster = plan(ClusterId(1), &input, &machines).unwrap().cluster;
+        for role in cluster.stripes().map(RoleName::Stripe).chain([RoleName::Hub]) {
+            let hosts = cluster.nodes().iter().filter(|node| node.roles.contains(&role));
+            assert_eq!(BTreeSet::from_iter(hosts.map(|node| &node.zone)).len(), 3, "{role}");
+        }
+    }
+    let uneven = plan(ClusterId(1), &spread(ExpectedLoad::PEAK), &in_zones("aaaaaabc"));
+    assert!(!uneven.unwrap().are_zones_apart);
 }
 
 proptest! {

@@ -94,6 +94,12 @@ fn write(context: &GlobalArgs, args: &InitArgs) -> Result<()> {
             "the load fits without {spare} of the machines, which are left out; --spread keeps them"
         ));
     }
+    if !plan.are_zones_apart {
+        let advice = "give each zone as many machines of each size";
+        warnings.push(format!(
+            "some replicas of one log share a zone, and will fail together; {advice}"
+        ));
+    }
     if args.machines.share_a_host() {
         warnings.push("some nodes share a machine, and will fail together".to_owned());
     }
