@@ -180,15 +180,6 @@ impl Changes {
         Self::unpack(self.as_bytes())
     }
 
-    /// Each name, and where in [`Changes::as_bytes`] its encoding starts. Its value's follows it.
-    pub fn names_and_offsets(&self) -> impl Iterator<Item = (&str, usize)> {
-        let (length, mut decoder) = (self.as_bytes().len(), ChangeDecoder::new(self.as_bytes()));
-        std::iter::from_fn(move || {
-            let offset = length - decoder.rest.len();
-            decoder.next().map(|(name, _)| (name, offset))
-        })
-    }
-
     /// Like [`Changes::iter`], for bytes that were copied from [`Changes::as_bytes`].
     pub fn unpack(bytes: &[u8]) -> impl Iterator<Item = (&str, Option<ValueRef<'_>>)> + Clone {
         ChangeDecoder::new(bytes)
