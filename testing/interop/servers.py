@@ -7,7 +7,6 @@ import shutil
 import signal
 import ssl
 import subprocess
-import sys
 import tempfile
 import threading
 from contextlib import suppress
@@ -21,6 +20,7 @@ from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 
 from harness import Port, Process, eventually
+from tools import seaweedfs
 
 
 def postgres_programs():
@@ -97,10 +97,10 @@ class S3(Process):
         data.mkdir()
         parts = "master", "volume", "filer", "s3"
         self.ports = {f"{part}.port{grpc}": Port() for part in parts for grpc in ("", ".grpc")}
-        command = [Path(sys.executable).with_name("weed"), "server", "-s3", f"-dir={data}"]
+        command = [seaweedfs(), "server", "-s3", f"-dir={data}"]
         command += [f"-{name}={port.number}" for name, port in self.ports.items()]
         command += ["-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false"]
-        command += ["-s3.port.iceberg=0", "-s3.port.lance=0", "-master.peers=none"]
+        command += ["-s3.port.iceberg=0", "-master.peers=none"]
         command += ["-master.volumeSizeLimitMB=256", "-volume.max=64", "-volume.minFreeSpace=0"]
         keys = {"AWS_ACCESS_KEY_ID": "meridian", "AWS_SECRET_ACCESS_KEY": "a-secret"}
         super().__init__(command, folder / "s3.log", env=keys, cwd=data)
@@ -152,6 +152,9 @@ class Proxy(ThreadingHTTPServer):
 
     An answer is a status, headers and a body. With `None` the connection is dropped.
     """
+
+    # An archive opens a hundred connections at once.
+    request_queue_size = 256
 
     def __init__(self, upstream, meddle=lambda request, forward: forward(), tls=None):
         super().__init__(("127.0.0.1", 0), _Handler)

@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import threading
+import time
 
 import httpx
 import pytest
@@ -134,7 +135,7 @@ def test_archives_resume_exactly_whatever_is_killed(s3, url, own, tmp_path):
             lost = max(objects, key=objects.get)
             s3.api.delete_object(Bucket=s3.BUCKET, Key=lost)
             del objects[lost]
-            with demo.fault("kill", lost.split("/")[-5]):
+            with demo.fault("kill", lost.split("/archive-")[0].split("/")[-1]):
                 pass
             eventually("it is being seeded", lambda: "partNumber=2" in parts)
             eventually("it has been seeded", lambda: has_saved(s3, own, 7, 1))
@@ -311,3 +312,37 @@ def test_a_node_can_be_killed_at_every_request_of_a_save(s3, url, own, tmp_path)
             [(key, manifest)] = manifests(s3, own).items()
             named = {key.replace("manifest.json", it["file"]["path"]) for it in manifest["objects"]}
             assert {key for key in s3.list(own) if key.endswith(".parquet")} == named
+
+
+def test_a_distant_archive_reads_in_parallel_and_outlives_an_object_in_cold_storage(
+    s3, url, own, tmp_path
+):
+    def delay(request, forward):
+        nonlocal most_at_once
+        if request.command == "GET" and any(key in request.path for key in cold):
+            return 403, [("Content-Length", "0")], b""
+        waiting.append(request)
+        most_at_once = max(most_at_once, len(waiting))
+        time.sleep(0.025)
+        waiting.remove(request)
+        return forward()
+
+    cold, waiting, most_at_once = [], [], 0
+    with Proxy(s3.url, delay) as proxy:
+        env = s3.env | {"AWS_ENDPOINT": f"http://{proxy.address}"}
+        with Cluster.alone(tmp_path, "--archive", url, env=env) as node:
+            client, acked = node.client(), []
+            for n, entity in enumerate(["ancient", *["recent"] * 20]):
+                acked.append((client.write(update(entity).set(n=n)), {"n": n}))
+                node.run("backup", "--to", tmp_path / "makes-a-save")
+            assert history(client, "recent") == acked[1:]
+            assert most_at_once > 4
+
+            cold.append(min(key for key in s3.list(own) if key.endswith(".parquet")))
+            with pytest.raises(Refused):
+                list(node.client(timeout=1).history("ancient"))
+            node.until_logged("did not give a file")
+            assert history(client, "recent") == acked[1:]
+            cold.clear()
+            assert history(client, "ancient") == acked[:1]
+            assert not node.logged("trying again")

@@ -1,10 +1,11 @@
-"""Other people's programs: a browser, and Prometheus's own checker."""
+"""Other people's programs: a browser, an S3 server, and Prometheus's own checker."""
 
 import fcntl
 import os
 import shutil
 import subprocess
 from contextlib import contextmanager
+from pathlib import Path
 
 from playwright.sync_api import expect, sync_playwright
 
@@ -46,6 +47,22 @@ def promtool():
     return find()
 
 
+def seaweedfs() -> Path:
+    """conda-forge's build, since Debian has none."""
+    home = TOOLS / "seaweedfs"
+    TOOLS.mkdir(parents=True, exist_ok=True)
+    with (TOOLS / "lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not (home / "bin/weed").exists():
+            installer = next(
+                filter(None, map(shutil.which, ["micromamba", "mamba", "conda"])), None
+            )
+            assert installer, "install micromamba, which then installs the S3 server"
+            source = "--override-channels", "-c", "conda-forge", "seaweedfs=4.18"
+            subprocess.run([installer, "create", "-qy", "-p", home, *source], check=True)
+    return home / "bin/weed"
+
+
 @contextmanager
 def browser_page(**screen):
     complaints = []
@@ -67,4 +84,4 @@ def browser_page(**screen):
 
 
 if __name__ == "__main__":
-    print(chromium(), promtool())
+    print(chromium(), promtool(), seaweedfs())

@@ -16,6 +16,9 @@ pub enum StoreError {
     /// Drop the store and reopen it, which finds out whether the last request took effect.
     #[error("the store's server failed: {0}")]
     Unreachable(String),
+    /// The store is intact, and may stay open. Only the work that needed that file fails.
+    #[error("the store's server did not give a file: {0}")]
+    Unreadable(String),
     /// Drop the store and open an empty one, which a sibling will seed.
     #[error("the store's data is damaged: {0}")]
     Damaged(String),

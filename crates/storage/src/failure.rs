@@ -47,7 +47,7 @@ impl From<StoreError> for RoleFailure {
             StoreError::Disk(why) => Self::Disk(why),
             StoreError::Version(why) => Self::Version(why),
             StoreError::Full => Self::Full,
-            StoreError::Unreachable(why) => Self::Unreachable(why),
+            StoreError::Unreachable(why) | StoreError::Unreadable(why) => Self::Unreachable(why),
             StoreError::Import(why) => Self::Import(why),
             StoreError::Damaged(why) => Self::Damaged(why),
             StoreError::BadCheckpoint => Self::Damaged(error.to_string()),

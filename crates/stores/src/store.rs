@@ -39,6 +39,12 @@ pub trait Store: Send + Sync {
     /// Atomically makes everything applied before the call durable, together with its watermark.
     fn save(&self) -> Result<()>;
 
+    /// Does one short step of the work that saves have left, beside any other call. Returns whether
+    /// there may be more. Only an archive is asked: the other stores' engine compacts by itself.
+    fn compact(&self) -> Result<bool> {
+        Ok(false)
+    }
+
     /// Whether it is closed to those who read it directly, as SQL does. `None` if nobody can.
     fn is_disputed(&self) -> Option<bool> {
         None

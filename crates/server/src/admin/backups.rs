@@ -146,7 +146,9 @@ async fn on_store<T: Send + 'static>(
     let (reply, answer) = oneshot::channel();
     let task = move |store: &dyn Store| {
         let result = work(store);
-        let failure = result.as_ref().err().filter(|it| **it != StoreError::BadCheckpoint).cloned();
+        let is_harmless =
+            |it: &StoreError| matches!(it, StoreError::BadCheckpoint | StoreError::Unreadable(_));
+        let failure = result.as_ref().err().filter(|it| !is_harmless(it)).cloned();
         // The caller may have hung up.
         let _ = reply.send(result);
         failure.map_or(Ok(()), Err)

@@ -16,7 +16,7 @@ use meridian_protocol::{BootId, Role};
 use meridian_storage::failure::RoleFailure;
 use meridian_storage::space::{DiskStatus, SpaceLevel};
 use meridian_stores::JobClass::{
-    Apply, Checkpoint, Costly, Digest, Disk, Query, Save, Spool, Urgent,
+    Apply, Checkpoint, Compact, Costly, Digest, Disk, Query, Save, Spool, Urgent,
 };
 use meridian_stores::{Medium, StoreError, StoreJob, StoreReplica, StoreSpec};
 use tokio::runtime::Handle;
@@ -71,10 +71,18 @@ impl HostedRole for HostedStore {
         let (spool, recipes, now) = (open_spool(host)?, host.recipes.clone(), host.clock.now());
         let role = StoreReplica::new(&host.cluster(), host.me, boot, &*store, spool, recipes, now);
         let (_open, closed) = mpsc::channel();
-        let scrubbed = Arc::clone(&store);
+        let (scrubbed, me) = (Arc::clone(&store), host.me);
+        let scrub =
+            move |throttle: meridian_stores::ScrubThrottle<'_>| match scrubbed.scrub(throttle) {
+                Err(error @ StoreError::Unreadable(_)) => {
+                    tracing::warn!("{me}: {error}");
+                    Ok(())
+                }
+                result => Ok(result?),
+            };
         Ok(Self {
             role,
-            scrubber: Scrubber::start(&host.inbox, move |throttle| Ok(scrubbed.scrub(throttle)?)),
+            scrubber: Scrubber::start(&host.inbox, scrub),
             context: Arc::new(JobContext { store, host: Arc::clone(host), _open }),
             closed,
             repaid_at: Instant::ZERO,
@@ -138,7 +146,7 @@ impl HostedRole for HostedStore {
                 // Reads and searches wait for applies. If large applies ran at background priority,
                 // a store that fell behind on a busy machine would never catch up.
                 Apply => is_past_import,
-                Save | Costly(_) | Digest | Checkpoint => false,
+                Save | Compact | Costly(_) | Digest | Checkpoint => false,
                 // The log is not kept for a spool that falls behind.
                 Spool => true,
             };

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+use meridian_storage::SCRUB_BYTES;
 
 use crate::{MemoryDisk, Result, StoreError};
 
@@ -27,6 +28,21 @@ pub trait BlobStore: Send + Sync {
 
     /// Reads exactly `range`. A missing or short file counts as corruption.
     fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes>;
+
+    /// Makes the reads at the same time, if that is any quicker.
+    fn read_many(&self, parts: &[(&str, Range<u64>)]) -> Vec<Result<Bytes>> {
+        parts.iter().map(|(path, range)| self.read(path, range.clone())).collect()
+    }
+
+    /// Whether each read costs a round trip, so that it pays to read what may not be needed.
+    fn is_remote(&self) -> bool {
+        false
+    }
+
+    /// How much of a file to read at a time, for one who wants all of it.
+    fn sequential_bytes(&self) -> usize {
+        if self.is_remote() { 8 << 20 } else { SCRUB_BYTES }
+    }
 
     /// The size of every file under `folder`; an empty name lists everything. It may leave
     /// out any file but the manifest.

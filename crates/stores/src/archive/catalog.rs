@@ -19,7 +19,7 @@ use super::file::FileRef;
 use super::names::AttributeBits;
 use super::object::ObjectMeta;
 use super::object_writer::ObjectWriter;
-use super::postings::{FAN_IN, GroupNumber, GroupPosting, PostingRun, RunHeader, RunMerge};
+use super::postings::{GroupNumber, GroupPosting, PostingRun, RunHeader, RunMerge};
 use super::write_buffer::WriteBuffer;
 use crate::{Result, StoreError, Tuning};
 
@@ -31,9 +31,9 @@ pub(super) const PAGE_FOLDER: &str = "pages";
 pub(super) struct ArchiveSizes {
     /// The raw size of a row group. A lookup decodes at least one row group.
     pub(super) group_bytes: usize,
-    block_len: usize,
-    /// The postings that each merge moves during one save: several times what a save can add.
-    merge_postings: usize,
+    pub(super) block_len: usize,
+    /// The postings that a merge moves in one step: several times what a save can add.
+    pub(super) merge_postings: usize,
     page_objects: usize,
     /// The marks in one file of the date index: at the most, those of 50 minutes of a busy log.
     pub(super) date_marks: usize,
@@ -235,28 +235,10 @@ impl Catalog {
         Ok(())
     }
 
-    /// Advances the merge of the oldest runs in each full tier. A merge that is too long for one
-    /// save stays in `under_way`, by tier, so that it never holds up the next save.
-    pub(super) fn merge(
-        &mut self,
-        blobs: &dyn BlobStore,
-        sizes: ArchiveSizes,
-        under_way: &mut BTreeMap<u8, RunMerge>,
-    ) -> Result<()> {
-        for tier in 0..u8::MAX {
-            let first = self.runs.partition_point(|run| run.header.tier > tier);
-            let is_alike =
-                |runs: &&[Arc<PostingRun>; FAN_IN]| runs.iter().all(|it| it.header.tier == tier);
-            let Some(runs) = self.runs[first..].first_chunk().filter(is_alike) else { continue };
-            let mut merge = match under_way.remove(&tier) {
-                Some(merge) => merge,
-                None => RunMerge::begin(blobs, runs, sizes.block_len)?,
-            };
-            if merge.step(blobs, sizes.merge_postings)? {
-                self.runs.splice(first..first + FAN_IN, [merge.finish()?.into()]);
-            } else {
-                under_way.insert(tier, merge);
-            }
+    /// Finishes a complete merge, and lists its run in place of its inputs, unless those have gone.
+    pub(super) fn replace_runs(&mut self, merge: RunMerge) -> Result<()> {
+        if let Some(inputs) = merge.place_among(&self.runs) {
+            self.runs.splice(inputs, [merge.finish()?.into()]);
         }
         Ok(())
     }
@@ -264,6 +246,11 @@ impl Catalog {
     /// The number of the next row group.
     pub(super) fn groups(&self) -> GroupNumber {
         self.objects.last().map_or_else(GroupNumber::default, |object| object.groups.end)
+    }
+
+    /// The index of the object that has a row group.
+    pub(super) fn object_with(&self, group: GroupNumber) -> usize {
+        self.objects.partition_point(|object| object.groups.end <= group)
     }
 
     pub(super) fn imported(&self) -> &[Arc<ObjectMeta>] {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::blob_store::{BlobStore, damaged};
 use super::file::FileRef;
 use super::postings;
-use crate::{AnswerResult, LOOKUP_WORK, QueryMeter, Result};
+use crate::{AnswerResult, LOOKUP_WORK, QueryMeter, Result, StoreError};
 
 /// The work charged for each mark of a file that is read.
 const MARK_WORK: usize = 8;
@@ -54,7 +54,12 @@ impl DateIndex {
         while let Some(earlier) =
             self.0.pop_if(|it| it.marks <= 2 * marks.len() && it.marks + marks.len() <= max_marks)
         {
-            marks.splice(..0, earlier.read(blobs)?);
+            let read = earlier.read(blobs);
+            if let Err(StoreError::Unreadable(_)) = read {
+                self.0.push(earlier);
+                break;
+            }
+            marks.splice(..0, read?);
         }
         let step = |last: &mut (u64, u64), (date, Position(position)): &DateMark| {
             let before = std::mem::replace(last, (date.as_micros(), *position));

@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use meridian_model::codec;
-use meridian_storage::SCRUB_BYTES;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -44,11 +43,19 @@ impl FileRef {
         range: Range<u64>,
         expected: PartChecksum,
     ) -> Result<T> {
-        let sealed = blobs.read(&self.path, range)?;
-        if PartChecksum::of(&sealed) != expected {
+        self.decode(&blobs.read(&self.path, range)?, expected)
+    }
+
+    /// The same for a part that has been read.
+    pub(super) fn decode<T: DeserializeOwned>(
+        &self,
+        sealed: &[u8],
+        expected: PartChecksum,
+    ) -> Result<T> {
+        if PartChecksum::of(sealed) != expected {
             return Err(damaged(&self.path, "it is not what the manifest names"));
         }
-        codec::unseal(FORMAT, &sealed).map_err(|why| damaged(&self.path, why))
+        codec::unseal(FORMAT, sealed).map_err(|why| damaged(&self.path, why))
     }
 
     /// Reads the piece after the part already `seen`. The last piece is returned only if the whole
@@ -72,7 +79,7 @@ impl FileRef {
     pub(super) fn scrub(&self, blobs: &dyn BlobStore, throttle: ScrubThrottle<'_>) -> Result<bool> {
         let mut seen = Self::default();
         while seen.bytes < self.bytes {
-            if !throttle(self.read_next(blobs, &mut seen, SCRUB_BYTES)?.len()) {
+            if !throttle(self.read_next(blobs, &mut seen, blobs.sequential_bytes())?.len()) {
                 return Ok(false);
             }
         }

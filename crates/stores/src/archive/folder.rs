@@ -3,20 +3,20 @@
 //! A file is written under a temporary name, rate-limited because the log shares the disk, and is
 //! renamed once it is durable. Temporary files left by a crash are deleted at the next startup.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use meridian_storage::volume::{FileSystem, ThrottledWriter, Volume, WritePriority};
 
 use super::blob_store::{BlobStore, Upload, damaged};
 use super::{FOLDERS, object};
-use crate::{Result, StoreError};
+use crate::{Result, StoreError, lock};
 
 /// The suffix of a temporary file, so that no outside reader takes one for an object.
 const TEMPORARY: &str = "#draft";
@@ -25,6 +25,8 @@ pub(crate) struct LocalBlobStore {
     volume: Arc<dyn Volume>,
     root: PathBuf,
     keeps_up: Arc<AtomicBool>,
+    /// Those that are known to be durable.
+    subfolders: Mutex<BTreeSet<String>>,
 }
 
 impl LocalBlobStore {
@@ -44,7 +46,12 @@ impl LocalBlobStore {
     /// One that leaves the folder as it finds it.
     #[cfg(feature = "s3")]
     pub(super) fn reader(root: &Path) -> Self {
-        Self { volume: Arc::new(FileSystem), root: root.into(), keeps_up: Arc::default() }
+        Self {
+            volume: Arc::new(FileSystem),
+            root: root.into(),
+            keeps_up: Arc::default(),
+            subfolders: Mutex::default(),
+        }
     }
 
     fn with_folders(
@@ -59,26 +66,41 @@ impl LocalBlobStore {
         }
         volume.sync_folder(root)?;
         volume.sync_parent(root)?;
-        let blobs = Self { volume, root: root.into(), keeps_up };
+        let blobs = Self { volume, root: root.into(), keeps_up, subfolders: Mutex::default() };
         for temporary in blobs.names("")?.iter().filter(|name| name.ends_with(TEMPORARY)) {
             blobs.delete(temporary)?;
         }
         Ok(blobs)
     }
 
-    /// Includes temporary files.
+    /// Includes temporary files. It leaves out any folder that is not the archive's own.
     fn names(&self, folder: &str) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
         for path in self.volume.list(&self.root.join(folder))? {
             let name =
                 path.strip_prefix(&self.root).expect("it was listed there").to_string_lossy();
-            if FOLDERS.contains(&&*name) {
+            let last = name.rsplit('/').next().unwrap_or_default();
+            let number = last.strip_prefix(object::SUBFOLDER).map(str::parse::<u64>);
+            if FOLDERS.contains(&&*name) || matches!(number, Some(Ok(_))) {
                 names.extend(self.names(&name)?);
-            } else {
+            } else if !path.is_dir() {
                 names.push(name.into());
             }
         }
         Ok(names)
+    }
+
+    /// Makes sure that the folders above an object exist, durably.
+    fn create_subfolders(&self, path: &str) -> io::Result<()> {
+        let mut created = lock(&self.subfolders);
+        for folder in path.match_indices('/').skip(1).map(|(end, _)| &path[..end]) {
+            if !created.contains(folder) {
+                self.volume.create_folder(&self.root.join(folder))?;
+                self.volume.sync_parent(&self.root.join(folder))?;
+                created.insert(folder.into());
+            }
+        }
+        Ok(())
     }
 }
 
@@ -92,6 +114,7 @@ fn unreadable(path: &str, error: io::Error) -> StoreError {
 
 impl BlobStore for LocalBlobStore {
     fn upload(&self, path: &str) -> Result<Box<dyn Upload>> {
+        self.create_subfolders(path)?;
         let temporary = self.root.join([path, TEMPORARY].concat());
         // Even an import produces bytes more slowly than normal priority allows.
         let keeps_up = Arc::clone(&self.keeps_up);

@@ -3,7 +3,7 @@
 //! ```text
 //! manifest.json        the saved watermark, and the live files
 //! pages/*.json         the older part of the manifest's list of objects
-//! objects/*.parquet    one for each save that had writes; several, at position 0, for an import
+//! objects/**/*.parquet one for each save that had writes; several, at position 0, for an import
 //! index/*.postings     which row groups hold each entity, apart from those of an import
 //! index/*.dates        the position that the log had reached at each time
 //! ```
@@ -20,6 +20,7 @@ pub mod backup;
 mod blob_store;
 mod catalog;
 mod columns;
+mod compaction;
 mod date_index;
 mod digest;
 mod file;
@@ -28,6 +29,7 @@ mod names;
 mod object;
 mod object_writer;
 mod postings;
+mod read_ahead;
 mod replay;
 mod row_group;
 mod scan;
@@ -38,7 +40,7 @@ mod tests;
 mod transfer;
 mod write_buffer;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 
@@ -46,6 +48,7 @@ pub use blob_store::{BlobStore, Upload};
 pub use catalog::MANIFEST;
 use catalog::{ArchiveSizes, Catalog};
 use columns::Provenance;
+use compaction::Compaction;
 use date_index::DateMark;
 pub(crate) use folder::LocalBlobStore;
 use meridian_model::query::{Query, QueryAnswer, QueryError};
@@ -56,7 +59,7 @@ use meridian_model::{
 use meridian_protocol::records::{FeedBatch, Watermark};
 use meridian_storage::volume::FileSystem;
 use object::WritesChecksum;
-use postings::RunMerge;
+use read_ahead::Prefetcher;
 use replay::ReplayExport;
 use snapshot::ArchiveSnapshot;
 use transfer::{ArchiveExport, ArchiveRestore, ChunkBody};
@@ -78,6 +81,8 @@ pub(crate) struct Archive {
     blobs: Arc<dyn BlobStore>,
     spec: StoreSpec,
     sizes: ArchiveSizes,
+    /// Also held by a seeding, which makes its own merges.
+    compaction: Mutex<Compaction>,
     writer: Mutex<ArchiveWriter>,
     /// Never held during IO.
     live: Mutex<ArchiveState>,
@@ -97,7 +102,6 @@ struct ArchiveWriter {
     incoming: Option<ArchiveRestore>,
     /// The part of a backup that has arrived so far.
     staging: Option<(RestoredHistory, ArchiveRestore)>,
-    merges: BTreeMap<u8, RunMerge>,
 }
 
 #[derive(Default)]
@@ -226,7 +230,15 @@ impl Archive {
         let live = ArchiveState::new(writer.publish(Catalog::load(&*blobs, &files)?), true);
         writer.remove_all_orphans(&*blobs)?;
         let (writer, live, keeps_up) = (writer.into(), live.into(), Arc::default());
-        Ok(Self { blobs, spec: spec.clone(), sizes, writer, live, keeps_up })
+        Ok(Self {
+            blobs,
+            spec: spec.clone(),
+            sizes,
+            compaction: Mutex::default(),
+            writer,
+            live,
+            keeps_up,
+        })
     }
 
     /// Commits `catalog` in place of everything that the archive had.
@@ -236,7 +248,6 @@ impl Archive {
         mut catalog: Catalog,
         serving: bool,
     ) -> Result<()> {
-        writer.merges.clear();
         self.keeps_up.store(false, Ordering::Relaxed);
         catalog.commit(&*self.blobs, self.sizes)?;
         *lock(&self.live) = ArchiveState::new(writer.publish(catalog), serving);
@@ -259,7 +270,6 @@ impl Archive {
         writer: &mut ArchiveWriter,
         prefix: Option<(Position, WritesChecksum)>,
     ) -> Result<ArchiveRestore> {
-        writer.merges.clear();
         writer.staging = None;
         let saved = Arc::clone(&lock(&self.live).saved);
         let own: WritesChecksum = saved.objects.iter().map(|object| object.writes).sum();
@@ -363,7 +373,6 @@ impl Store for Archive {
 
         catalog.append(&*self.blobs, self.sizes, &cut)?;
         catalog.dates.append(&*self.blobs, self.sizes.date_marks, dates.clone())?;
-        catalog.merge(&*self.blobs, self.sizes, &mut writer.merges)?;
         catalog.commit(&*self.blobs, self.sizes)?;
 
         let (catalog, mut live) = (writer.publish(catalog), lock(&self.live));
@@ -380,6 +389,10 @@ impl Store for Archive {
         }
     }
 
+    fn compact(&self) -> Result<bool> {
+        lock(&self.compaction).step(self)
+    }
+
     fn answer_under(&self, meter: &QueryMeter, at: Position, query: &Query) -> AnswerResult {
         let live = lock(&self.live);
         let catalog = live.current.clone().filter(|_| at <= live.applied.position);
@@ -390,7 +403,7 @@ impl Store for Archive {
             return Ok(QueryAnswer::Position(Some(position)));
         }
         drop(live);
-        let (blobs, regions) = (&*self.blobs, &self.spec.regions);
+        let (blobs, regions) = (&Prefetcher::new(&*self.blobs), &self.spec.regions);
         let snapshot = ArchiveSnapshot { blobs, catalog, unsaved, regions, at, meter };
         match query {
             Query::PositionAt(date) => {
@@ -432,6 +445,8 @@ impl Store for Archive {
     }
 
     fn restore(&self, chunk: &Chunk) -> Result<()> {
+        let mut compaction = lock(&self.compaction);
+        *compaction = Compaction::default();
         let (mut writer, blobs) = (lock(&self.writer), &*self.blobs);
         let incoming = writer.incoming.take().filter(|incoming| incoming.chunks == chunk.number);
         let incoming = incoming.ok_or(StoreError::BadCheckpoint);
@@ -468,13 +483,21 @@ impl Store for Archive {
         slots.rotate_left(first);
         // Holding a catalog keeps its files, so a catalog is held for only one file at a time.
         drop(saved);
+        let mut outcome = Ok(());
         for slot in slots {
             let catalog = Arc::clone(&lock(&self.live).saved);
             let Some(file) = catalog.file(slot) else { continue };
-            if !file.scrub(&*self.blobs, throttle)? {
+            let goes_on = match file.scrub(&*self.blobs, throttle) {
+                Err(error @ StoreError::Unreadable(_)) => {
+                    outcome = Err(error);
+                    throttle(meridian_storage::SCRUB_BYTES)
+                }
+                other => other?,
+            };
+            if !goes_on {
                 break;
             }
         }
-        Ok(())
+        outcome
     }
 }

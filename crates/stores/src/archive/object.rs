@@ -7,6 +7,7 @@
 use std::num::Wrapping;
 use std::ops::Range;
 
+use bytes::Bytes;
 use meridian_model::codec::Trailing;
 use meridian_model::{Key, LogTime, Position};
 use meridian_protocol::records::Watermark;
@@ -16,9 +17,11 @@ use super::blob_store::{BlobStore, damaged};
 use super::columns::{ArchiveRow, ColumnChunks, PROVENANCE_COLUMNS, WRITE_COLUMNS};
 use super::file::{FileRef, PartChecksum};
 use super::postings::GroupNumber;
-use crate::Result;
+use crate::{MemoryDisk, Result};
 
 pub(super) const FOLDER: &str = "objects";
+/// Begins the name of each folder in there. It sorts after the objects of version 6, which had none.
+pub(super) const SUBFOLDER: &str = "part-";
 
 /// A sum of the hashes of some writes, which does not depend on how they are divided into objects.
 pub(super) type WritesChecksum = Wrapping<u64>;
@@ -66,14 +69,24 @@ impl RowGroupMeta {
     pub(super) fn stored_bytes(&self) -> usize {
         self.column_lengths().sum()
     }
+
+    pub(super) fn range(&self) -> Range<u64> {
+        self.offset..self.offset.saturating_add(self.stored_bytes() as u64)
+    }
 }
 
 impl ObjectMeta {
     /// Names sort by position. They include `source`, so no name is reused for other contents.
+    /// A folder has at most 10,000 objects, or 1,000 folders.
     pub(super) fn path(&self) -> String {
         let (first, last) = (self.first_position.0, self.last_position.0);
         let (group, source) = (self.groups.start.0, self.source);
-        format!("{FOLDER}/{first:016}-{last:016}-{group:08}-{source:016x}.parquet")
+        let folder = format!(
+            "{FOLDER}/{SUBFOLDER}{:04}/{SUBFOLDER}{:03}",
+            group / 10_000_000,
+            group / 10_000 % 1_000
+        );
+        format!("{folder}/{first:016}-{last:016}-{group:08}-{source:016x}.parquet")
     }
 
     /// Imported objects hold each entity once and in key order, so they need no postings.
@@ -90,18 +103,29 @@ impl ObjectMeta {
         Ok(groups)
     }
 
+    /// Splits the whole object, whose checksum has been verified, into its row groups.
+    pub(super) fn split(&self, bytes: Bytes) -> Result<Vec<(RowGroupMeta, Bytes)>> {
+        let (memory, path) = (MemoryDisk::default(), &self.file.path);
+        memory.set_file(path, Some(bytes))?;
+        let read = |group: RowGroupMeta| memory.read(path, group.range()).map(|it| (group, it));
+        self.directory(&memory)?.into_iter().map(read).collect()
+    }
+
+    /// Reads all of its row groups in one go.
+    pub(super) fn read_groups(&self, blobs: &dyn BlobStore) -> Result<Vec<(RowGroupMeta, Bytes)>> {
+        self.split(self.file.read_next(blobs, &mut FileRef::default(), usize::MAX)?)
+    }
+
     /// Visits a group's rows of the entities from `first` up to, but not including, `end`.
+    /// `bytes` are those of the group's [range](RowGroupMeta::range).
     pub(super) fn scan(
         &self,
-        blobs: &dyn BlobStore,
-        group: &RowGroupMeta,
+        (group, mut bytes): (&RowGroupMeta, Bytes),
         first: &str,
         end: Option<&str>,
         visit: impl FnMut(ArchiveRow<'_>),
     ) -> Result<()> {
         let path = &self.file.path;
-        let length = group.stored_bytes() as u64;
-        let mut bytes = blobs.read(path, group.offset..group.offset.saturating_add(length))?;
         if crc32c::crc32c(&bytes) != group.checksum {
             return Err(damaged(path, "a row group's checksum does not match"));
         }

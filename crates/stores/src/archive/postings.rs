@@ -15,6 +15,7 @@ use super::FORMAT;
 use super::blob_store::{BlobStore, Upload};
 use super::file::{FileRef, PartChecksum};
 use super::names::AttributeMask;
+use super::read_ahead::ReadAhead;
 use crate::Result;
 
 pub(super) const FOLDER: &str = "index";
@@ -120,21 +121,47 @@ impl PostingRun {
         key: PostingHash,
         groups: Range<GroupNumber>,
     ) -> impl DoubleEndedIterator<Item = Result<GroupPosting>> + 'a {
-        let own = &self.header.groups;
-        let wanted = (key, groups.start.max(own.start))..(key, groups.end.min(own.end));
-        let start = self.fences.partition_point(|fence| fence.first <= wanted.start);
-        let end = self.fences.partition_point(|fence| fence.first < wanted.end);
-        let blocks = if wanted.is_empty() { 0..0 } else { start.saturating_sub(1)..end };
-        blocks.flat_map(move |block| match self.block(blobs, block) {
+        let (wanted, blocks) = self.blocks_of(key, groups);
+        let read = move |block| {
+            self.decode(block, &blobs.read(&self.header.file.path, self.range_of(block))?)
+        };
+        blocks.flat_map(move |block| match read(block) {
             Ok(all) => all.into_iter().filter(|it| wanted.contains(&it.order())).map(Ok).collect(),
             Err(error) => vec![Err(error)],
         })
     }
 
-    fn block(&self, blobs: &dyn BlobStore, block: usize) -> Result<Vec<GroupPosting>> {
-        let (file, fence) = (&self.header.file, &self.fences[block]);
+    /// What [`Self::find`] will read first. Even two postings may be in two blocks.
+    pub(super) fn first_parts(
+        &self,
+        key: PostingHash,
+        groups: Range<GroupNumber>,
+    ) -> impl Iterator<Item = (&str, Range<u64>)> {
+        let blocks = self.blocks_of(key, groups).1.take(2);
+        blocks.map(|block| (&*self.header.file.path, self.range_of(block)))
+    }
+
+    fn blocks_of(
+        &self,
+        key: PostingHash,
+        groups: Range<GroupNumber>,
+    ) -> (Range<(PostingHash, GroupNumber)>, Range<usize>) {
+        let own = &self.header.groups;
+        let wanted = (key, groups.start.max(own.start))..(key, groups.end.min(own.end));
+        let start = self.fences.partition_point(|fence| fence.first <= wanted.start);
+        let end = self.fences.partition_point(|fence| fence.first < wanted.end);
+        let blocks = if wanted.is_empty() { 0..0 } else { start.saturating_sub(1)..end };
+        (wanted, blocks)
+    }
+
+    fn range_of(&self, block: usize) -> Range<u64> {
         let end = self.fences.get(block + 1).map_or(self.header.fences_at, |next| next.offset);
-        let mut postings: Vec<GroupPosting> = file.unseal(blobs, fence.offset..end, fence.hash)?;
+        self.fences[block].offset..end
+    }
+
+    fn decode(&self, block: usize, sealed: &[u8]) -> Result<Vec<GroupPosting>> {
+        let fence = &self.fences[block];
+        let mut postings: Vec<GroupPosting> = self.header.file.decode(sealed, fence.hash)?;
         let mut key = fence.first.0;
         for posting in &mut postings {
             key.0 = key.0.wrapping_add(posting.key.0);
@@ -144,45 +171,59 @@ impl PostingRun {
     }
 }
 
-/// Merges consecutive runs into one, holding one block of each at a time.
+/// Merges consecutive runs into one, with one block of each decoded at a time.
 pub(super) struct RunMerge {
-    inputs: [MergeInput; FAN_IN],
+    inputs: Vec<MergeInput>,
     writer: RunWriter,
 }
 
 struct MergeInput {
     run: Arc<PostingRun>,
+    reader: ReadAhead,
     unread: Range<usize>,
     /// The rest of the current block.
     block: std::vec::IntoIter<GroupPosting>,
 }
 
 impl RunMerge {
+    /// Its result will be in this `tier`.
     pub(super) fn begin(
         blobs: &dyn BlobStore,
-        runs: &[Arc<PostingRun>; FAN_IN],
+        runs: &[Arc<PostingRun>],
+        tier: u8,
         block_len: usize,
     ) -> Result<Self> {
-        let (first, last) = (&runs[0].header, &runs[FAN_IN - 1].header);
-        let (groups, tier) = (first.groups.start..last.groups.end, first.tier.saturating_add(1));
-        let sources = runs.each_ref().map(|run| &run.header.file);
+        let groups = runs[0].header.groups.start..runs[runs.len() - 1].header.groups.end;
+        let sources = Vec::from_iter(runs.iter().map(|run| &run.header.file));
         let writer = RunWriter::new(blobs, groups, tier, &sources, block_len)?;
-        let input = |run: Arc<PostingRun>| MergeInput {
-            unread: 0..run.fences.len(),
-            run,
-            block: Default::default(),
+        let input = |run: &Arc<PostingRun>| {
+            let (reader, block) = Default::default();
+            MergeInput { unread: 0..run.fences.len(), run: Arc::clone(run), reader, block }
         };
-        Ok(Self { inputs: runs.clone().map(input), writer })
+        Ok(Self { inputs: runs.iter().map(input).collect(), writer })
+    }
+
+    /// Where its inputs are among `runs`, if they still are.
+    pub(super) fn place_among(&self, runs: &[Arc<PostingRun>]) -> Option<Range<usize>> {
+        let are_inputs = |runs: &[Arc<PostingRun>]| {
+            runs.iter().zip(&self.inputs).all(|(run, input)| Arc::ptr_eq(run, &input.run))
+        };
+        let first = runs.windows(self.inputs.len()).position(are_inputs)?;
+        Some(first..first + self.inputs.len())
     }
 
     /// Moves at most this many postings. Returns whether the merge is complete.
     pub(super) fn step(&mut self, blobs: &dyn BlobStore, postings: usize) -> Result<bool> {
+        let read_bytes = blobs.sequential_bytes() / self.inputs.len();
         for _ in 0..postings {
-            for MergeInput { run, unread, block } in &mut self.inputs {
+            for MergeInput { run, reader, unread, block } in &mut self.inputs {
                 if block.as_slice().is_empty()
-                    && let Some(next) = unread.next()
+                    && let Some(next) = unread.clone().next()
                 {
-                    *block = run.block(blobs, next)?.into_iter();
+                    let part = (&run.header.file, run.range_of(next));
+                    *block = run.decode(next, &reader.read(blobs, part, read_bytes)?)?.into_iter();
+                    // Only now, so that a step can be tried again after a read has failed.
+                    unread.start += 1;
                 }
             }
             let blocks = self.inputs.iter_mut().map(|input| &mut input.block);

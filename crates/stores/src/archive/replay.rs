@@ -5,14 +5,17 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use meridian_model::{Buckets, LogTime, Position};
 use meridian_protocol::records::Watermark;
 
 use super::blob_store::BlobStore;
 use super::catalog::Catalog;
-use super::object::ObjectMeta;
+use super::object::{ObjectMeta, RowGroupMeta};
 use crate::replay::{Piece, Row};
 use crate::{Checkpoint, Chunk, Result};
+
+const IMPORT_GROUPS: usize = 16;
 
 pub(super) struct ReplayExport {
     blobs: Arc<dyn BlobStore>,
@@ -21,6 +24,8 @@ pub(super) struct ReplayExport {
     buckets: Buckets,
     chunk_bytes: usize,
     next_object: usize,
+    /// Those of that object that have been read and not decoded.
+    groups: VecDeque<(RowGroupMeta, Bytes)>,
     /// What is left of the last object that was read; where that ends, and when.
     rows: VecDeque<Row>,
     read: (Position, LogTime),
@@ -38,14 +43,30 @@ impl ReplayExport {
     ) -> Self {
         let is_known = |it: &Arc<ObjectMeta>| after > Position::ZERO && it.last_position <= after;
         let next_object = catalog.objects.partition_point(is_known);
-        let (rows, read, chunks) = Default::default();
-        Self { blobs, catalog, buckets, chunk_bytes, next_object, rows, read, chunks, sent: after }
+        let (groups, rows, read, chunks) = Default::default();
+        Self {
+            blobs,
+            catalog,
+            buckets,
+            chunk_bytes,
+            next_object,
+            groups,
+            rows,
+            read,
+            chunks,
+            sent: after,
+        }
     }
 
     fn read_object(&mut self, object: &ObjectMeta) -> Result<()> {
         let mut rows = Vec::new();
-        for group in object.directory(&*self.blobs)? {
-            object.scan(&*self.blobs, &group, "", None, |row| {
+        if self.groups.is_empty() {
+            self.groups = object.read_groups(&*self.blobs)?.into();
+        }
+        // An import is in order as it is. Decoding it a little at a time keeps the recipient busy.
+        let count = if object.is_imported() { IMPORT_GROUPS } else { usize::MAX };
+        for (group, bytes) in self.groups.drain(..count.min(self.groups.len())) {
+            object.scan((&group, bytes), "", None, |row| {
                 let is_new = row.position > self.sent || object.is_imported();
                 if is_new && self.buckets.holds(row.entity) {
                     rows.push((row.position, row.to_write()));
@@ -84,7 +105,7 @@ impl Checkpoint for ReplayExport {
                 Some(object) => self.read_object(&object)?,
                 None => (self.read, last) = ((self.mark().position, self.catalog.time), true),
             }
-            self.next_object += 1;
+            self.next_object += usize::from(self.groups.is_empty());
         }
         let (rows, (read, time)) = (self.take_rows(), self.read);
         let through = rows.last().filter(|_| !self.rows.is_empty()).map_or(read, |(at, _)| *at);

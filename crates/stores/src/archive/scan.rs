@@ -8,8 +8,10 @@ use std::collections::BTreeMap;
 use meridian_model::query::KeyFilter;
 use meridian_model::{Key, Name, Position, Value, Write, limits};
 
+use super::blob_store::BlobStore;
 use super::columns::ArchiveRow;
 use super::object::ObjectMeta;
+use super::read_ahead::ReadAhead;
 use super::snapshot::{ArchiveSnapshot, DECODING_WORK};
 use crate::answers::{ScanBuilder, cell_weight};
 use crate::{AnswerResult, ITEM_WORK, LOOKUP_WORK};
@@ -36,13 +38,16 @@ pub(super) trait EntityRange {
         let groups = object.directory(snapshot.blobs)?;
         snapshot.meter.spend(ITEM_WORK * groups.len())?;
         let later = groups.partition_point(|group| group.first_entity < *self.first());
+        let (blobs, mut reader) = (snapshot.blobs, ReadAhead::default());
         for group in &groups[later.saturating_sub(1)..] {
             if is_past(self, &group.first_entity) {
                 break;
             }
             snapshot.meter.spend(LOOKUP_WORK + DECODING_WORK * group.stored_bytes())?;
             let (first, end) = (self.first().clone(), self.last().map(|it| it.clone() + "\0"));
-            object.scan(snapshot.blobs, group, &first, end.as_deref(), |row| {
+            let bytes =
+                reader.read(blobs, (&object.file, group.range()), blobs.sequential_bytes())?;
+            object.scan((group, bytes), &first, end.as_deref(), |row| {
                 if row.position <= snapshot.at && self.overlaps(row.entity) {
                     self.add(row);
                 }

@@ -30,8 +30,9 @@ fn set(entity: &str, attribute: &str, value: i64) -> Write {
     common::set(entity, attribute, ValueRef::Integer(value))
 }
 
-/// Applies one fold, with a position for each write, and saves it.
+/// Does all the compaction that is due, applies one fold with a position for each write, and saves.
 fn save(archive: &Archive, writes: impl IntoIterator<Item = Write>) -> Result<(), StoreError> {
+    while archive.compact()? {}
     common::apply(archive, LogTime::ZERO, writes.into_iter().map(|write| vec![write]))?;
     archive.save()
 }
@@ -185,9 +186,14 @@ fn every_time_has_its_position_in_a_few_files_and_in_a_copy_that_was_seeded_in_s
 
 #[test]
 fn a_crashed_save_leaves_nothing_behind() {
-    // The fourth save also merges the index, and fills a page of the manifest.
+    // The fourth save fills a page of the manifest, and the fifth commits a merge of the index.
+    let [fourth, fifth] = [3, 4].map(crash_at_each_step_of_the_save_after);
+    assert!(fourth > 5 && fifth > 10, "they took {fourth} and {fifth} steps");
+}
+
+fn crash_at_each_step_of_the_save_after(saves: usize) -> u64 {
     let start = MemoryDisk::default();
-    (0..3).for_each(|_| save(&open(&start).unwrap(), shipments(0..20)).unwrap());
+    (0..saves).for_each(|_| save(&open(&start).unwrap(), shipments(0..20)).unwrap());
     let finished = start.copy();
     save(&open(&finished).unwrap(), shipments(0..20)).unwrap();
     for step in 0.. {
@@ -195,12 +201,13 @@ fn a_crashed_save_leaves_nothing_behind() {
         let archive = open(&disk).unwrap();
         disk.fail_after(step);
         if save(&archive, shipments(0..20)).is_ok() {
-            return assert!(step > 10);
+            return step;
         }
         disk.repair();
         open(&disk).unwrap();
         assert!([start.files(), finished.files()].contains(&disk.files()), "after step {step}");
     }
+    unreachable!("a save has only so many steps")
 }
 
 #[test]
@@ -468,19 +475,27 @@ fn an_import_has_no_postings_and_each_of_its_entities_is_found() {
 }
 
 #[test]
-fn a_long_merge_is_spread_over_saves_and_a_restart_begins_it_again() {
-    let (disk, mut waited) = (MemoryDisk::default(), 0);
+fn a_long_merge_goes_in_steps_between_saves_and_a_restart_begins_it_again() {
+    let disk = MemoryDisk::default();
     let mut archive = open(&disk).unwrap();
+    let runs = |archive: &Archive| lock(&archive.live).current.as_ref().unwrap().runs.len();
+    let mut unfinished_steps = 0;
     for round in 1..=100 {
-        save(&archive, (0..100).map(|n| set(&format!("shipment/{n}"), "weight", round))).unwrap();
-        assert_eq!(writes_to(&archive, "shipment/7", archive.applied().position), round as u64);
-        waited += lock(&archive.writer).merges.len();
-        if round == 70 {
-            assert!(lock(&archive.writer).merges.contains_key(&2));
-            archive = open(&disk).unwrap();
+        let writes = (0..100).map(|n| vec![set(&format!("shipment/{n}"), "weight", round)]);
+        common::apply(&archive, LogTime::ZERO, writes).unwrap();
+        let before = runs(&archive);
+        archive.save().unwrap();
+        assert_eq!(runs(&archive), before + 1, "a save merges nothing");
+        if archive.compact().unwrap() && runs(&archive) > before {
+            unfinished_steps += 1;
+            if unfinished_steps == 15 {
+                archive = open(&disk).unwrap();
+            }
         }
+        assert_eq!(writes_to(&archive, "shipment/7", archive.applied().position), round as u64);
     }
-    assert!(waited > 20);
+    assert!(unfinished_steps > 20);
+    save(&archive, []).unwrap();
     let tiers = Vec::from_iter(lock(&archive.live).saved.runs.iter().map(|run| run.header.tier));
     assert_eq!(tiers, [3, 2, 2, 1]);
     assert_eq!(disk.list(postings::FOLDER).unwrap().len(), tiers.len());
@@ -586,4 +601,27 @@ fn a_save_is_hurried_if_applies_wait_for_it() {
     };
     let urgencies = [SaveUrgency::Due, SaveUrgency::Full, SaveUrgency::Due];
     assert_eq!(urgencies.map(&mut is_hurried), [false, true, false]);
+}
+
+#[test]
+fn objects_are_spread_over_folders_in_the_order_of_their_names() {
+    let path = |group| {
+        let groups = postings::GroupNumber(group)..postings::GroupNumber(group + 1);
+        object::ObjectMeta { groups, ..Default::default() }.path()
+    };
+    let paths = [9_999, 10_000, 9_999_999, 10_000_000].map(path);
+    let folders = paths.each_ref().map(|path| path.rsplit_once('/').unwrap().0);
+    assert!(folders.is_sorted_by(|one, next| one < next), "{folders:?}");
+    assert!(paths[0].as_str() > "objects/9999999999999999-.parquet");
+}
+
+#[test]
+fn a_folder_that_another_program_leaves_among_the_objects_is_left_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    let open = || Archive::open(&spec(Tuning::tiny()), Medium::Folder(folder.path())).unwrap();
+    save(&open(), shipments(0..7)).unwrap();
+    let stranger = folder.path().join("objects/.ipynb_checkpoints");
+    fs::create_dir(&stranger).unwrap();
+    assert_eq!(writes_to(&open(), "shipment/1", Position(7)), 1);
+    assert!(stranger.exists());
 }

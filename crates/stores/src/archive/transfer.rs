@@ -5,7 +5,7 @@
 //! Each object carries the watermark of its save, so the recipient is a sound, lagging copy after
 //! each one. Any sibling can go on from there.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,12 +17,13 @@ use super::FORMAT;
 use super::blob_store::{BlobStore, Upload};
 use super::catalog::{ArchiveSizes, Catalog};
 use super::columns::ArchiveRow;
+use super::compaction::TierMerges;
 use super::date_index::DateMark;
 use super::file::FileRef;
 use super::names::AttributeMask;
-use super::object::{ObjectMeta, WritesChecksum};
+use super::object::{ObjectMeta, RowGroupMeta, WritesChecksum};
 use super::object_writer::ObjectWriter;
-use super::postings::{GroupPosting, PostingHash, RunMerge};
+use super::postings::{GroupPosting, PostingHash};
 use super::write_buffer::WriteBuffer;
 use crate::StoreError::BadCheckpoint;
 use crate::{Checkpoint, Chunk, MemoryDisk, Result};
@@ -58,22 +59,6 @@ impl ChunkBody {
     }
 }
 
-/// Visits every row of an object that is in memory, with the index of its row group. Returns the
-/// number of groups.
-fn scan(
-    object: &ObjectMeta,
-    bytes: Bytes,
-    mut visit: impl FnMut(usize, ArchiveRow<'_>),
-) -> Result<usize> {
-    let memory = MemoryDisk::default();
-    memory.set_file(&object.file.path, Some(bytes))?;
-    let groups = object.directory(&memory)?;
-    for (nth, group) in groups.iter().enumerate() {
-        object.scan(&memory, group, "", None, |row| visit(nth, row))?;
-    }
-    Ok(groups.len())
-}
-
 pub(super) struct ArchiveExport {
     /// Holding the catalog keeps its files from being deleted.
     catalog: Arc<Catalog>,
@@ -84,8 +69,8 @@ pub(super) struct ArchiveExport {
     unsent: VecDeque<(Arc<ObjectMeta>, Arc<dyn BlobStore>)>,
     chunk_bytes: usize,
     chunks: u64,
-    /// The size and checksum of what has been sent of the current object.
-    sent: FileRef,
+    /// The size and checksum of what has been read of the current object, and what of that is unsent.
+    read: (FileRef, Bytes),
 }
 
 impl ArchiveExport {
@@ -95,9 +80,9 @@ impl ArchiveExport {
         chunk_bytes: usize,
     ) -> Self {
         let unsent = catalog.objects.iter().map(|it| (Arc::clone(it), Arc::clone(blobs))).collect();
-        let (begin, sent) = (Some(ChunkBody::Begin(None)), FileRef::default());
+        let (begin, read) = (Some(ChunkBody::Begin(None)), Default::default());
         let (blobs, dates) = (Arc::clone(blobs), Default::default());
-        Self { catalog, blobs, begin, dates, unsent, chunk_bytes, chunks: 0, sent }
+        Self { catalog, blobs, begin, dates, unsent, chunk_bytes, chunks: 0, read }
     }
 
     /// Leaves out the writes through `after`, unless that is 0: an import may yet be undone there.
@@ -141,10 +126,16 @@ impl ArchiveExport {
         let Some((object, blobs)) = self.unsent.front().cloned() else {
             return Ok(ChunkBody::End(self.catalog.mark, self.catalog.time));
         };
-        let bytes = object.file.read_next(&*blobs, &mut self.sent, self.chunk_bytes)?;
-        if self.sent.bytes == object.file.bytes {
+        let (seen, held) = &mut self.read;
+        if held.is_empty() {
+            let wanted =
+                if blobs.is_remote() { blobs.sequential_bytes() } else { self.chunk_bytes };
+            *held = object.file.read_next(&*blobs, seen, wanted)?;
+        }
+        let bytes = held.split_to(self.chunk_bytes.min(held.len()));
+        if seen.bytes == object.file.bytes && held.is_empty() {
             self.unsent.pop_front();
-            self.sent = FileRef::default();
+            self.read = Default::default();
         }
         Ok(ChunkBody::Of(object, bytes))
     }
@@ -158,12 +149,13 @@ fn cut(
     sizes: ArchiveSizes,
 ) -> Result<(Arc<ObjectMeta>, Arc<dyn BlobStore>)> {
     let mut later = WriteBuffer::default();
-    let bytes = object.file.read_next(blobs, &mut FileRef::default(), usize::MAX)?;
-    scan(object, bytes, |_, row| {
-        if row.position > after {
-            later.push(row);
-        }
-    })?;
+    for (group, bytes) in object.read_groups(blobs)? {
+        object.scan((&group, bytes), "", None, |row| {
+            if row.position > after {
+                later.push(row);
+            }
+        })?;
+    }
     let (rest, bytes) = ObjectWriter::in_memory(&later, sizes)?.expect("its last write is later");
     let memory = MemoryDisk::default();
     memory.set_file(&rest.file.path, Some(bytes))?;
@@ -188,7 +180,7 @@ pub(super) struct ArchiveRestore {
     pub(super) is_incremental: bool,
     pub(super) catalog: Catalog,
     arriving: Option<ArrivingObject>,
-    merges: BTreeMap<u8, RunMerge>,
+    merges: TierMerges,
 }
 
 struct ArrivingObject {
@@ -200,7 +192,7 @@ struct ArrivingObject {
 
 impl ArchiveRestore {
     pub(super) fn onto(catalog: Catalog, is_incremental: bool) -> Self {
-        Self { chunks: 1, is_incremental, catalog, arriving: None, merges: BTreeMap::new() }
+        Self { chunks: 1, is_incremental, catalog, arriving: None, merges: TierMerges::default() }
     }
 
     /// Takes a chunk other than the first or the last. Returns whether the catalog has reached a
@@ -219,7 +211,9 @@ impl ArchiveRestore {
             ChunkBody::Begin(_) | ChunkBody::End(..) => return Err(BadCheckpoint),
         };
         if has_advanced {
-            self.catalog.merge(blobs, sizes, &mut self.merges)?;
+            while let Some(merge) = self.merges.step(blobs, sizes, &self.catalog)? {
+                self.catalog.replace_runs(merge)?;
+            }
         }
         Ok(has_advanced)
     }
@@ -304,7 +298,7 @@ impl ArchiveRestore {
             reached < object.first_position && object.last_position <= object.saved.0.position
         };
         let (names, mut postings) = (&mut self.catalog.names, Vec::<GroupPosting>::new());
-        let groups = scan(object, bytes, |nth, row| {
+        let mut visit = |nth, row: ArchiveRow<'_>| {
             follows &= positions.contains(&row.position);
             let mut touched =
                 if row.removed { AttributeMask::REMOVAL } else { AttributeMask::NOTHING };
@@ -315,9 +309,19 @@ impl ArchiveRestore {
                 Some(last) => last.touched.add(touched),
                 None => postings.push(GroupPosting { key, group, touched }),
             }
-        });
-        let groups = groups.ok().filter(|groups| follows && *groups > 0).ok_or(BadCheckpoint)?;
-        object.groups.end = object.groups.start.plus(groups);
+        };
+        let groups = object.split(bytes).map_err(|_| BadCheckpoint)?;
+        // An import has no postings, so its rows need not be decoded.
+        let is_indexed =
+            |group: &RowGroupMeta| !object.is_imported() || group.most_position > Position::ZERO;
+        for (nth, (group, bytes)) in groups.iter().enumerate().filter(|(_, it)| is_indexed(&it.0)) {
+            let scanned = object.scan((group, bytes.clone()), "", None, |row| visit(nth, row));
+            scanned.map_err(|_| BadCheckpoint)?;
+        }
+        if !follows || groups.is_empty() {
+            return Err(BadCheckpoint);
+        }
+        object.groups.end = object.groups.start.plus(groups.len());
         Ok(postings)
     }
 }

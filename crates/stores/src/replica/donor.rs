@@ -14,7 +14,7 @@ use meridian_protocol::{BootId, Effect, Message, SeedMessage, SendTo};
 
 use super::job::{JobKind, StoreJob};
 use super::recipient::{WINDOW, grace};
-use crate::{Checkpoint, Chunk, Result, Store};
+use crate::{Checkpoint, Chunk, Result, Store, StoreError};
 
 /// Each transfer holds a window of chunks, and keeps old files from being deleted.
 pub(super) const MAX_TRANSFERS: usize = 3;
@@ -61,7 +61,8 @@ impl SeedTransfer {
 pub(super) struct Donor {
     last_id: CheckpointId,
     transfers: BTreeMap<TransferKey, SeedTransfer>,
-    is_reading: bool,
+    /// The checkpoints that a job has. Their transfers may have been dropped since.
+    reading: Vec<CheckpointId>,
 }
 
 /// The job of reading one more chunk.
@@ -73,13 +74,21 @@ pub(super) struct ChunkJob {
 
 pub(super) struct ChunkResult {
     id: CheckpointId,
-    /// `None` if the store has no checkpoint that is recent enough.
+    /// `None` if the store has no checkpoint that is recent enough, or cannot read it.
     chunk: Option<Chunk>,
     checkpoint: Option<Box<dyn Checkpoint>>,
 }
 
 impl ChunkJob {
     pub(super) fn run(self, store: &dyn Store) -> Result<ChunkResult> {
+        let id = self.id;
+        match self.read(store) {
+            Err(StoreError::Unreadable(_)) => Ok(ChunkResult { id, chunk: None, checkpoint: None }),
+            result => result,
+        }
+    }
+
+    fn read(self, store: &dyn Store) -> Result<ChunkResult> {
         let Self { id, request: SeedRequest { at_least, after, replay }, checkpoint } = self;
         let checkpoint = match (checkpoint, replay) {
             (None, None) => store.checkpoint_after(after)?,
@@ -98,7 +107,7 @@ impl ChunkJob {
 
 impl Donor {
     pub(super) fn new(boot: BootId) -> Self {
-        Self { last_id: (boot, 0), transfers: BTreeMap::new(), is_reading: false }
+        Self { last_id: (boot, 0), transfers: BTreeMap::new(), reading: Vec::new() }
     }
 
     /// `request` is `None` if this copy cannot start a transfer now.
@@ -160,19 +169,20 @@ impl Donor {
     }
 
     pub(super) fn job(&mut self) -> Option<StoreJob> {
-        if self.is_reading {
+        if self.reading.len() == MAX_TRANSFERS {
             return None;
         }
         let unfinished =
             self.transfers.values_mut().filter(|it| it.read < it.wanted && !it.is_all_read());
+        let unfinished = unfinished.filter(|it| !self.reading.contains(&it.id));
         let SeedTransfer { id, request, checkpoint, .. } = unfinished.min_by_key(|it| it.pulled)?;
-        self.is_reading = true;
+        self.reading.push(*id);
         let (id, request, checkpoint) = (*id, *request, checkpoint.take());
         Some(StoreJob(JobKind::ReadChunk(ChunkJob { id, request, checkpoint })))
     }
 
     pub(super) fn chunk_read(&mut self, read: ChunkResult, effects: &mut Vec<Effect>) {
-        self.is_reading = false;
+        self.reading.retain(|id| *id != read.id);
         let mut transfers = self.transfers.iter_mut();
         let found = transfers.find(|(_, it)| it.id == read.id);
         let Some((&name, transfer)) = found else { return };

@@ -14,7 +14,7 @@ use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{FeedBatch, Watermark};
 use meridian_protocol::{CorrelationId, Message};
 
-use super::donor::{ChunkJob, ChunkResult};
+use super::donor::{ChunkJob, ChunkResult, MAX_TRANSFERS};
 use super::queries::WaitingQuery;
 use super::recipient::RestoreProgress;
 use super::replayer::{ReplayJob, ReplayOutcome};
@@ -37,6 +37,8 @@ pub enum JobClass {
     /// Applies, imports, restores and replays.
     Apply,
     Save,
+    /// See [`Store::compact`].
+    Compact,
     /// Light gets, which transactions wait for, and events. No get waits for the disk here.
     Urgent,
     /// The gets that must wait for the disk, one to a job.
@@ -54,9 +56,10 @@ pub enum JobClass {
 }
 
 impl JobClass {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Apply,
         Self::Save,
+        Self::Compact,
         Self::Urgent,
         Self::Disk,
         Self::Query,
@@ -77,7 +80,8 @@ impl JobClass {
             Self::Query
             | Self::Costly(QueryBudget::Medium | QueryBudget::Unlimited)
             | Self::Digest => 2,
-            Self::Apply | Self::Save | Self::Costly(_) | Self::Checkpoint | Self::Spool => 1,
+            Self::Checkpoint => MAX_TRANSFERS,
+            Self::Apply | Self::Save | Self::Compact | Self::Costly(_) | Self::Spool => 1,
         }
     }
 }
@@ -94,6 +98,7 @@ pub(super) enum JobKind {
     },
     SetDisputed(bool),
     Save,
+    Compact,
     Answer {
         class: JobClass,
         requests: Vec<WaitingQuery>,
@@ -176,6 +181,9 @@ pub(super) enum JobOutcome {
         mark: Watermark,
         urgency: SaveUrgency,
     },
+    Compacted {
+        has_more: bool,
+    },
     /// With the gets that were deferred to [`JobClass::Disk`].
     Answered(JobClass, Vec<WaitingQuery>),
     AnsweredCostly(Arc<QueryMeter>),
@@ -212,6 +220,7 @@ impl StoreJob {
             | JobKind::Restore { .. }
             | JobKind::Replay(_) => JobClass::Apply,
             JobKind::Save => JobClass::Save,
+            JobKind::Compact => JobClass::Compact,
             JobKind::Answer { class, .. } => *class,
             JobKind::AnswerCostly { request, .. } => JobClass::Costly(request.budget),
             JobKind::Digest { .. } => JobClass::Digest,
@@ -266,6 +275,11 @@ impl StoreJob {
                 store.save()?;
                 JobOutcome::Saved { mark: store.saved(), urgency: store.save_urgency() }
             }
+            JobKind::Compact => match store.compact() {
+                // It is tried again after the next save.
+                Err(StoreError::Unreadable(_)) => JobOutcome::Compacted { has_more: false },
+                stepped => JobOutcome::Compacted { has_more: stepped? },
+            },
             JobKind::Answer { class, requests, usage } => {
                 let mut left = Vec::new();
                 replies = answer(store, (class, usage), requests, &mut left)?;
@@ -361,6 +375,7 @@ fn for_client(result: AnswerResult) -> Result<QueryResponse> {
     match result {
         Ok(answer) => Ok(Ok(answer)),
         Err(AnswerError::Query(error)) => Ok(Err(error)),
+        Err(AnswerError::Store(StoreError::Unreadable(_))) => Ok(Err(QueryError::Unavailable)),
         Err(AnswerError::Store(failure)) => Err(failure),
     }
 }

@@ -105,6 +105,8 @@ pub struct StoreReplica {
     /// Whether a job is in flight in [`JobClass::Apply`], and in [`JobClass::Save`].
     applying: bool,
     saving: bool,
+    compacting: bool,
+    wants_compaction: bool,
     held: bool,
     low_on_disk: bool,
     stranded_since: Option<Instant>,
@@ -232,6 +234,8 @@ impl StoreReplica {
             wanted: FoldNumber::ZERO,
             applying: false,
             saving: false,
+            compacting: false,
+            wants_compaction: false,
             held: false,
             low_on_disk: false,
             stranded_since: None,
@@ -299,6 +303,11 @@ impl StoreReplica {
             JobOutcome::DisputeSet => self.applying = false,
             JobOutcome::Saved { mark, urgency } => {
                 (self.saving, self.saved, self.urgency) = (false, mark, urgency);
+                self.wants_compaction = self.kind == StoreKind::Archive;
+            }
+            JobOutcome::Compacted { has_more } => {
+                self.compacting = false;
+                self.wants_compaction |= has_more;
             }
             JobOutcome::Answered(class, left) => self.queries.answered(now, class, left),
             JobOutcome::AnsweredCostly(meter) => self.queries.answered_costly(&meter),
@@ -457,7 +466,7 @@ impl StoreReplica {
         }
         self.queries.tick(now, self.applied.point(), &mut self.jobs, effects);
         self.expedite(effects);
-        self.jobs.extend(self.donor.job());
+        self.jobs.extend(std::iter::from_fn(|| self.donor.job()));
         let saved = if self.is_confirmed() { self.saved } else { Watermark::default() };
         if now >= self.report_at || saved != self.reported {
             (self.report_at, self.reported) = (now + REPORT_EVERY, saved);
@@ -552,6 +561,10 @@ impl StoreReplica {
         if !self.saving && (self.urgency >= SaveUrgency::Due || is_wanted) {
             self.saving = true;
             self.jobs.push(StoreJob(JobKind::Save));
+        }
+        if self.wants_compaction && !self.compacting && !self.is_stopped() {
+            (self.compacting, self.wants_compaction) = (true, false);
+            self.jobs.push(StoreJob(JobKind::Compact));
         }
     }
 

@@ -8,8 +8,9 @@
 //! - Each copy of a shard has a folder of its own, and nothing else writes there.
 //! - The highest *generation* is the live one. A corrupt generation is marked, and left as it is
 //!   for an operator to study or delete. The copy starts again in the next.
-//! - A server failure is [`StoreError::Unreachable`], which delays the copy but loses nothing. Only
-//!   a file that the server reports as missing or short counts as corruption, and only when it is
+//! - A server failure is [`StoreError::Unreachable`], which delays the copy but loses nothing.
+//!   A failed read is [`StoreError::Unreadable`], which fails only the work that needed it.
+//! - Only a file that the server reports as missing or short counts as corruption, and only when it is
 //!   asked for that file, by the boot that owns the copy. A listing may leave anything out.
 
 mod blob_store;
@@ -31,9 +32,9 @@ use self::blob_store::S3BlobStore;
 use crate::{BlobStore, StoreError, lock};
 
 /// A request that fails is retried this often, and for this long, before the copy starts again
-/// from its last save.
+/// from its last save. The library gives one request 30 s, so one that times out is retried once.
 const RETRIES: usize = 5;
-const RETRY_FOR: Duration = Duration::from_secs(10);
+const RETRY_FOR: Duration = Duration::from_secs(40);
 
 /// Started by the first archive to open, so its thread inherits an archive's low priority.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {

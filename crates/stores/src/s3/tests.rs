@@ -4,6 +4,7 @@ use std::sync::Mutex;
 
 use async_trait::async_trait;
 use futures_util::stream::{BoxStream, StreamExt};
+use meridian_model::query::{Query, QueryAnswer};
 use meridian_model::{LogTime, StoreKind, ValueRef};
 use object_store::memory::InMemory;
 use object_store::{
@@ -12,7 +13,7 @@ use object_store::{
 };
 
 use super::*;
-use crate::{MANIFEST, Store, Tuning, common, lock};
+use crate::{AnswerError, AnswerResult, MANIFEST, Store, Tuning, common, lock};
 
 #[derive(Debug, Default)]
 struct FaultyServer {
@@ -20,6 +21,10 @@ struct FaultyServer {
     /// Listings leave out the paths that contain this.
     unlisted: Mutex<Option<&'static str>>,
     deleted: Arc<Mutex<Vec<Path>>>,
+    /// It refuses to give the files whose paths contain this.
+    refused: Mutex<Option<&'static str>>,
+    /// The reads in flight, and how often one has begun with no other in flight.
+    reads: Mutex<(usize, usize)>,
 }
 
 impl fmt::Display for FaultyServer {
@@ -43,6 +48,17 @@ impl ObjectStore for FaultyServer {
     }
 
     async fn get_opts(&self, at: &Path, how: GetOptions) -> Result<GetResult> {
+        if !how.head && lock(&self.refused).is_some_and(|part| at.as_ref().contains(part)) {
+            let (path, source) = (at.to_string(), "it is in cold storage".into());
+            return Err(object_store::Error::PermissionDenied { path, source });
+        }
+        {
+            let (in_flight, round_trips) = &mut *lock(&self.reads);
+            *round_trips += usize::from(*in_flight == 0);
+            *in_flight += 1;
+        }
+        tokio::task::yield_now().await;
+        lock(&self.reads).0 -= 1;
         self.files.get_opts(at, how).await
     }
 
@@ -92,16 +108,21 @@ impl FaultyServer {
 }
 
 fn open(folder: &S3Folder) -> Arc<dyn Store> {
-    let spec = common::spec(StoreKind::Archive, Tuning::tiny());
+    open_tuned(folder, Tuning::tiny())
+}
+
+fn open_tuned(folder: &S3Folder, tuning: Tuning) -> Arc<dyn Store> {
+    let spec = common::spec(StoreKind::Archive, tuning);
     crate::open_archive(&spec, folder.open().unwrap()).unwrap()
 }
 
-/// Four saves merge postings, and fill a page of the manifest.
+/// The fourth save fills a page of the manifest, and the fifth commits a merge of postings.
 fn save(archive: &dyn Store, times: usize) -> Result<(), StoreError> {
     (0..times).try_for_each(|_| {
         let write = common::set("shipment/1", "weight", ValueRef::Integer(1));
         common::apply(archive, LogTime::ZERO, [vec![write]])?;
-        archive.save()
+        archive.save()?;
+        archive.compact().map(drop)
     })
 }
 
@@ -210,4 +231,61 @@ fn a_listing_that_leaves_files_out_loses_and_condemns_nothing() {
         *lock(&server.unlisted) = None;
         assert_intact(&server.folder(), 5);
     }
+}
+
+fn history_length(archive: &dyn Store, entity: &str) -> AnswerResult<usize> {
+    let query = Query::History { entity: entity.into(), after: None, limit: 100 };
+    match archive.answer(archive.applied().position, &query)? {
+        QueryAnswer::History { changes, .. } => Ok(changes.len()),
+        other => panic!("{other:?} does not answer a history"),
+    }
+}
+
+fn round_trips(server: &FaultyServer, work: impl FnOnce()) -> usize {
+    *lock(&server.reads) = (0, 0);
+    work();
+    lock(&server.reads).1
+}
+
+#[test]
+fn a_page_of_changes_from_a_hundred_objects_takes_three_round_trips() {
+    let server = Arc::<FaultyServer>::default();
+    let archive = open_tuned(&server.folder(), Tuning::default());
+    save(&*archive, 150).unwrap();
+    let page = || assert_eq!(history_length(&*archive, "shipment/1"), Ok(100));
+    assert_eq!(round_trips(&server, page), 3);
+}
+
+#[test]
+fn a_merge_of_four_hundred_blocks_takes_few_round_trips() {
+    let server = Arc::<FaultyServer>::default();
+    let archive = open_tuned(&server.folder(), Tuning::default());
+    for _ in 0..4 {
+        let write = |n| vec![common::set(&format!("shipment/{n}"), "a", ValueRef::Integer(n))];
+        common::apply(&*archive, LogTime::ZERO, (0..51_200).map(write)).unwrap();
+        archive.save().unwrap();
+    }
+    let round_trips = round_trips(&server, || while archive.compact().unwrap() {});
+    assert!((4..=24).contains(&round_trips), "{round_trips}");
+}
+
+#[test]
+fn an_object_that_the_server_refuses_fails_only_the_work_that_needs_it() {
+    let server = Arc::<FaultyServer>::default();
+    let archive = open(&server.folder());
+    let ancient = common::set("ancient", "weight", ValueRef::Integer(1));
+    common::apply(&*archive, LogTime::ZERO, [vec![ancient]]).unwrap();
+    archive.save().unwrap();
+    *lock(&server.refused) = Some("/0000000000000001-0000000000000001-");
+    save(&*archive, 9).unwrap();
+    let refused = history_length(&*archive, "ancient");
+    assert!(matches!(refused, Err(AnswerError::Store(StoreError::Unreadable(_)))), "{refused:?}");
+    assert_eq!(history_length(&*archive, "shipment/1"), Ok(9));
+    let scrub = || {
+        let mut files = 0..;
+        (archive.scrub(&mut |_| files.next().is_some()).is_ok(), files.start)
+    };
+    let (was_sound, files) = scrub();
+    *lock(&server.refused) = None;
+    assert_eq!((was_sound, scrub()), (false, (true, files)));
 }
