@@ -78,11 +78,11 @@ async function archive({ entity, at, state }) {
   const { items, isWhole } = await pages('v1/history', { entity, at }, 'changes');
   if (items.length === 0) return unasked('It has never been written.');
   const isImported = items[0].position === 1 && await wasImported(entity);
-  const changes = h('ol.changes', items.slice(-SHOWN_CHANGES).reverse().map(({ position, time, origin, set, remove }) =>
+  const changes = h('ol.changes', items.slice(-SHOWN_CHANGES).reverse().map(({ position, time, origin, set, remove, forgotten }) =>
     h('li',
       h('button.link', { 'data-entity': entity, 'data-at': position, title: 'See it as it was then' },
         exactly(position)),
-      h('span', [position === 1 && isImported && 'imported', remove && 'removed', ...Object.keys(set ?? {})].filter(Boolean).join(', ')),
+      h('span', [position === 1 && isImported && 'imported', forgotten && 'history through here is past the retention', remove && 'removed', ...Object.keys(set ?? {})].filter(Boolean).join(', ')),
       time && h('time', { datetime: time, title: time }, `${shortly(time)}, from ${origin}`))));
   if (!isWhole) return unasked(`Only its first ${counted(items.length, 'change')} were fetched`, changes);
 

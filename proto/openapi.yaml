@@ -714,6 +714,7 @@ components:
               position: {$ref: "#/components/schemas/Position", description: A read at it shows this change. An import is at 1.}
               time: {$ref: "#/components/schemas/Time"}
               origin: {type: [string, "null"], description: "The region that took it; `null` if `time` is."}
+              forgotten: {const: true, description: "This is no change. Any changes through its position are past the retention."}
               remove: {const: true, description: The entity was removed first.}
               set: {$ref: "#/components/schemas/Changes"}
         next_page: {type: [string, "null"]}

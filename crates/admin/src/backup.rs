@@ -14,7 +14,7 @@ use meridian_model::{Cluster, Date, LogId, Peer, Position, Region, Shard, StoreK
 use meridian_protocol::AdminCommand;
 use meridian_protocol::status::{LogCheck, StoreStatus};
 use meridian_server::backups::{ArchiveCopy, ChunkHeader, PULL_PATH, PullRequest, take_frame};
-use meridian_stores::backup::{BackupSummary, Location};
+use meridian_stores::backup::{BackupSummary, Location, replaces_history};
 use meridian_stores::{Store, StoreError, StoreSpec, Tuning};
 use tokio::task::spawn_blocking;
 
@@ -163,8 +163,13 @@ impl BackupRun<'_> {
                 received.extend_from_slice(&download.more().await?);
                 continue;
             };
-            let (store, bytes) = (Arc::clone(backup), data.len());
-            spawn_blocking(move || store.restore(&header.with(data))).await??;
+            let (store, bytes, chunk) = (Arc::clone(backup), data.len(), header.with(data));
+            ensure!(
+                !replaces_history(&chunk),
+                "it has forgotten writes that the backup lacks: keep that backup, use a new folder, \
+                 and back up more often than the retention"
+            );
+            spawn_blocking(move || store.restore(&chunk)).await??;
             (self.progress)(bytes);
             if header.last {
                 ensure!(backup.saved().position >= self.target, "it has gone back meanwhile");

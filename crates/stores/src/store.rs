@@ -5,6 +5,7 @@
 //! neither skips nor repeats an entry.
 
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use bytes::Bytes;
 use meridian_model::codec::DecodeError;
@@ -41,7 +42,9 @@ pub trait Store: Send + Sync {
 
     /// Does one short step of the work that saves have left, beside any other call. Returns whether
     /// there may be more. Only an archive is asked: the other stores' engine compacts by itself.
-    fn compact(&self) -> Result<bool> {
+    ///
+    /// It forgets the history that is older than `retention`, by the log's dates.
+    fn compact(&self, _retention: Option<Duration>) -> Result<bool> {
         Ok(false)
     }
 

@@ -53,12 +53,15 @@ class Change:
     """As in `Entry`. An import has none. Like `origin`, it follows from the position."""
     origin: str | None = field(default=None, compare=False)
     """The region that took it. A history gives none for a change with no time."""
+    forgotten: bool = False
+    """This is no change. Any changes through its position are past the retention."""
 
     @classmethod
     def parse(cls, entity: str, entry: Json, json: Json) -> Self:
         values = {name: decode(value) for name, value in json["set"].items()}
         removed, origin = json.get("remove", False), entry.get("origin")
-        return cls(entity, entry["position"], values, removed, parse_time(entry), origin)
+        time, forgotten = parse_time(entry), entry.get("forgotten", False)
+        return cls(entity, entry["position"], values, removed, time, origin, forgotten)
 
 
 @dataclass(frozen=True)

@@ -119,6 +119,8 @@ pub(super) fn history<'a>(changes: &'a [Change], cluster: &'a Cluster) -> impl S
         position: Position,
         time: Option<TimeJson>,
         origin: Option<&'a str>,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        forgotten: bool,
         #[serde(flatten)]
         write: T,
     }
@@ -131,6 +133,7 @@ pub(super) fn history<'a>(changes: &'a [Change], cluster: &'a Cluster) -> impl S
                 .origin
                 .map(|region| cluster.region_name(region))
                 .or(it.former_origin.as_deref()),
+            forgotten: it.forgotten,
             write: write(&it.write),
         })
     })

@@ -184,7 +184,7 @@ fn read_response(number: usize, it: &ProtoReader<'_>) -> Decoded<CallResponse> {
 message!(Error { code = 1, message = 2, retry_after = 3, kept = 4, look_after = 5 });
 // `Kept`.
 message!((oldest: Position = 1, newest: Position = 2));
-message!(Change { position = 1, write = 2, time = 3, origin = 4, former_origin = 5 });
+message!(Change { position = 1, write = 2, time = 3, origin = 4, former_origin = 5, forgotten = 6 });
 
 encoded_as! {
     // A code from a later release reads as `Unknown`, which assumes the least.

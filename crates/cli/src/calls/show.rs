@@ -26,6 +26,12 @@ pub(super) fn response(response: &CallResponse, cluster: &Cluster) -> String {
         Reply::History { position, changes, next_page } => {
             let end = end_of_page(changes.len(), *position, next_page.as_ref());
             let line = |it: &Change| {
+                if it.forgotten {
+                    return format!(
+                        "{:>15}  any changes through here are past the retention",
+                        it.position.0
+                    );
+                }
                 let origin = it.origin.map(|region| cluster.region_name(region));
                 let origin = origin.or(it.former_origin.as_deref()).unwrap_or("-");
                 format!("{} {}", merged(it.position, it.time, origin), write(&it.write))

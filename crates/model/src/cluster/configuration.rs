@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,9 @@ pub struct Configuration {
     /// The nodes that are not [`Membership::Member`]s.
     pub departures: BTreeMap<usize, Membership>,
     pub moves: Vec<Move>,
+    /// How long the archive keeps history; `None` for ever.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retention: Option<Duration>,
 }
 
 /// The default is that of a cluster file.

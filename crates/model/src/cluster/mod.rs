@@ -50,6 +50,7 @@ impl Cluster {
     pub fn new(file: ClusterFile) -> Result<Self, ClusterError> {
         check_shape(&file)?;
         let config = Configuration {
+            retention: None,
             version: Version::default(),
             hosts: Vec::new(),
             holders: vec![BTreeMap::new(); file.regions.len()],
@@ -81,6 +82,10 @@ impl Cluster {
     /// The configuration, as a fold, a message and a node's folder hold it.
     pub fn encode(&self) -> Bytes {
         serde_json::to_vec(&self.config).expect("a configuration is plain JSON").into()
+    }
+
+    pub fn retention(&self) -> Option<std::time::Duration> {
+        self.config.retention
     }
 
     pub fn configuration(&self) -> &Configuration {

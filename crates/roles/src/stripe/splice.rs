@@ -180,7 +180,17 @@ mod tests {
                 date: Trailing(date),
                 ..
             } = commit_batch.clone();
-            let expected = FeedBatch { after, through, parent, hash, time, import, date, entries };
+            let expected = FeedBatch {
+                after,
+                through,
+                parent,
+                hash,
+                time,
+                import,
+                date,
+                entries,
+                floor: Default::default(),
+            };
             assert_eq!(spliced, codec::encode(&expected));
         }
     }

@@ -17,9 +17,10 @@ use super::blob_store::{BlobStore, damaged};
 use super::date_index::DateIndex;
 use super::file::FileRef;
 use super::names::AttributeBits;
-use super::object::ObjectMeta;
+use super::object::{ObjectMeta, WritesChecksum};
 use super::object_writer::ObjectWriter;
 use super::postings::{GroupNumber, GroupPosting, PostingRun, RunHeader, RunMerge};
+use super::trim::Forgotten;
 use super::write_buffer::WriteBuffer;
 use crate::{Result, StoreError, Tuning};
 
@@ -64,6 +65,7 @@ pub(super) struct Catalog {
     /// Oldest first. Together they index each row group once, apart from those of the import.
     pub(super) runs: Vec<Arc<PostingRun>>,
     pub(super) dates: DateIndex,
+    pub(super) forgotten: Forgotten,
     pages: Vec<FileRef>,
     /// How many of the objects are listed in pages.
     paged: usize,
@@ -87,8 +89,9 @@ pub(super) struct ArchiveManifest {
     attributes: AttributeBits,
     /// The CRC of the other fields, in the binary encoding.
     checksum: u32,
-    /// Absent from version 6.
+    /// These two are absent from version 6.
     dates: Trailing<DateIndex>,
+    forgotten: Trailing<Forgotten>,
 }
 
 impl ArchiveManifest {
@@ -160,6 +163,7 @@ impl Catalog {
             names: manifest.attributes,
             runs: runs.collect::<Result<_, _>>()?,
             dates: manifest.dates.0.unwrap_or_default(),
+            forgotten: manifest.forgotten.0.unwrap_or_default(),
             pages: manifest.pages,
             paged: objects.len(),
             objects: [objects, manifest.objects].concat(),
@@ -197,6 +201,7 @@ impl Catalog {
             attributes: self.names.clone(),
             checksum: 0,
             dates: Trailing(Some(self.dates.clone())),
+            forgotten: Trailing(Some(self.forgotten)),
         };
         manifest.with_checksum();
         blobs.put(MANIFEST, json(&manifest).into())
@@ -243,9 +248,20 @@ impl Catalog {
         Ok(())
     }
 
-    /// The number of the next row group.
+    pub(super) fn replace_first_objects(&mut self, count: usize, with: &[Arc<ObjectMeta>]) {
+        self.objects.splice(..count, with.iter().cloned());
+        (self.pages, self.paged) = (Vec::new(), 0);
+    }
+
+    /// Of every write that it has ever had.
+    pub(super) fn checksum(&self) -> WritesChecksum {
+        self.forgotten.writes + self.objects.iter().map(|it| it.writes).sum::<WritesChecksum>()
+    }
+
+    /// The number of the next row group. A base may leave some unused, which its run still covers.
     pub(super) fn groups(&self) -> GroupNumber {
-        self.objects.last().map_or_else(GroupNumber::default, |object| object.groups.end)
+        let indexed = self.runs.last().map(|run| run.header.groups.end);
+        self.objects.last().map(|object| object.groups.end).max(indexed).unwrap_or_default()
     }
 
     /// The index of the object that has a row group.

@@ -1,15 +1,18 @@
-//! The archive's background work, in steps that no save waits for: merging runs of postings.
+//! The archive's background work, in steps that no save waits for: merging runs of postings, and
+//! trimming old history.
 //!
 //! A file is finished only under the writer's lock, and is in a published catalog before that is
 //! released. So no save takes it for an orphan. The next save commits it.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::time::Duration;
 
-use super::Archive;
 use super::blob_store::BlobStore;
 use super::catalog::{ArchiveSizes, Catalog};
 use super::postings::{FAN_IN, RunMerge};
+use super::trim::Trim;
+use super::{Archive, ArchiveWriter};
 use crate::{Result, lock};
 
 /// S3 takes a file in at most 10,000 parts.
@@ -53,24 +56,43 @@ impl TierMerges {
 #[derive(Default)]
 pub(super) struct Compaction {
     merges: TierMerges,
+    trim: Option<Trim>,
 }
 
 impl Compaction {
     /// Returns whether there may be more to do.
-    pub(super) fn step(&mut self, archive: &Archive) -> Result<bool> {
+    pub(super) fn step(&mut self, archive: &Archive, retention: Option<Duration>) -> Result<bool> {
         // Holding the catalog keeps its files from being deleted.
         let Some(catalog) = lock(&archive.live).current.clone() else { return Ok(false) };
-        let Some(merge) = self.merges.step(&*archive.blobs, archive.sizes, &catalog)? else {
-            return Ok(!self.merges.0.is_empty());
-        };
-        archive.amend(|catalog| catalog.replace_runs(merge)).map(|()| true)
+        if let Some(merge) = self.merges.step(&*archive.blobs, archive.sizes, &catalog)? {
+            return archive.amend(|catalog| catalog.replace_runs(merge)).map(|()| true);
+        }
+        match (&mut self.trim, retention) {
+            (Some(trim), _) => {
+                if Some(trim.retention) != retention || trim.step(archive, &catalog)? {
+                    self.trim = None;
+                    lock(&archive.writer).has_orphans = true;
+                    return Ok(true);
+                }
+            }
+            (None, Some(retention)) => self.trim = Trim::begin(archive, &catalog, retention)?,
+            (None, None) => {}
+        }
+        Ok(self.trim.is_some() || !self.merges.0.is_empty())
     }
 }
 
 impl Archive {
     /// Changes the catalog that queries read, and that the next save extends.
     pub(super) fn amend(&self, change: impl FnOnce(&mut Catalog) -> Result<()>) -> Result<()> {
-        let mut writer = lock(&self.writer);
+        self.amend_as(&mut lock(&self.writer), change)
+    }
+
+    pub(super) fn amend_as(
+        &self,
+        writer: &mut ArchiveWriter,
+        change: impl FnOnce(&mut Catalog) -> Result<()>,
+    ) -> Result<()> {
         let Some(mut catalog) = lock(&self.live).current.as_deref().cloned() else { return Ok(()) };
         change(&mut catalog)?;
         lock(&self.live).current = Some(writer.publish(catalog));

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::blob_store::{BlobStore, damaged};
 use super::file::FileRef;
 use super::postings;
-use crate::{AnswerResult, LOOKUP_WORK, QueryMeter, Result, StoreError};
+use crate::{LOOKUP_WORK, Result, StoreError};
 
 /// The work charged for each mark of a file that is read.
 const MARK_WORK: usize = 8;
@@ -79,13 +79,24 @@ impl DateIndex {
     pub(super) fn position_at(
         &self,
         blobs: &dyn BlobStore,
-        meter: &QueryMeter,
         date: Date,
-    ) -> AnswerResult<Option<Position>> {
-        let begun = &self.0[..self.0.partition_point(|it| it.first_date <= date)];
-        let Some(file) = begun.last() else { return Ok(None) };
-        meter.spend(LOOKUP_WORK + MARK_WORK * file.marks)?;
+    ) -> Result<Option<Position>> {
+        let Some(file) = self.file_at(date) else { return Ok(None) };
         Ok(position_among(&file.read(blobs)?, date))
+    }
+
+    /// What a query is charged for that.
+    pub(super) fn work_at(&self, date: Date) -> usize {
+        self.file_at(date).map_or(0, |file| LOOKUP_WORK + MARK_WORK * file.marks)
+    }
+
+    fn file_at(&self, date: Date) -> Option<&DateFile> {
+        self.0[..self.0.partition_point(|it| it.first_date <= date)].last()
+    }
+
+    /// Drops the files whose marks are all earlier than `position`.
+    pub(super) fn forget_before(&mut self, position: Position) {
+        self.0.retain(|file| file.last_position >= position);
     }
 
     /// The marks after `position` in the first file that has any.

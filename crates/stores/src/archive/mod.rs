@@ -1,4 +1,4 @@
-//! The archive: every write there has ever been, in Parquet objects that any tool can read.
+//! The archive: every write that is retained, in Parquet objects that any tool can read.
 //!
 //! ```text
 //! manifest.json        the saved watermark, and the live files
@@ -8,11 +8,11 @@
 //! index/*.dates        the position that the log had reached at each time
 //! ```
 //!
-//! - An object is immutable and never compacted, so those that the manifest lists hold each write
-//!   exactly once.
+//! - An object is immutable, and those that the manifest lists hold each write exactly once. Only a
+//!   [`trim`] replaces any.
 //! - Every file is durable before the manifest lists it, and no name is reused for other contents.
 //! - A file is deleted only when neither the manifest nor any reader here refers to it. For an
-//!   object, that means that its save failed, or that the whole copy is being replaced.
+//!   object, that means that its save failed, or that a trim or a seeding has replaced it.
 //! - Nothing is decoded before its checksum has been verified.
 
 #[cfg(feature = "s3")]
@@ -38,11 +38,13 @@ mod staging;
 #[cfg(test)]
 mod tests;
 mod transfer;
+mod trim;
 mod write_buffer;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
 
 pub use blob_store::{BlobStore, Upload};
 pub use catalog::MANIFEST;
@@ -53,7 +55,7 @@ use date_index::DateMark;
 pub(crate) use folder::LocalBlobStore;
 use meridian_model::query::{Query, QueryAnswer, QueryError};
 use meridian_model::{
-    Buckets, FoldNumber, Format, FormatRegistry, LogTime, Name, Position, RestoredHistory,
+    Buckets, Date, FoldNumber, Format, FormatRegistry, LogTime, Name, Position, RestoredHistory,
     StoreKind, Write, codec,
 };
 use meridian_protocol::records::{FeedBatch, Watermark};
@@ -115,6 +117,8 @@ struct ArchiveState {
     spares: SpareSegments,
     applied: Watermark,
     time: LogTime,
+    /// Of the last fold that has been applied since it was opened.
+    date: Date,
     /// The log time at which the last save began.
     save_began: LogTime,
     unsaved_bytes: usize,
@@ -272,7 +276,6 @@ impl Archive {
     ) -> Result<ArchiveRestore> {
         writer.staging = None;
         let saved = Arc::clone(&lock(&self.live).saved);
-        let own: WritesChecksum = saved.objects.iter().map(|object| object.writes).sum();
         match prefix {
             Some((position, _)) if position != saved.mark.position => {
                 Err(StoreError::BadCheckpoint)
@@ -281,7 +284,7 @@ impl Archive {
                 self.replace(writer, Catalog::default(), false)?;
                 Ok(ArchiveRestore::onto(Catalog::default(), prefix.is_some()))
             }
-            Some((_, checksum)) if checksum != own => Err(StoreError::Diverged),
+            Some((_, checksum)) if checksum != saved.checksum() => Err(StoreError::Diverged),
             Some(_) => Ok(ArchiveRestore::onto(Catalog::clone(&saved), true)),
         }
     }
@@ -331,7 +334,7 @@ impl Store for Archive {
             assert!(live.current.is_some(), "nothing is applied half way through a restore");
             live.applied = assert_follows(live.applied, first + nth, batch);
             live.time = live.time.max(batch.time);
-
+            live.date = batch.date.unwrap_or(live.date);
             if let Some(date) = batch.date.filter(|_| batch.through > batch.after) {
                 live.unsaved_dates.push((date, batch.through));
                 live.unsaved_bytes += size_of::<DateMark>();
@@ -389,8 +392,8 @@ impl Store for Archive {
         }
     }
 
-    fn compact(&self) -> Result<bool> {
-        lock(&self.compaction).step(self)
+    fn compact(&self, retention: Option<Duration>) -> Result<bool> {
+        lock(&self.compaction).step(self, retention)
     }
 
     fn answer_under(&self, meter: &QueryMeter, at: Position, query: &Query) -> AnswerResult {
@@ -402,12 +405,20 @@ impl Store for Archive {
         {
             return Ok(QueryAnswer::Position(Some(position)));
         }
+        let (oldest, newest) = (catalog.forgotten.through, live.applied.position);
         drop(live);
+        let gone = Err(QueryError::TooOld { oldest, newest }.into());
         let (blobs, regions) = (&Prefetcher::new(&*self.blobs), &self.spec.regions);
         let snapshot = ArchiveSnapshot { blobs, catalog, unsaved, regions, at, meter };
         match query {
+            _ if at < oldest => gone,
+            Query::Digest { floors, .. } if floors.changes_after < oldest => gone,
             Query::PositionAt(date) => {
-                snapshot.catalog.dates.position_at(blobs, meter, *date).map(QueryAnswer::Position)
+                meter.spend(snapshot.catalog.dates.work_at(*date))?;
+                match snapshot.catalog.dates.position_at(blobs, *date)? {
+                    None if oldest > Position::ZERO => gone,
+                    found => Ok(QueryAnswer::Position(found)),
+                }
             }
             Query::History { entity, after, limit } => snapshot.history(entity, *after, *limit),
             Query::Get(entities) => snapshot.get(entities),

@@ -179,6 +179,8 @@ pub(super) struct RunMerge {
 
 struct MergeInput {
     run: Arc<PostingRun>,
+    /// The postings of earlier row groups are left out.
+    from: GroupNumber,
     reader: ReadAhead,
     unread: Range<usize>,
     /// The rest of the current block.
@@ -193,14 +195,25 @@ impl RunMerge {
         tier: u8,
         block_len: usize,
     ) -> Result<Self> {
-        let groups = runs[0].header.groups.start..runs[runs.len() - 1].header.groups.end;
+        let first = runs.iter().map(|run| run.header.groups.start).min().expect("it has inputs");
+        let groups = first..runs[runs.len() - 1].header.groups.end;
         let sources = Vec::from_iter(runs.iter().map(|run| &run.header.file));
         let writer = RunWriter::new(blobs, groups, tier, &sources, block_len)?;
         let input = |run: &Arc<PostingRun>| {
-            let (reader, block) = Default::default();
-            MergeInput { unread: 0..run.fences.len(), run: Arc::clone(run), reader, block }
+            let (from, reader, block) = Default::default();
+            MergeInput { unread: 0..run.fences.len(), run: Arc::clone(run), from, reader, block }
         };
         Ok(Self { inputs: runs.iter().map(input).collect(), writer })
+    }
+
+    pub(super) fn with_last_input_from(mut self, from: GroupNumber) -> Self {
+        self.inputs.last_mut().expect("it has inputs").from = from;
+        self
+    }
+
+    pub(super) fn ends_with_one_of(&self, runs: &[Arc<PostingRun>]) -> bool {
+        let last = self.inputs.last().expect("it has inputs");
+        runs.iter().any(|run| Arc::ptr_eq(run, &last.run))
     }
 
     /// Where its inputs are among `runs`, if they still are.
@@ -216,12 +229,14 @@ impl RunMerge {
     pub(super) fn step(&mut self, blobs: &dyn BlobStore, postings: usize) -> Result<bool> {
         let read_bytes = blobs.sequential_bytes() / self.inputs.len();
         for _ in 0..postings {
-            for MergeInput { run, reader, unread, block } in &mut self.inputs {
-                if block.as_slice().is_empty()
+            for MergeInput { run, from, reader, unread, block } in &mut self.inputs {
+                while block.as_slice().is_empty()
                     && let Some(next) = unread.clone().next()
                 {
                     let part = (&run.header.file, run.range_of(next));
-                    *block = run.decode(next, &reader.read(blobs, part, read_bytes)?)?.into_iter();
+                    let mut postings = run.decode(next, &reader.read(blobs, part, read_bytes)?)?;
+                    postings.retain(|posting| posting.group >= *from);
+                    *block = postings.into_iter();
                     // Only now, so that a step can be tried again after a read has failed.
                     unread.start += 1;
                 }

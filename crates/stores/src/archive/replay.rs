@@ -112,6 +112,11 @@ impl Checkpoint for ReplayExport {
         let (number, after) = (self.chunks, std::mem::replace(&mut self.sent, through));
         self.chunks += 1;
         let (buckets, end) = (self.buckets, self.mark());
-        Ok(Piece { number, buckets, after, rows, through, time, end }.pack(last))
+        // A restored history has no log time, by which a store would come to drop its old versions.
+        let objects = &self.catalog.objects;
+        let restored = objects.partition_point(|it| it.saved.0.destination().is_some());
+        let restored = objects[..restored].last().map_or(Position::ZERO, |it| it.last_position);
+        let floor = self.catalog.forgotten.through.max(restored);
+        Ok(Piece { number, buckets, after, rows, through, time, floor, end }.pack(last))
     }
 }

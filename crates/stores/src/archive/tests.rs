@@ -32,7 +32,7 @@ fn set(entity: &str, attribute: &str, value: i64) -> Write {
 
 /// Does all the compaction that is due, applies one fold with a position for each write, and saves.
 fn save(archive: &Archive, writes: impl IntoIterator<Item = Write>) -> Result<(), StoreError> {
-    while archive.compact()? {}
+    while archive.compact(None)? {}
     common::apply(archive, LogTime::ZERO, writes.into_iter().map(|write| vec![write]))?;
     archive.save()
 }
@@ -46,7 +46,7 @@ fn history(entity: &str, after: Option<u64>, limit: u32) -> Query {
 }
 
 fn undated((position, write): (Position, Write)) -> Change {
-    Change { position, time: None, origin: None, former_origin: None, write }
+    Change { position, time: None, origin: None, former_origin: None, forgotten: false, write }
 }
 
 fn get(archive: &Archive, entity: &str, at: Position) -> EntityState {
@@ -486,7 +486,7 @@ fn a_long_merge_goes_in_steps_between_saves_and_a_restart_begins_it_again() {
         let before = runs(&archive);
         archive.save().unwrap();
         assert_eq!(runs(&archive), before + 1, "a save merges nothing");
-        if archive.compact().unwrap() && runs(&archive) > before {
+        if archive.compact(None).unwrap() && runs(&archive) > before {
             unfinished_steps += 1;
             if unfinished_steps == 15 {
                 archive = open(&disk).unwrap();

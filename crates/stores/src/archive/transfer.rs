@@ -24,6 +24,7 @@ use super::names::AttributeMask;
 use super::object::{ObjectMeta, RowGroupMeta, WritesChecksum};
 use super::object_writer::ObjectWriter;
 use super::postings::{GroupPosting, PostingHash};
+use super::trim::Forgotten;
 use super::write_buffer::WriteBuffer;
 use crate::StoreError::BadCheckpoint;
 use crate::{Checkpoint, Chunk, MemoryDisk, Result};
@@ -41,6 +42,8 @@ pub(super) enum ChunkBody {
     End(Watermark, LogTime),
     /// The next marks of the date index. Those through a watermark come before whatever reaches it.
     Dates(Vec<DateMark>),
+    /// Comes before the objects of a base.
+    Forgotten(Forgotten),
 }
 
 impl ChunkBody {
@@ -63,7 +66,8 @@ pub(super) struct ArchiveExport {
     /// Holding the catalog keeps its files from being deleted.
     catalog: Arc<Catalog>,
     blobs: Arc<dyn BlobStore>,
-    begin: Option<ChunkBody>,
+    /// The unsent chunks that come before any object.
+    begin: VecDeque<ChunkBody>,
     /// The marks that have been read and not sent, and the position of the last that was read.
     dates: (VecDeque<DateMark>, Position),
     unsent: VecDeque<(Arc<ObjectMeta>, Arc<dyn BlobStore>)>,
@@ -80,17 +84,26 @@ impl ArchiveExport {
         chunk_bytes: usize,
     ) -> Self {
         let unsent = catalog.objects.iter().map(|it| (Arc::clone(it), Arc::clone(blobs))).collect();
-        let (begin, read) = (Some(ChunkBody::Begin(None)), Default::default());
+        let mut begin = VecDeque::from([ChunkBody::Begin(None)]);
+        let (forgotten, read) = (catalog.forgotten, Default::default());
+        begin
+            .extend((forgotten != Forgotten::default()).then_some(ChunkBody::Forgotten(forgotten)));
         let (blobs, dates) = (Arc::clone(blobs), Default::default());
         Self { catalog, blobs, begin, dates, unsent, chunk_bytes, chunks: 0, read }
     }
 
     /// Leaves out the writes through `after`, unless that is 0: an import may yet be undone there.
+    /// Nor if the changes just after it are forgotten: the recipient must then take the base.
     pub(super) fn after(mut self, after: Position, sizes: ArchiveSizes) -> Result<Self> {
-        let mut skipped = WritesChecksum::default();
-        while after > Position::ZERO
-            && let Some((object, blobs)) =
-                self.unsent.pop_front_if(|(object, _)| object.first_position <= after)
+        if after == Position::ZERO {
+            self.begin[0] = ChunkBody::Begin(Some(Default::default()));
+        }
+        if after == Position::ZERO || after < self.catalog.forgotten.through {
+            return Ok(self);
+        }
+        let mut skipped = self.catalog.forgotten.writes;
+        while let Some((object, blobs)) =
+            self.unsent.pop_front_if(|(object, _)| object.first_position <= after)
         {
             skipped += object.writes;
             if object.last_position > after {
@@ -99,7 +112,7 @@ impl ArchiveExport {
                 self.unsent.push_front(rest);
             }
         }
-        let begin = Some(ChunkBody::Begin(Some((after, skipped))));
+        let begin = [ChunkBody::Begin(Some((after, skipped)))].into();
         Ok(Self { begin, dates: (VecDeque::new(), after), ..self })
     }
 
@@ -116,7 +129,7 @@ impl ArchiveExport {
     }
 
     fn next_piece(&mut self) -> Result<ChunkBody> {
-        if let Some(begin) = self.begin.take() {
+        if let Some(begin) = self.begin.pop_front() {
             return Ok(begin);
         }
         let dates = self.next_dates()?;
@@ -208,18 +221,25 @@ impl ArchiveRestore {
                 self.receive(blobs, sizes, Arc::unwrap_or_clone(object), &piece)?
             }
             ChunkBody::Dates(marks) => self.receive_dates(blobs, sizes, marks).map(|()| false)?,
-            ChunkBody::Begin(_) | ChunkBody::End(..) => return Err(BadCheckpoint),
+            ChunkBody::Forgotten(forgotten) if self.catalog.mark.position == Position::ZERO => {
+                (self.catalog.forgotten, self.chunks) = (forgotten, self.chunks + 1);
+                false
+            }
+            ChunkBody::Begin(_) | ChunkBody::End(..) | ChunkBody::Forgotten(_) => {
+                return Err(BadCheckpoint);
+            }
         };
         if has_advanced {
             while let Some(merge) = self.merges.step(blobs, sizes, &self.catalog)? {
                 self.catalog.replace_runs(merge)?;
             }
         }
-        Ok(has_advanced)
+        // A part of a base is the state at no position.
+        Ok(has_advanced && self.catalog.mark.position >= self.catalog.forgotten.through)
     }
 
     pub(super) fn end(mut self, mark: Watermark, time: LogTime) -> Result<Catalog> {
-        if self.arriving.is_some() {
+        if self.arriving.is_some() || mark.position < self.catalog.forgotten.through {
             return Err(BadCheckpoint);
         }
         self.advance(mark, time).map(|()| self.catalog)

@@ -220,6 +220,11 @@ impl WriteBuffer {
         SpareSegments(spares)
     }
 
+    /// What a row group's size is counted in.
+    pub(super) fn text_bytes(&self) -> usize {
+        self.0.iter().map(|segment| segment.text.len()).sum()
+    }
+
     pub(super) fn writes(&self) -> usize {
         self.0.iter().map(|segment| segment.ends.len()).sum()
     }

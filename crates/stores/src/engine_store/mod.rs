@@ -152,13 +152,9 @@ impl StoreHeader {
     ) {
         self.mark = assert_follows(self.mark, fold, batch);
         self.time = self.time.max(batch.time);
-        // Only the archive keeps a restored history. A stream is given none of it, and the others
-        // replay it with no log time, which would never let them drop a version.
-        if let Some(restore) = batch.restore() {
-            self.floor = restore.history.through;
-        } else if (fold, batch.time) == (FoldNumber::ZERO, LogTime::ZERO) {
-            self.floor = self.floor.max(batch.after);
-        }
+        // Only a stream applies a restore, and it is given none of that history.
+        let restored = batch.restore().map_or(Position::ZERO, |restore| restore.history.through);
+        self.floor = self.floor.max(batch.floor).max(restored);
         self.versions.advance(self.time, batch.through, tuning.retention, held);
         self.removals.advance(self.time, batch.through, tuning.removals, None);
     }
@@ -267,6 +263,9 @@ impl<S: Schema> EngineStore<S> {
         let (tuning, horizon) = (&self.spec.tuning, writer.header.horizon());
         let held = lock(&self.progress).held;
         let held = held.filter(|_| schema.can_hold_horizon());
+        // A replay's floor may be ahead of it.
+        let horizon =
+            Horizon { oldest: horizon.oldest.min(writer.header.mark.position), ..horizon };
         for (batch, nth) in batches.iter().zip(0..) {
             writer.header.advance(first + nth, batch, tuning, held);
             schema.apply(batch, horizon)?;

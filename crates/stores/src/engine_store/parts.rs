@@ -29,7 +29,8 @@ pub(super) fn split(batch: &FeedBatch, bytes: usize) -> Vec<FeedBatch> {
         ..FeedBatch::default()
     };
     let (mut parts, mut sum) = (Vec::new(), 0);
-    let mut part = FeedBatch { parent, import: batch.import.clone(), ..empty(after) };
+    let mut part =
+        FeedBatch { parent, floor: batch.floor, import: batch.import.clone(), ..empty(after) };
     for entry in &batch.entries {
         if let Some(end) = part.entries.last().map(|last| last.position).filter(|_| sum >= bytes) {
             parts.push(FeedBatch { through: end, ..std::mem::replace(&mut part, empty(end)) });

@@ -39,6 +39,8 @@ pub(crate) struct Piece {
     pub(crate) through: Position,
     /// The log had reached `through` by then.
     pub(crate) time: LogTime,
+    /// See [`FeedBatch::floor`].
+    pub(crate) floor: Position,
     /// Where the last piece ends.
     pub(crate) end: Watermark,
 }
@@ -65,6 +67,7 @@ impl Piece {
         let is_sound = number == chunk.number
             && [after, through, end.position].is_sorted()
             && (!chunk.last || through == end.position)
+            && piece.floor <= end.position
             && end.destination().is_none()
             && rows.is_sorted_by(|one, next| (one.0, &one.1.entity) < (next.0, &next.1.entity))
             && rows.iter().all(fits);
@@ -76,6 +79,8 @@ impl Piece {
 pub struct Replay {
     sources: Vec<Source>,
     staging: Arc<dyn BlobStore>,
+    /// The highest of any piece.
+    floor: Position,
 }
 
 /// What one archive has given.
@@ -108,7 +113,7 @@ impl Replay {
     /// kept in `staging` until all of it has come.
     pub fn new(parts: &[Buckets], staging: Arc<dyn BlobStore>) -> Self {
         let sources = parts.iter().enumerate().map(|(nth, part)| Source::new(nth, *part));
-        Self { sources: sources.collect(), staging }
+        Self { sources: sources.collect(), staging, floor: Position::ZERO }
     }
 
     /// The part whose next chunk it needs.
@@ -134,7 +139,14 @@ impl Replay {
         let ends = self.sources.iter().map(|source| source.end);
         let end = ends.min_by_key(|end| (end.position, end.fold)).expect("a store has buckets");
         let (after, hash) = (store.applied().position, Watermark::midway(through, end).hash);
-        let empty = FeedBatch { after: through, through, hash, time, ..FeedBatch::default() };
+        let empty = FeedBatch {
+            after: through,
+            through,
+            hash,
+            time,
+            floor: self.floor,
+            ..FeedBatch::default()
+        };
         let entries = self.entries(after, through);
         store.apply(FoldNumber::ZERO, &[FeedBatch { after, entries, ..empty.clone() }])?;
         if has_ended {
@@ -167,6 +179,7 @@ impl Replay {
         } else if applied == Position::ZERO {
             source.import.push(&*self.staging, &piece.rows)?;
         }
+        self.floor = self.floor.max(piece.floor);
         (source.chunks, source.has_ended) = (piece.number + 1, chunk.last);
         (source.through, source.time, source.end) = (piece.through, piece.time, piece.end);
         Ok(())

@@ -49,6 +49,7 @@ pub(super) fn decode(record: &Bytes, kind: StoreKind) -> Option<FeedBatch> {
         import,
         date,
         entries,
+        floor: Position::ZERO,
     })
 }
 

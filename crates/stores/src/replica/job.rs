@@ -98,7 +98,8 @@ pub(super) enum JobKind {
     },
     SetDisputed(bool),
     Save,
-    Compact,
+    /// With the retention.
+    Compact(Option<std::time::Duration>),
     Answer {
         class: JobClass,
         requests: Vec<WaitingQuery>,
@@ -220,7 +221,7 @@ impl StoreJob {
             | JobKind::Restore { .. }
             | JobKind::Replay(_) => JobClass::Apply,
             JobKind::Save => JobClass::Save,
-            JobKind::Compact => JobClass::Compact,
+            JobKind::Compact(_) => JobClass::Compact,
             JobKind::Answer { class, .. } => *class,
             JobKind::AnswerCostly { request, .. } => JobClass::Costly(request.budget),
             JobKind::Digest { .. } => JobClass::Digest,
@@ -275,7 +276,7 @@ impl StoreJob {
                 store.save()?;
                 JobOutcome::Saved { mark: store.saved(), urgency: store.save_urgency() }
             }
-            JobKind::Compact => match store.compact() {
+            JobKind::Compact(retention) => match store.compact(retention) {
                 // It is tried again after the next save.
                 Err(StoreError::Unreadable(_)) => JobOutcome::Compacted { has_more: false },
                 stepped => JobOutcome::Compacted { has_more: stepped? },

@@ -107,6 +107,7 @@ pub struct StoreReplica {
     saving: bool,
     compacting: bool,
     wants_compaction: bool,
+    retention: Option<Duration>,
     held: bool,
     low_on_disk: bool,
     stranded_since: Option<Instant>,
@@ -236,6 +237,7 @@ impl StoreReplica {
             saving: false,
             compacting: false,
             wants_compaction: false,
+            retention: cluster.retention(),
             held: false,
             low_on_disk: false,
             stranded_since: None,
@@ -564,7 +566,7 @@ impl StoreReplica {
         }
         if self.wants_compaction && !self.compacting && !self.is_stopped() {
             (self.compacting, self.wants_compaction) = (true, false);
-            self.jobs.push(StoreJob(JobKind::Compact));
+            self.jobs.push(StoreJob(JobKind::Compact(self.retention)));
         }
     }
 
@@ -641,6 +643,7 @@ impl Role for StoreReplica {
             Input::Admin(AdminCommand::Save(fold)) => self.want_saved(fold),
             Input::LowOnDisk(low_on_disk) => self.low_on_disk = low_on_disk,
             Input::Configured(cluster) => {
+                self.retention = cluster.retention();
                 self.siblings = cluster.siblings(self.me);
                 self.archives = replayer::archives_of(&cluster, self.me);
                 self.replayer.iter_mut().for_each(|it| it.set_donors(&self.archives));

@@ -122,7 +122,7 @@ fn save(archive: &dyn Store, times: usize) -> Result<(), StoreError> {
         let write = common::set("shipment/1", "weight", ValueRef::Integer(1));
         common::apply(archive, LogTime::ZERO, [vec![write]])?;
         archive.save()?;
-        archive.compact().map(drop)
+        archive.compact(None).map(drop)
     })
 }
 
@@ -265,7 +265,7 @@ fn a_merge_of_four_hundred_blocks_takes_few_round_trips() {
         common::apply(&*archive, LogTime::ZERO, (0..51_200).map(write)).unwrap();
         archive.save().unwrap();
     }
-    let round_trips = round_trips(&server, || while archive.compact().unwrap() {});
+    let round_trips = round_trips(&server, || while archive.compact(None).unwrap() {});
     assert!((4..=24).contains(&round_trips), "{round_trips}");
 }
 

@@ -221,7 +221,16 @@ impl ReplicaWorld {
         let (time, import) = (LogTime::from_micros(self.now.as_micros()), import.map(Into::into));
         let parent = self.feed.hash;
         let hash = LogHash { value: codec::fingerprint(&(parent, &entries)), ..LogHash::default() };
-        let batch = FeedBatch { after, through, parent, hash, time, import, date: None, entries };
+        let batch = FeedBatch {
+            after,
+            through,
+            parent,
+            hash,
+            time,
+            import,
+            entries,
+            ..FeedBatch::default()
+        };
         self.feed.records.push(codec::encode(&batch));
         (self.feed.position, self.feed.hash) = (through, hash);
     }

@@ -43,7 +43,7 @@ impl OracleState {
             let nth = self.entries.binary_search_by_key(&position, |entry| entry.position);
             let entry = nth.ok().map(|nth| &self.entries[nth]);
             let (time, origin) = (entry.and_then(|it| it.time), entry.map(|it| it.origin));
-            Change { position, time, origin, former_origin: None, write }
+            Change { position, time, origin, former_origin: None, forgotten: false, write }
         };
         self.history(key, at).iter().cloned().map(change).collect()
     }

@@ -45,7 +45,7 @@ impl Store for CostlyStore<'_> {
         saved() -> Watermark;
         save_urgency() -> SaveUrgency;
         save() -> Result<(), StoreError>;
-        compact() -> Result<bool, StoreError>;
+        compact(retention: Option<std::time::Duration>) -> Result<bool, StoreError>;
         checkpoint() -> Result<Option<Box<dyn Checkpoint>>, StoreError>;
         checkpoint_after(after: Position) -> Result<Option<Box<dyn Checkpoint>>, StoreError>;
         replay_after(after: Position, buckets: Buckets)

@@ -7,6 +7,7 @@
 mod tests;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +45,7 @@ pub enum Change {
     Advance(Peer),
     /// Ends a role's move, and gives the role back to its old host, which still has its folder.
     Abandon(Peer),
+    SetRetention(Option<Duration>),
 }
 
 impl Change {
@@ -99,6 +101,10 @@ impl Cluster {
                 self.present(node)?;
                 self.config.departures.remove(&node);
                 self.config.moves.retain(|it| it.from != node || it.has_begun());
+                Ok(())
+            }
+            Change::SetRetention(age) => {
+                self.config.retention = age;
                 Ok(())
             }
             Change::Remove(node) => self.remove(node),

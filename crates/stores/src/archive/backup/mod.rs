@@ -29,7 +29,8 @@ use super::columns::{ArchiveRow, ColumnChunks};
 use super::date_index::{DateIndex, DateMark};
 use super::file::FileRef;
 use super::object::ObjectMeta;
-use crate::QueryMeter;
+use super::transfer::ChunkBody;
+use crate::Chunk;
 
 /// A complete backup, opened for reading. All of its files are there, with the right sizes.
 pub struct Backup {
@@ -41,12 +42,18 @@ struct SavedShard {
     location: Location,
     blobs: Arc<dyn BlobStore>,
     buckets: Buckets,
-    /// The position that it is saved through.
+    /// The first position whose state it has, and the one that it is saved through.
+    start: Position,
     end: Position,
     objects: Vec<Arc<ObjectMeta>>,
     dates: DateIndex,
     /// Whether an archive can keep these objects as they are.
     is_readable_in_place: bool,
+}
+
+/// Whether a donor that sends this chunk would replace all that its recipient has.
+pub fn replaces_history(chunk: &Chunk) -> bool {
+    chunk.number == 0 && matches!(ChunkBody::unpack(chunk), Ok(ChunkBody::Begin(None)))
 }
 
 impl Backup {
@@ -66,6 +73,11 @@ impl Backup {
     /// The size of its objects.
     pub fn bytes(&self) -> u64 {
         self.shards.iter().flat_map(|it| &it.objects).map(|object| object.file.bytes).sum()
+    }
+
+    /// The cluster had forgotten the history before this position when it was first backed up.
+    fn start(&self) -> Position {
+        self.shards.iter().map(|shard| shard.start).max().unwrap_or_default()
     }
 
     /// The last position that any shard has.
@@ -92,6 +104,8 @@ impl Backup {
     pub fn history(&self, through: Position) -> Result<RestoredHistory> {
         let BackupSummary { cluster, log, position, .. } = self.summary;
         ensure!(through <= position, "the backup ends at position {position}, before {through}");
+        let start = self.start();
+        ensure!(through >= start, "the backup starts at position {start}, after {through}");
         ensure!(through > Position::ZERO, "there is nothing to restore: position 0 is empty");
         Ok(RestoredHistory { source: codec::fingerprint(&(cluster, log)), through })
     }
@@ -101,7 +115,7 @@ impl Backup {
         let end = self.summary.time.context("this backup has no times: name a position")?;
         ensure!(date <= end, "the backup ends at {end}, before {date}");
         let SavedShard { blobs, dates, .. } = &self.shards[0];
-        let found = dates.position_at(&**blobs, &QueryMeter::default(), date)?;
+        let found = dates.position_at(&**blobs, date)?;
         let found = found.with_context(|| format!("the backup has no entry as early as {date}"))?;
         Ok(found.min(self.summary.position))
     }
@@ -119,13 +133,23 @@ impl Backup {
 impl SavedShard {
     fn open(location: &Location, buckets: Buckets, summary: &BackupSummary) -> Result<Self> {
         let blobs = location.reader();
-        let Catalog { mark, objects, dates, .. } = Catalog::load(&*blobs, &blobs.list("")?)?;
+        let Catalog { mark, objects, dates, forgotten, .. } =
+            Catalog::load(&*blobs, &blobs.list("")?)?;
         let (end, is_empty) = (mark.position, summary.position == Position::ZERO);
         ensure!(is_empty || mark.hash.log == summary.log, "it is from another cluster");
         ensure!(end >= summary.position, "it ends at position {end}, before the backup does");
         ensure!(objects.iter().all(|it| buckets.holds(&it.first_entity)), "it is another shard");
         let location = location.clone();
-        Ok(Self { location, blobs, buckets, end, objects, dates, is_readable_in_place: true })
+        Ok(Self {
+            location,
+            blobs,
+            buckets,
+            start: forgotten.through,
+            end,
+            objects,
+            dates,
+            is_readable_in_place: true,
+        })
     }
 
     fn files(&self) -> crate::Result<Vec<FileRef>> {

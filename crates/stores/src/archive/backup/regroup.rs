@@ -16,6 +16,7 @@ use crate::archive::columns::ColumnChunks;
 use crate::archive::object::ObjectMeta;
 use crate::archive::object_writer::ObjectWriter;
 use crate::archive::transfer::ChunkBody;
+use crate::archive::trim::Forgotten;
 use crate::archive::write_buffer::{SpareSegments, WriteBuffer};
 use crate::{Chunk, Tuning};
 
@@ -34,6 +35,10 @@ impl Backup {
         let sources = self.shards.iter().filter(|it| it.buckets.overlaps(buckets)).collect();
         let mut out = Regrouping { sources, buckets, through, tuning, send, chunks: 0 };
         out.send(&ChunkBody::Begin(None))?;
+        out.send(&ChunkBody::Forgotten(Forgotten {
+            through: self.start(),
+            ..Forgotten::default()
+        }))?;
         out.send_import()?;
         let mut sent = Position::ZERO;
         while sent < through {

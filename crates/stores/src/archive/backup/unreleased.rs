@@ -119,6 +119,7 @@ fn open_shard(location: &Location, buckets: Buckets) -> Result<SavedShard> {
         location: location.clone(),
         blobs,
         buckets,
+        start: Position::ZERO,
         end: manifest.saved.position,
         objects: objects.into_iter().chain(manifest.objects).map(convert).collect(),
         dates: Default::default(),

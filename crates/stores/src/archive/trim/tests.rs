@@ -1,0 +1,252 @@
+//! An archive that forgets, beside a twin that keeps everything.
+
+use std::collections::BTreeMap;
+
+use meridian_model::query::{DigestFloors, Query, QueryAnswer, QueryError, VerifyId};
+use meridian_model::{Buckets, FoldNumber, StoreKind, ValueRef, Write};
+use meridian_protocol::records::FeedBatch;
+use rand::{RngExt, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+
+use super::*;
+use crate::{AnswerResult, Medium, MemoryDisk, Replay, Store, Tuning, common};
+
+const ENTITIES: u64 = 60;
+/// Each fold takes a second, and has this many entries.
+const FOLD_ENTRIES: u64 = 30;
+const RETENTION: Duration = Duration::from_secs(5);
+
+fn key(number: u64) -> String {
+    format!("shipment/{number:02}")
+}
+
+fn open(kind: StoreKind, disk: &MemoryDisk) -> Arc<dyn Store> {
+    crate::open(&common::spec(kind, Tuning::tiny()), Medium::Memory(disk)).unwrap()
+}
+
+fn date(fold: u64) -> Date {
+    Date::ZERO + Duration::from_secs(fold)
+}
+
+struct Twins {
+    rng: Pcg64Mcg,
+    disk: MemoryDisk,
+    trimmed: Arc<dyn Store>,
+    whole: Arc<dyn Store>,
+}
+
+impl Twins {
+    fn new(seed: u64) -> Self {
+        let disk = MemoryDisk::default();
+        let [trimmed, whole] =
+            [&disk, &MemoryDisk::default()].map(|it| open(StoreKind::Archive, it));
+        let imported =
+            (0..ENTITIES).step_by(3).map(|it| common::set(&key(it), "born", ValueRef::Integer(1)));
+        let imported = BTreeMap::from_iter(imported.map(|write| (write.entity, write.changes)));
+        [&trimmed, &whole].iter().for_each(|it| it.import(&imported, &0.into()).unwrap());
+        Self { rng: Pcg64Mcg::seed_from_u64(seed), disk, trimmed, whole }
+    }
+
+    /// Applies and saves one fold.
+    fn advance(&mut self) {
+        let (rng, mark) = (&mut self.rng, self.whole.applied());
+        let (fold, after) = (mark.fold.next(), mark.position);
+        let entry = |nth| {
+            // Some entities are written far more seldom than others.
+            let entity = rng.random_range(0..ENTITIES).min(rng.random_range(0..ENTITIES));
+            let change = |name| {
+                let value = rng.random_bool(0.8).then(|| ValueRef::Integer(rng.random_range(0..3)));
+                rng.random_bool(0.4).then_some((name, value))
+            };
+            let changes = ["status", "carrier", "weight"].into_iter().filter_map(change).collect();
+            let write =
+                Write { entity: key(entity).into(), removed: rng.random_bool(0.1), changes };
+            common::entry(after + nth, vec![write])
+        };
+        let (entries, through) = ((1..=FOLD_ENTRIES).map(entry).collect(), after + FOLD_ENTRIES);
+        let batch = [FeedBatch {
+            after,
+            through,
+            date: Some(date(fold.0)),
+            entries,
+            ..FeedBatch::default()
+        }];
+        for store in [&self.trimmed, &self.whole] {
+            store.apply(fold, &batch).unwrap();
+            store.save().unwrap();
+        }
+    }
+
+    fn run(&mut self, folds: usize) {
+        for _ in 0..folds {
+            while self.trimmed.compact(Some(RETENTION)).unwrap() {}
+            self.advance();
+        }
+    }
+}
+
+fn floor(store: &dyn Store) -> Position {
+    match store.answer(Position::ZERO, &common::get_all("any")) {
+        Err(crate::AnswerError::Query(QueryError::TooOld { oldest, .. })) => oldest,
+        other => other.map(|_| Position::ZERO).unwrap(),
+    }
+}
+
+/// It covers every tombstone, and the changes after `changes_after`.
+fn digest(store: &dyn Store, changes_after: Position) -> AnswerResult {
+    let floors = DigestFloors { changes_after, removals_after: Position::ZERO };
+    store.answer(store.applied().position, &Query::Digest { verify_id: VerifyId(0), floors })
+}
+
+#[track_caller]
+fn assert_agrees_from_its_floor(trimmed: &dyn Store, whole: &dyn Store) {
+    let (oldest, newest) = (floor(trimmed), whole.applied().position);
+    assert_eq!(digest(trimmed, oldest), Ok(digest(whole, oldest).unwrap()));
+    let gone = Err(QueryError::TooOld { oldest, newest }.into());
+    for entity in (0..ENTITIES).map(key) {
+        let get = common::get_all(&entity);
+        let history =
+            |after| Query::History { entity: entity.as_str().into(), after, limit: 9_999 };
+        for (at, query) in [(oldest, &get), (newest, &get), (newest, &history(Some(oldest)))] {
+            assert_eq!(trimmed.answer(at, query), whole.answer(at, query));
+        }
+        if oldest > Position::ZERO {
+            assert_eq!(trimmed.answer(oldest.previous(), &get), gone);
+            let Ok(QueryAnswer::History { mut changes, more }) =
+                trimmed.answer(newest, &history(None))
+            else {
+                panic!("it has no history")
+            };
+            let first = changes.remove(0);
+            assert_eq!((first.forgotten, first.position), (true, oldest));
+            assert_eq!(
+                Ok(QueryAnswer::History { changes, more }),
+                whole.answer(newest, &history(Some(oldest)))
+            );
+        }
+    }
+    for query in (1..=whole.applied().fold.0).map(date).map(Query::PositionAt) {
+        let (found, right) = (trimmed.answer(newest, &query), whole.answer(newest, &query));
+        let is_gone = matches!(right, Ok(QueryAnswer::Position(it)) if it < Some(oldest));
+        assert!(found == right || (is_gone && found == gone), "{found:?} for {right:?}");
+    }
+}
+
+#[test]
+fn what_is_kept_is_exact_however_trims_meet_saves_and_restarts() {
+    for seed in 0..6 {
+        let mut twins = Twins::new(seed);
+        for fold in 1..=60_u64 {
+            twins.advance();
+            for _ in 0..twins.rng.random_range(0..200) {
+                twins.trimmed.compact(Some(RETENTION)).unwrap();
+            }
+            if twins.rng.random_bool(0.1) {
+                twins.trimmed = open(StoreKind::Archive, &twins.disk);
+            }
+            assert!(
+                floor(&*twins.trimmed).0 <= FOLD_ENTRIES * fold.saturating_sub(RETENTION.as_secs())
+            );
+            if fold % 6 == 0 {
+                assert_agrees_from_its_floor(&*twins.trimmed, &*twins.whole);
+            }
+        }
+        assert!(floor(&*twins.trimmed).0 > FOLD_ENTRIES * 30, "seed {seed}");
+    }
+}
+
+#[test]
+fn overwrites_leave_the_disk_level() {
+    let mut twins = Twins::new(0);
+    let mut most_bytes = |folds| {
+        let sizes = (0..folds).map(|_| {
+            twins.run(1);
+            twins.disk.files().values().map(|file| file.len()).sum::<usize>()
+        });
+        sizes.max().unwrap()
+    };
+    let (early, late) = (most_bytes(100), most_bytes(900));
+    assert!(late < early * 5 / 4, "{early} bytes grew to {late}");
+}
+
+#[test]
+fn a_crash_at_any_step_of_a_trim_loses_nothing_that_is_kept() {
+    let mut twins = Twins::new(1);
+    (0..12).for_each(|_| twins.advance());
+    for steps in 0.. {
+        let disk = twins.disk.copy();
+        let (store, mark) = (open(StoreKind::Archive, &disk), twins.whole.applied());
+        let (after, through) = (mark.position, mark.position);
+        let idle = FeedBatch { after, through, date: Some(date(13)), ..FeedBatch::default() };
+        store.apply(FoldNumber(13), &[idle]).unwrap();
+        disk.fail_after(steps);
+        let trim = || {
+            while store.compact(Some(RETENTION))? {}
+            store.save()
+        };
+        let has_ended = trim().is_ok();
+        disk.repair();
+        let reopened = open(StoreKind::Archive, &disk);
+        assert_agrees_from_its_floor(&*reopened, &*twins.whole);
+        if has_ended {
+            return assert_eq!(floor(&*reopened), Position(8 * FOLD_ENTRIES));
+        }
+    }
+}
+
+#[test]
+fn a_trim_is_given_up_if_the_retention_is_lifted_before_it_ends() {
+    let mut twins = Twins::new(2);
+    (0..12).for_each(|_| twins.advance());
+    (0..10).for_each(|_| assert!(twins.trimmed.compact(Some(RETENTION)).unwrap()));
+    while twins.trimmed.compact(None).unwrap() {}
+    assert_eq!(floor(&*twins.trimmed), Position::ZERO);
+}
+
+#[test]
+fn a_store_that_is_replayed_from_a_base_has_the_same_versions_tombstones_and_order() {
+    let mut twins = Twins::new(3);
+    twins.run(40);
+    let oldest = floor(&*twins.trimmed);
+    for kind in [StoreKind::Kv, StoreKind::Index] {
+        let [from_base, from_all] = [&twins.trimmed, &twins.whole].map(|archive| {
+            let store = open(kind, &MemoryDisk::default());
+            let mut replay = Replay::new(&[Buckets::ALL], Arc::new(MemoryDisk::default()));
+            let mut chunks = archive.replay_after(Position::ZERO, Buckets::ALL).unwrap().unwrap();
+            while !replay.take(&*store, &chunks.next_chunk().unwrap()).unwrap() {}
+            store
+        });
+        let newest = from_all.applied().position;
+        assert_eq!(digest(&*from_base, newest), Ok(digest(&*from_all, newest).unwrap()));
+        let earlier = from_base.answer(oldest.previous(), &Query::digest(oldest));
+        assert_eq!(earlier, Err(QueryError::TooOld { oldest, newest }.into()));
+    }
+}
+
+#[test]
+fn a_sibling_is_seeded_whether_it_stopped_before_the_base_ends_or_after() {
+    for missed_folds in [1, 30] {
+        let (mut twins, sibling) =
+            (Twins::new(4), open(StoreKind::Archive, &MemoryDisk::default()));
+        twins.run(20);
+        common::restore(&*sibling, &mut *twins.whole.checkpoint().unwrap().unwrap());
+        twins.run(missed_folds);
+        let lacking = twins.trimmed.checkpoint_after(sibling.saved().position);
+        common::restore(&*sibling, &mut *lacking.unwrap().unwrap());
+        assert_eq!(floor(&*sibling) > Position::ZERO, missed_folds == 30);
+        assert_agrees_from_its_floor(&*sibling, &*twins.whole);
+    }
+}
+
+#[test]
+fn a_sibling_that_crashes_while_it_is_seeded_never_serves_part_of_a_base() {
+    let (mut twins, disk) = (Twins::new(5), MemoryDisk::default());
+    twins.run(30);
+    let sibling = open(StoreKind::Archive, &disk);
+    let mut chunks = twins.trimmed.checkpoint_after(Position::ZERO).unwrap().unwrap();
+    while sibling.saved() != chunks.mark() {
+        sibling.restore(&chunks.next_chunk().unwrap()).unwrap();
+        let saved = open(StoreKind::Archive, &disk.copy()).saved().position;
+        assert!(saved == Position::ZERO || saved >= floor(&*twins.trimmed));
+    }
+}
