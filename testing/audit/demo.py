@@ -75,7 +75,7 @@ class Demo(Cluster):
         """A digest of each whole object of each archive."""
         digests = {}
         for node in self.machines():
-            for path in (self.folder / node).glob("archive-*/objects/**/*.parquet"):
+            for path in (self.folder / node).glob("archive-*/objects/**/[0-9]*.parquet"):
                 with contextlib.suppress(FileNotFoundError):
                     if (data := path.read_bytes())[4:].endswith(b"PAR1"):
                         digests[self.name_of(path)] = hashlib.sha1(data).hexdigest()

@@ -14,6 +14,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import duckdb
 import pytest
 
 from harness import BINARY, eventually
@@ -235,6 +236,20 @@ def folder(tmp_path: Path) -> Iterator[Path]:
 def test_a_bare_node_opens_whole(folder: Path) -> None:
     with Site(BINARY, unpack("bare", folder)) as site:
         Comparison(site).run()
+
+
+def test_a_reader_of_only_the_top_of_the_archive_fails_and_misses_nothing(folder: Path) -> None:
+    def count(pattern: str) -> int:
+        return duckdb.sql(f"FROM '{folder}/bare/archive-0/objects/{pattern}'").shape[0]
+
+    unpack("bare", folder)
+    before = count("*.parquet")
+    with Site(BINARY, folder) as site:
+        site.start()
+        site.until_healthy()
+    with pytest.raises(duckdb.Error, match="read-the-subfolders-too"):
+        count("*.parquet")
+    assert count("**/[0-9]*.parquet") >= before > 0
 
 
 def test_a_secured_cluster_that_was_stopped_opens_whole_from_copies(folder: Path) -> None:

@@ -196,6 +196,7 @@ fn writes_of<'a>(batch: &'a FeedBatch, regions: &'a [Name]) -> impl Iterator<Ite
 
 fn is_in_a_folder(path: &str) -> bool {
     path.split_once('/').is_some_and(|(folder, _)| FOLDERS.contains(&folder))
+        && path != object::NOTICE
 }
 
 pub(crate) fn describe_format(formats: &mut impl FormatRegistry) {
@@ -233,6 +234,12 @@ impl Archive {
         }
         let live = ArchiveState::new(writer.publish(Catalog::load(&*blobs, &files)?), true);
         writer.remove_all_orphans(&*blobs)?;
+        let oldest = live.saved.objects.first().map(|object| &object.file.path);
+        if oldest.is_some_and(|path| !path.contains(object::SUBFOLDER))
+            && !files.contains_key(object::NOTICE)
+        {
+            blobs.put(object::NOTICE, object::NOTICE_TEXT.into())?;
+        }
         let (writer, live, keeps_up) = (writer.into(), live.into(), Arc::default());
         Ok(Self {
             blobs,

@@ -22,6 +22,11 @@ use crate::{MemoryDisk, Result};
 pub(super) const FOLDER: &str = "objects";
 /// Begins the name of each folder in there. It sorts after the objects of version 6, which had none.
 pub(super) const SUBFOLDER: &str = "part-";
+/// A file that is no Parquet, kept beside any such objects. A reader of `objects/*.parquet` then fails,
+/// instead of missing the later writes. Readers of whole folders skip a name that begins with `_`.
+pub(super) const NOTICE: &str = "objects/_read-the-subfolders-too.parquet";
+pub(super) const NOTICE_TEXT: &str =
+    "Later writes are in subfolders. Read objects/**/[0-9]*.parquet.\n";
 
 /// A sum of the hashes of some writes, which does not depend on how they are divided into objects.
 pub(super) type WritesChecksum = Wrapping<u64>;
