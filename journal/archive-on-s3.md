@@ -28,3 +28,20 @@ copy starts in the next numbered generation.
 **Build time.** S3 and PostgreSQL together added 79 crates, and 229 of a debug build's 1,377 CPU-seconds, on a busy
 machine. Support for Unicode host names was over a quarter of that, and is pinned out; about 160 are left. Neither
 crate is a dependency of the stores or the simulator.
+
+## Round trips
+
+An independent review added 25 ms to each request. A shard then fell behind at 20,000 writes a second, and a page of 100 changes took 352 requests in series, and 9.4 s. One refused object closed the whole copy.
+
+| change | by itself, in reads that wait for each other |
+|---|---|
+| A merge reads ahead, four times as much each time. | 400 blocks take at most 24, and took 400. |
+| A history fetches its postings, its directories and its row groups together. | 100 objects take 3. |
+| Merges are jobs of their own. | A save reads no postings. |
+
+A history fetches only about as much as its budget allows. A hot entity has its whole page in the first row group, and a fixed hundred would waste megabytes on it. But a page from large objects then starts again
+under each of three budgets, for nine round trips. A cache of directories would save a third of those, and was not built.
+
+`testing/interop/measure_archive.py BINARY s3 60` ran once, with the debug build, on a machine with over three runnable threads for each core. The writers reached only 29,400 writes a second of the 50,000 asked for.
+The archive was never more than 1,182 entries behind, with at most 362,000 unsaved. Pages took 1.1 to 1.7 s, through a Python proxy that opens a connection for each request.
+So neither 50,000 writes a second nor 500 ms has been shown.

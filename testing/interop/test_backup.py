@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import shutil
 import signal
 import subprocess
 import tarfile
@@ -293,3 +294,41 @@ def test_the_procedures_in_the_manual(tmp_path: Path) -> None:
     with Cluster.alone(tmp_path / "fourth") as new:
         run(migrating, new, POSITION=str(expected["position"]))
         assert call(new, "read", entities=KEYS)["entities"] == expected["read"]
+
+
+def test_a_backup_goes_on_from_another_copy_when_its_donor_fails(tmp_path: Path) -> None:
+    def cut_short(request: Any, forward: Callable[[], Any]) -> Any:
+        status, headers, body = forward()
+        if request.path == "/admin/archive/pull":
+            cuts.append(len(body))
+            body = body[:-10]
+        return status, headers, body
+
+    cuts: list[int] = []
+    with Cluster.demo(tmp_path / "old") as old:
+        changer(old, "east", [])()
+        [donor, *_] = (it["api"] for it in old.nodes.values() if "archive/0" in it["roles"])
+        with Proxy(donor, cut_short) as proxy:
+            file = tmp_path / "cluster.toml"
+            file.write_text(old.file.read_text().replace(donor, proxy.address))
+            assert "error" not in meridian("backup", "--cluster", file, "--to", tmp_path / "backup")
+        assert cuts
+        with Cluster.alone(tmp_path / "new") as new:
+            new.run("restore", "--from", tmp_path / "backup")
+            assert answers(new) == answers(old)
+
+
+def test_a_backup_is_not_extended_by_a_cluster_that_has_lost_its_writes(
+    backed_up: tuple[Cluster, Path], tmp_path: Path
+) -> None:
+    old, backup = backed_up
+    old.kill()
+    shutil.copytree(old.dir, tmp_path / "earlier")
+    lost = call(old.start(), "write", entity=KEYS[0], set={"n": 1})["position"]
+    old.run("backup", "--to", backup)
+    old.kill()
+    shutil.rmtree(old.dir)
+    (tmp_path / "earlier").rename(old.dir)
+    call(old.start(), "write", entity=KEYS[0], set={"n": 2})
+    assert "has lost" in refusal("backup", "--cluster", old.file, "--to", backup)
+    assert meridian("backup", "--check", backup)["position"] == lost

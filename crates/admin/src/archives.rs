@@ -20,6 +20,11 @@ pub(crate) async fn for_shards<T>(
     stream::iter(shards).map(&named).buffer_unordered(SHARDS_AT_ONCE).try_collect().await
 }
 
+/// The copies of a shard of the archive, in every region.
+pub(crate) fn copies_of(cluster: &Cluster, shard: Shard) -> impl Iterator<Item = Peer> {
+    cluster.regions().flat_map(move |region| cluster.copies(region, StoreKind::Archive, shard))
+}
+
 /// The node that runs a role.
 pub(crate) fn host_of(cluster: &Cluster, peer: Peer) -> Result<HttpEndpoint<'_>> {
     let host = cluster.host(peer).with_context(|| format!("the cluster file lacks {peer}"))?;

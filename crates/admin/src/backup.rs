@@ -18,7 +18,7 @@ use meridian_stores::backup::{BackupSummary, Location, replaces_history};
 use meridian_stores::{Store, StoreError, StoreSpec, Tuning};
 use tokio::task::spawn_blocking;
 
-use crate::archives::{for_shards, host_of};
+use crate::archives::{copies_of, for_shards, host_of};
 use crate::http::Download;
 use crate::{ClusterStatus, POLL, send_command};
 
@@ -27,6 +27,13 @@ const SILENCE: Duration = Duration::from_secs(15);
 /// The backup fails once no copy of a shard has sent anything for this long.
 const PATIENCE: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "it has forgotten writes that the backup lacks: keep that backup, use a new folder, and back up \
+     more often than the retention"
+)]
+struct ForgottenByDonor;
 
 struct BackupRun<'a> {
     cluster: &'a Arc<Cluster>,
@@ -110,6 +117,12 @@ impl BackupRun<'_> {
             if backup.saved().position > before.position {
                 advanced.set(Instant::now());
             }
+            // Each copy forgets at its own pace, so all are asked.
+            if error.is::<ForgottenByDonor>()
+                && tried.get() >= copies_of(self.cluster, shard).count()
+            {
+                return Err(error);
+            }
             match error.downcast_ref() {
                 Some(StoreError::Diverged) => bail!(
                     "{place} has writes that the cluster has lost, as when it is put back to older \
@@ -125,8 +138,7 @@ impl BackupRun<'_> {
     /// Chooses the next copy in turn that has the target, and waits until it has saved that.
     async fn donor(&self, shard: Shard, after: Position, tried: &Cell<usize>) -> Result<Peer> {
         let (cluster, wanted) = (self.cluster, self.target.max(after));
-        let copies = cluster.regions().flat_map(|it| cluster.copies(it, StoreKind::Archive, shard));
-        let hosts = Vec::from_iter(copies.filter_map(|copy| cluster.host(copy)));
+        let hosts = Vec::from_iter(copies_of(cluster, shard).filter_map(|copy| cluster.host(copy)));
         let is_fit = |store: &StoreStatus| {
             store.log_check == LogCheck::Confirmed
                 && store.applied.hash.log == self.log
@@ -164,11 +176,7 @@ impl BackupRun<'_> {
                 continue;
             };
             let (store, bytes, chunk) = (Arc::clone(backup), data.len(), header.with(data));
-            ensure!(
-                !replaces_history(&chunk),
-                "it has forgotten writes that the backup lacks: keep that backup, use a new folder, \
-                 and back up more often than the retention"
-            );
+            ensure!(!replaces_history(&chunk), ForgottenByDonor);
             spawn_blocking(move || store.restore(&chunk)).await??;
             (self.progress)(bytes);
             if header.last {

@@ -24,7 +24,7 @@ use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
-use crate::archives::{for_shards, host_of};
+use crate::archives::{copies_of, for_shards, host_of};
 use crate::http::{self, AdminConnection};
 use crate::{ClusterStatus, POLL, send_command, wait_for};
 
@@ -117,7 +117,7 @@ async fn stage(
         let tuning = Tuning { chunk_bytes: STAGE_BYTES, ..Tuning::default() };
         backup.send(wanted, &tuning, &mut |chunk| Ok(sender.blocking_send(chunk)?))
     });
-    let copies = cluster.regions().flat_map(|it| cluster.copies(it, StoreKind::Archive, shard));
+    let copies = copies_of(cluster, shard);
     let mut copies = Vec::from_iter(copies.map(|peer| (peer, AdminConnection::default())));
     while let Some(chunk) = chunks.recv().await {
         let send = async |(peer, mut connection): (Peer, AdminConnection)| {

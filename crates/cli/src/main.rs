@@ -15,6 +15,7 @@ mod node;
 mod output;
 mod rebuild;
 mod restore;
+mod retention;
 mod secrets;
 mod start;
 mod status;
@@ -79,6 +80,9 @@ enum CliCommand {
     /// Add, remove or replace a machine of a running cluster.
     #[command(subcommand)]
     Node(node::NodeCommand),
+    /// Say how long history is kept.
+    #[command(subcommand)]
+    Retention(retention::RetentionCommand),
     /// Rebuild a destroyed region from the other two.
     Rebuild(rebuild::RebuildArgs),
     /// Say that a restarted region's disks are intact, so that it need not wait for every region.
@@ -127,6 +131,7 @@ fn run(Cli { context, command }: Cli) -> Exit {
         CliCommand::Backup(args) => context::block_on(backup::run(&context, args)),
         CliCommand::Restore(args) => restore::run(&context, args),
         CliCommand::Node(command) => context::block_on(node::run(&context, command)),
+        CliCommand::Retention(command) => context::block_on(retention::run(&context, command)),
         CliCommand::Rebuild(args) => context::block_on(rebuild::run(&context, args)),
         CliCommand::Vouch(args) => context::block_on(vouch::run(&context, args)),
         #[cfg(feature = "lab")]

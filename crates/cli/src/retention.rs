@@ -1,0 +1,74 @@
+//! `meridian retention`: how long the archive keeps history.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::Result;
+use meridian_model::Cluster;
+use meridian_model::cluster::Change;
+use serde_json::json;
+
+use crate::context::{Exit, GlobalArgs};
+
+#[derive(clap::Subcommand)]
+pub(crate) enum RetentionCommand {
+    /// Delete history, for good, once it is this old. The present state and its versions stay.
+    Set {
+        /// Such as 90d or 12h; or forever, which is the default
+        age: Age,
+    },
+    /// Show the retention.
+    Show,
+}
+
+/// `None` is for ever.
+#[derive(Clone, Copy)]
+pub(crate) struct Age(Option<Duration>);
+
+impl FromStr for Age {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        if text == "forever" {
+            return Ok(Self(None));
+        }
+        if text.split(|it: char| !it.is_alphabetic()).any(|unit| unit.eq_ignore_ascii_case("m")) {
+            return Err("`m` could be minutes or months: write `min` or `months`".into());
+        }
+        match humantime::parse_duration(text) {
+            Ok(Duration::ZERO) => {
+                Err("an age cannot be 0; to delete nothing, say `forever`".into())
+            }
+            parsed => parsed.map(|age| Self(Some(age))).map_err(|why| why.to_string()),
+        }
+    }
+}
+
+pub(crate) async fn run(context: &GlobalArgs, command: RetentionCommand) -> Result<Exit> {
+    let draft = |cluster: &Cluster| match command {
+        RetentionCommand::Set { age: Age(age) } if cluster.retention() != age => {
+            Ok(vec![Change::SetRetention(age)])
+        }
+        _ => Ok(Vec::new()),
+    };
+    let retention = meridian_admin::amend(&context.load_cluster()?, draft).await?.retention();
+    let text = match retention.map(humantime::format_duration) {
+        Some(age) => format!("History is kept for {age}, and then deleted."),
+        None => "History is kept for ever.".to_owned(),
+    };
+    context.print(&json!({"retention_s": retention.map(|age| age.as_secs())}), &text);
+    Ok(Exit::Success)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_age_that_could_be_misread_is_refused() {
+        let seconds = |text: &str| text.parse().ok().map(|Age(age)| age.map(|it| it.as_secs()));
+        assert_eq!(["90d", "6min"].map(seconds), [Some(Some(90 * 86_400)), Some(Some(360))]);
+        assert_eq!(seconds("forever"), Some(None));
+        assert_eq!(["6m", "6M", "90", "0", "0d", "", "never"].map(seconds), [None; 7]);
+    }
+}

@@ -1,0 +1,42 @@
+# Backing up, and restoring
+
+## The problem
+
+An independent review copied each node's folder a second apart, as disk snapshots would, and the restored cluster served nothing, three times of three. There was no other way to back up,
+and no way to change a cluster's stripes or attributes.
+
+## What was chosen
+
+Only the chosen design was built, so the other options were weighed by reading and have no numbers.
+
+| question | options | chosen, and why |
+|---|---|---|
+| What is a backup? | Every store's files; the state at one position; or a copy of the archive. | The archive. It has every position, and seeding already copies it incrementally, from changing donors, with a checksum of the common past. |
+| How is it pulled? | As a peer; by chunk numbers over HTTP; or as one streamed response. | One response. The command needs only a token, and the node keeps no lease. TCP is the window. |
+| Who reads it at a restore? | Every store, from a shared place; or the command. | The command. Otherwise a store that lost its disk would need the backup again, for as long as the entry was in the log. |
+| What comes first? | The log's entry, or the data. | The data, staged where no manifest lists it. A flipped bit is then found while the cluster is still empty. |
+| How do other stores fill? | From the command; or from the archive. | A store that meets the entry acts as if the log had been trimmed there, so seeding and replay do the rest. |
+| How does the log begin after it? | A setting in the cluster file; a new command; or an import's recipe. | A recipe. No record gains a field, and a cluster that is already running can be restored into. |
+| Other shards | Hold one object of each old shard; or read a range of positions from all. | A range, which halves when it outgrows its memory. An object may be decoded several times, but memory does not grow with the number of shards. |
+
+## Wrong guesses
+
+- *The new log can go on at P + 1.* The old cluster used P + 1 too. A transaction that read there carries no bookmark over HTTP, and would have committed stale. So the entry takes its position from the log's date.
+- *A new cluster's positions are past the old one's anyway.* Not if it was founded before the old one's last election. A test does that.
+- *A read from before P can be checked again by the store.* It may be from a branch that the old cluster had itself lost, and the backup does not know those. All such transactions expire.
+- *Hits keep their order.* Only if the index has as many shards, since they come shard by shard.
+
+## Speed
+
+`testing/interop/measure_archive.py BINARY restore` measures it, on a lone node. **These runs say little:** they are of the debug build, on a machine with two to three runnable threads for each core.
+
+| entities | backup's size | backup | restore |
+|---|---|---|---|
+| 2 million, generated, 12 attributes | 366 MiB | 9.6 s, 106 MiB | 68 s, 373 MiB with the node in the same process; 46 s of CPU |
+| 1 million, the same | 183 MiB | 2.4 s, 80 MiB | 47 s, 114 MiB |
+| 1 million, written, 4 attributes | 78 MiB | 3.5 s, 80 MiB | 20 s, 80 MiB |
+
+Between the first row and the others, a recipient stopped decoding imported objects, which have no postings, and a donor began to read for several recipients at once.
+
+A restore of ten million entities in a minute has not been shown, and one shard probably misses it. In the first run its three stages came one after another: 24 s to stage the objects, 27 s for the
+stores to spool the import, and 15 s to load it. Next to try: let a replay feed `Store::import` with no spool, and stage with no sync for each 512 KiB.

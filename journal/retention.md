@@ -1,0 +1,31 @@
+# Forgetting old history
+
+## The problem
+
+The archive grew for ever: 300,000 overwrites of 10,000 rows added 7 MiB, and the default plan filled its disks in 15 minutes of the stated load. A replay's time grew with it.
+
+## What was chosen
+
+Only the chosen design was built.
+
+| question | options | chosen, and why |
+|---|---|---|
+| What is a base? | One state, sorted by key, with a version on each cell; or the old objects without their overwritten cells. | The second, as in Kafka's log compaction. The first needs imports with versions in three stores, and a second path through lookups, digests, seeding and backup. |
+| Does every copy cut at one position? | An entry names each base; or each copy goes by the retention. | Each copy. Their objects end at different positions anyway. The checksum of what was dropped is kept, so copies and backups still compare their whole past. |
+| When? | Daily; or by size. | Once a quarter of the bytes have expired, or after a day. A day alone would never level a disk that fills in an hour. |
+| Which cells live? | Ask the postings; merge all objects at once; or take a range of keys at a time. | Ranges. Postings hold hashes, and a collision would delete a live cell. A merge would hold a row group of each of thousands of objects. |
+| What does a history say? | `too_old`; or what is left, behind a marker. | A marker. A history's first page names no position, so an error would refuse every history. |
+
+**The order of hits was the trap.** An index orders entities by their first searchable write. Copies that were replayed from different bases would order them differently, and a search that changed copies
+between pages would skip or repeat hits. So a base keeps each attribute's first write, with a blank value. It keeps every attribute's, and not only the indexed ones', so that a restore may index others.
+
+**Tombstones stay,** since an index never frees a removed entity's place either. So a replayed store needs no new horizon for removals. The price is that keys never leave.
+
+## What it gives
+
+In a unit test with five folds' retention, the largest size over folds 101 to 1,000 is within a quarter of that over the first hundred.
+`testing/interop/measure_archive.py BINARY retention` is the hour-long run on a real node. It has not been run for an hour.
+
+## Not done
+
+With no retention there is no base, so a replay still reads all of history. The simulator sets no retention.
