@@ -69,9 +69,7 @@ fn a_pending_transaction_does_not_outlive_the_write_that_its_bookmark_covers() {
     replay(240_920_768);
 }
 
-// Known issue: far-elections.
 #[test]
-#[should_panic(expected = "stalled past")]
 fn a_write_is_acked_in_time_when_many_links_break_between_distant_regions() {
     replay(750_900_599);
 }
