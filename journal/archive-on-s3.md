@@ -39,6 +39,8 @@ An independent review added 25 ms to each request. A shard then fell behind at 2
 | A history fetches its postings, its directories and its row groups together. | 100 objects take 3. |
 | Merges are jobs of their own. | A save reads no postings. |
 
+With all three, the review's own load of 20,000 writes a second left the save at most 14 s behind, over 200 s. Ten changes in ten objects took 0.19 s.
+
 A history fetches only about as much as its budget allows. A hot entity has its whole page in the first row group, and a fixed hundred would waste megabytes on it. But a page from large objects then starts again
 under each of three budgets, for nine round trips. A cache of directories would save a third of those, and was not built.
 

@@ -24,7 +24,9 @@ between pages would skip or repeat hits. So a base keeps each attribute's first 
 ## What it gives
 
 In a unit test with five folds' retention, the largest size over folds 101 to 1,000 is within a quarter of that over the first hundred.
-`testing/interop/measure_archive.py BINARY retention` is the hour-long run on a real node. It has not been run for an hour.
+`testing/interop/measure_archive.py BINARY retention` overwrites 10,000 entities 2,000 times a second in all, with a minute's retention. It has been run for 15 minutes, and not for its hour.
+From the second minute on the archive stayed between 13 and 22 MiB, though it took in 9 MiB a minute. The key-value store reached 106 MiB, fell to 62 and rose again to 107.
+The stream was at 127 MiB and still growing, since it levels off only at its own budget.
 
 ## Not done
 
