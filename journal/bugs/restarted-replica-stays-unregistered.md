@@ -17,5 +17,9 @@ An operator who waited for `/readyz` could meet this, if the first machine lost 
 
 **The fix.** A replica that had been empty already waited for that sync. Now every restarted one does. It costs one sync for each restart.
 
+## A claim that came late
+The runs that move roles found a third. A boot's first messages carry a claim that does not list it yet. One arrived after that boot had been registered, so a follower took the disk for one that had missed a boot, and told it so.
+Followers seldom talk, so it was never told otherwise, and it refused the operator's word. A registration now never fences off the boot that it names, as the module's own comment had said.
+
 ## Tests
 Each has a story in `crates/replication/tests/replicas/old_disks.rs`, which failed before its fix. Our first try at the first story passed without it: it waited so long that the leader stepped down, and the election cured the fault.
