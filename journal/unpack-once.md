@@ -89,9 +89,9 @@ That flood is twice the whole peak's attributes, on one entity, for the 2 s afte
 
 ## The log's confirming write
 
-It was written whenever the writer's queue was empty, and now waits 50 ms for another write to make it needless. The review counted 2,100 of 12,500 writes a second at scale 0.025.
+It is written whenever the writer's queue is empty. We tried waiting 50 ms for another write to make it needless. The review counted 2,100 of 12,500 writes a second at scale 0.025.
 **At scale 0.2 we saw no gain in CPU:** the logs' writes fell by 3% in both comparable pairs (12,133 to 11,723, and 14,088 to 13,715), and their threads took 1.42 → 1.55 and 1.76 → 1.81 cores.
-A busy log's queue is probably seldom empty. Damage to a replica's last write can now pass for a tear if its process is killed within those 50 ms, as it always could after a power loss.
+A busy log's queue is probably seldom empty. And damage to a replica's last write could pass for a tear if its process was killed within those 50 ms. **So the timer is not kept:** its code is [a patch](confirm-timer.patch).
 
 ## What failed, and wrong guesses
 

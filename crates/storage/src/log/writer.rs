@@ -162,10 +162,6 @@ impl LogWriter {
             .or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })
     }
 
-    pub(super) fn is_unconfirmed(&self) -> bool {
-        self.current.is_unconfirmed
-    }
-
     pub(super) fn is_full(&self) -> bool {
         self.current.appender.end() >= self.current.full_at
     }

@@ -460,23 +460,3 @@ async fn a_flipped_bit_in_the_last_write_of_an_idle_log_is_not_taken_for_a_tear(
     fs::write(path, flip(&fs::read(path).unwrap(), WRITES_AT as usize + 5_000)).unwrap();
     assert!(matches!(LogReader::open(real(dir.path()), &space()), Err(RoleFailure::Damaged(_))));
 }
-
-#[tokio::test]
-async fn a_log_that_falls_idle_confirms_its_last_write_without_being_closed() {
-    let dir = tempfile::tempdir().unwrap();
-    let (disk, _) = disk_with(dir.path(), 1).await;
-    disk.write(vec![append(TapeId::Folds, 2, 1, 2, 10_000)], None).await;
-    let started = Instant::now();
-    // Each round opens what a kill would leave, with a bit flipped in the last write.
-    loop {
-        let (path, copy) = (&log_files(dir.path())[0], tempfile::tempdir().unwrap());
-        let mut bytes = fs::read(path).unwrap();
-        bytes.resize(bytes.len().max(WRITES_AT as usize + 20_000), 0);
-        let damaged = flip(&bytes, WRITES_AT as usize + 5_000);
-        fs::write(copy.path().join(path.file_name().unwrap()), damaged).unwrap();
-        if let Err(failure) = LogReader::open(real(copy.path()), &space()) {
-            break assert!(matches!(failure, RoleFailure::Damaged(_)));
-        }
-        assert!(started.elapsed() < Duration::from_secs(120), "the write was never confirmed");
-    }
-}

@@ -47,7 +47,7 @@ fn any_range_is_read_back_while_runs_are_cut_and_moved() {
                     writer.stage(change);
                 }
                 writer.commit().unwrap();
-                finish_write(&mut writer, &DiskMetrics::default()).unwrap();
+                finish_write(&mut writer, true, &DiskMetrics::default()).unwrap();
                 if writer.carry_records_forward().unwrap() > 0 {
                     writer.commit().unwrap();
                 }
