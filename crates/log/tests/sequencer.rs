@@ -201,3 +201,14 @@ fn a_malformed_command_is_never_logged() {
     }
     assert_eq!(leader.step(), [2], "only six zeros are a command: an empty transaction");
 }
+
+#[test]
+fn full_blocks_wait_only_for_the_disk() {
+    let mut leader = SequencerHarness::elected();
+    (0..10_500).for_each(|_| leader.submit(0));
+    for _ in 0..20 {
+        leader.sequencer.tick(leader.now, &mut leader.disk, &mut Vec::new());
+        support::sync(&mut leader.sequencer.group, &mut leader.disk, leader.now);
+    }
+    assert_eq!(leader.sequencer.proposals(), (10_500, 10 * 1_024));
+}
