@@ -13,3 +13,8 @@ The gateway's own giving up stays, since it gives the caller a prompt answer.
 
 ## Test
 The seed is in `testing/sim/tests/seeds.rs`.
+Plain writes are in `crates/roles/tests/gateway/premises.rs`.
+
+## A stall that the fix brought
+An independent review found that the gateway named the generation of whichever hub it had heard last. A hub that lags names one that has ended, and nobody who is up to date takes that.
+Each transaction after a regional write could then wait 800 ms for its resend, and in a cut-off region a write could be refused for as long as that hub spoke last. The gateway now passes over a generation that any hub knows to have ended.

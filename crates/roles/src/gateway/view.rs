@@ -340,8 +340,12 @@ impl RegionState {
     pub(super) fn premise(&self, after: Option<SealedBlock>) -> Premise {
         let generation = after.filter(|block| !self.is_folded(*block)).map(|block| {
             let holding = self.hubs.iter().flatten().filter(|it| it.generations.contains(block));
-            let latest = holding.max_by_key(|report| report.heard);
-            latest.and_then(|it| it.generations.last(self.home)).unwrap_or(block).sealer.generation
+            // A hub that lags still names a generation that another knows to have ended.
+            let latest = holding
+                .filter_map(|report| Some((report.heard, report.generations.last(self.home)?)))
+                .filter(|(_, last)| !self.home_logs().any(|log| log.ends_before(*last)))
+                .max_by_key(|(heard, _)| *heard);
+            latest.map_or(block, |(_, last)| last).sealer.generation
         });
         Premise { epoch: self.epoch(), generation }
     }

@@ -11,6 +11,7 @@ mod memory;
 mod overload;
 mod pauses;
 mod positions;
+mod premises;
 mod quotas;
 mod retention;
 mod revocation;
