@@ -11,11 +11,14 @@ struct Dice {
     rng: Pcg64Mcg,
     end: Position,
     sent: Vec<Proposal>,
+    /// Draw only what the first release could log.
+    is_first_release: bool,
 }
 
 impl Dice {
     fn new(seed: u64) -> Self {
-        Self { rng: Pcg64Mcg::seed_from_u64(seed), end: Position::ZERO, sent: Vec::new() }
+        let rng = Pcg64Mcg::seed_from_u64(seed);
+        Self { rng, end: Position::ZERO, sent: Vec::new(), is_first_release: false }
     }
 
     fn below(&mut self, bound: u64) -> u64 {
@@ -86,6 +89,14 @@ impl Dice {
         Condition::Test(self.field(), test)
     }
 
+    fn deepest_condition(&mut self) -> Condition {
+        (0..limits::CONDITION_DEPTH).fold(self.condition(u64::MAX), |inner, _| {
+            let mut parts = self.list(1, |it| it.condition(u64::MAX));
+            parts.insert(self.below(parts.len() as u64 + 1) as usize, inner);
+            if self.below(2) == 0 { Condition::All(parts) } else { Condition::Any(parts) }
+        })
+    }
+
     fn intent(&mut self) -> WriteIntent {
         let has_key = self.below(8) > 0;
         let edit = |it: &mut Self| match it.below(if has_key { 10 } else { 8 }) {
@@ -93,6 +104,7 @@ impl Dice {
             6 => Edit::Remove,
             7 => Edit::Copy(it.field()),
             8 => Edit::Add(it.number()),
+            _ if it.is_first_release => Edit::Add(it.number()),
             _ => Edit::ChainedAdd(it.number()),
         };
         let target =
@@ -109,6 +121,7 @@ impl Dice {
             Read { entity: it.key(), attributes, position: it.position() }
         });
         let conditions = self.list(2, |it| match it.below(3) {
+            0 if it.is_first_release => it.deepest_condition(),
             0 => Condition::AfterWrites(it.below(6) as u32, it.list(2, |it| it.condition(1))),
             _ => it.condition(0),
         });
@@ -210,6 +223,43 @@ fn a_log_keeps_its_verdicts_byte_for_byte() {
     let verdicts = (0..20).flat_map(|seed| certify_random_log(seed, true, 0));
     let hash = verdicts.fold(0, |hash, [it, _]| codec::extend_hash(hash, &codec::encode(&it)));
     assert_eq!(hash, 5978151025556567469);
+}
+
+/// The hash was taken from the first release's certifier and screens. A denial names the budget to
+/// retry with, which depends on each charge, so many budgets are small.
+#[test]
+fn a_log_of_the_first_release_keeps_its_verdicts_byte_for_byte() {
+    let (mut hash, mut denials) = (0, 0);
+    for seed in 0..20 {
+        let mut dice = Dice { is_first_release: true, ..Dice::new(seed) };
+        let mut harness = StoryHarness::new();
+        for _ in 0..600 {
+            harness.layout.time = harness.layout.time + Duration::from_millis(dice.below(100));
+            dice.end = harness.layout.through;
+            if dice.below(3) > 0 {
+                let changes = dice.list(4, |it| {
+                    (["status", "größe", "a", "b", "c"][it.below(5) as usize], it.found())
+                });
+                let changes =
+                    changes.iter().map(|(name, it)| (name, it.as_ref().map(Value::as_ref)));
+                let write =
+                    Write { entity: dice.key(), removed: false, changes: changes.collect() };
+                harness.fold(Some(write), Vec::new());
+                continue;
+            }
+            let proposals = dice.list(12, |it| {
+                it.end = Position(harness.layout.through.0.saturating_sub(30 * it.below(3)));
+                let proposal = it.proposal(0);
+                let budget = if it.below(2) == 0 { it.below(600) as u32 } else { proposal.budget };
+                Proposal { budget, ..proposal }
+            });
+            for verdict in harness.fold(None, proposals) {
+                denials += usize::from(matches!(verdict.result, Err(DenialReason::OverBudget(_))));
+                hash = codec::extend_hash(hash, &codec::encode(&verdict));
+            }
+        }
+    }
+    assert_eq!((hash, denials), (6665200827844042578, 2_284));
 }
 
 #[test]
