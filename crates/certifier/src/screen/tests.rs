@@ -80,11 +80,15 @@ fn some_changes(rng: &mut Pcg64Mcg) -> Changes {
     names.into_iter().map(value).collect()
 }
 
+/// With only the hash's high bits, all entities share a chain. With none, all keys and names collide.
 #[test]
 fn a_screen_finds_and_charges_what_a_list_does_through_forgetting_and_rolling_back() {
-    for (chains, entities) in [(1, 40), (16, 3), (1 << 10, 1), (1 << 10, 500)] {
+    let high = u32::MAX << 15;
+    for (hash_bits, entities) in [(0, 20), (high, 40), (high | 15, 3), (!0, 1), (high | 1_023, 500)]
+    {
         let rng = &mut Pcg64Mcg::seed_from_u64(entities);
-        let mut screen = Screen { writes: PlainWrites::with_chains(chains), ..Screen::default() };
+        let mut screen = Screen::default();
+        screen.writes.hash_bits = hash_bits;
         let (mut list, mut firsts, mut last) =
             (Vec::<(Position, _, _)>::new(), Vec::new(), Position::ZERO);
         let (mut hits, mut refusals) = (0, 0);
@@ -123,6 +127,21 @@ fn a_screen_finds_and_charges_what_a_list_does_through_forgetting_and_rolling_ba
         }
         assert!(hits > 100 && refusals > 0, "{hits} hits and {refusals} refusals");
     }
+}
+
+#[test]
+fn the_probes_of_one_transaction_share_a_budget_and_those_of_two_do_not() {
+    let value = "v".repeat(1_500);
+    let changes = Changes::from_iter([("a", Some(ValueRef::String(&value)))]);
+    let mut screen = Screen::default();
+    screen.advance([placed(Position(1), &["e", "f"].map(|key| (key.into(), changes.clone())))]);
+    let probes = [("e", 3), ("e", 4), ("f", 4), ("f", 5)].map(|(key, before)| {
+        let (entity, after, before) = (key.into(), Position::ZERO, Position(before));
+        ConflictProbe { entity, attributes: Selection::All, after, before, budget: 0 }
+    });
+    let ProbeResults { last_writes, withheld } = screen.answer(&probes).unwrap();
+    assert_eq!(BTreeSet::from_iter(last_writes.iter().map(|(probe, _)| *probe)), [0, 3].into());
+    assert_eq!(withheld, [(1, 2 * (1 + 96 + 1 + 1_500))]);
 }
 
 /// Adds a fold of one write to `busy`, of one attribute that every write has and nine new ones.

@@ -49,21 +49,19 @@ pub(super) struct PlainWrites {
     forgotten: Number,
     heads: Box<[Number]>,
     hasher: RandomState,
+    /// Tests clear some, so that hashes collide.
+    pub(super) hash_bits: u32,
 }
 
 impl Default for PlainWrites {
     fn default() -> Self {
-        Self::with_chains(CHAINS)
+        let (batches, links, hasher) = Default::default();
+        let heads = vec![0; CHAINS].into();
+        Self { batches, links, forgotten: 0, heads, hasher, hash_bits: u32::MAX }
     }
 }
 
 impl PlainWrites {
-    pub(super) fn with_chains(chains: usize) -> Self {
-        assert!(chains.is_power_of_two());
-        let (batches, links, hasher) = Default::default();
-        Self { batches, links, forgotten: 0, heads: vec![0; chains].into(), hasher }
-    }
-
     pub(super) fn forgotten(&self) -> Number {
         self.forgotten
     }
@@ -144,7 +142,7 @@ impl PlainWrites {
 
     /// Of a key or a name.
     pub(super) fn hash(&self, text: &[u8]) -> u32 {
-        self.hasher.hash_one(text) as u32
+        self.hasher.hash_one(text) as u32 & self.hash_bits
     }
 
     fn chain(&self, hash: u32) -> usize {
