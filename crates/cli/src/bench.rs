@@ -42,7 +42,7 @@ pub(crate) struct BenchArgs {
     /// Do not delete the nodes' disks and logs, or the record
     #[arg(long)]
     keep: bool,
-    /// Give the local cluster this many nodes in each region, and use them all. Of six or more,
+    /// Give the local cluster this many nodes in each region; some may be spares. Of six or more,
     /// three are only hubs [default: 3, and more for the roles that faults are aimed at]
     #[arg(long, value_name = "N", value_parser = nodes_in_a_region())]
     nodes: Option<u16>,

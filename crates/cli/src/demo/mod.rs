@@ -124,8 +124,10 @@ fn layout(args: &DemoArgs) -> Result<ClusterFile> {
         "the demo in {} has another number of nodes; use an empty folder",
         args.dir.display()
     );
+    // Six nodes are three hubs and three like workers, which is what the audit's faults are for.
+    let fewest_stripes = if nodes == 2 * FEWEST_NODES { FEWEST_NODES } else { STRIPES };
     let mut layout =
-        LocalLayout { fewest_stripes: STRIPES, ..LocalLayout::light(&REGIONS, nodes) }.plan()?;
+        LocalLayout { fewest_stripes, ..LocalLayout::light(&REGIONS, nodes) }.plan()?;
     layout.nodes.extend(args.postgres.clone().map(|url| NodeConfig {
         name: "east-sql".into(),
         region: REGIONS[0].into(),
@@ -135,9 +137,12 @@ fn layout(args: &DemoArgs) -> Result<ClusterFile> {
         ..NodeConfig::default()
     }));
     if let Some(before) = before {
-        layout.id = before.id();
+        // Another release's planner may have laid it out.
+        let ClusterFile { id, stripes, shards, .. } = *before.file();
+        layout = ClusterFile { id, stripes, shards, ..layout };
         for (node, before) in layout.nodes.iter_mut().zip(before.nodes()) {
             node.api.clone_from(&before.api);
+            node.roles.clone_from(&before.roles);
         }
     }
     Ok(layout)
@@ -228,4 +233,20 @@ Open any of them in a browser for the console. Or try these in another terminal:
 Ctrl-C stops every node. The data stays, and the next demo in this folder resumes."#
     );
     context.print(&json, &text);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_demo_resumes_with_the_layout_that_it_had_whatever_the_planner_would_choose() {
+        let folder = tempfile::tempdir().unwrap();
+        let earlier = LocalLayout { fewest_stripes: 6, ..LocalLayout::light(&REGIONS, 6) };
+        let before = Cluster::new(earlier.plan().unwrap()).unwrap();
+        std::fs::write(folder.path().join("cluster.toml"), before.to_toml()).unwrap();
+        let (idle, empty, nodes, postgres, secure) = Default::default();
+        let args = DemoArgs { dir: folder.path().into(), idle, empty, nodes, postgres, secure };
+        assert_eq!(layout(&args).unwrap(), *before.file());
+    }
 }
