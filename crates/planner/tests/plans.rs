@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use meridian_model::cluster::{NodeConfig, RoleName, Shards};
-use meridian_model::{ClusterId, Peer, Region, StoreKind};
+use meridian_model::{Cluster, ClusterId, Peer, Region, StoreKind};
 use meridian_planner::{
     ClusterPlan, ExpectedLoad, MachineSize, PlanError, PlanInput, Resource, RoleKind, plan,
     plan_for_size,
@@ -165,22 +165,47 @@ fn more_machines_add_no_roles_and_take_what_no_transaction_waits_for() {
     }
 }
 
+fn assert_two_lanes_feed_each_kv_shard(cluster: &Cluster) {
+    for shard in cluster.shards(StoreKind::Kv) {
+        let region = Region(0);
+        let stripe = cluster.shard_stripe(StoreKind::Kv, shard);
+        let copies = Vec::from_iter(cluster.copies(region, StoreKind::Kv, shard));
+        let feeds = cluster.lanes().map(|lane| cluster.host(Peer::Stripe { region, stripe, lane }));
+        let feeding = feeds.filter(|host| copies.iter().any(|copy| cluster.host(*copy) == *host));
+        assert_eq!((copies.len(), feeding.count()), (2, 2), "two copies, fed by two lanes");
+    }
+}
+
+#[test]
+fn eleven_machines_under_a_light_load_keep_hubs_alone_and_each_workers_stores_beside_their_stripe()
+{
+    for scale in [0.0, 0.1] {
+        let machines = vec![vec![MachineSize { cores: 4, disk_gb: 500 }; 11]; 3];
+        let plan = plan_regions(&spread(ExpectedLoad::PEAK.scaled(scale)), &machines).unwrap();
+        assert_two_lanes_feed_each_kv_shard(&plan.cluster);
+        let (hubs, others) = plan.cluster.nodes()[..11].split_at(3);
+        assert!(hubs.iter().all(|node| node.roles == [RoleName::Hub]));
+        for NodeConfig { roles, .. } in others {
+            for role in roles {
+                if let RoleName::Store(kind @ (StoreKind::Kv | StoreKind::Stream), shard) = *role {
+                    let feed = RoleName::Stripe(plan.cluster.shard_stripe(kind, shard));
+                    assert!(
+                        roles.contains(&feed) && roles.contains(&RoleName::Gateway),
+                        "{roles:?}"
+                    );
+                }
+            }
+        }
+    }
+}
+
 #[test]
 fn eleven_machines_that_are_all_needed_are_three_hubs_and_eight_like_workers() {
     for scale in [1.0, 1.5] {
         let machines = vec![vec![MachineSize { cores: 4, disk_gb: 500 }; 11]; 3];
         let plan = plan_regions(&spread(ExpectedLoad::PEAK.scaled(scale)), &machines).unwrap();
         assert!(plan.shape.stripes >= 8);
-        for shard in plan.cluster.shards(StoreKind::Kv) {
-            let (cluster, region) = (&plan.cluster, Region(0));
-            let stripe = cluster.shard_stripe(StoreKind::Kv, shard);
-            let copies = Vec::from_iter(cluster.copies(region, StoreKind::Kv, shard));
-            let feeds =
-                cluster.lanes().map(|lane| cluster.host(Peer::Stripe { region, stripe, lane }));
-            let feeding =
-                feeds.filter(|host| copies.iter().any(|copy| cluster.host(*copy) == *host));
-            assert_eq!((copies.len(), feeding.count()), (2, 2), "two copies, fed by two lanes");
-        }
+        assert_two_lanes_feed_each_kv_shard(&plan.cluster);
         let (hubs, workers) = plan.cluster.nodes()[..11].split_at(3);
         assert!(hubs.iter().all(|node| node.roles == [RoleName::Hub]));
         for node in workers {

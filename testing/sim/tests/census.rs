@@ -61,3 +61,11 @@ fn on_eleven_nodes_a_region_writes_keep_the_beat_and_screens_are_not_asked() {
         assert!(p99 <= Duration::from_millis(2 * floor + 45));
     }
 }
+
+/// The planner lays it out, and the limits of several tests would be too easy for a smaller layout.
+#[test]
+fn eleven_per_region_is_three_hubs_and_eight_like_workers() {
+    let cluster = eleven_per_region();
+    let roles = Vec::from_iter(cluster.nodes().iter().map(|node| node.roles.len()));
+    assert_eq!((cluster.stripes().len(), roles), (8, [1, 1, 1, 9, 9, 9, 9, 9, 9, 9, 9].repeat(3)));
+}
