@@ -15,7 +15,7 @@ use crate::plan::{NetworkConditions, Scenario};
 use crate::tasks::{Sim, TaskHandle};
 use crate::world::{World, regions_of_nodes};
 use crate::{
-    busy_recovery, disaster, fast_clocks, flood, fork, grey, operator, rollback, snapshots,
+    busy_recovery, changes, disaster, fast_clocks, flood, fork, grey, operator, rollback, snapshots,
 };
 
 /// What a cluster with nothing broken is given to settle down, however badly it was broken before.
@@ -39,6 +39,7 @@ pub(crate) async fn run(sim: &Sim) {
         Scenario::Measurement => unreachable!("a measurement brings its own script"),
         Scenario::Flood(flood) => return flood::run(sim, flood).await,
         Scenario::Disaster { faults } => disaster::run(sim, &faults).await,
+        Scenario::Changes => changes::run(sim).await,
         Scenario::Erosion => disaster::erosion(sim).await,
         Scenario::Restoration => disaster::restoration(sim).await,
         Scenario::Fork => fork::run(sim).await,
@@ -54,7 +55,7 @@ pub(crate) async fn run(sim: &Sim) {
 pub(crate) async fn converge(sim: &Sim) {
     sim.world().network.conditions = NetworkConditions::default();
     sim.world().await_within("every role to reach the end of the log", CONVERGENCE);
-    sim.until(|world| has_converged(sim, world)).await;
+    sim.until(has_converged).await;
     sim.world().await_within("every region to return its final state", CONVERGENCE);
     let read_final_state = |region| sim.spawn(probe::read_final_state(sim.clone(), region));
     sim.join(&sim.plan.cluster.regions().map(read_final_state).collect::<Vec<_>>()).await;
@@ -76,7 +77,7 @@ pub(crate) async fn bootstrap(sim: &Sim) {
                 sim.sleep(Duration::from_millis(20)).await;
             }
         }
-        sim.until(|world| has_converged(sim, world)).await;
+        sim.until(has_converged).await;
     }
 }
 
@@ -160,7 +161,7 @@ pub(crate) async fn storm(
 }
 
 /// Every ack is in the log, and every role is healthy and has reached the log's end.
-fn has_converged(sim: &Sim, world: &World) -> bool {
+fn has_converged(world: &World) -> bool {
     let head = world.oracle.head();
     let is_done = |status: &Status| {
         let idle = match status {
@@ -173,7 +174,8 @@ fn has_converged(sim: &Sim, world: &World) -> bool {
         };
         idle && status.trouble().is_none() && status.position() == head
     };
-    world.oracle.unmerged().is_none() && all(sim, world, is_done)
+    world.oracle.unmerged().is_none()
+        && world.cluster().peers().all(|it| world.status(it).is_some_and(is_done))
 }
 
 pub(crate) fn all(sim: &Sim, world: &World, holds: impl Fn(&Status) -> bool) -> bool {

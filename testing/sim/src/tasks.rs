@@ -51,6 +51,12 @@ pub(crate) struct Sim {
 /// Says whether a task has ended.
 pub(crate) struct TaskHandle(Rc<Cell<bool>>);
 
+impl TaskHandle {
+    pub(crate) fn has_ended(&self) -> bool {
+        self.0.get()
+    }
+}
+
 impl Sim {
     pub(crate) fn new(plan: Arc<SimPlan>, world: World) -> Self {
         let (world, next_wait, spawned) = (world.into(), Cell::default(), RefCell::default());

@@ -6,8 +6,8 @@ use std::{iter, thread};
 
 use meridian_protocol::planted::{Bug, plant};
 use meridian_sim::{
-    DEPOSED_LEADERS, DISASTERS, Detail, FORGETFUL, LAGS, REPLACEMENTS, ROLLBACKS, RUNS, SNAPSHOTS,
-    erosions, run,
+    CHANGES, DEPOSED_LEADERS, DISASTERS, Detail, FORGETFUL, LAGS, REPLACEMENTS, ROLLBACKS, RUNS,
+    SNAPSHOTS, erosions, run,
 };
 
 /// A small part of the sweep that every change must pass. The search stops at the first catch.
@@ -48,6 +48,12 @@ fn an_ack_before_the_sync() {
 #[test]
 fn a_run_of_writes_paced_one_by_one() {
     assert_caught_from(RUNS, Bug::SplitRuns, "out of the call's order");
+}
+
+#[test]
+fn a_move_that_skips_its_drain() {
+    assert_caught_from(CHANGES, Bug::SkipDrain, "lacks records that");
+    assert_caught_from(CHANGES, Bug::SkipDrain, "has saved less than");
 }
 
 #[test]

@@ -325,7 +325,7 @@ impl SimClient {
     }
 
     fn gateway(&mut self, region: Region) -> Peer {
-        self.rng.pick(&self.sim.plan.cluster.gateways(region))
+        self.rng.pick(&self.sim.world().cluster().listed_gateways(region))
     }
 
     fn any_region(&mut self) -> Region {

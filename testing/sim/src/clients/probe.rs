@@ -214,7 +214,7 @@ impl SimClient {
     async fn attempt(&mut self, call: Call) -> Result<Reply, Code> {
         let (mut request, context) = self.request(call, &TrackedBookmark::default());
         request.timeout = TIMEOUT;
-        let gateways = self.sim.plan.cluster.gateways(self.region);
+        let gateways = self.sim.world().cluster().listed_gateways(self.region);
         let (_, answer) =
             self.sim.call(gateways[self.gateway_index % gateways.len()], request, context).await;
         self.gateway_index += usize::from(answer.is_err());

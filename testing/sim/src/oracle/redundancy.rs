@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_model::{FoldNumber, Index, Peer, Stripe};
+use meridian_model::{Cluster, FoldNumber, Index, Peer, Stripe, codec};
 use meridian_protocol::disk::{DiskChange, TapeId};
 use meridian_protocol::records::{self, VerdictBatch};
 
@@ -27,6 +27,25 @@ impl Oracle {
     pub(crate) fn saved(&mut self, peer: Peer, fold: FoldNumber) {
         let known = self.saved.0.entry(peer).or_default();
         *known = fold.max(*known);
+    }
+
+    /// A store's folder has been deleted on purpose, so nothing may count on it any more.
+    pub(crate) fn discarded(&mut self, peer: Peer) {
+        self.saved.0.retain(|holder, _| *holder != peer || peer.lane().is_some());
+    }
+
+    pub(crate) fn check_succession(&self, old: Peer, new: Peer) {
+        assert!(
+            self.saved.of(new) >= self.saved.of(old),
+            "fewer copies: {new} has saved less than {old}"
+        );
+    }
+
+    /// Every hub must find the same configuration under one number.
+    pub(crate) fn configured(&mut self, cluster: &Cluster) {
+        let (version, hash) = (cluster.version(), codec::hash(&cluster.encode()));
+        let first = self.configurations.entry(version.number).or_insert(hash);
+        assert_eq!(*first, hash, "one order: two configurations have the version {version}");
     }
 
     pub(super) fn note_saved(&mut self, holder: Peer, change: &DiskChange) {
@@ -89,7 +108,7 @@ impl Oracle {
     /// The log is all that a store can be refilled from, until another region has a copy too.
     fn check_stored_twice(&self, replica: Peer, stripe: Stripe, through: Index) {
         let mut regions = BTreeMap::<_, BTreeSet<_>>::new();
-        for store in self.cluster().peers() {
+        for store in self.cluster().peers().chain(self.saved.0.keys().copied()) {
             if let Peer::Store { region, kind, shard, .. } = store
                 && self.cluster().shard_stripe(kind, shard) == stripe
             {

@@ -93,7 +93,8 @@ impl World {
             match effect {
                 Effect::Send { to, message } => self.send(pid, to, message),
                 Effect::Write { changes, sync } => self.write(pid, changes, sync),
-                Effect::HopTime(..) | Effect::Configured(_) => {}
+                Effect::Configured(cluster) => self.configured(pid, cluster),
+                Effect::HopTime(..) => {}
             }
         }
         self.observe(pid);

@@ -37,6 +37,17 @@ impl Backup {
     }
 }
 
+impl SimProcess {
+    pub(super) fn back_up(&self) -> Backup {
+        Backup(self.tapes.image(), self.rows.copy(), DiskOrigin::PutBack)
+    }
+
+    pub(super) fn take_disk(&mut self, Backup(image, rows, origin): Backup) {
+        assert!(self.volatile.is_none(), "a disk is swapped only while its process is down");
+        (self.tapes, self.rows, self.disk_origin) = (SimDisk::holding(image), rows, origin);
+    }
+}
+
 impl World {
     /// It stays down until a matching [`World::restart`].
     pub(crate) fn crash(&mut self, peer: Peer) {
@@ -192,8 +203,7 @@ impl World {
     }
 
     pub(crate) fn back_up(&self, peer: Peer) -> Backup {
-        let process = &self.processes[self.pid(peer)];
-        Backup(process.tapes.image(), process.rows.copy(), DiskOrigin::PutBack)
+        self.processes[self.pid(peer)].back_up()
     }
 
     /// Whether it has been given no other disk since it was last registered.
@@ -206,12 +216,9 @@ impl World {
         self.processes[self.pid(peer)].disk_origin == DiskOrigin::PutBack
     }
 
-    pub(crate) fn swap_disk(&mut self, peer: Peer, Backup(image, rows, origin): Backup) {
-        self.narrate(format_args!("{peer} is given disk {:x}: {origin:?}", image.id()));
-        let process = self.process(peer);
-        assert!(process.volatile.is_none(), "a disk is swapped only while its process is down");
-        (process.tapes, process.rows, process.disk_origin) =
-            (SimDisk::holding(image), rows, origin);
+    pub(crate) fn swap_disk(&mut self, peer: Peer, disk: Backup) {
+        self.narrate(format_args!("{peer} is given disk {:x}: {:?}", disk.0.id(), disk.2));
+        self.process(peer).take_disk(disk);
     }
 
     /// The store's disk fails after this many more steps of writing; with `None`, it does not.
@@ -237,7 +244,7 @@ impl World {
         &mut self.processes[pid]
     }
 
-    fn die(&mut self, pid: Pid) {
+    pub(super) fn die(&mut self, pid: Pid) {
         let process = &mut self.processes[pid];
         let Some(volatile) = process.volatile.take() else { return };
         let unsynced = process.tapes.unsynced();

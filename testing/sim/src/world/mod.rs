@@ -10,6 +10,7 @@ mod event_queue;
 mod hosting;
 mod injection;
 mod network;
+mod nodes;
 mod process;
 mod replacing;
 mod shared_core;
@@ -22,15 +23,17 @@ use std::time::Duration;
 pub(crate) use disk::SimDisk;
 pub(crate) use event_queue::EventQueue;
 pub(crate) use injection::Backup;
-use meridian_model::Peer;
 use meridian_model::api::{CallRequest, CallResponse, Code, Error};
+use meridian_model::{Cluster, Peer};
 use meridian_protocol::disk::SyncId;
 use meridian_protocol::status::Status;
 use meridian_protocol::{AdminCommand, BootId, Input};
 use meridian_roles::gateway::CallId;
+use meridian_steward::NodeMessage;
 use meridian_stores::StoreJob;
 use network::SimNetwork;
 pub(crate) use network::{Link, NodeIndex, STRAGGLE, between, both_ways, regions_of_nodes};
+use nodes::SimNode;
 #[cfg(test)]
 pub(crate) use process::FIRST_DATE;
 use process::ProcessInput;
@@ -66,6 +69,8 @@ enum SimEvent {
     /// One of a store's threads takes up a job.
     Work(Pid, BootId, Box<StoreJob>),
     Boot(Pid),
+    /// A node's agent is due, or gets a message from another.
+    Agent(NodeIndex, Option<(NodeIndex, NodeMessage)>),
     Resume(WaitId),
 }
 
@@ -82,6 +87,11 @@ pub(crate) struct World {
     processes: Vec<SimProcess>,
     pids: meridian_model::UnorderedMap<Peer, Pid>,
     old_machines: BTreeMap<Peer, OldMachine>,
+    /// The last configuration that any hub has seen committed.
+    cluster: Arc<Cluster>,
+    nodes: Vec<SimNode>,
+    /// What each process that a node has stopped last said of itself.
+    last_words: BTreeMap<Pid, Status>,
     call_slots: BTreeMap<u64, CallSlot>,
     calls: u64,
     cores: Vec<SharedCore>,
@@ -102,6 +112,9 @@ impl World {
             processes: plan.cluster.peers().map(|peer| SimProcess::new(&plan, peer)).collect(),
             pids: meridian_model::UnorderedMap::default(),
             old_machines: BTreeMap::new(),
+            cluster: plan.cluster.clone(),
+            nodes: Vec::new(),
+            last_words: BTreeMap::new(),
             call_slots: BTreeMap::new(),
             calls: 0,
             cores: Vec::new(),
@@ -125,6 +138,10 @@ impl World {
         self.queue.now()
     }
 
+    pub(crate) fn cluster(&self) -> Arc<Cluster> {
+        self.cluster.clone()
+    }
+
     pub(crate) fn events(&self) -> u32 {
         self.queue.scheduled()
     }
@@ -142,7 +159,7 @@ impl World {
 
     /// What the role said of itself when it last ran; `None` if it is down.
     pub(crate) fn status(&self, peer: Peer) -> Option<&Status> {
-        self.processes[self.pid(peer)].volatile.as_ref().map(|volatile| &volatile.status)
+        self.processes[*self.pids.get(&peer)?].volatile.as_ref().map(|volatile| &volatile.status)
     }
 
     pub(crate) fn send_admin(&mut self, peer: Peer, admin: AdminCommand) {
@@ -169,7 +186,10 @@ impl World {
         self.call_slots.extend(wait.map(|wait| (id.0, CallSlot { wait, answer: None })));
         let call = ProcessInput::Call(id, Box::new((request, context)));
         let delay = self.rng.micros(50..=1_000);
-        self.queue.after(delay, SimEvent::Arrive(self.pid(gateway), call));
+        match self.pids.get(&gateway) {
+            Some(pid) => self.queue.after(delay, SimEvent::Arrive(*pid, call)),
+            None => self.hang_up(id, Code::Unavailable),
+        }
         id
     }
 
@@ -196,6 +216,7 @@ impl World {
                 SimEvent::Synced(pid, boot, sync) => self.synced(pid, boot, sync),
                 SimEvent::Work(pid, boot, job) => self.work(pid, boot, *job),
                 SimEvent::Boot(pid) => self.boot(pid),
+                SimEvent::Agent(node, message) => self.run_agent(node, message),
                 SimEvent::Resume(wait) => return wait,
             }
         }

@@ -40,14 +40,23 @@ pub(crate) struct SimNetwork {
 
 impl SimNetwork {
     pub(super) fn new(plan: &SimPlan, rng: SimRng) -> Self {
-        let regions = regions_of_nodes(&plan.cluster);
+        let mut network = Self { links: Vec::new(), conditions: plan.conditions, rng };
+        network.extend(plan, &plan.cluster);
+        network
+    }
+
+    /// Links any of the cluster's nodes that it lacks.
+    pub(super) fn extend(&mut self, plan: &SimPlan, cluster: &Cluster) {
+        let regions = regions_of_nodes(cluster);
         let link = |from, to| SimLink {
             latency: plan.round_trip(from, to) / 2,
             bytes_per_s: plan.bandwidth(from, to),
             ..SimLink::default()
         };
-        let links = regions.iter().map(|from| regions.iter().map(|to| link(*from, *to)).collect());
-        Self { links: links.collect(), conditions: plan.conditions, rng }
+        self.links.resize_with(regions.len(), Vec::new);
+        for (links, from) in self.links.iter_mut().zip(&regions) {
+            links.extend(regions[links.len()..].iter().map(|to| link(*from, *to)));
+        }
     }
 
     /// Drops what is sent on these links, until a matching [`SimNetwork::heal`].

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::api::CallRequest;
-use meridian_model::{Date, Index, Instant, LogId, Peer, Region, codec};
+use meridian_model::{Cluster, Date, Index, Instant, LogId, Peer, Region, codec};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::status::Status;
 use meridian_protocol::{BootId, Input, Message, Role, TapeMessage};
@@ -52,6 +52,8 @@ impl SimRole {
 pub(crate) struct SimProcess {
     pub(super) peer: Peer,
     pub(crate) node: NodeIndex,
+    /// As its node has it.
+    pub(super) cluster: Arc<Cluster>,
     /// A hub or a stripe replica uses the first, and a store the second.
     pub(crate) tapes: SimDisk,
     pub(super) rows: MemoryDisk,
@@ -94,10 +96,15 @@ pub(super) struct Volatile {
 impl SimProcess {
     pub(crate) fn new(plan: &SimPlan, peer: Peer) -> Self {
         let node = plan.cluster.host(peer).expect("the cluster lists only roles that it places");
+        Self::on(node, plan.cluster.clone(), peer)
+    }
+
+    pub(super) fn on(node: NodeIndex, cluster: Arc<Cluster>, peer: Peer) -> Self {
         let (tapes, rows) = Default::default();
         Self {
             peer,
             node,
+            cluster,
             tapes,
             rows,
             disk_origin: DiskOrigin::Own,
@@ -167,7 +174,7 @@ impl SimProcess {
         now: Instant,
     ) -> Result<SimRole, StoreError> {
         let (cluster, me, budget) =
-            (plan.cluster.clone(), self.peer, plan.budget_in(self.peer.region()));
+            (self.cluster.clone(), self.peer, plan.budget_in(self.peer.region()));
         let disk = self.tapes.recover();
         Ok(match me {
             Peer::Hub { .. } => {

@@ -61,6 +61,9 @@ impl World {
 
     /// The process that gets what `sender` sends to `to`; `None` if it talks to the sender's other process.
     pub(super) fn route(&self, sender: Pid, to: Peer) -> Option<Pid> {
+        if !self.nodes.is_empty() {
+            return self.route_by_configuration(sender, to);
+        }
         let seen_from = |node: NodeIndex, peer: Peer| match self.old_machines.get(&peer) {
             Some(old) if old.nodes.contains(&node) => old.pid,
             _ => self.pid(peer),
