@@ -11,6 +11,8 @@ mod moves;
 mod placement;
 mod report;
 mod steward;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 

@@ -1,0 +1,74 @@
+//! Who counts as dead, and where roles go. The simulator tests the moves themselves.
+
+use std::time::Duration;
+
+use meridian_model::cluster::{Change, ClusterFile, NodeConfig, RoleName};
+use meridian_model::{Cluster, ClusterId, Instant};
+
+use crate::census::Census;
+use crate::{DiskUse, NodeReport, Placement, REPAIR_AFTER};
+
+const SPARE: usize = 3;
+
+fn with_spares(count: usize) -> Cluster {
+    let mut cluster = Cluster::new(ClusterFile::compact(ClusterId(1), &["east"], 3, 4)).unwrap();
+    for nth in 0..count {
+        let [name, api, peer] = ["spare", "api", "peer"].map(|what| format!("{what}-{nth}"));
+        let node = NodeConfig { name, api, peer, region: "east".into(), ..NodeConfig::default() };
+        cluster.apply(&Change::Admit(node.into())).unwrap();
+    }
+    cluster
+}
+
+/// The spare answers no poll. Each hub that is given reports that it has been silent for so long.
+fn is_dead(polls: u32, gap: Duration, by_hub: &[Option<Duration>]) -> bool {
+    let (cluster, mut census) = (with_spares(1), Census::default());
+    for now in (1..=polls).map(|nth| Instant::ZERO + gap * nth) {
+        census.poll(now, &[0, 1, 2, SPARE]);
+        for (hub, silence) in by_hub.iter().enumerate() {
+            let silences = silence.iter().map(|silence| (SPARE, *silence)).collect();
+            census.hear(hub, now, NodeReport { silences, ..NodeReport::default() });
+        }
+    }
+    census.is_dead(&cluster, SPARE, REPAIR_AFTER)
+}
+
+#[test]
+fn a_node_is_dead_only_if_two_hubs_have_long_missed_it_and_none_hears_it() {
+    let (second, long, short) =
+        (Duration::from_secs(1), Some(REPAIR_AFTER), Some(REPAIR_AFTER / 2));
+    assert!(is_dead(70, second, &[long, long]) && is_dead(70, second, &[long, long, short]));
+    assert!(!is_dead(70, second, &[long]) && !is_dead(70, second, &[long, short, short]));
+    assert!(!is_dead(70, second, &[long, long, None]));
+}
+
+#[test]
+fn a_pause_of_the_hub_makes_no_other_node_look_silent() {
+    assert!(!is_dead(2, 10 * REPAIR_AFTER, &[Some(REPAIR_AFTER); 3]));
+}
+
+#[test]
+fn new_nodes_take_even_shares_and_nothing_more_when_asked_again() {
+    let mut plan = Placement::new(&with_spares(5), [], []);
+    let new = Vec::from_iter(SPARE..SPARE + 5);
+    plan.fill(&new);
+    let (moves, counts) =
+        (plan.changes.len(), new.iter().map(|it| plan.cluster.eventual_roles(*it).count()));
+    assert!(counts.clone().all(|count| (3..=5).contains(&count)), "{:?}", Vec::from_iter(counts));
+    plan.fill(&new);
+    assert_eq!(plan.changes.len(), moves);
+}
+
+#[test]
+fn a_node_is_given_no_more_than_its_disk_can_take() {
+    let cluster = with_spares(1);
+    let folders = cluster.hosted_by(0).map(|role| (RoleName::from(role), 1 << 30)).collect();
+    let full = DiskUse { spare_bytes: 0, folders };
+    let bequeath = |gib: usize| {
+        let spare = DiskUse { spare_bytes: (gib as u64) << 30, ..DiskUse::default() };
+        Placement::new(&cluster, [], [(0, &full), (SPARE, &spare)]).bequeath(0, SPARE)
+    };
+    assert_eq!(bequeath(full.folders.len()), Ok(()));
+    let refusal = bequeath(full.folders.len() - 1).unwrap_err().to_string();
+    assert!(refusal.contains("spare-0 would need"), "{refusal}");
+}
