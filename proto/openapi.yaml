@@ -583,8 +583,12 @@ components:
                   type: object
                   required: [url, express]
                   properties:
-                    url: {type: string, description: Its address in the cluster file., examples: ["https://e1:7400"]}
+                    url: {type: string, description: Its address in the configuration., examples: ["https://e1:7400"]}
                     express: {type: boolean, description: It is reserved for clients that run transactions. It still takes any call.}
+              leaving:
+                description: The URLs of gateways that are about to stop, if there are any.
+                type: array
+                items: {type: string}
     Stamped:
       type: object
       required: [stamp, bookmark]

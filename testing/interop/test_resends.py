@@ -283,6 +283,8 @@ def test_a_resend_keeps_its_stamp_at_any_age_and_an_idle_client_fetches_a_new_on
     demo, own, monkeypatch, call
 ):
     def meddle(request, forward):
+        if request.path == "/v1/gateways":
+            return forward()
         paths.append(request.path)
         if request.path == "/v1/stamp":
             return forward()

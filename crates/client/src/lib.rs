@@ -65,6 +65,7 @@
 mod calls;
 mod client;
 mod config;
+mod discovery;
 mod error;
 mod forgotten;
 mod hedge;

@@ -13,6 +13,7 @@ use meridian_model::api::Error;
 use tokio::time::Instant;
 
 use crate::config::Gateways;
+use crate::discovery::{Discovery, KnownRegion, RegionListing};
 use crate::link::{Access, GatewayLink, LinkPhase, LinkTiming};
 use crate::lock;
 
@@ -54,6 +55,8 @@ struct RegionRoute {
     failures: u32,
     /// Links in a row that came up and soon fell silent. That looks like overload, not a fault.
     silences: u32,
+    discovery: Discovery,
+    known: KnownRegion,
 }
 
 impl RegionRoutes {
@@ -70,6 +73,8 @@ impl RegionRoutes {
             link: None,
             failures: 0,
             silences: 0,
+            discovery: Discovery::default(),
+            known: KnownRegion::default(),
         });
         Self(Mutex::new(routes.collect()))
     }
@@ -83,6 +88,9 @@ impl RegionRoutes {
     ) -> Result<GatewayLink, Error> {
         let mut routes = lock(&self.0);
         routes.iter_mut().for_each(RegionRoute::update);
+        if let Some(regions) = routes.iter_mut().find_map(RegionRoute::discover) {
+            routes.iter_mut().for_each(|route| route.revise(&regions));
+        }
         let chosen = match pinned_to {
             Some(address) => routes.iter().position(|route| route.has(address)),
             None => {
@@ -165,14 +173,30 @@ impl RegionRoutes {
                 if is_soon { (route.failed_failbacks + 1).min(MAX_DOUBLINGS) } else { 0 };
         }
         let chosen = route.gateways.iter().position(|gateway| gateway == spare.address());
-        route.current = chosen.expect("a spare is dialled within its route");
-        route.link = Some((spare, Instant::now()));
+        if let Some(chosen) = chosen {
+            (route.current, route.link) = (chosen, Some((spare, Instant::now())));
+        }
     }
 }
 
 impl RegionRoute {
     fn has(&self, address: &str) -> bool {
-        self.gateways.iter().any(|gateway| **gateway == *address)
+        self.gateways.iter().chain(&self.known.ever_listed).any(|gateway| **gateway == *address)
+    }
+
+    fn discover(&mut self) -> Option<Vec<RegionListing>> {
+        let (link, _) = self.link.as_ref().filter(|(link, _)| link.phase() == LinkPhase::Up)?;
+        self.discovery.poll(link.address(), &self.access, self.gateways.len())
+    }
+
+    /// It leaves a gateway that is about to stop. Calls in progress finish there.
+    fn revise(&mut self, regions: &[RegionListing]) {
+        let revised = self.known.revise(&self.gateways, regions);
+        let current = revised.iter().position(|it| *it == self.gateways[self.current]);
+        self.prefers_first &= revised[0] == self.gateways[0];
+        self.link.take_if(|_| current.is_none());
+        self.current = current.unwrap_or_else(|| rand::random_range(0..revised.len()));
+        self.gateways = revised.into();
     }
 
     fn uses(&self, link: &GatewayLink) -> bool {
@@ -209,6 +233,9 @@ impl RegionRoute {
                 self.silences =
                     if opened.elapsed() < STABLE_AGE { silences.min(MAX_DOUBLINGS) } else { 0 };
                 self.failures = 1;
+                if phase == LinkPhase::Broken {
+                    self.discovery.hasten();
+                }
                 self.move_on();
             }
         }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use meridian_admin::http;
+use meridian_client::{Client, Config, update};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::task::JoinHandle;
@@ -172,4 +173,22 @@ async fn repair_waits_and_says_so_when_many_fall_silent_together() {
         status["problems"].to_string().contains("silent together: east-4, east-6").then_some(status)
     };
     assert_eq!(eventually("status says that repair waits", says_so).await["configuration"], 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_outlives_the_only_gateway_that_it_was_given() {
+    let (demo, (machine, _ports)) = (DemoProcess::with("--idle"), free_machine());
+    let given = demo.gateway("west-2").0;
+    let client = Client::new(Config::new([&given]));
+    let write = async || client.write(update("depot/1").set("open", true)).await.unwrap();
+    let replace = async {
+        complete(demo.root.path(), &format!("node replace west-2 {machine}")).await;
+        let is_gone = async || http::request(&given, "/livez", None, TIMEOUT).await.err();
+        eventually("the old node stops", is_gone).await
+    };
+    tokio::select! {
+        _ = replace => {}
+        () = async { loop { write().await; } } => {}
+    }
+    write().await;
 }

@@ -100,6 +100,8 @@ async fn every_endpoint_needs_a_valid_token_and_no_log_shows_one() {
         "GET /v1/gateways",
         "GET /metrics",
         "GET /admin/status",
+        "GET /admin/configuration",
+        "POST /admin/amendment",
     ];
     let sly = ["POST /admin/order", "GET /livez/../metrics", "GET //metrics", "GET /unlisted"];
     for route in calls.iter().map(String::as_str).chain(others).chain(sly) {

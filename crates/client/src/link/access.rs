@@ -29,7 +29,7 @@ impl Access {
         Self::Unusable(Box::new(Error::new(Code::Unauthenticated, why)))
     }
 
-    pub(super) async fn open(
+    pub(crate) async fn open(
         &self,
         address: &str,
         socket: TcpStream,
@@ -47,7 +47,7 @@ impl Access {
     }
 
     /// The `Authorization` line of the upgrade request, if there is a token.
-    pub(super) fn header(&self) -> String {
+    pub(crate) fn header(&self) -> String {
         match self {
             Self::Secured(_, token) => format!("Authorization: Bearer {}\r\n", token.reveal()),
             Self::Plain | Self::Unusable(_) => String::new(),
