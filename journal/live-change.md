@@ -1,0 +1,46 @@
+# Changing a running cluster
+
+**Problem.** Every choice made at `init` was permanent. Moving one replica by editing the cluster file stopped its region, and a run on 108 machines lost seven in half an hour, none of which was made good.
+
+## Where a change is decided
+
+| option | for | against |
+|---|---|---|
+| A command that the certifier judges, like an import | It has a position and a verdict, and comes through a gateway. | Its rules would be frozen, since every later build must give an old command the same verdict. A node would need a gateway and a token to propose. |
+| **A field of a fold, decided by the merger's leader** | Only the result is logged, so the rules are free to change. It needs no sequencer, gateway or store. A later switch of format has a fold to happen at. | Each change logs the whole configuration. The proposer learns the outcome only from the next version. |
+
+Only the second was built. That it needs no sequencer proved essential: see the first bug below.
+
+The configuration is JSON inside the fold. It reuses the cluster file's types, whose optional fields postcard cannot skip, and it can gain a field without a new variant.
+
+A cluster has no logged configuration until its first change. So founding is as it was, an older cluster needs no step, and its file can be edited until then.
+
+## How it spreads
+
+The first design put a version in every frame. But a steward needs a passive report from each node anyway, so the version rides on those polls, and the roles' messages carry nothing. A spare, which has no roles and so no frames, is reached too.
+
+## Moves
+
+A replica has a stage before its drain, `handing over`. Without it, nodes would drop a leader's messages before it could pass its leadership on, and each planned move would cost a failover.
+
+The first design let a repair go on when its drain could not finish. An empty replica no longer proves anything, so starting one gains a stuck group nothing. A repair now waits for the `vouch` that the group needs in any case.
+
+A node never deletes a folder just because its role has gone. The steward says when, once every holder is refilled. So a configuration from a lost branch of the log cannot by itself delete restored data.
+
+## What the simulator found
+
+The first 100 seeds gave no wrong answer, and 27 hangs. The ten that were traced, and later sweeps, showed these.
+
+| cause | remedy |
+|---|---|
+| A hub drains, and a second restarts. The sequencer has no leader, so the region had no steward to give the first one back. | With no leader, the first hub that answers is the steward. |
+| The same with one region, or after most hubs have restarted: the merger cannot commit the hub's return. | `vouch`, as for any group with a member away. |
+| With one region, a hub is destroyed just as another stops for a move. Nothing could ever commit again. | A replica stops only if both others answered the last poll, which narrows the window from 3 s. `vouch` recalls the moving hub without the log. |
+| A move waited in `handing over` for a dead replica, whose repair waited for that move. | It is given up and queued again. |
+| A machine dies for good, and a survivor of its group restarts. | None here. The scenario's operator vouches, as the runbook says. |
+| The scenario emptied a shard's only copy. | It no longer does. |
+
+## Not built
+
+Placement goes by fixed weights for each kind of role. The planner's costs need a stated load, which a running cluster does not keep.
+Fills are limited by count, and not by the flow control's spare capacity. Send intervals, and a role's preference for a source on its own machine, stay as they were until the role restarts.
