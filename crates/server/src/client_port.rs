@@ -61,9 +61,8 @@ impl ClientPort {
         let front = gateway.map(front_end).transpose()?;
         admin.front.store(front.clone());
         let api = front.map(|front| front::routes(front).merge(self.console.clone()));
-        let routes = admin
-            .routes()
-            .merge(stop::close_connections(api.unwrap_or_default(), Arc::clone(admin)));
+        let api = api.unwrap_or_else(|| front::refusals(stop::refusal("this node has no gateway")));
+        let routes = admin.routes().merge(stop::close_connections(api, Arc::clone(admin)));
         let routes = front::in_region(routes, cluster.region_of(index));
         let authenticator = match local.keyring.clone() {
             Some(keyring) => Authenticator::secured(keyring, handshakes()?),
@@ -106,7 +105,7 @@ impl Service for GatewayHandle {
     fn submit(&self, job: GatewayJob) {
         match job {
             GatewayJob::Call(request, caller) if self.is_draining.load(Ordering::Relaxed) => {
-                let refusal = stop::refusal();
+                let refusal = stop::refusal("this node is stopping");
                 self.refused(&request.call, refusal.code);
                 caller.send(Err(refusal));
             }

@@ -192,3 +192,13 @@ async fn a_client_outlives_the_only_gateway_that_it_was_given() {
     }
     write().await;
 }
+
+#[tokio::test]
+async fn a_spare_is_ready_and_sends_callers_elsewhere() {
+    let (demo, (machine, _ports)) = (DemoProcess::with("--idle"), free_machine());
+    let added = complete(demo.root.path(), &format!("node add east={machine} --spare")).await;
+    assert_eq!((&added["moves"], roles_of(&demo, "east-4")), (&json!([]), Some(Vec::new())));
+    assert_eq!(http::request(&machine, "/readyz", None, TIMEOUT).await.unwrap().0, 200);
+    let (code, answer) = HttpGateway(machine).call("read", &json!({"entities": ["depot/1"]})).await;
+    assert_eq!((code, &answer["error"]["code"]), (503, &json!("refused")));
+}

@@ -41,9 +41,9 @@ pub(super) async fn stop(RunningNode { admin }: &RunningNode) {
     tracing::info!(node = admin.cluster().nodes()[admin.index].name, "this node has stopped");
 }
 
-/// The answer to a call that comes while the gateway drains.
-pub(crate) fn refusal() -> Error {
-    Error::new(Code::Unavailable, "this node is stopping").retry_after(RETRY_AFTER)
+/// The answer to a call that comes while the gateway drains, or after it has gone.
+pub(crate) fn refusal(why: &str) -> Error {
+    Error::new(Code::Unavailable, why).retry_after(RETRY_AFTER)
 }
 
 /// Once the node is stopping, each response ends its connection, so that the client's next call
