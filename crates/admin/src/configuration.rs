@@ -7,11 +7,12 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use meridian_model::cluster::{Amendment, Change, RoleName, Version};
 use meridian_model::{Cluster, Timeline};
-use meridian_server::{AMENDMENT_PATH, CONFIGURATION_PATH};
+use meridian_server::{AMENDMENT_PATH, CONFIGURATION_PATH, RECALL_PATH};
+use meridian_steward::stranded_hub;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::POLL;
 use crate::http::{self, HttpEndpoint};
+use crate::{ClusterStatus, POLL, wait_for};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a command that can do without the latest configuration waits for it.
@@ -67,6 +68,20 @@ pub async fn amend(
         }
         sleep(POLL).await;
     }
+}
+
+/// Recalls a [`stranded_hub`], if there is one and its old node answers. Returns the status after that.
+pub async fn recall_stranded_hub(polled: ClusterStatus) -> Result<ClusterStatus> {
+    let cluster = &polled.cluster;
+    let stranded =
+        stranded_hub(cluster, &polled.roles().collect()).and_then(|it| cluster.move_of(it));
+    let Some(it) = stranded.filter(|it| polled.nodes[it.from].is_ok()) else { return Ok(polled) };
+    let old_node = HttpEndpoint::of(cluster, &cluster.nodes()[it.from]);
+    http::post::<()>(old_node, RECALL_PATH, &(cluster.version(), it.role), FETCH_TIMEOUT).await?;
+    let is_back = |now: &ClusterStatus| {
+        now.cluster.version() > cluster.version() && now.roles().any(|(peer, _)| peer == it.role)
+    };
+    wait_for(cluster, AMEND_TIMEOUT, is_back).await
 }
 
 /// With the address of a node that has it.

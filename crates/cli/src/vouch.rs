@@ -24,7 +24,8 @@ pub(crate) async fn run(context: &GlobalArgs, args: VouchArgs) -> Result<Exit> {
     let Some(region) = cluster.region_named(&name) else {
         return Ok(context.usage_error(&format!("the cluster has no region called {name:?}")));
     };
-    let replicas = meridian_admin::vouch(&ClusterStatus::take(&cluster).await, region).await?;
+    let polled = meridian_admin::recall_stranded_hub(ClusterStatus::take(&cluster).await).await?;
+    let replicas = meridian_admin::vouch(&polled, region).await?;
     let text = format!(
         "{replicas} replicas of {name} have been told that their disks are intact. `meridian status` shows whether anything still waits."
     );

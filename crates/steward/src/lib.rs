@@ -9,6 +9,7 @@ mod agent;
 mod census;
 mod moves;
 mod placement;
+mod recall;
 mod report;
 mod steward;
 #[cfg(test)]
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 pub use agent::{Agent, AgentEffect, NodeMessage};
 pub use placement::Placement;
+pub use recall::{recall, stranded_hub};
 pub use report::{DiskUse, NodeReport, RoleReport};
 pub use steward::Impasse;
 

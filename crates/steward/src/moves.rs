@@ -88,7 +88,11 @@ impl StageWatch {
         let is_now_a_repair = !it.has_begun() && !it.is_repair && at.is_dead(it.from);
         if at.is_dead(it.to) || (is_unwanted && !it.has_begun()) {
             return Decision::Abandon;
-        } else if is_now_a_repair || (it.has_begun() && can_go_back && self.is_held_up(at)) {
+        } else if is_now_a_repair
+            || (it.has_begun()
+                && (can_go_back || it.stage == Stage::HandingOver)
+                && self.is_held_up(at))
+        {
             return Decision::Retry;
         }
         let is_over = match it.stage {
@@ -123,8 +127,8 @@ impl StageWatch {
     fn is_held_up(&self, at: Situation<'_>) -> bool {
         let Move { role, to, stage, .. } = self.subject;
         // A survivor that has restarted has no quorum without the old holder, until the new one counts.
-        let lacks_a_voter = stage == Stage::Draining
-            || (stage == Stage::Joining && self.role(at, role).is_some_and(|it| it.is_empty));
+        let lacks_a_voter =
+            stage != Stage::Joining || self.role(at, role).is_some_and(|it| it.is_empty);
         at.census.silence(to) >= PATIENCE
             || (lacks_a_voter && at.now - self.was_whole >= WITHOUT_QUORUM)
     }

@@ -10,10 +10,10 @@ use meridian_model::cluster::{
     Amendment, Change, ChangeError, Membership, NodeConfig, RoleName, Stage,
 };
 use meridian_model::{Cluster, Peer, Region};
-use meridian_protocol::AdminCommand;
 use meridian_protocol::status::Status;
+use meridian_protocol::{AdminCommand, ReplicaState};
 use meridian_replication::awaiting_word;
-use meridian_steward::Placement;
+use meridian_steward::{Placement, recall, stranded_hub};
 
 use crate::clients;
 use crate::faults::Nemesis;
@@ -58,6 +58,7 @@ pub(crate) async fn run(sim: &Sim) -> Vec<TaskHandle> {
     });
     while !(upheaval.tidy_up() && faults.has_ended()) {
         sim.sleep(rng.millis(500..=1_500)).await;
+        upheaval.recall_stranded_hub();
         upheaval.vouch_beside_the_missing();
     }
     Vec::new()
@@ -191,16 +192,36 @@ impl Upheaval {
         self.sim.until(is_redundant).await;
     }
 
+    /// Only while some machine has lost its disk. Otherwise the missing hub will be back.
+    fn recall_stranded_hub(&self) {
+        let mut world = self.sim.world();
+        let cluster = world.cluster();
+        let Some(hub) = stranded_hub(&cluster, &statuses(&self.sim, &world)) else { return };
+        let old_node = cluster.move_of(hub).expect("it is moving").from;
+        if self.has_bad_disk.get() && world.is_up(old_node) {
+            world.coverage.note("operator: recalled a hub");
+            world.announce(
+                old_node,
+                recall(&cluster, cluster.version(), hub).expect("it is moving").into(),
+            );
+        }
+    }
+
     /// A restarted replica needs an operator's word while a member of its group cannot come back: its
-    /// machine is destroyed, or it is a draining hub and no other region can commit its return.
+    /// machine is destroyed, or it is draining and the merger cannot commit its return.
     fn vouch_beside_the_missing(&self) {
         let (world, destroyed) = (self.sim.world(), self.destroyed.borrow());
         let cluster = world.cluster();
+        let is_believed = |region| {
+            let hubs = cluster.holders(region, RoleName::Hub).filter_map(|hub| world.status(hub));
+            let voters = hubs.filter_map(|hub| hub.groups().last());
+            voters.filter(|it| it.replica_state == ReplicaState::Registered).count() >= 2
+        };
+        let can_commit =
+            2 * cluster.regions().filter(|it| is_believed(*it)).count() > cluster.regions().len();
         let is_missing = |peer: Peer| {
             cluster.host(peer).is_some_and(|host| destroyed.contains(&host))
-                || (matches!(peer, Peer::Hub { .. })
-                    && cluster.is_draining(peer)
-                    && cluster.regions().len() == 1)
+                || (cluster.is_draining(peer) && !can_commit)
         };
         let is_excused = |peer: &Peer| {
             !world.was_put_back(*peer)

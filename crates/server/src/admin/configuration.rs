@@ -5,8 +5,8 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use meridian_model::Timeline;
-use meridian_model::cluster::{Amendment, ChangeError, Configuration};
+use meridian_model::cluster::{Amendment, ChangeError, Configuration, Version};
+use meridian_model::{Peer, Timeline};
 use meridian_steward::{Agent, NodeMessage};
 
 use super::Admin;
@@ -24,13 +24,28 @@ pub(super) async fn amend(
         return Err((StatusCode::BAD_REQUEST, "only a steward may advance or end a move".into()));
     }
     let cluster = admin.cluster();
-    cluster.amend(&amendment, Timeline::default()).map_err(|error| match error {
-        ChangeError::Overtaken(_) => (StatusCode::CONFLICT, error.to_string()),
-        ChangeError::Refused(why) => (StatusCode::BAD_REQUEST, why),
-    })?;
+    cluster.amend(&amendment, Timeline::default()).map_err(refusal)?;
     tracing::info!(expects = %amendment.expects, "received an amendment to the configuration");
     for node in Agent::deciders(&cluster) {
         admin.transport.tell(node, NodeMessage::Amend(amendment.clone()));
     }
     Ok(Json(()))
+}
+
+/// See [`meridian_steward::recall`].
+pub(super) async fn recall(
+    admin: State<Arc<Admin>>,
+    Json((expects, hub)): Json<(Version, Peer)>,
+) -> Result<Json<()>, (StatusCode, String)> {
+    let recalled = meridian_steward::recall(&admin.cluster(), expects, hub).map_err(refusal)?;
+    tracing::warn!("an operator has recalled {hub} to its old node");
+    admin.transport.local.announce(&recalled);
+    Ok(Json(()))
+}
+
+fn refusal(error: ChangeError) -> (StatusCode, String) {
+    match error {
+        ChangeError::Overtaken(_) => (StatusCode::CONFLICT, error.to_string()),
+        ChangeError::Refused(why) => (StatusCode::BAD_REQUEST, why),
+    }
 }

@@ -110,6 +110,7 @@ impl Admin {
             .route(STATUS_PATH, get(status))
             .route(CONFIGURATION_PATH, get(configuration::current))
             .route(AMENDMENT_PATH, post(configuration::amend))
+            .route(crate::RECALL_PATH, post(configuration::recall))
             .route(COMMAND_PATH, post(command))
             .merge(backups::routes())
             .with_state(Arc::clone(self))

@@ -28,6 +28,8 @@ pub const COMMAND_PATH: &str = "/admin/order";
 pub const CONFIGURATION_PATH: &str = "/admin/configuration";
 /// `POST` takes an [`meridian_model::cluster::Amendment`].
 pub const AMENDMENT_PATH: &str = "/admin/amendment";
+/// `POST` takes the configuration's version, and a hub to [recall](meridian_steward::recall).
+pub const RECALL_PATH: &str = "/admin/recall";
 
 /// The names of a role's Raft groups in metrics and logs, in the order of [`Status::groups`].
 pub(crate) const GROUPS: [&str; 2] = ["regional", "merger"];

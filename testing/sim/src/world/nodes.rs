@@ -65,6 +65,10 @@ impl World {
         }
     }
 
+    pub(crate) fn is_up(&self, node: NodeIndex) -> bool {
+        self.nodes[node].down == 0
+    }
+
     pub(crate) fn back_up_node(&self, node: NodeIndex) -> NodeBackup {
         let copy = |pid: &Pid| (self.processes[*pid].peer, self.processes[*pid].back_up());
         NodeBackup(
@@ -104,6 +108,10 @@ impl World {
     /// A hub has found this configuration in a committed fold.
     pub(super) fn configured(&mut self, hub: Pid, cluster: Arc<Cluster>) {
         self.oracle.configured(&cluster);
+        self.announce(self.processes[hub].node, cluster);
+    }
+
+    pub(crate) fn announce(&mut self, node: NodeIndex, cluster: Arc<Cluster>) {
         if cluster.version() > self.cluster.version() {
             self.narrate(format_args!(
                 "configuration {}: {:?}",
@@ -120,7 +128,6 @@ impl World {
                 self.coverage.note("change: node added");
             }
         }
-        let node = self.processes[hub].node;
         self.tell(node, node, NodeMessage::of(&cluster));
     }
 
