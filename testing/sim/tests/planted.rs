@@ -52,7 +52,7 @@ fn a_run_of_writes_paced_one_by_one() {
 
 #[test]
 fn a_move_that_skips_its_drain() {
-    assert_caught_from(CHANGES, Bug::SkipDrain, "lacks records that");
+    assert_caught_from(CHANGES, Bug::SkipDrain, "has yet to pass all");
     assert_caught_from(CHANGES, Bug::SkipDrain, "has saved less than");
 }
 

@@ -265,8 +265,8 @@ impl World {
             let groups = self.status(heir).into_iter().flat_map(Status::groups).zip(last.groups());
             for (has, had) in groups.filter(|it| it.0.replica_state == ReplicaState::Registered) {
                 assert!(
-                    has.last >= had.committed,
-                    "fewer copies: {heir} lacks records that {role} had"
+                    has.last > had.committed,
+                    "fewer copies: {heir} has yet to pass all that {role} had"
                 );
             }
         }
