@@ -92,6 +92,7 @@ fn csv_as_people_save_it_reads_as_the_clean_file_does() {
         clean.replace('\n', ",,\n"),
         clean.replace("id,city", "\"id\", city "),
         clean.replace("\n8", "\nid,city,zip,kg\n8"),
+        marked.replace("\n8", "\n\u{feff}id,city,zip,kg\n8"),
         clean.trim_end().into(),
         format!("Shipments; by depot, week, and day\n\n{clean}"),
         format!("Sorted by,id,,\n{clean}"),
@@ -112,6 +113,11 @@ fn a_csv_column_has_one_type_that_loses_no_digit() {
         ("1 2.5 1e-05 .5 1.5E3", "Float(1.0) Float(2.5) Float(1e-5) Float(0.5) Float(1500.0)"),
         ("1.234 5.678", "Float(1.234) Float(5.678)"),
         ("1,234 0,5", "Float(1.234) Float(0.5)"),
+        ("0.30000000000000004 0.10000000000000001", "Float(0.30000000000000004) Float(0.1)"),
+        (
+            "1.000000000000000056e-01 -0.50 0.00 1200.0",
+            "Float(0.1) Float(-0.5) Float(0.0) Float(1200.0)",
+        ),
         ("TRUE false", "Boolean(true) Boolean(false)"),
         ("9007199254740993", "Integer(9007199254740993)"),
     ] {
@@ -133,6 +139,10 @@ fn a_csv_column_has_one_type_that_loses_no_digit() {
         "99999999999999999999",
         "0.5 9007199254740993",
         "0.12345678901234567890",
+        "99999999999999.99",
+        "9007199254740993.0",
+        "9007199254740993e+0",
+        "1.2345678901234567890123E+5",
         "2013-01-01",
         "-",
     ] {
@@ -190,6 +200,22 @@ fn a_bad_csv_row_has_its_own_line_and_no_say_in_the_types() {
             ]
         );
     }
+}
+
+#[test]
+fn a_cell_that_goes_on_after_its_closing_quote_is_refused_and_not_stripped_of_quotes() {
+    for cell in [r#""Big" Joe"#, r#""say "hi" now""#, r#""say \"hi\"""#, r#""a" "b""#] {
+        let said = csv(format!("id\tname\na\t{cell}\n"));
+        assert!(said[0].starts_with("line 2: a cell goes on after"), "{said:?}");
+    }
+    assert_eq!(csv("id,n,name\na,\"1\" ,\"\"\"x\"\n"), [r#"a n=Integer(1) name=String("\"x")"#]);
+}
+
+#[test]
+fn between_commas_one_columns_decimal_commas_are_noted_and_say_nothing_of_anothers() {
+    let said = csv("id,sizes,amount\na,\"8,5\",\"1,234\"\n");
+    assert!(said[0].starts_with(r#"note: column "sizes" is read with decimal commas"#), "{said:?}");
+    assert_eq!(without_notes(said), [r#"a sizes=Float(8.5) amount=String("1,234")"#]);
 }
 
 #[test]

@@ -28,7 +28,7 @@ pub(super) struct CsvFile {
 #[derive(Default)]
 pub(super) struct CsvSurvey {
     columns: IndexMap<String, Evidence>,
-    has_semicolons: bool,
+    delimiters: Vec<u8>,
 }
 
 impl CsvSurvey {
@@ -46,7 +46,7 @@ impl CsvSurvey {
             observer
                 .note(&format!("{shown}: the header is line {line}; what is above it is skipped"));
         }
-        self.has_semicolons |= *delimiter == b';';
+        self.delimiters.push(*delimiter);
         let places = Vec::from_iter(names.iter().map(|name| {
             let entry = self.columns.entry(name.clone());
             let place = entry.index();
@@ -84,10 +84,12 @@ impl CsvSurvey {
             );
         }
         let is_proven = |mark| self.columns.values().any(|column| column.proves(mark));
+        let [has_commas, has_semicolons] = b",;".map(|it| self.delimiters.contains(&it));
         let usual = match (is_proven(DecimalMark::Point), is_proven(DecimalMark::Comma)) {
-            (false, true) => Some(DecimalMark::Comma),
+            // Between commas, "8,10" may well be a list, and "1,234" over a thousand.
+            (false, true) if !has_commas => Some(DecimalMark::Comma),
             // Semicolons are the custom where 1.234 is over a thousand.
-            (has_points, false) if has_points || !self.has_semicolons => Some(DecimalMark::Point),
+            (has_points, false) if has_points || !has_semicolons => Some(DecimalMark::Point),
             _ => None,
         };
         let inferred = self.columns.iter().filter(|(name, _)| !options.text.contains(name));
@@ -96,6 +98,9 @@ impl CsvSurvey {
                 observer.note(&format!("column {name:?} is kept as text, since {why}"));
                 ColumnType::Text
             });
+            if has_commas && column_type == ColumnType::Float(DecimalMark::Comma) {
+                observer.note(&format!("column {name:?} is read with decimal commas; see --text"));
+            }
             (name, column_type)
         }));
         for file in files {
@@ -137,8 +142,10 @@ impl CsvFile {
         let Header { delimiter, line, names, .. } = &self.header;
         let mut records = Records::new(options.open_text(path)?, *delimiter);
         while let Some(record) = records.next()? {
-            // Files that were joined end to end repeat their header.
-            let cells = record.cells.iter().map(<[u8]>::trim_ascii);
+            // Files that were joined end to end repeat their header, and any byte-order mark.
+            let cells = record.cells.iter();
+            let cells =
+                cells.map(|it| it.strip_prefix("\u{feff}".as_bytes()).unwrap_or(it).trim_ascii());
             if record.line > *line && !cells.eq(names.iter().map(String::as_bytes)) {
                 visit(record)?;
             }
@@ -151,6 +158,10 @@ impl CsvFile {
             return Err(format!(
                 "a quote is left open, and takes in everything through line {last}"
             ));
+        }
+        if record.has_stray_quote {
+            let advice = "quote the whole cell, and double each quote inside it";
+            return Err(format!("a cell goes on after its closing quote; {advice}"));
         }
         let (found, named) = (record.cells.len(), self.columns.len());
         let ignores_unnamed = options.ignored.iter().any(String::is_empty);

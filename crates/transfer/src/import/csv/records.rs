@@ -24,6 +24,8 @@ pub(super) struct Record {
     pub line: u64,
     /// If a stray quote has made it run on: the line that it ends on.
     pub runs_on_to: Option<u64>,
+    /// A cell goes on after its closing quote, so the parser has dropped quotes that may be text.
+    pub has_stray_quote: bool,
 }
 
 impl<R: Read> Records<R> {
@@ -45,16 +47,17 @@ impl<R: Read> Records<R> {
                 return Ok(None);
             }
             let length = (reader.position().byte() - start) as usize;
-            let (mut span, mut quoting) = (None, Quoting::CellStart);
+            let (mut span, mut quoting, mut is_loose) = (None, Quoting::CellStart, false);
             for byte in reader.get_mut().unparsed.drain(..length) {
                 if !lines.ends_line(byte) {
                     span.get_or_insert((lines.line, 0)).1 = lines.line;
                 }
                 quoting = quoting.after(byte, *delimiter);
+                is_loose |= matches!(quoting, Quoting::Padded | Quoting::Stray);
             }
             if let Some((first, last)) = span.filter(|_| !record.cells.iter().all(is_blank)) {
-                let runs_on =
-                    quoting == Quoting::Open || (quoting == Quoting::Stray && last > first);
+                record.has_stray_quote = quoting == Quoting::Stray;
+                let runs_on = quoting == Quoting::Open || (is_loose && last > first);
                 (record.line, record.runs_on_to) = (first, runs_on.then_some(last));
                 return Ok(Some(record));
             }
@@ -72,6 +75,8 @@ enum Quoting {
     Unquoted,
     Open,
     Closed,
+    /// Only spaces have followed the closing quote.
+    Padded,
     /// Some cell went on after its closing quote.
     Stray,
 }
@@ -83,7 +88,8 @@ impl Quoting {
             (Self::Open | Self::Stray, _) => self,
             (Self::CellStart | Self::Closed, b'"') => Self::Open,
             _ if byte == delimiter || byte == b'\r' || byte == b'\n' => Self::CellStart,
-            (Self::Closed, _) => Self::Stray,
+            (Self::Closed | Self::Padded, b' ') => Self::Padded,
+            (Self::Closed | Self::Padded, _) => Self::Stray,
             (Self::CellStart | Self::Unquoted, _) => Self::Unquoted,
         }
     }

@@ -99,7 +99,7 @@ fn shape(cell: &str) -> Shape {
     if whole.len() > 1 && whole.starts_with('0') {
         return Shape::Text;
     }
-    let is_float = |mark| float(cell, mark).is_some_and(f64::is_normal);
+    let is_float = |mark| float(cell, mark).is_some_and(|it| keeps_digits(it, cell));
     let mark = match rest.as_bytes() {
         [] => {
             let integer = |number| Shape::Integer { fits_float: crate::fits_float(number) };
@@ -113,16 +113,29 @@ fn shape(cell: &str) -> Shape {
     };
     let (fraction, exponent) = split_digits(&rest[1..]);
     let digits = whole.bytes().chain(fraction.trim_end_matches('0').bytes());
-    let significant = digits.skip_while(|digit| *digit == b'0').count();
-    let is_number = match exponent {
-        "" => significant <= FLOAT_DIGITS,
-        _ => is_float(mark) || (significant == 0 && float(cell, mark).is_some()),
-    };
+    let is_short = digits.skip_while(|digit| *digit == b'0').count() <= FLOAT_DIGITS;
+    let is_number = (is_short || !exponent.is_empty()) && is_float(mark);
     let may_group = (1..=3).contains(&whole.len())
         && whole != "0"
         && fraction.len() == 3
         && exponent.is_empty();
     if is_number && !fraction.is_empty() { Shape::Decimal { mark, may_group } } else { Shape::Text }
+}
+
+/// Whether printing `number` can give the digits of the cell that it was read from.
+fn keeps_digits(number: f64, cell: &str) -> bool {
+    let is_cell = |printed: String| significant_digits(&printed).eq(significant_digits(cell));
+    match significant_digits(cell).count() {
+        0 => true,
+        _ if !number.is_normal() => false,
+        count if count <= f64::DIGITS as usize => true,
+        count => is_cell(format!("{number:e}")) || is_cell(format!("{number:.*e}", count - 1)),
+    }
+}
+
+fn significant_digits(number: &str) -> impl Iterator<Item = u8> {
+    let mantissa = number.split_once(['e', 'E']).map_or(number, |(mantissa, _)| mantissa);
+    mantissa.trim_matches(['-', '0', '.', ',']).bytes().filter(u8::is_ascii_digit)
 }
 
 fn split_digits(text: &str) -> (&str, &str) {
