@@ -173,9 +173,15 @@ async fn status_and_metrics_need_the_monitor_right_and_commands_an_administrator
     for (route, for_monitor) in [
         ("GET /metrics", 200),
         ("GET /admin/status", 200),
+        ("GET /admin/configuration", 200),
         ("POST /admin/order", 403),
+        ("POST /admin/amendment", 403),
+        ("POST /admin/recall", 403),
+        ("POST /admin/archive/pull", 403),
+        ("POST /admin/archive/stage", 403),
         ("GET /unlisted", 403),
     ] {
+        assert_eq!(secured.http(route, None).await.status(), 401, "{route}");
         assert_eq!(secured.http(route, Some(&user.token)).await.status(), 403, "{route}");
         let status = secured.http(route, Some(&monitor.token)).await.status();
         assert_eq!(status, for_monitor, "{route}");
