@@ -61,6 +61,7 @@ impl Supervisor {
     ) -> Result<Self> {
         let (metrics, resources) = (Metrics::default(), resources(&cluster, index, cores, &folder));
         let clock = NodeClock::start(&cluster, cluster.region_of(index));
+        let folders = folder.role_folders(&cluster, index);
         let transport = Transport::new(cluster, index, keyring, resources.queues(), &metrics);
         let mut supervisor = Self {
             admin: Admin::new(index, transport, metrics, Arc::clone(&folder.space)),
@@ -75,7 +76,7 @@ impl Supervisor {
             running: BTreeMap::new(),
             clients: ClientPort::new(clients, console, cores)?,
         };
-        supervisor.start_roles(&resources, supervisor.folder.role_folders())?;
+        supervisor.start_roles(&resources, folders)?;
         Ok(supervisor)
     }
 
@@ -110,7 +111,7 @@ impl Supervisor {
         new.retain(|role| !before.inboxes.contains_key(role));
         let save = move || {
             new.into_iter().try_for_each(|role| folder.make_way_for(&cluster, role))?;
-            folder.save_configuration(&cluster).map(|()| folder.role_folders())
+            folder.save_configuration(&cluster).map(|()| folder.role_folders(&cluster, admin.index))
         };
         let folders = spawn_blocking(save).await?.context("cannot save the configuration")?;
         self.log_pool.replace(resources.log_pool());

@@ -40,8 +40,19 @@ impl NodeFolder {
         self.space.retry_until_space(|| write_durably(&path, &sealed))
     }
 
-    /// The roles that have a folder here.
-    pub(crate) fn role_folders(&self) -> BTreeSet<RoleName> {
+    /// The roles that have a folder here. An operator's own may be named like one, and must never be
+    /// discarded. A replica's counts even without its stamp, so that no other lane takes its votes.
+    pub(crate) fn role_folders(&self, cluster: &Cluster, node: usize) -> BTreeSet<RoleName> {
+        let owns_it = |holder: Peer| {
+            let found = RoleOwner::of(cluster, holder).check(&self.of(holder));
+            found.is_ok_and(|stamp| stamp != Stamp::Missing || holder.lane().is_some())
+        };
+        let mut roles = self.folders_named_as_roles();
+        roles.retain(|role| cluster.holders(cluster.region_of(node), *role).any(owns_it));
+        roles
+    }
+
+    fn folders_named_as_roles(&self) -> BTreeSet<RoleName> {
         let entries = fs::read_dir(&self.path).into_iter().flatten().flatten();
         let names = entries.filter_map(|entry| entry.file_name().into_string().ok());
         names.filter_map(|name| name.replacen('-', "/", 1).try_into().ok()).collect()
@@ -51,7 +62,7 @@ impl NodeFolder {
         let size = |role| (role, size_of_folder(&self.path.join(folder_name(role))));
         DiskUse {
             spare_bytes: self.space.status().free_bytes.saturating_sub(2 * self.space.reserve()),
-            folders: self.role_folders().into_iter().map(size).collect(),
+            folders: self.folders_named_as_roles().into_iter().map(size).collect(),
         }
     }
 
@@ -76,5 +87,43 @@ impl NodeFolder {
             matches!(found, Ok(Stamp::Intact(()) | Stamp::Older(())))
         };
         if others.any(owns_it) { self.discard(role.into()) } else { Ok(()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::cluster::ClusterFile;
+    use meridian_model::{ClusterId, Region};
+
+    use super::*;
+    use crate::folder::Provenance;
+
+    #[test]
+    fn a_folder_that_is_only_named_like_a_roles_is_not_taken_for_one() {
+        let [ours, theirs] = [1, 2]
+            .map(|id| Cluster::new(ClusterFile::compact(ClusterId(id), &["east"], 3, 1)).unwrap());
+        let dir = tempfile::tempdir().unwrap();
+        let folder = NodeFolder::claim(dir.path(), Provenance::Unknown, &ours, 0, None).unwrap();
+        let role = |name: &str| RoleName::try_from(name.to_owned()).unwrap();
+        for (name, owner) in [
+            ("hub", Some((&ours, "hub"))),
+            ("kv-0", Some((&ours, "kv/0"))),
+            ("stripe-0", None),
+            ("archive-0", None),
+            ("archive-2027", None),
+            ("gateway", None),
+            ("stripe-0108", Some((&ours, "stripe/0"))),
+            ("stream-00", Some((&ours, "stream/0"))),
+            ("index-0", Some((&theirs, "index/0"))),
+        ] {
+            let path = dir.path().join(name);
+            fs::create_dir(&path).unwrap();
+            if let Some((cluster, owner)) = owner {
+                let holder = cluster.holders(Region(0), role(owner)).last().unwrap();
+                let owner = RoleOwner::of(cluster, holder);
+                fs::write(path.join(stamps::ROLE_FILE), owner.stamp()).unwrap();
+            }
+        }
+        assert_eq!(folder.role_folders(&ours, 0), ["hub", "kv/0", "stripe/0"].map(role).into());
     }
 }
