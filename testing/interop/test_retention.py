@@ -5,6 +5,8 @@ import shutil
 import subprocess
 from pathlib import Path
 
+import httpx
+
 from harness import BINARY, PATIENCE, Cluster, eventually, repeating
 from test_backup import KEYS, answers, call, changer, meridian, refusal
 from test_docs import examples
@@ -70,3 +72,13 @@ def test_copies_that_forget_at_their_own_pace_agree_under_load_and_faults(tmp_pa
                     pass
                 eventually("the demo is healthy", demo.is_healthy)
                 assert demo.run("verify")["agree"]
+
+
+def test_a_bare_node_that_has_a_retention_restarts_on_another_port(tmp_path: Path) -> None:
+    first, second = Cluster.alone(tmp_path), Cluster.alone(tmp_path)
+    with first:
+        first.run("retention", "set", "90d")
+    with second:
+        assert second.run("retention", "set", "1h") == {"retention_s": 3_600}
+        second.run("write", "a", "n=1")
+        assert second.url() in httpx.get(f"{second.url()}/v1/gateways", timeout=PATIENCE).text

@@ -95,7 +95,7 @@ async fn latest(known: &Cluster, timeout: Duration) -> Result<(Cluster, &str)> {
         ensure!(found.config_hash() == known.config_hash(), "{} is of another cluster", node.api);
         // Until the first change, each machine goes by its own copy of the cluster file.
         let is_unchanged = found.version().max(known.version()) == Version::default();
-        Ok((if is_unchanged { known.clone() } else { found }, node.api.as_str()))
+        Ok((if is_unchanged { known.clone() } else { known.updated_to(found) }, node.api.as_str()))
     };
     let mut asks = FuturesUnordered::new();
     known.present_nodes().for_each(|node| asks.push(ask(node)));

@@ -72,7 +72,7 @@ impl GlobalArgs {
         let first = read_cluster(&path)?;
         let remembered = std::fs::read(path.with_extension(REMEMBERED)).ok();
         let remembered = remembered.and_then(|bytes| Cluster::decode(&bytes).ok());
-        Ok(remembered.filter(|it| it.config_hash() == first.config_hash()).unwrap_or(first))
+        Ok(updated(first, remembered))
     }
 
     /// Keeps a configuration beside the cluster file, whose own nodes may all be removed in time.
@@ -86,8 +86,11 @@ impl GlobalArgs {
     /// For a cluster that is not yet known. `None` if no secrets are given, or lie beside this file.
     pub(crate) fn any_credentials(&self, cluster_file: &Path) -> Result<Option<Credentials>> {
         let secrets = self.secrets_for(cluster_file);
-        let is_secured = self.secrets.is_some() || secrets.roots().exists();
-        is_secured.then(|| secrets.credentials(self.token()?)).transpose()
+        self.has_secrets(cluster_file).then(|| secrets.credentials(self.token()?)).transpose()
+    }
+
+    pub(crate) fn has_secrets(&self, cluster_file: &Path) -> bool {
+        self.secrets.is_some() || self.secrets_for(cluster_file).roots().exists()
     }
 
     fn known_with_credentials(&self) -> Result<Cluster> {
@@ -163,4 +166,10 @@ pub(crate) fn read_cluster(path: &Path) -> Result<Cluster> {
 /// Runs a command that needs only one thread.
 pub(crate) fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+/// A cluster file's cluster, in the configuration that has been `saved` for it since, if any.
+pub(crate) fn updated(first: Cluster, saved: Option<Cluster>) -> Cluster {
+    let saved = saved.filter(|it| it.config_hash() == first.config_hash());
+    saved.map(|it| first.updated_to(it)).unwrap_or(first)
 }

@@ -20,7 +20,7 @@ use meridian_stores::Recipes;
 use serde_json::json;
 
 use crate::attributes::{AttributeArgs, require_well_spelled};
-use crate::context::{Exit, GlobalArgs, START_DIR, read_cluster};
+use crate::context::{Exit, GlobalArgs, START_DIR, read_cluster, updated};
 use crate::{heap, join};
 
 /// Where a bare `start` listens by default.
@@ -97,14 +97,16 @@ pub(crate) fn run(context: &GlobalArgs, args: StartArgs) -> Result<Exit> {
             }
             let file = file.as_deref().unwrap_or(Path::new("cluster.toml"));
             let cluster = Arc::new(match (saved_configuration(&dir)?, &args.join) {
-                (Some(saved), Some(_)) => saved,
+                (Some(saved), Some(_)) => {
+                    // It has no cluster file to say that the cluster has been secured since.
+                    let mut config = saved.configuration().clone();
+                    config.file.secure |= context.has_secrets(file);
+                    Cluster::configured(config)?
+                }
                 (None, Some(address)) => {
                     join::configuration(context.any_credentials(file)?, address, &name)?
                 }
-                (saved, None) => {
-                    let first = read_cluster(file)?;
-                    saved.filter(|it| it.config_hash() == first.config_hash()).unwrap_or(first)
-                }
+                (saved, None) => updated(read_cluster(file)?, saved),
             });
             require_well_spelled(cluster.attributes())
                 .unwrap_or_else(|error| tracing::warn!("{error}"));

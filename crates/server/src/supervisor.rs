@@ -92,6 +92,7 @@ impl Supervisor {
             "the cluster has been restored to a time before {name} was added; add it again, with an \
              empty folder"
         );
+        let cluster = Arc::new(admin.cluster().updated_to(Arc::unwrap_or_clone(cluster)));
         let resources = resources(&cluster, admin.index, self.cores, &folder);
         let before = admin.transport.configure(Arc::clone(&cluster), resources.queues().inbox);
         let after = admin.layout();

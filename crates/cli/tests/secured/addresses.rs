@@ -114,6 +114,39 @@ async fn nodes_behind_forwarded_ports_form_a_cluster_and_list_the_addresses_in_i
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plain_cluster_can_be_secured_after_its_configuration_has_changed() {
+    let mut site = Site::new(&["east", "central", "west"], 1);
+    let dir = site.dir.path().to_owned();
+    let command = |words: &str| succeed(&dir, &format!("{words} --cluster cluster.toml"));
+    site.save();
+    let nodes = [0, 1, 2].map(|index| site.start(index, ""));
+    command("init --found");
+    command("retention set 90d");
+    for node in &site.file.nodes {
+        let saved = dir.join(&node.name).join("configuration");
+        eventually("the change is saved", async || saved.exists().then_some(())).await;
+    }
+    drop(nodes);
+
+    site.file.secure = true;
+    site.save();
+    command("secrets create");
+    let join = format!("--join {}", site.file.nodes[0].api);
+    let _nodes = [site.start(0, ""), site.start(1, ""), site.start(2, &join)];
+    let operator = Secrets::at(dir.join("secrets")).credentials(None).unwrap();
+    for next in ["retention set 91d", "write a n=1", "verify"] {
+        for (index, node) in site.file.nodes.iter().enumerate() {
+            site.log_with(index, "serves clients").await;
+            let server = HttpEndpoint { address: &node.api, credentials: Some(&operator) };
+            let (code, body) = http::request(server, "/v1/gateways", None, TIMEOUT).await.unwrap();
+            let body = String::from_utf8_lossy(&body);
+            assert!(code == 200 && !body.contains("http://"), "{code}: {body}");
+        }
+        command(next);
+    }
+}
+
 #[test]
 fn a_node_without_tls_is_neither_bound_nor_advertised_beyond_loopback() {
     let mut site = Site::new(&["east"], 1);

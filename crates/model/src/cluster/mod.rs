@@ -84,6 +84,17 @@ impl Cluster {
         serde_json::to_vec(&self.config).expect("a configuration is plain JSON").into()
     }
 
+    /// `later`, but for what the log does not decide: whether the cluster is secured, and the settings
+    /// of a node that is alone. Those are changed while every node is stopped.
+    #[must_use]
+    pub fn updated_to(&self, mut later: Self) -> Self {
+        later.config.file.secure = self.is_secure();
+        if let ([own], [logged]) = (self.nodes(), &mut later.config.file.nodes[..]) {
+            *logged = NodeConfig { roles: std::mem::take(&mut logged.roles), ..own.clone() };
+        }
+        later
+    }
+
     pub fn retention(&self) -> Option<std::time::Duration> {
         self.config.retention
     }
