@@ -2,11 +2,13 @@
 
 import json
 from bisect import bisect_right
+from collections.abc import Iterator
 
 from checks import CALLS, QUERIES
 from clients import FINAL
+from cluster import SOCKET_TIMEOUT
 from conformance_clients import LEDGER
-from replay import id_of, net
+from replay import Replay, id_of, net
 from semantics import effects
 
 CODES = {
@@ -19,6 +21,8 @@ CODES = {
     504: "unknown",
 }
 SEARCH_SECONDS = 90
+# A stopping node gives its calls this long. A call that began just before may not have reached it.
+DRAIN_SECONDS, SENDING_SECONDS = 1.5, 0.05
 STORES = {"kv", "index", "archive", "stream"}
 
 
@@ -53,6 +57,11 @@ def errors_are_typed(r):
                 yield "its code is not its status", row
             if error["code"] == "refused" and "retry_after_ms" not in error:
                 yield "it does not say when to try again", row
+        elif row["status"] not in (*FINAL, 0, None):
+            yield "no error has its status", row
+    for row in r.of("watch"):
+        if any(it["error"]["code"] is None for it in row["errors"]):
+            yield "its error has no code", {**row, "entries": "..."}
 
 
 def omissions_are_declared(r):
@@ -141,7 +150,18 @@ def tokens_are_obeyed(r):
             yield "it was let in", row
 
 
+def stops_finish_their_calls(r: Replay) -> Iterator[tuple]:
+    for stop in r.faults("terminate"):
+        for row in r.of(*CALLS):
+            if row["status"] is None and row["node"] in stop["nodes"]:
+                was_sent = row["start"] + SENDING_SECONDS < stop["end"]
+                has_timed_out = row["end"] - row["start"] >= SOCKET_TIMEOUT
+                if was_sent and not has_timed_out and 0 < row["end"] - stop["end"] < DRAIN_SECONDS:
+                    yield "a graceful stop dropped it", row
+
+
 API_CHECKS = [
+    stops_finish_their_calls,
     values_keep_their_types,
     origins_are_true,
     errors_are_typed,

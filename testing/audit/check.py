@@ -8,6 +8,7 @@ from collections import Counter
 
 import api_checks
 import checks
+import copy_checks
 import order_checks
 import planted
 from adversarial_clients import CRATES
@@ -21,7 +22,8 @@ def check_record(rows):
     replay = Replay(rows)
     describe(replay)
     passed = True
-    for check in checks.CHECKS + api_checks.API_CHECKS + order_checks.ORDER_CHECKS:
+    added = api_checks.API_CHECKS + order_checks.ORDER_CHECKS + copy_checks.COPY_CHECKS
+    for check in checks.CHECKS + added:
         breaches = list(check(replay))
         print(f"{check.__name__}: {len(breaches) or 'no'} breaches")
         for what, evidence in breaches[:SHOWN]:
@@ -62,6 +64,8 @@ def describe(replay):
     ]:
         wait, bound = max(waits, key=lambda it: it[0] / it[1])
         print(f"spans of required progress: {len(waits)}; the worst stall: {wait:.2f} s of {bound}")
+    if copies := Counter(row["kind"] for row in replay.of("backup", "restore", "export")):
+        print(f"copies: {dict(copies)}")
     if faults := Counter(row["fault"] for row in replay.of("fault")):
         print(f"faults: {dict(faults)}")
 

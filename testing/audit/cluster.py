@@ -24,8 +24,9 @@ class Cluster:
     def __init__(self, binary, file):
         self.binary, self.file = str(Path(binary).resolve()), Path(file)
         self.secrets = self.file.with_name("secrets")
+        self.members_file = self.file.with_name("members.json")
         self.regions, self.homes, self.gateways, self.failed_at = [], {}, [], {}
-        self.addresses = {}
+        self.addresses, self.members, self.founders = {}, [], []
         self.tls, self.tokens, self.roles, self.socket_timeout = None, {}, {}, SOCKET_TIMEOUT
 
     def load(self):
@@ -34,13 +35,19 @@ class Cluster:
             if not names <= set(file.get("attributes", {}).get(kind, [])):
                 raise RuntimeError(f"the audit needs {sorted(names)} to be {kind}")
         self.regions = file["regions"]
-        self.homes = {node["name"]: node["region"] for node in file["nodes"]}
-        self.roles = {node["name"]: node["roles"] for node in file["nodes"]}
-        self.addresses = {node["name"]: node["api"] for node in file["nodes"]}
-        self.gateways = [node["name"] for node in file["nodes"] if "gateway" in node["roles"]]
+        self.founders = [node["name"] for node in file["nodes"]]
+        self.adopt(file["nodes"])
         if file.get("secure"):
             self.trust()
             self.tokens.setdefault("workload", self.tokens["admin"])
+
+    def adopt(self, nodes: list[dict]) -> None:
+        """Takes these as the members. A call to a former one may still be under way."""
+        self.homes = self.homes | {node["name"]: node["region"] for node in nodes}
+        self.roles = self.roles | {node["name"]: node["roles"] for node in nodes}
+        self.addresses = self.addresses | {node["name"]: node["api"] for node in nodes}
+        self.members = [node["name"] for node in nodes]
+        self.gateways = [node["name"] for node in nodes if "gateway" in node["roles"]]
 
     def trust(self):
         self.tls = ssl.create_default_context(cafile=self.secrets / "ca.pem")
@@ -51,7 +58,7 @@ class Cluster:
         return [name for name in self.gateways if not regions or self.homes[name] in regions]
 
     def machines(self, *regions):
-        return [name for name, home in self.homes.items() if not regions or home in regions]
+        return [name for name in self.members if not regions or self.homes[name] in regions]
 
     def hosts(self, role, region):
         """Those that have a hub, say, or a replica of any stripe."""

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import json
 import subprocess
 import time
 from pathlib import Path
@@ -22,6 +23,7 @@ class Demo(Cluster):
         names = [f"{region}-{number + 1}" for region in REGIONS for number in range(size)]
         self.shim = Shim(self.folder / "shim", names)
         self.flags = ["--nodes", str(size)] + ["--secure"] * is_secure
+        self.configuration = 0
 
     def start(self):
         """Starts the demo, or resumes it from what its folder holds."""
@@ -37,6 +39,18 @@ class Demo(Cluster):
                 raise RuntimeError(f"the demo did not start; see {self.folder}/demo.log")
             time.sleep(0.1)
         self.load()
+        self.follow()
+
+    def follow(self) -> dict:
+        """Learns the members from `status`, which it returns, and saves them for the liveness probe."""
+        status = self.status()
+        if status.get("nodes") and (status.get("configuration") or 0) >= max(1, self.configuration):
+            self.configuration = status["configuration"]
+            nodes = [{**it, "api": it["http"].partition("://")[2]} for it in status["nodes"]]
+            self.adopt(nodes)
+            (draft := self.members_file.with_suffix(".new")).write_text(json.dumps(nodes))
+            draft.replace(self.members_file)
+        return status
 
     def kill(self):
         """SIGKILL for the demo itself, which takes every link and node with it."""
@@ -57,7 +71,14 @@ class Demo(Cluster):
             earlier.kill()
             earlier.wait()
         words = [self.binary, "start", "--until-stdin-closes", "--node", node]
-        words += ["--cluster", self.file, "--dir", self.folder / node]
+        words += ["--dir", self.folder / node]
+        if node in self.founders:
+            words += ["--cluster", self.file]
+        else:
+            seed = next(it for it in self.gateways if self.homes[it] != self.homes[node])
+            words += ["--join", self.addresses[seed]]
+            if self.tls:
+                words += ["--secrets", self.secrets, "--token-file", self.secrets / "admin.token"]
         with open(self.folder / f"{node}.log", "a") as log:
             self.revived[node] = subprocess.Popen(
                 words, stdin=subprocess.PIPE, stdout=log, stderr=log, env=self.shim.environment

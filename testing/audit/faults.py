@@ -223,6 +223,7 @@ class Operator(Auditor):
         self.bad_disks.clear()
         self.restarted.clear()
         self.expect_health()
+        self.demo.follow()
         self.record.add("objects", digests=self.demo.objects())
 
     def destroy(self, region):

@@ -67,6 +67,8 @@ class Caller:
         self.gateways, self.changed = cluster.nodes(region), threading.Condition()
         self.request, self.answer, self.position, self.is_over = None, None, None, False
         self.favourite, self.sent_at = random.choice(self.gateways), 0
+        self.senders = {}
+        self.use_new_gateways()
 
     def compose(self):
         key, *others = random.sample(KEYS, 7)
@@ -119,12 +121,15 @@ class Caller:
                 self.changed.wait(wait if self.request else None)
 
     def work(self, closed):
-        senders = [started(self.send_through, node) for node in self.gateways]
         while not closed.wait(INTERVAL_SECONDS):
             self.sample()
         self.stop()
-        for sender in senders:
+        for sender in list(self.senders.values()):
             sender.join()
+
+    def use_new_gateways(self) -> None:
+        for node in {*self.cluster.nodes(self.region)} - {*self.senders}:
+            self.senders[node] = started(self.send_through, node)
 
     def stop(self):
         with self.changed:
@@ -153,6 +158,18 @@ def watch_the_machine(folder, record, closed):
         before = after
 
 
+def follow_members(cluster: Cluster, callers: list[Caller]) -> None:
+    if cluster.members_file.exists():
+        cluster.adopt(json.loads(cluster.members_file.read_text()))
+    for caller in callers:
+        caller.use_new_gateways()
+
+
+def keep_following(cluster: Cluster, callers: list[Caller], closed: threading.Event) -> None:
+    while not closed.wait(1):
+        follow_members(cluster, callers)
+
+
 def started(job, *arguments):
     thread = threading.Thread(target=job, args=arguments, daemon=True)
     thread.start()
@@ -164,6 +181,7 @@ def main():
     record.word, record.began = config["word"], config["began"]
     cluster = Cluster(config["binary"], config["file"])
     cluster.load()
+    follow_members(cluster, [])
     cluster.tokens, cluster.socket_timeout = config["tokens"], TIMEOUT_SECONDS + 2
     threading.excepthook = lambda it: record.add(
         "crash", text=f"a liveness probe: {it.exc_value!r}"
@@ -172,6 +190,7 @@ def main():
     callers = [Caller(cluster, record, config["name"], *pair) for pair in pairs]
     threads = [started(caller.work, closed) for caller in callers]
     started(watch_the_machine, cluster.file.parent, record, closed)
+    started(keep_following, cluster, callers, closed)
     sys.stdin.read()
     closed.set()
     until = record.now() + LAST_SAMPLE_TIMEOUT

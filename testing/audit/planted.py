@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator
 
 import api_checks
 import checks
+import copy_checks
 import order_checks
 from adversarial_clients import CRATES
 from conformance_clients import LEDGER
@@ -321,7 +322,8 @@ def api_plants(r):
     is_join = lambda row: r.rows.get(row["bookmark_row"], {}).get("kind") == "join"
     declined = lambda reason: lambda row: row["got"].get("reason") == reason
     is_first_page = lambda row: "at" in row["sent"] and "page" not in row["sent"]
-    is_recent = lambda row: row["sent"].get("at", 0) > r.positions[0] and row["end"] < 60
+    began = min(row["start"] for row in r.of("write"))
+    is_recent = lambda row: row["sent"].get("at", 0) > r.positions[0] and row["end"] < began + 60
     too_old = lambda row: row.update(
         status=410, got={"error": {"kept": {"oldest": 10**15, "newest": 10**15}}}
     )
@@ -595,6 +597,26 @@ def conditional_plants(r):
         yield "an object rewritten", api_checks.objects_never_change, rewritten_objects(r)
     if any(row["holder"] == "restricted" for row in r.of(*checks.CALLS)):
         yield from token_plants(r)
+    yield from copy_plants(r)
+    if stop := next(r.faults("terminate"), None):
+        times = {"start": stop["end"] - 1, "end": stop["end"] + 0.1}
+        dropped = lambda row: row.update(status=None, node=stop["nodes"][0], **times)
+        rows = altered(r.answered("transact"), bool, dropped)
+        yield "a call dropped by a graceful stop", api_checks.stops_finish_their_calls, rows
+
+
+def copy_plants(r: Replay) -> Iterator[tuple]:
+    def empty_one(part: str) -> Callable[[dict], None]:
+        return lambda row: next(filter(None, row[part].values())).clear()
+
+    for kind, name, check, alter in (
+        ("backup", "an ack", copy_checks.copies_have_every_ack, lambda it: it.update(position=0)),
+        ("export", "a row", copy_checks.exports_are_snapshots, empty_one("rows")),
+        ("restore", "an entity", copy_checks.restores_are_exact, empty_one("present")),
+        ("restore", "a history", copy_checks.restored_histories_are_whole, empty_one("histories")),
+    ):
+        if latest := sorted(r.of(kind), key=lambda it: -it["position"]):
+            yield f"{name} missing from the last {kind}", check, altered(latest, bool, alter)
 
 
 def stall(r):

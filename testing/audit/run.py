@@ -8,7 +8,9 @@ import sys
 import tempfile
 from pathlib import Path
 
+from change_faults import CHANGE_FAULTS
 from check import check_record
+from copy_faults import COPY_FAULTS, HAS_DUCKDB, restore_backups
 from demo import Demo
 from faults import OVERLAPPING_FAULTS, Operator
 from grey_faults import GREY_FAULTS, SECURED, the_authority_is_replaced
@@ -17,7 +19,9 @@ from liveness import LivenessProbe
 from targeted_faults import TARGETED_FAULTS
 from wire import Record
 
-PLAIN = OVERLAPPING_FAULTS + TARGETED_FAULTS + GREY_FAULTS + LINK_FAULTS
+PLAIN = (
+    OVERLAPPING_FAULTS + TARGETED_FAULTS + GREY_FAULTS + LINK_FAULTS + CHANGE_FAULTS + COPY_FAULTS
+)
 NAMES = {scenario.__name__: scenario for scenario in PLAIN + SECURED}
 
 
@@ -48,6 +52,8 @@ def audit(op, scenarios):
     op.finish()
     for line in op.demo.crashes():
         op.note(line, "crash")
+    op.demo.kill()
+    restore_backups(op)
 
 
 def chosen_scenarios(args):
@@ -81,6 +87,8 @@ def main():
 
     folder = args.keep or Path(tempfile.mkdtemp(prefix="meridian-audit-"))
     print(f"The cluster and the record are in {folder}")
+    if not HAS_DUCKDB:
+        print("Exports are not checked: this Python lacks duckdb")
     demo, record = Demo(args.binary, folder, args.secure, args.nodes), Record()
     try:
         demo.start()

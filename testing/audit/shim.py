@@ -19,11 +19,14 @@ class Shim:
         library, source = folder / "shim.so", Path(__file__).with_suffix(".c")
         subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
         self.environment = {**os.environ, "LD_PRELOAD": str(library), "AUDIT_SHIM": str(folder)}
-        self.settings = {}
+        self.folder, self.settings = folder, {}
         for node in nodes:
-            (folder / node).write_bytes(bytes(Settings()))
-            with open(folder / node, "r+b") as file:
-                self.settings[node] = Settings.from_buffer(mmap.mmap(file.fileno(), 0))
+            self.add(node)
+
+    def add(self, node: str) -> None:
+        (self.folder / node).write_bytes(bytes(Settings()))
+        with open(self.folder / node, "r+b") as file:
+            self.settings[node] = Settings.from_buffer(mmap.mmap(file.fileno(), 0))
 
     def slow_syncs(self, node, seconds):
         self.settings[node].sync = int(seconds * NANOSECONDS)

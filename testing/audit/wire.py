@@ -44,7 +44,11 @@ class Record:
         return json.dumps(sent).replace("audit", self.word)
 
     def decode(self, got):
-        return json.loads(got.decode().replace(self.word, "audit"))
+        """What is not JSON is recorded as an error with no code, for the checks to find."""
+        try:
+            return json.loads(got.decode().replace(self.word, "audit"))
+        except ValueError:
+            return {"error": {"code": None, "message": repr(got[:100])}}
 
     def interned(self, entry):
         """Interns an entry, so that all the watches that received it share one copy."""
