@@ -175,7 +175,9 @@ impl From<DecodeError> for AnswerError {
 
 /// The watermark after `batch`. Panics unless `batch` directly follows `applied`.
 pub fn assert_follows(applied: Watermark, fold: FoldNumber, batch: &FeedBatch) -> Watermark {
-    let is_replayed = fold == FoldNumber::ZERO || applied.fold == FoldNumber::ZERO;
+    // A replay applies its batches as fold zero, and then an empty one that names its last fold.
+    let ends_a_replay = applied.fold == FoldNumber::ZERO && batch.after == batch.through;
+    let is_replayed = fold == FoldNumber::ZERO || ends_a_replay;
     let next = if is_replayed { fold } else { applied.fold.next() };
     assert_eq!(
         (fold, batch.after),

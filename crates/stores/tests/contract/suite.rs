@@ -30,6 +30,8 @@ macro_rules! contract {
                 refuses_what_it_cannot_answer,
                 a_digest_reports_progress_and_can_be_cancelled,
                 #[should_panic(expected = "neither skip nor repeat")] will_not_skip,
+                #[should_panic(expected = "neither skip nor repeat")] will_not_skip_a_fold_number,
+                #[should_panic(expected = "neither skip nor repeat")] will_not_skip_the_first_fold,
                 #[should_panic(expected = "neither skip nor repeat")] will_not_repeat
             );
         }
@@ -312,6 +314,23 @@ fn apply_after_five(kind: StoreKind, fold: usize) {
 
 pub(crate) fn will_not_skip(kind: StoreKind) {
     apply_after_five(kind, 7);
+}
+
+/// The batch's positions follow, so only its fold's number shows the skip.
+fn skip_a_fold_after(kind: StoreKind, folds: usize) {
+    let mut harness = StoreHarness::new(kind, 22);
+    let store = harness.open(&StoreDisk::fallible());
+    harness.grow(7);
+    harness.follow(&*store, folds as u64).unwrap();
+    store.apply(FoldNumber(folds as u64 + 2), &harness.model.feed[folds..=folds]).unwrap();
+}
+
+pub(crate) fn will_not_skip_a_fold_number(kind: StoreKind) {
+    skip_a_fold_after(kind, 5);
+}
+
+pub(crate) fn will_not_skip_the_first_fold(kind: StoreKind) {
+    skip_a_fold_after(kind, 0);
 }
 
 pub(crate) fn will_not_repeat(kind: StoreKind) {
