@@ -41,8 +41,12 @@ fn excused(sim: &Sim, world: &World) -> BTreeSet<Peer> {
     let is_refused = |peer: &Peer| {
         statuses[peer].groups().any(|it| matches!(it.replica_state, Empty | Superseded))
     };
-    let has_bad_disk = |peer: &Peer| is_refused(peer) && !world.has_own_disk(*peer);
-    let is_wronged = |peer: &Peer| is_refused(peer) && world.has_own_disk(*peer);
+    let is_wronged = |peer: &Peer| {
+        let looks_empty = statuses[peer].groups().any(|it| it.replica_state == Empty);
+        (is_refused(peer) && world.has_own_disk(*peer))
+            || (looks_empty && world.was_overtaken(*peer))
+    };
+    let has_bad_disk = |peer: &Peer| is_refused(peer) && !is_wronged(peer);
     let is_excused = |peer: &Peer| {
         let members = members_beside(cluster, *peer);
         members.iter().all(|it| statuses.contains_key(it))

@@ -12,6 +12,12 @@ pub(super) struct OldMachine {
     pid: Pid,
     /// These talk to it, and not to its successor.
     nodes: Vec<NodeIndex>,
+    /// It never restarts, so it can be registered only once, whatever its status says later.
+    was_registered: bool,
+}
+
+fn is_registered(status: &Status) -> bool {
+    status.groups().all(|it| it.replica_state == Registered)
 }
 
 impl World {
@@ -22,9 +28,10 @@ impl World {
         let (pid, successor) = (self.pid(peer), self.processes.len());
         let old = &mut self.processes[pid];
         let (paused, slowed) = (std::mem::take(&mut old.paused), std::mem::take(&mut old.slowed));
+        let was_registered = old.volatile.as_ref().is_some_and(|it| is_registered(&it.status));
         self.processes.push(SimProcess { paused, slowed, ..SimProcess::new(&self.plan, peer) });
         self.pids.insert(peer, successor);
-        self.old_machines.insert(peer, OldMachine { pid, nodes: Vec::new() });
+        self.old_machines.insert(peer, OldMachine { pid, nodes: Vec::new(), was_registered });
         self.swap_disk(peer, disk);
         self.boot(successor);
         self.make_runnable(pid);
@@ -44,19 +51,25 @@ impl World {
 
     /// A disk is its member's own once it is registered, and until the other machine is.
     pub(super) fn note_registration(&mut self, pid: Pid, status: &Status) {
-        let is_registered = |it: &Status| it.groups().all(|it| it.replica_state == Registered);
         if !is_registered(status) {
             return;
         }
-        let successor = self.pid(self.processes[pid].peer);
-        let SimProcess { volatile, disk_origin, .. } = &mut self.processes[pid];
+        let SimProcess { peer, volatile, disk_origin, .. } = &mut self.processes[pid];
         let is_new = volatile.as_ref().is_some_and(|it| !is_registered(&it.status));
         if is_new || *disk_origin != DiskOrigin::Overtaken {
             *disk_origin = DiskOrigin::Own;
         }
-        if is_new && successor != pid && self.processes[successor].disk_origin == DiskOrigin::Own {
+        let peer = *peer;
+        let old = self.old_machines.get_mut(&peer).filter(|old| old.pid == pid);
+        let overtakes = old.is_some_and(|old| !std::mem::replace(&mut old.was_registered, true));
+        if overtakes && self.has_own_disk(peer) {
+            let successor = self.pid(peer);
             self.processes[successor].disk_origin = DiskOrigin::Overtaken;
         }
+    }
+
+    pub(crate) fn was_overtaken(&self, peer: Peer) -> bool {
+        self.processes[self.pid(peer)].disk_origin == DiskOrigin::Overtaken
     }
 
     /// The process that gets what `sender` sends to `to`; `None` if it talks to the sender's other process.
