@@ -345,6 +345,10 @@ async fn a_shard_has_no_copy_left_only_if_every_copy_waits_for_another() {
     }
     let lost = "has no copy left: the log has been trimmed past all 3 of them";
     assert_eq!(
+        findings_without_donors::<2, 3>().await,
+        format!("A shard has no copy left: archive/0 {lost}\n")
+    );
+    assert_eq!(
         findings_without_donors::<3, 3>().await,
         format!("A shard has no copy left: index/0 {lost}; archive/0 {lost}\n")
     );

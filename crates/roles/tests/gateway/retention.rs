@@ -91,6 +91,16 @@ fn a_scan_goes_to_the_archive_once_the_regions_own_copy_has_dropped_its_position
 }
 
 #[test]
+fn a_scans_position_is_gone_once_the_regions_archive_says_so_too() {
+    let ([.., (scan, _)], mut gateway) = (pinned_calls(), TestGateway::new(cluster(3, 1, 1)));
+    let asked = ask_abroad(&mut gateway, scan, 2_000);
+    gateway.answer(&asked, 30, Err(GONE));
+    let archive = gateway.tick().queries.remove(0);
+    gateway.answer(&archive, 30, Err(GONE));
+    assert_eq!(gateway.ended(), [(1, Some(Code::TooOld))]);
+}
+
+#[test]
 fn every_copy_hears_of_a_listing_from_its_second_page_on() {
     let ([_, search, scan], key) = (pinned_calls(), Key::from("shipment/1"));
     let hits = QueryAnswer::Hits { hits: vec![(query::Ordinal(0), key.clone())], more: true };
