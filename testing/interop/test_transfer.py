@@ -183,6 +183,18 @@ def test_an_export_is_one_snapshot_while_writes_go_on(demo: Cluster, own: str) -
     assert found == {f"{own}{nth}": 0 for nth in range(10_000)} | dict.fromkeys(spread, then)
 
 
+def test_an_import_that_never_gave_its_result_is_not_repeated(demo: Cluster, own: str) -> None:
+    Path("a.csv").write_text("id,n\na,1\n")
+    words = ["import", "a.csv", "--key=id", f"--prefix={own}"]
+    with open("/dev/full", "w") as full:
+        command = [BINARY, *words, "--cluster", demo.file]
+        assert subprocess.run(command, stdout=full, timeout=PATIENCE).returncode == 1
+    assert values(demo, own) == {"a": {"n": 1}}
+    demo.run("write", f"{own}a", "n=2")
+    assert demo.run(*words)["rows"] == 1
+    assert values(demo, own) == {"a": {"n": 2}}
+
+
 def test_bad_rows_are_named_and_good_ones_kept(demo: Cluster, own: str) -> None:
     Path("a.csv").write_text(f"id,v\na,x\nb\n{'k' * 600},x\nc,{'x' * 2**21}\nd,y\n")
     pq.write_table(pa.table({"id": ["e", "f"], "v": [1.5, float("nan")]}), "b.parquet")

@@ -105,7 +105,9 @@ pub(crate) fn import(context: &GlobalArgs, args: ImportArgs) -> Result<Exit> {
             .await
     });
     let first_bad_rows = progress.finish();
-    let (counts @ ImportCounts { rows, attributes, bad_rows, empty_rows }, bookmark) = imported?;
+    let imported = imported?;
+    let counts @ ImportCounts { rows, attributes, bad_rows, empty_rows } = imported.counts;
+    let bookmark = &imported.bookmark;
 
     let position = bookmark.position;
     let mut text =
@@ -120,6 +122,9 @@ pub(crate) fn import(context: &GlobalArgs, args: ImportArgs) -> Result<Exit> {
     (json["position"], json["bookmark"]) = (json!(position), json!(bookmark.to_string()));
     json["first_bad_rows"] = json!(first_bad_rows);
     context.print(&json, &text);
+    if !crate::output::is_lost() {
+        imported.forget_progress()?;
+    }
     Ok(if bad_rows > 0 { Exit::Error } else { Exit::Success })
 }
 

@@ -75,15 +75,29 @@ pub struct ImportCounts {
     pub empty_rows: u64,
 }
 
-/// Returns once every good row has a global ack, with a bookmark that covers them all. Every client
-/// that `connect` makes must keep to one region, and the same.
+pub struct Imported {
+    pub counts: ImportCounts,
+    /// Covers every row.
+    pub bookmark: Bookmark,
+    checkpoint: Arc<Checkpoint>,
+}
+
+impl Imported {
+    /// Call it once the user has the result. Until then, the same import writes nothing more.
+    pub fn forget_progress(self) -> Result<()> {
+        self.checkpoint.remove()
+    }
+}
+
+/// Returns once every good row has a global ack. Every client that `connect` makes must keep to one
+/// region, and the same.
 pub async fn import(
     connect: impl Fn() -> Result<Client>,
     attributes: Attributes,
     options: ImportOptions,
     resume: Resume,
     observer: Arc<dyn Observer>,
-) -> Result<(ImportCounts, Bookmark)> {
+) -> Result<Imported> {
     let mut bookmark = connect()?.call(Call::Stamp).await?.bookmark;
     let versions = checkpoint::file_versions(&options)?;
     let (sources, rows) = source::survey(&options, &*observer)?;
@@ -111,10 +125,11 @@ pub async fn import(
     }
     let counts = reader.await??;
     bookmark.join(&checkpoint.progress().bookmark);
-    checkpoint.remove()?;
-    let is_unchanged = checkpoint::file_versions(&options)? == versions;
-    anyhow::ensure!(is_unchanged, "a file changed while it was being read; import it again");
-    Ok((counts, bookmark))
+    if checkpoint::file_versions(&options)? != versions {
+        checkpoint.remove()?;
+        anyhow::bail!("a file changed while it was being read; import it again");
+    }
+    Ok(Imported { counts, bookmark, checkpoint })
 }
 
 fn read(
