@@ -126,6 +126,7 @@ impl LocalCluster {
             wanted.api.is_empty() || (&node.api, &node.peer) == (&wanted.api, &wanted.peer),
             "a demo's new node needs 127.0.0.1, and two free ports in a row"
         );
+        let seed = self.own_nodes().into_iter().find(|node| self.is_running(*node));
         let (latest, mut provided) = (self.latest(), lock(&self.provided));
         let count = latest.nodes().len() + provided.len();
         ensure!(count < self.machines.len(), "this demo can add no more nodes; run it again");
@@ -133,6 +134,8 @@ impl LocalCluster {
             other.admit(&machine, regions, &self.options)?;
             machine.admit(other, regions, &self.options)?;
         }
+        // Healing a fault may start it before `start_newcomer` does.
+        lock(&machine.process).join = seed.map(|seed| latest.nodes()[seed].api.clone());
         provided.insert(node.name.clone(), machine);
         Ok(node)
     }
@@ -145,7 +148,7 @@ impl LocalCluster {
         if status.nodes[node].is_ok() || self.machines[node].get().is_none() {
             return Ok(());
         }
-        self.process(node).join_through(seed);
+        self.process(node).join = Some(seed);
         self.each(&[node], |_, process| process.start()).await
     }
 

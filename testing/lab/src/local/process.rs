@@ -23,7 +23,11 @@ pub fn follow_parent() -> ! {
 }
 
 pub(crate) struct NodeProcess {
-    command: Command,
+    binary: PathBuf,
+    cluster_file: PathBuf,
+    name: String,
+    /// For a node that is not in the cluster file: where it fetches the configuration.
+    pub(crate) join: Option<String>,
     pub(crate) dir: PathBuf,
     pub(crate) log: PathBuf,
     child: Option<Child>,
@@ -33,24 +37,25 @@ impl NodeProcess {
     pub(crate) fn new(binary: &Path, cluster_file: &Path, name: &str) -> Self {
         let dir = cluster_file.with_file_name(name);
         let log = cluster_file.with_file_name(format!("{name}.log"));
-        let mut command = Command::new(binary);
-        command.args(["start", "--until-stdin-closes", "--node", name]);
-        command.arg("--cluster").arg(cluster_file).arg("--dir").arg(&dir);
-        command.env_remove("MERIDIAN_SECRETS");
-        command.stdin(Stdio::piped()).stdout(Stdio::null()).process_group(0);
-        Self { command, dir, log, child: None }
+        let (binary, cluster_file, name) = (binary.into(), cluster_file.into(), name.into());
+        Self { binary, cluster_file, name, join: None, dir, log, child: None }
     }
 
-    /// For a node that is not in the cluster file. Call it once.
-    pub(crate) fn join_through(&mut self, address: String) {
-        self.command.arg("--join").arg(address);
+    fn command(&self) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.args(["start", "--until-stdin-closes", "--node", &self.name]);
+        command.arg("--cluster").arg(&self.cluster_file).arg("--dir").arg(&self.dir);
+        command.args(self.join.iter().flat_map(|address| ["--join", address]));
+        command.env_remove("MERIDIAN_SECRETS");
+        command.stdin(Stdio::piped()).stdout(Stdio::null()).process_group(0);
+        command
     }
 
     pub(crate) fn start(&mut self) -> Result<()> {
         if self.child.is_none() {
-            self.command.stderr(File::options().create(true).append(true).open(&self.log)?);
-            let child = self.command.spawn();
-            let binary = self.command.get_program().display();
+            let log = File::options().create(true).append(true).open(&self.log)?;
+            let child = self.command().stderr(log).spawn();
+            let binary = self.binary.display();
             self.child = Some(child.with_context(|| format!("cannot run {binary}"))?);
         }
         Ok(())
