@@ -202,3 +202,26 @@ async fn a_spare_is_ready_and_sends_callers_elsewhere() {
     let (code, answer) = HttpGateway(machine).call("read", &json!({"entities": ["depot/1"]})).await;
     assert_eq!((code, &answer["error"]["code"]), (503, &json!("refused")));
 }
+
+#[tokio::test]
+async fn a_region_that_was_away_learns_the_configuration_from_nodes_that_it_never_knew() {
+    let (demo, machines) = (DemoProcess::with("--idle"), [(); 3].map(|()| free_machine()));
+    demo.fault("kill west");
+    for (number, (machine, _)) in (1..).zip(&machines) {
+        complete(demo.root.path(), &format!("node replace central-{number} {machine}")).await;
+    }
+    let is_gone = async || demo.logged("this node has stopped").get(2).cloned();
+    eventually("the old nodes stop", is_gone).await;
+    demo.fault("kill east");
+    let _west = [1, 2, 3].map(|number| {
+        let node = format!("--node west-{number} --dir meridian-demo/west-{number}");
+        let start = format!("start --cluster meridian-demo/cluster.toml {node}");
+        RunningCommand(meridian(demo.root.path(), &start).spawn().unwrap())
+    });
+    let west = demo.gateway("west-1").0;
+    let has_learnt = async || {
+        let listed: Value = http::get(&west, "/v1/gateways", TIMEOUT).await.ok()?;
+        listed.to_string().contains(&machines[2].0).then_some(())
+    };
+    eventually("west knows central's new nodes", has_learnt).await;
+}

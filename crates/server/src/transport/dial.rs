@@ -99,6 +99,9 @@ async fn attempt(key: LinkKey, node: Arc<LocalNode>) -> Result<DialResult> {
     stream.write_all(&ours.to_bytes()).await?;
     stream.flush().await?;
     let theirs = Hello::read(&mut stream).await?;
+    if theirs.to.is_empty() && (theirs.config_hash, &theirs.from) == (ours.config_hash, &ours.to) {
+        super::introduction::send(&mut stream, &node).await?;
+    }
     if let Some(why) = mismatch(&ours, &theirs) {
         bail!(why);
     }

@@ -118,6 +118,10 @@ impl Transport {
         if answered.await.is_err() {
             return Ok(None);
         }
+        if host.is_none() && theirs.config_hash == ours.config_hash {
+            // It is refused in any case, and dials again.
+            let _ = super::introduction::receive(&mut stream, &self.local).await;
+        }
         let host =
             host.with_context(|| format!("no node here is named {:?}", excerpt(&theirs.from)))?;
         if let Some(why) = mismatch(&ours, &theirs) {
