@@ -14,6 +14,7 @@ Trimming is checked on that cluster, so that the main record's histories stay he
 | The flow control choked a light load on busy cores. It took capacity to be work done over time busy, and a hub that waited for cores was always busy. | Hubs' capacity fell to 86 a second. 8,414 of 31,584 writes were refused as overload, against 1 of 62,330 before. An import of 20,000 rows took over 180 s. | It took 3 s once only a standing queue limited a resource. 631 of 43,432 writes were still refused. That flow control was then withdrawn. |
 | A region that was away while another's machines were all replaced refused the new ones, and so never heard of them. | With the third region destroyed, there was no merger, and `rebuild` gave up. | An unknown dialler now hands over the configuration. `the_only_other_copy_changes_machines` covers it. |
 | A node with no gateway answered calls with an empty 404. | The audit's clients crashed on it. | It refuses them. `errors_are_typed` now covers every status. |
+| A read that was waiting in a gateway as that moved was refused with no `retry_after_ms`. | `errors_are_typed`, six times in one run. | Fixed. |
 | An import deleted its progress before it printed its result. | A kill fell between the two, and all 20,000 rows were written twice. | Fixed. |
 | A demo started a new node without `--join`, if a fault had killed it first. | It stopped by itself. | Fixed. |
 | A blackout while a hub was draining stopped all three regions, though every disk was intact. | They waited for three minutes, until `vouch`. | It is promise 19's second exception, so the manual says so and the audit vouches. It would be better if the old node could take its role back with no merger. |
