@@ -52,6 +52,10 @@ pub enum Input {
         from: Peer,
         message: Message,
     },
+    /// A connection that carried this peer's messages has ended, most likely with its process. Take
+    /// it to be silent until it is heard again, without waiting for a timeout. This is only a hint:
+    /// the peer may be alive, and none comes for a machine that freezes or loses power.
+    Disconnected(Peer),
     /// The write that asked for this sync, and every write before it, is durable.
     Synced(SyncId),
     Admin(AdminCommand),

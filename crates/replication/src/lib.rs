@@ -21,6 +21,7 @@ mod publisher;
 mod read_ahead;
 mod retention;
 mod router;
+mod silence;
 mod tape;
 mod vouching;
 
@@ -37,6 +38,7 @@ pub use mirror::Mirror;
 pub use publisher::{Publisher, RecordSource};
 pub use retention::Retention;
 pub use router::{Router, StandbyRouter, spares};
+pub use silence::SilenceDetector;
 pub use tape::{CommittedTape, Tape};
 pub use vouching::{addressees_of_word, awaiting_word};
 

@@ -28,7 +28,10 @@ pub enum FailedMachine {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OutageKind {
+    /// It dies in silence, as when it loses power.
     Kill,
+    /// Its process dies, and its connections are closed.
+    Exit,
     Pause(Duration),
     /// It hands over every group that it leads.
     Resign,
@@ -74,8 +77,8 @@ pub(crate) async fn run(sim: &Sim, outage: Outage) -> FailoverResult {
     };
     let leaders_before = leaders(sim);
     match outage.kind {
-        OutageKind::Kill => {
-            on_machine(World::crash);
+        OutageKind::Kill | OutageKind::Exit => {
+            on_machine(if outage.kind == OutageKind::Exit { World::kill } else { World::crash });
             sim.sleep(AFTERMATH).await;
             on_machine(World::restart);
         }

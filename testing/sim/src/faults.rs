@@ -176,7 +176,8 @@ impl Nemesis {
         let own = self.peers(Scope::Node, victim);
         match fault {
             Fault::Crash(scope) => {
-                self.hold(&self.peers(scope, victim), span, World::crash, World::restart).await;
+                let crash = if rng.chance(0.5) { World::crash } else { World::kill };
+                self.hold(&self.peers(scope, victim), span, crash, World::restart).await;
             }
             Fault::Pause(scope) => {
                 self.hold(&self.peers(scope, victim), span, World::pause, World::resume).await;
@@ -221,6 +222,7 @@ impl Nemesis {
                     let peers = self.peers(Scope::Node, self.choose_victim());
                     self.hold(&peers, rng.up_to(span / 16), World::crash, World::restart).await;
                     self.sim.sleep(rng.up_to(span / 8)).await;
+                    peers.iter().for_each(|peer| self.sim.world().reset_connections(*peer));
                 }
             }
             Fault::HoldStore => {

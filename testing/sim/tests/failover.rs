@@ -64,3 +64,11 @@ fn a_freeze_of_a_tenth_of_a_second_deposes_nobody() {
         }
     }
 }
+
+#[test]
+fn a_process_whose_connections_close_is_replaced_without_a_timeout() {
+    let all = results(3, OutageKind::Exit, true);
+    let worst = all.iter().max_by_key(|(.., result)| result.longest_latency).unwrap();
+    println!("{worst:?}");
+    assert!(worst.2.longest_latency <= Duration::from_millis(300), "{worst:?}");
+}

@@ -42,6 +42,12 @@ impl RaftGroup {
         }
         let message = message.filter(|it| self.is_well_formed(sender, it));
         let Some(mut message) = message else { return };
+        if matches!(message.msg_type, MsgHeartbeat | MsgAppend | MsgSnapshot)
+            && message.term >= self.term()
+            && self.resigned() != Some(message.term)
+        {
+            self.timer.hear_leader(now);
+        }
         let empty = self.replica_state == ReplicaState::Empty;
         // An empty replica answers no candidate, so the group's first leader has yet to hear of it.
         let is_founding = empty && raft.to_boot.is_none() && self.node.last_index() == 0;

@@ -133,6 +133,11 @@ impl RaftNode {
         self.0.tick();
     }
 
+    /// The library counts only ticks, and the group may know sooner that its leader is silent.
+    pub(super) fn end_leader_lease(&mut self) {
+        self.0.raft.election_elapsed = self.election_elapsed().max(self.0.raft.election_timeout());
+    }
+
     /// Whether votes could elect it in this term. A candidate that times out asks for pre-votes for
     /// the next, and the library forgets its campaign. But its term, vote and log are as they were.
     pub(super) fn awaits_votes(&self) -> bool {

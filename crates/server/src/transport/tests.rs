@@ -5,7 +5,7 @@ use bytes::Bytes;
 use meridian_api::trust::{Authority, Quota, Rights, Secrets, unix_seconds};
 use meridian_model::cluster::{ClusterFile, NodeConfig};
 use meridian_model::{ClusterId, Lane, Region};
-use meridian_protocol::SeedMessage;
+use meridian_protocol::{Input, SeedMessage};
 use proptest::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -92,7 +92,7 @@ async fn receive(b: &Transport, count: usize) -> Vec<Message> {
             .expect("a message arrives");
         let mut more = Vec::new();
         b.local.layout.load().inboxes[&B].take(&mut more);
-        items.extend(more);
+        items.extend(more.into_iter().filter(|it| matches!(it, InboxItem::Message { .. })));
     }
     let message = |items| match items {
         InboxItem::Message { from: A, message, .. } => message,
@@ -140,6 +140,22 @@ async fn messages_of_every_size_arrive_in_order_and_share_frames() {
     sent.iter().for_each(|message| a.send(A, B, message.clone()));
     assert!(receive(&b, sent.len()).await == sent);
     assert!(a.local.traffic.sent_frames.get() < 10);
+}
+
+#[tokio::test]
+async fn a_role_is_told_of_a_lost_connection_after_its_last_message() {
+    let (b, address) = start_b().await;
+    let mut stream = greet(&address, &node(0, 1, &address).hello().to_bytes()).await;
+    stream.write_all(&frame_of(A, B, &numbered(0, 9))).await.unwrap();
+    drop(stream);
+    let (inbox, mut items) = (Arc::clone(&b.local.layout.load().inboxes[&B]), Vec::new());
+    while !items.iter().any(|it| matches!(it, InboxItem::Input(Input::Disconnected(A)))) {
+        timeout(LONG, inbox.arrival()).await.expect("the notice arrives");
+        let mut more = Vec::new();
+        inbox.take(&mut more);
+        items.extend(more);
+    }
+    assert!(matches!(items[0], InboxItem::Message { from: A, .. }));
 }
 
 #[tokio::test]

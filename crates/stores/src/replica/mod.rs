@@ -641,6 +641,7 @@ impl Role for StoreReplica {
             Input::Message { from, message } => self.receive(now, from, message),
             Input::Admin(AdminCommand::Hold(held)) => self.held = held,
             Input::Admin(AdminCommand::Save(fold)) => self.want_saved(fold),
+            Input::Disconnected(peer) => self.follower.on_disconnected(peer),
             Input::LowOnDisk(low_on_disk) => self.low_on_disk = low_on_disk,
             Input::Configured(cluster) => {
                 self.retention = cluster.retention();

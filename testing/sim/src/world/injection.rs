@@ -56,6 +56,24 @@ impl World {
         self.die(pid);
     }
 
+    /// A crash of the process alone. Its machine closes its connections, so its peers are told.
+    pub(crate) fn kill(&mut self, peer: Peer) {
+        self.crash(peer);
+        self.reset_connections(peer);
+    }
+
+    /// Tells the other nodes' roles that it is disconnected, whether or not it still runs.
+    pub(crate) fn reset_connections(&mut self, peer: Peer) {
+        let (now, here) = (self.now(), self.process(peer).node);
+        for pid in 0..self.processes.len() {
+            let there = self.processes[pid].node;
+            if there != here && self.network.copies(here, there) > 0 {
+                let notice = SimEvent::Arrive(pid, ProcessInput::Input(Input::Disconnected(peer)));
+                self.queue.after(self.network.delay(now, here, there), notice);
+            }
+        }
+    }
+
     pub(crate) fn restart(&mut self, peer: Peer) {
         let pid = self.pid(peer);
         self.processes[pid].down -= 1;
