@@ -122,7 +122,7 @@ impl RaftGroup {
                 return;
             }
             let (append, _) = self.gated.pop_front().expect("there is a front");
-            self.node.step(self.without_committed(append));
+            self.node.step_gated(self.without_committed(append));
         }
     }
 

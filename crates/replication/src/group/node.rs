@@ -138,6 +138,16 @@ impl RaftNode {
         self.0.raft.election_elapsed = self.election_elapsed().max(self.0.raft.election_timeout());
     }
 
+    /// For an append that has waited at the gate. The library would take it for a sign of life, and
+    /// a fallen leader's would put off the election for as long as their data trickled in.
+    pub(super) fn step_gated(&mut self, append: RaftMessage) {
+        let (elapsed, followed) = (self.election_elapsed(), (self.term(), self.leader()));
+        self.step(append);
+        if followed == (self.term(), self.leader()) {
+            self.0.raft.election_elapsed = elapsed;
+        }
+    }
+
     /// Whether votes could elect it in this term. A candidate that times out asks for pre-votes for
     /// the next, and the library forgets its campaign. But its term, vote and log are as they were.
     pub(super) fn awaits_votes(&self) -> bool {
