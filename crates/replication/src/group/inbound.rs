@@ -44,7 +44,7 @@ impl RaftGroup {
         let Some(mut message) = message else { return };
         if matches!(message.msg_type, MsgHeartbeat | MsgAppend | MsgSnapshot)
             && message.term >= self.term()
-            && self.resigned() != Some(message.term)
+            && self.timer.resigned != Some(message.term)
         {
             self.timer.hear_leader(now);
         }
@@ -93,7 +93,7 @@ impl RaftGroup {
                 self.on_rejection(now, sender, &message);
             }
             // They would put off the election for as long as they went on arriving.
-            MsgHeartbeat | MsgAppend if self.resigned() == Some(message.term) => {}
+            MsgHeartbeat | MsgAppend if self.timer.resigned == Some(message.term) => {}
             MsgHeartbeat => {
                 // The leader's commit index may assume records that only an earlier boot held.
                 if !for_this_boot || message.commit > self.node.last_index() {
