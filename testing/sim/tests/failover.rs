@@ -70,5 +70,5 @@ fn a_process_whose_connections_close_is_replaced_without_a_timeout() {
     let all = results(3, OutageKind::Exit, true);
     let worst = all.iter().max_by_key(|(.., result)| result.longest_latency).unwrap();
     println!("{worst:?}");
-    assert!(worst.2.longest_latency <= Duration::from_millis(300), "{worst:?}");
+    assert!(worst.2.longest_latency <= Duration::from_millis(250), "{worst:?}");
 }

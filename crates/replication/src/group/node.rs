@@ -45,6 +45,11 @@ impl RaftNode {
         let _ = self.0.campaign();
     }
 
+    /// A leader sends a heartbeat at once.
+    pub(super) fn ping(&mut self) {
+        self.0.ping();
+    }
+
     pub(super) fn propose(&mut self, context: Vec<u8>, data: Vec<u8>) -> raft::Result<()> {
         self.0.propose(context, data)
     }
