@@ -12,12 +12,28 @@ The leader steps down in time. But its heartbeats go on arriving for seconds, an
 - In one trace it stepped down at 6.9 s, and a hub abroad followed it until 10.8 s.
 - In the other a second hub of the congested region stood. East voted for it at once, and west only 2 s later, having heard the old leader until then. The votes took 2.6 s to return. Nobody else won until 10.7 s.
 
-## Not fixed yet
+Passing on the leader's word that it had gone left 3 seeds of 60 over the bound, the worst with 5.0 s. Traces of two showed why:
 
-We guessed that voters wait too long for a congested candidate, and limited that to 0.7 s beyond their own quorum's round trip. Both seeds missed the bound as before, and 3 of 60 in all, the worst with 5.0 s. It was not kept.
+- The fallen leader's appends waited at the gates, while their blocks trickled in. The library took each one that was admitted for a sign of life, and began its election timeout again.
+  So the hubs with the longest logs, which alone could win, were the last to stand.
+- A leader handed over within its own region. One hub abroad saw the new term at once, and others followed the old leader for two more seconds.
 
-A follower could take a leader for silent once its heartbeats are seconds old. That has not been tried: one that cannot then win would stop the leader which it has.
+## Fix
+
+An append that leaves the gate resets no timer. And a hub's word that a term has ended now covers every term before its own.
+
+| longest time without a verdict, in s | seed 5 | 9 | 12 | 24 | 26 | 48 |
+|---|---|---|---|---|---|---|
+| before | 4.6 | 3.5 | 4.0 | 3.1 | 3.8 | 4.9 |
+| gated appends reset no timer | 3.8 | 1.1 | 0.6 | 1.8 | 3.6 | 0.6 |
+| and later terms are passed on | 1.2 | 0.7 | 0.6 | 0.5 | 0.9 | 0.5 |
+
+## What failed
+
+We guessed that voters wait too long for a congested candidate, and limited that to 0.7 s beyond their own quorum's round trip. It gained nothing.
+
+We then had followers ignore a leader whose round trip was 1 s, or 0.5 s, over twice their quorum's, and ignore such candidates too. The worst of 60 seeds took 4.6 and 5.4 s. None of that was kept.
 
 ## Test
 
-In `testing/sim/src/progress/congestion.rs`, `a_congested_region_that_leads_holds_up_no_other` searches for a miss, and is expected to fail. `a_congested_region_that_leads_seldom_holds_up_another` holds what has been gained.
+In `testing/sim/src/progress/congestion.rs`, `a_congested_region_that_leads_holds_up_no_other` allows no miss in 60 seeds.

@@ -102,4 +102,4 @@ to be alive is sent them again, a round trip later. A lost append is noticed 25 
 again at once, up to 256 messages. A hub that really is starved of blocks just after a detour has ended a cut is passed over two round trips later.
 Until a new detour's first echo, batches are sent both by it and by the broken link.
 
-Seed 750900599 passes the bound by 0.4 s, with round trips of 1.3 to 2 s and many broken links. It was not traced, and is filed here by its likeness. It is in `seeds.rs`, and expected to fail.
+Seed 750900599 passes the bound by 0.4 s, with round trips of 1.3 to 2 s and many broken links. It was not traced, and is filed here by its likeness. It has passed since [failures are noticed sooner](../faster-failover.md), which may only have redrawn it, and stays in `seeds.rs`.

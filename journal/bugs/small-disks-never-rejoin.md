@@ -37,6 +37,8 @@ All 13 seeds then passed. So did `a_region_with_smaller_disks_rejoins_beside_two
   about four minutes, and the others stay closed meanwhile. Going faster would close the one region that is open.
 - If it is being rebuilt while another region's stores are down, it waits for those. Its own are seeded ahead of its full replicas, which therefore cannot confirm them, and so cannot count them as the second
   copy that a trim needs. An independent review also saw a rebuild on an eighth of the disks take over 60 s under steady load, with every store up; we have not looked into why.
+- While [failover](../faster-failover.md) was being changed, seed 3 of `a_region_with_a_quarter_of_the_disks_rejoins` once left one replica over its budget on an idle log, with its own region's merged batches untrimmed.
+  By reading only: a feed that skips discards the trim points before it, and the next one lies within the screen's last window until more is written.
 - Hubs do not trim early, so theirs must hold one window of the others' transactions.
 
 ## Test

@@ -1,0 +1,43 @@
+# Noticing a failure sooner
+
+## The problem
+
+An independent review killed and paused a node of each role. A cold transaction waited up to 550 ms, and a kill cost nearly as much as a pause. Of that, 230 ms was silence before an election.
+Peers had logged the lost connection long before, but no role was told.
+
+## Options
+
+| | gain | cost | |
+|---|---|---|---|
+| A heartbeat of 40 ms and a timeout of 92 | about 130 ms, in the review's runs | 2.5 times the idle messages, and a freeze of 100 ms deposes a leader | not built here |
+| Tell roles of a lost connection | the whole timeout, when only a process dies | one input | kept |
+| A timeout that follows the gaps between a peer's messages | half of the timeout, under load | none in messages | kept |
+| Skip the pre-vote abroad when the leader's neighbours agree | 40 ms | two hubs could depose a leader that seven hear | not built |
+| Start that pre-vote up to 40 ms early | 40 ms | a busy merger sends 20 heartbeats a second, not 10 | kept |
+
+A busy leader is heard every few milliseconds, so it needs no faster heartbeat. [`SilenceDetector`](../crates/replication/src/silence.rs) gives a peer 110 ms if it has left no gaps lately, and 230 if it is heard only at its heartbeats.
+Raft's followers and a tape's followers share it. A lost connection is only a hint: it makes the peer silent until its next message, and a leader that the others hear still wins the pre-vote.
+
+Voters no longer notice a failure at the same moment, so a pre-vote request that comes just before a voter's lease ends is kept, and answered when it does.
+
+## What each change gains
+
+The simulator fails each of nine machines in turn, with four seeds, under the demo's distances. Each figure is the mean and the worst of those 36 runs' longest waits, in ms.
+
+| | the process dies | the machine dies silently | a pause of 1.5 s |
+|---|---|---|---|
+| only leaders' lost connections | 306, 490 | 319, 400 | 319, 404 |
+| everything | 142, 183 | 235, 335 | 234, 333 |
+ABLATIONS
+
+A freeze of 100 ms caused no election in the 36 runs, before or after.
+
+## Wrong guesses
+
+- We expected the notice of a lost connection to pay by itself. It gained 13 ms in the mean, and made the worst case 90 ms worse.
+- With its head start, a follower of the merger waits only 70 ms for a busy leader. When a load ended, the next heartbeat could be 100 ms away, and a hub said for a moment that it had no leader.
+  So the leader now sends a heartbeat on each of the two ticks after its last record.
+
+## What is left
+
+A paused merger's leader still costs a wait of 70 ms, a pre-vote, a vote and a commit. A gateway is told of a lost store copy, and asks another first. Its choice of leader, and the clients' choice of gateway, are as they were.
