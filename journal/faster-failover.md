@@ -28,9 +28,27 @@ The simulator fails each of nine machines in turn, with four seeds, under the de
 |---|---|---|---|
 | only leaders' lost connections | 306, 490 | 319, 400 | 319, 404 |
 | everything | 142, 183 | 235, 335 | 234, 333 |
-ABLATIONS
+
+The first row lacks the shorter timeout, the head start, the kept request and the followers' use of the detector. Those four were not measured apart.
 
 A freeze of 100 ms caused no election in the 36 runs, before or after.
+
+## On processes
+
+One run of `meridian bench testing/workloads/failover.toml --scale 0.1 --data-scale 0.01 --nodes 11 --check-share 0.25`, on 32 cores, had no breach and no failed cold transaction. The longest waits of unrejected ones, in ms:
+
+| node | killed (aim: 350) | paused (350) | stopped (200) |
+|---|---|---|---|
+| merger's leader | 273 | 318 | 175 |
+| sequencer's leader | 185 | 298 | 169 |
+| stripe's leader | 259 | 342 | **1,142** |
+| key-value copy | 275 | 328 | **202** |
+| gateway | 268 | 302 | **739** |
+
+A return after 30 s cost 152 ms for a paused hub, and **273** for a killed worker, where the aim is 200. The misses were not traced.
+
+With every node frozen for 2% of the time, 10 to 50 ms at once, 40 s of the peak had a cold p99 of 95 / 96 / 137 ms. That is the floor + 57, where the aim is + 50. There was no election after the cluster's start.
+A run of 20 s with no fault at all had a p99 of 306 to 383 ms and 23,823 refusals, also with no election. That was not traced either.
 
 ## Wrong guesses
 
