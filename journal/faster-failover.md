@@ -13,7 +13,7 @@ Peers had logged the lost connection long before, but no role was told.
 | Tell roles of a lost connection | the whole timeout, when only a process dies | one input | kept |
 | A timeout that follows the gaps between a peer's messages | half of the timeout, under load | none in messages | kept |
 | Skip the pre-vote abroad when the leader's neighbours agree | 40 ms | two hubs could depose a leader that seven hear | not built |
-| Start that pre-vote up to 40 ms early | 40 ms | a busy merger sends 20 heartbeats a second, not 10 | kept |
+| Start that pre-vote up to 40 ms early | 40 ms | a heartbeat or two more when a load ends | kept |
 
 A busy leader is heard every few milliseconds, so it needs no faster heartbeat. [`SilenceDetector`](../crates/replication/src/silence.rs) gives a peer 110 ms if it has left no gaps lately, and 230 if it is heard only at its heartbeats.
 Raft's followers and a tape's followers share it. A lost connection is only a hint: it makes the peer silent until its next message, and a leader that the others hear still wins the pre-vote.
@@ -54,8 +54,12 @@ A run of 20 s with no fault at all had a p99 of 306 to 383 ms and 23,823 refusal
 
 - We expected the notice of a lost connection to pay by itself. It gained 13 ms in the mean, and made the worst case 90 ms worse.
 - With its head start, a follower of the merger waits only 70 ms for a busy leader. When a load ended, the next heartbeat could be 100 ms away, and a hub said for a moment that it had no leader.
-  So the leader now sends a heartbeat on each of the two ticks after its last record.
+  So the leader now times its own silence, and sends a heartbeat early if its followers would otherwise give up.
+- It first sent one on every tick while it was busy. With nine nodes on one full core, those messages cut the prompt commits from a mean of 2,593 a second to 2,470, in four seeds.
+  Sending them on the two ticks after its last record then failed `a_freeze_of_a_tenth_of_a_second_deposes_nobody`.
 
 ## What is left
+
+A narrow link still makes nodes send far more than is due. After 20 s at 45% of their load, links carried 577 to 783 MB where 52 to 78 were due, in three rounds. The other regions waited 2.2 s at most.
 
 A paused merger's leader still costs a wait of 70 ms, a pre-vote, a vote and a commit. A gateway is told of a lost store copy, and asks another first. Its choice of leader, and the clients' choice of gateway, are as they were.

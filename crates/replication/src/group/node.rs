@@ -117,6 +117,11 @@ impl RaftNode {
         last.is_some_and(|it| it.msg_type == MessageType::MsgRequestPreVoteResponse && !it.reject)
     }
 
+    /// Whether a leader's last tick did that.
+    pub(super) fn just_sent_heartbeats(&self) -> bool {
+        self.0.raft.heartbeat_elapsed() == 0
+    }
+
     /// Whether the next tick runs CheckQuorum, which deposes a leader that hears no majority.
     pub(super) fn is_quorum_check_due(&self) -> bool {
         self.role() == StateRole::Leader
