@@ -34,6 +34,10 @@ We guessed that voters wait too long for a congested candidate, and limited that
 
 We then had followers ignore a leader whose round trip was 1 s, or 0.5 s, over twice their quorum's, and ignore such candidates too. The worst of 60 seeds took 4.6 and 5.4 s. None of that was kept.
 
+## Not fixed yet
+
+We took the bug for fixed, on those six seeds. Once other changes had redrawn them, a search of 60 stopped at one more miss. It has not been traced, and the rate has not been measured again.
+
 ## Test
 
-In `testing/sim/src/progress/congestion.rs`, `a_congested_region_that_leads_holds_up_no_other` allows no miss in 60 seeds.
+In `testing/sim/src/progress/congestion.rs`, `a_congested_region_that_leads_holds_up_no_other` searches for a miss, and is expected to fail. `a_congested_region_that_leads_seldom_holds_up_another` holds what has been gained.
