@@ -1,33 +1,56 @@
-# Admission by reported capacity
+# Admission by reported capacity: built, measured and taken out again
+
+Commit 062023e4 has it, and [a patch](reported-capacity.patch) has its last form. It was reverted, because on real processes the first form refused loads that fit, and the last served a flood worse than credit does.
 
 **The problem.** [Credit](flow-control.md) saw only how old a queue was, so it started unlimited and overshot, and each bottleneck gained a corrector.
 An independent review counted twelve mechanisms, and a transaction could meet admission four times.
 
-**The design** is in [`crates/flow`](../crates/flow/src/lib.rs). A resource's capacity is `done / busy`, which is known before a queue forms.
+**The design** has resources that report their usage, one allocator at each hub, and one scheduler at each gateway. A resource's capacity is `done / busy`, which is known before a queue forms.
 
 ## Is the measurement good?
 
 In the simulator, key-value stores that can apply 1,320 writes a second were measured at 1,270 to 1,380 while 74 to 92% busy. Probing for more
-took the figure as high as 1,900 for a moment, with a queue under 25 ms. **It has not been compared with a measured peak on real processes.** That is the next thing to do.
+took the figure as high as 1,900 for a moment, with a queue under 25 ms.
 
 Stores time themselves, from having a record to having applied it. Hubs and stripes are told their thread's processor time and its wait for a core.
 
-## What it gained
+**On real processes it is not good.** Fixed costs and waits for a core made hubs 99% busy at a few hundred calls a second, with a queue of 12 ms. An independent review saw their capacity
+put at 86 to 200 a second, a quarter of a light load's writes refused, and an import take over 180 s where it had taken 2.4. We had checked the measurement only in the simulator, whose stores have no fixed costs. That was the mistake.
+
+## The last form: an estimate falls only under a standing queue
+
+The import then took 2 s. On a quiet 32-core machine, three alternating runs each, with no breach:
+
+| | credit | capacity |
+|---|---|---|
+| `peak.toml` at 0.2: west's cold p99; cores | 184 to 188 ms; 15.9 to 16.6 | 185 to 187; 16.1 to 16.6 |
+| the same: gets' p99 | 12 to 20 ms | 19 to 28 |
+| `overload.py --cores 4 --capacity 0.07 --seconds 8 flood`: cold transactions that failed | 163, 3,400 and 290 | **15,010, 12,488 and 15,288** |
+| commits a second, in its middle six seconds | 4,100 to 5,100 | 2,100 to 3,900 |
+| updates acked, of the nominal capacity | 82 to 90% | 131 to 146% |
+| reads refused | 2,400 to 17,000 | 60,000 to 75,000 |
+
+So where cores are shared, **priority is upside down**: writes went on while reads were refused and stores lagged by 3 to 5 s. We think that is because classes are ordered only within one resource, and a
+machine's cores are no resource; and because the median region hides a starved one. Six simulated tests failed too, most of them from the larger overshoot.
+
+Next: make a machine's cores a resource that reads and writes both claim, measured by processor time alone, and let each class have its own target delay. Try it on real processes before anything else.
+
+## What the earlier forms gained in the simulator
 
 Simulated time, one seed. The figures before are the review's. The controllers were removed together, since they shared one set of queues, so these are by scenario and not by commit.
 
 | scenario | what acts | before | after |
 |---|---|---|---|
-| transactions at 3x in a flood of writes: capacity served in the worst 3 s | `kv_apply`, classes | 47% | 71% |
-| transactions at 3x alone | `kv_apply` | 78% | 78% |
-| the same on one shared core | `hubs` | 39% | 47% |
+| transactions at 3x in a flood of writes: capacity served in the worst 3 s | `kv_apply`, classes | 47% | 72% |
+| transactions at 3x alone | `kv_apply` | 78% | 79% |
+| the same on one shared core | `hubs` | 39% | 54% |
 | writes at 2x: transactions' p50 / p99 | `kv_apply` | 157 / 592 ms | 108 / 284 |
 | shares of two flooding regions | max-min shares | 60 / 30% | 44 / 42% |
 | every index too slow for plain writes: a search | `index_apply` | over 1 s | under 1 s |
 | transactions from 2 s away as a flood begins | `conflict_window` | expired | commit |
 | a modelled log at 3x, with timeouts of 300 ms | `hubs`; waiting a third of the timeout | collapse | over 70% from the fifth second |
 
-The first three rows count a transaction in the second in which it *began*. The longest wait falls from 1.6 s to 0.25 over seven seconds, which alone
+The first three rows count a transaction in the second in which it *began*. The longest wait falls from 1.6 s to 0.25 over seven seconds there, which alone
 caps that count at 81% while the stores stay full. On a shared core, we think that the extra reads and the refusals take the processor; reads are another resource, and do not yield to the hubs.
 
 ## Where it departs from the plan
@@ -45,8 +68,22 @@ caps that count at 81% while the stores stay full. On a shared core, we think th
 - *Not timing the blocks of a cut.* A rejoin over a slow link then did not end in time. Their wait is now excused by an amount that shrinks.
 - *One class for a call on every resource.* Transactions with much text starved plain writes of the index. Text is now bulk there.
 - *One limit in flight for all heavy sizes* let megabytes keep out smaller changes.
+- *Believing `done / busy` at any load.* On real processes on a starved machine, just after an import, 0 to 3% of updates were acked for the first 3 s.
+  A resource that nobody uses now keeps its starting rate, and an estimate falls only gradually while there is no queue.
 - *An exponential average of usage* kept refusing for too long after a flood whose verdicts came in bunches. A plain mean of five rounds does not.
 
+**On a shared core `done / busy` can spiral down.** The hubs stay busy however little they are given, so each cut lowers the next estimate. The estimate is
+now at least what the resource was lately seen to do. Capacity served in the worst 3 s of that scenario, on one seed, so differences of ten points mean little:
+
+| that memory fades each round by | hubs' target 50 ms | 120 ms |
+|---|---|---|
+| no memory | 14% | 31% |
+| 0.99 | 38% | **54%** |
+| 0.997 | 48% | 45% |
+
 ## Not done
+
+The leaders' pacer stays. Without it, thirty texts of 200,000 words went in at up to 5 million words a second before an index of unlimited speed, and at up to 3.2 million before one that
+takes 2. The ramp from idle and the probe multiply each other, which must be mended first.
 
 Backlogs, seeding and replay still go by credit. Costly queries still restart under larger budgets, and have their own slots and preemption.

@@ -181,7 +181,3 @@ While writes are refused, the stores' queue may settle at twice what it did. Req
 In a sustained flood most hints are over 5 s, so a refused call with the default timeout is not tried again. Hints are booked by token, so the flood's are also given to any other client of that token that is refused, or to anybody without tokens.
 A burst of transactions that meets a queue of 250 ms is paced from then on, where it used to be free until 800. If the stores could have taken it after all, some of it waits for a second or two while the pace grows.
 Hubs' progress messages are one or two bytes longer. Hints reach 5 s sooner, so at a load only a little over capacity some calls now fail that would have waited for 4 s.
-
-## Since admission by capacity
-
-The case of a flood of writes is cured, and that of shared cores is not. See [reported-capacity](../reported-capacity.md).

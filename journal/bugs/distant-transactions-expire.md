@@ -35,7 +35,3 @@ Expected to fail, in `testing/sim/src/progress/bursts.rs`: `distant_transactions
 A distant region slows every region's writes. With one 2 s away and the largest window, they are held to about 77 MiB a second, or 300,000 small writes. At 120 ms the limit is over a gigabyte a second.
 If it is a merge that fills the window, live writers are slowed in vain, to as little as an eighth of that.
 There is one more message, in `peer` 6.
-
-## Since admission by capacity
-
-The window's rate is now granted in advance, which cures the start of a flood, but not a backlog. See [reported-capacity](../reported-capacity.md).

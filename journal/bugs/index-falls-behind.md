@@ -85,7 +85,3 @@ A text of over 150,000 terms waits up to a heartbeat for its permit, and longer 
 By arithmetic, the whole peak sets 500,000 searchable values a second, a quarter of them descriptions of 3.3 words: about 790,000
 terms. On eight shards and 24 gateways the cap is 25 times that, and the starting rate three times. The floor, at 800,000 less
 some for skew, is just below it, so the peak may be slowed a little while two regions' indexes lag. A backlog's merge has no cap.
-
-## Since admission by capacity
-
-Every writer is now slowed to what the indexes can apply. See [reported-capacity](../reported-capacity.md).

@@ -28,7 +28,3 @@ Expected to fail: `and_so_it_is_if_the_head_leaps_during_the_check`, after the f
 ## Cost
 
 Just after such a leap, a transaction waits for its stores to apply nearly all of it.
-
-## Since admission by capacity
-
-A transaction now waits before its pre-read, and repeats once a pre-read that has grown old. See [reported-capacity](../reported-capacity.md).

@@ -43,7 +43,3 @@ An independent review measured what it costs to count the host's queue, with one
 - A pause of the process counts as waiting. After one of 0.8 s, 1,582 writes were refused where none had been, in a burst of 4,000 that took a second to serve. After one of 0.3 s, none was.
 
 Always leaving a write 250 ms to wait in the role served hardly any more, and made refusals later, so we did not keep that.
-
-## Since admission by capacity
-
-The host's queue of writes is gone, so a call waits in one place. See [reported-capacity](../reported-capacity.md).

@@ -27,7 +27,3 @@ No fix has been tried. For the first, a window whose limit has been lifted could
 ## Test
 
 Expected to fail, for the first cause: `folds_from_the_start_of_a_cut_do_not_set_the_pace_after_it`, in `crates/roles/src/gateway/regional_window.rs`. No test has the second, since the simulator has no processors.
-
-## Since admission by capacity
-
-A backlog's wait no longer counts against the link while it shrinks. The case of cores is untested. See [reported-capacity](../reported-capacity.md).

@@ -31,7 +31,3 @@ In `crates/roles/tests/gateway/overload.rs`: `a_flood_of_transactions_with_short
 
 A gateway keeps up to 24,000 more ids. After a lost message or leader, the slots of callers with short timeouts stay taken for up to a second.
 An independent review found that a flood with timeouts of 200 or 300 ms used to get about 20% or 60% of the log's rate in time, by waves, and now gets none. Another token's calls beside it are served more evenly.
-
-## Since admission by capacity
-
-Calls are now let in at the measured capacity, and wait for at most a third of their timeout. See [reported-capacity](../reported-capacity.md).

@@ -26,7 +26,6 @@ const PURE: &[&str] = &[
     "freight",
     "formats",
     "api",
-    "flow",
     "protocol",
     "model",
 ];

@@ -124,7 +124,6 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
             relayed: Vec::new(),
             disk_pressure,
             hottest: Vec::new(),
-            resources: Vec::new(),
         }),
         Peer::Stripe { .. } => Status::Stripe(StripeStatus {
             relayed: Vec::new(),
@@ -152,7 +151,6 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
         }
         Peer::Gateway { .. } => Status::Gateway(GatewayStatus {
             admitting: 0,
-            refused: Vec::new(),
             queue: Default::default(),
             health,
             head: mark.position,

@@ -9,7 +9,6 @@ pub mod dependencies;
 pub mod disk;
 mod fitness;
 pub mod flat;
-mod flow;
 pub mod hop;
 mod intervals;
 mod message;
@@ -27,7 +26,6 @@ mod unpacked;
 pub mod work;
 
 pub use fitness::{Advantage, Fitness, Obstacles};
-pub use flow::{FlowMessage, RegionFlow, Subscription};
 pub use intervals::{PeerCounts, SendIntervals};
 pub use message::{
     Agreement, AppendResult, CertifierProgress, ConflictProbe, CorrelationId, DenialReason, Detour,

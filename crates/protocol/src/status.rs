@@ -3,7 +3,6 @@
 use std::fmt;
 use std::time::Duration;
 
-use meridian_flow::{Resource, ResourceStatus};
 use meridian_model::{BlockId, EntryCounts, Epoch, Index, Key, Name, Peer, Position, Stripe};
 use serde::{Deserialize, Serialize};
 
@@ -82,7 +81,6 @@ pub struct HubStatus {
     pub relayed: Vec<Peer>,
     pub disk_pressure: DiskPressure,
     pub hottest: Vec<Hotspot>,
-    pub resources: Vec<ResourceStatus>,
     pub ids: DedupStatus,
 }
 
@@ -205,14 +203,12 @@ pub struct GatewayStatus {
     pub restore: Option<meridian_model::Restore>,
     /// Calls in progress.
     pub waiting: u64,
-    /// Of those, the heavy writes and transactions that wait to be admitted.
+    /// Of those, the heavy writes and transactions that wait for others.
     pub queued: u64,
-    /// And the light calls that do.
+    /// And the light calls that wait for credit.
     pub admitting: u64,
-    /// See [`meridian_flow::Grant::queue`].
+    /// The queue delay that sets its [credit](crate::credit).
     pub queue: Duration,
-    /// The calls that it has refused for want of each resource, since it started.
-    pub refused: Vec<(Resource, u64)>,
     /// The gets that it has sent to a second copy because the first was late, since it started.
     pub hedges: u64,
     pub undecided: Vec<Undecided>,

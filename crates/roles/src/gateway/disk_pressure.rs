@@ -4,10 +4,12 @@
 //! hubs report disk pressure in advance, and a hub's last report stands if a full disk has stopped
 //! it.
 
+use meridian_model::api::Error;
 use meridian_model::{Cluster, Instant, Lane, Stripe};
 use meridian_protocol::DiskPressure::{self, Normal};
 use meridian_protocol::RegionMetadata;
 
+use super::unavailable;
 use super::view::REGION_METADATA_LIFE;
 
 #[derive(Clone, Default)]
@@ -31,6 +33,13 @@ impl DiskPressureView {
     }
 
     /// For a write to `stripe`, or with `None` for a proposal. Both need the sequencer.
+    pub(super) fn require(&self, stripe: Option<Stripe>) -> Result<(), Error> {
+        if self.have_room(stripe) {
+            return Ok(());
+        }
+        Err(unavailable("this region's disks have no room for more writes"))
+    }
+
     pub(super) fn have_room(&self, stripe: Option<Stripe>) -> bool {
         let latest = self.0.iter().map(|report| report.heard).max().unwrap_or_default();
         let is_current = |report: &HubDiskReport| latest - report.heard < REGION_METADATA_LIFE;

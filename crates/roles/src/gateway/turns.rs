@@ -240,7 +240,7 @@ impl Gateway {
     ) {
         self.abandon(task);
         self.turns.expect(id, task.id);
-        self.end_admission(task);
+        self.admission.release(task);
         let coordinator = self.view.leader(None);
         let wait = TurnWait { id, coordinator, until, is_blind: false, answer };
         task.stage = TaskStage::Paused(Box::new(wait));

@@ -161,8 +161,8 @@ impl CertifierDriver {
         self.tape.head() > self.tape.base()
     }
 
-    pub(super) fn allowed_rate(&self, round_trip: Duration) -> f64 {
-        self.window.allowed_rate(round_trip)
+    pub(super) fn approached_rate(&self, round_trip: Duration) -> Option<u64> {
+        self.window.approached_rate(round_trip)
     }
 
     pub(super) fn fresh_from(&self) -> Position {

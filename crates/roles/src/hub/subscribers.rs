@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use meridian_flow::Grant;
 use meridian_model::{Cluster, HistoryLength, Instant, Outcome, Peer, Region, Timeline};
 use meridian_protocol::flat::FlatVerdict;
 use meridian_protocol::records::Watermark;
@@ -17,6 +16,7 @@ use meridian_protocol::{
 };
 
 use super::certifier_driver::CertifierDriver;
+use crate::rate_meter::RateMeter;
 
 /// A gateway not heard from for this long is forgotten.
 const LEASE: Duration = Duration::from_secs(1);
@@ -35,6 +35,7 @@ struct GatewaySubscription {
     has_asked: bool,
     verdicts: Vec<(CorrelationId, Result<Outcome, DenialReason>)>,
     last_verdict: Option<Instant>,
+    decided: RateMeter,
     last_sent: (Watermark, Instant),
     next_metadata: Instant,
 }
@@ -49,10 +50,13 @@ pub(super) struct GatewaySubscriptions {
     /// This hub's lane, and the number of lanes.
     lane: u32,
     lanes: u32,
-    /// Those that have yet to be sent.
-    pub(super) grants: BTreeMap<u16, Grant>,
+    /// See [`CertifierProgress::queue`].
+    pub(super) queue: Duration,
+    pub(super) index_queue: Duration,
     /// See [`meridian_log::Merger::live_timeline`].
     pub(super) live_timeline: Option<Timeline>,
+    /// The verdicts for all gateways of all regions.
+    decided: RateMeter,
     metadata: Option<RegionMetadata>,
     pub(super) revision: (BootId, u64),
     pub(super) wake_at: Instant,
@@ -99,11 +103,13 @@ impl GatewaySubscriptions {
         (subscriber.heard, subscriber.known, subscriber.has_asked) = (now, known, true);
     }
 
-    pub(super) fn learn(&mut self, verdicts: Vec<FlatVerdict>) {
+    pub(super) fn learn(&mut self, now: Instant, verdicts: Vec<FlatVerdict>) {
+        self.decided.add(now, verdicts.len());
         for FlatVerdict { origin, caller, result, .. } in verdicts {
             if origin == self.region
                 && let Some(subscriber) = self.gateways.get_mut(&caller.gateway)
             {
+                subscriber.decided.add(now, 1);
                 subscriber.verdicts.push((caller.correlation_id, result));
             }
         }
@@ -144,6 +150,7 @@ impl GatewaySubscriptions {
         self.revision.1 += u64::from(has_changed);
         metadata.revision = self.revision;
         let head = certifier.head();
+        let decided_per_s = self.decided.per_s(now).max(1.0);
         let Self { beat, lane, lanes, .. } = *self;
         for (number, subscriber) in &mut self.gateways {
             let gateway = Peer::Gateway { region: self.region, number: *number };
@@ -170,6 +177,7 @@ impl GatewaySubscriptions {
                     may_be_restored: self
                         .live_timeline
                         .is_none_or(|it| certifier.layout.timeline < it),
+                    entries: certifier.layout.entries(),
                     time: certifier.layout.time,
                     date: certifier.date,
                     fresh_from: certifier.fresh_from(),
@@ -178,7 +186,10 @@ impl GatewaySubscriptions {
                     folded: certifier.layout.folded.clone(),
                     closed: certifier.layout.closed.clone(),
                     generations: certifier.layout.generations.clone(),
-                    grant: self.grants.remove(number).map(Box::new),
+                    queue: self.queue,
+                    index_queue_ms: self.index_queue.as_millis().try_into().unwrap_or(u16::MAX),
+                    verdicts_per_mille: (1e3 * subscriber.decided.per_s(now) / decided_per_s)
+                        as u16,
                     verdicts: std::mem::take(&mut subscriber.verdicts),
                 };
                 effects.send(gateway, Message::Progress(progress));

@@ -38,7 +38,14 @@ impl Hub {
         }
     }
 
-    pub(super) fn furthest(&self) -> Duration {
+    pub(super) fn announce_filling_window(&self, effects: &mut Vec<Effect>) {
+        let rate = self.certifier.approached_rate(self.furthest());
+        if let Some(rate) = rate.filter(|_| self.is_turn_coordinator()) {
+            self.subscribers.all().for_each(|it| effects.send(it, Message::WindowFilling(rate)));
+        }
+    }
+
+    fn furthest(&self) -> Duration {
         self.round_trips().flatten().max().unwrap_or_default()
     }
 

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_flow::Usage;
 use meridian_model::{Buckets, Cluster, FoldNumber, Index, Instant, Peer, Shard, StoreKind};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::timing::{BEAT, HEARTBEAT};
@@ -36,16 +35,14 @@ pub(super) struct Feed {
     /// The buckets of each reader.
     shards: BTreeSet<Buckets>,
     cache: FeedCache,
-    /// What each store last said of its applying.
-    pub(super) usages: BTreeMap<Peer, Usage>,
     /// The log is over its budget, so stores are fed faster. The owner updates this.
     pub(super) is_pressed: bool,
 }
 
 impl Feed {
     pub(super) fn new(cluster: Arc<Cluster>) -> Self {
-        let (shards, cache, usages, is_pressed) = Default::default();
-        Self { cluster, publisher: Publisher::new(TapeId::Feed), shards, cache, usages, is_pressed }
+        let (shards, cache, is_pressed) = Default::default();
+        Self { cluster, publisher: Publisher::new(TapeId::Feed), shards, cache, is_pressed }
     }
 
     pub(super) fn requested(&mut self, now: Instant, from: Peer, message: &TapeMessage) {
@@ -71,14 +68,6 @@ impl Feed {
     pub(super) fn queue(&self) -> Option<Duration> {
         let counts = |store: Peer| is_urgent(store) && self.cluster.postgres(store).is_none();
         self.publisher.queues().filter(|(store, _)| counts(*store)).map(|(_, queue)| queue).max()
-    }
-
-    /// With the queues as they are seen from here, which include the sockets. No writer waits for a
-    /// copy in PostgreSQL.
-    pub(super) fn store_usages(&self) -> impl Iterator<Item = (Peer, Usage)> {
-        let own =
-            self.publisher.queues().filter(|(store, _)| self.cluster.postgres(*store).is_none());
-        own.filter_map(|(store, queue)| Some((store, Usage { queue, ..*self.usages.get(&store)? })))
     }
 
     pub(super) fn index_queues(&self) -> Box<[(Shard, Duration)]> {

@@ -13,7 +13,6 @@ use meridian_storage::log::LogStore;
 
 use super::role::{HostedRole, RoleHost};
 use super::scrub::Scrubber;
-use crate::executors::busy_time;
 use crate::folder::has_peers;
 use crate::inbox::InboxItem;
 
@@ -66,7 +65,6 @@ impl HostedRole for HostedReplica {
     fn catch_up(&mut self, now: Instant) -> bool {
         if now >= self.next_budget {
             self.next_budget = now + HEARTBEAT;
-            self.role.note_busy(now, busy_time());
             self.role.set_budget(self.host.log_pool.budget(self.host.me, self.role.log_bytes()));
         }
         false

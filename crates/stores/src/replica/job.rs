@@ -5,22 +5,19 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use meridian_flow::Usage;
 use meridian_model::query::{Query, QueryAnswer, QueryBudget, QueryError};
-use meridian_model::{
-    Attributes, Buckets, Peer, Position, RestoredHistory, StoreKind, codec, limits,
-};
+use meridian_model::{Buckets, Peer, Position, RestoredHistory, StoreKind, codec, limits};
 use meridian_protocol::planted::Bug;
 use meridian_protocol::records::{FeedBatch, Watermark};
 use meridian_protocol::{CorrelationId, Message};
 
 use super::donor::{ChunkJob, ChunkResult, MAX_TRANSFERS};
+use super::feed;
 use super::queries::WaitingQuery;
 use super::recipient::RestoreProgress;
 use super::replayer::{ReplayJob, ReplayOutcome};
 use super::spool::{Segment, Spool, TransferHeader};
 use super::spooler::{SpoolJob, SpoolOutcome};
-use super::{apply_work, feed};
 use crate::engine_store::parts;
 use crate::{
     AnswerError, AnswerResult, Chunk, QueryMeter, Recipes, Result, SaveUrgency, Store, StoreError,
@@ -94,7 +91,6 @@ pub(super) enum JobKind {
         records: Vec<Bytes>,
         kind: StoreKind,
         importer: Arc<Importer>,
-        attributes: Arc<Attributes>,
     },
     SetDisputed(bool),
     Save,
@@ -103,12 +99,10 @@ pub(super) enum JobKind {
     Answer {
         class: JobClass,
         requests: Vec<WaitingQuery>,
-        usage: Usage,
     },
     /// One query, which the replica can monitor and cancel.
     AnswerCostly {
         request: QueuedQuery,
-        usage: Usage,
         meter: Arc<QueryMeter>,
     },
     Digest {
@@ -174,7 +168,6 @@ pub(super) enum JobOutcome {
         is_foreign: bool,
         /// Or at the restore of a history that the store lacks.
         lacks: Option<RestoredHistory>,
-        work: f64,
         urgency: SaveUrgency,
     },
     DisputeSet,
@@ -236,7 +229,7 @@ impl StoreJob {
             JobKind::Apply { records, .. } => {
                 records.iter().map(Bytes::len).sum::<usize>() <= SMALL_APPLY_BYTES
             }
-            JobKind::Answer { class, requests, .. } => {
+            JobKind::Answer { class, requests } => {
                 *class == JobClass::Urgent && requests.len() <= SMALL_ANSWER_QUERIES
             }
             _ => false,
@@ -254,11 +247,9 @@ impl StoreJob {
     pub fn run(self, store: &dyn Store) -> Result<JobDone> {
         let mut replies = Vec::new();
         let outcome = match self.0 {
-            JobKind::Apply { records, kind, importer, attributes } => {
+            JobKind::Apply { records, kind, importer } => {
                 let before = store.applied().fold;
-                let batches = apply(store, kind, &records, &importer)?;
-                let (complete, work) =
-                    (batches.len() == records.len(), apply_work::of(&batches, kind, &attributes));
+                let complete = apply(store, kind, &records, &importer)?;
                 let (mark, urgency) = (store.applied(), store.save_urgency());
                 let next = records.get((mark.fold - before) as usize);
                 let next = next.and_then(|record| feed::decode(record, kind));
@@ -266,7 +257,7 @@ impl StoreJob {
                 let is_foreign =
                     next.is_some_and(|it| parts::rest(it, mark.position).parent != mark.hash);
                 let lacks = restore.filter(|_| !is_foreign).map(|restore| restore.history);
-                JobOutcome::Applied { mark, complete, is_foreign, lacks, work, urgency }
+                JobOutcome::Applied { mark, complete, is_foreign, lacks, urgency }
             }
             JobKind::SetDisputed(is_disputed) => {
                 store.set_disputed(is_disputed)?;
@@ -281,18 +272,18 @@ impl StoreJob {
                 Err(StoreError::Unreadable(_)) => JobOutcome::Compacted { has_more: false },
                 stepped => JobOutcome::Compacted { has_more: stepped? },
             },
-            JobKind::Answer { class, requests, usage } => {
+            JobKind::Answer { class, requests } => {
                 let mut left = Vec::new();
-                replies = answer(store, (class, usage), requests, &mut left)?;
+                replies = answer(store, class, requests, &mut left)?;
                 JobOutcome::Answered(class, left)
             }
-            JobKind::AnswerCostly { request, usage, meter } => {
+            JobKind::AnswerCostly { request, meter } => {
                 let QueuedQuery { from, id, at, query, .. } = request;
                 let response = for_client(store.answer_under(&meter, at, &query))?;
                 let answers = vec![(id, response)];
                 if !meter.is_abandoned() {
                     let applied = store.applied().point();
-                    replies.push((from, Message::Answers { applied, usage, answers }));
+                    replies.push((from, Message::Answers { applied, answers }));
                 }
                 JobOutcome::AnsweredCostly(meter)
             }
@@ -322,13 +313,13 @@ impl StoreJob {
     }
 }
 
-/// Returns the records that it applied.
+/// Returns whether every record was applied.
 fn apply(
     store: &dyn Store,
     kind: StoreKind,
     records: &[Bytes],
     importer: &Importer,
-) -> Result<Vec<FeedBatch>> {
+) -> Result<bool> {
     let Watermark { position: mut reached, mut hash, .. } = store.applied();
     let decode = |record: &Bytes| {
         let batch = parts::rest(feed::decode(record, kind)?, reached);
@@ -344,20 +335,17 @@ fn apply(
         let first = batch.hash.timeline.floor().next();
         batch.entries.retain(|entry| entry.position != first);
     }
-    let mut applied = 0;
     for run in batches.chunk_by(|_, next| next.import.is_none()) {
         if let Some(restore) = run[0].restore() {
             if kind != StoreKind::Stream && store.staged() != Some(restore.history) {
-                break;
+                return Ok(false);
             }
         } else if let Some(recipe) = &run[0].import {
             importer.import(store, recipe)?;
         }
         store.apply(store.applied().fold.next(), run)?;
-        applied += run.len();
     }
-    batches.truncate(applied);
-    Ok(batches)
+    Ok(batches.len() == records.len())
 }
 
 /// A store panics on a batch that does not follow, and nothing from the network may cause a panic.
@@ -383,13 +371,13 @@ fn for_client(result: AnswerResult) -> Result<QueryResponse> {
 
 fn answer(
     store: &dyn Store,
-    (class, usage): (JobClass, Usage),
+    class: JobClass,
     requests: Vec<WaitingQuery>,
     left: &mut Vec<WaitingQuery>,
 ) -> Result<Vec<(Peer, Message)>> {
     let mut replies = Vec::new();
     let mut gathered = BTreeMap::<Peer, (Vec<_>, usize)>::new();
-    let message = |answers| Message::Answers { applied: store.applied().point(), usage, answers };
+    let message = |answers| Message::Answers { applied: store.applied().point(), answers };
     for waiting in requests {
         let QueuedQuery { from, id, at, budget, ref query, .. } = waiting.request;
         let meter = QueryMeter::new(budget);
@@ -473,7 +461,7 @@ mod tests {
             (store.applied(), digest.unwrap())
         };
         let unharmed = open(&MemoryDisk::default());
-        assert_eq!(apply(&*unharmed, spec.kind, &fold, &importer).unwrap().len(), 1);
+        assert!(apply(&*unharmed, spec.kind, &fold, &importer).unwrap());
 
         let mut resumed_at = Vec::new();
         for steps in 0.. {
@@ -487,7 +475,7 @@ mod tests {
             let store = open(&disk);
             resumed_at.push(store.applied().position.0);
             if store.applied().fold != unharmed.applied().fold {
-                assert_eq!(apply(&*store, spec.kind, &fold, &importer).unwrap().len(), 1);
+                assert!(apply(&*store, spec.kind, &fold, &importer).unwrap());
             }
             assert_eq!(state(&*store), state(&*unharmed));
         }

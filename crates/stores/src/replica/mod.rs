@@ -10,14 +10,12 @@
 //! No [`JobClass`] ever has more jobs in flight than its width, so a host's queues need no limits.
 //! Work queues here instead, where it can be batched, refused or dropped.
 
-mod apply_work;
 mod confirmation;
 mod digests;
 pub(crate) mod donor;
 mod feed;
 mod job;
 mod queries;
-mod read_usage;
 mod recipient;
 mod refill;
 mod replayer;
@@ -31,18 +29,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_flow::Meter;
 use meridian_model::{
-    Attributes, Cluster, FoldNumber, Index, Instant, Lane, LogId, Peer, Position, RestoredHistory,
-    StoreKind,
+    Cluster, FoldNumber, Index, Instant, Lane, LogId, Peer, Position, RestoredHistory, StoreKind,
 };
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::Watermark;
 use meridian_protocol::status::{LogCheck, Status, StoreActivity, StoreStatus};
 use meridian_protocol::timing::{FAILURE_TIMEOUT, HEARTBEAT};
 use meridian_protocol::{
-    AdminCommand, BootId, Effect, FlowMessage, Input, Message, Role, SeedMessage, SendTo,
-    TapeMessage,
+    AdminCommand, BootId, Effect, Input, Message, Role, SeedMessage, SendTo, TapeMessage,
 };
 use meridian_replication::{EARLY_BYTES, Follower, StandbyRouter, TapeSource};
 
@@ -86,8 +81,6 @@ pub struct StoreReplica {
     partners: Vec<Peer>,
     routes: SeedRoutes,
     importer: Arc<Importer>,
-    attributes: Arc<Attributes>,
-    applies: Meter,
     follower: Follower,
     confirmation: Confirmation,
     refill: Refill,
@@ -220,8 +213,6 @@ impl StoreReplica {
             partners: cluster.seeding_partners(me),
             routes: SeedRoutes::new(me, local.clone()),
             importer: Arc::new(Importer::new(recipes, cluster.shard_buckets(kind, shard))),
-            attributes: Arc::new(cluster.attributes().clone()),
-            applies: Meter::default(),
             follower,
             refill: Refill::new(now, &local),
             confirmation: Confirmation::new(local, store.applied()),
@@ -285,8 +276,7 @@ impl StoreReplica {
     pub fn done(&mut self, now: Instant, mut done: JobDone) {
         done.replies().for_each(|(to, message)| self.outbox.send(to, message));
         match done.outcome {
-            JobOutcome::Applied { mark, complete, is_foreign, lacks, work, urgency } => {
-                self.applies.add(work);
+            JobOutcome::Applied { mark, complete, is_foreign, lacks, urgency } => {
                 self.unrestored = lacks.map(|history| (mark.fold.next(), history));
                 // The log may have been put back since that was spooled.
                 if self.spooler.holds(self.applied.fold.next()) {
@@ -311,7 +301,7 @@ impl StoreReplica {
                 self.compacting = false;
                 self.wants_compaction |= has_more;
             }
-            JobOutcome::Answered(class, left) => self.queries.answered(now, class, left),
+            JobOutcome::Answered(class, left) => self.queries.answered(class, left),
             JobOutcome::AnsweredCostly(meter) => self.queries.answered_costly(&meter),
             JobOutcome::Digested(meter, answer) => self.queries.digests.finished(&meter, answer),
             JobOutcome::ChunkRead(result) => self.donor.chunk_read(result, &mut self.outbox),
@@ -456,7 +446,6 @@ impl StoreReplica {
         }
         self.routes.reroute(&mut effects[earlier..]);
         self.fetch(now, effects);
-        self.report_usage(now, effects);
         if now >= self.beat_at {
             self.beat_at = now.next_beat(HEARTBEAT);
             self.confirmation.ask(now, self.applied, effects);
@@ -473,17 +462,6 @@ impl StoreReplica {
         if now >= self.report_at || saved != self.reported {
             (self.report_at, self.reported) = (now + REPORT_EVERY, saved);
             self.stripe.iter().for_each(|peer| effects.send(*peer, Message::Saved(saved)));
-        }
-    }
-
-    /// A store that waits for a save, with records to apply, is busy too.
-    fn report_usage(&mut self, now: Instant, effects: &mut Vec<Effect>) {
-        self.applies.set_busy(now, (self.applying || self.backlog.bytes > 0).into());
-        if now >= self.beat_at && matches!(self.kind, StoreKind::Kv | StoreKind::Index) {
-            let usage = self.applies.take(now, Duration::ZERO);
-            if let Some(source) = self.follower.source() {
-                effects.send(source, Message::Flow(FlowMessage::Applying(usage)));
-            }
         }
     }
 
@@ -555,8 +533,7 @@ impl StoreReplica {
         {
             self.applying = true;
             let (records, importer) = (self.backlog.take(), Arc::clone(&self.importer));
-            let (kind, attributes) = (self.kind, Arc::clone(&self.attributes));
-            self.jobs.push(StoreJob(JobKind::Apply { records, kind, importer, attributes }));
+            self.jobs.push(StoreJob(JobKind::Apply { records, kind: self.kind, importer }));
         }
         let is_unsaved = |fold| self.saved.fold < fold && fold <= self.applied.fold;
         let is_wanted = is_unsaved(self.wanted) || self.refill.target(now).is_some_and(is_unsaved);

@@ -17,7 +17,6 @@ use meridian_protocol::{CorrelationId, Effect, Message, Preemption, QueryRequest
 
 use super::digests::DigestJobs;
 use super::job::{JobClass, JobKind, QueryResponse, QueuedQuery, StoreJob};
-use super::read_usage::ReadUsage;
 use crate::QueryMeter;
 
 /// What one queue may hold: some 25,000 small gets. Queries past it are refused.
@@ -31,8 +30,6 @@ const URGENT_JOB_BYTES: (usize, usize) = (5 << 10, 80 << 10);
 #[derive(Clone)]
 pub(super) struct WaitingQuery {
     pub(super) request: QueuedQuery,
-    /// When the store had its position.
-    ready: Instant,
     until: Instant,
     weight: usize,
 }
@@ -65,7 +62,6 @@ pub(super) struct QueryScheduler {
     parked_bytes: usize,
     arrivals: u64,
     queues: BTreeMap<JobClass, JobQueue>,
-    usage: ReadUsage,
     pub(super) digests: DigestJobs,
     /// The answers that no job sends.
     replies: BTreeMap<Peer, Vec<(CorrelationId, QueryResponse)>>,
@@ -94,12 +90,8 @@ impl QueryScheduler {
         for QueryRequest { correlation_id: id, at, once, timeout, budget, holder, query } in asked {
             let weight = size_of::<WaitingQuery>() + query.cost();
             let request = QueuedQuery { from, id, at, budget, holder, query };
-            let waiting = WaitingQuery {
-                request,
-                ready: now,
-                until: now + timeout.min(limits::TIMEOUT),
-                weight,
-            };
+            let waiting =
+                WaitingQuery { request, until: now + timeout.min(limits::TIMEOUT), weight };
             if once.max(at) <= applied {
                 self.enqueue(now, waiting);
                 continue;
@@ -116,8 +108,7 @@ impl QueryScheduler {
         }
     }
 
-    pub(super) fn answered(&mut self, now: Instant, class: JobClass, left: Vec<WaitingQuery>) {
-        self.usage.on_finished(now, class);
+    pub(super) fn answered(&mut self, class: JobClass, left: Vec<WaitingQuery>) {
         self.queues.entry(class).or_default().in_flight -= 1;
         left.into_iter().for_each(|waiting| self.join(JobClass::Disk, waiting));
     }
@@ -153,19 +144,18 @@ impl QueryScheduler {
             self.enqueue(now, waiting);
         }
         for (class, queue) in &mut self.queues {
-            jobs.extend(std::iter::from_fn(|| queue.job(now, *class, &mut self.usage)));
+            jobs.extend(std::iter::from_fn(|| queue.job(now, *class)));
         }
         self.digests.tick(now, jobs, |to, id, response| {
             self.replies.entry(to).or_default().push((id, response));
         });
         for (gateway, answers) in std::mem::take(&mut self.replies) {
-            effects.send(gateway, Message::Answers { applied, usage: self.usage.last, answers });
+            effects.send(gateway, Message::Answers { applied, answers });
         }
     }
 
     /// Drops expired queries, and sends keep-alives for the costly ones.
     pub(super) fn heartbeat(&mut self, now: Instant) {
-        self.usage.end_round(now);
         self.remove(|until| until < now);
         for queue in self.queues.values_mut() {
             let has_moved = |it: &mut RunningQuery| it.spent.replace(it.meter.spent()) != it.spent;
@@ -206,7 +196,7 @@ impl QueryScheduler {
         match job_class_of(&waiting.request) {
             JobClass::Digest if self.digests.ask(now, &waiting.request, waiting.until) => {}
             JobClass::Digest => self.refuse(&waiting),
-            class => self.join(class, WaitingQuery { ready: now, ..waiting }),
+            class => self.join(class, waiting),
         }
     }
 
@@ -250,7 +240,7 @@ impl JobQueue {
         gone
     }
 
-    fn job(&mut self, now: Instant, class: JobClass, usage: &mut ReadUsage) -> Option<StoreJob> {
+    fn job(&mut self, now: Instant, class: JobClass) -> Option<StoreJob> {
         if self.in_flight == class.width() {
             if class == JobClass::Costly(QueryBudget::Unlimited) {
                 self.preempt(now);
@@ -272,7 +262,7 @@ impl JobQueue {
                 meter: meter.clone(),
                 spent: None,
             });
-            return Some(StoreJob(JobKind::AnswerCostly { request, usage: usage.last, meter }));
+            return Some(StoreJob(JobKind::AnswerCostly { request, meter }));
         }
         let (mut bytes, mut requests) = (first.weight, vec![first]);
         let share = self.bytes / (class.width() - self.in_flight + 1);
@@ -283,8 +273,7 @@ impl JobQueue {
             bytes += next.weight;
             requests.push(next);
         }
-        usage.on_started(now, class, requests.len(), requests[0].ready);
-        Some(StoreJob(JobKind::Answer { class, requests, usage: usage.last }))
+        Some(StoreJob(JobKind::Answer { class, requests }))
     }
 
     /// A query with no limit may run for minutes, so its holder leaves the other threads to others.

@@ -128,7 +128,6 @@ impl World {
                 }
                 (ProcessInput::Call(id, call), SimRole::Gateway(gateway)) => {
                     let (request, context) = *call;
-                    let from = context.from.clone();
                     self.trace.print(Detail::Calls, time, format_args!("{me} {id:?} {request:?}"));
                     if self.oracle.has_logged(&request.call) {
                         self.coverage.note("client: write resent after it was logged");
@@ -141,7 +140,7 @@ impl World {
                         context,
                     );
                     volatile.calls.insert(id.0, now + request.timeout);
-                    gateway.call(now, id, from, request);
+                    gateway.call(now, id, request);
                 }
                 _ => unreachable!("{me} was sent what is meant for another kind of role"),
             }

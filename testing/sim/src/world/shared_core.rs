@@ -41,8 +41,6 @@ pub(super) struct SharedCore {
     is_busy: bool,
     waiting: VecDeque<Pid>,
     used: CoreUse,
-    /// All the turns that have ended.
-    busy: Duration,
 }
 
 impl Prices {
@@ -63,8 +61,8 @@ impl World {
     }
 
     pub(crate) fn add_core(&mut self, users: Vec<Peer>, prices: Prices) {
-        let (is_busy, waiting, used, busy) = Default::default();
-        self.cores.push(SharedCore { users, prices, is_busy, waiting, used, busy });
+        let (is_busy, waiting, used) = Default::default();
+        self.cores.push(SharedCore { users, prices, is_busy, waiting, used });
     }
 
     /// Of this process's core, since the last call.
@@ -94,11 +92,7 @@ impl World {
         let SharedCore { prices, is_busy, waiting, .. } = &mut self.cores[core];
         *is_busy = !waiting.is_empty();
         let (prices, Some(pid)) = (*prices, waiting.pop_front()) else { return };
-        let process = &mut self.processes[pid];
-        if let Some(volatile) = &mut process.volatile {
-            let now = volatile.clock.read(self.queue.now());
-            volatile.hosted.role().note_busy(now, self.cores[core].busy);
-        }
+        let process = &self.processes[pid];
         let inputs = process.volatile.iter().flat_map(|it| &it.inbox);
         let for_inputs: Duration = inputs.map(|it| prices.of(it)).sum();
         let read_before = process.tapes.bytes_read();
@@ -112,7 +106,6 @@ impl World {
             + prices.per_verdict_learned * learned as u32
             + prices.per_verdict_split * split as u32;
         self.queue.after(turn, SimEvent::CoreFree(core));
-        self.cores[core].busy += turn;
         let used = &mut self.cores[core].used;
         used.longest_turn = used.longest_turn.max(turn);
         used.verdicts_learned += learned;
