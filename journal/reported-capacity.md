@@ -1,6 +1,6 @@
 # Admission by reported capacity: built, measured and taken out again
 
-Commit 062023e4 has it, and [a patch](reported-capacity.patch) has its last form. It was reverted, because on real processes the first form refused loads that fit, and the last served a flood worse than credit does.
+[A patch](reported-capacity.patch) has all of its last form, and [a second](reported-capacity-no-pacer.patch) removes the leaders' pacer too. It was reverted, because on real processes the first form refused loads that fit, and the last served a flood worse than credit does.
 
 **The problem.** [Credit](flow-control.md) saw only how old a queue was, so it started unlimited and overshot, and each bottleneck gained a corrector.
 An independent review counted twelve mechanisms, and a transaction could meet admission four times.
