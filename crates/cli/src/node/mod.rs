@@ -8,6 +8,7 @@ mod request;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, ensure};
 use meridian_admin::{ClusterStatus, amend};
@@ -22,6 +23,9 @@ use self::request::NodeRequest;
 use crate::context::{Exit, GlobalArgs};
 use crate::init::machines::{self, ListedMachine};
 use crate::output::note;
+
+/// A region that has only just lost a machine is given this long to elect new leaders.
+const FAILOVER: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum NodeCommand {
@@ -57,7 +61,12 @@ pub(crate) enum NodeCommand {
 pub(crate) async fn run(context: &GlobalArgs, command: NodeCommand) -> Result<Exit> {
     let mut status = ClusterStatus::take(&Arc::new(context.load_cluster()?)).await;
     let mut request = command.into_request(&status.cluster)?;
-    require_open_regions(&status, &request)?;
+    let began = Instant::now();
+    while let Err(refusal) = require_open_regions(&status, &request) {
+        ensure!(began.elapsed() < FAILOVER, refusal);
+        tokio::time::sleep(progress::POLL).await;
+        status = ClusterStatus::take(&status.cluster).await;
+    }
     let rehearsal = request.plan(&status.cluster, &status)?;
     if !request.newcomers.is_empty() {
         let admitted = admit(context, &status.cluster, &rehearsal.cluster, &mut request).await?;

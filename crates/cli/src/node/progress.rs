@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use super::request::NodeRequest;
 use crate::output::note;
 
-const POLL: Duration = Duration::from_millis(250);
+pub(super) const POLL: Duration = Duration::from_millis(250);
 
 /// Returns a status in which each has answered.
 pub(super) async fn await_newcomers(cluster: Cluster, newcomers: &[NodeConfig]) -> ClusterStatus {
