@@ -12,7 +12,7 @@ use std::time::Duration;
 use meridian_client::{Client, Config, update};
 use meridian_lab::bench::schedule::{Operation, Schedule};
 use meridian_lab::bench::workload::{RunPlan, Scale, Workload};
-use meridian_lab::local::{LocalCluster, LocalLayout, LocalOptions};
+use meridian_lab::local::{LocalCluster, LocalLayout, LocalOptions, REGIONS};
 use meridian_model::{Position, Region};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -86,6 +86,17 @@ fn a_local_cluster_with_hubs_on_nodes_of_their_own_and_many_writes_a_call_passes
     let report = pass(&workload, &["--nodes", "6"]);
     assert!(report["checker"]["checked"]["writes"].as_u64() > Some(300), "{}", report["checker"]);
     assert_eq!(report["nodes"].as_array().unwrap().len(), 18);
+}
+
+#[tokio::test]
+async fn calls_whose_writes_go_to_several_stripes_pass_every_check() {
+    let (dir, light) = (folder(), LocalLayout::light(&REGIONS, 6));
+    let layout = LocalLayout { fewest_stripes: 3, ..light }.plan().unwrap();
+    let _local = LocalCluster::start(layout, LocalOptions::new(BINARY, dir.path())).await.unwrap();
+    let workload = WORKLOAD.replace("[updates]", "[updates]\nwrites_per_call = 5");
+    let file = dir.path().join("cluster.toml");
+    let report = pass(&workload, &["--cluster", file.to_str().unwrap()]);
+    assert!(report["checker"]["checked"]["writes"].as_u64() > Some(300), "{}", report["checker"]);
 }
 
 async fn cluster(dir: &Path) -> LocalCluster {
