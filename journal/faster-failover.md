@@ -15,7 +15,7 @@ Peers had logged the lost connection long before, but no role was told.
 | Skip the pre-vote abroad when the leader's neighbours agree | 40 ms | two hubs could depose a leader that seven hear | not built |
 | Start that pre-vote up to 40 ms early | 40 ms | a heartbeat or two more when a load ends | kept |
 
-A busy leader is heard every few milliseconds, so it needs no faster heartbeat. [`SilenceDetector`](../crates/replication/src/silence.rs) gives a peer 110 ms if it has left no gaps lately, and 230 if it is heard only at its heartbeats.
+A busy leader is heard every few milliseconds, so it needs no faster heartbeat. [`SilenceDetector`](../crates/replication/src/silence.rs) gives a peer 130 ms if it has left no gaps lately, and 230 if it is heard only at its heartbeats.
 Raft's followers and a tape's followers share it. A lost connection is only a hint: it makes the peer silent until its next message, and a leader that the others hear still wins the pre-vote.
 
 Voters no longer notice a failure at the same moment, so a pre-vote request that comes just before a voter's lease ends is kept, and answered when it does.
@@ -31,7 +31,8 @@ The simulator fails each of nine machines in turn, with four seeds, under the de
 
 The first row lacks the shorter timeout, the head start, the kept request and the followers' use of the detector. Those four were not measured apart.
 
-A freeze of 100 ms caused no election in the 36 runs, before or after.
+**These figures, and those on processes, were taken with 110 ms.** A freeze of 100 ms caused no election in those 36 runs, but that was luck: once another change had redrawn the runs, it caused two in 27.
+The silence counts from the last message, which may be some beats before the freeze. With no head start, or with 120 ms, one was left. With 130 there was none, which adds up to 20 ms to a silent failure.
 
 ## On processes
 

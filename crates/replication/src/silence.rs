@@ -10,9 +10,9 @@ use meridian_model::Instant;
 use meridian_model::durations::Scaled;
 use meridian_protocol::timing::{FAILURE_TIMEOUT, HEARTBEAT};
 
-/// The timeout for a peer that has left no gaps. It outlasts a freeze of a tenth of a second, and the
-/// wait for the first heartbeat of a peer that has run out of work.
-const LEAST_TIMEOUT: Duration = Duration::from_millis(110);
+/// The timeout for a peer that has left no gaps. It outlasts a freeze of a tenth of a second that
+/// begins a few beats after the peer's last message.
+const LEAST_TIMEOUT: Duration = Duration::from_millis(130);
 /// A gap is forgotten after this many times its length.
 const GAP_MEMORY: u32 = 3;
 
@@ -65,8 +65,8 @@ mod tests {
     }
 
     #[test]
-    fn a_busy_peer_has_half_of_the_timeout_and_still_more_than_a_heartbeat() {
-        assert!((HEARTBEAT..FAILURE_TIMEOUT / 2).contains(&timeout_after([2; 200])));
+    fn a_busy_peer_has_the_least_timeout() {
+        assert!((LEAST_TIMEOUT..LEAST_TIMEOUT + HEARTBEAT / 20).contains(&timeout_after([2; 200])));
     }
 
     #[test]
