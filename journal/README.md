@@ -41,6 +41,18 @@ Triples are east / central / west, in ms. The least that physics allows a commit
 - [check-of-the-right-answers](check-of-the-right-answers.md): the independent check of all that.
 - [cost-of-right-answers](cost-of-right-answers.md): what those cost together, in cores and waits.
 
+## Failing over, cores, and changing a cluster
+- [faster-failover](faster-failover.md): closed connections, and a timeout that follows a peer's pace.
+- [dialling-and-stopping](dialling-and-stopping.md): names that hang, addresses that are silent, and a stop that drains.
+- [reported-capacity](reported-capacity.md): one allocator in place of twelve controllers. *Built, measured and taken out again.*
+- [flat-transactions](flat-transactions.md): transactions are certified where they lie.
+- [window-weight](window-weight.md): a conflict window of any size. *Not kept.*
+- [unpack-once](unpack-once.md): a batch is unpacked once, and its format stays.
+- [live-views](live-views.md): a whole read passes over removed attributes.
+- [live-change](live-change.md): where the configuration is decided, and how roles move.
+- [backup-and-restore](backup-and-restore.md), [retention](retention.md), [import-and-export](import-and-export.md): a user's own data.
+- [check-of-changes-and-copies](check-of-changes-and-copies.md): the independent check of all that.
+
 ## Results
 - [baseline](baseline.md): the first whole version, and later ones measured against it.
 - [small-machines](small-machines.md): the smallest cluster, on nine crowded VMs.

@@ -111,3 +111,6 @@ It also restarts promise 19's bound when a region's dates jump together, which i
 
 On 26c826e2, 19,997 of 20,000 passed, in every family but that of large clusters. None lost data or answered wrongly. Two [hung](bugs/restarted-replica-stays-unregistered.md), and one [passed the bound on stalls](bugs/far-elections.md).
 The first 7,600 had also run just before, and five failed: one on [a lost chunk](bugs/lost-chunk-stalls-seeding.md), and four because the progress probe resent an id that had rightly been forgotten.
+
+A second sweep, on d11487f4, passed 18,428 of 18,430. One seed was [a breach of promise 11](bugs/pending-write-outlives-its-bookmark.md). In the other, the simulator's operator failed to vouch in a wait that promise 19 allows. Both are fixed.
+The 1,570 seeds of the two families with racing clocks were stopped unfinished, since they are many times slower than the rest.

@@ -44,3 +44,23 @@ Imported data takes 0.58 bytes of the key-value store for each byte of values. T
   the dealer asked for 660 cores. No ring of more than eight workers has been run.
 - Keys are taken to spread evenly, and gets to find their rows in the page cache. The network's work outside our processes is not counted,
   and has to fit in the idle half of each machine.
+
+## Roles follow the load
+
+**The problem.** A spread plan gave every machine a gateway and a shard of every store. On 108 machines the peak took 121 cores, against 62 on 33, and most of the difference was packets between gateways and key-value stores.
+
+- *Leave the further machines out,* as a plan that is not spread does. But small disks force many machines, and repair needs spares.
+- *Give the further machines only a gateway.* Each widens the interval between folds.
+- **Keep the smallest ring that fits, and set indexes and archives apart** (chosen). They take much of the disk, and no transaction waits for them. What is left over is spare.
+
+These are the planner's own figures, not measurements:
+
+| | before | after |
+|---|---|---|
+| the peak on 108 machines of 4 cores and 24 GiB | 33 workers a region; 98 cores | 12; 80 |
+| a tenth of it on 33 | 8 workers and 8 stripes; 19 cores | 3 and 1; 10 |
+| the peak on machines of one core | 729 machines; 285 cores | 393; 129 |
+
+So `bench --nodes 11` at a tenth of the peak is another cluster than it was, and its figures from before and after are not of like layouts.
+
+**What we got wrong.** A demo planned itself afresh when it resumed, so an old folder of six nodes a region no longer opened. An independent review found that. **What is weak:** a light load gets one stripe, which can never be split; and threads still follow a node's cores, not its load.

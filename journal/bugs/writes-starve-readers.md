@@ -40,3 +40,8 @@ Writes to a `from` target are not paused, since only the certifier knows their e
 ## Cost
 
 While readers starve, a blind write of that attribute or entity waits for up to 800 ms, or a third of its timeout; `regional` ones too. Any client that may read an attribute in a transaction can bring that about. There is one more message, in `peer` 6.
+
+## It happens at the demo's distances too
+The test of plain writes had one seed, and passed. A change to the failure timeout redrew that run, and west had 2 commits in 8 s, beside 18 and 14; the test asks for 4.
+Over 40 seeds, the worst region had under 4 in three runs, and none at all in one. Pauses of four and of five attempts left three such runs each, so their length is not the cause. It is not traced, and we have not run those seeds on older code.
+The test keeps its seed and its limit, and is expected to fail.
