@@ -66,7 +66,7 @@ mod tests {
 
     #[test]
     fn a_busy_peer_has_the_least_timeout() {
-        assert!((LEAST_TIMEOUT..LEAST_TIMEOUT + HEARTBEAT / 20).contains(&timeout_after([2; 200])));
+        assert!((130..135).contains(&timeout_after([2; 200]).as_millis()));
     }
 
     #[test]

@@ -63,6 +63,7 @@ fn assert_commits_beside(stream: Stream, claim: Claim) {
         Rivals { stream: Some(stream), length: Duration::from_secs(11), ..setup([claim; 3], None) };
     let commits = rivals(1, setup).unwrap();
     println!("{setup:?}: {commits:?}");
+    assert!(commits[..2].iter().all(|count| *count >= 4), "a near region starved: {commits:?}");
     assert!(commits.iter().all(|count| *count >= 4), "the stream starved its readers: {commits:?}");
 }
 

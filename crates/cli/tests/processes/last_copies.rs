@@ -174,13 +174,21 @@ async fn a_node_is_not_ready_from_the_moment_that_a_role_is_closed() {
     until_logged(&log, "this node serves clients").await;
     let api = read_cluster(&node.path("cluster.toml")).nodes()[0].api.clone();
     eventually("it is ready", async || (get(&api, "/readyz").await.0 == 200).then_some(())).await;
-    for object in fs::read_dir(node.path("archive-0/objects")).unwrap() {
-        fs::write(object.unwrap().path(), "").unwrap();
-    }
+    empty_every_file(&node.path("archive-0/objects"));
     let history = json!({"entity": "slot/7", "timeout_ms": 1_000});
     HttpGateway(api.clone()).call("history", &history).await;
     until_logged(&log, "no other copy").await;
     assert_eq!(get(&api, "/readyz").await.0, 503);
+}
+
+fn empty_every_file(folder: &Path) {
+    for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.is_dir() {
+            empty_every_file(&path);
+        } else {
+            fs::write(path, "").unwrap();
+        }
+    }
 }
 
 /// Takes no real space.

@@ -1,7 +1,7 @@
 //! Writes the entities at one position as a Parquet file, with a column for each attribute.
 //!
 //! Parquet needs its columns first, and they are known only once every entity has been seen. So the
-//! snapshot is scanned once into a [`spool`] on disk, and the [`table`] is written from that. The
+//! snapshot is scanned once into a spool on disk, and the table is written from that. The
 //! file appears under its name only when it is whole.
 
 mod columns;

@@ -1,9 +1,9 @@
 //! Writes the rows of files to a cluster, one entity for each row.
 //!
 //! A first pass counts the rows and settles the columns' types, so a file that cannot be read at
-//! all fails before anything is written. The second deals the rows into [`batches`] by key, and a
-//! [`sender`] for each partition writes those in order. The same files always give the same writes,
-//! so a [`checkpoint`] need only count them.
+//! all fails before anything is written. The second deals the rows into batches by key, and a
+//! sender for each partition writes those in order. The same files always give the same writes,
+//! so a checkpoint need only count them.
 
 mod batches;
 mod checkpoint;
