@@ -41,3 +41,5 @@ We took the bug for fixed, on those six seeds. Once other changes had redrawn th
 ## Test
 
 In `testing/sim/src/progress/congestion.rs`, `a_congested_region_that_leads_holds_up_no_other` searches for a miss, and is expected to fail. `a_congested_region_that_leads_seldom_holds_up_another` holds what has been gained.
+
+Once the least timeout was 130 ms, all 180 seeds passed, so the test is no longer expected to fail, and the guard that allowed three misses in twelve is gone. The last miss was never traced, and may only have been redrawn. So the issue stays listed.

@@ -81,14 +81,6 @@ fn misses_of_the_bound(first: u64) -> usize {
 
 /// A leader that stays in office while its commits trickle on misses the bound at every width.
 #[test]
-fn a_congested_region_that_leads_seldom_holds_up_another() {
-    assert!(misses_of_the_bound(0) <= 3);
-}
-
-/// A seed now and then misses the bound.
-// Known issue: congested-leader.
-#[test]
-#[should_panic(expected = "another region was held up")]
 fn a_congested_region_that_leads_holds_up_no_other() {
     for first in (0..180).step_by(12) {
         assert_eq!(misses_of_the_bound(first), 0, "another region was held up");
