@@ -18,7 +18,7 @@ The hubs have every gateway *pause* an attribute's blind writers, plain or in tr
 in quick succession, each by a write that had no turn and came after the rejection before. It lasts for three round trips, between 300 and 800 ms, or until a turn commits. All who wait go together, or the stream would only be
 late and have no gap. If plain writes overtake several attributes of an entity at once, all of it is paused. Pauses are advisory, as turns are, and change no verdict.
 
-Beside plain writes the three regions now commit about 15, 14 and 5 times in those 8 s, and about 200, 200 and 90 times if they only read the attribute.
+Beside plain writes the three regions now commit about 11, 13 and 12 times in those 8 s, and about 200, 200 and 90 times if they only read the attribute.
 
 A first fix had each blind transaction ask the hub for entry. It could not help those who only read, and is gone. Holding writers only while the *same* caller tried again gave 0, 0 and 13:
 a near caller has used its three attempts before the furthest region has stopped.
@@ -41,7 +41,15 @@ Writes to a `from` target are not paused, since only the certifier knows their e
 
 While readers starve, a blind write of that attribute or entity waits for up to 800 ms, or a third of its timeout; `regional` ones too. Any client that may read an attribute in a transaction can bring that about. There is one more message, in `peer` 6.
 
-## It happens at the demo's distances too
+## At the demo's distances, plain writes outlasted a turn
+
 The test of plain writes had one seed, and passed. A change to the failure timeout redrew that run, and west had 2 commits in 8 s, beside 18 and 14; the test asks for 4.
-Over 40 seeds, the worst region had under 4 in three runs, and none at all in one. Pauses of four and of five attempts left three such runs each, so their length is not the cause. It is not traced, and we have not run those seeds on older code.
-The test keeps its seed and its limit, and is expected to fail.
+Pauses of four and of five attempts did not help, so their length was not the cause.
+
+A plain write is sealed only once another region has it. So west's last writes reach the log about 180 ms after the loss that pauses them, just ahead of the third attempt of west's own turn.
+The turn then passed on, and the next caller had the gap. Now an attempt that a plain write beats within 300 ms of the turn's first loss is not counted. That is in log time, so every region agrees on it.
+
+| commits in 8 s, over 40 seeds | west: least, most | the least of any region | runs under 4 |
+|---|---|---|---|
+| three attempts | 0, 12 | 0 | 3 |
+| **not counting those** | 10, 15 | 7 | 0 |

@@ -73,15 +73,9 @@ fn transactions_that_only_write_an_attribute_make_way_for_those_who_read_it_firs
     assert_commits_beside(Stream::Transactions, Claim::HolderOfWhole);
 }
 
-// Known issue: writes-starve-readers.
 #[test]
-#[should_panic(expected = "the stream starved its readers")]
-fn plain_writes_make_way_for_those_who_read_the_attribute_first() {
+fn so_do_plain_writes() {
     assert_commits_beside(Stream::PlainWrites, Claim::Holder);
-}
-
-#[test]
-fn plain_writes_make_way_for_those_who_read_the_whole_entity_first() {
     assert_commits_beside(Stream::PlainWrites, Claim::HolderOfWhole);
 }
 

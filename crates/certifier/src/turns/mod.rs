@@ -269,22 +269,23 @@ impl TurnScheduler {
                 };
                 let field = Field::new(entity.clone(), attribute.clone());
                 let is_contest = certifier.committed_to(&field, *overtaken_at);
-                self.count_conflict(field.clone(), *overtaken_at, is_contest);
+                self.count_conflict(field.clone(), (*overtaken_at, *position), is_contest);
                 self.watch_readers(at, &field, (*overtaken_at, *position));
                 is_any_contest |= is_contest;
             }
             let whole = Field::new(of_entity[0].entity.clone(), WHOLE_ENTITY);
             if is_any_contest {
-                self.count_conflict(whole, last, true);
+                self.count_conflict(whole, (last, *position), true);
             } else if of_entity.len() > 1 {
                 // Plain writes may beat a reader of many attributes with another one each time.
-                self.count_conflict(whole.clone(), last, false);
+                self.count_conflict(whole.clone(), (last, *position), false);
                 self.watch_readers(at, &whole, (last, *position));
             }
         }
     }
 
-    fn count_conflict(&mut self, field: Field, overtaken_at: Position, is_contest: bool) {
+    /// Here and below, `positions` are those of a write, and of the rejection that it caused.
+    fn count_conflict(&mut self, field: Field, positions: (Position, Position), is_contest: bool) {
         let has_room = self.fields.len() < MAX_TRACKED;
         let entry = match self.fields.entry(WaitQueueId::of(&field)) {
             Entry::Occupied(known) => known.into_mut(),
@@ -292,13 +293,14 @@ impl TurnScheduler {
             Entry::Vacant(_) => return,
         };
         entry.conflicts.add();
-        entry.queue.on_written(overtaken_at);
+        entry.queue.on_written(positions.0);
         if is_contest {
             entry.contests.add();
+        } else {
+            entry.queue.on_lost_to_plain_write(positions.1);
         }
     }
 
-    /// `positions` are those of a write, and of the rejection that it caused.
     fn watch_readers(&mut self, at: HubTime, field: &Field, positions: (Position, Position)) {
         if let Some(entry) = self.fields.get_mut(&WaitQueueId::of(field))
             && positions.0 != entry.committed

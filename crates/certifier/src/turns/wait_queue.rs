@@ -34,6 +34,9 @@ const MAX_TURN: Duration = Duration::from_secs(1);
 const GRACE: Duration = Duration::from_millis(30);
 /// A caller who is rejected during its own turn keeps the turn, for this many attempts in all.
 const MAX_ATTEMPTS: u8 = 3;
+/// A plain write is sealed only once another region has it, so some still reach the log this long
+/// after a turn's first loss has paused their writers. An attempt that they beat is not counted.
+const PLAIN_WRITES_DRAIN: Duration = Duration::from_millis(300);
 /// After this many timeouts in a row, the callers evidently do not retry, and all are released.
 const MAX_TIMEOUTS: u8 = 2;
 /// The longest that a newcomer waits in the entry queue, or is then expected to take to reach the
@@ -101,6 +104,10 @@ pub(super) struct WaitQueue {
     turn: Option<Turn>,
     /// How often the front caller has been rejected during its turn.
     losses: u8,
+    /// When the first of those was.
+    first_loss: LogTime,
+    /// The last rejection that a plain write to the field has caused.
+    lost_to_plain_write: Position,
     /// The last attempt with a turn was rejected, whoever made it.
     has_lost: bool,
     timeouts: u8,
@@ -136,6 +143,10 @@ impl WaitQueue {
 
     pub(super) fn on_written(&mut self, position: Position) {
         self.written = self.written.max(position);
+    }
+
+    pub(super) fn on_lost_to_plain_write(&mut self, rejection: Position) {
+        self.lost_to_plain_write = rejection;
     }
 
     /// Applies the verdict of a transaction with a turn claim. Follow it with
@@ -176,7 +187,12 @@ impl WaitQueue {
             let most = (2 * self.interval).clamp(MIN_TURN, MAX_TURN);
             self.interval = (self.interval * 7 + took.min(most)) / 8;
         }
-        let losses = self.losses + 1;
+        if self.losses == 0 {
+            self.first_loss = at.logged;
+        }
+        let is_excused = self.lost_to_plain_write == verdict.position
+            && at.logged - self.first_loss < PLAIN_WRITES_DRAIN;
+        let losses = if is_excused { self.losses.max(1) } else { self.losses + 1 };
         (self.timeouts, self.has_lost) = (0, caller.is_some());
         self.pop_front(signals);
         match caller {
