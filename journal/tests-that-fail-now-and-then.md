@@ -41,3 +41,9 @@ and even ones to `connect`, and a closed connection holds its port for a minute.
 
 `an_idle_region_that_could_decide_nothing_is_not_called_healthy` once ended at position 2, and took that for a probe's. It assumed that the demo's import takes exactly one. But a proposal that is sent again takes a position of its own,
 though it has no effect. That is the likely cause; the run's disks were gone, so it is not proved. The test now compares the positions before the fault and after it.
+
+## A damaged log that could not pass for a torn one
+
+`every_role_repairs_a_file_that_was_truncated_while_it_was_down` kills all of a region, and cuts one hub's log at the load's latest write. That is nearly always the log's last write, so it passes for a tear.
+Once, later writes had been synced. The log was then known to be damaged, and started empty beside two restarted replicas. Such a group waits for `vouch`, as it must, and the test did not expect that.
+It now vouches, but only if a log did start empty and `status` asks for it. A new case damages the logs further back, and fails in the same way without that step.

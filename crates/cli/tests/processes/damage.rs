@@ -21,6 +21,15 @@ enum Corruption {
     Truncate,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum When {
+    Running,
+    /// A log is damaged at the load's latest write, which may pass for one that a crash tore.
+    Down,
+    /// A log is damaged before later writes, so it cannot.
+    DownWithLaterWrites,
+}
+
 fn files_in(dir: &Path) -> Vec<PathBuf> {
     paths_in(dir).into_iter().filter(|path| path.is_file()).collect()
 }
@@ -35,13 +44,13 @@ fn find(demo: &DemoProcess, region: &str, role: &str) -> (String, PathBuf) {
 /// Corrupts the largest of a role's files: a log at its latest write, and a store a third of the
 /// way in. A running log writes its last block again from memory, which would undo the damage; so
 /// it is corrupted at the latest write that is a block further back.
-fn corrupt(dir: &Path, corruption: Corruption, while_running: bool) {
+fn corrupt(dir: &Path, corruption: Corruption, when: When) {
     let read = |path: PathBuf| fs::read(&path).ok().map(|bytes| (bytes.len(), path, bytes));
     let (length, path, bytes) = files_in(dir).into_iter().filter_map(read).max().unwrap();
     let last_write = |end: usize| bytes[..end].windows(5).rposition(|it| it == b"load/").unwrap();
     let at = match path.extension().is_some_and(|it| it == "raftlog") {
-        true if while_running => last_write(last_write(length) - (4 << 10)),
-        true => last_write(length),
+        true if when == When::Down => last_write(length),
+        true => last_write(last_write(length) - (4 << 10)),
         false => length / 3,
     };
     eprintln!("{corruption:?} at {at} of {}", path.display());
@@ -81,8 +90,23 @@ async fn saved(demo: &DemoProcess, region: &str) {
     eventually("those saves have finished", all_saved).await;
 }
 
+/// All of the west has restarted. Beside an empty log, its other replicas wait for an operator.
+async fn vouch_if_a_log_starts_empty(demo: &DemoProcess) {
+    let is_of_a_log =
+        |line: &String| ROLES[..2].iter().any(|role| line.contains(&format!("r2/{role}.")));
+    let recovers = async || {
+        let is_asked_for = || demo.command("status").to_string().contains("meridian vouch west");
+        if demo.logged("starts empty").iter().any(is_of_a_log) && is_asked_for() {
+            demo.command("vouch west");
+        }
+        ClusterStatus::take(&demo.cluster).await.is_healthy().then_some(())
+    };
+    eventually("the west recovers", recovers).await;
+}
+
 /// Corrupts one replica or copy of every role in the west.
-async fn survive(corruption: Corruption, while_running: bool) {
+async fn survive(corruption: Corruption, when: When) {
+    let while_running = when == When::Running;
     let demo = DemoProcess::start();
     let load = BackgroundLoad::new(&demo);
     let victims = ROLES.map(|role| find(&demo, "west", role));
@@ -96,15 +120,18 @@ async fn survive(corruption: Corruption, while_running: bool) {
         } else {
             nodes.iter().for_each(|node| drop(demo.fault(&format!("kill {node}"))));
         }
-        victims.iter().for_each(|(_, dir)| corrupt(dir, corruption, while_running));
+        victims.iter().for_each(|(_, dir)| corrupt(dir, corruption, when));
         if !while_running {
             demo.command("heal");
         }
         // A log whose end is damaged may have been torn by a crash, and is simply caught up.
-        for role in &ROLES[if while_running { 0 } else { 2 }..] {
+        for role in &ROLES[if when == When::Down { 2 } else { 0 }..] {
             let is_its = |line: &String| line.contains(&format!("r2/{role}."));
             let found = async || demo.logged("starts empty").iter().any(is_its).then_some(());
             eventually(&format!("the damage to {role} is found"), found).await;
+        }
+        if !while_running {
+            vouch_if_a_log_starts_empty(&demo).await;
         }
         demo.heal().await;
         // With another replica gone, the repaired ones have to vote.
@@ -119,22 +146,27 @@ async fn survive(corruption: Corruption, while_running: bool) {
 
 #[tokio::test]
 async fn every_role_repairs_a_bit_that_flipped_while_it_was_down() {
-    survive(Corruption::FlipBit, false).await;
+    survive(Corruption::FlipBit, When::Down).await;
 }
 
 #[tokio::test]
 async fn every_role_repairs_a_file_that_was_truncated_while_it_was_down() {
-    survive(Corruption::Truncate, false).await;
+    survive(Corruption::Truncate, When::Down).await;
+}
+
+#[tokio::test]
+async fn a_region_that_restarts_with_logs_damaged_before_their_end_recovers_once_vouched_for() {
+    survive(Corruption::FlipBit, When::DownWithLaterWrites).await;
 }
 
 #[tokio::test]
 async fn every_role_repairs_a_bit_that_flips_under_it() {
-    survive(Corruption::FlipBit, true).await;
+    survive(Corruption::FlipBit, When::Running).await;
 }
 
 #[tokio::test]
 async fn every_role_repairs_a_file_that_is_truncated_under_it() {
-    survive(Corruption::Truncate, true).await;
+    survive(Corruption::Truncate, When::Running).await;
 }
 
 #[tokio::test]
