@@ -37,6 +37,14 @@ def test_python(demo, monkeypatch):
     exec("".join(examples("docs/guide/python.md", "python")), {})
 
 
+def test_each_recipe_runs_by_itself(demo, monkeypatch):
+    monkeypatch.setenv("EAST", demo.url("east-1"))
+    monkeypatch.setenv("WEST", demo.url("west-1"))
+    opening, *recipes = examples("docs/guide/recipes.md", "python")
+    for recipe in reversed(recipes):
+        exec(opening + recipe, {})
+
+
 def test_the_readme_from_what_the_demo_prints(tmp_path):
     with Process([BINARY, "demo"], tmp_path / "demo.log", cwd=tmp_path) as demo:
         demo.until_logged("Ctrl-C")
