@@ -59,3 +59,9 @@ the benchmark's own monitor, which makes 90 handshakes a second; we have not fou
 
 The task that reloads secrets was first put on a runtime that only lends out threads, and never ran. Every unit test
 passed. The test that revokes a token under a real node's open watch did not.
+
+## Peers' bytes no longer reach `protobuf` 2
+
+`raft` 0.7 brings `protobuf` 2.28, which RUSTSEC-2024-0437 lists for a crash by recursion. Its `prost-codec` feature would copy every record, and needs `protoc` to build.
+So a group parses with `prost`, into structs that mirror the fields it sends, and still encodes with the library. The bytes on the wire are unchanged.
+We could not trigger the crash: 2.28 also refused a million nested groups. So that test did not fail first.

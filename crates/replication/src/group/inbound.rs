@@ -10,12 +10,11 @@ use std::time::Duration;
 use meridian_model::{Index, Instant, Peer};
 use meridian_protocol::timing::FAILURE_TIMEOUT;
 use meridian_protocol::{ForkCheck, RaftEnvelope, ReplicaState};
-use protobuf::Message as _;
 use raft::StateRole;
 use raft::eraftpb::MessageType::{self, *};
 use raft::eraftpb::{EntryType, Message as RaftMessage};
 
-use super::{GATED_APPENDS, LogEnd, MemberState, RaftGroup, raft_id, storage};
+use super::{GATED_APPENDS, LogEnd, MemberState, RaftGroup, raft_id, storage, wire};
 
 /// An append that leaves a gap waits this long for those that it may have overtaken.
 const REORDERING: Duration = Duration::from_millis(25);
@@ -26,7 +25,7 @@ impl RaftGroup {
     pub fn receive(&mut self, now: Instant, from: Peer, raft: RaftEnvelope) {
         let sender = self.members.iter().position(|member| member.peer == from);
         let Some(sender) = sender.filter(|sender| *sender != self.me) else { return };
-        let message = RaftMessage::parse_from_carllerche_bytes(&raft.body).ok();
+        let message = wire::parse(&raft.body);
         let is_from_leader =
             message.as_ref().is_some_and(|it| matches!(it.msg_type, MsgHeartbeat | MsgAppend));
         if (is_from_leader && self.is_deaf(sender, raft.fitness))
