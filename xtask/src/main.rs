@@ -35,8 +35,9 @@ const STAGES: &[&[Check]] = &[
     &[("audit", audit::passes)],
     &[("bench", passes_bench)],
 ];
-/// Run only when named, since it allows a latency of one second, which a busy disk alone can use up.
-const ON_REQUEST: Check = ("extremes", withstands_extremes);
+/// Run only when named. The first allows a latency of one second, which a busy disk alone can use up.
+/// The second builds every crate again, by itself.
+const ON_REQUEST: &[Check] = &[("extremes", withstands_extremes), ("packages", packages_build)];
 const QUICK: &[Check] =
     &[("format", is_formatted), ("lint", passes_lints), ("tests", tests::quick)];
 const CORES_OF_A_LARGE_MACHINE: usize = 16;
@@ -62,7 +63,7 @@ const SWEEPS: &[&str] = &[
 fn main() -> ExitCode {
     let arguments: Vec<String> = env::args().skip(1).collect();
     let arguments: Vec<&str> = arguments.iter().map(String::as_str).collect();
-    let checks = [&STAGES.concat()[..], &[ON_REQUEST]].concat();
+    let checks = [&STAGES.concat()[..], ON_REQUEST].concat();
     let find = |name: &&str| checks.iter().find(|check| check.0 == *name).copied();
     let passed = match arguments[..] {
         ["test"] => passes(STAGES.iter().copied()),
@@ -152,6 +153,12 @@ fn needs_nothing_from_testing() -> bool {
         }
     }
     passed
+}
+
+fn packages_build() -> bool {
+    let unpublished = ["xtask", "*-sim", "*-fuzz", "*-formats", "*-extremes", "*-harness"];
+    let excluded = unpublished.iter().flat_map(|name| ["--exclude", name]);
+    succeeds(cargo("package --workspace --locked").args(excluded))
 }
 
 fn passes_sweeps() -> bool {

@@ -14,13 +14,13 @@ const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 macro_rules! part {
     ($name:literal, $kind:expr) => {
-        (concat!("/console/", $name), $kind, include_str!(concat!("../../../../console/", $name)))
+        (concat!("/console/", $name), $kind, include_str!(concat!("../../console/", $name)))
     };
 }
 
 /// Each one's path, content type and text.
 const FILES: [(&str, &str, &str); 10] = [
-    ("/", "text/html; charset=utf-8", include_str!("../../../../console/index.html")),
+    ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     part!("icon.svg", "image/svg+xml"),
     part!("style.css", "text/css; charset=utf-8"),
     part!("api.js", SCRIPT),
