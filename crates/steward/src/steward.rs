@@ -114,8 +114,13 @@ fn empty_nodes(at: Situation<'_>, region: Region, plan: &mut Placement) -> Vec<I
         let is_bare = census
             .report(node)
             .is_some_and(|it| it.leftovers.is_empty() && it.version == cluster.version());
+        // Nobody tells a removed node to delete its old folders, so a short silence is waited out.
+        let has_folders =
+            census.last_reports().any(|it| it.0 == node && !it.1.leftovers.is_empty());
+        let is_lost =
+            census.is_absent(node) && (!has_folders || census.silence(node) >= at.repair_after);
         let had_no_data = !cluster.hosted_by(node).any(has_data);
-        if is_leaving(node) && had_no_data && (is_bare || census.is_absent(node)) {
+        if is_leaving(node) && had_no_data && (is_bare || is_lost) {
             // This is refused until its last move has ended.
             let _ = plan.apply(Change::Remove(node));
         }

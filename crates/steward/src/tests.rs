@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use meridian_model::cluster::{Change, ClusterFile, NodeConfig, RoleName};
-use meridian_model::{Cluster, ClusterId, Instant};
+use meridian_model::{Cluster, ClusterId, Instant, Region};
 
 use crate::census::Census;
+use crate::moves::Situation;
+use crate::steward::Steward;
 use crate::{DiskUse, NodeReport, Placement, REPAIR_AFTER};
 
 const SPARE: usize = 3;
@@ -71,4 +73,31 @@ fn a_node_is_given_no_more_than_its_disk_can_take() {
     assert_eq!(bequeath(full.folders.len()), Ok(()));
     let refusal = bequeath(full.folders.len() - 1).unwrap_err().to_string();
     assert!(refusal.contains("spare-0 would need"), "{refusal}");
+}
+
+/// Whether the steward removes an emptied, leaving node, whose last report had an old folder in it.
+fn removes_a_leaver_that_is_silent_for(silence: Duration) -> bool {
+    let (mut cluster, mut census) = (with_spares(1), Census::default());
+    cluster.apply(&Change::Dismiss(SPARE)).unwrap();
+    let mut now = Instant::ZERO;
+    for second in 0..=silence.as_secs() {
+        now = now + Duration::from_secs(1);
+        census.poll(now, &[0, 1, 2, SPARE]);
+        if second == 0 {
+            let leftovers = [RoleName::Hub].into();
+            census.hear(SPARE, now, NodeReport { leftovers, ..NodeReport::default() });
+        }
+        for hub in 0..3 {
+            let report = NodeReport { silences: census.silences(), ..NodeReport::default() };
+            census.hear(hub, now, report);
+        }
+    }
+    let at = Situation { now, cluster: &cluster, census: &census, repair_after: REPAIR_AFTER };
+    Steward::default().next(at, Region(0), &mut Vec::new()).contains(&Change::Remove(SPARE))
+}
+
+#[test]
+fn a_leaving_node_with_folders_to_delete_is_removed_only_if_it_is_dead() {
+    assert!(!removes_a_leaver_that_is_silent_for(Duration::from_secs(10)));
+    assert!(removes_a_leaver_that_is_silent_for(REPAIR_AFTER));
 }
