@@ -31,7 +31,13 @@ pub async fn fetch_configuration(node: HttpEndpoint<'_>) -> Result<Cluster> {
 
 /// The cluster as its nodes now have it; or as it is `known`, if none says so soon.
 pub async fn follow(known: &Cluster) -> Cluster {
-    latest(known, FOLLOW_TIMEOUT).await.map_or_else(|_| known.clone(), |(cluster, _)| cluster)
+    follow_to(known, |_| true).await
+}
+
+/// The same, but distant nodes are waited for while no answer `is_awaited`.
+pub async fn follow_to(known: &Cluster, is_awaited: impl Fn(&Cluster) -> bool) -> Cluster {
+    let found = latest(known, FOLLOW_TIMEOUT, is_awaited).await;
+    found.map_or_else(|_| known.clone(), |(cluster, _)| cluster)
 }
 
 /// Commits the changes that `draft` gives, until it gives none. It is called again with each new
@@ -42,7 +48,11 @@ pub async fn amend(
 ) -> Result<Cluster> {
     let (started, mut sent) = (Instant::now(), None);
     loop {
-        let (cluster, address) = latest(known, FETCH_TIMEOUT).await?;
+        let is_awaited = |it: &Cluster| {
+            it.version() >= known.version()
+                && sent.is_none_or(|(version, _)| it.version() > version)
+        };
+        let (cluster, address) = latest(known, FETCH_TIMEOUT, is_awaited).await?;
         let amendment = Amendment { expects: cluster.version(), changes: draft(&cluster)? };
         if amendment.changes.is_empty() {
             return Ok(cluster);
@@ -84,8 +94,13 @@ pub async fn recall_stranded_hub(polled: ClusterStatus) -> Result<ClusterStatus>
     wait_for(cluster, AMEND_TIMEOUT, is_back).await
 }
 
-/// With the address of a node that has it.
-async fn latest(known: &Cluster, timeout: Duration) -> Result<(Cluster, &str)> {
+/// With the address of a node that has it. The nearest nodes may be cut off from the rest, so an answer
+/// ends the wait at once only if it `is_awaited`.
+async fn latest(
+    known: &Cluster,
+    timeout: Duration,
+    is_awaited: impl Fn(&Cluster) -> bool,
+) -> Result<(Cluster, &str)> {
     let ask = async |node: usize| {
         let node = &known.nodes()[node];
         if !node.roles.contains(&RoleName::Hub) {
@@ -103,7 +118,8 @@ async fn latest(known: &Cluster, timeout: Duration) -> Result<(Cluster, &str)> {
     while let Ok(Some(answer)) = timeout_at(deadline, asks.next()).await {
         match answer {
             Ok(answer) => {
-                deadline = deadline.min(Instant::now() + HEAD_START);
+                let patience = if is_awaited(&answer.0) { HEAD_START } else { FOLLOW_TIMEOUT };
+                deadline = deadline.min(Instant::now() + patience);
                 found.push(answer);
             }
             Err(error) => failure = Some(format!("no node answers: {error:#}")),

@@ -20,7 +20,7 @@ mod status;
 
 pub use backup::back_up;
 pub use bootstrap::bootstrap;
-pub use configuration::{amend, fetch_configuration, follow, recall_stranded_hub};
+pub use configuration::{amend, fetch_configuration, follow, follow_to, recall_stranded_hub};
 pub use diagnosis::{Finding, Symptom, diagnose};
 use meridian_model::ClusterId;
 pub use moves::MoveSummary;

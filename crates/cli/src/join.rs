@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use meridian_admin::fetch_configuration;
 use meridian_admin::http::HttpEndpoint;
+use meridian_admin::{fetch_configuration, follow_to};
 use meridian_model::{Cluster, Credentials};
 
 use crate::context::block_on;
@@ -26,12 +26,18 @@ pub(crate) fn configuration(
                  secured cluster, --secrets and a token that may monitor"
             )
         })?;
-        if cluster.node_named(name).is_none() {
+        let has_node = |it: &Cluster| it.node_named(name).is_some();
+        if !has_node(&cluster) {
             tracing::warn!("the cluster has no node named {name}; waiting for `meridian node add`");
         }
-        while cluster.node_named(name).is_none() {
+        while !has_node(&cluster) {
             tokio::time::sleep(POLL).await;
-            cluster = fetch_configuration(seed).await.unwrap_or(cluster);
+            // The seed may be cut off, or removed. Or it may be the only node in reach.
+            let others = follow_to(&cluster, has_node).await;
+            cluster = match has_node(&others) {
+                true => others,
+                false => fetch_configuration(seed).await.ok().filter(has_node).unwrap_or(others),
+            };
         }
         Ok(cluster)
     })

@@ -1,5 +1,6 @@
 //! Shows a change's progress on standard error, until it is complete.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +22,12 @@ pub(super) async fn await_newcomers(cluster: Cluster, newcomers: &[NodeConfig]) 
     loop {
         let status = ClusterStatus::take(&cluster).await;
         let answers = || status.nodes.iter().flatten().filter(|it| it.disk_use.is_some());
-        let seed = status.nodes.iter().position(Result::is_ok).unwrap_or_default();
+        let version = |node: &usize| Some(status.nodes[*node].as_ref().ok()?.configuration);
+        let seed = status
+            .cluster
+            .present_nodes()
+            .min_by_key(|it| Reverse(version(it)))
+            .unwrap_or_default();
         let seed = &status.cluster.nodes()[seed].api;
         let silent = newcomers.iter().filter(|node| answers().all(|it| it.name != node.name));
         let lines = Vec::from_iter(silent.map(|NodeConfig { name, api, .. }| {

@@ -225,3 +225,14 @@ async fn a_region_that_was_away_learns_the_configuration_from_nodes_that_it_neve
     };
     eventually("west knows central's new nodes", has_learnt).await;
 }
+
+#[tokio::test]
+async fn a_node_joins_through_one_that_is_cut_off_and_never_hears_of_it() {
+    let (demo, (machine, _ports)) = (DemoProcess::with("--idle"), free_machine());
+    demo.fault("cut east");
+    let (dir, seed) = (demo.root.path(), demo.gateway("east-1").0);
+    let join = format!("start --join {seed} --node west-4 --dir meridian-demo/west-4");
+    let _joined = RunningCommand(meridian(dir, &join).spawn().unwrap());
+    let added = complete(dir, &format!("node add west={machine} --spare")).await;
+    assert_eq!(added["added"], json!(["west-4"]));
+}
