@@ -23,6 +23,12 @@ export function showMoves({ moves }) {
       h('li', `${role} from ${from} to ${to}${is_repair ? ' (repair)' : ''}: ${stage.replace('_', ' ')}`)))));
 }
 
+export function showUpgrade({ upgrade: { advice, versions } }) {
+  show('upgrade', Boolean(advice) && h('details.finding.warn', { open: true },
+    h('summary', h('b', advice)),
+    h('ul', Object.entries(versions).map(([version, count]) => h('li', `${version}: ${counted(count, 'node')}`)))));
+}
+
 export function showFindings({ findings }) {
   const [first] = findings;
   show('verdict', first

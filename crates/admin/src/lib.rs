@@ -17,6 +17,7 @@ mod rebuild;
 mod restore;
 mod stalls;
 mod status;
+mod upgrade;
 
 pub use backup::back_up;
 pub use bootstrap::bootstrap;
@@ -28,6 +29,7 @@ use rand::RngExt;
 pub use rebuild::rebuild;
 pub use restore::{RestoreProgress, restore};
 pub use status::{ClusterStatus, POLL, send_command, vouch, wait_for};
+pub use upgrade::{UpgradeSummary, finish_upgrade};
 
 pub fn new_cluster_id() -> ClusterId {
     ClusterId(rand::rng().random_range(1..1 << 53))

@@ -165,6 +165,8 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
     let writes = matches!(peer, Peer::Gateway { .. }).then(|| ("write".to_owned(), count));
     NodeStatus {
         configuration: cluster.version(),
+        version: String::new(),
+        editions: Default::default(),
         disk_use: None,
         impasses: Vec::new(),
         name: cluster.nodes()[index].name.clone(),

@@ -20,6 +20,7 @@ mod secrets;
 mod start;
 mod status;
 mod transfer;
+mod upgrade;
 mod vouch;
 
 use std::process::ExitCode;
@@ -38,8 +39,10 @@ const COMMIT: &str = match option_env!("MERIDIAN_COMMIT") {
         fallback = "unknown"
     ),
 };
-static VERSION: LazyLock<String> =
-    LazyLock::new(|| format!("{} ({COMMIT})", env!("CARGO_PKG_VERSION")));
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    let variant = if cfg!(feature = "next-release") { "+next" } else { "" };
+    format!("{}{variant} ({COMMIT})", env!("CARGO_PKG_VERSION"))
+});
 
 /// Write an entity once, and read it back consistently from four stores in three regions.
 #[derive(Parser)]
@@ -80,6 +83,9 @@ enum CliCommand {
     /// Add, remove or replace a machine of a running cluster.
     #[command(subcommand)]
     Node(node::NodeCommand),
+    /// End a rolling upgrade.
+    #[command(subcommand)]
+    Upgrade(upgrade::UpgradeCommand),
     /// Say how long history is kept.
     #[command(subcommand)]
     Retention(retention::RetentionCommand),
@@ -131,6 +137,7 @@ fn run(Cli { context, command }: Cli) -> Exit {
         CliCommand::Backup(args) => context::block_on(backup::run(&context, args)),
         CliCommand::Restore(args) => restore::run(&context, args),
         CliCommand::Node(command) => context::block_on(node::run(&context, command)),
+        CliCommand::Upgrade(command) => context::block_on(upgrade::run(&context, command)),
         CliCommand::Retention(command) => context::block_on(retention::run(&context, command)),
         CliCommand::Rebuild(args) => context::block_on(rebuild::run(&context, args)),
         CliCommand::Vouch(args) => context::block_on(vouch::run(&context, args)),

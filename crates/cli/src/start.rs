@@ -21,7 +21,7 @@ use serde_json::json;
 
 use crate::attributes::{AttributeArgs, require_well_spelled};
 use crate::context::{Exit, GlobalArgs, START_DIR, read_cluster, updated};
-use crate::{heap, join};
+use crate::{VERSION, heap, join};
 
 /// Where a bare `start` listens by default.
 const START_ADDRESS: &str = "127.0.0.1:7400";
@@ -127,7 +127,8 @@ pub(crate) fn run(context: &GlobalArgs, args: StartArgs) -> Result<Exit> {
                 protection,
                 &listen,
             )?;
-            let node = node.repairing_after(Duration::from_secs(args.repair_after));
+            let node =
+                node.repairing_after(Duration::from_secs(args.repair_after)).with_version(&VERSION);
             #[cfg(feature = "lab")]
             let demo = args
                 .until_stdin_closes
@@ -235,7 +236,7 @@ fn run_single_node<F: Future<Output = Result<()>> + Send>(
 
     let console_node =
         ConsoleNode { cluster: Arc::clone(&cluster), node: 0, secrets: None, demo: None };
-    node.run(console::routes(console_node), recipes(), stop_delay, async {
+    node.with_version(&VERSION).run(console::routes(console_node), recipes(), stop_delay, async {
         let status = wait_for_ever(&cluster, ClusterStatus::is_complete).await;
         // The stores may have outlived the log, and nothing can refill the only hub.
         let has_log = status.hubs(Region(0)).any(|hub| hub.merger.has_history());

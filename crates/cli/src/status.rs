@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use meridian_admin::{ClusterStatus, Finding, MoveSummary, diagnose};
+use meridian_admin::{ClusterStatus, Finding, MoveSummary, UpgradeSummary, diagnose};
 use meridian_model::{Lane, Peer, Position, Region, StoreKind};
 use meridian_protocol::RegionHealth;
 use meridian_protocol::status::Hotspot;
@@ -44,10 +44,11 @@ pub(crate) async fn run(context: &GlobalArgs) -> Result<Exit> {
                "up": answer.is_ok(), "status": answer.as_ref().ok()})
     });
     let moves = MoveSummary::all(cluster);
+    let upgrade = UpgradeSummary::of(&status);
     let json = json!({
         "healthy": problems.is_empty(), "problems": problems, "position": status.head(),
         "merger_leader": merger, "regions": regions, "nodes": nodes.collect::<Vec<_>>(),
-        "findings": findings, "hottest": hottest, "fullest_ids": ids,
+        "findings": findings, "hottest": hottest, "fullest_ids": ids, "upgrade": upgrade,
         "configuration": cluster.version().number, "moves": moves,
     });
     let headline = match findings.len() {
@@ -58,6 +59,7 @@ pub(crate) async fn run(context: &GlobalArgs) -> Result<Exit> {
     let (head, merger) = (status.head(), merger.unwrap_or("nobody"));
     let mut text =
         format!("{headline}. The log is at position {head}; {merger} leads the merger.\n");
+    text.extend(upgrade.advice.map(|advice| format!("{advice}\n")));
     text.extend(findings.iter().map(paragraph));
     text += &format!("\n{}\n{}", region_table(&regions), node_table(&status));
     if !moves.is_empty() {
@@ -152,13 +154,14 @@ fn node_table(status: &ClusterStatus) -> String {
         vec![
             node.name.clone(),
             if answer.is_ok() { "up" } else { "DOWN" }.to_owned(),
+            or_dash(answer.as_ref().ok().map(|it| &it.version)),
             or_dash(usage.map(|usage| format!("{:.0} s", usage.cpu_seconds))),
             or_dash(usage.map(|usage| format!("{} MiB", usage.resident_bytes >> 20))),
             or_dash(answer.as_ref().ok().map(|it| format!("{} MiB", it.disk.free_bytes >> 20))),
             roles.join(" "),
         ]
     });
-    table("NODE,STATE,CPU,MEMORY,DISK FREE,ROLES", rows)
+    table("NODE,STATE,VERSION,CPU,MEMORY,DISK FREE,ROLES", rows)
 }
 
 fn or_dash(value: Option<impl ToString>) -> String {

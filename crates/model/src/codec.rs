@@ -95,6 +95,8 @@ pub fn seal<T: Serialize + ?Sized>(format: Format, value: &T) -> Vec<u8> {
 /// `buffer` must be empty.
 fn seal_into<T: Serialize + ?Sized>(format: Format, value: &T, buffer: &mut Vec<u8>) {
     buffer.extend(format.header());
+    #[cfg(feature = "next-release")]
+    buffer.extend_from_slice(crate::next_release::preamble(format, buffer[0]));
     encode_into(value, buffer);
     let checksum = crc32c::crc32c(buffer);
     buffer.extend_from_slice(&checksum.to_le_bytes());
@@ -105,7 +107,10 @@ pub fn unseal<'a, T: Deserialize<'a>>(format: Format, bytes: &'a [u8]) -> Result
     if crc32c::crc32c(body) != u32::from_le_bytes(*checksum) {
         return Err(DecodeError::Checksum);
     }
-    decode(format.strip_header(body)?.ok_or(DecodeError::Malformed)?)
+    let body = format.strip_header(body)?;
+    #[cfg(feature = "next-release")]
+    let body = body.and_then(|it| it.strip_prefix(crate::next_release::preamble(format, bytes[0])));
+    decode(body.ok_or(DecodeError::Malformed)?)
 }
 
 /// [`seal`], in hexadecimal, for tokens that pass through clients.

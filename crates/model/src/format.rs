@@ -1,14 +1,20 @@
 //! Every format that outlives a process or passes between two, each with a version of its own.
 //!
-//! A build writes one version of each, and reads a range that ends with it. It refuses any other by
-//! name, and never takes one for corruption. Golden files hold each version's shape and bytes:
-//! `docs/internals/formats.md` says how to change one.
+//! A build reads a range of versions of each. It refuses any other by name, and never takes one for
+//! corruption. It writes the version of its cluster's [`Edition`]. Golden files hold each version's
+//! shape and bytes: `docs/internals/formats.md` says how to change one.
 
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::StoreKind;
+use crate::{Edition, Editions, StoreKind};
+
+/// The formats whose versions are one higher in [`Edition::NEWEST`] than in [`Edition::OLDEST`].
+#[cfg(not(feature = "next-release"))]
+pub(crate) const RAISED: &[Format] = &[];
+#[cfg(feature = "next-release")]
+pub(crate) use crate::next_release::RAISED;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Format {
@@ -51,7 +57,7 @@ impl UnknownVersion {
     /// code need be kept to read it.
     pub fn is_replaced_by_replay(self) -> bool {
         matches!(self.format, Format::Store(kind) if kind.is_replayable())
-            && self.found < self.format.version()
+            && self.found < self.format.newest()
     }
 }
 
@@ -61,8 +67,7 @@ impl Format {
     const ARCHIVE: Self = Self::Store(StoreKind::Archive);
     const STREAM: Self = Self::Store(StoreKind::Stream);
 
-    /// The versions that this build reads. Raise the last when its format first changes after a
-    /// release.
+    /// From the oldest that this build reads, to that of [`Edition::OLDEST`].
     const fn name_and_versions(self) -> (&'static str, RangeInclusive<u8>) {
         match self {
             Self::Peer => ("peer", 8..=8),
@@ -87,13 +92,33 @@ impl Format {
         self.name_and_versions().0
     }
 
-    /// The version that this build writes.
-    pub const fn version(self) -> u8 {
-        *self.name_and_versions().1.end()
+    /// The version to write now. It may rise at any time, so ask once for each thing written.
+    pub fn version(self) -> u8 {
+        let Editions { required, written } = Editions::in_force();
+        self.version_in(if self.shuts_out_old_builds() { required } else { written })
+    }
+
+    pub fn readable(self) -> RangeInclusive<u8> {
+        *self.name_and_versions().1.start()..=self.newest()
+    }
+
+    fn newest(self) -> u8 {
+        self.version_in(Edition::NEWEST)
+    }
+
+    pub fn version_in(self, edition: Edition) -> u8 {
+        let is_raised =
+            edition > Edition::OLDEST && (self.shuts_out_old_builds() || RAISED.contains(&self));
+        self.name_and_versions().1.end() + u8::from(is_raised)
+    }
+
+    /// Every edition raises these, as soon as it is required.
+    fn shuts_out_old_builds(self) -> bool {
+        matches!(self, Self::Peer | Self::Folder)
     }
 
     fn readable_in_words(self) -> String {
-        match self.name_and_versions().1.into_inner() {
+        match self.readable().into_inner() {
             (oldest, newest) if oldest == newest => format!("version {newest}"),
             (oldest, newest) => format!("versions {oldest} to {newest}"),
         }
@@ -140,7 +165,7 @@ impl Format {
     }
 
     pub fn check(self, found: u8) -> Result<(), UnknownVersion> {
-        let is_readable = self.name_and_versions().1.contains(&found);
+        let is_readable = self.readable().contains(&found);
         if is_readable { Ok(()) } else { Err(UnknownVersion { format: self, found }) }
     }
 

@@ -18,7 +18,7 @@ pub use costs::Costs;
 pub use demand::{Demand, RoleCounts, RoleKind};
 pub use load::ExpectedLoad;
 use meridian_model::cluster::{ClusterError, ClusterFile, NodeConfig, RoleName};
-use meridian_model::{Attributes, Cluster, ClusterId};
+use meridian_model::{Attributes, Cluster, ClusterId, Edition};
 use serde::Serialize;
 pub use shortage::{Resource, Shortage};
 
@@ -149,8 +149,9 @@ pub fn plan(
     let named: Vec<_> = nodes.iter().map(|node| node.name.as_str()).zip(&assignments).collect();
     let shortages = Shortage::all(&input.load, &named);
     let RoleCounts { stripes, shards, .. } = shape;
+    let (secure, edition) = (false, Edition::NEWEST);
     let file =
-        ClusterFile { id, regions, replicas, stripes, shards, attributes, nodes, secure: false };
+        ClusterFile { id, secure, edition, regions, replicas, stripes, shards, attributes, nodes };
     Ok(ClusterPlan { cluster: Cluster::new(file)?, shape, assignments, shortages, are_zones_apart })
 }
 

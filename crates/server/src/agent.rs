@@ -42,7 +42,7 @@ pub(crate) async fn run(supervisor: &mut Supervisor, repair_after: Duration) -> 
         }
         let own = NodeReport {
             roles: roles.clone(),
-            leftovers: supervisor.leftovers.clone(),
+            leftovers: supervisor.leftovers().await?,
             disk: lock(&admin.disk_use).clone(),
             ..NodeReport::default()
         };

@@ -34,6 +34,7 @@ pub(crate) struct NodeParts {
     pub(crate) keyring: Option<Arc<Keyring>>,
     pub(crate) folder: Arc<NodeFolder>,
     pub(crate) clients: TcpListener,
+    pub(crate) version: &'static str,
 }
 
 pub(crate) struct Supervisor {
@@ -41,7 +42,8 @@ pub(crate) struct Supervisor {
     pub(crate) clock: NodeClock,
     pub(crate) folder: Arc<NodeFolder>,
     /// The folders of roles that are no longer placed here.
-    pub(crate) leftovers: BTreeSet<RoleName>,
+    leftovers: BTreeSet<RoleName>,
+    deletions: BTreeMap<RoleName, JoinHandle<Result<()>>>,
     cores: usize,
     recipes: Recipes,
     background: Handle,
@@ -54,7 +56,7 @@ pub(crate) struct Supervisor {
 impl Supervisor {
     /// Call it on the main executor's runtime.
     pub(crate) fn start(
-        NodeParts { cluster, index, cores, keyring, folder, clients }: NodeParts,
+        NodeParts { cluster, index, cores, keyring, folder, clients, version }: NodeParts,
         console: Router,
         recipes: &Recipes,
         background: &Handle,
@@ -64,10 +66,11 @@ impl Supervisor {
         let folders = folder.role_folders(&cluster, index);
         let transport = Transport::new(cluster, index, keyring, resources.queues(), &metrics);
         let mut supervisor = Self {
-            admin: Admin::new(index, transport, metrics, Arc::clone(&folder.space)),
+            admin: Admin::new(index, version, transport, metrics, Arc::clone(&folder.space)),
             clock,
             folder,
             leftovers: BTreeSet::new(),
+            deletions: BTreeMap::new(),
             cores,
             recipes: recipes.clone(),
             background: background.clone(),
@@ -86,6 +89,7 @@ impl Supervisor {
         if cluster.version() <= admin.cluster().version() {
             return Ok(());
         }
+        cluster.editions().check_build()?;
         let name = admin.cluster().nodes()[admin.index].name.clone();
         anyhow::ensure!(
             cluster.node_named(&name) == Some(admin.index),
@@ -108,24 +112,50 @@ impl Supervisor {
             task.await?;
             tracing::info!(role = %RoleName::from(role), "a role has stopped, to run elsewhere");
         }
-        let mut new = Vec::from_iter(after.inboxes.keys().copied());
-        new.retain(|role| !before.inboxes.contains_key(role));
+        for &role in after.inboxes.keys().filter(|role| !before.inboxes.contains_key(role)) {
+            let (folder, cluster) = (Arc::clone(&folder), Arc::clone(&cluster));
+            if spawn_blocking(move || folder.has_another_lane_of(&cluster, role)).await? {
+                self.begin_deleting(role.into()).await?;
+            }
+        }
+        let editions = cluster.editions();
         let save = move || {
-            new.into_iter().try_for_each(|role| folder.make_way_for(&cluster, role))?;
             folder.save_configuration(&cluster).map(|()| folder.role_folders(&cluster, admin.index))
         };
         let folders = spawn_blocking(save).await?.context("cannot save the configuration")?;
+        editions.enforce()?;
         self.log_pool.replace(resources.log_pool());
         self.start_roles(&resources, folders)
     }
 
     pub(crate) async fn discard(&mut self, role: RoleName) -> Result<()> {
-        if self.leftovers.remove(&role) {
-            let folder = Arc::clone(&self.folder);
-            let discarded = spawn_blocking(move || folder.discard(role)).await?;
-            discarded.with_context(|| format!("cannot delete the folder of {role}"))?;
-            tracing::info!(%role, "deleted the folder of a role that now runs elsewhere");
+        if self.leftovers.remove(&role) { self.begin_deleting(role).await } else { Ok(()) }
+    }
+
+    /// The folders of roles that are no longer placed here, until each is wholly deleted.
+    pub(crate) async fn leftovers(&mut self) -> Result<BTreeSet<RoleName>> {
+        for (_, deletion) in Vec::from_iter(self.deletions.extract_if(.., |_, it| it.is_finished()))
+        {
+            deletion.await??;
         }
+        Ok(self.leftovers.iter().chain(self.deletions.keys()).copied().collect())
+    }
+
+    /// Deleting may take minutes, and a node that answered no poll meanwhile would be taken for dead.
+    async fn begin_deleting(&mut self, role: RoleName) -> Result<()> {
+        if let Some(earlier) = self.deletions.remove(&role) {
+            earlier.await??;
+        }
+        let failure = move || format!("cannot delete the folder of {role}");
+        let folder = Arc::clone(&self.folder);
+        spawn_blocking(move || folder.discard(role)).await?.with_context(failure)?;
+        let folder = Arc::clone(&self.folder);
+        let delete = move || {
+            folder.delete_discarded(role).with_context(failure)?;
+            tracing::info!(%role, "deleted the folder of a role that now runs elsewhere");
+            Ok(())
+        };
+        self.deletions.insert(role, spawn_blocking(delete));
         Ok(())
     }
 

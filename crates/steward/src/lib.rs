@@ -14,6 +14,7 @@ mod report;
 mod steward;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 
 use std::time::Duration;
 
@@ -22,6 +23,7 @@ pub use placement::Placement;
 pub use recall::{recall, stranded_hub};
 pub use report::{DiskUse, NodeReport, RoleReport};
 pub use steward::Impasse;
+pub use upgrade::{NodeEditions, Upgrade, UpgradePhase, UpgradeStep};
 
 /// By default, the roles of a node that has been silent for this long are rebuilt elsewhere.
 pub const REPAIR_AFTER: Duration = Duration::from_secs(60);

@@ -30,6 +30,7 @@ pub(crate) struct Overview<'a> {
     findings: Vec<Finding>,
     moves: Vec<crate::MoveSummary>,
     hottest: Vec<Hotspot>,
+    upgrade: crate::UpgradeSummary,
     attributes: &'a Attributes,
     /// Only in a demo.
     faults: Option<Vec<Value>>,
@@ -98,6 +99,7 @@ impl<'a> Overview<'a> {
             findings: diagnose(cluster, symptoms),
             moves: crate::MoveSummary::all(cluster),
             hottest: status.hottest(),
+            upgrade: crate::UpgradeSummary::of(status),
             attributes: cluster.attributes(),
             faults,
         }

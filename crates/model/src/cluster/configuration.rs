@@ -13,7 +13,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterFile, Peer, RoleName};
-use crate::Timeline;
+use crate::{Edition, Timeline};
 
 /// Its encoding is JSON, so it can gain fields that have defaults.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +32,9 @@ pub struct Configuration {
     /// How long the archive keeps history; `None` for ever.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retention: Option<Duration>,
+    /// While an upgrade is being finished: the edition that is required, and not yet written.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_edition: Option<Edition>,
 }
 
 /// The default is that of a cluster file.

@@ -7,7 +7,7 @@ use std::num::NonZeroU32;
 use serde::{Deserialize, Serialize};
 
 use super::{Peer, StoreKind};
-use crate::{Lane, Name, Region, Selection, Shard, Stripe};
+use crate::{Edition, Lane, Name, Region, Selection, Shard, Stripe};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -16,6 +16,9 @@ pub struct ClusterFile {
     /// Every connection is TLS, and every call needs a token.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub secure: bool,
+    /// Of the formats that its nodes write.
+    #[serde(default, skip_serializing_if = "Edition::is_default")]
+    pub edition: Edition,
     pub regions: Vec<String>,
     /// Replicas of each group in each region.
     pub replicas: u8,
@@ -215,6 +218,7 @@ impl ClusterFile {
         Self {
             id,
             secure: false,
+            edition: Edition::NEWEST,
             regions: regions.iter().map(|name| (*name).to_owned()).collect(),
             replicas,
             stripes,

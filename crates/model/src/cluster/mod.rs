@@ -19,7 +19,7 @@ pub use configuration::{Configuration, Membership, Move, Stage, Version};
 pub use file::{Attributes, ClusterFile, ClusterId, NodeConfig, RoleName, Shards};
 pub use peer::{Peer, StoreKind};
 
-use crate::{Bucket, Buckets, Credentials, Lane, Region, Shard, Stripe, codec};
+use crate::{Bucket, Buckets, Credentials, Editions, Lane, Region, Shard, Stripe, codec};
 
 /// The merger's voters all talk to each other, so there cannot be many.
 const MAX_REGIONS: usize = 5;
@@ -51,6 +51,7 @@ impl Cluster {
         check_shape(&file)?;
         let config = Configuration {
             retention: None,
+            next_edition: None,
             version: Version::default(),
             hosts: Vec::new(),
             holders: vec![BTreeMap::new(); file.regions.len()],
@@ -99,6 +100,14 @@ impl Cluster {
         self.config.retention
     }
 
+    pub fn editions(&self) -> Editions {
+        let written = self.config.file.edition;
+        Editions {
+            required: self.config.next_edition.map_or(written, |it| it.max(written)),
+            written,
+        }
+    }
+
     pub fn configuration(&self) -> &Configuration {
         &self.config
     }
@@ -145,8 +154,17 @@ impl Cluster {
     /// A hash of everything that verdicts, positions and stored data depend on. Nodes whose hashes
     /// differ refuse to connect, and a node refuses a data folder that was written under another.
     pub fn config_hash(&self) -> u64 {
-        let ClusterFile { id, regions, replicas, stripes, shards, attributes, secure: _, nodes: _ } =
-            &self.config.file;
+        let ClusterFile {
+            id,
+            regions,
+            replicas,
+            stripes,
+            shards,
+            attributes,
+            secure: _,
+            edition: _,
+            nodes: _,
+        } = &self.config.file;
         codec::fingerprint(&(id, regions, replicas, stripes, shards, attributes))
     }
 

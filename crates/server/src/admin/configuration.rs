@@ -24,7 +24,10 @@ pub(super) async fn amend(
         return Err((StatusCode::BAD_REQUEST, "only a steward may advance or end a move".into()));
     }
     let cluster = admin.cluster();
-    cluster.amend(&amendment, Timeline::default()).map_err(refusal)?;
+    let amended = cluster.amend(&amendment, Timeline::default()).map_err(refusal)?;
+    if amended.editions().check_build().is_err() {
+        return Err((StatusCode::BAD_REQUEST, "this node's build lacks that edition".into()));
+    }
     tracing::info!(expects = %amendment.expects, "received an amendment to the configuration");
     for node in Agent::deciders(&cluster) {
         admin.transport.tell(node, NodeMessage::Amend(amendment.clone()));

@@ -21,9 +21,9 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use meridian_model::cluster::RoleName;
-use meridian_model::{Cluster, Peer};
+use meridian_model::{Cluster, Edition, Editions, Peer};
 use meridian_protocol::{AdminCommand, Input};
-use meridian_steward::{DiskUse, Impasse};
+use meridian_steward::{DiskUse, Impasse, NodeEditions};
 use meridian_storage::space::SpaceMonitor;
 use tokio::sync::oneshot;
 
@@ -46,6 +46,7 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 
 pub(crate) struct Admin {
     pub(crate) index: usize,
+    version: &'static str,
     pub(crate) transport: Arc<Transport>,
     pub(crate) metrics: Metrics,
     pub(crate) space: Arc<SpaceMonitor>,
@@ -73,6 +74,7 @@ struct CachedPages {
 impl Admin {
     pub(crate) fn new(
         index: usize,
+        version: &'static str,
         transport: Arc<Transport>,
         metrics: Metrics,
         space: Arc<SpaceMonitor>,
@@ -80,6 +82,7 @@ impl Admin {
         let (is_stopping, is_draining, front, disk_use, impasses, pages) = Default::default();
         Self {
             index,
+            version,
             transport,
             metrics,
             space,
@@ -150,6 +153,8 @@ impl Admin {
         let cluster = self.cluster();
         NodeStatus {
             configuration: cluster.version(),
+            version: self.version.into(),
+            editions: NodeEditions { newest: Edition::NEWEST, in_force: Editions::in_force() },
             disk_use,
             impasses,
             name: cluster.nodes()[self.index].name.clone(),

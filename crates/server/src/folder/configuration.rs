@@ -2,7 +2,7 @@
 //! adopted, and the folders of roles that have left it.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::Result;
@@ -19,8 +19,8 @@ use super::{NodeFolder, folder_name};
 
 /// Absent until the cluster first changes.
 const CONFIGURATION_FILE: &str = "configuration";
-/// A folder is renamed to this before it is deleted, so that no role ever finds half of it.
-const DISCARDED: &str = "discarded";
+/// A folder is given this extension before it is deleted, so that no role ever finds half of it.
+const DISCARDED: &str = ".discarded";
 
 /// `None` if it is damaged, too: the node then learns it again from the others.
 pub fn saved_configuration(dir: &Path) -> Result<Option<Cluster>> {
@@ -47,46 +47,57 @@ impl NodeFolder {
             let found = RoleOwner::of(cluster, holder).check(&self.of(holder));
             found.is_ok_and(|stamp| stamp != Stamp::Missing || holder.lane().is_some())
         };
-        let mut roles = self.folders_named_as_roles();
+        let mut roles = self.folders_named_as_roles("");
         roles.retain(|role| cluster.holders(cluster.region_of(node), *role).any(owns_it));
         roles
     }
 
-    fn folders_named_as_roles(&self) -> BTreeSet<RoleName> {
+    fn folders_named_as_roles(&self, ending: &str) -> BTreeSet<RoleName> {
         let entries = fs::read_dir(&self.path).into_iter().flatten().flatten();
         let names = entries.filter_map(|entry| entry.file_name().into_string().ok());
-        names.filter_map(|name| name.replacen('-', "/", 1).try_into().ok()).collect()
+        names
+            .filter_map(|it| it.strip_suffix(ending)?.replacen('-', "/", 1).try_into().ok())
+            .collect()
     }
 
     pub(crate) fn disk_use(&self) -> DiskUse {
         let size = |role| (role, size_of_folder(&self.path.join(folder_name(role))));
         DiskUse {
             spare_bytes: self.space.status().free_bytes.saturating_sub(2 * self.space.reserve()),
-            folders: self.folders_named_as_roles().into_iter().map(size).collect(),
+            folders: self.folders_named_as_roles("").into_iter().map(size).collect(),
         }
     }
 
+    fn discarded(&self, role: RoleName) -> PathBuf {
+        self.path.join(folder_name(role) + DISCARDED)
+    }
+
+    /// Only renames the folder, which is quick. Follow it with [`Self::delete_discarded`].
     pub(crate) fn discard(&self, role: RoleName) -> io::Result<()> {
-        self.finish_discarding()?;
-        fs::rename(self.path.join(folder_name(role)), self.path.join(DISCARDED))?;
-        FileSystem.sync_ancestors(&self.path.join(DISCARDED))?;
-        self.finish_discarding()
+        fs::rename(self.path.join(folder_name(role)), self.discarded(role))
+    }
+
+    pub(crate) fn delete_discarded(&self, role: RoleName) -> io::Result<()> {
+        let path = self.discarded(role);
+        FileSystem.sync_ancestors(&path)?;
+        if path.try_exists()? { fs::remove_dir_all(path) } else { Ok(()) }
     }
 
     pub(super) fn finish_discarding(&self) -> io::Result<()> {
-        let discarded = self.path.join(DISCARDED);
-        if discarded.try_exists()? { fs::remove_dir_all(discarded) } else { Ok(()) }
+        self.folders_named_as_roles(DISCARDED)
+            .into_iter()
+            .try_for_each(|it| self.delete_discarded(it))
     }
 
     /// No replica is moved to a node that has another lane's folder. So such a folder was made by a
     /// start from a stale configuration, or has come back with an old disk, and nothing counts on it.
-    pub(crate) fn make_way_for(&self, cluster: &Cluster, role: Peer) -> io::Result<()> {
+    pub(crate) fn has_another_lane_of(&self, cluster: &Cluster, role: Peer) -> bool {
         let mut others = cluster.lanes().map(|lane| role.in_lane(lane)).filter(|it| *it != role);
         let owns_it = |other| {
             let found = RoleOwner::of(cluster, other).check(&self.of(role));
             matches!(found, Ok(Stamp::Intact(()) | Stamp::Older(())))
         };
-        if others.any(owns_it) { self.discard(role.into()) } else { Ok(()) }
+        others.any(owns_it)
     }
 }
 

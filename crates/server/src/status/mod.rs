@@ -10,7 +10,7 @@ use meridian_model::cluster::Version;
 use meridian_model::{ClusterId, Peer};
 use meridian_protocol::status::Status;
 use meridian_protocol::{AdminCommand, Trouble};
-use meridian_steward::{DiskUse, Impasse};
+use meridian_steward::{DiskUse, Impasse, NodeEditions};
 use meridian_storage::space::DiskStatus;
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,9 @@ pub struct NodeStatus {
     /// Of the cluster file that it was started from.
     pub config_hash: u64,
     pub configuration: Version,
+    /// Of its build.
+    pub version: String,
+    pub editions: NodeEditions,
     pub disk_use: Option<DiskUse>,
     /// If it is its region's steward.
     pub impasses: Vec<Impasse>,

@@ -107,13 +107,12 @@ impl ArchiveManifest {
         }
         let AnyVersion { format } =
             serde_json::from_slice(json).map_err(|why| damaged(MANIFEST, why))?;
-        let mut readable = (0..=FORMAT.version()).rev().filter(|it| FORMAT.check(*it).is_ok());
         let damage = match Self::parse_as(format, json) {
             Ok(manifest) => return Ok(FORMAT.check(format).map(|()| manifest)?),
             Err(damage) => damage,
         };
         // If the checksum is valid for another version, then the version number is corrupt.
-        if readable.any(|version| Self::parse_as(version, json).is_ok()) {
+        if FORMAT.readable().any(|version| Self::parse_as(version, json).is_ok()) {
             return Err(damage);
         }
         Err(FORMAT.check(format).map_or_else(StoreError::from, |()| damage))

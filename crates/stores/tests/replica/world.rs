@@ -65,7 +65,9 @@ fn cluster() -> Cluster {
     let attributes = Attributes { indexed: ["n".into()].into(), ..Attributes::default() };
     let (id, shards) = (ClusterId(1), Shards::each(1));
     let (replicas, stripes, secure) = (3, 1, false);
-    let file = ClusterFile { id, regions, replicas, stripes, shards, attributes, nodes, secure };
+    let edition = meridian_model::Edition::NEWEST;
+    let file =
+        ClusterFile { id, edition, regions, replicas, stripes, shards, attributes, nodes, secure };
     Cluster::new(file).unwrap()
 }
 

@@ -30,6 +30,7 @@ const EXEMPT: &[&str] = &[
     // These are only ever JSON or TOML, which name their fields.
     "meridian_model::cluster::change::",
     "meridian_model::cluster::configuration::",
+    "meridian_model::edition::",
     "meridian_model::cluster::file::",
     "meridian_model::entry_counts::",
     "meridian_protocol::role::AdminCommand",

@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Cluster, Membership, Move, NodeConfig, Peer, RoleName, Stage, StoreKind, Version};
-use crate::Timeline;
+use crate::{Edition, Timeline};
 
 /// A name goes into certificates, hellos and the paths of archives.
 const MAX_NAME_BYTES: usize = 253;
@@ -46,6 +46,9 @@ pub enum Change {
     /// Ends a role's move, and gives the role back to its old host, which still has its folder.
     Abandon(Peer),
     SetRetention(Option<Duration>),
+    /// The first of the two changes that finish an upgrade. See [`crate::Editions`].
+    RequireEdition(Edition),
+    WriteEdition(Edition),
 }
 
 impl Change {
@@ -105,6 +108,17 @@ impl Cluster {
             }
             Change::SetRetention(age) => {
                 self.config.retention = age;
+                Ok(())
+            }
+            Change::RequireEdition(edition) => {
+                let written = self.editions().written;
+                allow!(edition == written.next(), "edition {edition} does not follow {written}");
+                self.config.next_edition = Some(edition);
+                Ok(())
+            }
+            Change::WriteEdition(edition) => {
+                allow!(self.config.next_edition == Some(edition), "edition {edition} is not next");
+                (self.config.file.edition, self.config.next_edition) = (edition, None);
                 Ok(())
             }
             Change::Remove(node) => self.remove(node),
