@@ -469,6 +469,7 @@ components:
             at_most: {type: number}
             greater_than: {type: number}
             at_least: {type: number}
+            pending: {$ref: "#/components/schemas/MaybeValue", description: "It has this very value, of the same type and sign. This stands in for the read of a pending value."}
         - type: object
           description: A group. They may nest 8 deep.
           minProperties: 1
@@ -509,6 +510,7 @@ components:
       properties:
         entities: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Key"}}
         attributes: {$ref: "#/components/schemas/Selection"}
+        pipelined: {type: boolean, description: "For a transaction that is likely to write what it reads. On a hot attribute the answer waits for its turn, and may have `pending` values."}
     SearchRequest:
       type: object
       description: It needs from 1 to 32 values and words.
@@ -648,13 +650,14 @@ components:
         values_omitted: {const: true, description: "This answers a resend, and `found` was too large to remember. It has no `value`s, and may lack some fields."}
         found:
           type: array
-          items:
-            type: object
-            required: [entity, attribute]
-            properties:
-              entity: {$ref: "#/components/schemas/Key"}
-              attribute: {$ref: "#/components/schemas/Name"}
-              value: {$ref: "#/components/schemas/MaybeValue"}
+          items: {$ref: "#/components/schemas/Found"}
+    Found:
+      type: object
+      required: [entity, attribute]
+      properties:
+        entity: {$ref: "#/components/schemas/Key"}
+        attribute: {$ref: "#/components/schemas/Name"}
+        value: {$ref: "#/components/schemas/MaybeValue"}
     Expired:
       type: object
       description: It reached the log too late to be certified. That is not a conflict.
@@ -683,6 +686,10 @@ components:
         entities: {$ref: "#/components/schemas/Entities"}
         bookmark: {$ref: "#/components/schemas/Bookmark"}
         stamp: {$ref: "#/components/schemas/Stamp"}
+        pending:
+          type: array
+          description: Only if it was pipelined. What transactions that may yet fail are to leave in one of the entities.
+          items: {$ref: "#/components/schemas/Found"}
     SnapshotPage:
       type: object
       required: [position, entities, more, partial, bookmark]

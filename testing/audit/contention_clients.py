@@ -12,6 +12,7 @@ from clients import COMMON_ACTIONS, PREFIX, STATUSES, Client
 YARDS = [f"{PREFIX}yard/{n}" for n in range(20)]
 GAUGES = ["g0", "g1", "g2", "g3"]
 HOTTEST = f"{PREFIX}hottest"
+CHAINED = f"{PREFIX}chained"
 PALLETS = [f"{PREFIX}pallet/{n}" for n in range(1000)]
 # Only `latest` reads, global writes and transactions touch these. See porcupine/.
 PAIRS = [[f"{PREFIX}pair/{n}/{side}" for side in "ab"] for n in range(2)]
@@ -56,6 +57,28 @@ class ContentionClient(Client):
                 self.shared.served_at[self.home] = self.http.record.now()
             if got.get("outcome") != "rejected":
                 return
+
+    def extend_a_chain(self) -> None:
+        """Some links vanish or fail. With no pending value, some assume the snapshot's."""
+        field = {"entity": CHAINED, "attribute": "ticket"}
+        sent = {"entities": [CHAINED], "attributes": ["ticket"], "pipelined": True}
+        got, luck = self.call("read", sent)["got"], self.random.random()
+        if "position" not in got or luck < 0.05:
+            return
+        stored = got["entities"][CHAINED].get("ticket", {"value": None})
+        link = {"writes": [{"entity": CHAINED, "set": {"ticket": self.fresh()}}]}
+        if pending := got.get("pending", [stored] if luck > 0.8 else []):
+            link["conditions"] = [field | {"pending": pending[0]["value"]}]
+            link["conditions"] += [field | {"equals": "never"}] if luck < 0.15 else []
+        else:
+            read = {"entity": CHAINED, "attributes": ["ticket"], "position": got["position"]}
+            link["reads"] = [read]
+        if self.submit("transact", link)["got"].get("outcome") == "rejected":
+            got = self.call("read", {"entities": [CHAINED]})["got"]
+            if "position" in got:
+                write = {"entity": CHAINED, "set": {"ticket": self.fresh()}}
+                reads = [read | {"position": got["position"]}]
+                self.submit("transact", {"reads": reads, "writes": [write]})
 
     def chase_a_write(self):
         """Takes a bookmark to other gateways and regions faster than the log gets there."""
@@ -125,4 +148,5 @@ CONTENTION_MIXES = [
     (1, {ContentionClient.commit_at_the_limit: 1, ContentionClient.settle_one: 1}),
     (1, {ContentionClient.page_slowly: 1}),
     (3, {ContentionClient.read_a_pair: 1, ContentionClient.change_a_pair: 1}),
+    (3, {ContentionClient.extend_a_chain: 30, **COMMON_ACTIONS}),
 ]

@@ -85,6 +85,13 @@ def outcome(name):
     return lambda row: row["got"]["outcome"] == name
 
 
+def rejected_ticket(r: Replay) -> str:
+    """What a rejected transaction would have left in a contended attribute."""
+    rejected = filter(outcome("rejected"), r.answered("transact"))
+    sets = (write.get("set", {}) for row in rejected for write in row["sent"].get("writes", []))
+    return next(values["ticket"] for values in sets if "ticket" in values)
+
+
 def plants(r):
     late = r.positions[len(r.positions) // 2]
     is_late = lambda row: (row["got"]["position"] or 0) > late
@@ -192,6 +199,15 @@ def plants(r):
             r,
             lambda sent: "equals" in sent.get("conditions", [{}])[-1],
             lambda sent: sent["conditions"][-1].update(equals="never"),
+        ),
+    )
+    yield (
+        "a commit on a predecessor that failed",
+        checks.commits_are_fresh,
+        request(
+            r,
+            lambda sent: "pending" in sent.get("conditions", [{}])[0],
+            lambda sent: sent["conditions"][0].update(pending=rejected_ticket(r)),
         ),
     )
     yield (

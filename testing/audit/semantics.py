@@ -52,6 +52,8 @@ def holds(r, condition, before, made=()):
         return are_equal(value, condition["equals"])
     if "not_equals" in condition:
         return not are_equal(value, condition["not_equals"])
+    if "pending" in condition:
+        return repr(value) == repr(condition["pending"])
     if "present" in condition:
         return (value is not None) == condition["present"]
     if value is not None and not is_number(value):

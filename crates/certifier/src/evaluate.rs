@@ -204,8 +204,14 @@ impl<'a> State<'a, '_, '_> {
     }
 
     fn passes(&self, field: FlatField<'a>, test: FlatTest<'a>) -> Result<bool, Decline> {
+        if matches!(test, FlatTest::Pending(_)) && Bug::TrustPendingValues.is_planted() {
+            return Ok(true);
+        }
         let Some(found) = self.value(field) else {
-            return Ok(matches!(test, FlatTest::Absent | FlatTest::NotEquals(_)));
+            return Ok(matches!(
+                test,
+                FlatTest::Absent | FlatTest::NotEquals(_) | FlatTest::Pending(None)
+            ));
         };
         let equals = |other| compare(found, other).map_or(found == other, Ordering::is_eq);
         let order = |bound| compare(found, bound).ok_or_else(|| wrong_type(field, found));
@@ -218,6 +224,10 @@ impl<'a> State<'a, '_, '_> {
             FlatTest::AtMost(bound) => order(bound)?.is_le(),
             FlatTest::GreaterThan(bound) => order(bound)?.is_gt(),
             FlatTest::AtLeast(bound) => order(bound)?.is_ge(),
+            FlatTest::Pending(assumed) => match (found, assumed) {
+                (ValueRef::Float(a), Some(ValueRef::Float(b))) => a.to_bits() == b.to_bits(),
+                _ => Some(found) == assumed,
+            },
         })
     }
 

@@ -12,6 +12,9 @@ use meridian_protocol::records::*;
 use meridian_protocol::turns::TurnSignal::{self, Enter, Full, Release};
 use meridian_protocol::turns::{TurnClaim, TurnRequest, WaitQueueId};
 
+#[path = "turns/chains.rs"]
+mod chains;
+
 const HOT: &str = "container/1";
 const LONG: Duration = Duration::from_secs(4);
 
@@ -70,10 +73,16 @@ impl TurnsHarness {
     ) {
         let attributes = Selection::only(["slot"]);
         let reads = vec![Read { entity: entity.into(), attributes, position: read }];
-        let edits = vec![("slot".into(), Edit::Set("slot/1".into()))];
-        let writes =
-            vec![WriteIntent { target: WriteTarget::Key(entity.into()), remove: false, edits }];
-        let transaction = Transaction { reads, writes, ..Default::default() };
+        self.propose(who, Transaction { reads, ..set_slot(entity) }, claim, seen);
+    }
+
+    fn propose(
+        &mut self,
+        who: u64,
+        transaction: Transaction,
+        claim: Option<TurnClaim>,
+        seen: Option<PreRead>,
+    ) {
         let proposal = Proposal {
             caller: ReplyTo { gateway: 0, correlation_id: CorrelationId(who), turn_claim: claim },
             idempotency_key: idempotency_key(who, self.head.0),
@@ -81,6 +90,8 @@ impl TurnsHarness {
             budget: transaction.cost() as u32,
             command: Command::Transact { transaction, pre_read: seen },
         };
+        let mut proposal = proposal.into();
+        self.turns[who as usize % 3].on_proposal(Instant::ZERO + self.elapsed, &mut proposal);
         self.head += 1;
         let proposals = Proposals::pack([proposal], self.cluster.attributes());
         self.certify(vec![(Region((who % 3) as u8), self.head, proposals)]);
@@ -114,9 +125,20 @@ impl TurnsHarness {
 
     /// For the request that has this `sequence` among the caller's.
     fn request(&mut self, caller: u64, sequence: u64, timeout: Duration) -> Option<TurnSignal> {
+        self.send(caller, Some(idempotency_key(caller, sequence)), timeout)
+    }
+
+    /// With no key, it is for a pipelined read.
+    fn send(
+        &mut self,
+        caller: u64,
+        idempotency_key: Option<IdempotencyKey>,
+        timeout: Duration,
+    ) -> Option<TurnSignal> {
         let (correlation_id, wait_queue) = (CorrelationId(caller), WaitQueueId::of(&slot(HOT)));
-        let (read, idempotency_key) = (self.head, Some(idempotency_key(caller, sequence)));
-        let request = TurnRequest { correlation_id, wait_queue, read, idempotency_key, timeout };
+        let (read, is_for_read) = (self.head, idempotency_key.is_none());
+        let request =
+            TurnRequest { correlation_id, wait_queue, read, idempotency_key, timeout, is_for_read };
         let now = Instant::ZERO + self.elapsed;
         self.turns[caller as usize % 3].request_turn(now, 0, request, &self.certifier);
         self.collect_signals();
@@ -138,7 +160,10 @@ impl TurnsHarness {
     #[track_caller]
     fn take_turn(&mut self, caller: u64) {
         let claim = self.enter(caller);
-        assert!(claim.is_some_and(|claim| claim.turn.is_some()), "it is not the turn of {caller}");
+        assert!(
+            claim.is_some_and(|claim| claim.turn.turn().is_some()),
+            "it is not the turn of {caller}"
+        );
         self.log(caller, HOT, self.head, claim, None);
     }
 
@@ -154,6 +179,13 @@ impl TurnsHarness {
 
 fn slot(entity: &str) -> Field {
     Field::new(entity, "slot")
+}
+
+fn set_slot(entity: &str) -> Transaction {
+    let edits = vec![("slot".into(), Edit::Set("slot/1".into()))];
+    let writes =
+        vec![WriteIntent { target: WriteTarget::Key(entity.into()), remove: false, edits }];
+    Transaction { writes, ..Default::default() }
 }
 
 fn idempotency_key(caller: u64, sequence: u64) -> IdempotencyKey {
@@ -176,7 +208,9 @@ fn a_newcomer_waits_in_the_entry_queue_until_it_cannot_beat_the_turn() {
     assert_eq!((regions.released(), regions.turn_request(3, LONG)), (vec![2], None));
     regions.take_turn(2);
     assert_eq!(regions.released(), [1]);
-    assert!(matches!(regions.signals[..], [(3, Enter(Some(claim)))] if claim.turn.is_none()));
+    assert!(
+        matches!(regions.signals[..], [(3, Enter(Some(claim)))] if claim.turn.turn().is_none())
+    );
 }
 
 #[test]
@@ -207,7 +241,9 @@ fn a_neighbour_may_have_a_turn_that_is_not_taken_up() {
     let mut regions = TurnsHarness::with_queue(&[2, 1]);
     assert_eq!((regions.released(), regions.turn_request(5, LONG)), (vec![2], None));
     regions.wait(30);
-    assert!(matches!(regions.signals[..], [(5, Enter(Some(claim)))] if claim.turn.is_some()));
+    assert!(
+        matches!(regions.signals[..], [(5, Enter(Some(claim)))] if claim.turn.turn().is_some())
+    );
 }
 
 #[test]

@@ -33,6 +33,9 @@ pub(crate) struct BenchArgs {
     /// Overrides the workload's duration_s
     #[arg(long, value_name = "SECONDS")]
     duration: Option<f64>,
+    /// Have transactions accept pending values, so that those on a hot container form chains
+    #[arg(long)]
+    pipelined: bool,
     /// Write the JSON report here
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
@@ -97,7 +100,9 @@ pub(crate) fn run(context: &GlobalArgs, args: BenchArgs) -> Result<Exit> {
     let named = || format!("the workload {}", workload.display());
     let text = fs::read_to_string(&workload).with_context(named)?;
     let scale = Scale { load: scale, data: data_scale, duration_s: duration };
-    let plan = Workload::parse(&text).and_then(|it| RunPlan::new(it, scale)).with_context(named)?;
+    let mut parsed = Workload::parse(&text).with_context(named)?;
+    parsed.transactions.pipelined |= args.pipelined;
+    let plan = RunPlan::new(parsed, scale).with_context(named)?;
     // Only an explicit --cluster is used, never a demo that happens to be in this folder.
     let cluster = context.cluster.is_some().then(|| context.load_cluster()).transpose()?;
     let start_at = args.start_at.map(|at| SystemTime::UNIX_EPOCH + Duration::from_secs(at.into()));

@@ -41,6 +41,7 @@ const MAX_SAVED_DIALS: u32 = 3;
 #[derive(Clone, Copy)]
 pub(crate) enum HedgeKind {
     Read,
+    PipelinedRead,
     Query,
     Transaction,
 }
@@ -50,6 +51,7 @@ impl HedgeKind {
     pub(crate) fn of(call: &Call) -> Option<Self> {
         match call {
             Call::Read { .. } => Some(Self::Read),
+            Call::PipelinedRead { .. } => Some(Self::PipelinedRead),
             Call::Search { .. } | Call::History { .. } | Call::Scan { .. } => Some(Self::Query),
             Call::Transact { idempotency_key, .. } => {
                 idempotency_key.as_ref().map(|_| Self::Transaction)
@@ -67,7 +69,7 @@ pub(crate) struct Hedger(Mutex<HedgerState>);
 #[derive(Default)]
 struct HedgerState {
     /// Indexed by [`HedgeKind`].
-    latencies: [RecentLatencies; 3],
+    latencies: [RecentLatencies; 4],
     /// The calls that must yet be served to pay for past dials and moves.
     debt: u32,
 }

@@ -72,6 +72,7 @@ mod hedge;
 mod link;
 mod own_writes;
 mod pages;
+mod pending_values;
 mod prepared;
 mod resend;
 mod routes;
@@ -89,7 +90,7 @@ pub use meridian_api::watch::Start;
 pub use meridian_model as model;
 pub use pages::{Page, Pages};
 pub use prepared::PreparedRequest;
-pub use transact::{Attempt, Transacted};
+pub use transact::{Attempt, PIPELINED_RUNS, Transacted};
 pub use updates::{Update, When, all, any, remove, update, update_from, when};
 pub use watch::{Event, Watch};
 

@@ -11,10 +11,13 @@
 //! A run that has nothing to commit is checked by reading the same again, at the latest position. If
 //! anything differs, the next attempt starts from there, and needs no check. So a reader needs no
 //! right to write, adds nothing to the log, and cannot be starved by writers.
+//!
+//! A run that has seen [pending values](PendingValues) is checked by a transaction instead, however it
+//! has ended. That follows their writers into the log, and lets their chain go on.
 
 use std::collections::VecDeque;
 
-use meridian_model::api::{self, At, Call, Code, Reply};
+use meridian_model::api::{self, At, Call, CallResponse, Code, Reply};
 use meridian_model::query::{Cell, EntityState};
 use meridian_model::{
     Condition, Conflict, Decline, FieldRef, Key, Name, Outcome, Position, Read, Selection,
@@ -24,8 +27,14 @@ use tokio::time::Instant;
 
 use crate::calls::wrong_reply;
 use crate::own_writes::OwnWrites;
+use crate::pending_values::{PendingValues, put_cell};
+use crate::resend::no_answer;
 use crate::updates::in_turn;
 use crate::{Client, Error, Snapshot, Update};
+
+/// Only this many runs of [`Client::transact_pipelined`] take pending values, so that others' failures
+/// cannot use up its attempts.
+pub const PIPELINED_RUNS: u32 = 3;
 
 tokio::task_local! {
     /// Set while a transaction's closure runs.
@@ -66,6 +75,9 @@ pub struct Attempt {
     transaction: Transaction,
     /// What has yet to join `transaction`, since that may take a read.
     pending: VecDeque<Step>,
+    /// Its next read may bring pending values.
+    is_pipelined: bool,
+    assumed: PendingValues,
 }
 
 #[derive(Debug)]
@@ -114,7 +126,7 @@ impl Client {
         &self,
         body: impl AsyncFnMut(&mut Attempt) -> Result<T, Error>,
     ) -> Result<Transacted<T>, Error> {
-        self.run_until_done(body, At::Latest).await
+        self.run_until_done(body, At::Latest, false).await
     }
 
     /// Like [`Client::transact`], but a run that only reads, or that aborts, is not checked. It has
@@ -124,34 +136,60 @@ impl Client {
         &self,
         body: impl AsyncFnMut(&mut Attempt) -> Result<T, Error>,
     ) -> Result<Transacted<T>, Error> {
-        self.run_until_done(body, At::Recent).await
+        self.run_until_done(body, At::Recent, false).await
+    }
+
+    /// Like [`Client::transact`], for a `body` that writes an attribute which many others write too. Such
+    /// an attribute then takes many commits in each round trip between regions, and not one.
+    ///
+    /// If `body` reads it by name, it waits for its turn, and may be shown what the transaction before it
+    /// has written but not yet committed. If that one fails, `body` is run again. Whatever it returns,
+    /// even an error, is kept back until all that it saw is known to be true.
+    ///
+    /// This is not the default, because meanwhile `body` may see a state that never existed, such as one
+    /// half of a transfer. It must not panic or loop on that. `journal/chains.md` has the measurements.
+    pub async fn transact_pipelined<T>(
+        &self,
+        body: impl AsyncFnMut(&mut Attempt) -> Result<T, Error>,
+    ) -> Result<Transacted<T>, Error> {
+        self.run_until_done(body, At::Latest, true).await
     }
 
     async fn run_until_done<T>(
         &self,
         mut body: impl AsyncFnMut(&mut Attempt) -> Result<T, Error>,
         freshness: At,
+        is_pipelined: bool,
     ) -> Result<Transacted<T>, Error> {
         let mut attempt = Attempt::new(self);
-        let mut attempts = 0;
+        let (mut attempts, mut was_rejected) = (0, false);
         loop {
             attempts += 1;
+            // A rejection may have brought the turn, and then there is nobody to wait for.
+            attempt.is_pipelined =
+                !std::mem::take(&mut was_rejected) && is_pipelined && attempts <= PIPELINED_RUNS;
             let is_exhausted = |deadline| attempts >= self.attempts || Instant::now() >= deadline;
-            let result = match IN_TRANSACTION.scope((), async { body(&mut attempt).await }).await {
-                Ok(value) => attempt.take_pending().await.map(|()| value),
-                Err(error) => Err(error),
-            };
-            let transaction = std::mem::take(&mut attempt.transaction);
+            let mut result =
+                match IN_TRANSACTION.scope((), async { body(&mut attempt).await }).await {
+                    Ok(value) => attempt.take_pending().await.map(|()| value),
+                    Err(error) => Err(error),
+                };
+            let mut transaction = std::mem::take(&mut attempt.transaction);
             attempt.pending.clear();
             let has_more = !transaction.writes.is_empty() || !transaction.conditions.is_empty();
-            let value = match result {
-                Ok(value) if has_more => value,
+            let assumption = attempt.assumed.assume(&mut transaction.reads);
+            let own_conditions = u32::from(assumption.is_some());
+            match result {
+                Ok(_) if has_more => {}
                 // Its snapshot was dropped before it had finished reading.
                 Err(error)
                     if attempt.lost_its_snapshot(&error) && !is_exhausted(attempt.deadline) =>
                 {
                     attempt.start_afresh();
                     continue;
+                }
+                _ if assumption.is_some() => {
+                    (transaction.conditions, transaction.writes) = Default::default()
                 }
                 Ok(_) | Err(Error::Aborted(_) | Error::Declined { .. }) => {
                     let holds =
@@ -168,19 +206,30 @@ impl Client {
                     continue;
                 }
                 Err(error) => return Err(error),
-            };
-            attempt.keep_only(&transaction.reads);
-            let response = attempt
-                .client()
-                .call(Call::Transact { idempotency_key: None, transaction })
-                .await?;
-            let read_again = response.says_read_again();
+            }
+            let response = attempt.commit(transaction, assumption, &mut result).await?;
+            let read_again = response.says_read_again() || !attempt.assumed.0.is_empty();
             let Reply::Transact(outcome) = response.reply else { return Err(wrong_reply()) };
+            was_rejected = matches!(outcome, Outcome::Rejected { .. });
             match outcome {
                 Outcome::Committed { position } => {
-                    return Ok(Transacted { value, position, attempts });
+                    return result.map(|value| Transacted { value, position, attempts });
                 }
-                Outcome::Declined { position, reason, values_omitted } => {
+                Outcome::Declined {
+                    position, reason: Decline::Condition { index, .. }, ..
+                } if index < own_conditions => {
+                    if is_exhausted(attempt.deadline) {
+                        return Err(Error::Contended {
+                            attempts,
+                            last: Outcome::Expired { position },
+                        });
+                    }
+                    attempt.start_afresh();
+                }
+                Outcome::Declined { position, mut reason, values_omitted } => {
+                    if let Decline::Condition { index, .. } = &mut reason {
+                        *index -= own_conditions;
+                    }
                     return Err(Error::Declined { position, reason, values_omitted });
                 }
                 last if is_exhausted(attempt.deadline) => {
@@ -265,6 +314,8 @@ impl Attempt {
             unchecked: Some(Vec::new()),
             transaction: Transaction::default(),
             pending: VecDeque::new(),
+            is_pipelined: false,
+            assumed: PendingValues::default(),
         }
     }
 
@@ -338,11 +389,45 @@ impl Attempt {
             }))
         };
         let before = found(self);
-        (self.snapshot, self.known) = Default::default();
+        (self.snapshot, self.known, self.is_pipelined, self.assumed) = Default::default();
         for wanted in calls {
             self.fetch_at(wanted, At::Latest).await?;
         }
         Ok(before == found(self))
+    }
+
+    /// Sends the transaction of a run that gave `result`. If that is invalid or forbidden, a pending value
+    /// may be why. The error then becomes the result, and the answer is to a check of what the run read.
+    async fn commit<T>(
+        &mut self,
+        mut transaction: Transaction,
+        assumption: Option<Condition>,
+        result: &mut Result<T, Error>,
+    ) -> Result<CallResponse, Error> {
+        self.keep_only(&transaction.reads);
+        let call = |transaction| Call::Transact { idempotency_key: None, transaction };
+        let Some(assumption) = assumption else {
+            return self.client().call(call(transaction)).await;
+        };
+        let (reads, conditions) = (transaction.reads.clone(), vec![assumption.clone()]);
+        if !transaction.writes.is_empty() || !transaction.conditions.is_empty() {
+            transaction.conditions.insert(0, assumption);
+            match self.client().call(call(transaction)).await {
+                Err(Error::Failed(why)) if matches!(why.code, Code::Invalid | Code::Forbidden) => {
+                    *result = Err(Error::Failed(why));
+                }
+                answer => return answer,
+            }
+        }
+        match self
+            .client()
+            .call(call(Transaction { reads, conditions, ..Default::default() }))
+            .await
+        {
+            // It writes nothing, so there is nothing to settle.
+            Err(Error::Unknown { .. }) => Err(no_answer().into()),
+            answer => answer,
+        }
     }
 
     fn client(&self) -> Client {
@@ -366,9 +451,19 @@ impl Attempt {
         first: At,
     ) -> Result<Position, Error> {
         let at = self.snapshot.map_or(first, At::Exactly);
-        let Snapshot { position, entities } = self.client().read(unknown.clone(), at).await?;
+        let call = Call::read(unknown.clone(), at, self.is_pipelined);
+        let reply = self.client().call(call).await?.reply;
+        let (position, entities, mut pending) = reply.into_read().ok_or_else(wrong_reply)?;
+        if !pending.is_empty() && std::mem::take(&mut self.is_pipelined) {
+            // What the run has read already must not change under it.
+            pending.retain(|(it, _)| {
+                self.cached(&it.entity, &Selection::only([&*it.attribute])).is_none()
+            });
+            self.assumed = PendingValues(pending);
+        }
         self.unchecked.iter_mut().for_each(|calls| calls.push(unknown.clone()));
-        for ((entity, selection), (_, state)) in unknown.into_iter().zip(entities) {
+        for ((entity, selection), (_, mut state)) in unknown.into_iter().zip(entities) {
+            self.assumed.lay_over((&entity, &selection), &mut state, position);
             self.known.push(CachedRead { entity, selection, state });
         }
         Ok(*self.snapshot.insert(position))
@@ -386,6 +481,7 @@ impl Attempt {
 
     fn start_afresh(&mut self) {
         (self.snapshot, self.known, self.unchecked) = (None, Vec::new(), Some(Vec::new()));
+        self.assumed.0.clear();
     }
 
     /// Forgets what this run did not read, since its rejection will say nothing of that.
@@ -414,11 +510,7 @@ impl CachedRead {
         match attribute {
             None => self.state = EntityState::removed(version),
             Some(attribute) if self.selection.contains(&attribute) => {
-                let cells = &mut self.state.cells;
-                match cells.binary_search_by(|cell| cell.attribute.cmp(&attribute)) {
-                    Ok(at) => cells[at] = Cell { attribute, version, value },
-                    Err(at) => cells.insert(at, Cell { attribute, version, value }),
-                }
+                put_cell(&mut self.state, Cell { attribute, version, value });
             }
             Some(_) => {}
         }

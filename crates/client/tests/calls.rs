@@ -17,6 +17,9 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::task::JoinSet;
 
+#[path = "calls/pipelined.rs"]
+mod pipelined;
+
 fn client(cluster: &TestCluster, region: u8) -> Client {
     Client::new(Config::for_cluster(&cluster.file, Region(region)).timeout(Duration::from_secs(30)))
 }

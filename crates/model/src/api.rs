@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::query::{Change, ChangeEvent, Digest, EntityState, KeyFilter, Search};
 use crate::{
-    Bookmark, Changes, Date, Fingerprint, Key, Name, Outcome, Position, Region, RequestId,
-    Selection, Stamp, StoreKind, Transaction,
+    Bookmark, Changes, Date, Field, Fingerprint, Key, Name, Outcome, Position, Region, RequestId,
+    Selection, Stamp, StoreKind, Transaction, Value,
 };
 
 #[derive(Clone, Debug, PartialEq)]
@@ -102,6 +102,12 @@ pub enum Call {
     },
     /// Asks for nothing but the answer's [stamp](CallResponse::stamp). Any caller may.
     Stamp,
+    /// A `Read` for a transaction that is likely to write what it reads. On a hot attribute it waits for
+    /// its turn, and may then be answered with [`Reply::PendingRead`].
+    PipelinedRead {
+        entities: Vec<(Key, Selection)>,
+        at: At,
+    },
 }
 
 /// One of [`Call::Writes`].
@@ -176,6 +182,31 @@ pub enum Reply {
     /// In the order asked.
     Writes(Vec<WriteResult>),
     Stamp,
+    /// A snapshot, as in a `Read`, with what transactions that may yet fail are to leave in some
+    /// attributes of one of its entities.
+    PendingRead {
+        position: Position,
+        entities: Vec<(Key, EntityState)>,
+        pending: Vec<PendingValue>,
+    },
+}
+
+/// With `None`, the attribute is to be absent.
+pub type PendingValue = (Field, Option<Value>);
+/// A position, the entities there, and any pending values.
+pub type ReadParts = (Position, Vec<(Key, EntityState)>, Vec<PendingValue>);
+
+impl Reply {
+    /// `None` unless it answers a read, pipelined or not.
+    pub fn into_read(self) -> Option<ReadParts> {
+        match self {
+            Self::Read { position, entities } => Some((position, entities, Vec::new())),
+            Self::PendingRead { position, entities, pending } => {
+                Some((position, entities, pending))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// The sum over one copy of each of a store's shards.
@@ -301,10 +332,26 @@ impl std::fmt::Display for CallerAddress {
 }
 
 impl Call {
+    pub fn read(entities: Vec<(Key, Selection)>, at: At, is_pipelined: bool) -> Self {
+        if is_pipelined {
+            Self::PipelinedRead { entities, at }
+        } else {
+            Self::Read { entities, at }
+        }
+    }
+
+    /// Makes a pipelined read a plain one, and returns whether it was.
+    pub fn unpipeline(&mut self) -> bool {
+        let Self::PipelinedRead { entities, at } = self else { return false };
+        *self = Self::Read { entities: std::mem::take(entities), at: *at };
+        true
+    }
+
     /// The choice of snapshot, if this kind of call has one.
     pub fn at_mut(&mut self) -> Option<&mut At> {
         match self {
             Self::Read { at, .. }
+            | Self::PipelinedRead { at, .. }
             | Self::Search { at, .. }
             | Self::History { at, .. }
             | Self::Scan { at, .. } => Some(at),

@@ -96,7 +96,9 @@ impl Call {
                 writes.iter().map(|it| it.entity.len() + it.changes.cost()).sum()
             }
             Self::Transact { transaction, .. } => transaction.cost(),
-            Self::Read { entities, .. } => entities.iter().map(|(key, it)| read(key, it)).sum(),
+            Self::Read { entities, .. } | Self::PipelinedRead { entities, .. } => {
+                entities.iter().map(|(key, it)| read(key, it)).sum()
+            }
             Self::Search { search, .. } => search.cost(),
             Self::Import { recipe } => recipe.len(),
             Self::History { .. }
@@ -171,7 +173,9 @@ fn condition(it: &Condition) -> usize {
         Condition::All(parts) | Condition::Any(parts) | Condition::AfterWrites(_, parts) => {
             ATTRIBUTE_OVERHEAD + parts.iter().map(condition).sum::<usize>()
         }
-        Condition::Test(tested, Test::Absent | Test::Present) => field(tested),
+        Condition::Test(tested, Test::Absent | Test::Present | Test::Pending(None)) => {
+            field(tested)
+        }
         Condition::Test(
             tested,
             Test::Equals(value)
@@ -179,7 +183,8 @@ fn condition(it: &Condition) -> usize {
             | Test::LessThan(value)
             | Test::AtMost(value)
             | Test::GreaterThan(value)
-            | Test::AtLeast(value),
+            | Test::AtLeast(value)
+            | Test::Pending(Some(value)),
         ) => field(tested) + value.size(),
     }
 }

@@ -53,6 +53,9 @@ pub enum Test {
     AtMost(Value),
     GreaterThan(Value),
     AtLeast(Value),
+    /// It has this very value, of the same type and sign; or with `None`, it is absent. This stands in
+    /// for the read of a value from a [`PendingRead`](crate::api::Reply::PendingRead).
+    Pending(Option<Value>),
 }
 
 /// A write that the certifier has yet to resolve.

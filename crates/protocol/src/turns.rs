@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use meridian_model::api::IdempotencyKey;
-use meridian_model::{Field, Position, codec};
+use meridian_model::{Field, Position, Value, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::CorrelationId;
@@ -16,6 +16,12 @@ pub const WHOLE_ENTITY: &str = "";
 
 /// The longest that a field's blind writers are made to wait. No client may stop another for a second.
 pub const LONGEST_PAUSE: Duration = Duration::from_millis(800);
+
+/// The longest that a pipelined read waits: for two other regions' chains, and the moves between them.
+pub const LONGEST_READ_WAIT: Duration = Duration::from_millis(700);
+
+/// The most that one reader's pending values may [cost](meridian_model::cost), with their keys.
+pub const PENDING_COST: usize = 4 << 10;
 
 /// A hash that names the wait queue of one field. Two fields that collide only share a queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,15 +43,15 @@ pub struct TurnRequest {
     pub idempotency_key: Option<IdempotencyKey>,
     /// How long its caller can wait.
     pub timeout: Duration,
+    /// It is sent instead before a pipelined read of the field is answered.
+    pub is_for_read: bool,
 }
 
 /// Logged with a transaction, so that every region derives the same wait queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TurnClaim {
     pub wait_queue: WaitQueueId,
-    /// The position of the rejection whose turn this attempt uses. Without one, a rejection joins
-    /// the back of the queue.
-    pub turn: Option<Position>,
+    pub turn: TurnUse,
     /// The longest that its rejection will be held.
     pub timeout_ms: u16,
 }
@@ -56,7 +62,24 @@ impl TurnClaim {
     }
 }
 
+/// A turn is named by the position of the rejection that queued for it. The first two are also how
+/// records from before chains have an `Option` of that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TurnUse {
+    /// A rejection joins the back of the queue.
+    None,
+    Ends(Position),
+    /// If it commits, its region keeps the turn for the next link of a chain.
+    Continues(Position),
+}
+
+impl TurnUse {
+    pub fn turn(self) -> Option<Position> {
+        if let Self::Ends(turn) | Self::Continues(turn) = self { Some(turn) } else { None }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum TurnSignal {
     /// Answers a request: log the transaction, with this claim or with none.
     Enter(Option<TurnClaim>),
@@ -66,4 +89,6 @@ pub enum TurnSignal {
     Release(Position),
     /// The answer to a request may take this much longer, since regions are far apart.
     Wait(Duration),
+    /// Answers a read's request: return it now, with these pending values or with none.
+    Pending(Vec<(Field, Option<Value>)>),
 }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::{
     Condition, Decline, Edit, Field, Key, KeyScope, Name, Test, Transaction, Value, ValueRef,
-    Write, WriteIntent, WriteTarget, limits,
+    Write, WriteIntent, WriteTarget, codec, limits,
 };
 
 /// A field's value, and whether no write in doubt could have changed it.
@@ -271,6 +271,7 @@ fn passes(found: Option<&Value>, test: &Test) -> Option<bool> {
         Test::Present => return Some(found.is_some()),
         Test::Equals(other) => return Some(same(other)),
         Test::NotEquals(other) => return Some(!same(other)),
+        Test::Pending(assumed) => return Some(codec::encode(&found) == codec::encode(assumed)),
         Test::LessThan(bound) => (bound, &[Less]),
         Test::AtMost(bound) => (bound, &[Less, Equal]),
         Test::GreaterThan(bound) => (bound, &[Greater]),

@@ -12,7 +12,8 @@ use meridian_model::api::{
 };
 use meridian_model::durations::{self, Scaled};
 use meridian_model::{
-    Bookmark, Key, Outcome, Peer, Position, Read, Region, RequestId, Selection, WriteTarget,
+    Bookmark, Condition, Field, Key, Outcome, Peer, Position, Read, Region, RequestId, Selection,
+    Test, Value, WriteTarget,
 };
 
 use crate::clients::{set, transact};
@@ -51,6 +52,9 @@ pub struct Contention {
 pub enum RetryPolicy {
     /// As the client library does: at once after a rejection, and by the hint after a refusal.
     Library,
+    /// The same, with pipelined reads. Of every hundred callers who are given a pending value, this
+    /// many vanish. They do not count as offered.
+    Pipelined { vanishing_percent: usize },
     /// No id, no bookmark and any gateway. Whatever it is told, it reads and tries again at once.
     Plain,
 }
@@ -72,6 +76,8 @@ pub struct ContentionResult {
     /// For each region: all within a second, and those on the ten busiest containers.
     pub commits: [u64; 3],
     pub busiest_commits: [u64; 3],
+    /// All within a second on the busiest one.
+    pub hottest_commits: u64,
     /// For each second of the run, the commits on the ten busiest.
     pub busiest_by_second: Vec<u64>,
 }
@@ -97,6 +103,9 @@ struct Dispatcher {
     container: Key,
     deadline: Duration,
     bookmark: Option<Bookmark>,
+    /// What its last read brought.
+    pending: Vec<(Field, Option<Value>)>,
+    has_vanished: bool,
     result: Rc<RefCell<ContentionResult>>,
     /// Shared by all, for ids and serial numbers.
     sequence: Rc<RefCell<u64>>,
@@ -124,11 +133,13 @@ pub(crate) async fn run(sim: &Sim, load: Contention) -> ContentionResult {
             container: format!("container/{}", moves * load.containers + rank).into(),
             deadline: sim.now() + PROMPT,
             bookmark: None,
+            pending: Vec::new(),
+            has_vanished: false,
             result: Rc::clone(&result),
             sequence: Rc::clone(&sequence),
         };
         (0..load.reports).for_each(|_| dispatcher.report_position());
-        tasks.push(sim.spawn(dispatcher.run(start, rank < BUSIEST)));
+        tasks.push(sim.spawn(dispatcher.run(start, rank)));
         sim.sleep(durations::seconds(-(1.0 - rng.fraction()).ln() / load.per_s)).await;
     }
     sim.join(&tasks).await;
@@ -149,13 +160,14 @@ async fn inject_fault(sim: Sim, kind: ContentionFault, load: Contention) {
 }
 
 impl Dispatcher {
-    async fn run(mut self, start: Duration, is_busiest: bool) {
+    async fn run(mut self, start: Duration, rank: usize) {
         let due = self.sim.now() + PROMPT;
         let is_committed = self.reassign().await.is_some() && self.sim.now() <= due;
         let (result, region) = (&mut *self.result.borrow_mut(), self.region.index());
-        result.offered += 1;
+        result.offered += u64::from(!self.has_vanished);
+        result.hottest_commits += u64::from(is_committed && rank == 0);
         result.commits[region] += u64::from(is_committed);
-        if is_committed && is_busiest {
+        if is_committed && rank < BUSIEST {
             result.busiest_commits[region] += 1;
             result.busiest_by_second[(self.sim.now() - start).as_secs() as usize] += 1;
         }
@@ -163,27 +175,40 @@ impl Dispatcher {
 
     /// Moves the container to a slot of its own, which is therefore always free.
     async fn reassign(&mut self) -> Option<()> {
-        let mut position = self.look().await?;
+        let mut position = self.look(false).await?;
         loop {
             // Lets the other callers that are due at this instant go first.
             self.sim.sleep(Duration::ZERO).await;
             let response = self.attempt(position).await?.ok();
-            let may_retry = self.retries == RetryPolicy::Library
+            let may_retry = self.retries != RetryPolicy::Plain
+                && self.pending.is_empty()
                 && response.as_ref().is_some_and(|it| !it.says_read_again());
             position = match response.map(|it| it.reply) {
                 Some(Reply::Transact(Outcome::Committed { .. })) => return Some(()),
                 Some(Reply::Transact(outcome)) if may_retry => outcome.position(),
-                _ => self.look().await?,
+                reply => {
+                    self.look(matches!(reply, Some(Reply::Transact(Outcome::Rejected { .. }))))
+                        .await?
+                }
             };
         }
     }
 
-    async fn look(&mut self) -> Option<Position> {
+    async fn look(&mut self, was_rejected: bool) -> Option<Position> {
         let entities = vec![(self.container.clone(), Selection::only(["slot"]))];
+        self.pending.clear();
+        let is_pipelined = !was_rejected && matches!(self.retries, RetryPolicy::Pipelined { .. });
         loop {
-            let call = Call::Read { entities: entities.clone(), at: At::Recent };
+            let call = Call::read(entities.clone(), At::Recent, is_pipelined);
             match self.call(call).await?.map(|response| response.reply) {
                 Ok(Reply::Read { position, .. }) => return Some(position),
+                Ok(Reply::PendingRead { position, pending, .. })
+                    if let RetryPolicy::Pipelined { vanishing_percent } = self.retries =>
+                {
+                    (self.pending, self.has_vanished) =
+                        (pending, self.rng.below(100) < vanishing_percent);
+                    return (!self.has_vanished).then_some(position);
+                }
                 _ => self.sim.sleep(FIRST_BACKOFF).await,
             }
         }
@@ -200,7 +225,15 @@ impl Dispatcher {
         ];
         let client = format!("r{}-desk-{}", self.region, self.client).into();
         let id = IdempotencyKey::new(RequestId { client, sequence }, 0);
-        let call = transact((self.retries != RetryPolicy::Plain).then_some(id), reads, writes);
+        let mut call = transact((self.retries != RetryPolicy::Plain).then_some(id), reads, writes);
+        if let (Call::Transact { transaction, .. }, [(field, value)]) =
+            (&mut call, &self.pending[..])
+        {
+            transaction.reads.clear();
+            transaction
+                .conditions
+                .push(Condition::Test(field.clone(), Test::Pending(value.clone())));
+        }
         for refusals in 0.. {
             let answer = self.call(call.clone()).await?;
             let refusal = answer.as_ref().err().filter(|error| error.code.is_refusal());

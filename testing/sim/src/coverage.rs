@@ -7,6 +7,7 @@ use meridian_model::{Outcome, Peer};
 use meridian_protocol::disk::DiskChange;
 use meridian_protocol::records::Verdict;
 use meridian_protocol::status::{GroupStatus, Status};
+use meridian_protocol::turns::TurnUse;
 use meridian_protocol::{DenialReason, ReplicaState};
 
 use crate::clients::{is_about_quota, is_about_reuse};
@@ -35,7 +36,11 @@ impl PathCoverage {
 
     pub(crate) fn verdict(&mut self, verdict: &Verdict) {
         if let Some(turn_claim) = verdict.caller.turn_claim {
-            self.note(if turn_claim.turn.is_some() { "turn: taken" } else { "turn: claimed" });
+            self.note(match turn_claim.turn {
+                TurnUse::None => "turn: claimed",
+                TurnUse::Ends(_) => "turn: taken",
+                TurnUse::Continues(_) => "turn: kept for a chain",
+            });
         }
         self.note(match &verdict.result {
             Ok(outcome) if outcome.position() < verdict.position => {
@@ -71,6 +76,7 @@ impl PathCoverage {
             Ok(Reply::Write { .. } | Reply::Writes(_)) => "answer: global ack",
             Ok(Reply::Transact(_)) => "answer: verdict",
             Ok(Reply::Read { .. }) => "answer: read",
+            Ok(Reply::PendingRead { .. }) => "answer: read, with pending values",
             Ok(Reply::Search { next_page: Some(_), .. }) => "answer: search, with more",
             Ok(Reply::Search { .. }) => "answer: search",
             Ok(Reply::History { .. }) => "answer: history",

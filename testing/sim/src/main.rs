@@ -21,7 +21,8 @@ struct SimArgs {
     /// from 500000000 on, each has a large cluster;
     /// from 600000000 on, each has narrow links, and from 650000000 on it recovers under load;
     /// from 750000000 on, each breaks and slows links; from 1000000000 on, each destroys a region;
-    /// from 2000000000 on, each has contention on two hot containers; from 2500000000 on, each forgets
+    /// from 2000000000 on, each has contention on two hot containers, from 2250000000 on in chains;
+    /// from 2500000000 on, each forgets
     /// request ids within seconds; from 2750000000 on, each has runs of writes; from 3000000000 on, each
     /// has clocks that race, and from 3500000000 on they are in every region.
     #[arg(value_parser = parse_seeds, default_value = "0..2000")]

@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use meridian_sim::{
-    CROWDS, Contention, ContentionFault, ContentionResult, RetryPolicy, assert_sweep, contention,
+    CHAINS, CROWDS, Contention, ContentionFault, ContentionResult, RetryPolicy, assert_sweep,
+    contention,
 };
 
 fn storm() -> Contention {
@@ -62,8 +63,12 @@ fn turns_follow_a_moving_storm_across_many_gateways() {
 
 #[test]
 fn turns_go_on_after_a_leader_crashes_and_through_a_cut() {
+    assert_commits_go_on(storm());
+}
+
+fn assert_commits_go_on(storm: Contention) {
     for kind in [ContentionFault::LeaderCrashes, ContentionFault::Cut] {
-        let result = contention(1, Contention { fault: Some(kind), ..storm() }).unwrap();
+        let result = contention(1, Contention { fault: Some(kind), ..storm }).unwrap();
         let [_, before, _, during, _, after, ..] = result.busiest_by_second[..] else { panic!() };
         assert!(during >= before / 2 && after >= before * 3 / 4, "{kind:?}: {result:?}");
     }
@@ -74,4 +79,32 @@ fn contending_clients_get_right_answers_through_every_kind_of_fault() {
     let paths =
         ["turn: claimed", "turn: taken", "turn: caller told to read again", "turn: refused"];
     assert_sweep(CROWDS..CROWDS + 24, &paths);
+}
+
+fn chained(vanishing_percent: usize) -> Contention {
+    Contention { retry_policy: RetryPolicy::Pipelined { vanishing_percent }, ..storm() }
+}
+
+/// Of all the workload's containers. With one commit in each turn, at most 81% could commit, and the
+/// busiest would take 19 a second.
+#[test]
+fn chains_commit_nearly_all_of_a_storm_even_while_callers_vanish() {
+    let result =
+        assert_no_collapse(Contention { per_s: 1_870.0, containers: 10_000, ..chained(5) });
+    assert!(100 * result.committed() >= 93 * result.offered, "{result:?}");
+    assert!(10 * result.attempts <= 13 * result.committed(), "{result:?}");
+    assert!(result.hottest_commits >= 60 * storm().length.as_secs(), "{result:?}");
+    let shares = ContentionResult::shares(result.busiest_commits);
+    assert!(shares.iter().all(|share| *share >= 0.28), "{result:?}");
+}
+
+#[test]
+fn chains_go_on_after_a_leader_crashes_and_through_a_cut() {
+    assert_commits_go_on(chained(0));
+}
+
+#[test]
+fn chained_clients_get_right_answers_through_every_kind_of_fault() {
+    let paths = ["answer: read, with pending values", "turn: kept for a chain"];
+    assert_sweep(CHAINS..CHAINS + 16, &paths);
 }

@@ -6,8 +6,8 @@ use std::{iter, thread};
 
 use meridian_protocol::planted::{Bug, plant};
 use meridian_sim::{
-    CHANGES, DEPOSED_LEADERS, DISASTERS, Detail, FORGETFUL, LAGS, REPLACEMENTS, ROLLBACKS, RUNS,
-    SNAPSHOTS, erosions, run,
+    CHAINS, CHANGES, DEPOSED_LEADERS, DISASTERS, Detail, FORGETFUL, LAGS, REPLACEMENTS, ROLLBACKS,
+    RUNS, SNAPSHOTS, erosions, run,
 };
 
 /// A small part of the sweep that every change must pass. The search stops at the first catch.
@@ -99,6 +99,11 @@ fn a_log_trimmed_when_only_one_region_has_stored_it() {
 #[test]
 fn verdict_batches_trimmed_before_the_stripes_have_their_commit_batches() {
     assert_caught_from(LAGS, Bug::TrimUnpublished, "trims its verdict batches");
+}
+
+#[test]
+fn a_commit_on_a_predecessor_that_failed() {
+    assert_caught_from(CHAINS, Bug::TrustPendingValues, "the certifier says Ok(Committed");
 }
 
 #[test]

@@ -69,7 +69,9 @@ class Client(Core[httpx.Client, threading.Semaphore]):
         """
         return self.settle(self.prepare_write_if(conditions, updates))
 
-    def transact(self, body: Callable[["Attempt"], T], *, recent: bool = False) -> Transacted[T]:
+    def transact(
+        self, body: Callable[["Attempt"], T], *, recent: bool = False, pipelined: bool = False
+    ) -> Transacted[T]:
         """Runs `body`, and atomically commits what it wrote if nothing it read has changed since.
 
         After a conflict it is run again on fresh values, so it should have no other side effects.
@@ -78,8 +80,15 @@ class Client(Core[httpx.Client, threading.Semaphore]):
         A run that only reads, or that raises, is checked too: it is run again if it has missed a
         write that was acked before this call. With `recent` it is not, and so waits for no other
         region.
+
+        Pass `pipelined` if `body` writes an attribute that many others write too. That then takes
+        many commits in each round trip between regions, and not one. If `body` reads it by name,
+        it may be shown what the transaction before it has written but not yet committed, and is
+        run again if that one fails. What it returns or raises is kept back until all that it saw
+        is known to be true. This is not the default, because meanwhile `body` may see a state that
+        never existed, and must not loop on that. `journal/chains.md` has the measurements.
         """
-        attempt = Attempt(self, recent)
+        attempt = Attempt(self, recent, pipelined)
         while True:
             try:
                 with attempt._running():

@@ -10,6 +10,10 @@ rejection until the caller's turn and others have committed meanwhile.
 A run that has nothing to commit is checked by reading the same again, at the latest position. If
 anything differs, the next attempt starts from there, and needs no check. So a reader needs no right
 to write, adds nothing to the log, and cannot be starved by writers.
+
+A pipelined run may be given values that have yet to commit. It sees them in place of the
+snapshot's, and commits on condition that they are there. However such a run ends, it is checked by
+a transaction. That follows their writers into the log, and lets their chain go on.
 """
 
 import copy
@@ -18,11 +22,11 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, Self
 
 from ._core import Core, given, listed
-from ._errors import Contended, DeclinedError, Error, Invalid, TooOld
+from ._errors import Contended, DeclinedError, Denied, Error, Invalid, Refused, TooOld, Unknown
 from ._own_writes import OwnWrites
 from ._resend import PreparedRequest, Steps
 from ._types import (
@@ -36,8 +40,13 @@ from ._types import (
     T,
     Transacted,
     Value,
+    decode,
+    encode,
 )
 from ._updates import Condition, Update
+
+_PIPELINED_RUNS = 3
+"""Later runs take no pending values, so that others' failures cannot use up the attempts."""
 
 _ATTEMPT: ContextVar["BaseAttempt | None"] = ContextVar("attempt", default=None)
 
@@ -85,11 +94,11 @@ class _View:
 
 
 class BaseAttempt:
-    def __init__(self, client: Core[Any, Any], recent: bool) -> None:
+    def __init__(self, client: Core[Any, Any], recent: bool, pipelined: bool) -> None:
         self._client, self._recent, self._is_running = client, recent, False
         self._deadline = time.monotonic() + client._timeout
         self._runs, self._has_ended = 1, False
-        self._anchor = ""
+        self._anchor, self._is_pipelined = "", pipelined
         self._start(None, {})
 
     def require(self, condition: Condition) -> None:
@@ -128,8 +137,13 @@ class BaseAttempt:
             self._is_running = False
             _ATTEMPT.reset(token)
 
-    def _start(self, snapshot: int | None, known: dict[str, _View]) -> None:
+    def _start(self, snapshot: int | None, known: dict[str, _View], rejected: bool = False) -> None:
+        """A rejection may have brought the turn, and then there is nobody to wait for."""
         self._snapshot, self._known = snapshot, known
+        may_wait = snapshot is None and not rejected and self._runs <= _PIPELINED_RUNS
+        self._may_assume = self._is_pipelined and may_wait
+        self._assumed: dict[tuple[str, str], Value | None] = {}
+        """The pending values that it has been given, by entity and attribute."""
         self._seen: dict[str, _View] = {}
         self._unchecked: list[tuple[list[str], list[str] | None]] | None = (
             [] if snapshot is None else None
@@ -178,15 +192,31 @@ class BaseAttempt:
         # The first read to be answered chooses the snapshot. One that raced it is asked again.
         while unknown or self._snapshot is None:
             at = given(latest=latest or None) if self._snapshot is None else {"at": self._snapshot}
-            found = yield from self._deliver(self._client._read(unknown, names, at))
+            pipelined = given(pipelined=self._may_assume or None)
+            prepared = self._client._read(unknown, names, at | pipelined)
+            found = yield from self._deliver(prepared)
             self._require_unended()
             if self._snapshot in (None, found.position):
                 if self._unchecked is not None:
                     self._unchecked.append((unknown, names))
                 self._snapshot, unknown = found.position, []
-                for key, values in found.entities.items():
-                    self._known.setdefault(key, _View()).learn(names, values)
+                assert prepared._answer is not None
+                self._learn(found, names, prepared._answer.get("pending", []))
         return self._snapshot
+
+    def _learn(self, found: Snapshot, names: list[str] | None, pending: list[Json]) -> None:
+        """What the run has read already must not change under it."""
+        if pending and self._may_assume:
+            self._may_assume = False
+            self._assumed = {
+                (it["entity"], it["attribute"]): decode(it["value"])
+                for it in pending
+                if not self._knows(it["entity"], [it["attribute"]])
+            }
+        for key, values in found.entities.items():
+            self._known.setdefault(key, _View()).learn(names, values)
+        for (key, name), value in self._assumed.items():
+            self._known[key].values[name] = value
 
     def _knows(self, key: str, names: list[str] | None) -> bool:
         return self._known.get(key, _View()).covers(names)
@@ -234,7 +264,10 @@ class BaseAttempt:
 
     def _recover(self, error: Exception) -> Steps[bool]:
         """Whether to run again, after a run that raised this."""
-        if isinstance(error, DeclinedError) or not isinstance(error, Error):
+        if self._assumptions():
+            if (yield from self._confirm()) is None:
+                return True
+        elif isinstance(error, DeclinedError) or not isinstance(error, Error):
             return not (yield from self._check())
         # The snapshot may have been dropped before the run had read it all.
         if not isinstance(error, TooOld) or error.kept is None:
@@ -250,7 +283,7 @@ class BaseAttempt:
         calls, self._unchecked = self._unchecked, None
         if self._recent or not calls:
             return True
-        self._snapshot, self._known = None, {}
+        self._snapshot, self._known, self._may_assume, self._assumed = None, {}, False, {}
         for keys, names in calls:
             position = yield from self._fetch(keys, names, latest=True)
         if all(view.is_unchanged_in(self._known[key]) for key, view in self._seen.items()):
@@ -269,30 +302,66 @@ class BaseAttempt:
             if (yield from self._recover(error)):
                 return None
             raise
-        if not self._writes and not self._conditions:
-            stands = yield from self._check()
-            return Transacted(value, self._snapshot or 0, self._runs) if stands else None
-        reads = [
-            given(entity=key, attributes=None if view.whole else [*view.values])
-            | {"position": self._snapshot}
-            for key, view in self._seen.items()
+        if self._writes or self._conditions:
+            position = yield from self._commit()
+        elif self._assumptions():
+            position = yield from self._confirm()
+        else:
+            position = (self._snapshot or 0) if (yield from self._check()) else None
+        return None if position is None else Transacted(value, position, self._runs)
+
+    def _assumptions(self) -> list[Json]:
+        """A test for each pending value that the run has read."""
+        return [
+            {"entity": key, "attribute": name, "pending": encode(value)}
+            for (key, name), value in self._assumed.items()
+            if self._seen.get(key, _View()).covers([name])
         ]
-        prepared = self._client._commit(reads, self._conditions, self._writes)
-        outcome = yield from self._deliver(prepared)
+
+    def _reads(self) -> Iterator[Json]:
+        for key, view in self._seen.items():
+            names = [name for name in view.values if (key, name) not in self._assumed]
+            if view.whole or names:
+                selection = None if view.whole else names
+                yield given(entity=key, attributes=selection, position=self._snapshot)
+
+    def _confirm(self) -> Steps[int | None]:
+        """Commits only what the run has read. It writes nothing, so there is nothing to settle."""
+        self._conditions, self._writes = [], []
+        try:
+            return (yield from self._commit())
+        except Unknown as error:
+            raise Refused("no gateway answered in time") from error
+
+    def _commit(self) -> Steps[int | None]:
+        """Returns the position; or `None`, with the next run ready."""
+        own = [{"all": tests}] if (tests := self._assumptions()) else []
+        prepared = self._client._commit([*self._reads()], own + self._conditions, self._writes)
+        try:
+            outcome = yield from self._deliver(prepared)
+        except (Invalid, Denied):
+            # A pending value may be why.
+            if own and (self._conditions or self._writes) and (yield from self._confirm()) is None:
+                return None
+            raise
         if isinstance(outcome, Committed):
-            return Transacted(value, outcome.position, self._runs)
+            return outcome.position
         if isinstance(outcome, Declined):
-            raise DeclinedError(outcome)
+            if outcome.condition is None:
+                raise DeclinedError(outcome)
+            if outcome.condition >= len(own):
+                raise DeclinedError(replace(outcome, condition=outcome.condition - len(own)))
+            outcome = Expired(outcome.position)
         if self._is_exhausted():
             raise Contended(self._runs, outcome)
         self._runs += 1
-        if isinstance(outcome, Rejected) and _lists_every_change(outcome):
+        if isinstance(outcome, Rejected) and _lists_every_change(outcome) and not self._assumed:
             # The list covers only what this run read. An entity's removal comes first in it.
             for conflict in outcome.conflicts:
                 self._seen[conflict.entity].correct(conflict)
             self._start(outcome.position, self._seen)
         else:
-            self._start(None, {})
+            self._start(None, {}, isinstance(outcome, Rejected))
         return None
 
 

@@ -205,6 +205,7 @@ body!(ReadBody {
     at_time: Option<String>,
     at_least: Option<u64>,
     latest: Option<bool>,
+    pipelined: Option<bool>,
 });
 
 fn read(body: ReadBody) -> Result<CallRequest, Error> {
@@ -225,7 +226,7 @@ fn read(body: ReadBody) -> Result<CallRequest, Error> {
         )));
     }
     let entities = keys.into_iter().map(|key| (key, selection.clone())).collect();
-    request(Call::Read { entities, at }, body.bookmark, body.timeout_ms)
+    request(Call::read(entities, at, body.pipelined == Some(true)), body.bookmark, body.timeout_ms)
 }
 
 body!(SearchBody {

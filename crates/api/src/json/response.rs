@@ -68,6 +68,11 @@ impl Serialize for ResponseBody<'_> {
                 page(&mut map, *position, "entities", &bulk::entities(entities))?;
                 json!({})
             }
+            Reply::PendingRead { position, entities, pending } => {
+                page(&mut map, *position, "entities", &bulk::entities(entities))?;
+                let pending = pending.iter().map(|(field, it)| found(field, it.as_ref(), false));
+                json!({"pending": Json::from_iter(pending)})
+            }
             Reply::Search { position, entities, next_page } => {
                 page(&mut map, *position, "entities", entities)?;
                 json!({"next_page": next_page})
@@ -194,6 +199,14 @@ fn with_value(mut json: Json, found_value: Option<&Value>, is_omitted: bool) -> 
     json
 }
 
+fn found(
+    Field { entity, attribute }: &Field,
+    found_value: Option<&Value>,
+    is_omitted: bool,
+) -> Json {
+    with_value(json!({"entity": entity, "attribute": attribute}), found_value, is_omitted)
+}
+
 fn conflict(conflict: &Conflict, values_omitted: bool) -> Json {
     let Conflict { entity, attribute, overtaken_at, value } = conflict;
     let json = json!({"entity": entity, "attribute": attribute, "overtaken_at": overtaken_at});
@@ -201,9 +214,7 @@ fn conflict(conflict: &Conflict, values_omitted: bool) -> Json {
 }
 
 fn declined(position: Position, reason: &Decline, values_omitted: bool) -> Json {
-    let one = |Field { entity, attribute }: &Field, found_value: Option<&Value>| {
-        with_value(json!({"entity": entity, "attribute": attribute}), found_value, values_omitted)
-    };
+    let one = |field, found_value| found(field, found_value, values_omitted);
     let (reason, condition, found) = match reason {
         Decline::Condition { index, found } => {
             let found = found.iter().map(|(field, found_value)| one(field, found_value.as_ref()));

@@ -60,6 +60,8 @@ struct ConditionFields {
     at_most: Option<Scalar>,
     greater_than: Option<Scalar>,
     at_least: Option<Scalar>,
+    #[serde(default, deserialize_with = "given")]
+    pending: Option<Option<Scalar>>,
     all: Option<BoundedList<ConditionJson>>,
     any: Option<BoundedList<ConditionJson>>,
     after_writes: Option<u32>,
@@ -78,6 +80,7 @@ impl TryFrom<StrictObject<ConditionFields>> for ConditionJson {
             json.at_most.map(|bound| Test::AtMost(bound.0)),
             json.greater_than.map(|bound| Test::GreaterThan(bound.0)),
             json.at_least.map(|bound| Test::AtLeast(bound.0)),
+            json.pending.map(|value| Test::Pending(value.map(|value| value.0))),
         ];
         let mut tests = tests.into_iter().flatten();
         let tests = [tests.next(), tests.next()];
@@ -95,8 +98,8 @@ impl TryFrom<StrictObject<ConditionFields>> for ConditionJson {
             (None, None, [None, _], Some(all), None) => Ok(Self(Condition::All(parts(all)))),
             (None, None, [None, _], None, Some(any)) => Ok(Self(Condition::Any(parts(any)))),
             _ => Err("a condition has `entity`, `attribute` and exactly one of `equals`, \
-                      `not_equals`, `present`, `less_than`, `at_most`, `greater_than` and \
-                      `at_least`; or only `all`; or only `any`"),
+                      `not_equals`, `present`, `less_than`, `at_most`, `greater_than`, \
+                      `at_least` and `pending`; or only `all`; or only `any`"),
         }
     }
 }

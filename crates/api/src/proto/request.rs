@@ -39,7 +39,7 @@ pub fn encode_request(request: &CallRequest, timeout: Duration, bytes: &mut Vec<
     let number = match request.call {
         Call::Write { .. } => WRITE,
         Call::Transact { .. } => TRANSACT,
-        Call::Read { .. } => READ,
+        Call::Read { .. } | Call::PipelinedRead { .. } => READ,
         Call::Search { .. } => SEARCH,
         Call::History { .. } => HISTORY,
         Call::Scan { .. } => SCAN,
@@ -134,6 +134,7 @@ fn write_call(call: &Call, out: &mut ProtoWriter<'_>) {
             out.put(1, reads).put(2, conditions).put(3, writes).put(12, idempotency_key)
         }
         Call::Read { entities, at } => out.put(1, entities).put(2, at),
+        Call::PipelinedRead { entities, at } => out.put(1, entities).put(2, at).put(3, &true),
         Call::Search { search: Search { equals, text, key_scope: _ }, limit, page, at } => {
             out.put(1, equals).put(2, text).put(3, limit).put(4, page).put(5, at)
         }
@@ -162,7 +163,7 @@ fn read_request(number: usize, it: &ProtoReader<'_>) -> Decoded<CallRequest> {
             let transaction = Transaction { reads, conditions, writes, key_scope };
             Call::Transact { idempotency_key: it.get(12)?, transaction }
         }
-        READ => Call::Read { entities: it.get(1)?, at: it.get(2)? },
+        READ => Call::read(it.get(1)?, it.get(2)?, it.get(3)?),
         SEARCH => {
             let search = Search { equals: it.get(1)?, text: it.get(2)?, key_scope };
             Call::Search { search, limit: limit(3)?, page: it.get(4)?, at: it.get(5)? }

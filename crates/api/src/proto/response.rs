@@ -107,7 +107,7 @@ fn write_answer(answer: &Result<CallResponse, Error>, out: &mut ProtoWriter<'_>)
     let number = match response.reply {
         Reply::Write { .. } => WRITE,
         Reply::Transact(_) => TRANSACT,
-        Reply::Read { .. } => READ,
+        Reply::Read { .. } | Reply::PendingRead { .. } => READ,
         Reply::Search { .. } => SEARCH,
         Reply::History { .. } => HISTORY,
         Reply::Scan { .. } => SCAN,
@@ -129,6 +129,9 @@ fn write_response(response: &CallResponse, out: &mut ProtoWriter<'_>) {
             out.put(6, &response.says_read_again())
         }
         Reply::Read { position, entities } => out.put(1, position).put(2, entities),
+        Reply::PendingRead { position, entities, pending } => {
+            out.put(1, position).put(2, entities).put(3, pending)
+        }
         Reply::Search { position, entities, next_page } => {
             out.put(1, position).put(2, entities).put(3, next_page)
         }
@@ -157,6 +160,9 @@ fn read_response(number: usize, it: &ProtoReader<'_>) -> Decoded<CallResponse> {
         WRITE => Reply::Write { position: it.get(1)? },
         WRITES => Reply::Writes(it.get(1)?),
         TRANSACT => Reply::Transact(Outcome::read(it)?),
+        READ if it.has(3) => {
+            Reply::PendingRead { position: it.get(1)?, entities: it.get(2)?, pending: it.get(3)? }
+        }
         READ => Reply::Read { position: it.get(1)?, entities: it.get(2)? },
         SEARCH => {
             Reply::Search { position: it.get(1)?, entities: it.get(2)?, next_page: it.get(3)? }

@@ -47,11 +47,12 @@ impl ProtoMessage<'_> for Test {
             Self::AtMost(value) => out.put(6, value),
             Self::GreaterThan(value) => out.put(7, value),
             Self::AtLeast(value) => out.put(8, value),
+            Self::Pending(value) => return out.embed(9, |out| _ = out.put(1, value)),
         };
     }
 
     fn read(test: &ProtoReader<'_>) -> Decoded<Self> {
-        match test.which(2..=8)? {
+        match test.which(2..=9)? {
             2 => Ok(if test.get(2)? { Self::Present } else { Self::Absent }),
             3 => test.get(3).map(Self::Equals),
             4 => test.get(4).map(Self::NotEquals),
@@ -59,6 +60,7 @@ impl ProtoMessage<'_> for Test {
             6 => test.get(6).map(Self::AtMost),
             7 => test.get(7).map(Self::GreaterThan),
             8 => test.get(8).map(Self::AtLeast),
+            9 => test.embedded(9, |pending| pending.get(1).map(Self::Pending)),
             _ => invalid("a test's kind is missing"),
         }
     }

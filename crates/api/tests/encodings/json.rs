@@ -18,7 +18,9 @@ const TRANSACTION: &str = r#"{
              {"entity": "a", "attribute": "x", "at_most": 2.0},
              {"entity": "a", "attribute": "x", "greater_than": -3},
              {"entity": "a", "attribute": "x", "at_least": 4e0}]},
-    {"all": [{"entity": "a", "attribute": "x", "present": true}], "after_writes": 2}],
+    {"all": [{"entity": "a", "attribute": "x", "present": true},
+             {"entity": "a", "attribute": "x", "pending": null},
+             {"entity": "a", "attribute": "x", "pending": 0}], "after_writes": 2}],
   "writes": [
     {"entity": {"from": {"entity": "a", "attribute": "x"}}, "remove": true},
     {"entity": "b", "set": {"p": {"base64": "AP8="}, "q": null}, "add": {"r": 1},

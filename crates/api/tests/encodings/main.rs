@@ -31,7 +31,10 @@ fn transaction() -> Call {
         conditions: vec![
             Condition::All(tests(&[Test::Absent, Test::Present, Test::Absent, equals, differs])),
             Condition::Any(tests(&[below, above].concat())),
-            Condition::AfterWrites(2, tests(&[Test::Present])),
+            Condition::AfterWrites(
+                2,
+                tests(&[Test::Present, Test::Pending(None), Test::Pending(Some(0.into()))]),
+            ),
         ],
         writes: vec![
             WriteIntent { target: WriteTarget::From(field()), remove: true, edits: Vec::new() },

@@ -8,11 +8,14 @@
 //! Callers who read a whole entity reject each other whichever attributes they write. So conflicts
 //! are counted for each entity too, as for a field named [`WHOLE_ENTITY`].
 //!
+//! Callers who accept values that have yet to commit share a turn: see [`chain`].
+//!
 //! Blind writers take no turns. They are [paused](pause) while readers starve, or while a turn that
 //! has been beaten is tried again.
 //!
 //! Turns are advisory. They never change a verdict, and nothing here is saved.
 
+mod chain;
 mod decaying_count;
 mod pause;
 mod wait_queue;
@@ -23,11 +26,14 @@ use std::time::Duration;
 
 use meridian_model::{Conflict, Field, Instant, LogTime, Outcome, Position, Region};
 use meridian_protocol::CorrelationId;
-use meridian_protocol::flat::{FlatVerdict, FlatVerdictBatch};
+use meridian_protocol::flat::{FlatTransaction, FlatVerdict, FlatVerdictBatch, PackedProposal};
 use meridian_protocol::records::ReplyTo;
 use meridian_protocol::status::Hotspot;
-use meridian_protocol::turns::{TurnRequest, TurnSignal, WHOLE_ENTITY, WaitQueueId};
+use meridian_protocol::turns::{
+    LONGEST_READ_WAIT, TurnRequest, TurnSignal, WHOLE_ENTITY, WaitQueueId,
+};
 
+use self::chain::Chain;
 use self::decaying_count::DecayingCount;
 use self::pause::WritePause;
 use self::wait_queue::{HubTime, WaitQueue};
@@ -37,7 +43,9 @@ use crate::window::MAX_ROUND_TRIP;
 /// How many fields are tracked. Each review keeps the hotter half; while the table is full, new
 /// fields are ignored.
 const MAX_TRACKED: usize = 2_048;
-pub const TURNS_BYTES: usize = MAX_TRACKED * wait_queue::BYTES;
+/// How many may have a chain in progress. Readers of any other are given no pending values.
+const MAX_CHAINS: usize = 256;
+pub const TURNS_BYTES: usize = MAX_TRACKED * wait_queue::BYTES + MAX_CHAINS * chain::BYTES;
 /// How many hot fields are sent to gateways.
 const HOT_FIELDS: usize = 512;
 /// How many conflicts of one rejection are counted.
@@ -66,6 +74,8 @@ struct ContendedField {
     contests: DecayingCount,
     commits: DecayingCount,
     refusals: DecayingCount,
+    /// The transactions that have followed another in one of this region's chains.
+    links: DecayingCount,
     is_hot: bool,
     queue: WaitQueue,
     /// The last commit that had claimed a turn.
@@ -75,34 +85,45 @@ struct ContendedField {
 
 impl ContendedField {
     fn new(field: Field, region: Region) -> Self {
-        let [conflicts, contests, commits, refusals] = [DecayingCount::default(); 4];
+        let [conflicts, contests, commits, refusals, links] = [DecayingCount::default(); 5];
         let queue = WaitQueue::new(region);
         let (is_hot, committed, pause) = Default::default();
-        Self { field, conflicts, contests, commits, refusals, is_hot, queue, committed, pause }
+        Self {
+            field,
+            conflicts,
+            contests,
+            commits,
+            refusals,
+            links,
+            is_hot,
+            queue,
+            committed,
+            pause,
+        }
     }
 
     fn pause_writers(&mut self, now: Instant, round_trip: Duration, pauses: &mut Pauses) {
         pauses.extend(self.pause.begin(now, round_trip).map(|length| (self.field.clone(), length)));
     }
 
-    /// Turns keep conflicts down, so refused requests count as contention too.
+    /// Turns keep conflicts down, so refused requests and links count as contention too.
     fn pressure(&self) -> f64 {
         let weight = if self.is_whole() { DOMINANT } else { 1.0 };
-        weight * (self.conflicts.per_s() + self.refusals.per_s())
+        weight * (self.conflicts.per_s() + self.refusals.per_s() + self.links.per_s())
     }
 
     fn is_whole(&self) -> bool {
         self.field.attribute == WHOLE_ENTITY
     }
 
-    fn hotspot(&self) -> Hotspot {
+    fn hotspot(&self, chain: Option<&Chain>) -> Hotspot {
         Hotspot {
             entity: self.field.entity.clone(),
             attribute: self.field.attribute.clone(),
             conflicts_per_s: self.conflicts.per_s(),
             commits_per_s: self.commits.per_s(),
             refusals_per_s: self.refusals.per_s(),
-            waiting: self.queue.waiting() as u64,
+            waiting: (self.queue.waiting() + chain.map_or(0, Chain::waiting)) as u64,
         }
     }
 }
@@ -111,6 +132,8 @@ impl ContendedField {
 pub struct TurnScheduler {
     region: Region,
     fields: BTreeMap<WaitQueueId, ContendedField>,
+    /// Of some of those. Only the sequencer's leader has any.
+    chains: BTreeMap<WaitQueueId, Chain>,
     /// The time of the last verdict batch, and what it was at the last review.
     logged: LogTime,
     reviewed: LogTime,
@@ -137,7 +160,16 @@ impl TurnScheduler {
                     self.release(verdict);
                     continue;
                 };
-                if verdict.result == Ok(Outcome::Committed { position: verdict.position }) {
+                let is_committed =
+                    verdict.result == Ok(Outcome::Committed { position: verdict.position });
+                if let Some(chain) = self.chains.get_mut(&claim.wait_queue) {
+                    let caller = (verdict.caller.gateway, verdict.caller.correlation_id);
+                    chain.on_verdict(
+                        (verdict.origin == self.region).then_some(caller),
+                        is_committed,
+                    );
+                }
+                if is_committed {
                     entry.commits.add();
                     entry.committed = verdict.position;
                     if entry.pause.end(now) {
@@ -161,6 +193,26 @@ impl TurnScheduler {
                 queue.advance(at, self.round_trip, &mut self.signals);
                 self.wake_at = self.wake_at.min(queue.wake_at());
             }
+            self.advance_chain(now, claim.wait_queue);
+        }
+    }
+
+    /// Call it as a proposal joins the sequencer's queue. If it is a link of a chain, this completes its
+    /// claim, and hands its values on.
+    pub fn on_proposal(&mut self, now: Instant, proposal: &mut PackedProposal) {
+        let ReplyTo { gateway, correlation_id, turn_claim: Some(claim) } = &mut proposal.caller
+        else {
+            return;
+        };
+        let mut transaction = FlatTransaction::default();
+        if let Some((entry, chain)) = self.chain(claim.wait_queue)
+            && proposal.command.read(&mut transaction).is_ok()
+        {
+            let link = ((*gateway, *correlation_id), &transaction);
+            if chain.on_proposal(now, (&entry.field, &entry.queue), link, &mut claim.turn) {
+                entry.links.add();
+            }
+            self.advance_chain(now, claim.wait_queue);
         }
     }
 
@@ -171,6 +223,9 @@ impl TurnScheduler {
         request: TurnRequest,
         certifier: &Certifier,
     ) {
+        if request.is_for_read {
+            return self.await_link(now, gateway, &request);
+        }
         let (at, key) = (self.time(now), request.idempotency_key.as_ref());
         // A resend must get its first outcome, however long the queue is.
         let is_resend = key.is_some_and(|key| certifier.first_outcome(key).is_some());
@@ -191,6 +246,9 @@ impl TurnScheduler {
             for entry in self.fields.values_mut().filter(|it| !it.queue.is_idle()) {
                 entry.queue.advance(at, self.round_trip, &mut self.signals);
                 self.wake_at = self.wake_at.min(entry.queue.wake_at());
+            }
+            for id in Vec::from_iter(self.chains.keys().copied()) {
+                self.advance_chain(now, id);
             }
         }
         std::mem::take(&mut self.signals)
@@ -217,9 +275,11 @@ impl TurnScheduler {
         let elapsed = self.logged - std::mem::replace(&mut self.reviewed, self.logged);
         for entry in self.fields.values_mut() {
             let threshold = if entry.is_hot { COOL_BELOW } else { HOT_ABOVE };
-            entry.is_hot = entry.contests.per_s() > threshold;
-            let ContendedField { conflicts, contests, commits, refusals, .. } = entry;
-            [conflicts, contests, commits, refusals].into_iter().for_each(|it| it.decay(elapsed));
+            entry.is_hot = entry.contests.per_s() + entry.links.per_s() > threshold;
+            let ContendedField { conflicts, contests, commits, refusals, links, .. } = entry;
+            [conflicts, contests, commits, refusals, links]
+                .into_iter()
+                .for_each(|it| it.decay(elapsed));
         }
         let mut ranked: Vec<(&WaitQueueId, &ContendedField)> = self.fields.iter().collect();
         ranked.sort_by(|(_, a), (_, b)| b.pressure().total_cmp(&a.pressure()));
@@ -230,7 +290,7 @@ impl TurnScheduler {
         self.hottest = notable
             .filter(|it| !it.is_whole())
             .take(REPORTED)
-            .map(ContendedField::hotspot)
+            .map(|it| it.hotspot(self.chains.get(&WaitQueueId::of(&it.field))))
             .collect();
         let mut named = BTreeSet::new();
         let hot = kept.filter(|it| it.is_hot && (named.insert(&it.field.entity) || !it.is_whole()));
@@ -239,6 +299,8 @@ impl TurnScheduler {
         for id in forgotten.iter().map(|(id, _)| **id).collect::<Vec<_>>() {
             self.fields.remove(&id).expect("it was ranked").queue.close(now, &mut self.signals);
         }
+        // A gateway answers the readers of a field that has been forgotten, when their time is up.
+        self.chains.retain(|id, chain| self.fields.contains_key(id) && !chain.is_idle(now));
         hot
     }
 
@@ -249,6 +311,32 @@ impl TurnScheduler {
 
     fn time(&self, now: Instant) -> HubTime {
         HubTime { now, logged: self.logged }
+    }
+
+    fn chain(&mut self, id: WaitQueueId) -> Option<(&mut ContendedField, &mut Chain)> {
+        let has_room = self.chains.len() < MAX_CHAINS || self.chains.contains_key(&id);
+        Some((self.fields.get_mut(&id).filter(|_| has_room)?, self.chains.entry(id).or_default()))
+    }
+
+    fn await_link(&mut self, now: Instant, gateway: u16, request: &TurnRequest) {
+        let TurnRequest { correlation_id, wait_queue, timeout, .. } = *request;
+        let Some((entry, chain)) = self.chain(wait_queue) else {
+            return self.signals.push((gateway, correlation_id, TurnSignal::Pending(Vec::new())));
+        };
+        if !chain.join(now, (gateway, correlation_id), timeout) {
+            entry.refusals.add();
+            let retry_after = entry.queue.book_retry(now, LONGEST_READ_WAIT);
+            self.signals.push((gateway, correlation_id, TurnSignal::Full(retry_after)));
+        }
+        self.advance_chain(now, wait_queue);
+    }
+
+    fn advance_chain(&mut self, now: Instant, id: WaitQueueId) {
+        if let Some(chain) = self.chains.get_mut(&id)
+            && let Some(ContendedField { field, queue, .. }) = self.fields.get_mut(&id)
+        {
+            self.wake_at = self.wake_at.min(chain.advance(now, (field, queue), &mut self.signals));
+        }
     }
 
     fn count_conflicts(&mut self, at: HubTime, verdict: &FlatVerdict, certifier: &Certifier) {

@@ -14,7 +14,7 @@ use std::time::Duration;
 use meridian_model::{Instant, LogTime, Outcome, Position, Region, RequestId, codec};
 use meridian_protocol::CorrelationId;
 use meridian_protocol::flat::FlatVerdict;
-use meridian_protocol::turns::{TurnClaim, TurnRequest, TurnSignal};
+use meridian_protocol::turns::{TurnClaim, TurnRequest, TurnSignal, TurnUse};
 
 use super::TurnSignals;
 
@@ -23,7 +23,7 @@ use super::TurnSignals;
 /// is capped at this, until all the refused callers are due back.
 const SHORT_WAIT: Duration = Duration::from_millis(800);
 /// Bounds `queued`, `entry_queue` and `entering`.
-const MAX_QUEUED: usize = 128;
+pub(super) const MAX_QUEUED: usize = 128;
 /// The assumed length of a turn, until one has been measured.
 const FIRST_INTERVAL: Duration = Duration::from_millis(70);
 /// A turn times out after three times the average length, within these bounds; but never before two
@@ -31,7 +31,10 @@ const FIRST_INTERVAL: Duration = Duration::from_millis(70);
 const MIN_TURN: Duration = Duration::from_millis(250);
 const MAX_TURN: Duration = Duration::from_secs(1);
 /// A newcomer may take the turn of a caller who has not retried within this time.
-const GRACE: Duration = Duration::from_millis(30);
+pub(super) const GRACE: Duration = Duration::from_millis(30);
+/// A turn that a [chain](super::chain) has kept times out this long after its last link. That allows for
+/// two callers in a row who never send theirs.
+pub(super) const NEXT_LINK_WITHIN: Duration = Duration::from_millis(100);
 /// A caller who is rejected during its own turn keeps the turn, for this many attempts in all.
 const MAX_ATTEMPTS: u8 = 3;
 /// A plain write is sealed only once another region has it, so some still reach the log this long
@@ -75,6 +78,8 @@ struct Turn {
     round_trip: Duration,
     /// This region has admitted the attempt that uses the turn.
     is_taken: bool,
+    /// That attempt has committed, and `since` is the time of the last link.
+    is_chained: bool,
 }
 
 impl Turn {
@@ -141,6 +146,23 @@ impl WaitQueue {
         self.has_lost && !self.queued.is_empty()
     }
 
+    /// Whether anybody is queued, but for the caller whose turn this is.
+    pub(super) fn is_wanted_after(&self, turn: Option<Position>) -> bool {
+        self.queued.iter().any(|it| Some(it.position) != turn)
+    }
+
+    /// The same, of this region's callers, and counting those on their way to the queue.
+    pub(super) fn has_place_after(&self, now: Instant, turn: Option<Position>) -> bool {
+        self.queued.iter().any(|it| it.origin == self.region && Some(it.position) != turn)
+            || !self.entry_queue.is_empty()
+            || self.entering.back().is_some_and(|since| now - *since < ENTRY_LIMIT)
+    }
+
+    /// Whether nothing that is known stands in the way of an attempt that read the field there.
+    pub(super) fn expects_to_commit(&self, read: Position, turn: Option<Position>) -> bool {
+        read >= self.written && self.queued.front().map(|front| front.position) == turn
+    }
+
     pub(super) fn on_written(&mut self, position: Position) {
         self.written = self.written.max(position);
     }
@@ -158,7 +180,7 @@ impl WaitQueue {
         claim: TurnClaim,
         signals: &mut TurnSignals,
     ) {
-        if verdict.origin == self.region && claim.turn.is_none() {
+        if verdict.origin == self.region && claim.turn == TurnUse::None {
             self.entering.pop_front();
         }
         // A resend repeats a verdict that the queue has already applied.
@@ -176,11 +198,12 @@ impl WaitQueue {
             until: at.logged + claim.timeout(),
         });
         // The caller's region may have timed out the turns ahead of it sooner than this one did.
-        let Some(ahead) = self.queued.iter().position(|it| Some(it.position) == claim.turn) else {
+        let Some(ahead) = self.queued.iter().position(|it| Some(it.position) == claim.turn.turn())
+        else {
             return caller.into_iter().for_each(|caller| self.join(caller, signals));
         };
         (0..ahead).for_each(|_| self.pop_front(signals));
-        if let Some(turn) = self.turn.filter(|_| is_committed) {
+        if let Some(turn) = self.turn.filter(|turn| is_committed && !turn.is_chained) {
             // In log time, because to a hub that is catching up, turns would seem to take no time.
             let took = at.logged - turn.since.logged;
             // A distant region's turn must not make the others' seem long, and so have them refused.
@@ -194,6 +217,11 @@ impl WaitQueue {
             && at.logged - self.first_loss < PLAIN_WRITES_DRAIN;
         let losses = if is_excused { self.losses.max(1) } else { self.losses + 1 };
         (self.timeouts, self.has_lost) = (0, caller.is_some());
+        if is_committed && matches!(claim.turn, TurnUse::Continues(_)) {
+            let round_trip = self.turn.map(|turn| turn.round_trip).unwrap_or_default();
+            self.turn = Some(Turn { since: at, round_trip, is_taken: true, is_chained: true });
+            return;
+        }
         self.pop_front(signals);
         match caller {
             Some(caller) if losses < MAX_ATTEMPTS => {
@@ -243,7 +271,8 @@ impl WaitQueue {
                 self.pop_front(signals);
             } else {
                 self.release(front, signals);
-                self.turn = Some(Turn { since: at, round_trip, is_taken: false });
+                self.turn =
+                    Some(Turn { since: at, round_trip, is_taken: false, is_chained: false });
             }
         }
         self.admit_entries(at.now, signals);
@@ -264,6 +293,9 @@ impl WaitQueue {
     }
 
     fn turn_limit(&self) -> Duration {
+        if self.turn.is_some_and(|turn| turn.is_chained) {
+            return NEXT_LINK_WITHIN;
+        }
         let round_trip = self.turn.map(|turn| turn.round_trip).unwrap_or_default();
         (3 * self.interval).clamp(MIN_TURN, MAX_TURN).max(2 * round_trip)
     }
@@ -272,8 +304,7 @@ impl WaitQueue {
     fn refusal(&mut self, now: Instant, timeout: Duration) -> Option<Duration> {
         let (ahead, short) = (self.ahead(), SHORT_WAIT.max(4 * self.interval));
         // A region that kept to a short wait while others did not would never get in.
-        let has_place = self.queued.iter().any(|it| it.origin == self.region)
-            || !(self.entry_queue.is_empty() && self.entering.is_empty());
+        let has_place = self.has_place_after(now, None);
         let timeout =
             if now < self.booked_until && has_place { timeout.min(short) } else { timeout };
         // Its own rejection and its own commit take a turn's time each.
@@ -284,12 +315,16 @@ impl WaitQueue {
         if needed <= short {
             return Some((needed / 2).max(MIN_RETRY_AFTER));
         }
-        // Refused callers are told to retry one after another. If they all retried soon, the turns
-        // would go to callers who are already late.
+        Some(self.book_retry(now, needed))
+    }
+
+    /// The retry delay for a caller who would have needed so long. Refused callers are told to retry one
+    /// after another. If they all retried soon, the turns would go to callers who are already late.
+    pub(super) fn book_retry(&mut self, now: Instant, needed: Duration) -> Duration {
         let after_others =
             self.booked_until.max(now + needed / 2) + self.interval * self.regions_queued();
         self.booked_until = after_others.min(now + MAX_RETRY_AFTER);
-        Some(self.booked_until - now)
+        self.booked_until - now
     }
 
     /// How many callers would be served before a newcomer. Other regions' entry queues cannot be
@@ -329,7 +364,7 @@ impl WaitQueue {
     fn take_turn(&mut self, now: Instant, newcomer: &PendingEntry, signals: &mut TurnSignals) {
         let front = self.queued.front().expect("the front caller has the turn");
         self.names_change = front.client != newcomer.client;
-        self.enter(now, newcomer, Some(front.position), signals);
+        self.enter(now, newcomer, TurnUse::Ends(front.position), signals);
         self.turn.iter_mut().for_each(|turn| turn.is_taken = true);
         self.admit_entries(now, signals);
     }
@@ -363,7 +398,7 @@ impl WaitQueue {
                 signals.push((newcomer.gateway, id, TurnSignal::Wait(end - now)));
                 self.entry_queue.push_back(newcomer);
             } else {
-                self.enter(now, &newcomer, None, signals);
+                self.enter(now, &newcomer, TurnUse::None, signals);
                 self.entering.push_back(now);
             }
         }
@@ -375,7 +410,7 @@ impl WaitQueue {
         &self,
         now: Instant,
         newcomer: &PendingEntry,
-        turn: Option<Position>,
+        turn: TurnUse,
         signals: &mut TurnSignals,
     ) {
         let TurnRequest { correlation_id, wait_queue, timeout, .. } = newcomer.request;

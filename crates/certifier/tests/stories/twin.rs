@@ -218,7 +218,7 @@ impl Draft {
             }
         };
         let Some(found) = self.value(field, sees_writes) else {
-            return Ok(matches!(test, Test::Absent | Test::NotEquals(_)));
+            return Ok(matches!(test, Test::Absent | Test::NotEquals(_) | Test::Pending(None)));
         };
         // Numbers that round to the same float are told apart by their whole parts.
         let number = |value: &Value| match *value {
@@ -240,6 +240,7 @@ impl Draft {
             Test::AtMost(bound) => order(bound)?.is_le(),
             Test::GreaterThan(bound) => order(bound)?.is_gt(),
             Test::AtLeast(bound) => order(bound)?.is_ge(),
+            Test::Pending(assumed) => format!("{assumed:?}") == format!("{:?}", Some(&found)),
         })
     }
 

@@ -15,6 +15,7 @@ pub(super) fn response(response: &CallResponse, cluster: &Cluster) -> String {
         Reply::Writes(results) => results.iter().map(|result| format!("{result:?}")).collect(),
         Reply::Transact(verdict) => outcome(verdict),
         Reply::Read { position, entities }
+        | Reply::PendingRead { position, entities, .. }
         | Reply::Scan { position, entities, more: false, .. } => {
             entities.iter().flat_map(entity).chain([format!("at position {position}")]).collect()
         }

@@ -83,6 +83,7 @@ pub enum FlatTest<'a> {
     AtMost(ValueRef<'a>),
     GreaterThan(ValueRef<'a>),
     AtLeast(ValueRef<'a>),
+    Pending(Option<ValueRef<'a>>),
 }
 
 #[derive(Debug)]

@@ -1,6 +1,7 @@
 //! The gateway's side of turns. A transaction on a hot field may wait twice: for entry before it is
 //! submitted, and in the field's wait queue after it is rejected. The sequencer's leader ends each
-//! wait.
+//! wait. A pipelined read waits once it has its snapshot, and a transaction that assumes the pending
+//! values which it brought does not wait for entry.
 //!
 //! A transaction is refused only before it has been sent, and a rejection is only ever delayed. If
 //! the leader is silent or replaced, both go on as if the field were cold.
@@ -10,10 +11,12 @@ use std::time::Duration;
 
 use meridian_model::api::{Call, Code, Error, Reply};
 use meridian_model::{
-    Field, Instant, Key, Name, Outcome, Peer, Position, Selection, Transaction, UnorderedMap,
+    Field, Instant, Key, Name, Outcome, Peer, Position, Selection, Test, Transaction, UnorderedMap,
     WriteIntent, WriteTarget,
 };
-use meridian_protocol::turns::{TurnClaim, TurnRequest, TurnSignal, WaitQueueId};
+use meridian_protocol::turns::{
+    LONGEST_READ_WAIT, TurnClaim, TurnRequest, TurnSignal, TurnUse, WaitQueueId,
+};
 use meridian_protocol::{CorrelationId, Effect, LeaderHint, Message, SendTo};
 
 use super::view::REGION_METADATA_LIFE;
@@ -23,6 +26,8 @@ use super::{Freshness, Gateway, RETRY_HINT, SWEEP, Task, TaskId, TaskResult, Tas
 const ENTRY_LIMIT: Duration = Duration::from_millis(400);
 /// The longest that a rejection is held, whatever its caller's timeout.
 const QUEUE_LIMIT: Duration = Duration::from_secs(4);
+/// The same for a link of a chain, which has asked no hub how long the queue is.
+const LINK_QUEUE_LIMIT: Duration = Duration::from_secs(1);
 /// The first part of a refusal's hint is waited out here, which also paces those who ignore hints.
 const REFUSAL_DELAY: Duration = Duration::from_millis(100);
 
@@ -30,6 +35,8 @@ const REFUSAL_DELAY: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, Debug)]
 pub(super) enum TurnState {
     NotRequested,
+    /// It is a pipelined read of this hot field.
+    Reading(WaitQueueId),
     /// It is submitted and answered like any other.
     Free,
     /// If it is rejected, its caller waits for a turn.
@@ -51,7 +58,7 @@ pub(super) struct TurnWait {
     /// It waits for [a pause](super::pauses) to end, and for no signal.
     pub(super) is_blind: bool,
     /// The answer that is being held back; `None` while waiting for entry.
-    answer: Option<Result<Outcome, Error>>,
+    answer: Option<Result<Reply, Error>>,
 }
 
 /// Its hot fields. One may stand for [all of it](meridian_protocol::turns::WHOLE_ENTITY).
@@ -82,6 +89,24 @@ impl TurnClient {
 
     pub(super) fn is_hot(&self, entity: &Key) -> bool {
         self.hot.get(entity).is_some()
+    }
+
+    /// Makes a pipelined read a plain one. It waits only if just one of its entities is hot, since it
+    /// would waste its place in one chain by losing on another.
+    pub(super) fn first_state(&self, now: Instant, call: &mut Call) -> TurnState {
+        let is_pipelined = call.unpipeline() && now - self.heard < REGION_METADATA_LIFE;
+        let (Call::Read { entities, .. }, true) = (call, is_pipelined) else {
+            return TurnState::NotRequested;
+        };
+        let mut hot = entities.iter().filter_map(|(entity, selection)| {
+            let Selection::Only(names) = selection else { return None };
+            let hot = &self.hot.get(entity)?.names;
+            Some(Field::new(&**entity, &**names.iter().filter(|it| hot.contains(*it)).min()?))
+        });
+        match (hot.next(), hot.next()) {
+            (Some(field), None) => TurnState::Reading(WaitQueueId::of(&field)),
+            _ => TurnState::NotRequested,
+        }
     }
 
     pub(super) fn expect(&mut self, id: CorrelationId, task: TaskId) {
@@ -122,6 +147,24 @@ impl TurnClient {
         contested.min().map(|(entity, name, read)| (Field::new(&**entity, &**name), read))
     }
 
+    /// The first hot field, by name, whose pending value the transaction assumes.
+    fn chained<'a>(&self, transaction: &'a Transaction) -> Option<&'a Field> {
+        let mut first = None::<&Field>;
+        for condition in &transaction.conditions {
+            condition.visit(&mut |field, test| {
+                if matches!(test, Test::Pending(_))
+                    && self
+                        .hot
+                        .get(&field.entity)
+                        .is_some_and(|it| it.names.contains(&field.attribute))
+                {
+                    first = first.into_iter().chain([field]).min();
+                }
+            });
+        }
+        first
+    }
+
     /// The hot attributes that a transaction writes by name, or by removing their entity.
     fn written<'a>(&'a self, writes: &'a [WriteIntent]) -> BTreeMap<&'a Key, BTreeSet<&'a Name>> {
         let mut written = BTreeMap::<_, BTreeSet<_>>::new();
@@ -145,17 +188,56 @@ impl Gateway {
         let Call::Transact { idempotency_key, transaction } = &task.call else {
             return self.await_pause(now, task);
         };
+        if let Some(wait_queue) = self.turns.chained(transaction).map(WaitQueueId::of) {
+            let timeout_ms = (task.deadline - now).min(LINK_QUEUE_LIMIT).as_millis() as u16;
+            let claim = TurnClaim { wait_queue, turn: TurnUse::None, timeout_ms };
+            task.turn_state = TurnState::Claiming(claim);
+            return false;
+        }
         let Some((field, read)) = self.turns.contested(now, transaction) else {
             return self.await_pause(now, task);
         };
         let (id, wait_queue) = (self.submitter.spare_id(), WaitQueueId::of(&field));
         let timeout = (task.deadline - now).min(QUEUE_LIMIT);
         let (correlation_id, idempotency_key) = (id, idempotency_key.clone());
-        let request = TurnRequest { correlation_id, wait_queue, read, idempotency_key, timeout };
+        let request = TurnRequest {
+            correlation_id,
+            wait_queue,
+            read,
+            idempotency_key,
+            timeout,
+            is_for_read: false,
+        };
         self.turns.requests.push(request);
         task.turn_state = TurnState::Free;
         self.pause(task, id, now + ENTRY_LIMIT, None);
         true
+    }
+
+    /// Returns the reply, unless it is to a pipelined read that must wait for its place in a chain.
+    pub(super) fn await_link(
+        &mut self,
+        now: Instant,
+        task: &mut Task,
+        reply: Reply,
+    ) -> Option<Reply> {
+        let (TurnState::Reading(wait_queue), &Reply::Read { position: read, .. }) =
+            (task.turn_state, &reply)
+        else {
+            return Some(reply);
+        };
+        if self.charge(task, &reply).is_err() {
+            return Some(reply);
+        }
+        // The rest of its caller's time is for the commit.
+        let timeout = ((task.deadline - now) * 3 / 4).min(LONGEST_READ_WAIT);
+        let (correlation_id, idempotency_key, is_for_read) =
+            (self.submitter.spare_id(), None, true);
+        let request =
+            TurnRequest { correlation_id, wait_queue, read, idempotency_key, timeout, is_for_read };
+        self.turns.requests.push(request);
+        self.pause(task, correlation_id, now + timeout + SWEEP, Some(Ok(reply)));
+        None
     }
 
     /// Returns the reply, unless it is a rejection that must wait for its caller's turn.
@@ -166,7 +248,7 @@ impl Gateway {
         };
         match reply {
             Reply::Transact(it @ Outcome::Rejected { .. }) if self.charge(task, &it).is_ok() => {
-                self.pause(task, id, now + claim.timeout(), Some(Ok(it)));
+                self.pause(task, id, now + claim.timeout(), Some(Ok(Reply::Transact(it))));
                 None
             }
             reply => Some(reply),
@@ -178,11 +260,26 @@ impl Gateway {
         self.resume(now, task_id, |gateway, task| {
             let awaits_entry =
                 matches!(&task.stage, TaskStage::Paused(pause) if pause.answer.is_none());
+            let held_read = match &mut task.stage {
+                TaskStage::Paused(pause) => match &mut pause.answer {
+                    Some(Ok(Reply::Read { position, entities })) => Some((*position, entities)),
+                    _ => None,
+                },
+                _ => None,
+            };
             match signal {
+                TurnSignal::Pending(pending) if let Some((position, entities)) = held_read => {
+                    // Another field may have the same queue, and the caller no right to read it.
+                    let is_read = |field: &Field| entities.iter().any(|it| it.0 == field.entity);
+                    if !pending.is_empty() && pending.iter().all(|(field, _)| is_read(field)) {
+                        let entities = std::mem::take(entities);
+                        return Ok(Some(Reply::PendingRead { position, entities, pending }));
+                    }
+                }
                 TurnSignal::Enter(turn_claim) if awaits_entry => {
                     task.turn_state = turn_claim.map_or(TurnState::Free, TurnState::Claiming);
                 }
-                TurnSignal::Full(hint) if awaits_entry => {
+                TurnSignal::Full(hint) if awaits_entry || held_read.is_some() => {
                     let refusal = contended(hint.saturating_sub(REFUSAL_DELAY));
                     gateway.pause(task, id, now + REFUSAL_DELAY, Some(Err(refusal)));
                     return Ok(None);
@@ -236,7 +333,7 @@ impl Gateway {
         task: &mut Task,
         id: CorrelationId,
         until: Instant,
-        answer: Option<Result<Outcome, Error>>,
+        answer: Option<Result<Reply, Error>>,
     ) {
         self.abandon(task);
         self.turns.expect(id, task.id);
@@ -260,8 +357,7 @@ impl Gateway {
 impl TurnWait {
     /// What to tell the caller, if it is to wait no longer.
     pub(super) fn cut_short(&self) -> TaskResult {
-        let answer = self.answer.clone().unwrap_or_else(|| Err(contended(RETRY_HINT)));
-        answer.map(|rejection| Some(Reply::Transact(rejection)))
+        self.answer.clone().unwrap_or_else(|| Err(contended(RETRY_HINT))).map(Some)
     }
 }
 

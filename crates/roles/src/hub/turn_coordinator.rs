@@ -5,11 +5,20 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meridian_model::{Instant, Peer};
-use meridian_protocol::{Effect, Message, SendTo};
+use meridian_protocol::{Effect, Message, SendTo, Submission};
 
 use super::Hub;
 
 impl Hub {
+    pub(super) fn extend_chains(&mut self, now: Instant, submissions: &mut [Submission]) {
+        let is_coordinator = self.is_turn_coordinator();
+        for submission in submissions.iter_mut().filter(|_| is_coordinator) {
+            if let Submission::Proposal(proposal) = submission {
+                self.turns.on_proposal(now, proposal);
+            }
+        }
+    }
+
     pub(super) fn send_turn_signals(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         let pauses = self.turns.take_pauses();
         if !pauses.is_empty() && self.is_turn_coordinator() {

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use meridian_model::api::{CallResponse, Code, Error, Reply};
+use meridian_model::api::{At, Call, CallResponse, Code, Error, Reply};
 use meridian_model::*;
 use meridian_protocol::records::ReplyTo;
-use meridian_protocol::turns::{TurnClaim, TurnRequest, TurnSignal};
+use meridian_protocol::turns::{TurnClaim, TurnRequest, TurnSignal, TurnUse};
 use meridian_protocol::{CertifierProgress, CorrelationId, DenialReason, Message, RelayHop};
 
 use crate::harness::*;
@@ -27,17 +27,32 @@ struct TurnHarness {
 }
 
 impl TurnHarness {
-    /// With a transaction in progress that has a second to live.
-    fn new(reads: &str, writes: &str) -> Self {
+    fn idle() -> Self {
         let gateway = TestGateway::new(cluster(1, 3, 1));
         let mut rig = Self { gateway, term: 1, requests: Vec::new(), logged: Vec::new() };
         rig.hear(Message::Progress(progress(1, 0)));
         rig.hear(Message::HotFields(vec![Field::new(HOT, "slot")]));
         rig.hear(rig.metadata());
+        rig.gateway.timeout = Duration::from_secs(1);
+        rig
+    }
+
+    /// With a pipelined read that has its snapshot.
+    fn reading(selection: Selection) -> Self {
+        let mut rig = Self::idle();
+        rig.gateway.call(Call::read(vec![(HOT.into(), selection)], At::Recent, true));
+        let asked = rig.gateway.tick().queries.remove(0);
+        rig.gateway.answer(&asked, 0, found(&asked, &Default::default(), 0));
+        rig.hear(rig.metadata());
+        rig
+    }
+
+    /// With a transaction in progress that has a second to live.
+    fn new(reads: &str, writes: &str) -> Self {
+        let mut rig = Self::idle();
         let attributes = Selection::only([reads]);
         let reads = vec![Read { entity: HOT.into(), attributes, position: Position::ZERO }];
         let writes = vec![edit(HOT, [(writes.into(), Edit::Remove)])];
-        rig.gateway.timeout = Duration::from_secs(1);
         rig.gateway.call(transact(Transaction { reads, writes, ..Default::default() }));
         rig.hear(rig.metadata());
         rig
@@ -47,7 +62,10 @@ impl TurnHarness {
     fn claiming(timeout_ms: u16) -> (Self, CorrelationId) {
         let mut rig = Self::new("slot", "slot");
         let TurnRequest { correlation_id: id, wait_queue, .. } = rig.requests[0];
-        rig.signal(id, TurnSignal::Enter(Some(TurnClaim { wait_queue, turn: None, timeout_ms })));
+        rig.signal(
+            id,
+            TurnSignal::Enter(Some(TurnClaim { wait_queue, turn: TurnUse::None, timeout_ms })),
+        );
         let id = rig.logged[0].correlation_id;
         (rig, id)
     }
@@ -128,14 +146,14 @@ fn an_unanswered_turn_request_only_delays_the_transaction() {
 fn a_refusal_has_a_hint_and_is_given_only_if_nothing_was_sent() {
     let (full, mut rig) =
         (TurnSignal::Full(Duration::from_millis(350)), TurnHarness::new("slot", "slot"));
-    rig.signal(rig.requests[0].correlation_id, full);
+    rig.signal(rig.requests[0].correlation_id, full.clone());
     rig.signal(rig.requests[0].correlation_id, TurnSignal::Enter(None));
     let Error { code, retry_after, .. } = rig.answer().unwrap_err();
     assert_eq!((code, retry_after), (Code::Overloaded, Some(Duration::from_millis(250))));
     assert_eq!((rig.gateway.ms(), rig.logged.len()), (100, 0));
 
     let (mut rig, id) = TurnHarness::claiming(500);
-    [rig.requests[0].correlation_id, id].into_iter().for_each(|id| rig.signal(id, full));
+    [rig.requests[0].correlation_id, id].into_iter().for_each(|id| rig.signal(id, full.clone()));
     assert_eq!(rig.answer().unwrap_err().code, Code::Unknown);
 }
 
@@ -171,5 +189,33 @@ fn only_a_replica_of_its_own_group_may_speak_for_the_leader() {
         let refusal = Message::Refused(vec![rig.logged[0].correlation_id], DenialReason::TooLarge);
         rig.hear_from(via, Message::Relay(RelayHop::From(HUB), codec::encode(&refusal)));
         assert_eq!(rig.gateway.result().is_some(), is_believed, "through {via}");
+    }
+}
+
+#[test]
+fn a_pipelined_read_is_shown_pending_values_only_of_an_entity_that_it_read() {
+    for (entity, shown) in [(HOT, 1), ("secret/1", 0)] {
+        let mut rig = TurnHarness::reading(Selection::only(["slot"]));
+        assert_eq!(rig.gateway.result(), None);
+        let pending = vec![(Field::new(entity, "slot"), Some(7.into()))];
+        rig.signal(rig.requests[0].correlation_id, TurnSignal::Pending(pending));
+        let CallResponse { reply, bookmark, .. } = rig.gateway.result().unwrap().unwrap();
+        let (position, _, pending) = reply.into_read().unwrap();
+        assert_eq!((pending.len(), bookmark.position), (shown, position));
+    }
+}
+
+#[test]
+fn a_pipelined_read_that_the_leader_never_answers_leaves_its_caller_time_to_commit() {
+    let mut rig = TurnHarness::reading(Selection::only(["slot"]));
+    assert!(matches!(rig.answer().unwrap().reply, Reply::Read { .. }));
+    assert!((700..800).contains(&rig.gateway.ms()));
+}
+
+#[test]
+fn a_pipelined_read_that_names_no_hot_attribute_does_not_wait() {
+    for selection in [Selection::All, Selection::only(["colour"])] {
+        let mut rig = TurnHarness::reading(selection);
+        assert!(rig.requests.is_empty() && rig.gateway.result().is_some_and(|it| it.is_ok()));
     }
 }

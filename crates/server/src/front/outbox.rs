@@ -167,9 +167,9 @@ pub(crate) fn weight(reply: &Reply) -> usize {
     let entity =
         |(key, state): &(Key, EntityState)| size_of_val(state) + key.len() + state.weight();
     match reply {
-        Reply::Read { entities, .. } | Reply::Scan { entities, .. } => {
-            entities.iter().map(entity).sum()
-        }
+        Reply::Read { entities, .. }
+        | Reply::PendingRead { entities, .. }
+        | Reply::Scan { entities, .. } => entities.iter().map(entity).sum(),
         Reply::Search { entities, .. } => {
             entities.iter().map(|key| size_of_val(key) + key.len()).sum()
         }

@@ -52,7 +52,7 @@ impl CallKind {
         match call {
             Call::Write { .. } | Call::Writes { .. } => Self::Write,
             Call::Transact { .. } => Self::Transact,
-            Call::Read { .. } | Call::Stamp => Self::Read,
+            Call::Read { .. } | Call::PipelinedRead { .. } | Call::Stamp => Self::Read,
             Call::Search { .. } => Self::Search,
             Call::History { .. } => Self::History,
             Call::Scan { .. } | Call::Events { .. } => Self::Watch,

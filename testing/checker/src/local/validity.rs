@@ -41,7 +41,9 @@ fn names(call: &Call) -> usize {
         Selection::Only(names) => names.len(),
     };
     match call {
-        Call::Read { entities, .. } => entities.iter().map(|(_, it)| selected(it)).sum(),
+        Call::Read { entities, .. } | Call::PipelinedRead { entities, .. } => {
+            entities.iter().map(|(_, it)| selected(it)).sum()
+        }
         Call::Transact { transaction: Transaction { reads, conditions, writes, .. }, .. } => {
             let edits = writes.iter().flat_map(|intent| &intent.edits);
             let copies = edits.clone().filter(|(_, edit)| matches!(edit, Edit::Copy(_))).count();
@@ -76,7 +78,7 @@ impl Validity<'_> {
             Call::Transact { idempotency_key, transaction } => {
                 id(idempotency_key.as_ref()) && self.can_run(transaction)
             }
-            Call::Read { entities, at } => {
+            Call::Read { entities, at } | Call::PipelinedRead { entities, at } => {
                 (1..=limits::ENTITIES).contains(&entities.len())
                     && entities.iter().all(|(entity, names)| key(entity) && selected(names))
                     && entities.len().saturating_mul(self.setup.entity_bytes) < limits::ANSWER_BYTES
@@ -157,8 +159,10 @@ fn has_no_empty_group(condition: &Condition) -> bool {
 
 fn can_be_tested(test: &Test) -> bool {
     match test {
-        Test::Absent | Test::Present => true,
-        Test::Equals(other) | Test::NotEquals(other) => value(other.as_ref()),
+        Test::Absent | Test::Present | Test::Pending(None) => true,
+        Test::Equals(other) | Test::NotEquals(other) | Test::Pending(Some(other)) => {
+            value(other.as_ref())
+        }
         Test::LessThan(bound)
         | Test::AtMost(bound)
         | Test::GreaterThan(bound)

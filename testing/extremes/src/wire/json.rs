@@ -35,7 +35,7 @@ pub(super) fn encode(request: &CallRequest) -> (String, Bytes) {
             ("transact", body)
         }
         // JSON has one selection for all the entities.
-        Call::Read { entities, at } => {
+        Call::Read { entities, at } | Call::PipelinedRead { entities, at } => {
             let keys: Vec<_> = entities.iter().map(|(key, _)| key).collect();
             ("read", snapshot(*at, json!({"entities": keys, "attributes": names(&entities[0].1)})))
         }
@@ -56,6 +56,9 @@ pub(super) fn encode(request: &CallRequest) -> (String, Bytes) {
             return (watch(filter) + &after, Bytes::new());
         }
     };
+    if matches!(request.call, Call::PipelinedRead { .. }) {
+        body["pipelined"] = true.into();
+    }
     body["bookmark"] = json!(request.bookmark.as_ref().map(ToString::to_string));
     body["timeout_ms"] = json!(request.timeout.as_millis());
     (format!("/v1/{call}"), serde_json::to_vec(&body).expect("it is JSON").into())
@@ -120,6 +123,7 @@ fn condition(tested: &Condition) -> Json {
         Test::AtMost(it) => ("at_most", value(it)),
         Test::GreaterThan(it) => ("greater_than", value(it)),
         Test::AtLeast(it) => ("at_least", value(it)),
+        Test::Pending(it) => ("pending", it.as_ref().map(value).unwrap_or_default()),
     };
     let mut json = field(tested);
     json[word] = operand;

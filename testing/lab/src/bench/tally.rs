@@ -66,6 +66,8 @@ pub(crate) struct WorkCounts {
     pub commits_within_1s: u64,
     /// Commits on the ten busiest containers.
     pub busiest_commits: u64,
+    /// And on the busiest of all.
+    pub hottest_commits: u64,
 }
 
 impl std::ops::AddAssign for WorkCounts {
@@ -79,6 +81,7 @@ impl std::ops::AddAssign for WorkCounts {
         self.commits += other.commits;
         self.commits_within_1s += other.commits_within_1s;
         self.busiest_commits += other.busiest_commits;
+        self.hottest_commits += other.hottest_commits;
     }
 }
 

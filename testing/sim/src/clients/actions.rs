@@ -27,6 +27,8 @@ pub(crate) enum Action {
     Reassign,
     /// The same, as a condition and a write `from` the old slot.
     ReassignIfFree,
+    /// The same, with a pipelined read.
+    ReassignInChain,
     /// Reads anything, and commits anything with that read, at once or seconds later.
     ReadThenCommit,
     SlowReader,
@@ -73,7 +75,8 @@ impl SimClient {
             }
             Action::Burst => self.burst(),
             Action::Run => self.write_run().await,
-            Action::Reassign => drop(self.reassign().await),
+            Action::Reassign => drop(self.reassign(false).await),
+            Action::ReassignInChain => drop(self.reassign(true).await),
             Action::ReassignIfFree => self.reassign_if_free().await,
             Action::ReadThenCommit => drop(self.read_then_commit(Duration::from_millis(50)).await),
             Action::SlowReader => drop(self.read_then_commit(Duration::from_secs(8)).await),
@@ -183,17 +186,23 @@ impl SimClient {
     }
 
     /// Retries once on a rejection, from the position and the fresh values that it brought.
-    async fn reassign(&mut self) -> Option<()> {
+    async fn reassign(&mut self, is_pipelined: bool) -> Option<()> {
         let (container, slot) = (data::container(&mut self.rng), data::slot(&mut self.rng));
         let wanted = [(container.clone(), "slot"), (slot.clone(), "holder")];
-        let entities = wanted.map(|(key, name)| (key, Selection::only([name]))).to_vec();
-        let read = Call::Read { entities: entities.clone(), at: At::Recent };
-        let (_, Reply::Read { position, entities: seen }) = self.ask(read, None).await? else {
-            return None;
+        let entities = wanted.clone().map(|(key, name)| (key, Selection::only([name]))).to_vec();
+        let read = Call::read(entities.clone(), At::Recent, is_pipelined);
+        let (position, seen, pending) = self.ask(read, None).await?.1.into_read()?;
+        let assumed = |key: &Key, name: &str| {
+            pending.iter().find(|(it, _)| it.entity == *key && it.attribute == name)
         };
-        let old = seen[0].1.value("slot").and_then(Value::as_str).filter(|old| !old.is_empty());
+        let old = assumed(&container, "slot").map_or(seen[0].1.value("slot"), |it| it.1.as_ref());
+        let old = old.and_then(Value::as_str).filter(|old| !old.is_empty());
         let moved = move_to(&container, &slot, old.map(|old| WriteTarget::Key(old.into())));
-        let first = Transaction { reads: reads_at(&entities, position), ..moved.clone() };
+        let mut first = Transaction { reads: reads_at(&entities, position), ..moved.clone() };
+        for (field, value) in wanted.iter().filter_map(|(key, name)| assumed(key, name)).cloned() {
+            first.reads.retain(|read| read.entity != field.entity);
+            first.conditions.push(Condition::Test(field, Test::Pending(value)));
+        }
         if let Outcome::Rejected { position, .. } = self.transact(first).await? {
             self.transact(Transaction { reads: reads_at(&entities, position), ..moved }).await;
         }

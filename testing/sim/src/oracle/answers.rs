@@ -99,7 +99,19 @@ impl Oracle {
             (Call::Transact { .. }, Reply::Transact(outcome)) => {
                 self.check_global_ack(open, outcome);
             }
-            (Call::Read { entities: wanted, at }, Reply::Read { position, entities }) => {
+            (
+                Call::Read { entities: wanted, at } | Call::PipelinedRead { entities: wanted, at },
+                Reply::Read { position, entities },
+            )
+            | (
+                Call::PipelinedRead { entities: wanted, at },
+                Reply::PendingRead { position, entities, .. },
+            ) => {
+                if let Reply::PendingRead { pending, .. } = reply {
+                    let is_wanted = |key| wanted.iter().any(|(entity, _)| entity == key);
+                    let is_own = pending.iter().all(|(field, _)| is_wanted(&field.entity));
+                    assert!(is_own, "{pending:?} were shown to a reader of {wanted:?}");
+                }
                 self.check_snapshot(open, *at, *position);
                 self.check_read(wanted, *position, entities);
             }
@@ -225,6 +237,7 @@ impl Oracle {
             (Call::Events { after, .. }, _) => *after,
             (
                 Call::Read { at, .. }
+                | Call::PipelinedRead { at, .. }
                 | Call::Search { at, .. }
                 | Call::History { at, .. }
                 | Call::Scan { at, .. },
@@ -350,6 +363,7 @@ pub(crate) fn position_in(reply: &Reply) -> Position {
         Reply::Write { position } => position.unwrap_or_default(),
         Reply::Transact(outcome) => outcome.position(),
         Reply::Read { position, .. }
+        | Reply::PendingRead { position, .. }
         | Reply::Search { position, .. }
         | Reply::History { position, .. }
         | Reply::Scan { position, .. }

@@ -126,6 +126,7 @@ impl PriorState<'_> {
             Test::Present => return Ok(found.is_some()),
             Test::Equals(value) => return Ok(found.is_some_and(|found| same(&found, value))),
             Test::NotEquals(value) => return Ok(!self.test(field, &Test::Equals(value.clone()))?),
+            Test::Pending(assumed) => return Ok(format!("{found:?}") == format!("{assumed:?}")),
             Test::LessThan(bound) => (bound, &[Less]),
             Test::AtMost(bound) => (bound, &[Less, Equal]),
             Test::GreaterThan(bound) => (bound, &[Greater]),

@@ -214,6 +214,44 @@ fn a_stale_read_or_a_false_condition_commits() {
 }
 
 #[test]
+fn a_link_commits_on_a_predecessor_that_failed() {
+    // Container 1 is to move to `slot`, and then on from there. Slot 3 is taken, and 4 is free.
+    let chain = |slot: u8| {
+        let mut world = busy();
+        world.transact(1, slot, None);
+        let mut link = world.reassign(1, 5, None);
+        let Call::Transact { transaction, .. } = &mut link else { unreachable!() };
+        let assumed = Test::Pending(Some(format!("slot/{slot}").into()));
+        transaction
+            .conditions
+            .insert(0, Condition::Test(Field::new("container/1", "slot"), assumed));
+        world.system.forced = Some(commit);
+        world.send(0, link);
+        world
+    };
+    chain(4).shows(&[]);
+    chain(3).shows(&[FalseCommit]);
+}
+
+#[test]
+fn a_pending_value_is_shown_as_part_of_the_snapshot() {
+    let pending = Some(Value::from("slot/4"));
+    let read = |world: &mut CheckerWorld| {
+        let op = world.read(0, "container/0", At::Recent);
+        let Call::Read { entities, at } = op.call.clone() else { unreachable!() };
+        op.call = Call::PipelinedRead { entities, at };
+        let Reply::Read { position, entities } = op.reply().clone() else { unreachable!() };
+        let pending = vec![(Field::new("container/0", "slot"), pending.clone())];
+        *op.reply() = Reply::PendingRead { position, entities, pending };
+    };
+    planted(WrongRead, read, |world| {
+        let cells =
+            part!(world.last(), Reply::PendingRead { entities, .. } => &mut entities[0].1.cells);
+        cells.iter_mut().find(|it| it.attribute == "slot").unwrap().value.clone_from(&pending);
+    });
+}
+
+#[test]
 fn a_pointer_or_a_search_goes_past_the_callers_key_scope() {
     let key_scope = |world: &mut CheckerWorld| match &mut world.last().call {
         Call::Transact { transaction, .. } => transaction.key_scope = KeyScope::Prefixes([].into()),

@@ -180,9 +180,10 @@ impl RunningOperation {
         EntityKind::Container.numbered(self.context.plan.container(self.arrival.due, nth))
     }
 
-    pub(super) fn is_busiest(&self, container: FreightEntity) -> bool {
+    pub(super) fn rank_among_busiest(&self, container: FreightEntity) -> Option<usize> {
         let mut busiest = (1..=BUSIEST).map(|rank| self.context.hot_containers.ranked(rank));
-        busiest.any(|nth| self.context.plan.container(self.arrival.due, nth) == container.number)
+        busiest
+            .position(|nth| self.context.plan.container(self.arrival.due, nth) == container.number)
     }
 
     pub(super) fn any(&mut self, kind: EntityKind) -> FreightEntity {

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use meridian_client::{Update, update, update_from, when};
+use meridian_client::{PIPELINED_RUNS, Update, update, update_from, when};
 use meridian_freight::EntityKind;
 use meridian_model::api::{At, Call, Reply};
 use meridian_model::durations::{self, Scaled};
 use meridian_model::{
-    Conflict, Key, Outcome, Position, Read, Selection, Transaction, Value, WriteIntent,
+    Condition, Conflict, Field, Key, Outcome, Position, Read, Selection, Test, Transaction, Value,
+    WriteIntent,
 };
 use rand::RngExt;
 
@@ -18,7 +19,8 @@ const TRUCKS: u32 = 100_000;
 
 struct Move {
     container: Key,
-    is_busiest: bool,
+    /// From 0, if it is among the busiest.
+    rank: Option<usize>,
     slot: Key,
     /// Their `status` is read, and their `truck` set.
     shipments: Vec<Key>,
@@ -30,6 +32,8 @@ struct MoveInputs {
     position: Position,
     old_slot: Option<Value>,
     holder: Option<Value>,
+    /// Those that had yet to commit.
+    pending: Vec<(Field, Option<Value>)>,
 }
 
 impl Move {
@@ -50,12 +54,16 @@ impl Move {
         freed.chain(moves).chain(self.shipments.iter().map(load)).map(Into::into).collect()
     }
 
+    /// If the slot was taken, it only confirms that.
     fn as_seen_in(&self, view: &MoveInputs) -> Transaction {
         let read = |(entity, attributes)| Read { entity, attributes, position: view.position };
+        let is_stored = |(key, _): &(Key, _)| view.pending.iter().all(|it| it.0.entity != *key);
+        let assume = |(field, value)| Condition::Test(field, Test::Pending(value));
+        let old_slot = view.old_slot.as_ref().and_then(Value::as_str).map(update);
         Transaction {
-            reads: self.selections().map(read).collect(),
-            conditions: Vec::new(),
-            writes: self.writes(view.old_slot.as_ref().and_then(Value::as_str).map(update)),
+            reads: self.selections().filter(is_stored).map(read).collect(),
+            conditions: view.pending.iter().cloned().map(assume).collect(),
+            writes: if view.holder.is_none() { self.writes(old_slot) } else { Vec::new() },
             ..Default::default()
         }
     }
@@ -97,7 +105,8 @@ impl RunningOperation {
         } else {
             self.by_reading(&wanted).await?;
         }
-        self.work.busiest_commits = if wanted.is_busiest { self.work.commits } else { 0 };
+        self.work.busiest_commits = if wanted.rank.is_some() { self.work.commits } else { 0 };
+        self.work.hottest_commits = if wanted.rank == Some(0) { self.work.commits } else { 0 };
         Ok(())
     }
 
@@ -120,7 +129,7 @@ impl RunningOperation {
         let keys = shipments.into_iter().map(|n| EntityKind::Shipment.numbered(n).key());
         Move {
             container: container.key(),
-            is_busiest: self.is_busiest(container),
+            rank: self.rank_among_busiest(container),
             slot: self.any(EntityKind::Slot).key(),
             shipments: keys.collect(),
             truck: format!("truck/{}", self.rng.random_range(0..TRUCKS)).into(),
@@ -139,27 +148,32 @@ impl RunningOperation {
 
     async fn by_reading(&mut self, wanted: &Move) -> Result<(), OperationFailure> {
         let think = durations::seconds(self.context.plan.workload.transactions.think_ms / 1e3);
-        let mut view = self.look(wanted).await?;
-        while view.holder.is_none() {
+        let vanishing = self.context.plan.workload.transactions.vanishing_share;
+        let mut view = self.look(wanted, false).await?;
+        while view.holder.is_none() || !view.pending.is_empty() {
+            if !view.pending.is_empty() && self.rng.random_bool(vanishing) {
+                return self.find_taken(true);
+            }
             if !think.is_zero() {
                 let thought = tokio::time::Instant::now() + think;
                 tokio::time::sleep_until(thought.min(self.deadline.into())).await;
             }
             match self.attempt(wanted.as_seen_in(&view)).await? {
+                Outcome::Committed { .. } if view.holder.is_some() => break,
                 Outcome::Committed { .. } => return Ok(()),
                 Outcome::Rejected { .. } if self.back_off().await || self.must_read_again => {
-                    view = self.look(wanted).await?
+                    view = self.look(wanted, true).await?
                 }
                 Outcome::Rejected {
                     position,
                     conflicts,
                     truncated: false,
                     values_omitted: false,
-                } => view.move_to(position, conflicts),
-                Outcome::Rejected { .. } | Outcome::Expired { .. } => {
-                    view = self.look(wanted).await?
+                } if view.pending.is_empty() => view.move_to(position, conflicts),
+                Outcome::Declined { .. } if view.pending.is_empty() => return Err(WRONG_REPLY),
+                other => {
+                    view = self.look(wanted, matches!(other, Outcome::Rejected { .. })).await?
                 }
-                Outcome::Declined { .. } => return Err(WRONG_REPLY),
             }
         }
         self.find_taken(self.work.attempts == 0)
@@ -182,22 +196,39 @@ impl RunningOperation {
         Ok(())
     }
 
-    async fn look(&mut self, wanted: &Move) -> Result<MoveInputs, OperationFailure> {
-        let call = Call::Read { entities: wanted.selections().collect(), at: At::Recent };
-        let Reply::Read { position, entities } = self.call(call).await? else {
-            return Err(WRONG_REPLY);
-        };
+    /// It is pipelined just when that of the client's transaction closure would be.
+    async fn look(
+        &mut self,
+        wanted: &Move,
+        was_rejected: bool,
+    ) -> Result<MoveInputs, OperationFailure> {
+        let is_pipelined = self.context.plan.workload.transactions.pipelined
+            && !was_rejected
+            && self.work.attempts < PIPELINED_RUNS.into();
+        let call = Call::read(wanted.selections().collect(), At::Recent, is_pipelined);
+        let (position, entities, mut pending) =
+            self.call(call).await?.into_read().ok_or(WRONG_REPLY)?;
+        pending.retain(|(it, _)| {
+            wanted
+                .selections()
+                .any(|(key, names)| key == it.entity && names.contains(&it.attribute))
+        });
         let [(_, container), (_, slot), ..] = &entities[..] else { return Err(WRONG_REPLY) };
-        let (old_slot, holder) = (container.value("slot").cloned(), slot.value("holder").cloned());
-        Ok(MoveInputs { position, old_slot, holder })
+        let [old_slot, holder] = [(container, "slot"), (slot, "holder")].map(|(state, name)| {
+            let pending = pending.iter().find(|(field, _)| field.attribute == name);
+            pending.map_or(state.value(name), |(_, value)| value.as_ref()).cloned()
+        });
+        Ok(MoveInputs { position, old_slot, holder, pending })
     }
 
     async fn attempt(&mut self, transaction: Transaction) -> Result<Outcome, OperationFailure> {
+        // One that confirms that the slot is taken is no attempt to move, any more than a read is.
+        let moves = !transaction.writes.is_empty();
         let reply = self.call(Call::Transact { idempotency_key: None, transaction }).await;
-        self.work.attempts += u64::from(reply.is_ok() || self.outcome_is_unknown());
+        self.work.attempts += u64::from(moves && (reply.is_ok() || self.outcome_is_unknown()));
         let Reply::Transact(outcome) = reply? else { return Err(WRONG_REPLY) };
         self.work.rejections += u64::from(matches!(outcome, Outcome::Rejected { .. }));
-        if let Outcome::Committed { position } = outcome {
+        if moves && let Outcome::Committed { position } = outcome {
             self.context.stats.acked(position);
             self.work.commits = 1;
             self.work.commits_within_1s = u64::from(self.due.elapsed() <= Duration::from_secs(1));

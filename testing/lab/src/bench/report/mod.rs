@@ -116,6 +116,8 @@ pub struct HotFigures {
     pub commit_share: ByRegion,
     /// On the ten busiest containers.
     pub busiest_commit_share: ByRegion,
+    /// On the busiest of all.
+    pub hottest_commits_per_s: f64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -263,6 +265,7 @@ impl ReportBuilder<'_> {
                 commits_per_s: self.per_s(hot.commits),
                 commit_share: hot_share(|work| work.commits),
                 busiest_commit_share: hot_share(|work| work.busiest_commits),
+                hottest_commits_per_s: self.per_s(hot.hottest_commits),
             },
         }
     }

@@ -58,7 +58,12 @@ impl BenchReport {
         let HotFigures { commits_per_s, commit_share, busiest_commit_share, .. } =
             &transactions.hot;
         writeln!(f, "hot commits   {commits_per_s:.0}/s: {}", percent(commit_share))?;
-        writeln!(f, "ten busiest   {}", percent(busiest_commit_share))?;
+        let hottest = transactions.hot.hottest_commits_per_s;
+        writeln!(
+            f,
+            "ten busiest   {}; {hottest:.0}/s on the first",
+            percent(busiest_commit_share)
+        )?;
         writeln!(f, "reads         {:.0}/s answered", self.reads.answered_per_s)?;
         let kinds = self.unanswered.iter().map(|(kind, count)| format!("{count} {kind}"));
         let causes = self.failures.iter().map(|(cause, count)| format!("{count} {cause}"));

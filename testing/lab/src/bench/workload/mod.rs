@@ -89,6 +89,12 @@ pub struct TransactionsSpec {
     pub deadline_ms: f64,
     #[serde(default)]
     pub conditional_share: f64,
+    /// Transactions accept pending values.
+    #[serde(default)]
+    pub pipelined: bool,
+    /// The share of those given one that never send their transaction. They do not count as offered.
+    #[serde(default)]
+    pub vanishing_share: f64,
 }
 
 fn default_deadline_ms() -> f64 {
@@ -183,6 +189,7 @@ impl Workload {
             ("transactions.backoff_ms", transactions.backoff_ms, MOST_SECONDS * 1e3),
             ("transactions.deadline_ms", transactions.deadline_ms, MOST_SECONDS * 1e3),
             ("transactions.conditional_share", transactions.conditional_share, 1.0),
+            ("transactions.vanishing_share", transactions.vanishing_share, 1.0),
             ("reads.gets_per_s", reads.gets_per_s, 1e12),
             ("reads.searches_per_s", reads.searches_per_s, 1e12),
             ("reads.histories_per_s", reads.histories_per_s, 1e12),
