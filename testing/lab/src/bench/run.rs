@@ -79,7 +79,7 @@ pub async fn run(plan: RunPlan, options: BenchOptions) -> Result<BenchReport> {
     let team = Team::form(rendezvous, region.as_deref(), &plan, &cluster, sample).await?;
     let most_workers = if local.is_some() { cores().div_ceil(2) } else { cores() };
     let assignment = ClientAssignment::new(&plan, &team, most_workers);
-    check_open_files(assignment.own.len() as u64 + plan.subscribers)?;
+    check_open_files(assignment.own.len() as u64 + plan.subscribers + plan.watchers)?;
 
     let spool = Spool::create(&dir.path().join(RECORD), sample);
     let spool = spool.context("cannot create the record")?;

@@ -9,6 +9,7 @@ use meridian_admin::ClusterStatus;
 use meridian_checker::{EntitySample, Spool};
 use meridian_freight::Freight;
 use meridian_model::api::{Call, Code, Reply};
+use meridian_model::query::KeyFilter;
 use meridian_model::{Cluster, Position, codec};
 use meridian_server::Usage;
 use serde::{Deserialize, Serialize};
@@ -18,7 +19,7 @@ use super::load::{ClientAssignment, LoadGenerator, SharedStats};
 use super::progress::RunStage;
 use super::report::Measured;
 use super::sampler::{self, PartialSample, Sampler};
-use super::subscribers::Subscribers;
+use super::subscribers::{Subscribers, slices, watched_shipments};
 use super::tally::LoadTally;
 use super::team::Team;
 use super::workload::RunPlan;
@@ -69,7 +70,8 @@ impl BenchRun<'_> {
         let confined = self.local.map(|local| local.confined_to(&kinds)).transpose()?;
         let factory = || self.callers(confined.as_ref().unwrap_or(self.cluster));
         let generator = LoadGenerator::connect(plan, assignment, stats, factory).await?;
-        let mut subscribers = Some(self.subscribe(plan.subscribers, imported).await?);
+        let filters = slices(plan.subscribers).chain(watched_shipments(plan));
+        let mut subscribers = Some(self.subscribe(filters.collect(), imported).await?);
 
         let began = team.start(at).await?;
         let began_unix_s = unix_seconds(began);
@@ -130,9 +132,9 @@ impl BenchRun<'_> {
         Ok((position, began.elapsed().as_secs_f64()))
     }
 
-    async fn subscribe(&self, count: u64, after: Position) -> Result<Subscribers> {
+    async fn subscribe(&self, filters: Vec<KeyFilter>, after: Position) -> Result<Subscribers> {
         let factory = || self.callers(self.cluster);
-        Subscribers::start(count, after, self.plan, self.team, &self.stats, factory).await
+        Subscribers::start(filters, after, self.plan, self.team, &self.stats, factory).await
     }
 
     /// Lets the cluster catch up, and the unknown outcomes be settled. Here and in
@@ -196,7 +198,7 @@ impl BenchRun<'_> {
         if plan.subscribers == 0 {
             // The checker still wants the log: nothing else shows where a regional ack went.
             let count = plan.regions().len() * team.mesh.machines();
-            self.subscribe(count as u64, imported).await?.finish(end).await?;
+            self.subscribe(slices(count as u64).collect(), imported).await?.finish(end).await?;
         }
         Ok(())
     }

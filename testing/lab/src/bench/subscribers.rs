@@ -1,10 +1,12 @@
-//! Subscribers that together follow every entity, and so put the whole log into the record.
+//! Subscribers that together follow every entity, and so put the whole log into the record; and
+//! watchers, which each follow one.
 
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use meridian_api::watch::{PROGRESS, Start, WatchCursor};
+use meridian_freight::EntityKind;
 use meridian_model::api::{Code, Error, Reply};
 use meridian_model::query::KeyFilter;
 use meridian_model::{Bucket, Buckets, Position};
@@ -18,6 +20,26 @@ use super::workload::RunPlan;
 
 /// After a call that was refused to the end.
 const RETRY_WAIT: Duration = Duration::from_millis(250);
+/// Each holds a buffer of the record, so any more subscribers than this share them.
+const MOST_RECORDERS: usize = 128;
+
+/// Each takes its own share of the buckets.
+pub(crate) fn slices(count: u64) -> impl Iterator<Item = KeyFilter> {
+    let parts = count.min(Bucket::COUNT.into());
+    let buckets = (0..count).map(move |nth| Buckets::part((nth % parts) as u16, parts as u16));
+    buckets.map(|buckets| KeyFilter { buckets, ..KeyFilter::default() })
+}
+
+/// One shipment for each watcher. They are evenly spaced, so few of them are busy.
+pub(crate) fn watched_shipments(plan: &RunPlan) -> impl Iterator<Item = KeyFilter> {
+    let shipments = plan.freight.count(EntityKind::Shipment);
+    (0..plan.watchers).map(move |nth| {
+        let number =
+            u128::from(2 * nth + 1) * u128::from(shipments) / u128::from(2 * plan.watchers);
+        let entity = Some(EntityKind::Shipment.numbered(number as u64).key());
+        KeyFilter { entity, ..KeyFilter::default() }
+    })
+}
 
 pub(crate) struct Subscribers {
     /// The position to stop at, and when it became known.
@@ -26,10 +48,9 @@ pub(crate) struct Subscribers {
 }
 
 impl Subscribers {
-    /// Each takes its own share of the buckets, and they take the regions in turn. Only this
-    /// machine's are started.
+    /// One for each filter. They take the regions in turn, and only this machine's are started.
     pub(crate) async fn start(
-        count: u64,
+        filters: Vec<KeyFilter>,
         after: Position,
         plan: &RunPlan,
         team: &Team,
@@ -37,16 +58,16 @@ impl Subscribers {
         new_factory: impl Fn() -> CallerFactory,
     ) -> Result<Self> {
         let (end, mut tasks) = (Arc::new(OnceLock::new()), JoinSet::new());
-        let parts = count.min(Bucket::COUNT.into());
         let regions = plan.regions().len();
-        for nth in
-            (0..count).filter(|nth| team.has(*nth as usize % regions, *nth as usize / regions))
+        let factories = Vec::from_iter(filters.iter().take(MOST_RECORDERS).map(|_| new_factory()));
+        let all = filters.into_iter().zip(factories.iter().cycle()).enumerate();
+        for (nth, (filter, factory)) in
+            all.filter(|(nth, _)| team.has(nth % regions, nth / regions))
         {
-            let (number, region) = (plan.clients() + nth, nth as usize % regions);
-            let buckets = Buckets::part((nth % parts) as u16, parts as u16);
+            let number = plan.clients() as usize + nth;
             let subscriber = Subscriber {
-                caller: new_factory().connect("subscriber", number as u32, region).await?,
-                filter: KeyFilter { buckets, ..KeyFilter::default() },
+                caller: factory.connect("subscriber", number as u32, nth % regions).await?,
+                filter,
                 stats: Arc::clone(stats),
                 end: Arc::clone(&end),
             };

@@ -108,6 +108,9 @@ pub struct ReadsSpec {
     pub searches_per_s: f64,
     pub histories_per_s: f64,
     pub subscribers: u64,
+    /// Watches that each follow one shipment.
+    #[serde(default)]
+    pub watchers: u64,
 }
 
 /// Multiplies rates for a while. Bursts that overlap multiply each other.

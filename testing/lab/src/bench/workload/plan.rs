@@ -35,6 +35,7 @@ pub struct RunPlan {
     /// For each region, the clients that transact.
     pub dispatchers: Vec<u64>,
     pub subscribers: u64,
+    pub watchers: u64,
     rates: [f64; Operation::ALL.len()],
 }
 
@@ -81,6 +82,7 @@ impl RunPlan {
                 0 => 0,
                 some => some.max(shares.len() as u64),
             },
+            watchers: count(reads.watchers, load),
             shares,
             rates,
             workload,
@@ -111,7 +113,7 @@ impl RunPlan {
     }
 
     pub fn clients(&self) -> u64 {
-        self.depots.iter().chain(&self.dispatchers).sum::<u64>() + self.subscribers
+        self.depots.iter().chain(&self.dispatchers).sum::<u64>() + self.subscribers + self.watchers
     }
 
     pub fn deadline(&self) -> Duration {
