@@ -77,8 +77,8 @@ pub enum Call {
         limit: u32,
         at: At,
     },
-    /// One step of a watch. It waits, up to its timeout, for the log to pass `after`; if that
-    /// does not happen it answers with no entries. `None` starts from the present.
+    /// One step of a watch. It may wait, up to its timeout, for a matching entry after `after`;
+    /// without one it says only how far it has looked. `None` starts from the present.
     Events {
         filter: KeyFilter,
         after: Option<Position>,

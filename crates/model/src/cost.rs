@@ -121,6 +121,7 @@ impl Query {
             | Self::History { .. }
             | Self::Events { .. }
             | Self::Digest { .. }
+            | Self::ChangedKeys { .. }
             | Self::PositionAt(_) => 0,
         }
     }

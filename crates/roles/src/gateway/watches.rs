@@ -9,12 +9,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use meridian_model::api::Call;
+use meridian_model::api::{Call, Error};
 use meridian_model::query::KeyFilter;
 use meridian_model::{Cluster, Instant, Position, Shard, StoreKind};
 
-use super::Gateway;
 use super::reading::{self, ReadPlan};
+use super::{Gateway, unavailable};
 
 /// Far shorter than a stream remembers a subscriber, so that a lost message does no harm.
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
@@ -58,6 +58,14 @@ impl WatchPositions {
 }
 
 impl Gateway {
+    /// Out of touch, a gateway cannot tell an idle log from one that has gone on without it.
+    pub(super) fn require_in_touch(&self, now: Instant) -> Result<(), Error> {
+        if self.is_isolated(now) {
+            return Err(unavailable("this gateway is cut off from its region"));
+        }
+        self.view.require_open()
+    }
+
     /// Call it every heartbeat.
     pub(super) fn announce_watches(&mut self, now: Instant) {
         if now < self.watches.announce_at {
@@ -70,6 +78,9 @@ impl Gateway {
             {
                 self.watches.record(&self.cluster, filter, *after);
             }
+        }
+        for (shard, through) in self.tail.awaited() {
+            self.watches.hold((StoreKind::Stream, shard), through);
         }
         for (shard, after) in std::mem::take(&mut self.watches.oldest) {
             self.queries.announce_watch(shard, after);

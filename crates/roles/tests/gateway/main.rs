@@ -19,3 +19,4 @@ mod stamps;
 mod starting;
 mod turns;
 mod watchdog;
+mod watches;

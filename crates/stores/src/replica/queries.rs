@@ -71,7 +71,9 @@ fn job_class_of(QueuedQuery { query, budget, .. }: &QueuedQuery) -> JobClass {
     match query {
         Query::Digest { .. } => JobClass::Digest,
         _ if *budget > QueryBudget::Light => JobClass::Costly(*budget),
-        Query::Get(_) | Query::Conflicts(_) | Query::Events { .. } => JobClass::Urgent,
+        Query::Get(_) | Query::Conflicts(_) | Query::Events { .. } | Query::ChangedKeys { .. } => {
+            JobClass::Urgent
+        }
         Query::Scan { .. }
         | Query::Search { .. }
         | Query::History { .. }

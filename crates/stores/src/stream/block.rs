@@ -82,17 +82,17 @@ impl EventBlock {
         self.positions.last().copied()
     }
 
-    /// The writes to `buckets` in `(after, through]`.
+    /// The writes to the buckets that are `wanted`, in `(after, through]`.
     pub(super) fn select(
         &self,
-        buckets: Buckets,
+        wanted: impl Fn(Bucket) -> bool,
         after: Position,
         through: Position,
     ) -> impl Iterator<Item = EventRecord<'_>> {
         let edge = |edge| self.positions.partition_point(|position| *position <= edge);
         let (start, end) = (edge(after), edge(through.max(after)));
         let chosen = (start..).zip(&self.buckets[start..end]);
-        chosen.filter(move |(_, bucket)| buckets.contains(**bucket)).map(|(nth, bucket)| {
+        chosen.filter(move |(_, bucket)| wanted(**bucket)).map(|(nth, bucket)| {
             let Range { start, end } = self.spans[nth];
             let bytes = &self.partitions[self.partition_of(*bucket)][start as usize..end as usize];
             EventRecord { position: self.positions[nth], bytes }

@@ -6,6 +6,7 @@
 //! them. The limit on size gives way to active subscribers, for as long as the host finds room.
 
 mod block;
+mod changed_keys;
 mod page;
 pub(crate) mod size_index;
 #[cfg(test)]
@@ -172,7 +173,7 @@ impl EventStream {
             let [read, all] = [done, view.at].map(|end| lock(&self.size_index).between(after, end));
             view.meter.report_progress(read, all)?;
             let _ = self.walk(view, Buckets::ALL, done, view.at, |block, seen| {
-                for record in block.select(Buckets::ALL, seen, view.at) {
+                for record in block.select(|_| true, seen, view.at) {
                     sum = sum.wrapping_add(digest::write(record.position, &record.decode()?.0));
                 }
                 done = block.last().filter(|last| *last > seen).unwrap_or(view.at);
@@ -255,6 +256,7 @@ impl Schema for EventStream {
                 });
                 page.finish(walked)
             }
+            Query::ChangedKeys { buckets, after } => self.changed_keys(view, buckets, *after),
             Query::Digest { floors, .. } => {
                 Ok(QueryAnswer::Digest(self.digest(view, floors.changes_after)?))
             }

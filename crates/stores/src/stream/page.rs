@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use meridian_model::codec::Trailing;
 use meridian_model::query::{ChangeEvent, KeyFilter, QueryAnswer, QueryBudget, QueryError};
-use meridian_model::{Bucket, Buckets, Position, cost, limits};
+use meridian_model::{Buckets, Position, cost, limits};
 
 use super::block::EventBlock;
 use crate::{AnswerError, AnswerResult, ITEM_WORK, QueryMeter};
@@ -30,11 +30,7 @@ impl<'a> EventPage<'a> {
         limit: u32,
         (after, newest): (Position, Position),
     ) -> Self {
-        let Buckets { start, end } = filter.buckets;
-        let buckets = match filter.entity.as_deref().map(Bucket::of) {
-            Some(Bucket(only)) => Buckets { start: start.max(only), end: end.min(only + 1) },
-            None => filter.buckets,
-        };
+        let buckets = filter.possible_buckets();
         let (limit, entries) = (limit.max(1) as usize, Vec::new());
         Self { filter, meter, buckets, limit, newest, entries, bytes: 0, after, through: after }
     }
@@ -46,7 +42,8 @@ impl<'a> EventPage<'a> {
         after: Position,
     ) -> AnswerResult<ControlFlow<()>> {
         let KeyFilter { entity, prefix, .. } = self.filter;
-        for record in block.select(self.buckets, after, self.newest) {
+        let buckets = self.buckets;
+        for record in block.select(|bucket| buckets.contains(bucket), after, self.newest) {
             self.through = record.position.previous();
             self.meter.spend(ITEM_WORK / 8)?;
             let (position, key) = (record.position, record.entity()?);
