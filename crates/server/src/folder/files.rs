@@ -16,7 +16,7 @@ fn write_durably_on(volume: &dyn Volume, path: &Path, contents: &[u8]) -> io::Re
     path.parent().map_or(Ok(()), |folder| volume.sync_ancestors(folder))
 }
 
-/// Every client has a connection, and the usual limit is a thousand.
+/// Every client has a connection, and the usual limit is a thousand. Call it before starting threads.
 pub fn raise_open_file_limit() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     // macOS reports no maximum, and then refuses anything above its own.
@@ -26,6 +26,18 @@ pub fn raise_open_file_limit() {
     if !raised {
         tracing::warn!("cannot raise the limit on open files");
     }
+    grow_descriptor_table();
+}
+
+/// Linux doubles the table when it is full. In a process that has threads, every call that makes a
+/// descriptor then waits for tens of milliseconds, and a gateway's thread makes them.
+fn grow_descriptor_table() {
+    let last = usual_descriptors().saturating_sub(1);
+    let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), last.into());
+}
+
+fn usual_descriptors() -> u16 {
+    getrlimit(Resource::Nofile).current.and_then(|it| it.try_into().ok()).unwrap_or(u16::MAX)
 }
 
 #[cfg(test)]
@@ -33,6 +45,15 @@ mod tests {
     use meridian_storage::volume::sim_volume::{SimVolume, VolumeState};
 
     use super::*;
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn the_descriptor_table_is_grown_before_any_client_connects() {
+        raise_open_file_limit();
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let size = status.lines().find_map(|line| line.strip_prefix("FDSize:")).unwrap();
+        assert!(size.trim().parse::<u64>().unwrap() >= usual_descriptors().into(), "{size}");
+    }
 
     #[test]
     fn a_file_in_new_folders_outlives_a_power_loss_and_is_never_half_replaced() {
