@@ -102,12 +102,14 @@ impl Metrics {
 
     pub(crate) fn counters(&self) -> ConsoleCounters {
         let hops = Hop::ALL.map(|hop| (hop.name(), self.hops[hop as usize].snapshot()));
+        let [thread_cpu_ms, thread_wait_ms] = crate::status::usage::thread_times();
         ConsoleCounters {
             started_ms: self.started.as_millis() as u64,
             calls: self.calls.counts(false).map(|(name, count)| (name.into(), count)).collect(),
             refusals: self.calls.counts(true).map(|(_, count)| count).sum(),
             hops: hops.into_iter().filter(|(_, it)| *it != SparseHistogram::default()).collect(),
-            thread_cpu_ms: crate::status::usage::thread_cpu_ms(),
+            thread_cpu_ms,
+            thread_wait_ms,
         }
     }
 

@@ -67,6 +67,8 @@ pub struct ConsoleCounters {
     pub hops: BTreeMap<String, SparseHistogram>,
     /// The CPU time of the running threads, summed by name.
     pub thread_cpu_ms: BTreeMap<String, u64>,
+    /// Their time in the kernel's run queue, likewise.
+    pub thread_wait_ms: BTreeMap<String, u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

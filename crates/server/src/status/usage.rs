@@ -38,17 +38,20 @@ impl Usage {
     }
 }
 
-/// The CPU time of this process's running threads, summed by name. Only Linux tells it.
-pub(crate) fn thread_cpu_ms() -> BTreeMap<String, u64> {
+/// The milliseconds that this process's running threads have spent on a core, and then those spent
+/// waiting for one, summed by name. Only Linux tells them.
+pub(crate) fn thread_times() -> [BTreeMap<String, u64>; 2] {
     let read = |thread: fs::DirEntry| {
         let text = |file| fs::read_to_string(thread.path().join(file)).ok();
-        let nanos: u64 = text("schedstat")?.split(' ').next()?.parse().ok()?;
-        Some((text("comm")?.trim_end().to_owned(), nanos / 1_000_000))
+        text("comm").zip(text("schedstat"))
     };
-    let mut totals = BTreeMap::new();
+    let mut totals = [BTreeMap::new(), BTreeMap::new()];
     let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
-    for (name, millis) in threads.filter_map(read) {
-        *totals.entry(name).or_default() += millis;
+    for (name, times) in threads.filter_map(read) {
+        let nanos = times.split(' ').map_while(|field| field.parse::<u64>().ok());
+        for (total, nanos) in totals.iter_mut().zip(nanos) {
+            *total.entry(name.trim_end().to_owned()).or_default() += nanos / 1_000_000;
+        }
     }
     totals
 }

@@ -41,11 +41,24 @@ pub(super) fn hops(cluster: &Cluster, samples: &[ClusterSample]) -> BTreeMap<Str
 
 /// The cores that a node's threads of each name took, while it ran.
 pub(super) fn thread_cores(samples: &[ClusterSample], node: usize) -> BTreeMap<String, f64> {
+    thread_shares(samples, node, |counters| &counters.thread_cpu_ms)
+}
+
+/// How many of them were ready to run and had no core, on average.
+pub(super) fn thread_waits(samples: &[ClusterSample], node: usize) -> BTreeMap<String, f64> {
+    thread_shares(samples, node, |counters| &counters.thread_wait_ms)
+}
+
+fn thread_shares(
+    samples: &[ClusterSample],
+    node: usize,
+    totals_ms: fn(&ConsoleCounters) -> &BTreeMap<String, u64>,
+) -> BTreeMap<String, f64> {
     let (mut spent_ms, mut span) = (BTreeMap::<&String, u64>::new(), Duration::ZERO);
     for (length, before, after) in intervals(samples, node) {
         span += length;
-        for (name, total) in &after.thread_cpu_ms {
-            let earlier = before.thread_cpu_ms.get(name).copied().unwrap_or(0);
+        for (name, total) in totals_ms(after) {
+            let earlier = totals_ms(before).get(name).copied().unwrap_or(0);
             *spent_ms.entry(name).or_default() += total.saturating_sub(earlier);
         }
     }

@@ -7,7 +7,7 @@ use meridian_model::cluster::RoleName;
 use meridian_model::{Cluster, StoreKind};
 use serde::Serialize;
 
-use super::counters::thread_cores;
+use super::counters::{thread_cores, thread_waits};
 use super::{ByRegion, by_region};
 use crate::bench::latencies::LatencyHistogram;
 use crate::bench::sampler::{ClusterSample, NodeSample};
@@ -58,6 +58,8 @@ pub struct NodeUse {
     pub cores: f64,
     /// By name. For a thread that has its name to itself, this is its busy share.
     pub thread_cores: BTreeMap<String, f64>,
+    /// Likewise the share of the time that it waited for a core.
+    pub thread_waits: BTreeMap<String, f64>,
     pub peak_rss_mib: f64,
 }
 
@@ -84,6 +86,7 @@ pub(super) fn node_use(cluster: &Cluster, samples: &[ClusterSample]) -> Vec<Node
         roles: node.roles.clone(),
         cores: cores(samples, index),
         thread_cores: thread_cores(samples, index),
+        thread_waits: thread_waits(samples, index),
         peak_rss_mib: peak_rss_mib(samples, index),
     });
     nodes.collect()

@@ -1,10 +1,11 @@
 //! The report for people. It ends with lines of one figure each, for scripts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display, Formatter};
 
 use meridian_protocol::hop::Hop;
 
+use super::series::NodeUse;
 use super::{BenchReport, ByRegion, HotFigures};
 
 const THREADS_SHOWN: usize = 6;
@@ -75,12 +76,13 @@ impl BenchReport {
         )?;
         let (servers, generator) = (self.server_cores, generator.cores);
         writeln!(f, "cores         {servers:.2} for the nodes, {generator:.2} for the generator")?;
-        writeln!(f, "busiest       {}\n", self.busiest_threads())
+        writeln!(f, "busiest       {}", self.top_threads(|node| &node.thread_cores))?;
+        writeln!(f, "in run queue  {}\n", self.top_threads(|node| &node.thread_waits))
     }
 
-    /// The threads that are busiest on any node, each name once.
-    fn busiest_threads(&self) -> String {
-        let mut threads = Vec::from_iter(self.nodes.iter().flat_map(|node| &node.thread_cores));
+    /// The threads that have the largest shares on any node, each name once.
+    fn top_threads(&self, shares: fn(&NodeUse) -> &BTreeMap<String, f64>) -> String {
+        let mut threads = Vec::from_iter(self.nodes.iter().flat_map(shares));
         threads.sort_by(|a, b| b.1.total_cmp(a.1));
         let mut seen = BTreeSet::new();
         let busiest =

@@ -206,10 +206,18 @@ fn hops_and_threads_count_only_the_run_and_go_on_through_a_restart() {
     for (nth, started_ms, cpu_ms, votes) in readings {
         let hops = serde_json::from_value(json!({"vote": {"54": votes, "104": 1_000}})).unwrap();
         let thread_cpu_ms = [("hub".into(), cpu_ms)].into();
-        let counted = ConsoleCounters { started_ms, hops, thread_cpu_ms, ..Default::default() };
+        let thread_wait_ms = [("hub".into(), 2 * cpu_ms)].into();
+        let counted = ConsoleCounters {
+            started_ms,
+            hops,
+            thread_cpu_ms,
+            thread_wait_ms,
+            ..Default::default()
+        };
         measured.samples[nth].nodes[8].as_mut().unwrap().counters = Some(counted.into());
     }
     assert_eq!(counters::thread_cores(&measured.samples, 8), [("hub".into(), 0.25)].into());
+    assert_eq!(counters::thread_waits(&measured.samples, 8), [("hub".into(), 0.5)].into());
     let vote = &counters::hops(&cluster, &measured.samples)["vote"];
     assert_eq!(Vec::from_iter(vote.p99_ms.keys()), ["west"]);
     assert!((0.96..=1.0).contains(&vote.p99_ms["west"]), "{vote:?}");
