@@ -201,7 +201,7 @@ pub struct GatewayStatus {
     pub date: Option<meridian_model::Date>,
     /// The log's first entry, if the cluster was restored from a backup.
     pub restore: Option<meridian_model::Restore>,
-    /// Calls in progress.
+    /// Calls in progress, but for watches that wait for a change.
     pub waiting: u64,
     /// Of those, the heavy writes and transactions that wait for others.
     pub queued: u64,
