@@ -17,6 +17,14 @@ const EVENTS_PAGE: u32 = 4 * SCAN_PAGE;
 pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How often an idle subscriber is told how far the log has come.
 pub const PROGRESS: Duration = Duration::from_secs(1);
+/// A client that pulls waits longer, since each of its calls costs a request as well as an answer.
+pub const PULL_WAIT: Duration = Duration::from_millis(1_750);
+
+/// How long an idle subscriber's call waits: `least`, and up to a quarter of [`PROGRESS`] more.
+/// Otherwise watches that began together would be answered together for ever, and delay other calls.
+pub fn jittered(least: Duration, random: u8) -> Duration {
+    least + PROGRESS / 4 * u32::from(random) / u32::from(u8::MAX)
+}
 
 /// Where a watch starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -1,9 +1,9 @@
-//! Follows the log by polling, so a watch fails over as any call does, and resumes exactly.
+//! Follows the log by long polling, so a watch fails over as any call does, and resumes exactly.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use meridian_api::watch::{PROGRESS, Start, WatchCursor};
+use meridian_api::watch::{PROGRESS, PULL_WAIT, Start, WatchCursor, jittered};
 use meridian_model::api::Reply;
 use meridian_model::query::{ChangeEvent, EntityState, KeyFilter};
 use meridian_model::{Key, Position};
@@ -120,7 +120,11 @@ impl Watch {
 
     async fn fetch(&mut self) -> Result<(), Error> {
         let asked = Instant::now();
-        let timeout = if self.cursor.is_scanning() { self.client.timeout } else { 2 * PROGRESS };
+        let timeout = if self.cursor.is_scanning() {
+            self.client.timeout
+        } else {
+            jittered(PULL_WAIT, rand::random())
+        };
         let mut prepared = self.client.prepare(self.cursor.next_call()).with_timeout(timeout);
         // A page that is given up is asked for again, so on a slow link each try must get longer.
         prepared.transfer_time = (2 * self.last_call).clamp(self.client.timeout, LONGEST_TRANSFER);

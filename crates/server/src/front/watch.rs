@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
-use meridian_api::watch::{PROGRESS, WatchCursor};
+use meridian_api::watch::{PROGRESS, WatchCursor, jittered};
 use meridian_model::Bookmark;
 use meridian_model::api::{CallRequest, Error, Reply};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -34,7 +34,7 @@ pub(crate) async fn open(
     let first = watch.step(OPENING_WAIT).await?;
     let rest = stream::unfold(Some(watch), async |watch| {
         let mut watch = watch?;
-        let step = watch.step(PROGRESS).await;
+        let step = watch.step(jittered(PROGRESS, rand::random())).await;
         let watch = step.is_ok().then_some(watch);
         Some((step, watch))
     });

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use meridian_api::watch::{PROGRESS, Start, WatchCursor};
+use meridian_api::watch::{PULL_WAIT, Start, WatchCursor, jittered};
 use meridian_freight::EntityKind;
 use meridian_model::api::{Code, Error, Reply};
 use meridian_model::query::KeyFilter;
@@ -108,7 +108,8 @@ impl Subscriber {
                 let stuck = asked.saturating_duration_since(advanced.max(*since)) > TIMEOUT;
                 anyhow::ensure!(!stuck, "a subscriber is stuck at {before:?}, short of {end}");
             }
-            let mut request = self.caller.prepare(cursor.next_call(), asked + 2 * PROGRESS);
+            let deadline = asked + jittered(PULL_WAIT, rand::random());
+            let mut request = self.caller.prepare(cursor.next_call(), deadline);
             match self.caller.send(&mut request).await.map(|response| response.reply) {
                 Ok(reply) => {
                     let pause = cursor.advance(&reply)?;
