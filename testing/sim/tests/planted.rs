@@ -51,11 +51,6 @@ fn a_run_of_writes_paced_one_by_one() {
 }
 
 #[test]
-fn a_watch_that_waits_on_a_tail_which_began_after_it() {
-    assert_caught(Bug::WatchSkipsToTail, "wrong events");
-}
-
-#[test]
 fn a_move_that_skips_its_drain() {
     assert_caught_from(CHANGES, Bug::SkipDrain, "has yet to pass all");
     assert_caught_from(CHANGES, Bug::SkipDrain, "has saved less than");

@@ -12,6 +12,7 @@ mod replays;
 mod returns;
 mod texts;
 mod two_regions;
+mod watches;
 mod wipes;
 
 use std::time::Duration;
