@@ -26,7 +26,8 @@ One node, a development build, and a machine with a load average of over 200. So
 |---|---|---|
 | CPU for each commit beyond the idle cost, with 3,000 watches over HTTP | 2.2 ms | 2.5 ms |
 | cores at up to 100 commits a second, with 9,000 | 0.19 | 0.36 |
-| a commit's p99 in that run, before the jitter | 44 ms | 186 ms |
+| a commit's p50 and p99 in that run, before the jitter | 10, 44 ms | 23, 186 ms |
+| the same two rows for polling, in a release build | 0.19; 8, 27 ms | 1.21; 85, 226 ms |
 
 **What is left is the progress marks:** one a second for each watch, at about 18 µs each in that build. The target of 0.1 core for 9,000 has not been shown, nor the one for latency;
 both need a release build on a quiet machine. Fewer marks would meet the first, but the guide promises one about every second.

@@ -12,10 +12,14 @@ fn word_and_bit(Bucket(bucket): Bucket) -> (usize, u64) {
 }
 
 impl BucketSet {
-    pub fn insert(&mut self, Buckets { start, end }: Buckets) {
-        for (word, bit) in (start..end).map(Bucket).map(word_and_bit) {
+    /// Takes one step for each word, since thousands of filters may each span every bucket.
+    pub fn insert(&mut self, Buckets { mut start, end }: Buckets) {
+        while start < end {
+            let (word, first) = word_and_bit(Bucket(start));
+            let count = (end - start).min(64 - start % 64);
             self.0.resize(self.0.len().max(word + 1), 0);
-            self.0[word] |= bit;
+            self.0[word] |= (u64::MAX >> (64 - count)) * first;
+            start += count;
         }
     }
 
@@ -26,5 +30,21 @@ impl BucketSet {
 
     pub fn overlaps(&self, Buckets { start, end }: Buckets) -> bool {
         (start..end).any(|bucket| self.contains(Bucket(bucket)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_set_has_exactly_the_range_that_was_inserted() {
+        let edges = [0, 1, 63, 64, 65, 127, 128, 200, Bucket::COUNT - 1, Bucket::COUNT];
+        for range in edges.into_iter().flat_map(|start| edges.map(|end| Buckets { start, end })) {
+            let mut set = BucketSet::default();
+            set.insert(range);
+            let mut all = (0..Bucket::COUNT).map(Bucket);
+            assert!(all.all(|it| set.contains(it) == range.contains(it)), "{range:?}");
+        }
     }
 }
