@@ -42,12 +42,13 @@ const QUICK: &[Check] =
     &[("format", is_formatted), ("lint", passes_lints), ("tests", tests::quick)];
 const CORES_OF_A_LARGE_MACHINE: usize = 16;
 
-/// Mixed faults, replacements, snapshots, narrow links, recovery under load, broken links,
+/// Mixed faults, replacements, retention, snapshots, narrow links, recovery under load, broken links,
 /// disasters, crowds, tables that forget, runs of writes, and two kinds of racing clocks.
 const SWEEPS: &[&str] = &[
     "0..2000",
     "200000000..200000100",
     "400000000..400000060",
+    "490000000..490000100",
     "240000000..240000300",
     "600000000..600000200",
     "650000000..650000100",

@@ -66,6 +66,11 @@ impl PathCoverage {
             Ok(CallResponse { reply: Reply::Transact(outcome), .. }) if outcome.omits_values() => {
                 self.note("answer: resend, without its values");
             }
+            Ok(CallResponse { reply: Reply::History { changes, .. }, .. })
+                if changes.iter().any(|change| change.forgotten) =>
+            {
+                self.note("answer: history, partly forgotten");
+            }
             Err(error) if is_about_reuse(error) => self.note("error: id reused"),
             Err(error) if is_about_quota(error) => self.note("error: over quota"),
             Err(error) if error.message.contains("waiting to write") => self.note("turn: refused"),

@@ -15,7 +15,8 @@ use crate::plan::{NetworkConditions, Scenario};
 use crate::tasks::{Sim, TaskHandle};
 use crate::world::{World, regions_of_nodes};
 use crate::{
-    busy_recovery, changes, disaster, fast_clocks, flood, fork, grey, operator, rollback, snapshots,
+    busy_recovery, changes, disaster, fast_clocks, flood, fork, grey, operator, retention,
+    rollback, snapshots,
 };
 
 /// What a cluster with nothing broken is given to settle down, however badly it was broken before.
@@ -40,6 +41,7 @@ pub(crate) async fn run(sim: &Sim) {
         Scenario::Flood(flood) => return flood::run(sim, flood).await,
         Scenario::Disaster { faults } => disaster::run(sim, &faults).await,
         Scenario::Changes => changes::run(sim).await,
+        Scenario::Retention { faults } => retention::run(sim, &faults).await,
         Scenario::Erosion => disaster::erosion(sim).await,
         Scenario::Restoration => disaster::restoration(sim).await,
         Scenario::Fork => fork::run(sim).await,

@@ -1,7 +1,7 @@
 //! A sweep proves something only about the paths that it reaches.
 
 use meridian_sim::{
-    DEPOSED_LEADERS, FORGETFUL, REPLACEMENTS, ROLLBACKS, SNAPSHOTS, WIDE, assert_sweep,
+    DEPOSED_LEADERS, FORGETFUL, REPLACEMENTS, RETENTION, ROLLBACKS, SNAPSHOTS, WIDE, assert_sweep,
 };
 
 #[test]
@@ -48,6 +48,11 @@ fn nothing_runs_twice_though_tables_forget_within_seconds_and_paused_clocks_stop
         "verdict: over quota",
     ];
     assert_sweep(FORGETFUL..FORGETFUL + 160, &paths);
+}
+
+#[test]
+fn only_expired_history_is_forgotten_and_stores_are_replayed_from_what_is_left() {
+    assert_sweep(RETENTION..RETENTION + 24, &["answer: history, partly forgotten"]);
 }
 
 #[test]

@@ -131,6 +131,7 @@ impl Oracle {
             ) => {
                 let mut pages = self.earlier_pages(open, *at, *position);
                 check_page(changes.len(), *limit, next_page.is_some());
+                let changes = self.pass_forgotten(entity, &mut pages, changes);
                 self.check_history(entity, &pages, changes, next_page.is_none());
                 pages.changes += changes.len();
                 self.pages.insert(id.0, pages);
@@ -212,8 +213,13 @@ impl Oracle {
                 time_of(&open.call).is_some_and(|date| self.log.position_at(date).is_none())
             }
             (Code::TooOld, None) => error.kept.is_some_and(|(oldest, _)| {
-                may_be_too_old(open)
-                    && self.named_position(open).is_some_and(|position| position < oldest)
+                match self.named_position(open) {
+                    Some(position) => {
+                        position < oldest && (may_be_too_old(open) || self.has_expired(oldest))
+                    }
+                    // The time is before the log's first entry.
+                    None => time_of(&open.call).is_some() && self.has_expired(oldest),
+                }
             }),
             (Code::Overloaded | Code::Unavailable | Code::Unknown, _) => true,
         };
@@ -301,6 +307,28 @@ impl Oracle {
             && hits.iter().all(|hit| matches.contains(hit))
             && (!complete || hits.len() == matches.len());
         assert!(right, "wrong hits at {at} for {search:?}: {hits:?}, not {matches:?}");
+    }
+
+    /// Whether the history through this position is older than the retention.
+    fn has_expired(&self, position: Position) -> bool {
+        let Some(age) = self.cluster().retention() else { return false };
+        self.log.date() >= Some(self.time_near(position) + age)
+    }
+
+    /// Counts as given the changes that a page says are forgotten, and returns the rest of it.
+    fn pass_forgotten<'a>(
+        &self,
+        key: &str,
+        pages: &mut PagedQuery,
+        got: &'a [Change],
+    ) -> &'a [Change] {
+        let [Change { forgotten: true, position, .. }, rest @ ..] = got else { return got };
+        assert!(self.has_expired(*position), "{key} was forgotten early, through {position}");
+        let forgotten = self.state.history(key, *position).len();
+        let follows = pages.changes <= forgotten && *position <= pages.position;
+        assert!(follows, "wrong history of {key}: {got:?} does not follow {pages:?}");
+        pages.changes = forgotten;
+        rest
     }
 
     fn check_history(&self, key: &str, pages: &PagedQuery, got: &[Change], complete: bool) {
@@ -397,7 +425,7 @@ fn check_entity(key: &str, at: Position, got: &EntityState, model: &EntityState)
     assert!(right, "wrong state of {key} at {at}: {got:?}, not {model:?}");
 }
 
-/// Reads and histories are kept for ever, and a call that fixes no position can be given a later one.
+/// Reads and histories last until they expire, and a call that fixes no position can be given a later one.
 fn may_be_too_old(open: &OpenCall) -> bool {
     match open.call {
         Call::Search { at, .. } | Call::Scan { at, .. } => {
