@@ -44,6 +44,8 @@ pub struct Tuning {
     pub stream_bytes: u64,
     /// The saved watermark lags by at most this much, so that the log can be trimmed.
     pub save_every: Duration,
+    /// An archive renews the base from which it replays at most this often.
+    pub base_every: Duration,
     /// Unsaved data is worth saving at this size. A store holds up to three times as much.
     pub save_bytes: usize,
     /// Memory for caches. An engine's filters and indexes take about 2% of the size of its files.
@@ -72,6 +74,7 @@ impl Tuning {
             stream_retention: Duration::from_secs(24 * 60 * 60),
             stream_bytes: 1 << 30,
             save_every: Duration::from_secs(20),
+            base_every: Duration::from_secs(24 * 60 * 60),
             save_bytes: (memory / 6).clamp(1 << 20, 64 << 20),
             cache_bytes: memory / 4,
             table_bytes: (memory / 12).clamp(8 << 20, 32 << 20),
@@ -123,6 +126,7 @@ impl Tuning {
             stream_retention: Duration::from_secs(4),
             stream_bytes: 64 << 20,
             save_every: Duration::from_millis(500),
+            base_every: Duration::from_secs(24 * 60 * 60),
             save_bytes: 8 << 10,
             cache_bytes: 1 << 20,
             table_bytes: 4 << 10,

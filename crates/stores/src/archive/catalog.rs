@@ -20,7 +20,7 @@ use super::names::AttributeBits;
 use super::object::{ObjectMeta, WritesChecksum};
 use super::object_writer::ObjectWriter;
 use super::postings::{GroupNumber, GroupPosting, PostingRun, RunHeader, RunMerge};
-use super::trim::Forgotten;
+use super::trim::{DailyBase, Forgotten};
 use super::write_buffer::WriteBuffer;
 use crate::{Result, StoreError, Tuning};
 
@@ -66,6 +66,7 @@ pub(super) struct Catalog {
     pub(super) runs: Vec<Arc<PostingRun>>,
     pub(super) dates: DateIndex,
     pub(super) forgotten: Forgotten,
+    pub(super) base: DailyBase,
     pages: Vec<FileRef>,
     /// How many of the objects are listed in pages.
     paged: usize,
@@ -76,6 +77,7 @@ pub(super) enum FileSlot {
     Run(usize),
     Page(usize),
     Dates(usize),
+    Base(usize),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,9 +91,10 @@ pub(super) struct ArchiveManifest {
     attributes: AttributeBits,
     /// The CRC of the other fields, in the binary encoding.
     checksum: u32,
-    /// These two are absent from version 6.
+    /// These three are absent from version 6.
     dates: Trailing<DateIndex>,
     forgotten: Trailing<Forgotten>,
+    base: Trailing<DailyBase>,
 }
 
 impl ArchiveManifest {
@@ -163,6 +166,7 @@ impl Catalog {
             runs: runs.collect::<Result<_, _>>()?,
             dates: manifest.dates.0.unwrap_or_default(),
             forgotten: manifest.forgotten.0.unwrap_or_default(),
+            base: manifest.base.0.unwrap_or_default(),
             pages: manifest.pages,
             paged: objects.len(),
             objects: [objects, manifest.objects].concat(),
@@ -201,6 +205,7 @@ impl Catalog {
             checksum: 0,
             dates: Trailing(Some(self.dates.clone())),
             forgotten: Trailing(Some(self.forgotten)),
+            base: Trailing(Some(self.base.clone())),
         };
         manifest.with_checksum();
         blobs.put(MANIFEST, json(&manifest).into())
@@ -273,7 +278,7 @@ impl Catalog {
     }
 
     pub(super) fn files(&self) -> impl Iterator<Item = &FileRef> {
-        let objects = self.objects.iter().map(|object| &object.file);
+        let objects = self.objects.iter().chain(&self.base.objects).map(|object| &object.file);
         let runs = self.runs.iter().map(|run| &run.header.file);
         objects.chain(runs).chain(&self.pages).chain(self.dates.0.iter().map(|it| &it.file))
     }
@@ -283,13 +288,16 @@ impl Catalog {
         let objects = (0..self.objects.len()).map(FileSlot::Object);
         let runs = (0..self.runs.len()).map(FileSlot::Run);
         let dates = (0..self.dates.0.len()).map(FileSlot::Dates);
-        objects.chain(runs).chain((0..self.pages.len()).map(FileSlot::Page)).chain(dates).collect()
+        let pages = (0..self.pages.len()).map(FileSlot::Page);
+        let base = (0..self.base.objects.len()).map(FileSlot::Base);
+        objects.chain(runs).chain(pages).chain(dates).chain(base).collect()
     }
 
     pub(super) fn file(&self, slot: FileSlot) -> Option<&FileRef> {
         match slot {
             FileSlot::Object(nth) => self.objects.get(nth).map(|object| &object.file),
             FileSlot::Run(nth) => self.runs.get(nth).map(|run| &run.header.file),
+            FileSlot::Base(nth) => self.base.objects.get(nth).map(|object| &object.file),
             FileSlot::Page(nth) => self.pages.get(nth),
             FileSlot::Dates(nth) => self.dates.0.get(nth).map(|it| &it.file),
         }

@@ -1,5 +1,5 @@
-//! The archive's background work, in steps that no save waits for: merging runs of postings, and
-//! trimming old history.
+//! The archive's background work, in steps that no save waits for: merging runs of postings,
+//! trimming old history, and renewing the daily base.
 //!
 //! A file is finished only under the writer's lock, and is in a published catalog before that is
 //! released. So no save takes it for an orphan. The next save commits it.
@@ -11,7 +11,7 @@ use std::time::Duration;
 use super::blob_store::BlobStore;
 use super::catalog::{ArchiveSizes, Catalog};
 use super::postings::{FAN_IN, RunMerge};
-use super::trim::Trim;
+use super::trim::{BaseRenewal, Trim};
 use super::{Archive, ArchiveWriter};
 use crate::{Result, lock};
 
@@ -56,7 +56,30 @@ impl TierMerges {
 #[derive(Default)]
 pub(super) struct Compaction {
     merges: TierMerges,
-    trim: Option<Trim>,
+    rewriting: Option<Rewriting>,
+    /// When that began.
+    retention: Option<Duration>,
+}
+
+enum Rewriting {
+    Trim(Box<Trim>),
+    Base(Box<BaseRenewal>),
+}
+
+impl Rewriting {
+    /// `None` unless one is due.
+    fn begin(
+        archive: &Archive,
+        catalog: &Catalog,
+        retention: Option<Duration>,
+    ) -> Result<Option<Self>> {
+        if let Some(retention) = retention
+            && let Some(trim) = Trim::begin(archive, catalog, retention)?
+        {
+            return Ok(Some(Self::Trim(trim.into())));
+        }
+        Ok(BaseRenewal::begin(archive, catalog).map(|renewal| Self::Base(renewal.into())))
+    }
 }
 
 impl Compaction {
@@ -67,18 +90,21 @@ impl Compaction {
         if let Some(merge) = self.merges.step(&*archive.blobs, archive.sizes, &catalog)? {
             return archive.amend(|catalog| catalog.replace_runs(merge)).map(|()| true);
         }
-        match (&mut self.trim, retention) {
-            (Some(trim), _) => {
-                if Some(trim.retention) != retention || trim.step(archive, &catalog)? {
-                    self.trim = None;
-                    lock(&archive.writer).has_orphans = true;
-                    return Ok(true);
-                }
+        let has_ended = match &mut self.rewriting {
+            Some(_) if self.retention != retention => true,
+            Some(Rewriting::Trim(trim)) => trim.step(archive, &catalog)?,
+            Some(Rewriting::Base(renewal)) => renewal.step(archive)?,
+            None => {
+                self.rewriting = Rewriting::begin(archive, &catalog, retention)?;
+                self.retention = retention;
+                false
             }
-            (None, Some(retention)) => self.trim = Trim::begin(archive, &catalog, retention)?,
-            (None, None) => {}
+        };
+        if has_ended {
+            self.rewriting = None;
+            lock(&archive.writer).has_orphans = true;
         }
-        Ok(self.trim.is_some() || !self.merges.0.is_empty())
+        Ok(has_ended || self.rewriting.is_some() || !self.merges.0.is_empty())
     }
 }
 

@@ -6,6 +6,7 @@
 //! objects/**/*.parquet one for each save that had writes; several, at position 0, for an import
 //! index/*.postings     which row groups hold each entity, apart from those of an import
 //! index/*.dates        the position that the log had reached at each time
+//! base/*.base          old objects without their overwritten cells, for a replay
 //! ```
 //!
 //! - An object is immutable, and those that the manifest lists hold each write exactly once. Only a
@@ -73,7 +74,8 @@ use crate::{
 };
 
 const FORMAT: Format = Format::Store(StoreKind::Archive);
-const FOLDERS: [&str; 3] = [object::FOLDER, postings::FOLDER, catalog::PAGE_FOLDER];
+const FOLDERS: [&str; 4] =
+    [object::FOLDER, postings::FOLDER, catalog::PAGE_FOLDER, trim::BASE_FOLDER];
 
 /// The size of an import's objects. Small ones are as quick to search, and quicker to write.
 const IMPORT_BYTES: usize = 32 << 20;

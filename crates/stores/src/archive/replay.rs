@@ -23,6 +23,7 @@ pub(super) struct ReplayExport {
     catalog: Arc<Catalog>,
     buckets: Buckets,
     chunk_bytes: usize,
+    objects: Vec<Arc<ObjectMeta>>,
     next_object: usize,
     /// Those of that object that have been read and not decoded.
     groups: VecDeque<(RowGroupMeta, Bytes)>,
@@ -42,13 +43,15 @@ impl ReplayExport {
         chunk_bytes: usize,
     ) -> Self {
         let is_known = |it: &Arc<ObjectMeta>| after > Position::ZERO && it.last_position <= after;
-        let next_object = catalog.objects.partition_point(is_known);
+        let objects = catalog.replayed_objects();
+        let next_object = objects.partition_point(is_known);
         let (groups, rows, read, chunks) = Default::default();
         Self {
             blobs,
             catalog,
             buckets,
             chunk_bytes,
+            objects,
             next_object,
             groups,
             rows,
@@ -101,7 +104,7 @@ impl Checkpoint for ReplayExport {
     fn next_chunk(&mut self) -> Result<Chunk> {
         let mut last = false;
         if self.rows.is_empty() {
-            match self.catalog.objects.get(self.next_object).cloned() {
+            match self.objects.get(self.next_object).cloned() {
                 Some(object) => self.read_object(&object)?,
                 None => (self.read, last) = ((self.mark().position, self.catalog.time), true),
             }
@@ -116,7 +119,7 @@ impl Checkpoint for ReplayExport {
         let objects = &self.catalog.objects;
         let restored = objects.partition_point(|it| it.saved.0.destination().is_some());
         let restored = objects[..restored].last().map_or(Position::ZERO, |it| it.last_position);
-        let floor = self.catalog.forgotten.through.max(restored);
+        let floor = self.catalog.forgotten.through.max(self.catalog.base.floor).max(restored);
         Ok(Piece { number, buckets, after, rows, through, time, floor, end }.pack(last))
     }
 }

@@ -4,6 +4,7 @@
 //! [surviving](survivors) cells, each at its own position. So a lookup, a digest, a seeding or a
 //! replay reads it as it does any others, and finds the same state from the base's last position on.
 
+mod daily_base;
 mod survivors;
 #[cfg(test)]
 mod tests;
@@ -11,6 +12,7 @@ mod tests;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(super) use daily_base::{BASE_FOLDER, BaseRenewal, DailyBase};
 use meridian_model::{Date, Position};
 use serde::{Deserialize, Serialize};
 use survivors::Survivors;
@@ -19,8 +21,7 @@ use super::Archive;
 use super::catalog::Catalog;
 use super::object::{ObjectMeta, WritesChecksum};
 use super::postings::{GroupNumber, RunMerge};
-use super::write_buffer::WriteBuffer;
-use crate::{Result, lock};
+use crate::{Result, Tuning, lock};
 
 /// A base is rewritten once this share of the archive has expired since: a quarter.
 const EXPIRED_SHARE: u64 = 4;
@@ -40,9 +41,26 @@ pub(super) struct Forgotten {
     pub(super) writes: WritesChecksum,
 }
 
+fn stored_bytes(objects: &[Arc<ObjectMeta>]) -> u64 {
+    objects.iter().map(|it| it.file.bytes).sum()
+}
+
+/// The first `based` objects, and as many more as [`MOST_SAVES`] allows.
+fn within_one_pass<'a>(
+    objects: &'a [Arc<ObjectMeta>],
+    based: usize,
+    tuning: &Tuning,
+) -> &'a [Arc<ObjectMeta>] {
+    let mut room = stored_bytes(&objects[..based]) + MOST_SAVES * tuning.save_bytes as u64;
+    let taken = objects[based..].iter().take_while(|object| {
+        let left = room.saturating_sub(object.file.bytes);
+        std::mem::replace(&mut room, left) > 0
+    });
+    &objects[..based + taken.count()]
+}
+
 /// One rewriting, which nothing sees until its last step.
 pub(super) struct Trim {
-    pub(super) retention: Duration,
     /// The archive's first objects.
     old: Vec<Arc<ObjectMeta>>,
     survivors: Survivors,
@@ -65,24 +83,16 @@ impl Trim {
             let date = Date::ZERO + (now - Date::ZERO).saturating_sub(age);
             Ok(through(catalog.dates.position_at(&*archive.blobs, date)?.unwrap_or_default()))
         };
-        let bytes =
-            |objects: &[Arc<ObjectMeta>]| objects.iter().map(|it| it.file.bytes).sum::<u64>();
         let (based, expired) = (through(catalog.forgotten.through), older_than(retention)?);
         let is_due = based < expired
-            && (EXPIRED_SHARE * bytes(&objects[based..expired]) >= bytes(objects)
+            && (EXPIRED_SHARE * stored_bytes(&objects[based..expired]) >= stored_bytes(objects)
                 || based < older_than(retention.saturating_add(LONGEST_DELAY))?);
         if !is_due {
             return Ok(None);
         }
-        let mut room =
-            bytes(&objects[..based]) + MOST_SAVES * archive.spec.tuning.save_bytes as u64;
-        let taken = objects[based..expired].iter().take_while(|object| {
-            let left = room.saturating_sub(object.file.bytes);
-            std::mem::replace(&mut room, left) > 0
-        });
-        let old = objects[..based + taken.count()].to_vec();
+        let old = within_one_pass(&objects[..expired], based, &archive.spec.tuning).to_vec();
         let (survivors, rewritten, base, index) = Default::default();
-        Ok(Some(Self { retention, old, survivors, rewritten, base, index }))
+        Ok(Some(Self { old, survivors, rewritten, base, index }))
     }
 
     /// Returns whether it has ended.
@@ -116,14 +126,7 @@ impl Trim {
     /// Writes the survivors of the next old objects as one.
     fn write_object(&mut self, archive: &Archive) -> Result<()> {
         let (blobs, rest) = (&*archive.blobs, &self.old[self.rewritten..]);
-        let (mut writes, mut bytes, mut count) = (WriteBuffer::default(), 0, 0);
-        while bytes < archive.spec.tuning.save_bytes / 2
-            && let Some(object) =
-                rest.get(count).filter(|it| it.is_imported() == rest[0].is_imported())
-        {
-            self.survivors.scan(blobs, object, |row| bytes += writes.push(row))?;
-            count += 1;
-        }
+        let (writes, count) = self.survivors.gather(blobs, rest, archive.spec.tuning.save_bytes)?;
         let (mut base, last) = (Catalog::clone(&self.base), &rest[count - 1]);
         (base.mark, base.time) = last.saved;
         // The later objects keep their row groups' numbers, so the base may use no more than it replaces.
@@ -166,6 +169,7 @@ impl Trim {
         catalog.replace_first_objects(self.old.len(), &self.base.objects);
         catalog.forgotten.writes += whole - catalog.checksum();
         catalog.forgotten.through = self.last().last_position;
+        catalog.base.objects.retain(|it| it.groups.start >= self.last().groups.end);
         catalog.dates.forget_before(catalog.forgotten.through);
         Ok(())
     }

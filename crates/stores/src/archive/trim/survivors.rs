@@ -8,6 +8,7 @@
 //! and the range narrows whenever it outgrows its memory.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use meridian_model::{Key, Name, ValueRef};
 
@@ -17,6 +18,7 @@ use crate::archive::columns::ArchiveRow;
 use crate::archive::object::ObjectMeta;
 use crate::archive::postings::GroupNumber;
 use crate::archive::read_ahead::ReadAhead;
+use crate::archive::write_buffer::WriteBuffer;
 
 /// No answer ever shows it, since a later survivor overwrites it.
 const BLANK: ValueRef<'static> = ValueRef::Boolean(false);
@@ -82,7 +84,7 @@ impl Survivors {
     pub(super) fn step(
         &mut self,
         blobs: &dyn BlobStore,
-        objects: &[std::sync::Arc<ObjectMeta>],
+        objects: &[Arc<ObjectMeta>],
         memory: usize,
     ) -> Result<()> {
         if let Some(object) = objects.get(self.range.objects_read) {
@@ -102,8 +104,26 @@ impl Survivors {
         Ok(())
     }
 
+    /// What is left of as many of the first objects as will make one new one, and how many that is.
+    pub(super) fn gather(
+        &self,
+        blobs: &dyn BlobStore,
+        objects: &[Arc<ObjectMeta>],
+        memory: usize,
+    ) -> Result<(WriteBuffer, usize)> {
+        let (mut writes, mut bytes, mut count) = (WriteBuffer::default(), 0, 0);
+        while bytes < memory / 2
+            && let Some(object) =
+                objects.get(count).filter(|it| it.is_imported() == objects[0].is_imported())
+        {
+            self.scan(blobs, object, |row| bytes += writes.push(row))?;
+            count += 1;
+        }
+        Ok((writes, count))
+    }
+
     /// Visits what is left of each of an object's rows, if anything is.
-    pub(super) fn scan(
+    fn scan(
         &self,
         blobs: &dyn BlobStore,
         object: &ObjectMeta,

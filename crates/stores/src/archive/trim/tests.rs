@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use meridian_model::query::{DigestFloors, Query, QueryAnswer, QueryError, VerifyId};
-use meridian_model::{Buckets, FoldNumber, StoreKind, ValueRef, Write};
+use meridian_model::{Buckets, FoldNumber, LogTime, StoreKind, ValueRef, Write};
 use meridian_protocol::records::FeedBatch;
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -15,13 +15,15 @@ const ENTITIES: u64 = 60;
 /// Each fold takes a second, and has this many entries.
 const FOLD_ENTRIES: u64 = 30;
 const RETENTION: Duration = Duration::from_secs(5);
+const BASE_EVERY: Duration = Duration::from_secs(10);
 
 fn key(number: u64) -> String {
     format!("shipment/{number:02}")
 }
 
 fn open(kind: StoreKind, disk: &MemoryDisk) -> Arc<dyn Store> {
-    crate::open(&common::spec(kind, Tuning::tiny()), Medium::Memory(disk)).unwrap()
+    let tuning = Tuning { base_every: BASE_EVERY, ..Tuning::tiny() };
+    crate::open(&common::spec(kind, tuning), Medium::Memory(disk)).unwrap()
 }
 
 fn date(fold: u64) -> Date {
@@ -68,6 +70,7 @@ impl Twins {
             after,
             through,
             date: Some(date(fold.0)),
+            time: LogTime::ZERO + Duration::from_secs(fold.0),
             entries,
             ..FeedBatch::default()
         }];
@@ -78,8 +81,12 @@ impl Twins {
     }
 
     fn run(&mut self, folds: usize) {
+        self.run_with(Some(RETENTION), folds);
+    }
+
+    fn run_with(&mut self, retention: Option<Duration>, folds: usize) {
         for _ in 0..folds {
-            while self.trimmed.compact(Some(RETENTION)).unwrap() {}
+            while self.trimmed.compact(retention).unwrap() {}
             self.advance();
         }
     }
@@ -203,14 +210,16 @@ fn a_trim_is_given_up_if_the_retention_is_lifted_before_it_ends() {
     assert_eq!(floor(&*twins.trimmed), Position::ZERO);
 }
 
-#[test]
-fn a_store_that_is_replayed_from_a_base_has_the_same_versions_tombstones_and_order() {
-    let mut twins = Twins::new(3);
-    twins.run(40);
-    let oldest = floor(&*twins.trimmed);
-    for kind in [StoreKind::Kv, StoreKind::Index] {
-        let [from_base, from_all] = [&twins.trimmed, &twins.whole].map(|archive| {
-            let store = open(kind, &MemoryDisk::default());
+/// Returns the oldest positions at which a key-value store and an index from `based` answer.
+#[track_caller]
+fn assert_replays_alike(based: &dyn Store, whole: &dyn Store) -> [Position; 2] {
+    [StoreKind::Kv, StoreKind::Index].map(|kind| {
+        let [from_base, from_all] = [based, whole].map(|archive| {
+            // It drops no version by itself, so only the base can make a position too old.
+            let mut tuning = Tuning::default();
+            tuning.retention *= 10;
+            let disk = MemoryDisk::default();
+            let store = crate::open(&common::spec(kind, tuning), Medium::Memory(&disk)).unwrap();
             let mut replay = Replay::new(&[Buckets::ALL], Arc::new(MemoryDisk::default()));
             let mut chunks = archive.replay_after(Position::ZERO, Buckets::ALL).unwrap().unwrap();
             while !replay.take(&*store, &chunks.next_chunk().unwrap()).unwrap() {}
@@ -218,9 +227,83 @@ fn a_store_that_is_replayed_from_a_base_has_the_same_versions_tombstones_and_ord
         });
         let newest = from_all.applied().position;
         assert_eq!(digest(&*from_base, newest), Ok(digest(&*from_all, newest).unwrap()));
-        let earlier = from_base.answer(oldest.previous(), &Query::digest(oldest));
-        assert_eq!(earlier, Err(QueryError::TooOld { oldest, newest }.into()));
+        match from_base.answer(Position(1), &Query::digest(Position(1))) {
+            Err(crate::AnswerError::Query(QueryError::TooOld { oldest, .. })) => oldest,
+            other => other.map(|_| Position::ZERO).unwrap(),
+        }
+    })
+}
+
+fn replayed_bytes(archive: &dyn Store) -> usize {
+    let mut chunks = archive.replay_after(Position::ZERO, Buckets::ALL).unwrap().unwrap();
+    let chunks = std::iter::repeat_with(|| chunks.next_chunk().unwrap());
+    chunks.take_while(|chunk| !chunk.last).map(|chunk| chunk.data.len()).sum()
+}
+
+fn base_bytes(disk: &MemoryDisk) -> u64 {
+    crate::BlobStore::list(disk, BASE_FOLDER).unwrap().values().sum()
+}
+
+#[test]
+fn a_store_that_is_replayed_from_a_base_has_the_same_versions_tombstones_and_order() {
+    let mut twins = Twins::new(3);
+    twins.run(40);
+    assert_eq!(assert_replays_alike(&*twins.trimmed, &*twins.whole), [floor(&*twins.trimmed); 2]);
+}
+
+#[test]
+fn daily_bases_keep_a_replay_short_and_forget_nothing() {
+    let mut twins = Twins::new(6);
+    let mut most_bytes = |folds| {
+        let sizes = (0..folds / 5).map(|_| {
+            twins.run_with(None, 5);
+            (replayed_bytes(&*twins.trimmed), base_bytes(&twins.disk))
+        });
+        sizes.fold((0, 0), |most, it| (it.0.max(most.0), it.1.max(most.1)))
+    };
+    let (early, late) = (most_bytes(60), most_bytes(240));
+    assert!(late.0 < early.0 * 3 / 2 && late.1 < early.1 * 2, "{early:?} grew to {late:?}");
+    assert_eq!(floor(&*twins.trimmed), Position::ZERO);
+    assert_eq!(digest(&*twins.trimmed, Position::ZERO), digest(&*twins.whole, Position::ZERO));
+    let floors = assert_replays_alike(&*twins.trimmed, &*twins.whole);
+    let recent = 280 * FOLD_ENTRIES..=296 * FOLD_ENTRIES;
+    assert!(floors.iter().all(|floor| recent.contains(&floor.0)), "{floors:?}");
+}
+
+#[test]
+fn a_replay_is_exact_however_daily_bases_meet_trims_and_restarts() {
+    for seed in 0..4 {
+        let mut twins = Twins::new(seed);
+        let (retention, mut based_folds) = ((seed % 2 == 0).then_some(4 * BASE_EVERY), 0);
+        for _ in 0..90 {
+            for _ in 0..twins.rng.random_range(0..100) {
+                twins.trimmed.compact(retention).unwrap();
+            }
+            twins.advance();
+            if twins.rng.random_bool(0.1) {
+                twins.trimmed = open(StoreKind::Archive, &twins.disk);
+            }
+            assert_replays_alike(&*twins.trimmed, &*twins.whole);
+            based_folds += usize::from(base_bytes(&twins.disk) > 0);
+        }
+        assert!(based_folds > 20, "seed {seed}");
     }
+}
+
+#[test]
+fn a_daily_base_that_is_half_renewed_replays_exactly() {
+    let mut twins = Twins::new(7);
+    twins.run_with(None, 20);
+    (0..30).for_each(|_| twins.advance());
+    let mut sizes = vec![base_bytes(&twins.disk)];
+    while twins.trimmed.compact(None).unwrap() {
+        if sizes.last() != Some(&base_bytes(&twins.disk)) {
+            twins.trimmed.save().unwrap();
+            sizes.push(base_bytes(&twins.disk));
+            assert_replays_alike(&*open(StoreKind::Archive, &twins.disk.copy()), &*twins.whole);
+        }
+    }
+    assert!(sizes.len() > 2, "{sizes:?}");
 }
 
 #[test]
