@@ -5,7 +5,7 @@
 //! with the same versions and tombstones, and with its hits in the same order.
 //!
 //! An archive does not know where folds ended. So until the last chunk the store has a
-//! [midway](Watermark::midway) watermark. It is saved as it goes, and a later replay, from any
+//! [midway](Watermark::midway) watermark. Its owner saves it as it goes, and a later replay, from any
 //! copies, goes on from its position.
 
 mod staging;
@@ -22,7 +22,7 @@ use staging::StagedImport;
 pub(crate) use staging::discard as discard_staged;
 
 use crate::StoreError::BadCheckpoint;
-use crate::{BlobStore, Chunk, Result, SaveUrgency, Store};
+use crate::{BlobStore, Chunk, Result, Store};
 
 /// An imported entity is a row at position 0.
 pub(crate) type Row = (Position, Write);
@@ -152,7 +152,7 @@ impl Replay {
         if has_ended {
             store.apply(end.fold, &[FeedBatch { hash: end.hash, ..empty }])?;
         }
-        if has_ended || after == Position::ZERO || store.save_urgency() >= SaveUrgency::Due {
+        if has_ended || after == Position::ZERO {
             store.save()?;
         }
         Ok(has_ended)

@@ -195,6 +195,7 @@ pub(super) enum JobOutcome {
         outcome: Option<Box<ReplayOutcome>>,
         applied: Watermark,
         saved: Watermark,
+        urgency: SaveUrgency,
     },
 }
 
@@ -295,7 +296,8 @@ impl StoreJob {
             JobKind::Spool(job) => JobOutcome::Spooled(job.run()?),
             JobKind::Replay(job) => {
                 let outcome = job.run(store)?.map(Box::new);
-                JobOutcome::Replayed { outcome, applied: store.applied(), saved: store.saved() }
+                let (applied, saved) = (store.applied(), store.saved());
+                JobOutcome::Replayed { outcome, applied, saved, urgency: store.save_urgency() }
             }
             JobKind::Restore { transfer, source } => {
                 let progress = match source.restore(store) {

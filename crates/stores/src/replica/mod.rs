@@ -294,6 +294,8 @@ impl StoreReplica {
             }
             JobOutcome::DisputeSet => self.applying = false,
             JobOutcome::Saved { mark, urgency } => {
+                // The save that ends a replay may be reported before an earlier one.
+                let mark = std::cmp::max_by_key(self.saved, mark, |it| (it.position, it.fold));
                 (self.saving, self.saved, self.urgency) = (false, mark, urgency);
                 self.wants_compaction = self.kind == StoreKind::Archive;
             }
@@ -315,8 +317,9 @@ impl StoreReplica {
                     self.finish_seeding(now);
                 }
             }
-            JobOutcome::Replayed { outcome, applied, saved } => {
+            JobOutcome::Replayed { outcome, applied, saved, urgency } => {
                 self.note_seeded(applied, saved);
+                self.urgency = urgency;
                 let Some(outcome) = outcome else { return };
                 if self.replayer.take_if(|replayer| replayer.done(now, *outcome)).is_some() {
                     self.spooler.clear();
@@ -421,7 +424,7 @@ impl StoreReplica {
         }
         self.refill.tick(now, self.saved.fold);
         self.replay(now, effects);
-        let may_restore = !self.applying && !self.is_stopped();
+        let may_restore = !self.applying && !self.saving && !self.is_stopped();
         if let Some(recipient) = &mut self.recipient {
             self.queries.refuse_all();
             let has_data = self.applied.position > Position::ZERO;
@@ -487,10 +490,18 @@ impl StoreReplica {
                 Some(Replayer::new(now, &self.archives, transfer, self.spooler.staging()));
         }
         let Some(replayer) = &mut self.replayer else { return };
-        if may_apply {
+        if may_apply && self.urgency < SaveUrgency::Full {
             self.jobs.extend(replayer.job().inspect(|_| self.applying = true));
         }
         replayer.tick(now, &mut self.routes, (self.applied.position, base), effects);
+        self.save_if(self.urgency >= SaveUrgency::Due);
+    }
+
+    fn save_if(&mut self, is_needed: bool) {
+        if is_needed && !self.saving {
+            self.saving = true;
+            self.jobs.push(StoreJob(JobKind::Save));
+        }
     }
 
     /// The fold that the feed starts after, if the store cannot follow it.
@@ -537,10 +548,7 @@ impl StoreReplica {
         }
         let is_unsaved = |fold| self.saved.fold < fold && fold <= self.applied.fold;
         let is_wanted = is_unsaved(self.wanted) || self.refill.target(now).is_some_and(is_unsaved);
-        if !self.saving && (self.urgency >= SaveUrgency::Due || is_wanted) {
-            self.saving = true;
-            self.jobs.push(StoreJob(JobKind::Save));
-        }
+        self.save_if(self.urgency >= SaveUrgency::Due || is_wanted);
         if self.wants_compaction && !self.compacting && !self.is_stopped() {
             (self.compacting, self.wants_compaction) = (true, false);
             self.jobs.push(StoreJob(JobKind::Compact(self.retention)));

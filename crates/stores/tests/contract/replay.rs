@@ -6,7 +6,8 @@ use std::sync::atomic::AtomicU64;
 use meridian_model::query::Query;
 use meridian_model::{Buckets, FoldNumber, Position, StoreKind};
 use meridian_stores::{
-    BlobStore, Checkpoint, Chunk, Medium, MemoryDisk, Replay, Store, StoreError, StoreSpec,
+    BlobStore, Checkpoint, Chunk, Medium, MemoryDisk, Replay, SaveUrgency, Store, StoreError,
+    StoreSpec,
 };
 use rand::RngExt;
 
@@ -94,6 +95,9 @@ impl Archives {
             if replay.take(store, &exports[part].next_chunk().unwrap())? {
                 assert_eq!((store.saved(), staging.list("").unwrap().len()), (store.applied(), 0));
                 return Ok(());
+            }
+            if store.save_urgency() >= SaveUrgency::Due {
+                store.save()?;
             }
         }
     }

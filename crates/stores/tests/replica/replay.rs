@@ -3,7 +3,7 @@
 use meridian_model::{Peer, Position, StoreKind};
 use meridian_protocol::status::{Status, StoreActivity};
 use meridian_protocol::{Message, Trouble};
-use meridian_stores::BlobStore;
+use meridian_stores::{BlobStore, JobClass, SaveUrgency};
 
 use crate::world::{FAR, ME, NEAR, ReplicaWorld, is_chunk, of_kind};
 
@@ -80,6 +80,23 @@ fn a_replay_goes_on_after_a_crash_and_from_another_archive() {
         assert_eq!(claims.count(), 0, "half a store counts as no safe copy");
         assert_rebuilt_like(&mut world, me, sibling);
     }
+}
+
+#[test]
+fn a_replay_goes_on_during_a_save_until_the_store_is_full() {
+    let (mut world, sibling) = orphaned(0, ME, &[archive(ME)]);
+    world.copies.remove(&ME);
+    world.write(2_000);
+    world.catch_up();
+    world.copies[&archive(ME)].store.save().unwrap();
+    world.start(ME);
+    world.stuck = vec![JobClass::Save];
+    world.until(|world| world.copies[&ME].store.save_urgency() == SaveUrgency::Full);
+    let full_at = world.copies[&ME].store.applied();
+    world.run_for(2_000);
+    assert_eq!((world.running(JobClass::Save), world.status(ME).applied), (1, full_at));
+    world.stuck.clear();
+    assert_rebuilt_like(&mut world, ME, sibling);
 }
 
 #[test]
