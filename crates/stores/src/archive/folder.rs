@@ -7,8 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -21,10 +19,30 @@ use crate::{Result, StoreError, lock};
 /// The suffix of a temporary file, so that no outside reader takes one for an object.
 const TEMPORARY: &str = "#draft";
 
+/// A change applies to the files that are being written, too.
+#[derive(Clone)]
+pub(super) struct SharedPriority(Arc<Mutex<WritePriority>>);
+
+impl Default for SharedPriority {
+    fn default() -> Self {
+        Self(Arc::new(WritePriority::Normal.into()))
+    }
+}
+
+impl SharedPriority {
+    pub(super) fn get(&self) -> WritePriority {
+        *lock(&self.0)
+    }
+
+    pub(super) fn set(&self, priority: WritePriority) {
+        *lock(&self.0) = priority;
+    }
+}
+
 pub(crate) struct LocalBlobStore {
     volume: Arc<dyn Volume>,
     root: PathBuf,
-    keeps_up: Arc<AtomicBool>,
+    priority: SharedPriority,
     /// Those that are known to be durable.
     subfolders: Mutex<BTreeSet<String>>,
 }
@@ -33,14 +51,14 @@ impl LocalBlobStore {
     pub(super) fn open(
         volume: Arc<dyn Volume>,
         root: &Path,
-        keeps_up: Arc<AtomicBool>,
+        priority: SharedPriority,
     ) -> Result<Self> {
-        Self::with_folders(volume, root, &FOLDERS, keeps_up)
+        Self::with_folders(volume, root, &FOLDERS, priority)
     }
 
     /// One that has no folders inside it.
     pub(crate) fn flat(root: &Path) -> Result<Self> {
-        Self::with_folders(Arc::new(FileSystem), root, &[], Arc::default())
+        Self::with_folders(Arc::new(FileSystem), root, &[], SharedPriority::default())
     }
 
     /// One that leaves the folder as it finds it.
@@ -49,7 +67,7 @@ impl LocalBlobStore {
         Self {
             volume: Arc::new(FileSystem),
             root: root.into(),
-            keeps_up: Arc::default(),
+            priority: SharedPriority::default(),
             subfolders: Mutex::default(),
         }
     }
@@ -58,7 +76,7 @@ impl LocalBlobStore {
         volume: Arc<dyn Volume>,
         root: &Path,
         folders: &[&str],
-        keeps_up: Arc<AtomicBool>,
+        priority: SharedPriority,
     ) -> Result<Self> {
         volume.create_folder(root)?;
         for folder in folders {
@@ -66,7 +84,7 @@ impl LocalBlobStore {
         }
         volume.sync_folder(root)?;
         volume.sync_parent(root)?;
-        let blobs = Self { volume, root: root.into(), keeps_up, subfolders: Mutex::default() };
+        let blobs = Self { volume, root: root.into(), priority, subfolders: Mutex::default() };
         for temporary in blobs.names("")?.iter().filter(|name| name.ends_with(TEMPORARY)) {
             blobs.delete(temporary)?;
         }
@@ -116,9 +134,8 @@ impl BlobStore for LocalBlobStore {
     fn upload(&self, path: &str) -> Result<Box<dyn Upload>> {
         self.create_subfolders(path)?;
         let temporary = self.root.join([path, TEMPORARY].concat());
-        // Even an import produces bytes more slowly than normal priority allows.
-        let keeps_up = Arc::clone(&self.keeps_up);
-        let priority = move || WritePriority::normal_if(!keeps_up.load(Relaxed));
+        let shared = self.priority.clone();
+        let priority = move || shared.get();
         let file = ThrottledWriter::new(self.volume.create(&temporary)?, priority)
             .seldom_read(path.starts_with(object::FOLDER));
         Ok(Box::new(LocalUpload {

@@ -43,7 +43,7 @@ mod trim;
 mod write_buffer;
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
@@ -54,15 +54,16 @@ use columns::Provenance;
 use compaction::Compaction;
 use date_index::DateMark;
 pub(crate) use folder::LocalBlobStore;
+use folder::SharedPriority;
 use meridian_model::query::{Query, QueryAnswer, QueryError};
 use meridian_model::{
     Buckets, Date, FoldNumber, Format, FormatRegistry, LogTime, Name, Position, RestoredHistory,
     StoreKind, Write, codec,
 };
 use meridian_protocol::records::{FeedBatch, Watermark};
-use meridian_storage::volume::FileSystem;
+use meridian_storage::volume::{FileSystem, WritePriority};
 use object::WritesChecksum;
-use read_ahead::Prefetcher;
+use read_ahead::{PartCache, Prefetcher};
 use replay::ReplayExport;
 use snapshot::ArchiveSnapshot;
 use transfer::{ArchiveExport, ArchiveRestore, ChunkBody};
@@ -90,8 +91,10 @@ pub(crate) struct Archive {
     writer: Mutex<ArchiveWriter>,
     /// Never held during IO.
     live: Mutex<ArchiveState>,
-    /// True while the next save is far from due. A local blob store then writes at low priority.
-    keeps_up: Arc<AtomicBool>,
+    /// Used only with a remote blob store.
+    cache: Mutex<PartCache>,
+    /// That of a local blob store's writes. It is low while the next save is far from due.
+    priority: SharedPriority,
 }
 
 /// Held by whoever changes the blob store.
@@ -216,10 +219,9 @@ impl Archive {
     pub(crate) fn open(spec: &StoreSpec, medium: Medium<'_>) -> Result<Self> {
         match medium {
             Medium::Folder(folder) => {
-                let keeps_up = Arc::default();
-                let folder =
-                    LocalBlobStore::open(Arc::new(FileSystem), folder, Arc::clone(&keeps_up))?;
-                Ok(Self { keeps_up, ..Self::on(Arc::new(folder), spec)? })
+                let priority = SharedPriority::default();
+                let folder = LocalBlobStore::open(Arc::new(FileSystem), folder, priority.clone())?;
+                Ok(Self { priority, ..Self::on(Arc::new(folder), spec)? })
             }
             Medium::Memory(disk) => Self::on(Arc::new(disk.clone()), spec),
         }
@@ -242,7 +244,7 @@ impl Archive {
         {
             blobs.put(object::NOTICE, object::NOTICE_TEXT.into())?;
         }
-        let (writer, live, keeps_up) = (writer.into(), live.into(), Arc::default());
+        let (writer, live) = (writer.into(), live.into());
         Ok(Self {
             blobs,
             spec: spec.clone(),
@@ -250,7 +252,8 @@ impl Archive {
             compaction: Mutex::default(),
             writer,
             live,
-            keeps_up,
+            cache: PartCache::new(spec.tuning.cache_bytes).into(),
+            priority: SharedPriority::default(),
         })
     }
 
@@ -261,10 +264,19 @@ impl Archive {
         mut catalog: Catalog,
         serving: bool,
     ) -> Result<()> {
-        self.keeps_up.store(false, Ordering::Relaxed);
+        self.priority.set(WritePriority::Normal);
         catalog.commit(&*self.blobs, self.sizes)?;
         *lock(&self.live) = ArchiveState::new(writer.publish(catalog), serving);
         writer.remove_all_orphans(&*self.blobs)
+    }
+
+    /// Hurries the writing of files if this much is unsaved. An empty log has no syncs to make way
+    /// for, so a backup is staged as fast as the disk allows.
+    fn pace_writes(&self, live: &ArchiveState, behind_bytes: usize) {
+        self.priority.set(match live.applied.position {
+            Position::ZERO => WritePriority::High,
+            _ => WritePriority::normal_if(live.unsaved_bytes >= behind_bytes),
+        });
     }
 
     /// `None` during an import or a restore.
@@ -300,7 +312,7 @@ impl Archive {
 
     /// Commits a catalog that a seeding has added an object to, in place of any unsaved writes.
     fn extend(&self, writer: &mut ArchiveWriter, catalog: &mut Catalog) -> Result<()> {
-        self.keeps_up.store(false, Ordering::Relaxed);
+        self.priority.set(WritePriority::Normal);
         catalog.commit(&*self.blobs, self.sizes)?;
         *lock(&self.live) = ArchiveState::new(writer.publish(catalog.clone()), true);
         writer.remove_orphans(&*self.blobs, &[postings::FOLDER])
@@ -350,8 +362,7 @@ impl Store for Archive {
             }
             let writes = writes_of(batch, &self.spec.regions);
             live.unsaved_bytes += live.unsaved.extend(writes, &mut live.spares);
-            self.keeps_up
-                .store(live.unsaved_bytes < self.spec.tuning.save_bytes / 2, Ordering::Relaxed);
+            self.pace_writes(live, self.spec.tuning.save_bytes / 2);
         }
         Ok(())
     }
@@ -377,8 +388,7 @@ impl Store for Archive {
             writer.has_orphans |= live.staged.take().is_some() | writer.staging.take().is_some();
         }
         // A full archive applies nothing until this save ends, so no apply would hurry it.
-        let is_full = live.unsaved_bytes >= self.spec.tuning.full_bytes();
-        self.keeps_up.store(!is_full, Ordering::Relaxed);
+        self.pace_writes(&live, self.spec.tuning.full_bytes());
         (live.save_began, live.unsaved_bytes, live.imported) = (live.time, 0, false);
         let (cut, dates) = (live.unsaved.cut(), live.unsaved_dates.clone());
         drop(live);
@@ -417,7 +427,7 @@ impl Store for Archive {
         let (oldest, newest) = (catalog.forgotten.through, live.applied.position);
         drop(live);
         let gone = Err(QueryError::TooOld { oldest, newest }.into());
-        let (blobs, regions) = (&Prefetcher::new(&*self.blobs), &self.spec.regions);
+        let (blobs, regions) = (&Prefetcher::new(&*self.blobs, &self.cache), &self.spec.regions);
         let snapshot = ArchiveSnapshot { blobs, catalog, unsaved, regions, at, meter };
         match query {
             _ if at < oldest => gone,

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 use bytes::Bytes;
+use lru::LruCache;
 
 use super::blob_store::{BlobStore, Upload};
 use super::file::FileRef;
@@ -37,16 +38,47 @@ impl ReadAhead {
 /// A file's path, and where a part of it starts and ends.
 type Part = (String, u64, u64);
 
+/// The memory of a cached part, beyond its path and its bytes.
+const ENTRY_BYTES: usize = 128;
+
+/// The parts that queries have fetched lately. A query that outgrows its budget starts again, and
+/// all histories read the same directories. Files are immutable, so no entry is ever stale.
+pub(super) struct PartCache {
+    parts: LruCache<Part, Bytes>,
+    bytes: usize,
+    max_bytes: usize,
+}
+
+impl PartCache {
+    pub(super) fn new(max_bytes: usize) -> Self {
+        Self { parts: LruCache::unbounded(), bytes: 0, max_bytes }
+    }
+
+    /// It makes a copy, since a slice of a response would keep the whole of a connection's buffer.
+    fn insert(&mut self, part: Part, bytes: &[u8]) {
+        let weight = |part: &Part, bytes: &[u8]| ENTRY_BYTES + part.0.len() + bytes.len();
+        if !self.parts.contains(&part) {
+            self.bytes += weight(&part, bytes);
+            self.parts.put(part, Bytes::copy_from_slice(bytes));
+        }
+        while self.bytes > self.max_bytes {
+            let (part, bytes) = self.parts.pop_lru().expect("something takes those bytes");
+            self.bytes -= weight(&part, &bytes);
+        }
+    }
+}
+
 /// One query's view of a blob store, with the parts that it has said it will read.
 pub(super) struct Prefetcher<'a> {
     blobs: &'a dyn BlobStore,
+    cache: &'a Mutex<PartCache>,
     /// An error is kept too, and fails the query only if that part turns out to be needed.
     fetched: Mutex<BTreeMap<Part, Result<Bytes>>>,
 }
 
 impl<'a> Prefetcher<'a> {
-    pub(super) fn new(blobs: &'a dyn BlobStore) -> Self {
-        Self { blobs, fetched: Mutex::default() }
+    pub(super) fn new(blobs: &'a dyn BlobStore, cache: &'a Mutex<PartCache>) -> Self {
+        Self { blobs, cache, fetched: Mutex::default() }
     }
 
     pub(super) fn fetch<'p>(&self, parts: impl IntoIterator<Item = (&'p str, Range<u64>)>) {
@@ -55,7 +87,15 @@ impl<'a> Prefetcher<'a> {
         let mut parts =
             Vec::from_iter(parts.into_iter().filter(|it| !fetched.contains_key(&key(it))));
         parts.dedup();
-        fetched.extend(parts.iter().map(key).zip(self.blobs.read_many(&parts)));
+        parts.retain(|part| {
+            let Some(cached) = lock(self.cache).parts.get(&key(part)).cloned() else { return true };
+            fetched.insert(key(part), Ok(cached));
+            false
+        });
+        for (part, read) in parts.iter().zip(self.blobs.read_many(&parts)) {
+            read.iter().for_each(|bytes| lock(self.cache).insert(key(part), bytes));
+            fetched.insert(key(part), read);
+        }
     }
 
     /// Frees the parts of the files in one folder.

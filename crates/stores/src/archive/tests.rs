@@ -505,7 +505,7 @@ fn a_long_merge_goes_in_steps_between_saves_and_a_restart_begins_it_again() {
 fn a_folder_may_be_killed_or_lose_power_at_any_step_and_again_as_it_reopens() {
     let open = |volume: &SimVolume| {
         let folder =
-            LocalBlobStore::open(Arc::new(volume.clone()), "/archive".as_ref(), Arc::default());
+            LocalBlobStore::open(Arc::new(volume.clone()), "/archive".as_ref(), Default::default());
         Archive::on(Arc::new(folder.unwrap()), &spec(Tuning::tiny())).unwrap()
     };
     let volume = SimVolume::new(VolumeState::default(), None);
@@ -542,7 +542,7 @@ fn a_folder_may_be_killed_or_lose_power_at_any_step_and_again_as_it_reopens() {
 fn and_at_any_step_of_a_seeding() {
     let on = |volume: &SimVolume| {
         let folder =
-            LocalBlobStore::open(Arc::new(volume.clone()), "/archive".as_ref(), Arc::default());
+            LocalBlobStore::open(Arc::new(volume.clone()), "/archive".as_ref(), Default::default());
         Archive::on(Arc::new(folder.unwrap()), &spec(Tuning::tiny())).unwrap()
     };
     let (donor, volume) =
@@ -597,10 +597,19 @@ fn a_save_is_hurried_if_applies_wait_for_it() {
             common::apply(&archive, LogTime::ZERO, [vec![write]]).unwrap();
         }
         archive.save().unwrap();
-        !archive.keeps_up.load(Ordering::Relaxed)
+        archive.priority.get() != WritePriority::Low
     };
     let urgencies = [SaveUrgency::Due, SaveUrgency::Full, SaveUrgency::Due];
     assert_eq!(urgencies.map(&mut is_hurried), [false, true, false]);
+}
+
+#[test]
+fn the_folds_of_an_empty_log_do_not_slow_the_staging_of_a_backup() {
+    let archive = open(&MemoryDisk::default()).unwrap();
+    common::apply(&archive, LogTime::ZERO, []).unwrap();
+    assert_eq!(archive.priority.get(), WritePriority::High);
+    archive.save().unwrap();
+    assert_eq!(archive.priority.get(), WritePriority::High);
 }
 
 #[test]

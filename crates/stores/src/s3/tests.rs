@@ -257,6 +257,17 @@ fn a_page_of_changes_from_a_hundred_objects_takes_three_round_trips() {
 }
 
 #[test]
+fn a_page_that_is_begun_again_fetches_only_what_the_cache_could_not_hold() {
+    for (cache_bytes, expected) in [(1 << 20, 0), (0, 3)] {
+        let server = Arc::<FaultyServer>::default();
+        let archive = open_tuned(&server.folder(), Tuning { cache_bytes, ..Tuning::default() });
+        save(&*archive, 20).unwrap();
+        let page = || assert_eq!(history_length(&*archive, "shipment/1"), Ok(20));
+        assert_eq!([round_trips(&server, page), round_trips(&server, page)], [3, expected]);
+    }
+}
+
+#[test]
 fn a_merge_of_four_hundred_blocks_takes_few_round_trips() {
     let server = Arc::<FaultyServer>::default();
     let archive = open_tuned(&server.folder(), Tuning::default());
