@@ -5,17 +5,19 @@ python measure_archive.py BINARY restore|s3|latency|retention [SIZE]
 SIZE is entities for `restore`, and seconds for the others.
 """
 
+import asyncio
 import json
 import multiprocessing
 import os
 import random
 import shutil
+import socket
 import subprocess
 import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -23,9 +25,11 @@ import httpx
 
 import harness
 from harness import ROOT, Cluster, Process, eventually, recipe
-from servers import S3, Proxy
+from servers import S3
 
 WRITERS, BATCH = 8, 500
+DELAY_S = 0.025
+HTTP = httpx.Client(timeout=60)
 
 
 def timed(*words: object) -> str:
@@ -40,7 +44,7 @@ def mebibytes(folder: Path) -> int:
 
 
 def role(node: Cluster, kind: str) -> dict[str, Any]:
-    roles = httpx.get(f"{node.url()}/admin/status").json()["roles"]
+    roles = HTTP.get(f"{node.url()}/admin/status").json()["roles"]
     return next(it for it in roles if kind in json.dumps(it["peer"]).lower())
 
 
@@ -106,15 +110,43 @@ def restore(folder: Path, entities: int = 10_000_000) -> None:
         shutil.rmtree(folder / source)
 
 
-def s3(folder: Path, seconds: int = 100) -> None:
-    def delay(_: object, forward: Callable[[], Any]) -> Any:
-        time.sleep(0.025)
-        return forward()
+async def relay(listener: socket.socket, port: int) -> None:
+    """Holds all that a caller sends for `DELAY_S`. `servers.Proxy` would add its own queue."""
 
-    with S3(folder) as server, Proxy(server.url, delay) as proxy:
-        env = server.env | {"AWS_ENDPOINT": f"http://{proxy.address}"}
+    async def copy(source: asyncio.StreamReader, sink: asyncio.StreamWriter, delay: float) -> None:
+        later = asyncio.get_running_loop().call_later
+        with suppress(ConnectionError):
+            while data := await source.read(1 << 20):
+                later(delay, sink.write, data)
+        later(delay, sink.close)
+
+    async def serve(requests: asyncio.StreamReader, caller: asyncio.StreamWriter) -> None:
+        answers, server = await asyncio.open_connection("127.0.0.1", port)
+        await asyncio.gather(copy(requests, server, DELAY_S), copy(answers, caller, 0))
+
+    await (await asyncio.start_server(serve, sock=listener, backlog=1_024)).serve_forever()
+
+
+@contextmanager
+def distant(server: S3) -> Iterator[str]:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        run = lambda: asyncio.run(relay(listener, server.ports["s3.port"].number))  # noqa: E731
+        process = multiprocessing.get_context("fork").Process(target=run)
+        process.start()
+        try:
+            yield f"http://127.0.0.1:{listener.getsockname()[1]}"
+        finally:
+            process.kill()
+
+
+def s3(folder: Path, seconds: int = 100) -> None:
+    # Each is in row groups of its own, and is read once, so that no cache has its page.
+    spread = [f"shipment/{digit}5-spread" for digit in range(1, 10)]
+    with S3(folder) as server, distant(server) as endpoint:
+        env = server.env | {"AWS_ENDPOINT": endpoint}
         with Cluster.alone(folder, "--archive", f"s3://{server.BUCKET}/it", env=env) as node:
-            post = lambda path, **body: httpx.post(node.url() + path, json=body).json()  # noqa: E731
+            post = lambda path, **body: HTTP.post(node.url() + path, json=body).json()  # noqa: E731
             with writing(node, lambda _: random.randrange(10**8), 10**10, 50_000) as acked:
                 began, unapplied, unsaved = time.monotonic(), 0, 0
                 while time.monotonic() < began + seconds:
@@ -130,7 +162,8 @@ def s3(folder: Path, seconds: int = 100) -> None:
                     flush=True,
                 )
                 for _ in range(101):
-                    head = post("/v1/write", entity="spread", set={"n": 1})["position"]
+                    for entity in spread:
+                        head = post("/v1/write", entity=entity, set={"n": 1})["position"]
                     while (archive := role(node, "archive"))["status"]["saved"]["position"] < head:
                         cluster = httpx.get(f"{node.url()}/admin/status").json()["cluster"]
                         order = {"save": archive["status"]["applied"]["fold"]}
@@ -138,11 +171,11 @@ def s3(folder: Path, seconds: int = 100) -> None:
                         time.sleep(0.3)
             with httpx.Client() as client:
                 pages = [
-                    client.post(f"{node.url()}/v1/history", json={"entity": "spread"})
-                    for _ in range(9)
+                    client.post(f"{node.url()}/v1/history", json={"entity": entity})
+                    for entity in spread
                 ]
             assert all(len(page.json()["changes"]) == 100 for page in pages)
-            print("= pages, ms:", sorted(round(it.elapsed.total_seconds() * 1e3) for it in pages))
+            print("= pages, ms:", [round(it.elapsed.total_seconds() * 1e3) for it in pages])
 
 
 def latency(folder: Path, seconds: int = 20) -> None:
