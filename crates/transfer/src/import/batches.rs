@@ -15,7 +15,7 @@ use crate::Observer;
 
 /// Each has one call in flight. Together they fill a round trip between regions, and no more than
 /// a gateway's queue.
-pub(super) const PARTITIONS: usize = 16;
+pub(super) const PARTITIONS: usize = 32;
 /// Every hub certifies a transaction whole, and other transactions wait behind it.
 const TRANSACTION_WRITES: usize = 100;
 
