@@ -6,6 +6,7 @@ use std::time::Duration;
 use meridian_model::api::{At, Call, Code};
 use meridian_model::query::{KeyFilter, Query, QueryAnswer, QueryBudget, QueryError, Search};
 use meridian_model::*;
+use meridian_protocol::CertifierProgress;
 
 use crate::harness::*;
 
@@ -223,4 +224,21 @@ fn the_regions_that_a_subscriber_could_fail_over_to_hear_of_it_though_another_ha
         gateway.answer(&asked, 30, answer);
     }
     assert_eq!(told(&mut gateway, 30, 2_000), [(0, 22), (1, 22), (2, 22)].into());
+}
+
+#[test]
+fn a_time_that_the_archive_has_forgotten_is_not_answered_from_the_present() {
+    let [_, (search, _), (scan, _)] = pinned_calls();
+    let history = Call::History { entity: "crate".into(), limit: 10, page: None, at: At::Recent };
+    for mut call in [read(["crate"]), history, search, scan] {
+        *call.at_mut().unwrap() = At::Time(Date::from_micros(1));
+        let (mut gateway, date) = (TestGateway::new(cluster(1, 1, 1)), Date::from_micros(9));
+        gateway.hear_hub(CertifierProgress { date: Some(date), ..progress(1, 30) }, metadata(None));
+        gateway.call(call);
+        let asked = gateway.tick().queries.remove(0);
+        assert!(matches!(asked.1.query, Query::PositionAt(_)));
+        let (oldest, newest) = (Position(20), Position(31));
+        gateway.answer(&asked, 31, Err(QueryError::TooOld { oldest, newest }));
+        assert_eq!(gateway.ended(), [(1, Some(Code::TooOld))]);
+    }
 }
