@@ -8,6 +8,9 @@ use meridian_storage::engine::{EngineTuning, RESERVED};
 
 use crate::{IndexTuning, SaveUrgency};
 
+/// How long a snapshot can be read, and followed by a watch, whatever the cluster's retention.
+const SNAPSHOT_LIFE: Duration = Duration::from_secs(5 * 60);
+
 #[derive(Clone, Debug)]
 pub struct StoreSpec {
     pub kind: StoreKind,
@@ -69,7 +72,7 @@ impl Tuning {
     /// For one copy of one shard that may take about `memory` bytes.
     pub fn within(memory: usize) -> Self {
         Self {
-            retention: Duration::from_secs(5 * 60),
+            retention: SNAPSHOT_LIFE,
             removals: Duration::from_secs(60 * 60),
             stream_retention: Duration::from_secs(24 * 60 * 60),
             stream_bytes: 1 << 30,
@@ -94,6 +97,12 @@ impl Tuning {
         let fraction = 1.0 - (random % 256) as f64 / 1024.0;
         let save_bytes = (self.save_bytes as f64 * fraction) as usize;
         Self { save_bytes, save_every: self.save_every.scaled(fraction), seed: random, ..self }
+    }
+
+    /// For a cluster that keeps no history older than `max_age`.
+    pub(crate) fn limited_to(self, max_age: Option<Duration>) -> Self {
+        let most = max_age.map_or(Duration::MAX, |age| age.max(SNAPSHOT_LIFE));
+        Self { retention: self.retention.min(most), ..self }
     }
 
     /// For a store with `bytes` unsaved, whose last save began `age` ago. An import is saved at

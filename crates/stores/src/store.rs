@@ -41,9 +41,10 @@ pub trait Store: Send + Sync {
     fn save(&self) -> Result<()>;
 
     /// Does one short step of the work that saves have left, beside any other call. Returns whether
-    /// there may be more. Only an archive is asked: the other stores' engine compacts by itself.
+    /// there may be more. Only an archive has any: the other stores' engine compacts by itself.
     ///
-    /// It forgets the history that is older than `retention`, by the log's dates.
+    /// An archive forgets the history that is older than `retention`, by the log's dates. A stream
+    /// does so from now on, as it applies.
     fn compact(&self, _retention: Option<Duration>) -> Result<bool> {
         Ok(false)
     }

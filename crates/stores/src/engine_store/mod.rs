@@ -14,6 +14,7 @@ pub(crate) mod transfer;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, RwLock};
+use std::time::Duration;
 
 use meridian_model::query::{Query, QueryError};
 use meridian_model::{FoldNumber, LogTime, Position, codec};
@@ -192,6 +193,8 @@ struct SharedProgress {
     retention: Retention,
     /// See [`Store::retain_after`].
     held: Option<Position>,
+    /// The cluster's retention, as of the last [`Store::compact`].
+    max_age: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -260,8 +263,8 @@ impl<S: Schema> EngineStore<S> {
     fn apply_step(&self, first: FoldNumber, batches: &[FeedBatch], ends_fold: bool) -> Result<()> {
         let (mut writer, schema) = (lock(&self.writer), read(&self.schema));
         let schema = schema.as_ref().expect("nothing is applied half way through a restore");
-        let (tuning, horizon) = (&self.spec.tuning, writer.header.horizon());
-        let held = lock(&self.progress).held;
+        let SharedProgress { held, max_age, .. } = *lock(&self.progress);
+        let (tuning, horizon) = (&self.spec.tuning.limited_to(max_age), writer.header.horizon());
         let held = held.filter(|_| schema.can_hold_horizon());
         // A replay's floor may be ahead of it.
         let horizon =
@@ -353,6 +356,11 @@ impl<S: Schema> Store for EngineStore<S> {
         }
         expired_before
             .map_or(Ok(()), |end| self.engine.discard(&[self.spec.tuning.append_only_from], &end))
+    }
+
+    fn compact(&self, retention: Option<Duration>) -> Result<bool> {
+        lock(&self.progress).max_age = retention;
+        Ok(false)
     }
 
     fn retain_after(&self, position: Option<Position>) {

@@ -297,7 +297,8 @@ impl StoreReplica {
                 // The save that ends a replay may be reported before an earlier one.
                 let mark = std::cmp::max_by_key(self.saved, mark, |it| (it.position, it.fold));
                 (self.saving, self.saved, self.urgency) = (false, mark, urgency);
-                self.wants_compaction = self.kind == StoreKind::Archive;
+                self.wants_compaction |= self.kind == StoreKind::Archive
+                    || (self.kind == StoreKind::Stream && self.retention.is_some());
             }
             JobOutcome::Compacted { has_more } => {
                 self.compacting = false;
@@ -629,6 +630,8 @@ impl Role for StoreReplica {
             Input::Disconnected(peer) => self.follower.on_disconnected(peer),
             Input::LowOnDisk(low_on_disk) => self.low_on_disk = low_on_disk,
             Input::Configured(cluster) => {
+                self.wants_compaction |=
+                    self.kind == StoreKind::Stream && self.retention != cluster.retention();
                 self.retention = cluster.retention();
                 self.siblings = cluster.siblings(self.me);
                 self.archives = replayer::archives_of(&cluster, self.me);

@@ -347,3 +347,18 @@ fn such_a_copy_on_a_real_disk_agrees_with_its_donor() {
         .map(|it| it.answer(Position(553), &Query::digest(Position(470))).unwrap());
     assert_eq!(theirs, ours);
 }
+
+#[test]
+fn the_clusters_retention_shortens_its_own_down_to_five_minutes() {
+    for (retention, kept_minutes) in [(None, 60), (Some(90), 60), (Some(20), 20), (Some(1), 5)] {
+        let store = open(Medium::Memory(&MemoryDisk::default()), 8 << 10, 1 << 30);
+        store.compact(retention.map(Duration::from_mins)).unwrap();
+        for minute in 1..=100 {
+            let time = meridian_model::LogTime::ZERO + Duration::from_mins(minute);
+            let write = common::set("shipment/1", "weight", ValueRef::Integer(1));
+            common::apply(&*store, time, [vec![write]]).unwrap();
+        }
+        let expected = kept_minutes..=kept_minutes + kept_minutes / 16 + 1;
+        assert!(expected.contains(&kept(&*store)), "{retention:?}: {}", kept(&*store));
+    }
+}
