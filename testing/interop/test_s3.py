@@ -126,7 +126,8 @@ def test_archives_resume_exactly_whatever_is_killed(s3, url, own, tmp_path):
                 s3.start()
                 for kind in "kill", "wipe", "kill":
                     a_random_moment(0.3)
-                    with demo.fault(kind, "archive"):
+                    # By name, since every archive may still be closed after the server's outage.
+                    with demo.fault(kind, saving.node):
                         note_objects()
                     eventually("the demo is healthy", demo.is_healthy)
             # One copy loses an object, and is seeded from another in files of several parts.
