@@ -28,6 +28,24 @@ In a unit test with five folds' retention, the largest size over folds 101 to 1,
 From the second minute on the archive stayed between 13 and 22 MiB, though it took in 9 MiB a minute. The key-value store reached 106 MiB, fell to 62 and rose again to 107.
 The stream was at 127 MiB and still growing, since it levels off only at its own budget.
 
-## Not done
+So a retention now shortens the stream too. It keeps five minutes at least, so that a snapshot can still be followed by a watch.
 
-With no retention there is no base, so a replay still reads all of history. The simulator sets no retention.
+## Daily bases
+
+With no retention, or a long one, a replay read all the history that was kept. Only the chosen design was built.
+
+| question | options | chosen, and why |
+|---|---|---|
+| What is it? | A dump of the state; or the same survivors, beside the history. | The survivors. A replay already reads those, and nothing else need know of them. |
+| Data that is never overwritten | Copy it; or leave out the objects that would not halve. | Leave them out. A copy would double the archive and save a replay nothing. |
+| When is it listed? | Whole; or object by object. | Object by object. Replaying more than the survivors is harmless, so any mixture is right, and no room is needed for two bases. |
+
+In a unit test, the bytes of a replay over folds 61 to 300 stay within 1.5 times the most in the first 60. No real process has run for the day that a base needs.
+
+**Its cost is not measured.** Survivors are found for one range of keys at a time, some 30,000 entities of 12 attributes, and each range reads a directory and a row group of every object.
+By that count, ten million entities and a day's 4,000 objects take over two million reads, which on S3 is most of a day. A trim has the same weakness.
+
+## In the simulator
+
+From seed 490000000, retentions are of seconds and bases are renewed every second, among all the usual faults, and then every key-value store and index is wiped.
+Its first 60 runs found [a wrong answer](bugs/forgotten-time-reads-the-present.md). After the fix, 400 passed.
