@@ -4,7 +4,7 @@ import { Refusal, call, forgetToken, hasToken, keepToken } from './api.js';
 import { followPointer, record } from './charts.js';
 import { counted, h, show, sum } from './dom.js';
 import { inspect } from './entity.js';
-import { showFindings, showHops, showHottest, showMoves, showUpgrade } from './panels.js';
+import { showFindings, showHops, showHottest, showMoves, showRebuilds, showUpgrade } from './panels.js';
 import { showDemo, showPath } from './path.js';
 
 const POLL_MS = 1_000;
@@ -31,7 +31,7 @@ async function refresh() {
   main.hidden = false;
   main.classList.remove('stale');
   element('lost').hidden = true;
-  for (const showPart of [showServedBy, showFindings, showMoves, showUpgrade, showHops, showHottest, record]) showPart(overview);
+  for (const showPart of [showServedBy, showFindings, showMoves, showRebuilds, showUpgrade, showHops, showHottest, record]) showPart(overview);
   showControls();
   if (isFirst && overview.faults) lookUp(DEMO_ENTITY);
 }

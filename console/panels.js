@@ -16,6 +16,12 @@ const HOPS = {
   verdict: ['Verdict', 'all of it, from Seal on'],
 };
 
+export function showRebuilds({ rebuilds }) {
+  show('rebuilds', rebuilds.length > 0 && h('details.finding.warn', { open: true },
+    h('summary', h('b', 'Changing shards.')),
+    h('ul', rebuilds.map((progress) => h('li', progress)))));
+}
+
 export function showMoves({ moves }) {
   show('moves', moves.length > 0 && h('details.finding.warn', { open: true },
     h('summary', h('b', `Moving ${counted(moves.length, 'role')}.`)),

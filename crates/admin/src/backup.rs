@@ -98,7 +98,8 @@ impl BackupRun<'_> {
     /// Returns the position that the shard's backup has reached.
     async fn extend(&self, shard: Shard) -> Result<Position> {
         let spec = StoreSpec::new(self.cluster, StoreKind::Archive, shard, Tuning::default());
-        let location = self.location.shard(shard.0);
+        let location =
+            self.location.shard(shard.0 - self.cluster.serving(StoreKind::Archive).first.0);
         let place = location.to_string();
         let backup = spawn_blocking(move || location.open_archive(&spec)).await?;
         let backup = backup.with_context(|| format!("cannot open {place}"))?;

@@ -15,6 +15,7 @@ mod lost_shards;
 mod moves;
 mod rebuild;
 mod restore;
+mod sets;
 mod stalls;
 mod status;
 mod upgrade;
@@ -28,6 +29,7 @@ pub use moves::MoveSummary;
 use rand::RngExt;
 pub use rebuild::rebuild;
 pub use restore::{RestoreProgress, restore};
+pub use sets::SetSummary;
 pub use status::{ClusterStatus, POLL, send_command, vouch, wait_for};
 pub use upgrade::{UpgradeSummary, finish_upgrade};
 

@@ -15,7 +15,7 @@ impl ClusterStatus {
     pub(crate) fn lost_shards(&self) -> Vec<Symptom> {
         let waits = self.roles().filter(|(_, status)| status.trouble() == Some(Trouble::NoDonor));
         let mut waiting = BTreeMap::<_, Vec<Peer>>::new();
-        for (copy, _) in waits {
+        for (copy, _) in waits.filter(|(copy, _)| !self.cluster.is_in_reserve(*copy)) {
             if let Peer::Store { kind, shard, .. } = copy {
                 waiting.entry((kind, shard)).or_default().push(copy);
             }

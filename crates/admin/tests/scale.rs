@@ -139,6 +139,7 @@ fn status(cluster: &Cluster, index: usize, count: u64) -> NodeStatus {
         Peer::Store { .. } => {
             let (applied, activity) = (mark, StoreActivity::Following);
             Status::Store(StoreStatus {
+                unread_for: None,
                 applied,
                 saved: mark,
                 activity,

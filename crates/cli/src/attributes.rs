@@ -8,7 +8,7 @@ use meridian_model::{Attributes, Name};
 
 #[derive(clap::Args)]
 #[group(id = "attributes")]
-#[command(next_help_heading = "The attributes of a new cluster, which cannot be changed later")]
+#[command(next_help_heading = "The attributes of a new cluster")]
 pub(crate) struct AttributeArgs {
     /// Searchable by exact value
     #[arg(long, value_name = "NAME,...", value_delimiter = ',', value_parser = listed_name)]
@@ -16,7 +16,7 @@ pub(crate) struct AttributeArgs {
     /// Searchable by word
     #[arg(long, value_name = "NAME,...", value_delimiter = ',', value_parser = listed_name)]
     text: Vec<Name>,
-    /// Written only by transactions
+    /// Written only by transactions. Unlike the indexes, this list cannot be changed later
     #[arg(long, value_name = "NAME,...", value_delimiter = ',', value_parser = listed_name)]
     transactional: Vec<Name>,
 }

@@ -5,15 +5,18 @@ mod backup;
 #[cfg(feature = "lab")]
 mod bench;
 mod calls;
+mod changes;
 mod context;
 #[cfg(feature = "lab")]
 mod demo;
 mod heap;
+mod index;
 mod init;
 mod join;
 mod node;
 mod output;
 mod rebuild;
+mod reshard;
 mod restore;
 mod retention;
 mod secrets;
@@ -86,6 +89,11 @@ enum CliCommand {
     /// End a rolling upgrade.
     #[command(subcommand)]
     Upgrade(upgrade::UpgradeCommand),
+    /// Split or merge the shards of a running cluster's stores.
+    Reshard(reshard::ReshardArgs),
+    /// Add, drop or list the indexes that searches use.
+    #[command(subcommand)]
+    Index(index::IndexCommand),
     /// Say how long history is kept.
     #[command(subcommand)]
     Retention(retention::RetentionCommand),
@@ -138,6 +146,8 @@ fn run(Cli { context, command }: Cli) -> Exit {
         CliCommand::Restore(args) => restore::run(&context, args),
         CliCommand::Node(command) => context::block_on(node::run(&context, command)),
         CliCommand::Upgrade(command) => context::block_on(upgrade::run(&context, command)),
+        CliCommand::Reshard(args) => context::block_on(reshard::run(&context, args)),
+        CliCommand::Index(command) => context::block_on(index::run(&context, command)),
         CliCommand::Retention(command) => context::block_on(retention::run(&context, command)),
         CliCommand::Rebuild(args) => context::block_on(rebuild::run(&context, args)),
         CliCommand::Vouch(args) => context::block_on(vouch::run(&context, args)),

@@ -211,9 +211,14 @@ fn run_single_node<F: Future<Output = Result<()>> + Send>(
         ClusterFile { attributes, ..ClusterFile::compact(id, &["local"], 1, 1) }
     };
     ensure!(file.nodes.len() == 1, "{} belongs to a cluster of several nodes", dir.display());
+    let saved = saved_configuration(dir)?;
     ensure!(
-        requested.are_among(&file.attributes),
-        "{} was made with other attributes, and they cannot be changed",
+        saved
+            .iter()
+            .map(Cluster::attributes)
+            .chain([&file.attributes])
+            .any(|it| requested.are_among(it)),
+        "{} has other attributes, and they cannot be changed by `start`; see `meridian index`",
         dir.display()
     );
     match require_well_spelled(&file.attributes) {
@@ -221,7 +226,7 @@ fn run_single_node<F: Future<Output = Result<()>> + Send>(
         spelling => spelling.unwrap_or_else(|error| tracing::warn!("{error}")),
     }
     (file.nodes[0].api, file.nodes[0].peer) = (listen, "127.0.0.1:0".into());
-    let cluster = Arc::new(Cluster::new(file.clone())?);
+    let cluster = Arc::new(updated(Cluster::new(file.clone())?, saved));
     let (name, listen) = (&file.nodes[0].name, ListenAddresses::default());
     let node = Node::bind(cluster, name, dir, Provenance::Unknown, archive, protection, &listen)?;
     file.nodes[0].api = node.api_address()?.to_string();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use meridian_admin::{ClusterStatus, Finding, MoveSummary, UpgradeSummary, diagnose};
+use meridian_admin::{ClusterStatus, Finding, MoveSummary, SetSummary, UpgradeSummary, diagnose};
 use meridian_model::{Lane, Peer, Position, Region, StoreKind};
 use meridian_protocol::RegionHealth;
 use meridian_protocol::status::Hotspot;
@@ -11,6 +11,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use crate::context::{Exit, GlobalArgs};
+use crate::reshard::shard_counts;
 
 const LISTED_DETAILS: usize = 3;
 
@@ -43,13 +44,14 @@ pub(crate) async fn run(context: &GlobalArgs) -> Result<Exit> {
                "zone": node.zone, "roles": node.roles,
                "up": answer.is_ok(), "status": answer.as_ref().ok()})
     });
-    let moves = MoveSummary::all(cluster);
+    let (moves, rebuilds) = (MoveSummary::all(cluster), SetSummary::all(&status));
     let upgrade = UpgradeSummary::of(&status);
     let json = json!({
         "healthy": problems.is_empty(), "problems": problems, "position": status.head(),
         "merger_leader": merger, "regions": regions, "nodes": nodes.collect::<Vec<_>>(),
         "findings": findings, "hottest": hottest, "fullest_ids": ids, "upgrade": upgrade,
         "configuration": cluster.version().number, "moves": moves,
+        "shards": shard_counts(cluster), "rebuilds": rebuilds,
     });
     let headline = match findings.len() {
         0 => "Healthy".to_owned(),
@@ -65,6 +67,10 @@ pub(crate) async fn run(context: &GlobalArgs) -> Result<Exit> {
     if !moves.is_empty() {
         text += "\nMoving:\n";
         text.extend(moves.iter().map(|it| format!("  {it}\n")));
+    }
+    if !rebuilds.is_empty() {
+        text += "\nChanging shards:\n";
+        text.extend(rebuilds.iter().map(|it| format!("  {it}\n")));
     }
     text.extend(ids.map(|used| format!("\nRequest ids take at most {used}.\n")));
     if !hottest.is_empty() {
@@ -89,8 +95,7 @@ fn summarize(status: &ClusterStatus, region: Region) -> RegionSummary<'_> {
     let hubs = || status.hubs(region);
     let leader = |replica| status.leader_beside(replica).map(|leader| status.host_name(leader));
     let lag = |wanted| {
-        let copies =
-            here().filter(|(peer, _)| matches!(peer, Peer::Store { kind, .. } if *kind == wanted));
+        let copies = here().filter(|(peer, _)| cluster.serving(wanted).has(*peer));
         (wanted, copies.map(|(_, store)| status.entries_after(store.position())).max())
     };
     let gateways =

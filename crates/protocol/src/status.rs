@@ -164,6 +164,8 @@ pub struct StoreStatus {
     pub lacks_donor: bool,
     /// Since it started or was seeded, it has saved all that its stripe then had.
     pub refilled: bool,
+    /// How long ago a search or a watch may last have had a page from it, and so may want the next.
+    pub unread_for: Option<Duration>,
 }
 
 /// Whether what a stripe replica or a store holds is known to be from its region's global log.

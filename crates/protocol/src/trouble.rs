@@ -44,6 +44,11 @@ impl Trouble {
         self.words().0
     }
 
+    /// Whether a store that starts empty passes through it in the ordinary way.
+    pub fn is_part_of_filling(self) -> bool {
+        matches!(self, Self::Stuck | Self::Unconfirmed) || self >= Self::NoDonor
+    }
+
     fn words(self) -> (&'static str, &'static str) {
         match self {
             Self::Stuck => ("stuck", "is starting or stuck"),

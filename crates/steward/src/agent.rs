@@ -7,7 +7,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_model::cluster::{Amendment, Configuration, Membership, RoleName, Stage, Version};
+use meridian_model::cluster::{
+    Amendment, Configuration, Membership, RoleName, SetStage, Stage, Version,
+};
 use meridian_model::{Cluster, FoldNumber, Instant, Peer};
 use meridian_protocol::{AdminCommand, BootId};
 use serde::{Deserialize, Serialize};
@@ -15,10 +17,10 @@ use serde::{Deserialize, Serialize};
 use crate::census::Census;
 use crate::moves::Situation;
 use crate::steward::Steward;
-use crate::{Impasse, NodeReport};
+use crate::{Impasse, LINGER, NodeReport};
 
 const POLL: Duration = Duration::from_secs(1);
-/// While a role of the region is moving.
+/// While a role of the region is moving, or being built.
 const QUICK_POLL: Duration = Duration::from_millis(200);
 /// A node that has not been polled for this long looks for a newer configuration.
 const NEGLECT: Duration = Duration::from_secs(3);
@@ -69,6 +71,7 @@ pub struct Agent {
     me: usize,
     boot: BootId,
     repair_after: Duration,
+    linger: Duration,
     /// Empty unless the node has a hub.
     census: Census,
     /// Idle unless that is the [steward's](Census::steward).
@@ -80,7 +83,22 @@ pub struct Agent {
 impl Agent {
     pub fn new(me: usize, boot: BootId, repair_after: Duration, now: Instant) -> Self {
         let (census, steward) = Default::default();
-        Self { me, boot, repair_after, census, steward, last_polled: now, next_round: now }
+        Self {
+            me,
+            boot,
+            repair_after,
+            linger: LINGER,
+            census,
+            steward,
+            last_polled: now,
+            next_round: now,
+        }
+    }
+
+    /// For stores that keep a position readable for this long, and not for the usual five minutes.
+    #[must_use]
+    pub fn with_pages_lasting(self, linger: Duration) -> Self {
+        Self { linger, ..self }
     }
 
     /// `cluster` is the configuration that the node has adopted. `own` must have been gathered after
@@ -99,7 +117,8 @@ impl Agent {
         }
         if now >= self.next_round {
             let region = cluster.region_of(self.me);
-            let is_busy = cluster.moves().iter().any(|it| it.role.region() == region);
+            let is_busy = cluster.moves().iter().any(|it| it.role.region() == region)
+                || cluster.changing_sets().any(|set| set.stage == SetStage::Building);
             self.next_round = now.next_beat(if is_busy { QUICK_POLL } else { POLL });
             self.prompt_roles(cluster, effects);
             self.look_for_news(now, cluster, &own, effects);
@@ -216,8 +235,8 @@ impl Agent {
         };
         let (version, mut orders) = (cluster.version(), Vec::new());
         if self.census.steward(cluster, hub.region()) == Some(hub) {
-            let at =
-                Situation { now, cluster, census: &self.census, repair_after: self.repair_after };
+            let Self { ref census, repair_after, linger, .. } = *self;
+            let at = Situation { now, cluster, census, repair_after, linger };
             let changes = self.steward.next(at, hub.region(), &mut orders);
             if !changes.is_empty() {
                 let amend = NodeMessage::Amend(Amendment { expects: version, changes });

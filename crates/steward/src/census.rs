@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meridian_model::cluster::RoleName;
-use meridian_model::{Cluster, Instant, Peer, Region};
+use meridian_model::{Cluster, FoldNumber, Instant, Peer, Region};
 
 use crate::{NodeReport, RoleReport};
 
@@ -67,6 +67,12 @@ impl Census {
 
     pub(crate) fn reports(&self) -> impl Iterator<Item = (usize, &NodeReport)> {
         self.nodes.keys().filter_map(|node| Some((*node, self.report(*node)?)))
+    }
+
+    /// The last that any role knows of.
+    pub(crate) fn last_fold(&self) -> FoldNumber {
+        let roles = self.reports().flat_map(|(_, report)| &report.roles);
+        roles.map(RoleReport::last_fold).max().unwrap_or_default()
     }
 
     /// Those of absent nodes too.

@@ -1,4 +1,5 @@
-//! Changes a running cluster: spreads its configuration, moves its roles, and repairs it.
+//! Changes a running cluster: spreads its configuration, moves its roles, replaces its shards, and
+//! repairs it.
 //!
 //! Every node runs an [`Agent`], which does no IO. Beside each hub it polls the region's nodes for
 //! their [`NodeReport`]s. Beside the sequencer's leader it is also the region's **steward**, which
@@ -11,6 +12,7 @@ mod moves;
 mod placement;
 mod recall;
 mod report;
+mod sets;
 mod steward;
 #[cfg(test)]
 mod tests;
@@ -27,3 +29,5 @@ pub use upgrade::{NodeEditions, Upgrade, UpgradePhase, UpgradeStep};
 
 /// By default, the roles of a node that has been silent for this long are rebuilt elsewhere.
 pub const REPAIR_AFTER: Duration = Duration::from_secs(60);
+/// An index that has been replaced is kept for this long after its last search, for that one's next page.
+const LINGER: Duration = Duration::from_secs(5 * 60);

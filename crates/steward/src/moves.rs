@@ -19,7 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// The same while the group can commit nothing. It is longer than a report may be late.
 const WITHOUT_QUORUM: Duration = Duration::from_secs(2);
 /// A successor is given callers only once it is within so many folds of the old holder.
-const CAUGHT_UP_FOLDS: u64 = 100;
+pub(crate) const CAUGHT_UP_FOLDS: u64 = 100;
 /// How many roles one node fills at once, so that it has capacity left for those that it serves.
 const PLANNED_AT_ONCE: usize = 2;
 const REPAIRS_AT_ONCE: usize = 6;
@@ -62,6 +62,7 @@ pub(crate) struct Situation<'a> {
     pub(crate) cluster: &'a Cluster,
     pub(crate) census: &'a Census,
     pub(crate) repair_after: Duration,
+    pub(crate) linger: Duration,
 }
 
 impl Situation<'_> {
@@ -181,8 +182,7 @@ impl StageWatch {
             let last = |nth: usize| {
                 heirs.iter().filter_map(|it| it.groups.get(nth)).map(|it| it.last).max()
             };
-            let roles = at.census.reports().flat_map(|(_, report)| &report.roles);
-            let fold = roles.map(RoleReport::last_fold).max().unwrap_or_default();
+            let fold = at.census.last_fold();
             self.barrier = Some(Barrier { records: (0..).map_while(last).collect(), fold });
         }
         let Some(Barrier { records, fold }) = &self.barrier else { return false };

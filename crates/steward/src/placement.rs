@@ -1,10 +1,10 @@
-//! Chooses where roles go when a node comes or goes. It moves as few as it can.
+//! Chooses where new shards go, and where roles go when a node comes or goes. It moves as few as it can.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_model::cluster::{Change, ChangeError, RoleName};
-use meridian_model::{Cluster, Peer, StoreKind};
+use meridian_model::cluster::{Change, ChangeError, Membership, RoleName, SetPlan};
+use meridian_model::{Attributes, Cluster, Peer, Region, StoreKind, Stripe};
 
 use crate::DiskUse;
 
@@ -81,6 +81,7 @@ impl Placement {
             donors.sort_by_cached_key(|donor| Reverse(self.load(*donor, 0)));
             let is_gain = |donor: usize, role: Peer| {
                 matches!(role, Peer::Stripe { .. } | Peer::Store { .. })
+                    && self.is_lasting(role)
                     && self.load(node, weight(role)) < self.load(donor, 0)
                     && self.may_take(role, node).is_ok()
             };
@@ -94,32 +95,105 @@ impl Placement {
         }
     }
 
-    /// To the first of the targets that may take it.
-    fn queue(&mut self, role: Peer, targets: &[usize]) -> Result<(), ChangeError> {
-        let (from, mut reasons) = (self.cluster.host(role).expect("it is hosted"), Vec::new());
-        for &to in targets {
-            let is_repair = self.absent.contains(&from);
-            match self.may_take(role, to) {
-                Ok(()) => return self.apply(Change::Queue { role, to, is_repair }),
-                Err(reason) => reasons.push(reason.to_string()),
+    /// Adds a set of shards, each with as many copies as those that serve have.
+    pub fn build(
+        &mut self,
+        kind: StoreKind,
+        count: u16,
+        attributes: Attributes,
+    ) -> Result<(), ChangeError> {
+        self.cluster.may_build(kind, count.into(), &attributes)?;
+        let mut plan = SetPlan { kind, attributes, hosts: vec![BTreeSet::new(); count.into()] };
+        let (old, mut added) = (self.cluster.serving(kind), BTreeMap::<usize, u32>::new());
+        // An index is taken to grow with its attributes.
+        let columns =
+            [&plan.attributes, &old.attributes].map(|it| it.searchable().len() as u64 + 1);
+        let whole: u64 = old.roles().filter_map(|role| self.sizes.get(&role)).sum();
+        let each = whole * columns[0] / columns[1] / u64::from(count);
+        for region in self.cluster.regions() {
+            let is_own =
+                |it: &Peer| self.cluster.is_incumbent(*it) && self.cluster.postgres(*it).is_none();
+            let copies = |role| self.cluster.holders(region, role).filter(is_own).count();
+            let copies = old.roles().map(copies).max().expect("a set has shards");
+            for (nth, hosts) in (0..).zip(&mut plan.hosts) {
+                let stripe = Stripe(nth / (count / self.cluster.file().stripes));
+                for _ in 0..copies {
+                    let node = self.host_for((kind, region, stripe), hosts, (&added, each))?;
+                    *added.entry(node).or_default() += 1;
+                    hosts.insert(node);
+                }
             }
         }
-        reasons.dedup();
-        reasons.truncate(LISTED_REASONS);
-        let why =
-            if reasons.is_empty() { "it is the only node".into() } else { reasons.join("; ") };
-        let (role, from) = (RoleName::from(role), &self.cluster.nodes()[from].name);
-        Err(ChangeError::Refused(format!("no node can take {role} from {from}: {why}")))
+        for (node, copies) in added {
+            self.spare_bytes.entry(node).and_modify(|spare| *spare -= u64::from(copies) * each);
+        }
+        self.apply(Change::Build(plan.into()))
+    }
+
+    /// For one more copy of a new shard that `hosts` have. Each node has been `added` so many copies of
+    /// its set, of `each` bytes. Nodes that have no store are used last: they are spares, or for other work.
+    fn host_for(
+        &self,
+        (kind, region, stripe): (StoreKind, Region, Stripe),
+        hosts: &BTreeSet<usize>,
+        (added, each): (&BTreeMap<usize, u32>, u64),
+    ) -> Result<usize, ChangeError> {
+        let (cluster, old) = (&self.cluster, self.cluster.serving(kind));
+        let copies = |node| added.get(&node).copied().unwrap_or(0) + 1;
+        let mut nodes = Vec::from_iter(cluster.nodes_in(region).filter(|node| {
+            cluster.membership(*node) == Membership::Member
+                && !hosts.contains(node)
+                && (kind != StoreKind::Kv || cluster.nodes()[*node].postgres.is_none())
+        }));
+        nodes.sort_by_cached_key(|&node| {
+            let config = &cluster.nodes()[node];
+            let is_beside = |other: &usize| {
+                let other = &cluster.nodes()[*other];
+                config.zone.is_some()
+                    && (&other.region, &other.zone) == (&config.region, &config.zone)
+            };
+            let roles = || config.roles.iter().copied();
+            let staying = roles().filter(|role| self.is_lasting(*role) && !old.has(*role));
+            let new = copies(node) * weight(RoleName::Store(kind, old.first));
+            (
+                !roles().any(|role| matches!(role, RoleName::Store(..))),
+                hosts.iter().any(is_beside),
+                self.per_core(node, staying.map(weight).sum::<u32>() + new),
+                !config.roles.contains(&RoleName::Stripe(stripe)),
+            )
+        });
+        first_fit(&nodes, |node| self.has_room(node, u64::from(copies(node)) * each)).map_err(
+            |why| {
+                let region = cluster.region_name(region);
+                ChangeError::Refused(format!(
+                    "no node of {region} can take a new {kind} shard: {why}"
+                ))
+            },
+        )
+    }
+
+    /// To the first of the targets that may take it.
+    fn queue(&mut self, role: Peer, targets: &[usize]) -> Result<(), ChangeError> {
+        let from = self.cluster.host(role).expect("it is hosted");
+        let to = first_fit(targets, |to| self.may_take(role, to)).map_err(|why| {
+            let (role, from) = (RoleName::from(role), &self.cluster.nodes()[from].name);
+            ChangeError::Refused(format!("no node can take {role} from {from}: {why}"))
+        })?;
+        self.apply(Change::Queue { role, to, is_repair: self.absent.contains(&from) })
     }
 
     fn may_take(&self, role: Peer, to: usize) -> Result<(), ChangeError> {
         self.cluster.may_move(role, to)?;
+        self.has_room(to, self.sizes.get(&role.into()).copied().unwrap_or(0))
+    }
+
+    fn has_room(&self, to: usize, bytes: u64) -> Result<(), ChangeError> {
         let name = &self.cluster.nodes()[to].name;
         if self.absent.contains(&to) {
             return Err(ChangeError::Refused(format!("{name} does not answer")));
         }
         let coming = self.cluster.moves().iter().filter(|it| it.to == to).map(|it| it.role);
-        let needed: u64 = coming.chain([role]).filter_map(|it| self.sizes.get(&it.into())).sum();
+        let needed = bytes + coming.filter_map(|it| self.sizes.get(&it.into())).sum::<u64>();
         match self.spare_bytes.get(&to) {
             Some(spare) if *spare < needed => Err(ChangeError::Refused(format!(
                 "{name} would need {} MiB of disk, and has {} to spare",
@@ -140,10 +214,21 @@ impl Placement {
 
     /// For each thousand of a node's cores, once every move has ended and it has `extra` more.
     fn load(&self, node: usize, extra: u32) -> u32 {
+        let own = self.cluster.eventual_roles(node).filter(|role| self.is_lasting(*role));
+        self.per_core(node, own.map(weight).sum::<u32>() + extra)
+    }
+
+    /// False for a store whose set is being replaced.
+    fn is_lasting(&self, role: impl Into<RoleName>) -> bool {
+        self.cluster
+            .set_of(role)
+            .is_none_or(|set| self.cluster.eventual_set(set.kind).first == set.first)
+    }
+
+    fn per_core(&self, node: usize, weight: u32) -> u32 {
         let usual = || self.cluster.nodes().iter().filter_map(|other| other.cores).min();
         let cores = self.cluster.nodes()[node].cores.or_else(usual).unwrap_or(1).max(1);
-        let own: u32 = self.cluster.eventual_roles(node).map(weight).sum();
-        1_000 * (own + extra) / u32::from(cores)
+        1_000 * weight / u32::from(cores)
     }
 
     /// Whether a hub has the node to itself, as it does so that nothing delays a verdict.
@@ -161,15 +246,32 @@ impl Placement {
     }
 }
 
+/// The first of the nodes that fits; or why none does.
+fn first_fit(
+    nodes: &[usize],
+    fits: impl Fn(usize) -> Result<(), ChangeError>,
+) -> Result<usize, String> {
+    let mut reasons = Vec::new();
+    for &node in nodes {
+        match fits(node) {
+            Ok(()) => return Ok(node),
+            Err(reason) => reasons.push(reason.to_string()),
+        }
+    }
+    reasons.dedup();
+    reasons.truncate(LISTED_REASONS);
+    Err(if reasons.is_empty() { "there is no other node".into() } else { reasons.join("; ") })
+}
+
 pub(crate) fn has_data(role: Peer) -> bool {
     !matches!(role, Peer::Gateway { .. })
 }
 
 /// A role's rough share of the work. It only ranks the nodes, since their real load is not known.
-fn weight(role: Peer) -> u32 {
-    match role {
-        Peer::Hub { .. } => 6,
-        Peer::Store { kind: StoreKind::Archive | StoreKind::Stream, .. } => 1,
-        Peer::Stripe { .. } | Peer::Store { .. } | Peer::Gateway { .. } => 2,
+fn weight(role: impl Into<RoleName>) -> u32 {
+    match role.into() {
+        RoleName::Hub => 6,
+        RoleName::Store(StoreKind::Archive | StoreKind::Stream, _) => 1,
+        RoleName::Stripe(_) | RoleName::Store(..) | RoleName::Gateway => 2,
     }
 }

@@ -44,6 +44,8 @@ pub struct RoleReport {
     pub reached: FoldNumber,
     /// The same, but a store counts only what it has saved.
     pub kept: FoldNumber,
+    /// See [`StoreStatus::unread_for`](meridian_protocol::status::StoreStatus::unread_for).
+    pub unread_for: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +71,7 @@ impl RoleReport {
             groups: groups.collect(),
             reached,
             kept: if let Status::Store(store) = status { store.saved.fold } else { reached },
+            unread_for: if let Status::Store(store) = status { store.unread_for } else { None },
         }
     }
 

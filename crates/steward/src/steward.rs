@@ -1,13 +1,16 @@
-//! A region's steward: carries its moves through, and plans those that empty a leaving or dead node.
+//! A region's steward: carries its moves and new shards through, and plans the moves that
+//! empty a leaving or dead node.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use meridian_model::Region;
-use meridian_model::cluster::{Change, Membership, Move, RoleName, Version};
+use meridian_model::cluster::{Change, Membership, Move, RoleName, SetStage, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::moves::{Decision, Situation, StageWatch};
 use crate::placement::has_data;
+use crate::sets::SetWatch;
 use crate::{NodeMessage, Placement};
 
 /// If more than one in so many of a region's nodes are silent, and more than one, the cause is
@@ -40,6 +43,8 @@ impl fmt::Display for Impasse {
 #[derive(Debug, Default)]
 pub(crate) struct Steward {
     stages: Vec<StageWatch>,
+    /// By the first shard of each.
+    sets: BTreeMap<(RoleName, SetStage), SetWatch>,
     version: Version,
     pub(crate) impasses: Vec<Impasse>,
 }
@@ -76,7 +81,26 @@ impl Steward {
             let _ = changes.into_iter().try_for_each(|change| plan.apply(change));
         }
         self.impasses = empty_nodes(at, region, &mut plan);
+        plan.changes.extend(self.pass_sets(at, region, orders));
         plan.changes
+    }
+
+    fn pass_sets(
+        &mut self,
+        at: Situation<'_>,
+        region: Region,
+        orders: &mut Vec<(usize, NodeMessage)>,
+    ) -> Vec<Change> {
+        let (mut known, mut changes) = (std::mem::take(&mut self.sets), Vec::new());
+        for set in at.cluster.changing_sets().filter(|set| !set.passed.contains(&region)) {
+            let key @ (first, _) = (RoleName::Store(set.kind, set.first), set.stage);
+            let mut watch = known.remove(&key).unwrap_or(SetWatch::new(at.cluster.version()));
+            if watch.is_over(at, (set, region), orders) {
+                changes.push(Change::Pass(first, region));
+            }
+            self.sets.insert(key, watch);
+        }
+        changes
     }
 
     fn watch_stages(&mut self, at: Situation<'_>, region: Region) {
@@ -141,7 +165,11 @@ fn order_discards(at: Situation<'_>, region: Region, orders: &mut Vec<(usize, No
                 moves().any(|it| it.role == peer && it.is_repair && it.to == node)
                     && peer.lane().is_some()
             };
-            let mut holders = cluster.holders(region, role);
+            let heirs = match cluster.set_of(role).filter(|set| set.stage == SetStage::Gone) {
+                Some(gone) => Vec::from_iter(cluster.serving(gone.kind).roles()),
+                None => vec![role],
+            };
+            let mut holders = heirs.into_iter().flat_map(|heir| cluster.holders(region, heir));
             if !moves().any(|it| it.has_begun() && [it.from, it.to].contains(&node))
                 && holders.all(|peer| census.is_refilled(cluster, peer) || is_excused(peer))
             {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meridian_model::cluster::{Change, ClusterFile, NodeConfig, RoleName};
-use meridian_model::{Cluster, ClusterId, Instant, Region};
+use meridian_model::{Cluster, ClusterId, Instant, Region, StoreKind};
 
 use crate::census::Census;
 use crate::moves::Situation;
@@ -92,7 +92,13 @@ fn removes_a_leaver_that_is_silent_for(silence: Duration) -> bool {
             census.hear(hub, now, report);
         }
     }
-    let at = Situation { now, cluster: &cluster, census: &census, repair_after: REPAIR_AFTER };
+    let at = Situation {
+        now,
+        cluster: &cluster,
+        census: &census,
+        repair_after: REPAIR_AFTER,
+        linger: crate::LINGER,
+    };
     Steward::default().next(at, Region(0), &mut Vec::new()).contains(&Change::Remove(SPARE))
 }
 
@@ -100,4 +106,28 @@ fn removes_a_leaver_that_is_silent_for(silence: Duration) -> bool {
 fn a_leaving_node_with_folders_to_delete_is_removed_only_if_it_is_dead() {
     assert!(!removes_a_leaver_that_is_silent_for(Duration::from_secs(10)));
     assert!(removes_a_leaver_that_is_silent_for(REPAIR_AFTER));
+}
+
+#[test]
+fn new_shards_are_spread_evenly_and_leave_a_spare_alone() {
+    let mut plan = Placement::new(&with_spares(1), [], []);
+    plan.build(StoreKind::Kv, 12, Default::default()).unwrap();
+    let (cluster, set) = (&plan.cluster, plan.cluster.building(StoreKind::Kv).unwrap());
+    let counts =
+        [0, 1, 2, SPARE].map(|node| cluster.hosted_by(node).filter(|it| set.has(*it)).count());
+    assert!(
+        counts[..SPARE].iter().all(|it| (3..=5).contains(it)) && counts[SPARE] == 0,
+        "{counts:?}"
+    );
+}
+
+#[test]
+fn new_shards_need_room_beside_the_old_and_beside_each_other() {
+    let cluster = with_spares(0);
+    let folders = cluster.peers().map(|role| (RoleName::from(role), 3 << 30)).collect();
+    let disk = DiskUse { spare_bytes: 4 << 30, folders };
+    let mut plan = Placement::new(&cluster, [], (0..3).map(|node| (node, &disk)));
+    plan.build(StoreKind::Kv, 12, Default::default()).unwrap();
+    let refusal = plan.build(StoreKind::Archive, 12, Default::default()).unwrap_err().to_string();
+    assert!(refusal.contains("would need 1024 MiB of disk, and has 0"), "{refusal}");
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use meridian_model::cluster::RoleName;
 use meridian_model::durations::Scaled;
 use meridian_model::{Attributes, Buckets, Cluster, Format, Name, Shard, StoreKind};
 use meridian_storage::engine::{EngineTuning, RESERVED};
@@ -25,7 +26,10 @@ impl StoreSpec {
     pub fn new(cluster: &Cluster, kind: StoreKind, shard: Shard, tuning: Tuning) -> Self {
         let buckets = cluster.shard_buckets(kind, shard);
         let regions = cluster.regions().map(|region| cluster.region_name(region).into()).collect();
-        Self { kind, buckets, attributes: cluster.attributes().clone(), regions, tuning }
+        let index =
+            cluster.set_of(RoleName::Store(kind, shard)).filter(|_| kind == StoreKind::Index);
+        let attributes = index.map_or(cluster.attributes(), |set| &set.attributes).clone();
+        Self { kind, buckets, attributes, regions, tuning }
     }
 
     pub(crate) fn format(&self) -> Format {

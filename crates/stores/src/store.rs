@@ -10,10 +10,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use meridian_model::codec::DecodeError;
 use meridian_model::query::{Query, QueryAnswer, QueryError};
-use meridian_model::{Buckets, FoldNumber, Position, RestoredHistory, Write};
+use meridian_model::{Buckets, FoldNumber, Position, RestoredHistory, StoreKind, Write};
 use meridian_protocol::records::{FeedBatch, Watermark};
 
-use crate::{Dataset, QueryMeter, Result, ScrubThrottle, StoreError};
+use crate::{Dataset, QueryMeter, ReplayedHistory, Result, ScrubThrottle, StoreError};
 
 /// One thread at a time calls `import`, `apply` or `restore`. Meanwhile one more may `save`, and
 /// any number may do the rest.
@@ -91,14 +91,21 @@ pub trait Store: Send + Sync {
         self.checkpoint()
     }
 
-    /// An archive's saved writes to `buckets` after a position, for a [`Replay`](crate::Replay).
-    /// After 0 they begin with the import. `None` if it has not saved that far, or is no archive.
+    /// An archive's saved writes to `buckets` after a position, for a [`Replay`](crate::Replay) into a
+    /// store of some kind. After 0 they begin with the import. `None` if it has not saved that far, or
+    /// is no archive.
     fn replay_after(
         &self,
         _after: Position,
         _buckets: Buckets,
+        _into: StoreKind,
     ) -> Result<Option<Box<dyn Checkpoint>>> {
         Ok(None)
+    }
+
+    /// What a replay gives an archive, in place of [`Self::apply`]. `span` has no entries.
+    fn inherit(&self, _span: &FeedBatch, _history: &ReplayedHistory) {
+        unreachable!("only an archive inherits a history")
     }
 
     /// Takes the next chunk of a sibling's checkpoint; number 0 starts over. After the last, the

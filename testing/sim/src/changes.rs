@@ -110,7 +110,7 @@ fn admit(
     plan.apply(Change::Admit(node.into())).map(|()| new)
 }
 
-fn propose(sim: &Sim, Placement { changes, .. }: Placement, rng: &mut SimRng) {
+pub(crate) fn propose(sim: &Sim, Placement { changes, .. }: Placement, rng: &mut SimRng) {
     let cluster = sim.world().cluster();
     let via = rng.pick(&Vec::from_iter(cluster.present_nodes()));
     sim.world().propose(via, &Amendment { expects: cluster.version(), changes });
@@ -272,7 +272,8 @@ fn is_relied_on(cluster: &Cluster, node: NodeIndex) -> bool {
         Peer::Gateway { .. } => false,
         Peer::Store { .. } => {
             let is_independent = |it: &Peer| {
-                cluster.is_serving(*it) && cluster.eventual_host(*it) != cluster.eventual_host(own)
+                cluster.is_incumbent(*it)
+                    && cluster.eventual_host(*it) != cluster.eventual_host(own)
             };
             !cluster.siblings(own).iter().any(is_independent)
         }

@@ -6,8 +6,8 @@ use std::{iter, thread};
 
 use meridian_protocol::planted::{Bug, plant};
 use meridian_sim::{
-    CHAINS, CHANGES, DEPOSED_LEADERS, DISASTERS, Detail, FORGETFUL, LAGS, REPLACEMENTS, ROLLBACKS,
-    RUNS, SNAPSHOTS, erosions, run,
+    CHAINS, CHANGES, DEPOSED_LEADERS, DISASTERS, Detail, FORGETFUL, LAGS, REPLACEMENTS, RESHARDS,
+    ROLLBACKS, RUNS, SNAPSHOTS, erosions, run,
 };
 
 /// A small part of the sweep that every change must pass. The search stops at the first catch.
@@ -48,6 +48,11 @@ fn an_ack_before_the_sync() {
 #[test]
 fn a_run_of_writes_paced_one_by_one() {
     assert_caught_from(RUNS, Bug::SplitRuns, "out of the call's order");
+}
+
+#[test]
+fn shards_that_take_over_unbuilt() {
+    assert_caught_from(RESHARDS, Bug::SwitchUnbuilt, "goes before");
 }
 
 #[test]

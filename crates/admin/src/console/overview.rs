@@ -29,6 +29,8 @@ pub(crate) struct Overview<'a> {
     regions: Vec<RegionOverview<'a>>,
     findings: Vec<Finding>,
     moves: Vec<crate::MoveSummary>,
+    /// A sentence for each set of shards that is building or retiring.
+    rebuilds: Vec<String>,
     hottest: Vec<Hotspot>,
     upgrade: crate::UpgradeSummary,
     attributes: &'a Attributes,
@@ -98,6 +100,7 @@ impl<'a> Overview<'a> {
             regions: cluster.regions().map(|region| inputs.region(region)).collect(),
             findings: diagnose(cluster, symptoms),
             moves: crate::MoveSummary::all(cluster),
+            rebuilds: crate::SetSummary::all(status).iter().map(ToString::to_string).collect(),
             hottest: status.hottest(),
             upgrade: crate::UpgradeSummary::of(status),
             attributes: cluster.attributes(),
@@ -143,7 +146,9 @@ impl<'a> OverviewInputs<'a, '_> {
     fn stages(&self, region: Region) -> BTreeMap<String, StageOverview> {
         let cluster = &self.status.cluster;
         let mut stages = BTreeMap::<String, StageOverview>::new();
-        for peer in cluster.peers().filter(|peer| peer.region() == region) {
+        for peer in
+            cluster.peers().filter(|it| it.region() == region && !cluster.is_in_reserve(*it))
+        {
             let stage = stages.entry(kind(peer)).or_default();
             stage.roles += 1;
             let asked = cluster.host(peer).filter(|node| self.rates.times_polled(*node) > 0);

@@ -90,20 +90,15 @@ async fn serve(context: &GlobalArgs, args: DemoArgs) -> Result<Infallible> {
     load(&local, (!args.empty).then_some(&freight))
         .await
         .context("cannot load the freight data")?;
-    DemoControl::listen(Arc::clone(&local)).await?;
+    tokio::spawn(DemoControl::listen(Arc::clone(&local)).await?);
     if !args.idle && !args.empty {
         traffic::start(local.cluster(), &freight);
     }
     announce(context, &local, &args);
 
-    let (mut reported, mut started) = (BTreeSet::new(), local.cluster().nodes().len());
+    let mut reported = BTreeSet::new();
     loop {
-        let count = local.follow().await.map_or(started, |cluster| cluster.nodes().len());
-        // A `start --join` that was waiting for its node to be added has this long to take its place.
         tokio::time::sleep(CRASH_POLL).await;
-        while started < count && local.start_newcomer(started).await.is_ok() {
-            started += 1;
-        }
         let crashes: BTreeSet<String> = local.crashes().into_iter().collect();
         for crash in crashes.difference(&reported) {
             crate::output::note(format_args!("{crash}\n`meridian heal` starts it again."));

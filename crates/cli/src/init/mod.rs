@@ -122,7 +122,7 @@ fn write(context: &GlobalArgs, args: &InitArgs) -> Result<()> {
     };
     let path = path.display();
     let text = format!(
-        "Wrote {path}. Check its [attributes]: they cannot be changed later.\n\n{summary}\n\
+        "Wrote {path}. Check its transactional attributes: they cannot be changed later.\n\n{summary}\n\
          Copy to each:     {path}{copy}\n\
          On each machine:  meridian start --cluster {path} --node NAME --dir DIR{flag}\n\
          Then, once:       meridian init --found --cluster {path}\n"

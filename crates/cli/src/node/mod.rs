@@ -8,24 +8,20 @@ mod request;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, ensure};
 use meridian_admin::{ClusterStatus, amend};
 use meridian_api::trust::Authority;
-use meridian_model::cluster::{Membership, NodeConfig, RoleName};
-use meridian_model::{Cluster, Lane, Peer};
-use meridian_protocol::RegionHealth;
+use meridian_model::Cluster;
+use meridian_model::cluster::{NodeConfig, RoleName};
 use meridian_steward::DiskUse;
 use serde_json::json;
 
 use self::request::NodeRequest;
+use crate::changes::await_open_regions;
 use crate::context::{Exit, GlobalArgs};
 use crate::init::machines::{self, ListedMachine};
 use crate::output::note;
-
-/// A region that has only just lost a machine is given this long to elect new leaders.
-const FAILOVER: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum NodeCommand {
@@ -61,12 +57,8 @@ pub(crate) enum NodeCommand {
 pub(crate) async fn run(context: &GlobalArgs, command: NodeCommand) -> Result<Exit> {
     let mut status = ClusterStatus::take(&Arc::new(context.load_cluster()?)).await;
     let mut request = command.into_request(&status.cluster)?;
-    let began = Instant::now();
-    while let Err(refusal) = require_open_regions(&status, &request) {
-        ensure!(began.elapsed() < FAILOVER, refusal);
-        tokio::time::sleep(progress::POLL).await;
-        status = ClusterStatus::take(&status.cluster).await;
-    }
+    let regions = request.regions(&status.cluster);
+    status = await_open_regions(status, &regions).await?;
     let rehearsal = request.plan(&status.cluster, &status)?;
     if !request.newcomers.is_empty() {
         let admitted = admit(context, &status.cluster, &rehearsal.cluster, &mut request).await?;
@@ -140,23 +132,6 @@ fn enlist<'a>(
     }
     request.newcomers.push(node);
     request.newcomers.last_mut().expect("it was just added")
-}
-
-fn require_open_regions(status: &ClusterStatus, request: &NodeRequest) -> Result<()> {
-    let cluster = &status.cluster;
-    let leaver = request.leaver.as_ref().and_then(|name| cluster.node_named(name));
-    let leaver = leaver.filter(|node| cluster.membership(*node) != Membership::Removed);
-    let nodes = request.newcomers.iter().chain(leaver.map(|node| &cluster.nodes()[node]));
-    for region in nodes.filter_map(|node| cluster.region_named(&node.region)) {
-        let is_led = status.leader_beside(Peer::Hub { region, lane: Lane(0) }).is_some();
-        ensure!(
-            is_led && status.hubs(region).any(|hub| hub.health <= RegionHealth::Behind),
-            "{} is down or cut off, so its roles cannot move; nothing was changed. {}",
-            cluster.region_name(region),
-            status.problems().first().map_or("", String::as_str)
-        );
-    }
-    Ok(())
 }
 
 /// `planned` is the cluster as it will be.

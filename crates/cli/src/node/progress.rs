@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use meridian_admin::{ClusterStatus, MoveSummary};
@@ -12,9 +11,7 @@ use meridian_model::cluster::{Membership, NodeConfig, RoleName};
 use tokio::time::sleep;
 
 use super::request::NodeRequest;
-use crate::output::note;
-
-pub(super) const POLL: Duration = Duration::from_millis(250);
+use crate::changes::{POLL, show_new};
 
 /// Returns a status in which each has answered.
 pub(super) async fn await_newcomers(cluster: Cluster, newcomers: &[NodeConfig]) -> ClusterStatus {
@@ -82,12 +79,4 @@ pub(super) async fn watch(
         }
         sleep(POLL).await;
     }
-}
-
-fn show_new(lines: Vec<String>, shown: &mut BTreeSet<String>) {
-    lines
-        .iter()
-        .filter(|line| !shown.contains(*line))
-        .for_each(|line| note(format_args!("{line}")));
-    *shown = lines.into_iter().collect();
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use meridian_admin::ClusterStatus;
-use meridian_model::Cluster;
 use meridian_model::cluster::{Change, Membership, Move, NodeConfig};
+use meridian_model::{Cluster, Region};
 use meridian_steward::{DiskUse, Placement};
 
 #[derive(Default)]
@@ -21,6 +21,14 @@ pub(super) struct NodeRequest {
 }
 
 impl NodeRequest {
+    /// Those whose roles are to move.
+    pub(super) fn regions(&self, cluster: &Cluster) -> Vec<Region> {
+        let leaver = self.leaver.as_ref().and_then(|name| cluster.node_named(name));
+        let leaver = leaver.filter(|node| cluster.membership(*node) != Membership::Removed);
+        let nodes = self.newcomers.iter().chain(leaver.map(|node| &cluster.nodes()[node]));
+        nodes.filter_map(|node| cluster.region_named(&node.region)).collect()
+    }
+
     pub(super) fn admissions(&self, cluster: &Cluster) -> Vec<Change> {
         let is_admitted = |node: &NodeConfig| {
             let mut present = cluster.present_nodes().map(|at| &cluster.nodes()[at]);
@@ -38,14 +46,10 @@ impl NodeRequest {
         let number = |name: &String| number_of(&cluster, name);
         let new: Vec<usize> =
             self.newcomers.iter().map(|it| number(&it.name)).collect::<Result<_>>()?;
-        let answers = || status.nodes.iter().enumerate();
-        let absent =
-            answers().filter(|(at, it)| it.is_err() && !new.contains(at)).map(|(at, _)| at);
+        let absent = status.silent().filter(|node| !new.contains(node));
         let stated =
             self.stated_disks.iter().filter_map(|(it, disk)| Some((number(it).ok()?, disk)));
-        let measured =
-            answers().filter_map(|(at, it)| Some((at, it.as_ref().ok()?.disk_use.as_ref()?)));
-        let mut plan = Placement::new(&cluster, absent, stated.chain(measured));
+        let mut plan = Placement::new(&cluster, absent, stated.chain(status.disks()));
         plan.changes = admissions;
         if self.fills {
             plan.fill(&new);

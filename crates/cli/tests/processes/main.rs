@@ -19,6 +19,7 @@ mod power_loss;
 mod readme;
 mod rebuilding;
 mod replacing;
+mod resharding;
 mod restoring;
 mod stalls;
 mod stopping;

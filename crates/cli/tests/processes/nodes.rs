@@ -12,13 +12,13 @@ use crate::harness::{DemoProcess, HttpGateway, read_cluster};
 use crate::support::{RunningCommand, TIMEOUT, complete, eventually, free_machine, meridian, run};
 
 /// Makes writes with regional acks, and transactions, until it is checked.
-struct Load {
+pub(crate) struct Load {
     wanted: Arc<()>,
     writes: JoinHandle<u64>,
 }
 
 impl Load {
-    fn on(gateway: HttpGateway) -> Self {
+    pub(crate) fn on(gateway: HttpGateway) -> Self {
         let wanted = Arc::new(());
         let is_wanted = Arc::downgrade(&wanted);
         let write = async move || {
@@ -36,7 +36,7 @@ impl Load {
         Self { wanted, writes }
     }
 
-    async fn assert_all_kept(self, demo: &DemoProcess, reader: &HttpGateway) {
+    pub(crate) async fn assert_all_kept(self, demo: &DemoProcess, reader: &HttpGateway) {
         drop(self.wanted);
         let numbers = Vec::from_iter(0..self.writes.await.unwrap());
         assert!(!numbers.is_empty());

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterFile, Peer, RoleName};
+use super::{ClusterFile, Peer, RoleName, ShardSet};
 use crate::{Edition, Timeline};
 
 /// Its encoding is JSON, so it can gain fields that have defaults.
@@ -20,7 +20,8 @@ use crate::{Edition, Timeline};
 #[serde(deny_unknown_fields)]
 pub struct Configuration {
     pub version: Version,
-    /// A node's number is its index here, so a removed node stays in the list.
+    /// A node's number is its index here, so a removed node stays in the list. Its counts of shards and
+    /// its attributes stay as they were at founding.
     pub file: ClusterFile,
     /// The node of each role, in the order of the roles.
     pub hosts: Vec<(Peer, usize)>,
@@ -29,6 +30,8 @@ pub struct Configuration {
     /// The nodes that are not [`Membership::Member`]s.
     pub departures: BTreeMap<usize, Membership>,
     pub moves: Vec<Move>,
+    /// Every set that the cluster has ever had, by stage and then by kind.
+    pub sets: Vec<ShardSet>,
     /// How long the archive keeps history; `None` for ever.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retention: Option<Duration>,

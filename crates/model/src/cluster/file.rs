@@ -7,7 +7,7 @@ use std::num::NonZeroU32;
 use serde::{Deserialize, Serialize};
 
 use super::{Peer, StoreKind};
-use crate::{Edition, Lane, Name, Region, Selection, Shard, Stripe};
+use crate::{Bucket, Edition, Lane, Name, Region, Selection, Shard, Stripe};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -72,7 +72,55 @@ pub struct Attributes {
     pub transactional: BTreeSet<Name>,
 }
 
+/// A way in which an attribute can be searchable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IndexKind {
+    Exact,
+    Text,
+}
+
+impl IndexKind {
+    pub const ALL: [Self; 2] = [Self::Exact, Self::Text];
+
+    /// As `index add --kind` spells it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Exact => "exact",
+            Self::Text => "text",
+        }
+    }
+
+    /// The command that adds such an index, for an error to name.
+    pub fn command(self, attribute: &str) -> String {
+        let (name, kind) = (shlex::try_quote(attribute).unwrap_or("ATTRIBUTE".into()), self.name());
+        match attribute.starts_with('-') {
+            true => format!("`meridian index add --kind {kind} -- {name}`"),
+            false => format!("`meridian index add {name} --kind {kind}`"),
+        }
+    }
+}
+
 impl Attributes {
+    /// Those that have an index of this kind.
+    pub fn with(&self, kind: IndexKind) -> &BTreeSet<Name> {
+        match kind {
+            IndexKind::Exact => &self.indexed,
+            IndexKind::Text => &self.text,
+        }
+    }
+
+    pub fn with_mut(&mut self, kind: IndexKind) -> &mut BTreeSet<Name> {
+        match kind {
+            IndexKind::Exact => &mut self.indexed,
+            IndexKind::Text => &mut self.text,
+        }
+    }
+
+    /// Those that have an index of any kind.
+    pub fn searchable(&self) -> BTreeSet<&Name> {
+        IndexKind::ALL.into_iter().flat_map(|kind| self.with(kind)).collect()
+    }
+
     pub fn is_indexed(&self, attribute: &str) -> bool {
         self.indexed.contains(attribute)
     }
@@ -200,6 +248,11 @@ impl TryFrom<String> for RoleName {
 }
 
 impl ClusterFile {
+    /// Whether so many shards would each lie inside one stripe.
+    pub(super) fn fits(&self, shards: u16) -> bool {
+        (1..=Bucket::COUNT).contains(&shards) && shards.is_multiple_of(self.stripes)
+    }
+
     /// The smallest layout: a node for each lane of each region, with the stores spread among
     /// them, and a gateway on each. Its addresses are empty, for the caller to fill in.
     pub fn compact(id: ClusterId, regions: &[&str], replicas: u8, stripes: u16) -> Self {

@@ -10,19 +10,23 @@ mod configuration;
 mod example;
 mod file;
 mod peer;
+mod sets;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-pub use change::{Amendment, Change, ChangeError};
+pub use change::{Amendment, Change, ChangeError, SetPlan};
 pub use configuration::{Configuration, Membership, Move, Stage, Version};
-pub use file::{Attributes, ClusterFile, ClusterId, NodeConfig, RoleName, Shards};
+pub use file::{Attributes, ClusterFile, ClusterId, IndexKind, NodeConfig, RoleName, Shards};
 pub use peer::{Peer, StoreKind};
+pub use sets::{SetStage, ShardSet};
 
-use crate::{Bucket, Buckets, Credentials, Editions, Lane, Region, Shard, Stripe, codec};
+use crate::{Bucket, Credentials, Editions, Lane, Region, Shard, Stripe, codec};
 
 /// The merger's voters all talk to each other, so there cannot be many.
 const MAX_REGIONS: usize = 5;
+/// Of one shard in one region.
+const MOST_COPIES: u16 = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("bad cluster file: {0}")]
@@ -57,6 +61,7 @@ impl Cluster {
             holders: vec![BTreeMap::new(); file.regions.len()],
             departures: BTreeMap::new(),
             moves: Vec::new(),
+            sets: StoreKind::ALL.map(|kind| ShardSet::founding(&file, kind)).into(),
             file,
         };
         let mut cluster = Self { config, credentials: None };
@@ -71,6 +76,7 @@ impl Cluster {
     pub fn configured(config: Configuration) -> Result<Self, ClusterError> {
         check_shape(&config.file)?;
         let cluster = Self { config, credentials: None };
+        require!(cluster.has_sound_sets(), "its sets of shards do not fit together");
         cluster.check_nodes()?;
         cluster.check()?;
         Ok(cluster)
@@ -147,12 +153,8 @@ impl Cluster {
         format!("{}://{}", if self.is_secure() { "https" } else { "http" }, node.api)
     }
 
-    pub fn attributes(&self) -> &Attributes {
-        &self.config.file.attributes
-    }
-
-    /// A hash of everything that verdicts, positions and stored data depend on. Nodes whose hashes
-    /// differ refuse to connect, and a node refuses a data folder that was written under another.
+    /// A hash of everything that verdicts, positions and the founding shards depend on. Nodes whose
+    /// hashes differ refuse to connect, and a node refuses a data folder that was written under another.
     pub fn config_hash(&self) -> u64 {
         let ClusterFile {
             id,
@@ -188,29 +190,12 @@ impl Cluster {
         (0..self.config.file.stripes).map(Stripe)
     }
 
-    pub fn shards(&self, kind: StoreKind) -> impl ExactSizeIterator<Item = Shard> + Clone + use<> {
-        (0..self.config.file.shards.of(kind)).map(Shard)
-    }
-
     pub fn stripe_of(&self, key: &str) -> Stripe {
         self.stripe_of_bucket(Bucket::of(key))
     }
 
     pub fn stripe_of_bucket(&self, bucket: Bucket) -> Stripe {
         Stripe(bucket.part(self.config.file.stripes))
-    }
-
-    pub fn shard_of(&self, kind: StoreKind, key: &str) -> Shard {
-        Shard(Bucket::of(key).part(self.config.file.shards.of(kind)))
-    }
-
-    pub fn shard_buckets(&self, kind: StoreKind, shard: Shard) -> Buckets {
-        Buckets::part(shard.0, self.config.file.shards.of(kind))
-    }
-
-    /// The one stripe that a shard lies inside.
-    pub fn shard_stripe(&self, kind: StoreKind, shard: Shard) -> Stripe {
-        Stripe(shard.0 / (self.config.file.shards.of(kind) / self.config.file.stripes))
     }
 
     /// Every role in the cluster.
@@ -246,14 +231,16 @@ impl Cluster {
     /// Whether two stores may send each other their data: as copies of one shard, or as an archive
     /// and a store that may replay it.
     pub fn may_seed(&self, one: Peer, other: Peer) -> bool {
-        let shard_of = |peer| match peer {
-            Peer::Store { kind, shard, .. } if self.has(peer) => Some((kind, shard)),
+        let buckets = |peer| match peer {
+            Peer::Store { kind, shard, .. } if self.has(peer) => {
+                Some(self.shard_buckets(kind, shard))
+            }
             _ => None,
         };
-        let Some((a, b)) = shard_of(one).zip(shard_of(other)) else { return false };
-        let replays = |to: StoreKind, from| to.is_replayable() && from == StoreKind::Archive;
-        let overlap = self.shard_buckets(a.0, a.1).overlaps(self.shard_buckets(b.0, b.1));
-        (a == b && one != other) || (overlap && (replays(a.0, b.0) || replays(b.0, a.0)))
+        let Some((a, b)) = buckets(one).zip(buckets(other)) else { return false };
+        let replays = |to, from: Peer| self.replay_source(to).is_some_and(|set| set.has(from));
+        let are_siblings = RoleName::from(one) == other.into() && one != other;
+        a.overlaps(b) && (are_siblings || replays(one, other) || replays(other, one))
     }
 
     pub fn seeding_partners(&self, store: Peer) -> Vec<Peer> {
@@ -356,8 +343,13 @@ impl Cluster {
         self.move_of(peer).is_some_and(|it| it.role == peer && it.stage == Stage::Draining)
     }
 
-    /// Whether a store or a gateway is to be relied on. Of a role and its successor, exactly one is.
+    /// Whether a store or a gateway is to be relied on.
     pub fn is_serving(&self, peer: Peer) -> bool {
+        self.is_incumbent(peer) && !self.is_in_reserve(peer)
+    }
+
+    /// Of a role and its successor, exactly one is.
+    pub fn is_incumbent(&self, peer: Peer) -> bool {
         let has_succeeded = |it: &Move| matches!(it.stage, Stage::HandingOver | Stage::Draining);
         self.has(peer) && self.move_of(peer).is_none_or(|it| has_succeeded(it) != (it.role == peer))
     }
@@ -373,7 +365,7 @@ impl Cluster {
         for role in &node.roles {
             let most = match *role {
                 RoleName::Hub | RoleName::Stripe(_) => self.config.file.replicas.into(),
-                RoleName::Store(..) => 8,
+                RoleName::Store(..) => MOST_COPIES,
                 RoleName::Gateway => 1_000,
             };
             let count = self.config.holders[region.index()].entry(*role).or_default();
@@ -397,7 +389,7 @@ impl Cluster {
                 let exists = match *role {
                     RoleName::Hub | RoleName::Gateway => true,
                     RoleName::Stripe(stripe) => stripe.0 < self.config.file.stripes,
-                    RoleName::Store(kind, shard) => shard.0 < self.config.file.shards.of(kind),
+                    RoleName::Store(..) => self.sets().any(|set| set.has(*role)),
                 };
                 require!(exists, "{name} runs {role}, which is past the count given for its kind");
             }
@@ -429,8 +421,7 @@ impl Cluster {
 
     fn check_complete(&self, region: Region) -> Result<(), ClusterError> {
         let groups = self.stripes().map(RoleName::Stripe).chain([RoleName::Hub]);
-        let stores = (StoreKind::ALL.into_iter())
-            .flat_map(|kind| self.shards(kind).map(move |shard| RoleName::Store(kind, shard)));
+        let stores = self.sets().flat_map(ShardSet::roles);
         let needs = (groups.map(|role| (role, usize::from(self.config.file.replicas))))
             .chain(stores.chain([RoleName::Gateway]).map(|role| (role, 1)));
         for (role, count) in needs {
@@ -456,8 +447,7 @@ fn check_shape(file: &ClusterFile) -> Result<(), ClusterError> {
     require!([1, 3].contains(replicas), "replicas must be 1 or 3");
     require!((1..=256).contains(stripes), "stripes must be from 1 to 256");
     for kind in StoreKind::ALL {
-        let shards = file.shards.of(kind);
-        let fits = (1..=Bucket::COUNT).contains(&shards) && shards.is_multiple_of(*stripes);
+        let fits = file.fits(file.shards.of(kind));
         require!(fits, "shards.{kind} must be a multiple of stripes, up to {}", Bucket::COUNT);
     }
     Ok(())

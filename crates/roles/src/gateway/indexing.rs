@@ -152,13 +152,20 @@ impl IndexPacer {
         }
     }
 
+    pub(super) fn configure(&mut self, cluster: &Cluster) {
+        let shards = cluster.shards(StoreKind::Index).len();
+        self.recent.iter_mut().for_each(|recent| recent.resize(shards, 0.0));
+    }
+
     pub(super) fn windows() -> [Duration; CLASSES.len()] {
         CLASSES.map(|class| class.window)
     }
 
     pub(super) fn admit(&mut self, work: &mut IndexWork, class: usize, price: usize) {
         work.paid = Some(class);
-        self.recent[class][work.shard.index()] += price as f64;
+        // A set's shards are numbered consecutively.
+        let shards = self.recent[class].len();
+        self.recent[class][work.shard.index() % shards] += price as f64;
     }
 
     /// With no `queue`, as in a region that is cut off, credit does not grow: the indexes will be

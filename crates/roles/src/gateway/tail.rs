@@ -63,7 +63,7 @@ impl Gateway {
         let can_follow =
             self.view.health == RegionHealth::Open && self.view.is_imported().is_some();
         if can_follow && self.tail.quiet.insert(filter, head) == Some(head) {
-            for shard in shards_passing(&self.cluster, StoreKind::Stream, filter) {
+            for shard in shards_passing(self.cluster.serving(StoreKind::Stream), filter) {
                 let new = ShardTail { through: head, reading: None, due: now };
                 self.tail.shards.entry(shard).or_insert(new);
             }
@@ -97,7 +97,7 @@ impl Gateway {
         let Call::Events { filter, after: Some(after), .. } = &mut task.call else {
             unreachable!("it is a watch")
         };
-        let shards = shards_passing(&self.cluster, StoreKind::Stream, filter);
+        let shards = shards_passing(self.cluster.serving(StoreKind::Stream), filter);
         // A shard is not followed if the filter can match nothing in it.
         let tails = shards.filter_map(|shard| Some(self.tail.shards.get(&shard)?.through));
         *after = tails.min().unwrap_or(self.view.head()).max(*after);

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use meridian_model::api::{Call, Error};
+use meridian_model::cluster::RoleName;
 use meridian_model::query::KeyFilter;
 use meridian_model::{Cluster, Instant, Position, Shard, StoreKind};
 
@@ -29,7 +30,7 @@ pub(super) struct WatchPositions {
 impl WatchPositions {
     /// Not for a subscriber that may have fallen out: streams would ignore it, and not hear of the rest.
     pub(super) fn record(&mut self, cluster: &Cluster, filter: &KeyFilter, after: Position) {
-        for shard in reading::shards_passing(cluster, StoreKind::Stream, filter) {
+        for shard in reading::shards_passing(cluster.serving(StoreKind::Stream), filter) {
             self.hold((StoreKind::Stream, shard), after);
         }
     }
@@ -43,12 +44,16 @@ impl WatchPositions {
         plan: &ReadPlan,
         at: Position,
     ) {
-        let kind = match (call, plan) {
-            (Call::Search { page: Some(_), .. }, _) => StoreKind::Index,
-            (Call::Scan { after: Some(_), .. }, ReadPlan::Whole) => StoreKind::Kv,
-            _ => return,
+        let set = match (call, plan) {
+            (Call::Search { page: Some(_), .. }, ReadPlan::Search { first }) => {
+                cluster.set_of(RoleName::Store(StoreKind::Index, *first))
+            }
+            (Call::Scan { after: Some(_), .. }, ReadPlan::Whole) => {
+                Some(cluster.serving(StoreKind::Kv))
+            }
+            _ => None,
         };
-        cluster.shards(kind).for_each(|shard| self.hold((kind, shard), at));
+        set.inspect(|set| set.shards().for_each(|shard| self.hold((set.kind, shard), at)));
     }
 
     fn hold(&mut self, shard: (StoreKind, Shard), position: Position) {

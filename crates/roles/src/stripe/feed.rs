@@ -67,7 +67,7 @@ impl Feed {
     /// Transactions do not wait for a copy in PostgreSQL.
     pub(super) fn queue(&self) -> Option<Duration> {
         let counts = |store: Peer| is_urgent(store) && self.cluster.postgres(store).is_none();
-        self.publisher.queues().filter(|(store, _)| counts(*store)).map(|(_, queue)| queue).max()
+        self.serving_queues().filter(|(store, _)| counts(*store)).map(|(_, queue)| queue).max()
     }
 
     pub(super) fn index_queues(&self) -> Box<[(Shard, Duration)]> {
@@ -75,7 +75,12 @@ impl Feed {
             Peer::Store { kind: StoreKind::Index, shard, .. } => Some((shard, queue)),
             _ => None,
         };
-        self.publisher.queues().filter_map(of_index).collect()
+        self.serving_queues().filter_map(of_index).collect()
+    }
+
+    /// A copy that is still being built is far behind, and must slow nobody.
+    fn serving_queues(&self) -> impl Iterator<Item = (Peer, Duration)> {
+        self.publisher.queues().filter(|(store, _)| self.cluster.is_serving(*store))
     }
 }
 
@@ -159,6 +164,7 @@ impl FeedCache {
 /// Which of its stripe's writes a store takes.
 fn buckets_of(cluster: &Cluster, reader: Peer) -> Buckets {
     let Peer::Store { kind, shard, .. } = reader else { unreachable!("only stores are fed") };
-    let is_whole_stripe = cluster.shards(kind).len() == cluster.stripes().len();
+    let is_whole_stripe =
+        cluster.set_of(reader).is_some_and(|it| it.count == cluster.file().stripes);
     if is_whole_stripe { Buckets::ALL } else { cluster.shard_buckets(kind, shard) }
 }

@@ -13,6 +13,7 @@ mod pauses;
 mod positions;
 mod premises;
 mod quotas;
+mod resharding;
 mod retention;
 mod revocation;
 mod stamps;

@@ -14,9 +14,11 @@ use crate::status::RoleStatus;
 
 pub(super) type ProbeAnswer = (StatusCode, String);
 
-/// Passes once every role is refilled, so that another machine may be replaced.
+/// Passes once every role is refilled, so that another machine may be replaced. Nothing relies on the
+/// shards that are building or retiring, so they do not count.
 pub(super) async fn readiness(admin: &Admin) -> ProbeAnswer {
-    probe(admin, |_| true).await
+    let cluster = admin.cluster();
+    probe(admin, |role| !cluster.is_in_reserve(*role)).await
 }
 
 /// Passes while the gateway can serve anything, whatever the roles beside it are doing.

@@ -48,7 +48,15 @@ impl NodeFolder {
             found.is_ok_and(|stamp| stamp != Stamp::Missing || holder.lane().is_some())
         };
         let mut roles = self.folders_named_as_roles("");
-        roles.retain(|role| cluster.holders(cluster.region_of(node), *role).any(owns_it));
+        let region = cluster.region_of(node);
+        roles.retain(|role| match *role {
+            // Its set may be gone, and have no holders.
+            RoleName::Store(kind, shard) => {
+                cluster.set_of(*role).is_some()
+                    && owns_it(Peer::Store { region, kind, shard, copy: 0 })
+            }
+            _ => cluster.holders(region, *role).any(owns_it),
+        });
         roles
     }
 

@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use meridian_model::cluster::RoleName;
 use meridian_model::codec::{self, DecodeError};
-use meridian_model::{Cluster, ClusterId, Format, Peer};
+use meridian_model::{Cluster, ClusterId, Format, IndexKind, Peer};
 use meridian_storage::failure::RoleFailure;
 use meridian_storage::volume::{FileSystem, Volume};
 use serde::de::DeserializeOwned;
@@ -59,7 +59,13 @@ pub(crate) struct RoleOwner {
 
 impl RoleOwner {
     pub(crate) fn of(cluster: &Cluster, me: Peer) -> Self {
-        let (role, replica) = (RoleName::from(me).to_string(), me.lane().map(|_| me));
+        let (mut role, replica) = (RoleName::from(me).to_string(), me.lane().map(|_| me));
+        // A branch of the log that has been lost may have given this number to another shard.
+        if let Some(set) = cluster.set_of(me).filter(|set| !set.is_founding()) {
+            let lists = IndexKind::ALL.map(|kind| (kind.name(), set.attributes.with(kind)));
+            let lists = Vec::from_iter(lists.into_iter().filter(|(_, names)| !names.is_empty()));
+            role += &format!(" of set {:016x}", codec::fingerprint(&(set.first, set.count, lists)));
+        }
         Self { cluster: cluster.id(), config_hash: cluster.config_hash(), role, replica }
     }
 

@@ -113,7 +113,7 @@ impl Repair {
             Some(SiblingRead { id, at, changes_after }) => {
                 // Every row is read, whether or not its tombstones count.
                 let floors = DigestFloors { changes_after, removals_after: at.position };
-                (id, at.position, Query::Digest { verify_id: VerifyId(id), floors })
+                (id, at.position, Query::digest_after(VerifyId(id), floors))
             }
             // Any answer tells where the sibling is.
             None => (0, Position::ZERO, Query::Get(Vec::new())),
@@ -181,6 +181,7 @@ mod tests {
         positions.into_iter().any(|position| {
             let mark = Watermark { position: Position(position), ..Watermark::default() };
             let store = Reporting(StoreStatus {
+                unread_for: None,
                 applied: mark,
                 saved: mark,
                 activity: StoreActivity::Following,

@@ -8,7 +8,7 @@
 
 pub(crate) mod log_pool;
 
-use meridian_model::{Peer, StoreKind};
+use meridian_model::{Cluster, Peer, StoreKind};
 use meridian_roles::{RoleBudget, WindowSize};
 use meridian_storage::log;
 use meridian_stores::{REPLICA_BYTES, SEEDING_CHUNKS, Tuning};
@@ -140,8 +140,19 @@ impl NodeResources {
         if self.count(is_store) == 0 { 0 } else { left.clamp(least, most) }
     }
 
+    /// A stream that replaces another must keep as many events, so each set of streams has the whole budget.
+    pub(crate) fn tuning_of(&self, cluster: &Cluster, me: Peer) -> Tuning {
+        let is_rival = |role: &Peer| {
+            matches!(role, Peer::Store { kind: StoreKind::Stream, .. })
+                && cluster.set_of(*role) != cluster.set_of(me)
+        };
+        let mut alone = self.clone();
+        alone.roles.retain(|role| !is_rival(role));
+        Tuning { stream_bytes: alone.tuning().stream_bytes, ..self.tuning() }
+    }
+
     /// The tuning of each of the node's stores.
-    pub(crate) fn tuning(&self) -> Tuning {
+    fn tuning(&self) -> Tuning {
         let streams =
             self.count(|role| matches!(role, Peer::Store { kind: StoreKind::Stream, .. }));
         let alone = streams == self.count(|role| !is_gateway(role));

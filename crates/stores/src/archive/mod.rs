@@ -26,6 +26,7 @@ mod date_index;
 mod digest;
 mod file;
 mod folder;
+mod inherit;
 mod names;
 mod object;
 mod object_writer;
@@ -70,8 +71,8 @@ use transfer::{ArchiveExport, ArchiveRestore, ChunkBody};
 use write_buffer::{NewWrite, SpareSegments, WriteBuffer};
 
 use crate::{
-    AnswerResult, Checkpoint, Chunk, Dataset, Medium, QueryMeter, Result, SaveUrgency,
-    ScrubThrottle, Store, StoreError, StoreSpec, assert_follows, lock,
+    AnswerResult, Checkpoint, Chunk, Dataset, Medium, QueryMeter, ReplayedHistory, Result,
+    SaveUrgency, ScrubThrottle, Store, StoreError, StoreSpec, assert_follows, lock,
 };
 
 const FORMAT: Format = Format::Store(StoreKind::Archive);
@@ -293,7 +294,7 @@ impl Archive {
     fn begin_restore(
         &self,
         writer: &mut ArchiveWriter,
-        prefix: Option<(Position, WritesChecksum)>,
+        prefix: Option<(Position, Option<WritesChecksum>)>,
     ) -> Result<ArchiveRestore> {
         writer.staging = None;
         let saved = Arc::clone(&lock(&self.live).saved);
@@ -305,7 +306,11 @@ impl Archive {
                 self.replace(writer, Catalog::default(), false)?;
                 Ok(ArchiveRestore::onto(Catalog::default(), prefix.is_some()))
             }
-            Some((_, checksum)) if checksum != saved.checksum() => Err(StoreError::Diverged),
+            Some((_, Some(theirs)))
+                if !saved.forgotten.is_uncounted && theirs != saved.checksum() =>
+            {
+                Err(StoreError::Diverged)
+            }
             Some(_) => Ok(ArchiveRestore::onto(Catalog::clone(&saved), true)),
         }
     }
@@ -465,13 +470,17 @@ impl Store for Archive {
         &self,
         after: Position,
         buckets: Buckets,
+        into: StoreKind,
     ) -> Result<Option<Box<dyn Checkpoint>>> {
         let (own, blobs) = (self.spec.buckets, Arc::clone(&self.blobs));
         let holds_them = own.start <= buckets.start && buckets.end <= own.end;
         let saved = self.saved_catalog().filter(|it| holds_them && it.mark.position >= after);
-        let chunk_bytes = self.spec.tuning.chunk_bytes;
-        Ok(saved
-            .map(|it| Box::new(ReplayExport::new(blobs, it, (buckets, after), chunk_bytes)) as _))
+        let export = |it| ReplayExport::new(blobs, it, (buckets, after, into), &self.spec.tuning);
+        Ok(saved.map(|catalog| Box::new(export(catalog)) as _))
+    }
+
+    fn inherit(&self, span: &FeedBatch, history: &ReplayedHistory) {
+        self.inherit_history(span, history);
     }
 
     fn restore(&self, chunk: &Chunk) -> Result<()> {

@@ -6,14 +6,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use meridian_model::{Buckets, LogTime, Position};
+use meridian_model::{Buckets, LogTime, Position, RequestId, StoreKind};
 use meridian_protocol::records::Watermark;
 
 use super::blob_store::BlobStore;
 use super::catalog::Catalog;
+use super::date_index::DateMark;
 use super::object::{ObjectMeta, RowGroupMeta};
-use crate::replay::{Piece, Row};
-use crate::{Checkpoint, Chunk, Result};
+use crate::replay::{EntrySource, Piece, Row};
+use crate::{Checkpoint, Chunk, ReplayedHistory, Result, Tuning};
 
 const IMPORT_GROUPS: usize = 16;
 
@@ -22,6 +23,8 @@ pub(super) struct ReplayExport {
     /// Holding the catalog keeps its files from being deleted.
     catalog: Arc<Catalog>,
     buckets: Buckets,
+    into: StoreKind,
+    floor: Position,
     chunk_bytes: usize,
     objects: Vec<Arc<ObjectMeta>>,
     next_object: usize,
@@ -29,7 +32,10 @@ pub(super) struct ReplayExport {
     groups: VecDeque<(RowGroupMeta, Bytes)>,
     /// What is left of the last object that was read; where that ends, and when.
     rows: VecDeque<Row>,
+    sources: VecDeque<(Position, EntrySource)>,
     read: (Position, LogTime),
+    /// What is left of the last file of the date index that was read.
+    dates: VecDeque<DateMark>,
     chunks: u64,
     sent: Position,
 }
@@ -39,18 +45,41 @@ impl ReplayExport {
     pub(super) fn new(
         blobs: Arc<dyn BlobStore>,
         catalog: Arc<Catalog>,
-        (buckets, after): (Buckets, Position),
-        chunk_bytes: usize,
+        (buckets, after, into): (Buckets, Position, StoreKind),
+        tuning: &Tuning,
     ) -> Self {
-        let is_known = |it: &Arc<ObjectMeta>| after > Position::ZERO && it.last_position <= after;
-        let objects = catalog.replayed_objects();
-        let next_object = objects.partition_point(is_known);
-        let (groups, rows, read, chunks) = Default::default();
+        // A restored history has no log time, by which a store would come to drop its old versions.
+        let is_unreadable = |it: &Arc<ObjectMeta>| {
+            let (mark, time) = it.saved;
+            it.is_imported()
+                || (mark.destination().is_some() && time == LogTime::ZERO)
+                || (into == StoreKind::Stream && catalog.time - time > tuning.stream_retention)
+        };
+        let objects = &catalog.objects;
+        let unreadable = objects[..objects.partition_point(is_unreadable)].last();
+        let floor = unreadable.map_or(Position::ZERO, |it| it.last_position);
+        let floor = floor.max(catalog.forgotten.through);
+        // A daily base has the state, but not the changes that a stream and an archive keep.
+        let (objects, floor) = match into {
+            StoreKind::Kv | StoreKind::Index => {
+                (catalog.replayed_objects(), floor.max(catalog.base.floor))
+            }
+            StoreKind::Archive | StoreKind::Stream => (objects.clone(), floor),
+        };
+        let next_object = objects.partition_point(|it| match into {
+            StoreKind::Stream => it.last_position <= after.max(floor),
+            _ => after > Position::ZERO && it.last_position <= after,
+        });
+        let (groups, rows, sources, read, dates, chunks) = Default::default();
         Self {
             blobs,
             catalog,
             buckets,
-            chunk_bytes,
+            into,
+            floor,
+            sources,
+            dates,
+            chunk_bytes: tuning.chunk_bytes,
             objects,
             next_object,
             groups,
@@ -62,7 +91,8 @@ impl ReplayExport {
     }
 
     fn read_object(&mut self, object: &ObjectMeta) -> Result<()> {
-        let mut rows = Vec::new();
+        let (mut rows, mut sources) = (Vec::new(), Vec::new());
+        let wants_sources = matches!(self.into, StoreKind::Archive | StoreKind::Stream);
         if self.groups.is_empty() {
             self.groups = object.read_groups(&*self.blobs)?.into();
         }
@@ -73,21 +103,40 @@ impl ReplayExport {
                 let is_new = row.position > self.sent || object.is_imported();
                 if is_new && self.buckets.holds(row.entity) {
                     rows.push((row.position, row.to_write()));
+                    sources.extend(row.provenance.filter(|_| wants_sources).map(|it| {
+                        let id = it.id.map(|(client, sequence)| RequestId {
+                            client: client.into(),
+                            sequence,
+                        });
+                        (row.position, EntrySource { time: it.time, origin: it.origin.into(), id })
+                    }));
                 }
             })?;
         }
         // The sort is stable, so a transaction's writes stay in key order.
         rows.sort_by_key(|(position, _)| *position);
-        (self.rows, self.read) = (rows.into(), (object.last_position, object.saved.1));
+        sources.sort_unstable_by_key(|(position, _)| *position);
+        sources.dedup_by_key(|(position, _)| *position);
+        (self.rows, self.sources) = (rows.into(), sources.into());
+        self.read = (object.last_position, object.saved.1);
         Ok(())
     }
 
+    /// How far the next piece may go, so that it has no more than a chunk's worth of marks.
+    fn dated_through(&mut self) -> Result<Position> {
+        if self.dates.is_empty() && self.into == StoreKind::Archive {
+            self.dates = self.catalog.dates.next_marks(&*self.blobs, self.sent)?.into();
+        }
+        let fitting = self.dates.iter().take(self.chunk_bytes.div_ceil(size_of::<DateMark>()));
+        Ok(fitting.map(|(_, position)| *position).next_back().unwrap_or(Position(u64::MAX)))
+    }
+
     /// About a chunk's worth. Only the import is ever cut inside a position.
-    fn take_rows(&mut self) -> Vec<Row> {
+    fn take_rows(&mut self, through: Position) -> Vec<Row> {
         let (mut rows, mut bytes) = (Vec::<Row>::new(), 0);
         while let Some(row) = self.rows.pop_front_if(|(at, _)| {
             let continues = *at > Position::ZERO && rows.last().is_some_and(|last| last.0 == *at);
-            bytes < self.chunk_bytes || continues
+            *at <= through && (bytes < self.chunk_bytes || continues)
         }) {
             bytes += row.1.weight();
             rows.push(row);
@@ -102,24 +151,24 @@ impl Checkpoint for ReplayExport {
     }
 
     fn next_chunk(&mut self) -> Result<Chunk> {
-        let mut last = false;
-        if self.rows.is_empty() {
+        if self.rows.is_empty() && self.sent >= self.read.0 {
             match self.objects.get(self.next_object).cloned() {
                 Some(object) => self.read_object(&object)?,
-                None => (self.read, last) = ((self.mark().position, self.catalog.time), true),
+                None => self.read = (self.mark().position, self.catalog.time),
             }
             self.next_object += usize::from(self.groups.is_empty());
         }
-        let (rows, (read, time)) = (self.take_rows(), self.read);
-        let through = rows.last().filter(|_| !self.rows.is_empty()).map_or(read, |(at, _)| *at);
+        let ((read, time), limit) = (self.read, self.dated_through()?);
+        let rows = self.take_rows(limit);
+        let is_cut = self.rows.front().is_some_and(|(at, _)| *at <= limit);
+        let through = rows.last().filter(|_| is_cut).map_or(read.min(limit), |(at, _)| *at);
+        let sources = std::iter::from_fn(|| self.sources.pop_front_if(|it| it.0 <= through));
+        let dates = std::iter::from_fn(|| self.dates.pop_front_if(|it| it.1 <= through));
+        let history = ReplayedHistory { rows, sources: sources.collect(), dates: dates.collect() };
         let (number, after) = (self.chunks, std::mem::replace(&mut self.sent, through));
         self.chunks += 1;
-        let (buckets, end) = (self.buckets, self.mark());
-        // A restored history has no log time, by which a store would come to drop its old versions.
-        let objects = &self.catalog.objects;
-        let restored = objects.partition_point(|it| it.saved.0.destination().is_some());
-        let restored = objects[..restored].last().map_or(Position::ZERO, |it| it.last_position);
-        let floor = self.catalog.forgotten.through.max(self.catalog.base.floor).max(restored);
-        Ok(Piece { number, buckets, after, rows, through, time, floor, end }.pack(last))
+        let (buckets, floor, end) = (self.buckets, self.floor, self.mark());
+        let last = self.next_object > self.objects.len() && through == end.position;
+        Ok(Piece { number, buckets, after, history, through, time, floor, end }.pack(last))
     }
 }

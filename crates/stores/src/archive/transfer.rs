@@ -36,7 +36,7 @@ const OBJECT_BYTES: u64 = 1 << 30;
 #[derive(Serialize, Deserialize)]
 pub(super) enum ChunkBody {
     /// What the recipient must already have. `None` replaces all that it has.
-    Begin(Option<(Position, WritesChecksum)>),
+    Begin(Option<(Position, Option<WritesChecksum>)>),
     /// The next bytes of an object.
     Of(Arc<ObjectMeta>, Bytes),
     End(Watermark, LogTime),
@@ -112,6 +112,7 @@ impl ArchiveExport {
                 self.unsent.push_front(rest);
             }
         }
+        let skipped = Some(skipped).filter(|_| !self.catalog.forgotten.is_uncounted);
         let begin = [ChunkBody::Begin(Some((after, skipped)))].into();
         Ok(Self { begin, dates: (VecDeque::new(), after), ..self })
     }
@@ -247,7 +248,10 @@ impl ArchiveRestore {
 
     fn advance(&mut self, mark: Watermark, time: LogTime) -> Result<()> {
         let reached = self.catalog.mark.position.max(self.catalog.dates.last_position());
-        if mark.fold < self.catalog.mark.fold || mark.position < reached {
+        // An object that a replay saved is in no fold.
+        if (mark.fold < self.catalog.mark.fold && mark.destination().is_none())
+            || mark.position < reached
+        {
             return Err(BadCheckpoint);
         }
         (self.catalog.mark, self.catalog.time) = (mark, time);

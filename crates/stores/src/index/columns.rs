@@ -1,5 +1,5 @@
-//! Numbers the searchable attributes. Their lists are part of the cluster's config hash, so the
-//! numbers never change.
+//! Numbers the searchable attributes. Other lists get other shards, so a store's numbers never
+//! change.
 
 use meridian_model::query::Search;
 use meridian_model::{Attributes, Name, ValueRef, Write};
@@ -17,7 +17,7 @@ pub(super) struct IndexColumns {
 
 impl IndexColumns {
     pub(super) fn new(attributes: &Attributes) -> Self {
-        let names: Vec<Name> = attributes.indexed.union(&attributes.text).cloned().collect();
+        let names: Vec<Name> = attributes.searchable().into_iter().cloned().collect();
         let all: Vec<ColumnId> = (0..).take(names.len()).collect();
         let is_text = |column: &ColumnId| attributes.is_text(&names[*column as usize]);
         let text = all.iter().copied().filter(is_text).collect();

@@ -5,7 +5,7 @@ use std::iter::Peekable;
 use std::ops::ControlFlow;
 
 use meridian_model::query::{CellRef, DigestFloors, KeyFilter, QueryBudget};
-use meridian_model::{Key, Name, Position, Selection, limits};
+use meridian_model::{Attributes, Key, Name, Position, Selection, limits};
 use meridian_storage::engine::{LookupLimits, Rows, Slice, prefix_end};
 
 use super::answers::{self, CellSink, DigestBuilder, ScanBuilder, SelectedNames};
@@ -179,13 +179,18 @@ impl Kv {
         self.engine.range(&start.max(resume.unwrap_or_default()), &end)
     }
 
-    pub(super) fn digest(&self, view: &QueryView<'_>, floors: DigestFloors) -> AnswerResult {
+    pub(super) fn digest(
+        &self,
+        view: &QueryView<'_>,
+        searchable: &Attributes,
+        floors: DigestFloors,
+    ) -> AnswerResult {
         let mut attributes = EntityIterator::new(split::all_attributes(&*self.engine), view)?;
         let mut entities =
             EntityIterator::new(self.rows_for(&KeyFilter::default(), None, false), view)?;
         // The iterators have their snapshots, so no later compaction takes a tombstone from them.
         let forgotten = view.check(view.at)?.removals_after;
-        let mut sums = DigestBuilder::new(&self.attributes, floors, forgotten)?;
+        let mut sums = DigestBuilder::new(searchable, floors, forgotten)?;
         let rows = self.engine.approximate_rows();
         let mut add = |entity: &Key, merge: &mut RowMerger| {
             sums.add_removal(entity, merge.removed_at);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use meridian_model::query::{DigestFloors, KeyFilter, QueryError};
-use meridian_model::{Buckets, FoldNumber, Key, Name, Position, Selection, limits};
+use meridian_model::{Attributes, Buckets, FoldNumber, Key, Name, Position, Selection, limits};
 use tokio_postgres::Row;
 
 use super::PgLease;
@@ -289,9 +289,14 @@ impl PgQuery<'_> {
         Ok(page.finish())
     }
 
-    pub(crate) fn digest(&mut self, spec: &StoreSpec, floors: DigestFloors) -> AnswerResult {
-        let mut sums = DigestBuilder::new(&spec.attributes, floors, self.removals_after)?;
-        let ((start, end), at) = (smallints(spec.buckets), bigint(self.at));
+    pub(crate) fn digest(
+        &mut self,
+        buckets: Buckets,
+        searchable: &Attributes,
+        floors: DigestFloors,
+    ) -> AnswerResult {
+        let mut sums = DigestBuilder::new(searchable, floors, self.removals_after)?;
+        let ((start, end), at) = (smallints(buckets), bigint(self.at));
         let count = self.conn.row(COUNT, &[&start, &end, &at])?.ok_or_else(PgLease::lost)?;
         let count = column::<i64>(&count, "count")?;
         for (row, done) in self.conn.query(DIGEST, &[&start, &end, &at])?.zip(0..) {

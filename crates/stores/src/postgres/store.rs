@@ -123,8 +123,9 @@ impl Store for Postgres {
                 let after = (after.as_ref(), after_attribute.as_ref());
                 Ok(reader.scan((self.spec.buckets, filter), after, *limit)?)
             }
-            (Ok(mut reader), Query::Digest { floors, .. }) => {
-                Ok(reader.digest(&self.spec, *floors)?)
+            (Ok(mut reader), Query::Digest { floors, attributes, .. }) => {
+                let searchable = attributes.as_deref().unwrap_or(&self.spec.attributes);
+                Ok(reader.digest(self.spec.buckets, searchable, *floors)?)
             }
             (Ok(_), _) => Err(QueryError::Unsupported),
         };

@@ -1,4 +1,4 @@
-//! Builds a key-value store or an index from the archives that hold its buckets.
+//! Builds a store from the archives that hold its buckets.
 //!
 //! Each archive [gives](Store::replay_after) its writes as a run of chunks, in order of position. A
 //! [`Replay`] merges the runs and applies them, so the store ends as one that had followed the log:
@@ -8,13 +8,15 @@
 //! [midway](Watermark::midway) watermark. Its owner saves it as it goes, and a later replay, from any
 //! copies, goes on from its position.
 
+mod history;
 mod staging;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
+pub use history::ReplayedHistory;
+pub(crate) use history::{EntrySource, Row};
 use meridian_model::{
-    Buckets, Entry, FoldNumber, Format, LogTime, Position, Region, Write, codec, limits,
+    Buckets, FoldNumber, Format, LogTime, Name, Position, StoreKind, codec, limits,
 };
 use meridian_protocol::records::{FeedBatch, Watermark};
 use serde::{Deserialize, Serialize};
@@ -24,9 +26,6 @@ pub(crate) use staging::discard as discard_staged;
 use crate::StoreError::BadCheckpoint;
 use crate::{BlobStore, Chunk, Result, Store};
 
-/// An imported entity is a row at position 0.
-pub(crate) type Row = (Position, Write);
-
 /// The contents of one chunk of a replay.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Piece {
@@ -34,8 +33,8 @@ pub(crate) struct Piece {
     pub(crate) buckets: Buckets,
     /// The pieces so far have every write through this position.
     pub(crate) after: Position,
-    /// By position, and then by key. The import's run on through pieces that end at position 0.
-    pub(crate) rows: Vec<Row>,
+    /// The import's rows run on through pieces that end at position 0.
+    pub(crate) history: ReplayedHistory,
     pub(crate) through: Position,
     /// The log had reached `through` by then.
     pub(crate) time: LogTime,
@@ -53,7 +52,9 @@ impl Piece {
     /// A store panics on rows that are out of order, and nothing from the network may cause that.
     fn unpack(chunk: &Chunk) -> Result<Self> {
         let piece: Self = codec::unseal(Format::Peer, &chunk.data).map_err(|_| BadCheckpoint)?;
-        let Self { number, buckets, after, ref rows, through, end, .. } = piece;
+        let Self { number, buckets, after, ref history, through, end, .. } = piece;
+        let ReplayedHistory { rows, sources, dates } = history;
+        let is_inside = |at: Position| after < at && at <= through;
         let fits = |(at, write): &Row| {
             let is_imported = through == Position::ZERO
                 && !write.removed
@@ -70,13 +71,19 @@ impl Piece {
             && piece.floor <= end.position
             && end.destination().is_none()
             && rows.is_sorted_by(|one, next| (one.0, &one.1.entity) < (next.0, &next.1.entity))
-            && rows.iter().all(fits);
+            && rows.iter().all(fits)
+            && sources.is_sorted_by_key(|(at, _)| *at)
+            && dates.is_sorted_by(|one, next| one.0 <= next.0 && one.1 < next.1)
+            && sources.iter().map(|it| it.0).chain(dates.iter().map(|it| it.1)).all(is_inside);
         is_sound.then_some(piece).ok_or(BadCheckpoint)
     }
 }
 
 /// One replay into one store.
 pub struct Replay {
+    into: StoreKind,
+    /// The names of the cluster's regions.
+    regions: Vec<Name>,
     sources: Vec<Source>,
     staging: Arc<dyn BlobStore>,
     /// The highest of any piece.
@@ -89,7 +96,7 @@ struct Source {
     chunks: u64,
     import: StagedImport,
     /// At most one piece's, since only the source that is furthest behind is asked for more.
-    rows: VecDeque<Row>,
+    history: ReplayedHistory,
     through: Position,
     time: LogTime,
     end: Watermark,
@@ -98,9 +105,9 @@ struct Source {
 
 impl Source {
     fn new(number: usize, buckets: Buckets) -> Self {
-        let (chunks, rows, through, time, end, has_ended) = Default::default();
+        let (chunks, history, through, time, end, has_ended) = Default::default();
         let import = StagedImport::new(number);
-        Self { buckets, chunks, import, rows, through, time, end, has_ended }
+        Self { buckets, chunks, import, history, through, time, end, has_ended }
     }
 
     fn reach(&self) -> (bool, Position, bool, FoldNumber) {
@@ -111,9 +118,13 @@ impl Source {
 impl Replay {
     /// `parts` are the store's buckets, divided among the archives that hold them. An import is
     /// kept in `staging` until all of it has come.
-    pub fn new(parts: &[Buckets], staging: Arc<dyn BlobStore>) -> Self {
+    pub fn new(
+        (into, regions): (StoreKind, Vec<Name>),
+        parts: &[Buckets],
+        staging: Arc<dyn BlobStore>,
+    ) -> Self {
         let sources = parts.iter().enumerate().map(|(nth, part)| Source::new(nth, *part));
-        Self { sources: sources.collect(), staging, floor: Position::ZERO }
+        Self { into, regions, sources: sources.collect(), staging, floor: Position::ZERO }
     }
 
     /// The part whose next chunk it needs.
@@ -147,8 +158,17 @@ impl Replay {
             floor: self.floor,
             ..FeedBatch::default()
         };
-        let entries = self.entries(after, through);
-        store.apply(FoldNumber::ZERO, &[FeedBatch { after, entries, ..empty.clone() }])?;
+        let parts = self.sources.iter_mut().map(|source| &mut source.history);
+        let history = ReplayedHistory::merged(parts, (after, through));
+        let span = FeedBatch { after, ..empty.clone() };
+        if self.into == StoreKind::Archive {
+            store.inherit(&span, &history);
+        } else {
+            let regions = Some(&self.regions[..]).filter(|_| self.into == StoreKind::Stream);
+            for batch in history.into_batches(span, regions) {
+                store.apply(FoldNumber::ZERO, &[batch])?;
+            }
+        }
         if has_ended {
             store.apply(end.fold, &[FeedBatch { hash: end.hash, ..empty }])?;
         }
@@ -175,37 +195,13 @@ impl Replay {
             *source = Source::new(nth, source.buckets);
         }
         if piece.through > Position::ZERO {
-            source.rows.extend(piece.rows);
+            source.history.append(piece.history);
         } else if applied == Position::ZERO {
-            source.import.push(&*self.staging, &piece.rows)?;
+            source.import.push(&*self.staging, &piece.history.rows)?;
         }
         self.floor = self.floor.max(piece.floor);
         (source.chunks, source.has_ended) = (piece.number + 1, chunk.last);
         (source.through, source.time, source.end) = (piece.through, piece.time, piece.end);
         Ok(())
-    }
-
-    /// Takes the rows through a position from every source, and joins each transaction's.
-    fn entries(&mut self, after: Position, through: Position) -> Vec<Entry> {
-        let mut rows = Vec::new();
-        for source in &mut self.sources {
-            let count = source.rows.partition_point(|(at, _)| *at <= through);
-            rows.extend(source.rows.drain(..count).filter(|(at, _)| *at > after));
-        }
-        rows.sort_by(|one, next| (one.0, &one.1.entity).cmp(&(next.0, &next.1.entity)));
-        let mut entries = Vec::<Entry>::new();
-        for (position, write) in rows {
-            match entries.last_mut().filter(|last| last.position == position) {
-                Some(last) => last.writes.push(write),
-                // Neither kind of store keeps an entry's origin or id.
-                None => entries.push(Entry {
-                    position,
-                    origin: Region(0),
-                    id: None,
-                    writes: [write].into(),
-                }),
-            }
-        }
-        entries
     }
 }

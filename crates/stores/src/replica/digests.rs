@@ -35,6 +35,7 @@ pub(super) struct DigestJobs {
 struct DigestJob {
     /// The digest's position, and its floors. A `verify` may restart at later ones.
     scope: (Position, DigestFloors),
+    query: Query,
     stage: DigestStage,
     meter: Arc<QueryMeter>,
     /// Each with the deadline for its reply.
@@ -57,11 +58,12 @@ impl Drop for DigestJob {
 impl DigestJobs {
     /// Returns whether the query was accepted. The store must have reached its position.
     pub(super) fn ask(&mut self, now: Instant, request: &QueuedQuery, until: Instant) -> bool {
-        let Query::Digest { verify_id: id, floors } = request.query else { return false };
+        let Query::Digest { verify_id: id, floors, .. } = request.query else { return false };
         let scope = (request.at, floors);
         if self.known.get(&id).is_none_or(|job| job.scope < scope) && self.make_room(id) {
             let (stage, meter, waiters) = (DigestStage::Queued, Arc::default(), Vec::new());
-            self.known.insert(id, DigestJob { scope, stage, meter, waiters, asked_at: now });
+            let query = request.query.clone();
+            self.known.insert(id, DigestJob { scope, query, stage, meter, waiters, asked_at: now });
         }
         let fits = |job: &&mut DigestJob| job.scope == scope && job.waiters.len() < MAX_WAITERS;
         let Some(job) = self.known.get_mut(&id).filter(fits) else { return false };
@@ -99,12 +101,11 @@ impl DigestJobs {
         mut answer: impl FnMut(Peer, CorrelationId, QueryResponse),
     ) {
         self.known.retain(|_, job| now - job.asked_at <= EXPIRY);
-        for (id, job) in &mut self.known {
+        for job in self.known.values_mut() {
             if matches!(job.stage, DigestStage::Queued) && self.in_flight < JobClass::Digest.width()
             {
                 (job.stage, self.in_flight) = (DigestStage::Reading, self.in_flight + 1);
-                let ((at, floors), meter) = (job.scope, Arc::clone(&job.meter));
-                let query = Query::Digest { verify_id: *id, floors };
+                let (at, query, meter) = (job.scope.0, job.query.clone(), Arc::clone(&job.meter));
                 jobs.push(StoreJob(JobKind::Digest { at, query, meter }));
             }
             let is_done = matches!(job.stage, DigestStage::Done(_));

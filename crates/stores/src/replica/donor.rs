@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use meridian_model::{Buckets, FoldNumber, Instant, Peer, Position, codec};
+use meridian_model::{Buckets, FoldNumber, Instant, Peer, Position, StoreKind, codec};
 use meridian_protocol::records::Watermark;
 use meridian_protocol::{BootId, Effect, Message, SeedMessage, SendTo};
 
@@ -33,7 +33,7 @@ pub(crate) type SentChunk = (CheckpointId, Watermark, Bytes);
 pub(super) struct SeedRequest {
     pub(super) at_least: FoldNumber,
     pub(super) after: Position,
-    pub(super) replay: Option<Buckets>,
+    pub(super) replay: Option<(Buckets, StoreKind)>,
 }
 
 /// The recipient, and the transfer number that it chose.
@@ -92,7 +92,7 @@ impl ChunkJob {
         let Self { id, request: SeedRequest { at_least, after, replay }, checkpoint } = self;
         let checkpoint = match (checkpoint, replay) {
             (None, None) => store.checkpoint_after(after)?,
-            (None, Some(buckets)) => store.replay_after(after, buckets)?,
+            (None, Some((buckets, into))) => store.replay_after(after, buckets, into)?,
             (begun, _) => begun,
         };
         let Some(mut checkpoint) = checkpoint.filter(|it| it.mark().fold >= at_least) else {

@@ -29,15 +29,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use meridian_model::query::Query;
 use meridian_model::{
-    Cluster, FoldNumber, Index, Instant, Lane, LogId, Peer, Position, RestoredHistory, StoreKind,
+    Cluster, FoldNumber, Index, Instant, Lane, LogId, Name, Peer, Position, RestoredHistory,
+    StoreKind,
 };
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::records::Watermark;
 use meridian_protocol::status::{LogCheck, Status, StoreActivity, StoreStatus};
 use meridian_protocol::timing::{FAILURE_TIMEOUT, HEARTBEAT};
 use meridian_protocol::{
-    AdminCommand, BootId, Effect, Input, Message, Role, SeedMessage, SendTo, TapeMessage,
+    AdminCommand, BootId, Effect, Input, Message, QueryRequest, Role, SeedMessage, SendTo,
+    TapeMessage,
 };
 use meridian_replication::{EARLY_BYTES, Follower, StandbyRouter, TapeSource};
 
@@ -72,6 +75,7 @@ pub const SEEDING_CHUNKS: usize = donor::MAX_TRANSFERS * recipient::WINDOW as us
 
 pub struct StoreReplica {
     kind: StoreKind,
+    regions: Vec<Name>,
     /// The stripe's replicas in every region, since none trims what is not saved in two regions.
     stripe: Vec<Peer>,
     me: Peer,
@@ -119,6 +123,8 @@ pub struct StoreReplica {
     donor: Donor,
     queries: QueryScheduler,
     subscribers: Subscribers,
+    /// See [`StoreStatus::unread_for`].
+    last_read: Option<Instant>,
     jobs: Vec<StoreJob>,
     outbox: Vec<Effect>,
     report_at: Instant,
@@ -204,6 +210,7 @@ impl StoreReplica {
         let local = Vec::from_iter(cluster.lanes().map(|lane| source(lane).peer));
         Self {
             kind,
+            regions: cluster.file().regions.iter().map(Name::from).collect(),
             stripe: (cluster.peers())
                 .filter(|peer| matches!(peer, Peer::Stripe { stripe: its, .. } if *its == stripe))
                 .collect(),
@@ -243,6 +250,10 @@ impl StoreReplica {
             donor: Donor::new(boot),
             queries: QueryScheduler::default(),
             subscribers: Subscribers::new(now, store.retention()),
+            last_read: Some(now).filter(|_| {
+                matches!(kind, StoreKind::Index | StoreKind::Stream)
+                    && store.applied() != Watermark::default()
+            }),
             jobs: Vec::new(),
             outbox: Vec::new(),
             report_at: now,
@@ -370,6 +381,12 @@ impl StoreReplica {
             Message::MarkChecked(mark, it) => self.confirmation.on_checked(now, from, mark, it),
             Message::Queries(asked) => {
                 asked.iter().for_each(|request| self.subscribers.record(&request.query));
+                // A gateway's word of where its readers are has no timeout.
+                let is_page = |it: &QueryRequest| {
+                    matches!(it.query, Query::Search { .. } | Query::Events { .. })
+                        && !it.timeout.is_zero()
+                };
+                self.last_read = self.last_read.max(asked.iter().any(is_page).then_some(now));
                 self.queries.admit(now, from, asked, self.applied.position);
             }
             Message::Save(fold) => self.want_saved(fold),
@@ -403,6 +420,8 @@ impl StoreReplica {
                 if fit && chunk == 0 && self.kind == StoreKind::Archive && is_unsaved {
                     self.want_saved(self.applied.fold);
                 }
+                let Peer::Store { kind: into, .. } = from else { unreachable!("it is a partner") };
+                let replay = replay.map(|buckets| (buckets, into));
                 let request = fit.then_some(SeedRequest { at_least, after, replay });
                 self.donor.pulled(now, (from, transfer), chunk, request, &mut self.outbox);
             }
@@ -475,7 +494,9 @@ impl StoreReplica {
         let siblings = self.siblings.len();
         let waiting =
             self.recipient.as_ref().filter(|it| siblings == 0 || it.lacks_donor(siblings));
-        let Some(base) = waiting.map(Recipient::base).filter(|_| !self.archives.is_empty()) else {
+        let can_go_on = !self.archives.is_empty()
+            && self.replayer.as_ref().is_none_or(|it| it.has_parts(&self.archives));
+        let Some(base) = waiting.map(Recipient::base).filter(|_| can_go_on) else {
             if let Some(replayer) = self.replayer.take_if(|_| !self.applying) {
                 self.applying = true;
                 self.jobs.push(replayer.abandon());
@@ -487,8 +508,13 @@ impl StoreReplica {
             // Far from the numbers of every earlier transfer.
             self.replays += 1;
             let transfer = self.transfer.wrapping_add(self.replays << 32);
-            self.replayer =
-                Some(Replayer::new(now, &self.archives, transfer, self.spooler.staging()));
+            self.replayer = Some(Replayer::new(
+                now,
+                (self.kind, self.regions.clone()),
+                &self.archives,
+                transfer,
+                self.spooler.staging(),
+            ));
         }
         let Some(replayer) = &mut self.replayer else { return };
         if may_apply && self.urgency < SaveUrgency::Full {
@@ -692,6 +718,7 @@ impl Role for StoreReplica {
             log_check,
             lacks_donor,
             refilled,
+            unread_for: self.last_read.map(|read| now - read),
         })
     }
 }

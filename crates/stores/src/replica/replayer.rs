@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use meridian_model::{Buckets, Cluster, FoldNumber, Instant, Peer, Position, StoreKind};
+use meridian_model::{Buckets, Cluster, FoldNumber, Instant, Name, Peer, Position, StoreKind};
 use meridian_protocol::{Effect, SeedMessage};
 
 use super::job::{JobKind, StoreJob};
@@ -17,12 +17,12 @@ use crate::{BlobStore, Chunk, Replay, Result, Store, StoreError, replay};
 /// Some of a store's buckets, and the copies of the archive that hold them, nearest first.
 pub(super) type ArchivePart = (Buckets, Vec<Peer>);
 
-/// None for a kind of store that cannot be replayed.
+/// None for a store that cannot be replayed.
 pub(super) fn archives_of(cluster: &Cluster, me: Peer) -> Vec<ArchivePart> {
     let Peer::Store { kind, shard, .. } = me else { return Vec::new() };
     let (own, mut parts) = (cluster.shard_buckets(kind, shard), BTreeMap::<_, Vec<_>>::new());
-    for peer in cluster.peers().filter(|_| kind.is_replayable()) {
-        if let Peer::Store { kind: kind @ StoreKind::Archive, shard, .. } = peer
+    for peer in cluster.replay_source(me).into_iter().flat_map(|set| cluster.copies_in(set)) {
+        if let Peer::Store { kind, shard, .. } = peer
             && cluster.may_seed(me, peer)
         {
             let Buckets { start, end } = cluster.shard_buckets(kind, shard);
@@ -36,6 +36,7 @@ pub(super) fn archives_of(cluster: &Cluster, me: Peer) -> Vec<ArchivePart> {
 }
 
 pub(super) struct Replayer {
+    parts: Vec<Buckets>,
     pulls: Vec<(Recipient, Vec<Peer>)>,
     staging: Arc<dyn BlobStore>,
     /// `None` while a job has it.
@@ -73,16 +74,23 @@ impl ReplayJob {
 }
 
 impl Replayer {
-    /// The same parts, whose copies may now be others.
+    /// The copies of its parts may now be others.
     pub(super) fn set_donors(&mut self, archives: &[ArchivePart]) {
-        for ((_, donors), (_, copies)) in self.pulls.iter_mut().zip(archives) {
-            donors.clone_from(copies);
+        for ((_, donors), part) in self.pulls.iter_mut().zip(&self.parts) {
+            let same = archives.iter().find(|(buckets, _)| buckets == part);
+            *donors = same.map(|(_, copies)| copies.clone()).unwrap_or_default();
         }
+    }
+
+    /// False once the archive has been resharded. Another replay then goes on from where this one got to.
+    pub(super) fn has_parts(&self, archives: &[ArchivePart]) -> bool {
+        archives.iter().map(|(buckets, _)| buckets).eq(&self.parts)
     }
 
     /// Its transfers are numbered from `transfer`.
     pub(super) fn new(
         now: Instant,
+        into: (StoreKind, Vec<Name>),
         archives: &[ArchivePart],
         transfer: u64,
         staging: Arc<dyn BlobStore>,
@@ -91,8 +99,8 @@ impl Replayer {
             (Recipient::of_replay(now, transfer, *buckets), copies.clone())
         };
         let parts = Vec::from_iter(archives.iter().map(|(buckets, _)| *buckets));
-        let replay = Some(Replay::new(&parts, Arc::clone(&staging)));
-        Self { pulls: archives.iter().map(pull).collect(), staging, replay }
+        let replay = Some(Replay::new(into, &parts, Arc::clone(&staging)));
+        Self { parts, pulls: archives.iter().map(pull).collect(), staging, replay }
     }
 
     pub(super) fn receive(&mut self, now: Instant, from: Peer, message: &SeedMessage) {

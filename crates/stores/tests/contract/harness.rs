@@ -16,6 +16,8 @@ pub(crate) struct StoreHarness {
     pub(crate) kind: StoreKind,
     pub(crate) model: ReferenceStore,
     pub(crate) traffic: RandomFeed,
+    /// The store need keep nothing before this, however recent it is.
+    pub(crate) unkept: Position,
 }
 
 impl StoreHarness {
@@ -28,7 +30,7 @@ impl StoreHarness {
             model.feed[3].import = Some("the model's dataset".into());
             model.dataset = traffic.dataset();
         }
-        Self { kind, model, traffic }
+        Self { kind, model, traffic, unkept: Position::ZERO }
     }
 
     pub(crate) fn spec(&self) -> StoreSpec {
@@ -84,7 +86,10 @@ impl StoreHarness {
     pub(crate) fn check(&mut self, store: &dyn Store, stride: usize) {
         let (applied, oldest) = (store.applied(), oldest(store));
         assert_eq!(applied, self.model.mark(applied.fold));
-        assert!(oldest <= self.model.position_ago(applied.fold, Tuning::tiny().retention));
+        assert!(
+            oldest
+                <= self.model.position_ago(applied.fold, Tuning::tiny().retention).max(self.unkept)
+        );
         // Until the import's fold, S(0) is empty.
         let model = if applied.position == Position::ZERO {
             &ReferenceStore::default()

@@ -22,4 +22,6 @@ suite::contract! {
 replay::contract! {
     replayed_kv: Kv,
     replayed_index: Index,
+    replayed_archive: Archive,
+    replayed_stream: Stream,
 }

@@ -37,13 +37,21 @@ macro_rules! contract {
 
 pub(crate) use contract;
 
-/// The shards of an archive that share the store's buckets. Each has saved at folds of its own.
-struct Archives(Vec<(Buckets, Arc<dyn Store>)>);
+/// The shards of an archive that share the buckets of a store with this spec. Each has saved at folds of its own.
+struct Archives(Vec<(Buckets, Arc<dyn Store>)>, StoreSpec);
 
 impl Archives {
     /// The one that is furthest behind ends at `fold`.
     fn new(harness: &mut StoreHarness, shards: u16, fold: usize) -> Self {
         harness.grow(fold + 3 * usize::from(shards));
+        if harness.kind == StoreKind::Stream {
+            // An archive has no origin for an entry that has no time.
+            let undated = harness.model.feed.iter().rfind(|batch| batch.date.is_none());
+            let furthest = FoldNumber((fold + 3 * usize::from(shards - 1)) as u64);
+            let expired =
+                harness.model.position_ago(furthest, harness.spec().tuning.stream_retention);
+            harness.unkept = undated.map_or(expired, |batch| batch.through.max(expired));
+        }
         let all = (0..shards).map(|shard| (shard, Buckets::part(shard, shards)));
         let archive = |(shard, buckets): (u16, Buckets)| {
             let spec = StoreSpec { kind: StoreKind::Archive, buckets, ..harness.spec() };
@@ -65,17 +73,20 @@ impl Archives {
             store.save().unwrap();
             (Buckets { end: buckets.end.min(BUCKETS.end), ..buckets }, store)
         };
-        Self(all.filter(|(_, buckets)| buckets.overlaps(BUCKETS)).map(archive).collect())
+        Self(
+            all.filter(|(_, buckets)| buckets.overlaps(BUCKETS)).map(archive).collect(),
+            harness.spec(),
+        )
     }
 
     fn begin(&self, staging: &MemoryDisk) -> Replay {
         let parts = Vec::from_iter(self.0.iter().map(|(buckets, _)| *buckets));
-        Replay::new(&parts, Arc::new(staging.clone()))
+        Replay::new((self.1.kind, self.1.regions.clone()), &parts, Arc::new(staging.clone()))
     }
 
     fn export(&self, part: usize, after: Position) -> Box<dyn Checkpoint> {
         let (buckets, archive) = &self.0[part];
-        archive.replay_after(after, *buckets).unwrap().expect("it has saved that far")
+        archive.replay_after(after, *buckets, self.1.kind).unwrap().expect("it has saved that far")
     }
 
     /// A part starts over whenever `breaks` says so.
@@ -196,6 +207,8 @@ pub(crate) fn refuses_chunks_that_do_not_follow(kind: StoreKind) {
         assert_eq!(refusal, Err(StoreError::BadCheckpoint));
     }
     let (buckets, archive) = &archives.0[0];
-    assert!(archive.replay_after(Position::ZERO, BUCKETS).unwrap().is_none());
-    assert!(archive.replay_after(archive.saved().position.next(), *buckets).unwrap().is_none());
+    assert!(archive.replay_after(Position::ZERO, BUCKETS, kind).unwrap().is_none());
+    assert!(
+        archive.replay_after(archive.saved().position.next(), *buckets, kind).unwrap().is_none()
+    );
 }

@@ -116,7 +116,7 @@ fn live_views_change_no_value_version_conflict_or_digest() {
                 scan_all(),
                 Query::Get(vec![("yard".into(), names)]),
                 Query::Conflicts(vec![read]),
-                Query::Digest { verify_id: VerifyId(0), floors },
+                Query::digest_after(VerifyId(0), floors),
             ] {
                 assert_eq!(store.answer(at, &query).unwrap(), twin.answer(at, &query).unwrap());
             }

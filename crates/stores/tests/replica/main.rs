@@ -219,7 +219,7 @@ fn queries_for_a_far_position_give_way_to_one_for_the_next() {
 fn a_digest_outlasts_its_queries_and_is_given_only_to_its_own_verify() {
     let mut world = following(3);
     let floors = DigestFloors { changes_after: Position(3), removals_after: Position(u64::MAX) };
-    let digest_of = |id| Query::Digest { verify_id: VerifyId(id), floors };
+    let digest_of = |id| Query::digest_after(VerifyId(id), floors);
     let ask = |world: &mut ReplicaWorld, id, verify| {
         world.ask([id], 3, &digest_of(verify));
         world.until(|world| world.answers().contains_key(&id));

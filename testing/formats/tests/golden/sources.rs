@@ -32,6 +32,7 @@ const EXEMPT: &[&str] = &[
     "meridian_model::cluster::configuration::",
     "meridian_model::edition::",
     "meridian_model::cluster::file::",
+    "meridian_model::cluster::sets::",
     "meridian_model::entry_counts::",
     "meridian_protocol::role::AdminCommand",
     "meridian_protocol::status::",

@@ -17,6 +17,7 @@ use super::steps::BenchRun;
 use super::team::{Rendezvous, Team};
 use super::workload::RunPlan;
 use super::{cores, own_cluster};
+use crate::local::control::DemoControl;
 use crate::local::{FaultKind, LocalCluster};
 
 /// Open files that a run needs beside one for each client.
@@ -26,6 +27,8 @@ const MOST_CHECKERS: usize = 16;
 const RECORD: &str = "record";
 const IN_MEMORY: &str = "the nodes' disks were in memory, where a sync costs nothing: every latency \
     is lower than it would be on a real disk";
+const CHANGED: &str = "the cluster was changed during the run: the figures for cores and for the \
+    stores' lag cover only the nodes and copies that it began with";
 
 pub struct BenchOptions {
     /// A bootstrapped, empty cluster to use. Without one, the run starts its own.
@@ -70,7 +73,7 @@ pub async fn run(plan: RunPlan, options: BenchOptions) -> Result<BenchReport> {
         None => {
             RunStage::announce("starting a local cluster");
             let local = own_cluster::start(&plan, &binary, dir.path(), nodes, secure).await?;
-            (Arc::clone(local.cluster()), Some(local))
+            (Arc::clone(local.cluster()), Some(Arc::new(local)))
         }
     };
     let plan = Arc::new(fit(plan, &cluster)?);
@@ -86,7 +89,7 @@ pub async fn run(plan: RunPlan, options: BenchOptions) -> Result<BenchReport> {
     let run = BenchRun {
         plan: &plan,
         cluster: &cluster,
-        local: local.as_ref(),
+        local: local.as_deref(),
         team: &team,
         spool: &spool,
         nearest: nearest.as_ref(),
@@ -95,12 +98,17 @@ pub async fn run(plan: RunPlan, options: BenchOptions) -> Result<BenchReport> {
         epoch: Instant::now(),
         stats: Arc::new(SharedStats::new(plan.freight.count(EntityKind::Shipment))),
     };
-    let measured = run.measure(assignment, start_at).await.map_err(|error| {
-        let crashes = local.iter().flat_map(LocalCluster::crashes);
+    let measured = tokio::select! {
+        measured = run.measure(assignment, start_at) => measured,
+        Err(error) = take_commands(local.clone()) => Err(error),
+    };
+    let measured = measured.map_err(|error| {
+        let crashes = local.iter().flat_map(|local| local.crashes());
         crashes.fold(error, anyhow::Error::context)
     })?;
     spool.finish().context("cannot write the record")?;
     let is_in_memory = local.is_some() && own_cluster::is_memory(dir.path());
+    let has_changed = local.as_ref().is_some_and(|it| it.latest().version() != cluster.version());
     drop(local);
 
     RunStage::announce("checking every answer");
@@ -109,9 +117,16 @@ pub async fn run(plan: RunPlan, options: BenchOptions) -> Result<BenchReport> {
         let checked = check(&plan, &cluster, &measured, sample, &team.mesh, &folder, keep)?;
         let mut report = BenchReport::new(&plan, &cluster, measured, checked, sample);
         report.notes.extend(is_in_memory.then(|| IN_MEMORY.into()));
+        report.notes.extend(has_changed.then(|| CHANGED.into()));
         Ok(report)
     });
     checking.await?
+}
+
+/// The run's own cluster takes commands as a demo does, so that it can be changed under load.
+async fn take_commands(local: Option<Arc<LocalCluster>>) -> Result<()> {
+    let Some(local) = local else { return Ok(()) };
+    match DemoControl::listen(local).await?.await {}
 }
 
 fn check(

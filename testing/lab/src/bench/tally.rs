@@ -25,6 +25,7 @@ pub(crate) enum LatencyClass {
 }
 
 impl LatencyClass {
+    pub(crate) const READS: [Self; 4] = [Self::Get, Self::OwnGet, Self::Search, Self::History];
     pub(crate) const NAMED: [(Self, &str); 7] = [
         (Self::Update, "updates"),
         (Self::Cold, "cold transactions"),

@@ -4,6 +4,7 @@
 //! to a file beside the cluster file. The endpoint is authenticated like any node's: in a secured
 //! cluster it uses TLS, and only an administrator may inject or heal a fault.
 
+use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,6 +33,8 @@ const MACHINES_PATH: &str = "/machines";
 const CONNECTIONS: usize = 64;
 /// A disk may have to be copied.
 const FAULT_TIMEOUT: Duration = Duration::from_secs(300);
+/// A `start --join` that was waiting for its node to be added has this long to take its place.
+const JOINER_HEAD_START: Duration = Duration::from_secs(1);
 const LIST_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
@@ -52,8 +55,8 @@ impl DemoControl {
         Self { cluster, address_file: cluster_file.with_file_name("control") }
     }
 
-    /// The demo's end.
-    pub async fn listen(local: Arc<LocalCluster>) -> Result<()> {
+    /// The demo's end. What it returns answers the commands, and starts the nodes that they add.
+    pub async fn listen(local: Arc<LocalCluster>) -> Result<impl Future<Output = Infallible>> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let address = listener.local_addr()?.to_string();
         let control = Self::beside(local.cluster_file(), local.cluster().id());
@@ -65,8 +68,13 @@ impl DemoControl {
             .route(PATH, post(handle))
             .route(MACHINES_PATH, post(provide))
             .route(STATUS_PATH, get(list));
-        tokio::spawn(serve(listener, routes.with_state(local), authenticator, CONNECTIONS));
-        Ok(())
+        let routes = routes.with_state(Arc::clone(&local));
+        Ok(async move {
+            tokio::select! {
+                never = serve(listener, routes, authenticator, CONNECTIONS) => never,
+                never = start_newcomers(&local) => never,
+            }
+        })
     }
 
     /// Injects `fault`, or heals everything. Gives the faults that began or ended.
@@ -120,6 +128,17 @@ impl Demo for DemoControl {
             let demo = HttpEndpoint { address: &self.address()?, credentials };
             http::get(demo, STATUS_PATH, LIST_TIMEOUT).await
         })
+    }
+}
+
+async fn start_newcomers(local: &LocalCluster) -> Infallible {
+    let mut started = local.cluster().nodes().len();
+    loop {
+        let count = local.follow().await.map_or(started, |cluster| cluster.nodes().len());
+        tokio::time::sleep(JOINER_HEAD_START).await;
+        while started < count && local.start_newcomer(started).await.is_ok() {
+            started += 1;
+        }
     }
 }
 

@@ -5,7 +5,7 @@
 //! verdict batch.
 
 use meridian_model::api::{Ack, At, Call, CallResponse, Code, CopyDigest, Error, Reply};
-use meridian_model::query::{Cell, Change, ChangeEvent, Digest, EntityState, KeyFilter, Search};
+use meridian_model::query::{Cell, Change, ChangeEvent, Digest, EntityState, KeyFilter};
 use meridian_model::{Date, Key, Origin, Outcome, Position, Selection, StoreKind};
 use meridian_roles::gateway::CallId;
 
@@ -122,6 +122,10 @@ impl Oracle {
                 let mut pages = self.earlier_pages(open, *at, *position);
                 check_page(entities.len(), *limit, next_page.is_some());
                 pages.hits.extend_from_slice(entities);
+                assert!(
+                    self.may_be_indexed(&open.call, pages.index, true),
+                    "no index has {search:?}"
+                );
                 self.check_hits(search, &pages, next_page.is_none());
                 self.pages.insert(id.0, pages);
             }
@@ -199,6 +203,7 @@ impl Oracle {
             }
             (Code::Invalid, _) => {
                 open.context.invalid
+                    || self.may_be_indexed(&open.call, open.context.index, false)
                     || self.covers_a_loss(open.bookmark.as_ref())
                     || self.is_lost_on_a_fork(open)
                     || (time_of(&open.call).is_none()
@@ -211,6 +216,7 @@ impl Oracle {
             }
             (Code::TooOld, None) if error.kept.is_none() => {
                 time_of(&open.call).is_some_and(|date| self.log.position_at(date).is_none())
+                    || self.may_have_lost_its_index(open)
             }
             (Code::TooOld, None) => error.kept.is_some_and(|(oldest, _)| {
                 match self.named_position(open) {
@@ -283,7 +289,7 @@ impl Oracle {
     fn earlier_pages(&self, open: &OpenCall, at: At, position: Position) -> PagedQuery {
         let Some(earlier) = open.context.continues else {
             self.check_snapshot(open, at, position);
-            return PagedQuery { position, ..PagedQuery::default() };
+            return PagedQuery { position, index: open.context.index, ..PagedQuery::default() };
         };
         let pages = self.pages[&earlier.0].clone();
         assert_eq!(position, pages.position, "a later page moved: {:?}", open.call);
@@ -296,17 +302,6 @@ impl Oracle {
         for ((key, selection), (_, state)) in wanted.iter().zip(got) {
             check_entity(key, at, state, &self.state.entity(key, selection, at));
         }
-    }
-
-    fn check_hits(&self, search: &Search, pages: &PagedQuery, complete: bool) {
-        let at = pages.position;
-        let matches = self.state.search(search, self.cluster().attributes(), at);
-        let mut hits = pages.hits.clone();
-        hits.sort();
-        let right = hits.is_sorted_by(|a, b| a < b)
-            && hits.iter().all(|hit| matches.contains(hit))
-            && (!complete || hits.len() == matches.len());
-        assert!(right, "wrong hits at {at} for {search:?}: {hits:?}, not {matches:?}");
     }
 
     /// Whether the history through this position is older than the retention.

@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_model::{Cluster, FoldNumber, Index, Peer, Stripe, codec};
+use meridian_model::cluster::{RoleName, SetStage, ShardSet};
+use meridian_model::{Cluster, FoldNumber, Index, Peer, StoreKind, Stripe, codec};
 use meridian_protocol::disk::{DiskChange, TapeId};
 use meridian_protocol::records::{self, VerdictBatch};
 
@@ -46,6 +47,41 @@ impl Oracle {
         let (version, hash) = (cluster.version(), codec::hash(&cluster.encode()));
         let first = self.configurations.entry(version.number).or_insert(hash);
         assert_eq!(*first, hash, "one order: two configurations have the version {version}");
+        if version > self.latest.version() {
+            let before = std::mem::replace(&mut self.latest, cluster.clone());
+            self.check_retirements(&before);
+            self.note_index();
+        }
+    }
+
+    /// The log may have been trimmed behind all that a set had saved when it stopped serving.
+    fn check_retirements(&mut self, before: &Cluster) {
+        for old in before.sets() {
+            let first = RoleName::Store(old.kind, old.first);
+            match (old.stage, self.latest.set_of(first).map(|set| set.stage)) {
+                (SetStage::Serving, Some(SetStage::Retiring)) => {
+                    let least = before.copies_in(old).map(|it| self.saved.of(it)).min();
+                    self.saved_at_switch.insert(first, least.expect("a set has copies"));
+                }
+                (SetStage::Retiring, Some(SetStage::Gone)) => {
+                    let had = self.saved_at_switch.remove(&first).unwrap_or_default();
+                    let has_it = |role| {
+                        self.saved
+                            .0
+                            .iter()
+                            .any(|(it, saved)| RoleName::from(*it) == role && *saved >= had)
+                    };
+                    let mut later = self.saved.0.keys().filter_map(|it| self.latest.set_of(*it));
+                    assert!(
+                        later.any(|it| it.kind == old.kind
+                            && it.first > old.first
+                            && it.roles().all(has_it)),
+                        "fewer copies: the set of {first} goes before another has saved fold {had}"
+                    );
+                }
+                _ => {}
+            }
+        }
     }
 
     pub(super) fn note_saved(&mut self, holder: Peer, change: &DiskChange) {
@@ -108,18 +144,24 @@ impl Oracle {
     /// The log is all that a store can be refilled from, until another region has a copy too.
     fn check_stored_twice(&self, replica: Peer, stripe: Stripe, through: Index) {
         let mut regions = BTreeMap::<_, BTreeSet<_>>::new();
-        for store in self.cluster().peers().chain(self.saved.0.keys().copied()) {
-            if let Peer::Store { region, kind, shard, .. } = store
-                && self.cluster().shard_stripe(kind, shard) == stripe
-            {
-                let has_it = self.saved.of(store) >= through.into();
-                regions.entry((kind, shard)).or_default().extend(has_it.then_some(region));
-            }
+        for store in self.latest.peers().chain(self.saved.0.keys().copied()) {
+            let has_it = self.saved.of(store) >= through.into();
+            regions
+                .entry(RoleName::from(store))
+                .or_default()
+                .extend(has_it.then(|| store.region()));
         }
-        for (shard, regions) in regions {
+        let is_safe = |set: &ShardSet| {
+            let inside =
+                set.shards().filter(|it| self.latest.shard_stripe(set.kind, *it) == stripe);
+            let mut holders = inside.map(|it| regions.get(&RoleName::Store(set.kind, it)));
+            holders.all(|it| it.map_or(0, BTreeSet::len) >= self.latest.regions().len().min(2))
+        };
+        for kind in StoreKind::ALL {
+            let mut sets = regions.keys().filter_map(|role| self.latest.set_of(*role));
             assert!(
-                regions.len() >= self.cluster().regions().len().min(2),
-                "{replica} trims a last safe copy: {shard:?} has fold {through} only in {regions:?}"
+                sets.any(|set| set.kind == kind && is_safe(set)),
+                "{replica} trims a last safe copy of {kind}: fold {through} is only in {regions:?}"
             );
         }
     }

@@ -48,8 +48,9 @@ impl Store for CostlyStore<'_> {
         compact(retention: Option<std::time::Duration>) -> Result<bool, StoreError>;
         checkpoint() -> Result<Option<Box<dyn Checkpoint>>, StoreError>;
         checkpoint_after(after: Position) -> Result<Option<Box<dyn Checkpoint>>, StoreError>;
-        replay_after(after: Position, buckets: Buckets)
+        replay_after(after: Position, buckets: Buckets, into: meridian_model::StoreKind)
             -> Result<Option<Box<dyn Checkpoint>>, StoreError>;
+        inherit(span: &FeedBatch, history: &meridian_stores::ReplayedHistory) -> ();
         restore(chunk: &Chunk) -> Result<(), StoreError>;
         scrub(interval: ScrubThrottle<'_>) -> Result<(), StoreError>;
     }

@@ -121,13 +121,17 @@ impl World {
             match (arrival, &mut volatile.hosted) {
                 (ProcessInput::Input(input), hosted) => {
                     self.trace.print(Detail::Wire, time, format_args!("{me} gets {input:?}"));
+                    if let Input::Configured(cluster) = &input {
+                        volatile.index = cluster.serving(meridian_model::StoreKind::Index).first;
+                    }
                     hosted.role().step(now, input, &mut effects);
                 }
                 (ProcessInput::Done(_, done), SimRole::Store(replica, _)) => {
                     replica.done(now, *done)
                 }
                 (ProcessInput::Call(id, call), SimRole::Gateway(gateway)) => {
-                    let (request, context) = *call;
+                    let (request, mut context) = *call;
+                    context.index = volatile.index;
                     self.trace.print(Detail::Calls, time, format_args!("{me} {id:?} {request:?}"));
                     if self.oracle.has_logged(&request.call) {
                         self.coverage.note("client: write resent after it was logged");

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::cluster::{Amendment, Membership, RoleName, Stage};
-use meridian_model::{Cluster, Instant, Peer};
+use meridian_model::{Cluster, Instant, Peer, StoreKind};
 use meridian_protocol::status::Status;
 use meridian_protocol::{BootId, Input, ReplicaState};
 use meridian_steward::{Agent, AgentEffect, NodeMessage, NodeReport, RoleReport};
@@ -25,6 +25,16 @@ pub(super) struct SimNode {
     /// How many faults are keeping it down.
     down: u8,
     agent: Option<Agent>,
+}
+
+impl SimNode {
+    fn leftovers(&self, me: NodeIndex) -> impl Iterator<Item = RoleName> {
+        let own = &self.cluster.nodes()[me].roles;
+        self.folders
+            .keys()
+            .copied()
+            .filter(|role| *role != RoleName::Gateway && !own.contains(role))
+    }
 }
 
 /// A copy of a node's whole disk.
@@ -48,6 +58,12 @@ impl World {
         }
     }
 
+    /// Whether a running node has the folder of a role that it does not run.
+    pub(crate) fn has_leftovers(&self) -> bool {
+        let mut running = self.nodes.iter().enumerate().filter(|(_, it)| it.agent.is_some());
+        running.any(|(node, it)| it.leftovers(node).next().is_some())
+    }
+
     /// It stays down until a matching [`World::restart_node`].
     pub(crate) fn crash_node(&mut self, node: NodeIndex) {
         self.nodes[node].down += 1;
@@ -59,7 +75,10 @@ impl World {
         self.nodes[node].down -= 1;
         if self.nodes[node].down == 0 {
             let (boot, now) = (BootId(self.rng.any()), Instant::ZERO + self.now());
-            self.nodes[node].agent = Some(Agent::new(node, boot, REPAIR_AFTER, now));
+            self.nodes[node].agent = Some(
+                Agent::new(node, boot, REPAIR_AFTER, now)
+                    .with_pages_lasting(meridian_stores::Tuning::tiny().retention),
+            );
             self.queue.after(Duration::ZERO, SimEvent::Agent(node, None));
             self.reconcile(node);
         }
@@ -114,12 +133,20 @@ impl World {
     pub(crate) fn announce(&mut self, node: NodeIndex, cluster: Arc<Cluster>) {
         if cluster.version() > self.cluster.version() {
             self.narrate(format_args!(
-                "configuration {}: {:?}",
+                "configuration {}: {:?} {:?}",
                 cluster.version(),
-                cluster.moves()
+                cluster.moves(),
+                Vec::from_iter(
+                    cluster
+                        .changing_sets()
+                        .map(|it| (it.kind, it.first, it.count, it.stage, &it.passed))
+                )
             ));
             let before = std::mem::replace(&mut self.cluster, cluster.clone());
             self.check_moves(&before, &cluster);
+            let switched =
+                StoreKind::ALL.into_iter().filter(|it| before.serving(*it) != cluster.serving(*it));
+            self.coverage.add("change: shards replaced", switched.count() as u64);
             for node in self.nodes.len()..cluster.nodes().len() {
                 self.network.extend(&self.plan, &cluster);
                 let (cluster, folders) = (cluster.clone(), BTreeMap::new());
@@ -133,6 +160,7 @@ impl World {
 
     pub(super) fn run_agent(&mut self, node: NodeIndex, message: Option<(NodeIndex, NodeMessage)>) {
         let now = Instant::ZERO + self.now();
+        let leftovers = self.nodes[node].leftovers(node).collect();
         let SimNode { cluster, folders, agent: Some(agent), .. } = &mut self.nodes[node] else {
             return;
         };
@@ -140,12 +168,9 @@ impl World {
         let message = message.filter(|(from, _)| *from < cluster.nodes().len());
         let (due, mut effects) = (agent.wake_at(), Vec::new());
         let report = |it: &SimProcess| Some(RoleReport::of(it.peer, &it.volatile.as_ref()?.status));
-        let is_left = |role: &RoleName| {
-            *role != RoleName::Gateway && !cluster.nodes()[node].roles.contains(role)
-        };
         let own = NodeReport {
             roles: folders.values().filter_map(|pid| report(&self.processes[*pid])).collect(),
-            leftovers: folders.keys().copied().filter(is_left).collect(),
+            leftovers,
             ..NodeReport::default()
         };
         agent.step(now, (cluster, own), Vec::from_iter(message), &mut effects);
@@ -233,7 +258,9 @@ impl World {
 
     /// A role's old holder may be let go only when those that remain hold all that it did.
     fn check_moves(&mut self, before: &Cluster, after: &Cluster) {
-        for it in before.moves().iter().filter(|it| it.has_begun() && !after.moves().contains(it)) {
+        let is_wanted = |role: Peer| after.holders(role.region(), role.into()).next().is_some();
+        let moves = before.moves().iter().filter(|it| it.has_begun() && is_wanted(it.role));
+        for it in moves.filter(|it| !after.moves().contains(it)) {
             let old = self.nodes[it.from].folders.get(&it.role.into()).copied();
             if after.host(it.role) == Some(it.from) {
                 let is_given_back = !after.move_of(it.role).is_some_and(|it| it.has_begun());

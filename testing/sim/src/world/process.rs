@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meridian_model::api::CallRequest;
-use meridian_model::{Cluster, Date, Index, Instant, LogId, Peer, Region, codec};
+use meridian_model::{Cluster, Date, Index, Instant, LogId, Peer, Region, Shard, StoreKind, codec};
 use meridian_protocol::disk::TapeId;
 use meridian_protocol::status::Status;
 use meridian_protocol::{BootId, Input, Message, Role, TapeMessage};
@@ -80,6 +80,8 @@ pub(super) struct Volatile {
     pub(super) boot: BootId,
     pub(super) clock: SimClock,
     pub(super) status: Status,
+    /// The first shard of the index that serves, in the last configuration that it was given.
+    pub(super) index: Shard,
     pub(super) inbox: Vec<ProcessInput>,
     /// Whether a run, or a sync, is already on the event queue.
     pub(super) runnable: bool,
@@ -131,6 +133,7 @@ impl SimProcess {
         let mut hosted = self.open(plan, boot, now)?;
         self.volatile = Some(Volatile {
             status: hosted.role().status(now),
+            index: self.cluster.serving(StoreKind::Index).first,
             hosted,
             boot,
             clock,

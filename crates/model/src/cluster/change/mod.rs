@@ -3,6 +3,15 @@
 //! These rules go by the configuration alone. When a stage is over depends on what the roles hold,
 //! which is for the steward to judge.
 
+macro_rules! allow {
+    ($condition:expr, $($message:tt)+) => {
+        if !$condition {
+            return Err(ChangeError::Refused(format!($($message)+)));
+        }
+    };
+}
+
+mod sets;
 #[cfg(test)]
 mod tests;
 
@@ -10,9 +19,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+pub use sets::SetPlan;
 
 use super::{Cluster, Membership, Move, NodeConfig, Peer, RoleName, Stage, StoreKind, Version};
-use crate::{Edition, Timeline};
+use crate::{Edition, Region, Timeline};
 
 /// A name goes into certificates, hellos and the paths of archives.
 const MAX_NAME_BYTES: usize = 253;
@@ -49,12 +59,18 @@ pub enum Change {
     /// The first of the two changes that finish an upgrade. See [`crate::Editions`].
     RequireEdition(Edition),
     WriteEdition(Edition),
+    /// Adds a set of shards, which takes the place of the one that serves once it is built.
+    Build(Box<SetPlan>),
+    /// Says that the stage of this shard's set is over in one region.
+    Pass(RoleName, Region),
+    /// Drops the set that is being built.
+    AbandonSet(StoreKind),
 }
 
 impl Change {
     /// Whether it is safe only at the right moment, which takes the roles' reports to judge.
     pub fn is_for_stewards(&self) -> bool {
-        matches!(self, Self::Advance(_) | Self::Abandon(_) | Self::Remove(_))
+        matches!(self, Self::Advance(_) | Self::Abandon(_) | Self::Remove(_) | Self::Pass(..))
     }
 }
 
@@ -65,14 +81,6 @@ pub enum ChangeError {
     Overtaken(Version),
     #[error("{0}")]
     Refused(String),
-}
-
-macro_rules! allow {
-    ($condition:expr, $($message:tt)+) => {
-        if !$condition {
-            return Err(ChangeError::Refused(format!($($message)+)));
-        }
-    };
 }
 
 impl Cluster {
@@ -121,6 +129,9 @@ impl Cluster {
                 (self.config.file.edition, self.config.next_edition) = (edition, None);
                 Ok(())
             }
+            Change::Build(ref plan) => self.build(plan),
+            Change::Pass(shard, region) => self.pass(shard, region),
+            Change::AbandonSet(kind) => self.abandon_set(kind),
             Change::Remove(node) => self.remove(node),
             Change::Queue { role, to, is_repair } => {
                 let from = self.may_move(role, to)?;

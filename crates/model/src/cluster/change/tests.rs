@@ -105,10 +105,42 @@ fn a_removed_node_frees_its_address_and_not_its_name() {
     cluster.apply(&Change::Admit(renamed)).unwrap();
 }
 
+/// With a copy of each shard on the first node of each region.
+fn build(cluster: &Cluster, kind: StoreKind, count: usize) -> Change {
+    let (attributes, hosts) =
+        (cluster.serving(kind).attributes.clone(), vec![[0, 3, 6].into(); count]);
+    Change::Build(SetPlan { kind, attributes, hosts }.into())
+}
+
+#[test]
+fn new_shards_serve_only_once_every_region_has_built_them_and_reuse_no_number() {
+    let (mut cluster, kind) = (with_spares(), StoreKind::Kv);
+    let founding_hash = cluster.config_hash();
+    for change in [build(&cluster, kind, 3), Change::AbandonSet(kind), build(&cluster, kind, 2)] {
+        cluster.apply(&change).unwrap();
+    }
+    assert!(cluster.apply(&build(&cluster, kind, 4)).is_err());
+    for region in [2, 0, 0, 1] {
+        assert!(cluster.shards(kind).eq([Shard(0)]) && cluster.is_serving(KV));
+        cluster.apply(&Change::Pass(RoleName::Store(kind, Shard(4)), Region(region))).unwrap();
+    }
+    assert!(cluster.shards(kind).eq([Shard(4), Shard(5)]));
+    assert!(cluster.has(KV) && !cluster.is_serving(KV));
+    assert!(cluster.apply(&Change::AbandonSet(kind)).is_err());
+    assert_eq!(cluster.config_hash(), founding_hash);
+}
+
+#[test]
+fn a_new_index_cannot_change_which_attributes_are_transactional() {
+    let attributes =
+        crate::Attributes { transactional: ["holder".into()].into(), ..Default::default() };
+    assert!(with_spares().may_build(StoreKind::Index, 1, &attributes).is_err());
+}
+
 proptest! {
     #[test]
     fn no_changes_leave_a_shard_fewer_serving_copies_or_a_group_two_replicas_short(
-        steps in prop::collection::vec((0..9u8, 0..64usize, 0..12usize), 0..200),
+        steps in prop::collection::vec((0..13u8, 0..64usize, 0..12usize), 0..200),
     ) {
         let mut cluster = with_spares();
         for (kind, nth, node) in steps {
@@ -118,6 +150,12 @@ proptest! {
                 0 => [Change::Dismiss, Change::Keep, Change::Remove][nth % 3](node),
                 1 => Change::Abandon(moving),
                 2..5 => Change::Advance(moving),
+                9 if nth < 16 => Change::AbandonSet(StoreKind::ALL[nth % 4]),
+                9 => build(&cluster, StoreKind::ALL[nth % 4], node % 3),
+                10.. => {
+                    let set = cluster.changing_sets().cycle().nth(nth).and_then(|it| it.roles().next());
+                    Change::Pass(set.unwrap_or(any.into()), Region(node as u8 % 4))
+                }
                 _ => Change::Queue { role: any, to: node, is_repair: kind == 5 },
             };
             let before = cluster.config.clone();
@@ -125,6 +163,7 @@ proptest! {
                 prop_assert_eq!(&before, &cluster.config);
             }
             cluster.check().unwrap();
+            prop_assert!(cluster.has_sound_sets());
             for peer in cluster.peers() {
                 let alike = cluster.holders(peer.region(), peer.into());
                 let running = alike.filter(|it| !cluster.is_draining(*it));
@@ -132,7 +171,7 @@ proptest! {
                     let is_settled = |it: &Peer| !cluster.move_of(*it).is_some_and(Move::has_begun);
                     prop_assert!(running.filter(is_settled).count() >= 2);
                 } else {
-                    prop_assert!(running.filter(|it| cluster.is_serving(*it)).count() >= 1);
+                    prop_assert!(running.filter(|it| cluster.is_incumbent(*it)).count() >= 1);
                 }
             }
         }

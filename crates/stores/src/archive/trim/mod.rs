@@ -39,6 +39,8 @@ pub(super) struct Forgotten {
     pub(super) through: Position,
     /// What its objects' checksums lack of the whole history's, by which copies are compared.
     pub(super) writes: WritesChecksum,
+    /// It was built from other shards that had already forgotten some, so that sum is not known.
+    pub(super) is_uncounted: bool,
 }
 
 fn stored_bytes(objects: &[Arc<ObjectMeta>]) -> u64 {

@@ -102,7 +102,7 @@ fn floor(store: &dyn Store) -> Position {
 /// It covers every tombstone, and the changes after `changes_after`.
 fn digest(store: &dyn Store, changes_after: Position) -> AnswerResult {
     let floors = DigestFloors { changes_after, removals_after: Position::ZERO };
-    store.answer(store.applied().position, &Query::Digest { verify_id: VerifyId(0), floors })
+    store.answer(store.applied().position, &Query::digest_after(VerifyId(0), floors))
 }
 
 #[track_caller]
@@ -210,21 +210,49 @@ fn a_trim_is_given_up_if_the_retention_is_lifted_before_it_ends() {
     assert_eq!(floor(&*twins.trimmed), Position::ZERO);
 }
 
+fn replayed(kind: StoreKind, archive: &dyn Store) -> Arc<dyn Store> {
+    // It drops no version by itself, so only the base can make a position too old.
+    let mut tuning = Tuning::default();
+    tuning.retention *= 10;
+    let disk = MemoryDisk::default();
+    let store = crate::open(&common::spec(kind, tuning), Medium::Memory(&disk)).unwrap();
+    let mut replay =
+        Replay::new((kind, Vec::new()), &[Buckets::ALL], Arc::new(MemoryDisk::default()));
+    let mut chunks = archive.replay_after(Position::ZERO, Buckets::ALL, kind).unwrap().unwrap();
+    while !replay.take(&*store, &chunks.next_chunk().unwrap()).unwrap() {}
+    store
+}
+
+#[test]
+fn archives_that_were_replayed_from_different_bases_seed_each_other() {
+    let mut twins = Twins::new(3);
+    twins.run(40);
+    let [from_base, from_all] =
+        [&twins.trimmed, &twins.whole].map(|it| replayed(StoreKind::Archive, &**it));
+    assert_eq!(floor(&*from_base), floor(&*twins.trimmed));
+    twins.run(1);
+    for (lagging, source) in [(from_base, &twins.whole), (from_all, &twins.trimmed)] {
+        let lacking =
+            replayed(StoreKind::Archive, &**source).checkpoint_after(lagging.saved().position);
+        common::restore(&*lagging, &mut *lacking.unwrap().unwrap());
+        assert_agrees_from_its_floor(&*lagging, &*twins.whole);
+    }
+}
+
+#[test]
+fn an_archive_is_replayed_with_the_history_that_a_daily_base_leaves_out() {
+    let mut twins = Twins::new(6);
+    twins.run_with(None, 60);
+    assert!(base_bytes(&twins.disk) > 0);
+    let heir = replayed(StoreKind::Archive, &*twins.trimmed);
+    assert_eq!(digest(&*heir, Position::ZERO), Ok(digest(&*twins.whole, Position::ZERO).unwrap()));
+}
+
 /// Returns the oldest positions at which a key-value store and an index from `based` answer.
 #[track_caller]
 fn assert_replays_alike(based: &dyn Store, whole: &dyn Store) -> [Position; 2] {
     [StoreKind::Kv, StoreKind::Index].map(|kind| {
-        let [from_base, from_all] = [based, whole].map(|archive| {
-            // It drops no version by itself, so only the base can make a position too old.
-            let mut tuning = Tuning::default();
-            tuning.retention *= 10;
-            let disk = MemoryDisk::default();
-            let store = crate::open(&common::spec(kind, tuning), Medium::Memory(&disk)).unwrap();
-            let mut replay = Replay::new(&[Buckets::ALL], Arc::new(MemoryDisk::default()));
-            let mut chunks = archive.replay_after(Position::ZERO, Buckets::ALL).unwrap().unwrap();
-            while !replay.take(&*store, &chunks.next_chunk().unwrap()).unwrap() {}
-            store
-        });
+        let [from_base, from_all] = [based, whole].map(|archive| replayed(kind, archive));
         let newest = from_all.applied().position;
         assert_eq!(digest(&*from_base, newest), Ok(digest(&*from_all, newest).unwrap()));
         match from_base.answer(Position(1), &Query::digest(Position(1))) {
@@ -235,7 +263,8 @@ fn assert_replays_alike(based: &dyn Store, whole: &dyn Store) -> [Position; 2] {
 }
 
 fn replayed_bytes(archive: &dyn Store) -> usize {
-    let mut chunks = archive.replay_after(Position::ZERO, Buckets::ALL).unwrap().unwrap();
+    let mut chunks =
+        archive.replay_after(Position::ZERO, Buckets::ALL, StoreKind::Kv).unwrap().unwrap();
     let chunks = std::iter::repeat_with(|| chunks.next_chunk().unwrap());
     chunks.take_while(|chunk| !chunk.last).map(|chunk| chunk.data.len()).sum()
 }

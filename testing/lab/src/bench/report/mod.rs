@@ -271,9 +271,7 @@ impl ReportBuilder<'_> {
     }
 
     fn reads(&self) -> ReadFigures {
-        let classes =
-            [LatencyClass::Get, LatencyClass::OwnGet, LatencyClass::Search, LatencyClass::History];
-        let all = classes.map(|class| self.tally.latencies(class, None));
+        let all = LatencyClass::READS.map(|class| self.tally.latencies(class, None));
         let answered_per_s = self.per_s(all.iter().map(|it| it.count() - it.failed()).sum());
         let [get_p99_ms, own_write_get_p99_ms, search_p99_ms, history_p99_ms] =
             all.map(|it| it.quantile_ms(0.99));

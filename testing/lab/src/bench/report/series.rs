@@ -32,7 +32,10 @@ pub struct SecondFigures {
     pub hot_p99_ms: ByRegion,
     pub update_p50_ms: ByRegion,
     pub update_p99_ms: ByRegion,
+    pub update_max_ms: ByRegion,
     pub get_p99_ms: ByRegion,
+    /// Of gets, searches and histories.
+    pub read_max_ms: ByRegion,
     /// The most that was seen, in the slowest region.
     pub store_lag_ms: BTreeMap<StoreKind, f64>,
     /// The most entries that any region had yet to merge.
@@ -130,6 +133,13 @@ pub(super) fn second_figures(
             update_p50_ms: quantiles(LatencyClass::Update, 0.5),
             update_p99_ms: quantiles(LatencyClass::Update, 0.99),
             get_p99_ms: quantiles(LatencyClass::Get, 0.99),
+            update_max_ms: quantiles(LatencyClass::Update, 1.0),
+            read_max_ms: by_region(plan, |region| {
+                let each = LatencyClass::READS
+                    .iter()
+                    .filter_map(|it| second.latencies.get(&(*it, region)));
+                each.map(|it| it.quantile_ms(1.0)).fold(0.0, f64::max)
+            }),
             store_lag_ms: lags.iter().map(|(kind, lags)| (*kind, longest(lags))).collect(),
             backlog_entries: node_samples.map(|node| node.backlog).max().unwrap_or(0),
             server_cores: nodes.clone().map(|node| cores(spanning, node)).sum(),

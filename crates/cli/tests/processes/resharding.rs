@@ -1,0 +1,98 @@
+//! The runbook's procedures for changing the counts of shards, and for adding and dropping an index.
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{DemoProcess, HttpGateway};
+use crate::nodes::Load;
+use crate::support::{RunningCommand, complete, eventually, run, succeed};
+
+/// The hits of a first page, and of all that follow it.
+async fn all_pages(gateway: &HttpGateway, mut search: Value, mut page: Value) -> Vec<Value> {
+    let mut hits = page["entities"].as_array().unwrap().clone();
+    while !page["next_page"].is_null() {
+        search["page"] = page["next_page"].take();
+        page = gateway.ok("search", search.clone()).await;
+        hits.extend_from_slice(page["entities"].as_array().unwrap());
+    }
+    hits
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_store_is_split_and_merged_again_under_load() {
+    let demo = DemoProcess::with("--idle");
+    let (dir, gateway) = (demo.root.path(), demo.gateway("west-1"));
+    let (load, stripes) = (Load::on(demo.gateway("east-2")), demo.cluster.file().stripes);
+    let write = |n| json!({"entity": format!("crate/{n}"), "set": {"status": "adrift"}});
+    gateway.ok("writes", json!({"writes": Vec::from_iter((0..40).map(write))})).await;
+    let search = json!({"where": {"status": "adrift"}, "limit": 7, "latest": true});
+    let first_page = gateway.ok("search", search.clone()).await;
+    let hits = all_pages(&gateway, search.clone(), first_page.clone()).await;
+    let history =
+        async || gateway.ok("history", json!({"entity": "crate/1"})).await["changes"].take();
+    let changes = history().await;
+    for count in [2 * stripes, stripes] {
+        let reshard =
+            format!("reshard --kv {count} --index {count} --archive {count} --stream {count}");
+        let shards = json!({"kv": count, "index": count, "archive": count, "stream": count});
+        assert_eq!(complete(dir, &reshard).await["shards"], shards);
+        assert_eq!(all_pages(&gateway, search.clone(), first_page.clone()).await, hits);
+        assert_eq!((hits.len(), history().await), (40, changes.clone()));
+    }
+    load.assert_all_kept(&demo, &gateway).await;
+    let is_left = |name: &String| demo.path(name).join("kv-0").exists();
+    let are_gone =
+        async || (!demo.cluster.nodes().iter().any(|it| is_left(&it.name))).then_some(());
+    eventually("the old shards' folders are deleted", are_gone).await;
+    complete(dir, "backup --to backup").await;
+    complete(dir, "backup --check backup").await;
+}
+
+#[tokio::test]
+async fn a_bare_start_gains_an_index_keeps_it_and_drops_it() {
+    let (root, start) = (tempfile::tempdir().unwrap(), "start --listen 127.0.0.1:0");
+    let (dir, (mut node, said)) = (root.path(), RunningCommand::until_ready(root.path(), start));
+    let gateway = HttpGateway::of(&said);
+    gateway
+        .ok("write", json!({"entity": "a", "set": {"colour": "red", "notes": "Wet paint"}}))
+        .await;
+    let searches = [json!({"where": {"colour": "red"}}), json!({"text": "paint"})];
+    let advice = ["index add colour --kind exact", "index add ATTRIBUTE --kind text"];
+    for (search, advice) in searches.iter().zip(advice) {
+        let (code, refusal) = gateway.call("search", search).await;
+        assert!(code == 400 && refusal.to_string().contains(advice), "{refusal}");
+        complete(dir, &advice.replace("ATTRIBUTE", "notes")).await;
+        assert_eq!(gateway.ok("search", search.clone()).await["entities"], json!(["a"]));
+    }
+
+    node.stop(Signal::KILL);
+    let (_node, said) = RunningCommand::until_ready(dir, &format!("{start} --text notes"));
+    let gateway = HttpGateway::of(&said);
+    assert_eq!(gateway.ok("search", searches[0].clone()).await["entities"], json!(["a"]));
+    let left = complete(dir, "index drop colour").await;
+    assert_eq!(
+        (&left["indexes"]["exact"], &left["indexes"]["text"]),
+        (&json!([]), &json!(["notes"]))
+    );
+    assert_eq!(gateway.call("search", &searches[0]).await.0, 400);
+    assert_eq!(succeed(dir, "index list"), left);
+    succeed(dir, "verify");
+}
+
+#[tokio::test]
+async fn what_cannot_be_built_is_refused_before_anything_changes() {
+    let demo = DemoProcess::with("--idle");
+    let (dir, twice) = (demo.root.path(), 2 * demo.cluster.file().stripes);
+    let is_refused = |command: &str, why: &str| {
+        let (code, printed) = run(dir, command);
+        assert!(code == 1 && printed.contains(why), "{command}: {printed}");
+    };
+    is_refused("reshard --kv 0", "must be a multiple of the cluster's stripes");
+    is_refused(&format!("reshard --kv {twice} --stream 8192"), "up to 4096");
+    is_refused("index drop colour", "has no such index");
+    is_refused(&format!("index add {}", "n".repeat(129)), "1 to 128 bytes");
+    assert_eq!(run(dir, "reshard").0, 2);
+    demo.fault("kill west");
+    is_refused("index add colour", "west is down or cut off");
+    assert_eq!(demo.command("status")["configuration"], 0);
+}

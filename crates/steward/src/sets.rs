@@ -1,0 +1,73 @@
+//! Judges when, in one region, a set of shards is built, and when the set that it replaced can go.
+//!
+//! A stripe trims its log behind whichever set it takes to serve. So **the old set goes only once the
+//! new one has saved past all that the logs had reached when the last node learned of the switch.**
+
+use meridian_model::cluster::{SetStage, ShardSet, Version};
+use meridian_model::{FoldNumber, Peer, Region, StoreKind};
+use meridian_protocol::planted::Bug;
+
+use crate::moves::{CAUGHT_UP_FOLDS, Situation};
+use crate::{NodeMessage, RoleReport};
+
+/// A watch asks again at once, so a stream is kept for only this fraction of the time that an index is.
+const STREAM_LINGER_DIVISOR: u32 = 10;
+
+/// One stage of one set, since this steward first saw it.
+#[derive(Debug)]
+pub(crate) struct SetWatch {
+    version: Version,
+    barrier: Option<FoldNumber>,
+}
+
+impl SetWatch {
+    pub(crate) fn new(version: Version) -> Self {
+        Self { version, barrier: None }
+    }
+
+    pub(crate) fn is_over(
+        &mut self,
+        at: Situation<'_>,
+        (set, region): (&ShardSet, Region),
+        orders: &mut Vec<(usize, NodeMessage)>,
+    ) -> bool {
+        let reports = |set| {
+            let is_wanted = |it: &Peer| it.region() == region && at.cluster.is_incumbent(*it);
+            let copies = at.cluster.copies_in(set).filter(is_wanted);
+            Vec::from_iter(copies.map(|copy| at.census.role(at.cluster, copy)))
+        };
+        let (own, serving) = (reports(set), reports(at.cluster.serving(set.kind)));
+        if set.stage == SetStage::Building {
+            return is_built(&own, &serving) || Bug::SwitchUnbuilt.is_planted();
+        }
+        let divisor = if set.kind == StoreKind::Stream { STREAM_LINGER_DIVISOR } else { 1 };
+        let is_read = |it: &&RoleReport| it.unread_for.is_some_and(|it| it < at.linger / divisor);
+        Bug::SwitchUnbuilt.is_planted()
+            || self.have_taken_over(at, &serving, orders) && !own.iter().flatten().any(is_read)
+    }
+
+    fn have_taken_over(
+        &mut self,
+        at: Situation<'_>,
+        heirs: &[Option<&RoleReport>],
+        orders: &mut Vec<(usize, NodeMessage)>,
+    ) -> bool {
+        if self.barrier.is_none() && at.census.all_report(|_, it| it.version >= self.version) {
+            self.barrier = Some(at.census.last_fold());
+        }
+        let Some(barrier) = self.barrier else { return false };
+        for heir in heirs.iter().flatten().filter(|heir| heir.kept <= barrier) {
+            let save = NodeMessage::Save(heir.peer, barrier.next());
+            orders.extend(at.cluster.host(heir.peer).map(|node| (node, save)));
+        }
+        heirs.iter().all(|heir| heir.is_some_and(|it| it.is_refilled && it.kept > barrier))
+    }
+}
+
+/// Under a load that leaves every copy behind, the new ones need only be as good as the slowest old one.
+fn is_built(new: &[Option<&RoleReport>], old: &[Option<&RoleReport>]) -> bool {
+    let sound = old.iter().flatten().filter(|it| it.is_refilled);
+    let slowest = sound.map(|it| it.reached).min().unwrap_or_default();
+    let is_ready = |it: &RoleReport| it.is_refilled && it.reached + CAUGHT_UP_FOLDS >= slowest;
+    new.iter().all(|copy| copy.is_some_and(is_ready))
+}
