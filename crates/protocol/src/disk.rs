@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use meridian_model::{Epoch, Index, Origin};
@@ -118,6 +118,42 @@ pub trait TapeReader: Send + Sync {
     /// aside, and restarts the role on an empty one.
     fn read(&self, tape: TapeId, range: RangeInclusive<Index>, max_bytes: usize)
     -> Vec<TapeRecord>;
+
+    /// Does a read outside the role's turns, and then gives the role a `Tick`. A host does these one
+    /// at a time and in order. A disk with no host does it at once.
+    fn load(&self, load: TapeLoad) {
+        load.finish(self.read(load.tape, load.range.clone(), load.max_bytes));
+    }
+}
+
+/// The arguments of a [`TapeReader::read`], and a place for its result.
+#[derive(Clone, Debug)]
+pub struct TapeLoad {
+    pub tape: TapeId,
+    pub range: RangeInclusive<Index>,
+    pub max_bytes: usize,
+    records: Arc<OnceLock<Vec<TapeRecord>>>,
+}
+
+impl TapeLoad {
+    pub fn new(tape: TapeId, range: RangeInclusive<Index>, max_bytes: usize) -> Self {
+        Self { tape, range, max_bytes, records: Arc::default() }
+    }
+
+    /// Whether the role still has its clone. It drops that before it replaces or trims the records,
+    /// so a read that fails while this holds has met a bad disk.
+    pub fn is_wanted(&self) -> bool {
+        Arc::strong_count(&self.records) > 1
+    }
+
+    pub fn finish(&self, records: Vec<TapeRecord>) {
+        self.records.set(records).expect("a load is done once");
+    }
+
+    /// `None` until it is finished.
+    pub fn records(&self) -> Option<&[TapeRecord]> {
+        self.records.get().map(Vec::as_slice)
+    }
 }
 
 /// What a role finds on its disk when it starts. All of it is durable.

@@ -161,7 +161,7 @@ impl Tape {
         self.base.term = self.term(through);
         self.base.fingerprint = self.fingerprint(through);
         self.base.index = through;
-        self.read_ahead.forget();
+        self.read_ahead.trim(through);
         self.base.stretches.retain(|(last, _)| *last > through);
         self.closed_bytes = self.base.stretches.iter().map(|(_, bytes)| bytes).sum();
         if through == self.head {
@@ -184,6 +184,7 @@ impl Tape {
     ) {
         self.truncate(base.min(self.head));
         self.tail.clear();
+        self.read_ahead.forget();
         (self.tail_bytes, self.closed_bytes, self.open_bytes) = (0, 0, 0);
         self.base = TapeBase { epoch: self.id.epoch(), index: base, term, ..TapeBase::default() };
         self.head = base;
@@ -275,6 +276,12 @@ impl Tape {
             return self.read_ahead.read(first..=tail_after, take);
         }
         within(max_bytes, self.tail.range((first - tail_after - 1) as usize..).take(count))
+    }
+
+    /// See [`RecordSource::load`].
+    pub(crate) fn load(&self, first: Index) -> bool {
+        assert!(self.base() < first, "what is trimmed cannot be loaded");
+        first > self.tail_after() || self.read_ahead.load(first..=self.tail_after())
     }
 
     pub(crate) fn term(&self, index: Index) -> u64 {
@@ -453,6 +460,10 @@ impl<'a> CommittedTape<'a> {
 impl RecordSource for CommittedTape<'_> {
     fn extent(&self) -> (Index, Index) {
         (self.base(), self.head)
+    }
+
+    fn load(&self, first: Index) -> bool {
+        self.tape.load(first)
     }
 
     fn read_for(&mut self, _reader: Peer, first: Index, max_bytes: usize) -> Vec<Bytes> {

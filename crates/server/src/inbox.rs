@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Poll, Waker};
 
 use meridian_model::{LogId, Peer, cost};
+use meridian_protocol::disk::TapeLoad;
 use meridian_protocol::status::Status;
 use meridian_protocol::{Input, Message};
 use meridian_storage::failure::RoleFailure;
@@ -34,6 +35,8 @@ pub(crate) enum InboxItem {
     /// For a store.
     Done(Box<meridian_stores::JobDone>),
     StoreTask(StoreTask),
+    /// A replica's load has ended, perhaps in failure. That means nothing if it is no longer wanted.
+    Loaded(Option<Box<(TapeLoad, RoleFailure)>>),
     Failed(RoleFailure),
     /// For the node's agent, from the node with this number.
     Node(usize, Box<meridian_steward::NodeMessage>),

@@ -231,7 +231,7 @@ impl RaftNode {
     /// and their size.
     pub(super) fn send_append(&mut self, to: usize, after: u64, max_bytes: u64) -> (u64, usize) {
         let log = &self.0.raft.raft_log;
-        let entries = log.entries(after + 1, max_bytes, GetEntriesContext::empty(false));
+        let entries = log.entries(after + 1, max_bytes, GetEntriesContext::empty(true));
         let entries = entries.expect("only records that are held are sent");
         let size = entries.iter().map(|it| it.compute_size() as usize).sum();
         let records = entries.len() as u64;

@@ -186,6 +186,7 @@ impl RaftGroup {
         let stream = self.stream(follower);
         (self.tape().base().0..self.node.last_index()).contains(&stream.sent.0)
             && stream.has_room(Index(self.node.committed()))
+            && self.tape().load(stream.sent.next())
     }
 
     /// Returns how many records it has sent, and their size.

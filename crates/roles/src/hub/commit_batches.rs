@@ -121,6 +121,10 @@ impl RecordSource for CommitBatchSource<'_> {
         self.verdict_batches.extent()
     }
 
+    fn load(&self, first: Index) -> bool {
+        self.split.parts.contains_key(&first) || self.verdict_batches.load(first)
+    }
+
     fn rationed_until(&self, first: Index) -> Option<Instant> {
         let is_split = self.split.parts.contains_key(&first);
         (!is_split).then(|| self.pace.opens_at(self.verdict_batches.head()))

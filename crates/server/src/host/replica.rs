@@ -11,6 +11,7 @@ use meridian_roles::{Hub, LogRole, StripeReplica};
 use meridian_storage::failure::{RoleFailure, catch};
 use meridian_storage::log::LogStore;
 
+use super::loader::HostedReader;
 use super::role::{HostedRole, RoleHost};
 use super::scrub::Scrubber;
 use crate::folder::has_peers;
@@ -35,7 +36,9 @@ impl HostedRole for HostedReplica {
         let is_only_copy = !has_peers(&host.cluster(), host.me);
         let (disk, found) =
             LogStore::open(&host.dir, &host.space, is_only_copy, host.disk.clone(), report)?;
-        let mut found = RecoveredDisk { identity: host.identity, ..found };
+        let inbox = Arc::clone(&host.inbox);
+        let tape_reader = Arc::new(HostedReader { disk: found.tape_reader, inbox });
+        let mut found = RecoveredDisk { identity: host.identity, tape_reader, ..found };
         found.identity.is_complete &= !host.was_resumed.load(Ordering::Relaxed);
         let (cluster, budget, now) =
             (host.cluster(), host.resources.budget(host.me), host.clock.now());

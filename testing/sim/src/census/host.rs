@@ -274,6 +274,10 @@ impl CensusHost {
             role.alarm = time + sleep;
             self.queue.after(sleep, Due::Alarm(pid));
         }
+        for load in role.disk.take_loads() {
+            self.roles[pid].disk.perform(&load);
+            self.wake(pid);
+        }
     }
 
     fn take(&mut self, pid: RoleIndex, now: Instant, input: Arrival, effects: &mut Vec<Effect>) {

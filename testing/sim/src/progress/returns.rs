@@ -29,10 +29,13 @@ const NAME_BYTES: usize = 240;
 const PRICES: Prices = Prices {
     per_call: Duration::ZERO,
     per_byte: Duration::from_nanos(10),
+    per_read: Duration::ZERO,
     per_byte_read: Duration::from_nanos(10),
     per_verdict_learned: Duration::from_micros(400),
     per_verdict_split: Duration::from_micros(120),
 };
+/// Old records have left the page cache, and the disk is a busy network volume.
+const COLD_DISKS: Prices = Prices { per_read: Duration::from_millis(10), ..PRICES };
 const WARM_UP: Duration = Duration::from_secs(2);
 const CATCHING_UP: Duration = Duration::from_secs(30);
 /// Well within the silence for which a leader is replaced.
@@ -64,6 +67,9 @@ struct Aftermath {
     changes_of_leader: usize,
     /// Of the hubs that stayed.
     longest_turn: Duration,
+    most_reads_in_turns: u32,
+    /// Of a hub that was struck.
+    own_longest_turn: Duration,
     longest_wait: Duration,
     failed: usize,
     /// From the start: how many more verdicts there were than transactions.
@@ -89,8 +95,8 @@ fn transaction(serial: i64, position: Position, bulk: Bulk) -> Call {
 }
 
 impl Peak {
-    async fn begin(sim: &Sim, bulk: Bulk) -> Self {
-        hubs(sim).into_iter().for_each(|hub| sim.world().add_core(vec![hub], PRICES));
+    async fn begin(sim: &Sim, bulk: Bulk, prices: Prices) -> Self {
+        hubs(sim).into_iter().for_each(|hub| sim.world().add_core(vec![hub], prices));
         let (is_on, waits) = (Rc::new(Cell::new(true)), Rc::new(RefCell::new(Vec::new())));
         let (caller, goes_on, log) = (sim.clone(), is_on.clone(), waits.clone());
         let load = sim.spawn(async move {
@@ -144,6 +150,10 @@ impl Peak {
         let split_again = |it: &CoreUse| it.verdicts_split - it.verdicts_learned;
         let verdicts = before[0].verdicts_learned + after[0].verdicts_learned;
         it.longest_turn = after.iter().map(|it| it.longest_turn).max().unwrap();
+        it.most_reads_in_turns = after.iter().map(|it| it.reads_in_turns).max().unwrap();
+        let own = hubs(&sim).into_iter().filter(|hub| struck.contains(hub));
+        let own = own.map(|hub| sim.world().take_core_use(hub).longest_turn);
+        it.own_longest_turn = own.max().unwrap_or_default();
         it.longest_wait = since().flatten().max().unwrap();
         it.failed = since().filter(Option::is_none).count();
         it.repeats = verdicts.saturating_sub(waits.len());
@@ -168,9 +178,9 @@ fn assert_harmless(it: &Aftermath) {
     assert!(it.caught_up_in < CATCHING_UP, "{it:?}");
 }
 
-fn hub_returns(leave: fn(&mut World, Peer), come_back: fn(&mut World, Peer)) {
+fn hub_returns(prices: Prices, leave: fn(&mut World, Peer), come_back: fn(&mut World, Peer)) {
     tell(0, SimPlan::machine_per_lane(), async move |sim| {
-        let peak = Peak::begin(sim, Bulk::Read).await;
+        let peak = Peak::begin(sim, Bulk::Read, prices).await;
         let hub = sequencers_leader(sim);
         leave(&mut sim.world(), hub);
         sim.sleep(Duration::from_secs(15)).await;
@@ -180,18 +190,23 @@ fn hub_returns(leave: fn(&mut World, Peer), come_back: fn(&mut World, Peer)) {
 
 #[test]
 fn a_leading_hub_that_was_paused_returns_harmlessly() {
-    hub_returns(World::pause, World::resume);
+    hub_returns(PRICES, World::pause, World::resume);
 }
 
 #[test]
 fn a_leading_hub_that_was_killed_returns_harmlessly() {
-    hub_returns(World::crash, World::restart);
+    hub_returns(PRICES, World::crash, World::restart);
+}
+
+#[test]
+fn a_hub_returns_harmlessly_though_every_old_record_waits_for_a_disk() {
+    hub_returns(COLD_DISKS, World::crash, World::restart);
 }
 
 #[test]
 fn stripe_replicas_that_return_copy_most_commit_batches_from_their_peers() {
     tell(0, SimPlan::machine_per_lane(), async move |sim| {
-        let (peak, away) = (Peak::begin(sim, Bulk::Written).await, 6);
+        let (peak, away) = (Peak::begin(sim, Bulk::Written, PRICES).await, 6);
         let absent =
             peers(sim, |it| is_replica(it) && (it.region(), it.lane()) == (CENTRAL, Some(Lane(0))));
         absent.iter().for_each(|peer| sim.world().pause(*peer));
@@ -205,7 +220,7 @@ fn stripe_replicas_that_return_copy_most_commit_batches_from_their_peers() {
 #[test]
 fn handing_over_under_load_logs_no_transaction_twice() {
     tell(0, SimPlan::machine_per_lane(), async move |sim| {
-        let peak = Peak::begin(sim, Bulk::Read).await;
+        let peak = Peak::begin(sim, Bulk::Read, PRICES).await;
         let step_down = |world: &mut World, hub| world.send_admin(hub, AdminCommand::StepDown);
         let hub = sequencers_leader(sim);
         let it = peak.end_after(&[hub], step_down).await;

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use meridian_model::Index;
 use meridian_protocol::disk::{
-    DiskChange, DiskIdentity, MetadataKey, RecoveredDisk, RecoveredTape, SyncId, TapeId,
+    DiskChange, DiskIdentity, MetadataKey, RecoveredDisk, RecoveredTape, SyncId, TapeId, TapeLoad,
     TapeReader, TapeRecord,
 };
 
@@ -87,7 +87,16 @@ impl DiskImage {
 struct DiskMedia {
     written: DiskImage,
     durable: DiskImage,
-    bytes_read: usize,
+    read: DiskReads,
+    /// Those that the host has yet to hear of.
+    loads: Vec<TapeLoad>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct DiskReads {
+    pub(super) bytes: usize,
+    /// The reads that were not loads, so that the role waited for them.
+    pub(super) in_turns: u32,
 }
 
 #[derive(Debug, Default)]
@@ -121,8 +130,13 @@ impl TapeReader for SharedMedia {
             }
             records.push(record.clone());
         }
-        media.bytes_read += records.iter().map(|it| it.data.len()).sum::<usize>();
+        media.read.bytes += records.iter().map(|it| it.data.len()).sum::<usize>();
+        media.read.in_turns += 1;
         records
+    }
+
+    fn load(&self, load: TapeLoad) {
+        self.lock().loads.push(load);
     }
 }
 
@@ -135,7 +149,7 @@ pub(crate) struct SimDisk {
 
 impl SimDisk {
     pub(super) fn holding(image: DiskImage) -> Self {
-        let media = DiskMedia { written: image.clone(), durable: image, bytes_read: 0 };
+        let media = DiskMedia { written: image.clone(), durable: image, ..DiskMedia::default() };
         Self { media: Arc::new(SharedMedia(Mutex::new(media))), ..Self::default() }
     }
 
@@ -195,9 +209,21 @@ impl SimDisk {
         records.map(|record| record.data.len() as u64).sum()
     }
 
-    /// Since its process last started.
-    pub(super) fn bytes_read(&self) -> usize {
-        self.media.lock().bytes_read
+    /// Since the last call.
+    pub(super) fn take_reads(&self) -> DiskReads {
+        std::mem::take(&mut self.media.lock().read)
+    }
+
+    pub(crate) fn take_loads(&self) -> Vec<TapeLoad> {
+        std::mem::take(&mut self.media.lock().loads)
+    }
+
+    /// One that is still wanted must be of records that are still there.
+    pub(crate) fn perform(&self, load: &TapeLoad) {
+        if load.is_wanted() {
+            load.finish(self.media.read(load.tape, load.range.clone(), load.max_bytes));
+            self.media.lock().read.in_turns -= 1;
+        }
     }
 
     pub(super) fn unsynced(&self) -> usize {

@@ -98,6 +98,7 @@ impl World {
             }
         }
         self.observe(pid);
+        self.start_loads(pid);
         self.hand_out_jobs(pid);
         self.finish_calls(pid);
         self.oracle.scan(&mut self.coverage);

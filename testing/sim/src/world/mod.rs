@@ -9,6 +9,7 @@ mod disk;
 mod event_queue;
 mod hosting;
 mod injection;
+mod loading;
 mod network;
 mod nodes;
 mod process;
@@ -25,7 +26,7 @@ pub(crate) use event_queue::EventQueue;
 pub(crate) use injection::Backup;
 use meridian_model::api::{CallRequest, CallResponse, Code, Error};
 use meridian_model::{Cluster, Peer};
-use meridian_protocol::disk::SyncId;
+use meridian_protocol::disk::{SyncId, TapeLoad};
 use meridian_protocol::status::Status;
 use meridian_protocol::{AdminCommand, BootId, Input};
 use meridian_roles::gateway::CallId;
@@ -66,6 +67,7 @@ enum SimEvent {
     /// Its `wake_at` may have come.
     Alarm(Pid),
     Synced(Pid, BootId, SyncId),
+    Load(Pid, Box<TapeLoad>),
     /// One of a store's threads takes up a job.
     Work(Pid, BootId, Box<StoreJob>),
     Boot(Pid),
@@ -214,6 +216,7 @@ impl World {
                 SimEvent::CoreFree(core) => self.pass_core_on(core),
                 SimEvent::Alarm(pid) => self.alarm(pid),
                 SimEvent::Synced(pid, boot, sync) => self.synced(pid, boot, sync),
+                SimEvent::Load(pid, load) => self.finish_load(pid, &load),
                 SimEvent::Work(pid, boot, job) => self.work(pid, boot, *job),
                 SimEvent::Boot(pid) => self.boot(pid),
                 SimEvent::Agent(node, message) => self.run_agent(node, message),

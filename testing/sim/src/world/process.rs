@@ -64,6 +64,8 @@ pub(crate) struct SimProcess {
     pub(super) slowed: u8,
     /// No sync of its tapes is quicker.
     pub(super) least_sync: Duration,
+    /// When the last load that it has asked for will be done.
+    pub(super) loading_until: Duration,
     /// It is sent none of this region's log, as if the link for bulk data were very slow.
     pub(super) starved_of: Option<Region>,
     pub(super) drops: fn(&Message) -> bool,
@@ -114,6 +116,7 @@ impl SimProcess {
             paused: 0,
             slowed: 0,
             least_sync: Duration::ZERO,
+            loading_until: Duration::ZERO,
             starved_of: None,
             drops: |_| false,
             speed: None,

@@ -21,7 +21,9 @@ pub(crate) struct Prices {
     pub(crate) per_call: Duration,
     /// Work with no price of its own is taken to be in proportion to the messages that bring it.
     pub(crate) per_byte: Duration,
-    /// From a tape's disk. It includes sending those records on.
+    /// The wait for a tape's disk. A load's is not spent on the core.
+    pub(crate) per_read: Duration,
+    /// For using records from a tape's disk, or sending them on, whoever has read them.
     pub(crate) per_byte_read: Duration,
     pub(crate) per_verdict_learned: Duration,
     pub(crate) per_verdict_split: Duration,
@@ -31,6 +33,7 @@ pub(crate) struct Prices {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct CoreUse {
     pub(crate) longest_turn: Duration,
+    pub(crate) reads_in_turns: u32,
     pub(crate) verdicts_learned: usize,
     pub(crate) verdicts_split: usize,
 }
@@ -77,6 +80,10 @@ impl World {
         self.cores.iter().position(|core| core.users.contains(&user))
     }
 
+    pub(super) fn prices_of(&self, pid: Pid) -> Prices {
+        self.core_of(self.processes[pid].peer).map(|it| self.cores[it].prices).unwrap_or_default()
+    }
+
     pub(super) fn await_core(&mut self, pid: Pid) {
         let process = &self.processes[pid];
         let Some(core) = self.core_of(process.peer).filter(|_| process.paused == 0) else {
@@ -95,19 +102,20 @@ impl World {
         let process = &self.processes[pid];
         let inputs = process.volatile.iter().flat_map(|it| &it.inbox);
         let for_inputs: Duration = inputs.map(|it| prices.of(it)).sum();
-        let read_before = process.tapes.bytes_read();
         take_verdict_counts();
         self.run(pid);
-        let read = self.processes[pid].tapes.bytes_read() - read_before;
+        let read = self.processes[pid].tapes.take_reads();
         let [learned, split] = take_verdict_counts();
         let turn = TURN
             + for_inputs
-            + prices.per_byte_read * read as u32
+            + prices.per_read * read.in_turns
+            + prices.per_byte_read * read.bytes as u32
             + prices.per_verdict_learned * learned as u32
             + prices.per_verdict_split * split as u32;
         self.queue.after(turn, SimEvent::CoreFree(core));
         let used = &mut self.cores[core].used;
         used.longest_turn = used.longest_turn.max(turn);
+        used.reads_in_turns += read.in_turns;
         used.verdicts_learned += learned;
         used.verdicts_split += split;
     }
